@@ -1,0 +1,70 @@
+//! The words that every part of Stratum shares: ids, and the kinds of failure that have an exit code.
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! id {
+    ($(#[$doc:meta])* $name:ident) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        #[serde(transparent)]
+        pub struct $name(pub u32);
+
+        impl $name {
+            /// The id as a position in a list.
+            pub fn index(self) -> usize {
+                self.0 as usize
+            }
+        }
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    };
+}
+
+id! {
+    /// A run of consecutive vertices, fixed at import. Plans assign whole tiles.
+    TileId
+}
+id! {
+    /// A set of tiles: a row of the plan's grid.
+    Partition
+}
+id! {
+    /// A run of consecutive layers: a column of the plan's grid.
+    Stage
+}
+id! {
+    /// The process that holds one cell of the grid, numbered `partition * stages + stage`.
+    NodeId
+}
+
+/// The user's input is wrong (exit code 2). The message names the place and the fix.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct BadInput(pub String);
+
+/// No plan fits (exit code 3). The message says what needs how much, and what would fit.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Refused(pub String);
+
+/// A loss or gradient is not finite. The message names the epoch and the layer.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Diverged(pub String);
+
+/// Stored or computed data fails its checksum.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Corrupt(pub String);
+
+/// Returns early with a [`BadInput`], formatted like `format!`.
+#[macro_export]
+macro_rules! bad_input {
+    ($($message:tt)*) => {
+        return Err($crate::BadInput(format!($($message)*)).into())
+    };
+}

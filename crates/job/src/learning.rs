@@ -1,0 +1,219 @@
+//! The `[model]`, `[optimizer]` and `[training]` tables, which decide every bit of the result.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+/// The `[model]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ModelSpec {
+    /// A built-in layer's name, or `custom`.
+    pub kind: String,
+    /// How many graph layers lie between the encoder and the head.
+    pub num_layers: usize,
+    /// The width of every graph layer.
+    pub hidden_channels: usize,
+    /// The chance that dropout zeroes an input.
+    pub dropout: f64,
+    /// GCNII's share of the initial residual.
+    pub alpha: f64,
+    /// GCNII's strength of the identity mapping.
+    pub theta: f64,
+    /// For `custom`: the operation graph, as JSON.
+    pub graph: Option<PathBuf>,
+    /// A safetensors file to start from, in place of random weights.
+    pub initial_weights: Option<PathBuf>,
+}
+
+impl Default for ModelSpec {
+    fn default() -> Self {
+        Self {
+            kind: "gcnii".into(),
+            num_layers: 2,
+            hidden_channels: 64,
+            dropout: 0.0,
+            alpha: 0.1,
+            theta: 0.5,
+            graph: None,
+            initial_weights: None,
+        }
+    }
+}
+
+/// Which of `torch.optim`'s rules to follow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum OptimizerKind {
+    /// `torch.optim.SGD`.
+    Sgd,
+    /// `torch.optim.Adam`.
+    Adam,
+    /// `torch.optim.AdamW`.
+    AdamW,
+}
+
+/// Weight decay, for all parameters or by the start of their names.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum WeightDecay {
+    /// The same for every parameter.
+    All(f64),
+    /// By group, such as `encoder` or `convs.3`. The longest match wins, and no match means none.
+    Groups(BTreeMap<String, f64>),
+}
+
+/// How the learning rate changes from epoch to epoch, with `torch.optim.lr_scheduler`'s names.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "lowercase", deny_unknown_fields)]
+pub enum LrSchedule {
+    /// `StepLR`.
+    Step {
+        /// Epochs between cuts.
+        step_size: u64,
+        /// The factor of each cut.
+        gamma: f64,
+    },
+    /// `ExponentialLR`.
+    Exponential {
+        /// The factor for each epoch.
+        gamma: f64,
+    },
+    /// `CosineAnnealingLR`.
+    Cosine {
+        /// Epochs to the least rate.
+        t_max: u64,
+        /// The least rate.
+        #[serde(default)]
+        eta_min: f64,
+    },
+}
+
+/// The `[optimizer]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct OptimizerSpec {
+    /// The rule.
+    pub kind: OptimizerKind,
+    /// The learning rate.
+    pub lr: f64,
+    /// Left out: torch's default, which is 0.01 for AdamW and 0 otherwise.
+    pub weight_decay: Option<WeightDecay>,
+    /// SGD's momentum.
+    pub momentum: f64,
+    /// SGD's dampening.
+    pub dampening: f64,
+    /// Whether SGD uses Nesterov's momentum.
+    pub nesterov: bool,
+    /// Adam's decay rates.
+    pub betas: (f64, f64),
+    /// Adam's guard against dividing by zero.
+    pub eps: f64,
+    /// Scales the gradient down to this norm, like `clip_grad_norm_`.
+    pub clip_grad_norm: Option<f64>,
+    /// Changes the rate as epochs pass.
+    pub schedule: Option<LrSchedule>,
+    /// Raises the rate in a straight line over this many first epochs.
+    pub warmup_epochs: u64,
+}
+
+impl Default for OptimizerSpec {
+    fn default() -> Self {
+        Self {
+            kind: OptimizerKind::Adam,
+            lr: 1e-3,
+            weight_decay: None,
+            momentum: 0.0,
+            dampening: 0.0,
+            nesterov: false,
+            betas: (0.9, 0.999),
+            eps: 1e-8,
+            clip_grad_norm: None,
+            schedule: None,
+            warmup_epochs: 0,
+        }
+    }
+}
+
+/// How many of the latest saved epochs stay on disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum KeepEpochs {
+    /// Every one.
+    All,
+    /// This many.
+    #[serde(untagged)]
+    Latest(u64),
+}
+
+/// What `val_score` and `test_score` measure. Higher is better for all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Metric {
+    /// The share of labels predicted right.
+    Accuracy,
+    /// F1 over all labels together.
+    F1,
+    /// The mean of each class's F1.
+    MacroF1,
+    /// The mean of each class's area under the ROC curve.
+    RocAuc,
+    /// The coefficient of determination.
+    R2,
+}
+
+/// The `[training]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TrainingSpec {
+    /// The last epoch to train.
+    pub epochs: u64,
+    /// Optimizer steps in an epoch, each on its share of the training vertices.
+    pub batches_per_epoch: u64,
+    /// Batch `t` uses version `max(0, t - staleness)` of the weights.
+    pub staleness: u64,
+    /// Keys the initial weights, dropout and the batches.
+    pub seed: u64,
+    /// Evaluates every this many epochs, and at the last. Zero means never.
+    pub eval_every: u64,
+    /// How many saved epochs to keep, besides epoch 0 and the best.
+    pub keep_epochs: KeepEpochs,
+    /// Stops once this many epochs have passed since the least validation loss.
+    pub patience: Option<u64>,
+    /// Left out: accuracy for classes, F1 for multi-label, R² for regression.
+    pub metric: Option<Metric>,
+    /// torch's `weight` for cross-entropy, or `pos_weight` for multi-label.
+    pub class_weights: Option<Vec<f32>>,
+    /// Whether nodes record a timeline in the Chrome trace format.
+    pub trace: bool,
+}
+
+impl Default for TrainingSpec {
+    fn default() -> Self {
+        Self {
+            epochs: 100,
+            batches_per_epoch: 1,
+            staleness: 0,
+            seed: 0,
+            eval_every: 10,
+            keep_epochs: KeepEpochs::Latest(3),
+            patience: None,
+            metric: None,
+            class_weights: None,
+            trace: false,
+        }
+    }
+}
+
+impl TrainingSpec {
+    /// Whether `epoch` is saved with a validation and a test score.
+    pub fn evaluates(&self, epoch: u64) -> bool {
+        self.eval_every > 0 && (epoch.is_multiple_of(self.eval_every) || epoch == self.epochs)
+    }
+
+    /// The version of the weights that `batch` uses, forward and backward.
+    pub fn version_used_by(&self, batch: u64) -> u64 {
+        batch.saturating_sub(self.staleness)
+    }
+}

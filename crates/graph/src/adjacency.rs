@@ -1,0 +1,165 @@
+//! The edges of one direction: a block for each tile, and the index that says where each block lies.
+//!
+//! A block holds the tile's row offsets, then its neighbours, weights and types.
+
+use std::ops::Range;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
+use stratum_base::TileId;
+
+use crate::Meta;
+use crate::table::{DataFile, checksum};
+
+/// The name of the index inside a dataset's folder.
+pub(crate) const INDEX_FILE: &str = "index.bin";
+
+/// Which of a vertex's edges are meant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Direction {
+    /// Edges that end at the vertex; its neighbours are their sources.
+    In,
+    /// Edges that start at the vertex; its neighbours are their destinations.
+    Out,
+}
+
+impl Direction {
+    /// The directions that have a file, in the order of the index.
+    pub(crate) fn stored(meta: &Meta) -> &'static [Self] {
+        if meta.symmetric { &[Self::In] } else { &[Self::In, Self::Out] }
+    }
+
+    pub(crate) fn file_name(self) -> &'static str {
+        match self {
+            Self::In => "edges_in.bin",
+            Self::Out => "edges_out.bin",
+        }
+    }
+}
+
+/// The neighbour lists of one tile, each sorted by neighbour, type and the weight's bits.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct TileEdges {
+    /// Row `r` has the edges `offsets[r]..offsets[r + 1]`.
+    pub offsets: Vec<u64>,
+    /// The other end of each edge.
+    pub neighbours: Vec<u32>,
+    /// The weight of each edge; empty if the graph has none.
+    pub weights: Vec<f32>,
+    /// The type of each edge; empty if the graph has none.
+    pub types: Vec<u16>,
+}
+
+impl TileEdges {
+    /// Where the edges of the tile's `row`-th vertex lie in the other lists.
+    pub fn span(&self, row: usize) -> Range<usize> {
+        self.offsets[row] as usize..self.offsets[row + 1] as usize
+    }
+
+    /// The block's bytes, in the order of the file.
+    pub(crate) fn parts(&self) -> [&[u8]; 4] {
+        [
+            cast_slice(&self.offsets),
+            cast_slice(&self.neighbours),
+            cast_slice(&self.weights),
+            cast_slice(&self.types),
+        ]
+    }
+
+    /// Whether the engine may index with these numbers unchecked.
+    fn is_in_bounds(&self, meta: &Meta) -> bool {
+        self.offsets[0] == 0
+            && self.offsets.is_sorted()
+            && self.offsets.last() == Some(&(self.neighbours.len() as u64))
+            && u64::from(self.neighbours.iter().fold(0, |most, &id| most.max(id))) < meta.vertices
+            && self.types.iter().all(|&kind| u32::from(kind) < meta.edge_types)
+    }
+}
+
+/// What the index says about one block.
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C, packed(4))]
+pub(crate) struct IndexEntry {
+    /// Edges in this tile and all before it.
+    pub edges_so_far: u64,
+    pub checksum: u32,
+}
+
+/// Where the block of `tile` starts, if the tiles before it have `edges_before` edges. `tile` may be one past
+/// the last, which gives the length of the file.
+pub(crate) fn block_offset(meta: &Meta, tile: u32, edges_before: u64) -> u64 {
+    let rows_before = (u64::from(tile) * meta.tile_rows as u64).min(meta.vertices);
+    8 * (rows_before + u64::from(tile)) + edges_before * meta.edge_bytes()
+}
+
+/// Length of the index file.
+pub(crate) fn index_bytes(meta: &Meta) -> u64 {
+    u64::from(meta.tiles()) * (Direction::stored(meta).len() * size_of::<IndexEntry>()) as u64
+}
+
+/// One direction's file with its part of the index.
+#[derive(Debug)]
+pub(crate) struct Adjacency {
+    file: DataFile,
+    index: Vec<IndexEntry>,
+}
+
+impl Adjacency {
+    /// Opens every stored direction.
+    pub fn open_all(folder: &Path, meta: &Meta, index_checksum: u32) -> Result<Vec<Self>> {
+        let index_file = DataFile::open(folder, INDEX_FILE, index_bytes(meta))?;
+        let (mut hasher, mut all) = (crc32fast::Hasher::new(), Vec::new());
+        for direction in Direction::stored(meta) {
+            let mut index = vec![IndexEntry::zeroed(); meta.tiles() as usize];
+            index_file.read_at((all.len() * size_of_val(&index[..])) as u64, &mut index)?;
+            hasher.update(cast_slice(&index));
+            let counted = index.last().context("there are no tiles")?.edges_so_far;
+            let ordered = index.is_sorted_by_key(|entry| entry.edges_so_far);
+            ensure!(ordered && counted == meta.edges, "{INDEX_FILE} does not add up to {} edges", meta.edges);
+            let file_bytes = block_offset(meta, meta.tiles(), meta.edges);
+            all.push(Self { file: DataFile::open(folder, direction.file_name(), file_bytes)?, index });
+        }
+        ensure!(hasher.finalize() == index_checksum, "{INDEX_FILE} fails its checksum");
+        Ok(all)
+    }
+
+    /// The positions of a tile's edges among all edges.
+    pub fn edges(&self, tile: TileId) -> Range<u64> {
+        let before = tile.index().checked_sub(1).map_or(0, |previous| self.index[previous].edges_so_far);
+        before..self.index[tile.index()].edges_so_far
+    }
+
+    /// Where a tile's block lies in the file.
+    pub fn span(&self, meta: &Meta, tile: TileId) -> Range<u64> {
+        let edges = self.edges(tile);
+        block_offset(meta, tile.0, edges.start)..block_offset(meta, tile.0 + 1, edges.end)
+    }
+
+    pub fn read(&self, meta: &Meta, tile: TileId, into: &mut TileEdges) -> Result<()> {
+        let edges = self.edges(tile);
+        let count = (edges.end - edges.start) as usize;
+        let parts = [
+            resized(&mut into.offsets, meta.tile_range(tile).len() + 1)?,
+            resized(&mut into.neighbours, count)?,
+            resized(&mut into.weights, if meta.weighted { count } else { 0 })?,
+            resized(&mut into.types, if meta.edge_types > 0 { count } else { 0 })?,
+        ];
+        let mut offset = self.span(meta, tile).start;
+        for part in parts {
+            self.file.read_at(offset, part)?;
+            offset += part.len() as u64;
+        }
+        if checksum(tile.0, &into.parts()) != self.index[tile.index()].checksum || !into.is_in_bounds(meta) {
+            return Err(self.file.corrupt(format_args!("tile {tile} is missing or fails its checksum")));
+        }
+        Ok(())
+    }
+}
+
+/// Gives `buffer` the length `len`, growing it no further than that, and returns its bytes.
+fn resized<T: Pod>(buffer: &mut Vec<T>, len: usize) -> Result<&mut [u8]> {
+    buffer.try_reserve_exact(len.saturating_sub(buffer.len())).context("no memory for a tile's edges")?;
+    buffer.resize(len, T::zeroed());
+    Ok(cast_slice_mut(buffer))
+}

@@ -1,0 +1,149 @@
+//! Reading a dataset. Nothing is mapped and nothing is cached, so a reader's memory is its own buffers and
+//! 12 bytes a tile.
+
+use std::fs::File;
+use std::io::Read;
+use std::ops::Range;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use bytemuck::Pod;
+use stratum_base::{BadInput, TileId, bad_input};
+
+use crate::adjacency::Adjacency;
+use crate::meta::{MANIFEST_FILE, MAX_MANIFEST_BYTES, Manifest};
+use crate::table::{DataFile, STACK_ROWS, Table};
+use crate::{Direction, Meta, TileEdges};
+
+/// What is known of a vertex besides its features and label.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Vertex {
+    /// Its position in the source that was imported.
+    pub original_id: u32,
+    /// Edges that end here, loops and repeats included.
+    pub in_degree: u32,
+    /// Edges that start here, loops and repeats included.
+    pub out_degree: u32,
+    /// Edges from the vertex to itself.
+    pub self_loops: u32,
+    /// The masks that it is in: any of [`Self::TRAIN`], [`Self::VAL`] and [`Self::TEST`].
+    pub split: u8,
+}
+
+impl Vertex {
+    /// The flag of training vertices.
+    pub const TRAIN: u8 = 1;
+    /// The flag of validation vertices.
+    pub const VAL: u8 = 2;
+    /// The flag of test vertices.
+    pub const TEST: u8 = 4;
+
+    /// The degree by which hubs are chosen.
+    pub fn degree(&self) -> u64 {
+        u64::from(self.in_degree) + u64::from(self.out_degree)
+    }
+}
+
+/// An open dataset, whole or partial. A read of something absent or damaged fails with
+/// [`stratum_base::Corrupt`]; a range out of bounds or a buffer of the wrong size panics.
+#[derive(Debug)]
+pub struct Dataset {
+    meta: Meta,
+    tables: Vec<DataFile>,
+    adjacencies: Vec<Adjacency>,
+}
+
+impl Dataset {
+    /// Opens the dataset in `folder`. One that is absent or cut short is [`BadInput`].
+    pub fn open(folder: &Path) -> Result<Self> {
+        let place = folder.display();
+        if !folder.join(MANIFEST_FILE).exists() {
+            bad_input!("there is no dataset at {place}; make one with `stratum import SOURCE {place}`");
+        }
+        Self::open_files(folder).map_err(|error| {
+            BadInput(format!("the dataset at {place} is damaged: {error:#}; import or copy it again")).into()
+        })
+    }
+
+    fn open_files(folder: &Path) -> Result<Self> {
+        let mut text = Vec::new();
+        File::open(folder.join(MANIFEST_FILE))?.take(MAX_MANIFEST_BYTES).read_to_end(&mut text)?;
+        let Manifest { meta, index_checksum, .. } = Manifest::parse(&text).context(MANIFEST_FILE)?;
+        let open_table = |table: &Table| DataFile::open(folder, table.file_name(), table.file_bytes(&meta));
+        let tables = Table::ALL.iter().map(open_table).collect::<Result<_>>()?;
+        Ok(Self { adjacencies: Adjacency::open_all(folder, &meta, index_checksum)?, tables, meta })
+    }
+
+    /// The dataset's sizes and identity.
+    pub fn meta(&self) -> &Meta {
+        &self.meta
+    }
+
+    /// The number of edges of a tile. It reads nothing, and is known for absent tiles too.
+    pub fn tile_edge_count(&self, tile: TileId, direction: Direction) -> u64 {
+        let edges = self.adjacency(direction).edges(tile);
+        edges.end - edges.start
+    }
+
+    /// Reads a tile's neighbour lists, reusing the buffers of `into`.
+    pub fn read_edges(&self, tile: TileId, direction: Direction, into: &mut TileEdges) -> Result<()> {
+        self.adjacency(direction).read(&self.meta, tile, into)
+    }
+
+    /// Reads one [`Vertex`] for each of `rows`.
+    pub fn read_vertices(&self, rows: Range<u32>, into: &mut [Vertex]) -> Result<()> {
+        assert_eq!(into.len(), rows.len(), "the buffer must fit rows {rows:?}");
+        let mut stored = [[0u32; 5]; STACK_ROWS];
+        for (first, block) in rows.step_by(STACK_ROWS).zip(into.chunks_mut(STACK_ROWS)) {
+            self.read_table(Table::Vertices, first..first + block.len() as u32, &mut stored[..block.len()])?;
+            for (vertex, &[original_id, in_degree, out_degree, self_loops, split]) in
+                block.iter_mut().zip(&stored)
+            {
+                *vertex = Vertex { original_id, in_degree, out_degree, self_loops, split: split as u8 };
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads `meta.features` numbers for each of `rows`.
+    pub fn read_features(&self, rows: Range<u32>, into: &mut [f32]) -> Result<()> {
+        self.read_table(Table::Features, rows, into)
+    }
+
+    /// Reads `meta.labels.width()` numbers for each of `rows`. An unlabelled vertex has zeros.
+    pub fn read_labels(&self, rows: Range<u32>, into: &mut [f32]) -> Result<()> {
+        self.read_table(Table::Labels, rows, into)
+    }
+
+    /// The id and degree of each vertex whose degree is above `above_degree`, by id. It takes time in
+    /// proportion to their number. A partial copy answers for its own threshold and any higher one.
+    pub fn hubs(&self, above_degree: u64) -> Result<Vec<(u32, u64)>> {
+        let (mut hubs, mut stored) = (Vec::new(), [[0u32; 3]; STACK_ROWS]);
+        for rows in self.ranking_blocks() {
+            let stored = &mut stored[..rows.len()];
+            self.read_table(Table::Ranking, rows.clone(), stored)?;
+            let ranked = stored.iter().map(|&[id, ins, outs]| (id, u64::from(ins) + u64::from(outs)));
+            hubs.extend(ranked.take_while(|&(_, degree)| degree > above_degree));
+            if hubs.len() < rows.end as usize {
+                break;
+            }
+        }
+        hubs.sort_unstable();
+        hubs.shrink_to_fit();
+        Ok(hubs)
+    }
+
+    /// The pieces in which the ranking is read.
+    pub(crate) fn ranking_blocks(&self) -> impl Iterator<Item = Range<u32>> + use<> {
+        let end = self.meta.vertices as u32;
+        (0..end).step_by(STACK_ROWS).map(move |first| first..end.min(first + STACK_ROWS as u32))
+    }
+
+    pub(crate) fn read_table<T: Pod>(&self, table: Table, rows: Range<u32>, into: &mut [T]) -> Result<()> {
+        table.read(&self.tables[table as usize], &self.meta, rows, into)
+    }
+
+    pub(crate) fn adjacency(&self, direction: Direction) -> &Adjacency {
+        &self.adjacencies[if self.meta.symmetric { 0 } else { direction as usize }]
+    }
+}

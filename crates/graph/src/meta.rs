@@ -1,0 +1,143 @@
+//! What a dataset says about itself, and the manifest file that holds it.
+
+use std::ops::Range;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use stratum_base::TileId;
+
+/// The name of the manifest inside a dataset's folder.
+pub(crate) const MANIFEST_FILE: &str = "dataset.json";
+/// No manifest is longer.
+pub(crate) const MAX_MANIFEST_BYTES: u64 = 1 << 16;
+/// The most features or outputs that a vertex may have.
+pub(crate) const MAX_WIDTH: usize = 1 << 24;
+/// The most vertices: ids and the end of the last tile must fit 32 bits.
+pub(crate) const MAX_VERTICES: u64 = u32::MAX as u64 - MAX_TILE_ROWS as u64;
+const MAX_EDGES: u64 = 1 << 56;
+const MAX_TILE_ROWS: usize = 256;
+const FORMAT: u32 = 1;
+
+/// What is predicted for each vertex.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Labels {
+    /// One of this many classes.
+    Classes(usize),
+    /// This many independent 0/1 labels.
+    MultiLabel(usize),
+    /// This many real numbers.
+    Regression(usize),
+}
+
+impl Labels {
+    /// The width of a model's head.
+    pub fn outputs(self) -> usize {
+        match self {
+            Self::Classes(count) | Self::MultiLabel(count) | Self::Regression(count) => count,
+        }
+    }
+
+    /// The `f32`s stored for a vertex. A class is stored as one.
+    pub fn width(self) -> usize {
+        match self {
+            Self::Classes(_) => 1,
+            Self::MultiLabel(count) | Self::Regression(count) => count,
+        }
+    }
+}
+
+/// A dataset's sizes and identity.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Meta {
+    /// Number of vertices.
+    pub vertices: u64,
+    /// Number of directed edges, loops and repeats included.
+    pub edges: u64,
+    /// Features a vertex.
+    pub features: usize,
+    /// What is predicted.
+    pub labels: Labels,
+    /// Vertices in every tile but the last.
+    pub tile_rows: usize,
+    /// Whether every edge has a reverse with the same weight and type, so that one list serves both ways.
+    pub symmetric: bool,
+    /// Whether edges have weights.
+    pub weighted: bool,
+    /// Number of edge types; 0 if edges have none.
+    pub edge_types: u32,
+    /// Number of training vertices.
+    pub train: u64,
+    /// Number of validation vertices.
+    pub val: u64,
+    /// Number of test vertices.
+    pub test: u64,
+    /// SHA-256 of the whole content, the order of the vertices included.
+    pub fingerprint: String,
+}
+
+impl Meta {
+    /// The tile size of a graph: 256, or less where that would leave fewer than 16 tiles to share out.
+    pub fn tile_rows_for(vertices: u64) -> usize {
+        1 << (vertices / 16).clamp(1, MAX_TILE_ROWS as u64).ilog2()
+    }
+
+    /// Number of tiles.
+    pub fn tiles(&self) -> u32 {
+        self.vertices.div_ceil(self.tile_rows as u64) as u32
+    }
+
+    /// The vertices of a tile.
+    pub fn tile_range(&self, tile: TileId) -> Range<u32> {
+        let rows = self.tile_rows as u32;
+        tile.0 * rows..((tile.0 + 1) * rows).min(self.vertices as u32)
+    }
+
+    /// The tile that holds a vertex.
+    pub fn tile_of(&self, vertex: u32) -> TileId {
+        TileId(vertex >> self.tile_rows.trailing_zeros())
+    }
+
+    /// Bytes that one stored edge takes: its neighbour, weight and type.
+    pub fn edge_bytes(&self) -> u64 {
+        4 + 4 * u64::from(self.weighted) + 2 * u64::from(self.edge_types > 0)
+    }
+
+    /// Whether sizes computed from these numbers are free of overflow.
+    fn is_possible(&self) -> bool {
+        (1..=MAX_VERTICES).contains(&self.vertices)
+            && self.edges <= MAX_EDGES
+            && (1..=MAX_WIDTH).contains(&self.features)
+            && (1..=MAX_WIDTH).contains(&self.labels.outputs())
+            && self.tile_rows == Self::tile_rows_for(self.vertices)
+            && self.edge_types <= 1 << 16
+            && self.train.max(self.val).max(self.test) <= self.vertices
+    }
+}
+
+/// The root of a dataset's checksums.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    format: u32,
+    #[serde(flatten)]
+    pub meta: Meta,
+    /// CRC-32 of the index of tiles.
+    pub index_checksum: u32,
+    checksum: u32,
+}
+
+impl Manifest {
+    pub fn new(meta: Meta, index_checksum: u32) -> Self {
+        let covered = serde_json::to_vec(&(&meta, index_checksum)).expect("plain data serialises");
+        Self { format: FORMAT, meta, index_checksum, checksum: crc32fast::hash(&covered) }
+    }
+
+    pub fn parse(bytes: &[u8]) -> Result<Self> {
+        let read: Self = serde_json::from_slice(bytes)?;
+        ensure!(read.format == FORMAT, "it has format {}, and this version reads {FORMAT}", read.format);
+        let expected = Self::new(read.meta, read.index_checksum);
+        ensure!(read.checksum == expected.checksum, "it fails its checksum");
+        ensure!(expected.meta.is_possible(), "its sizes are impossible");
+        Ok(expected)
+    }
+}

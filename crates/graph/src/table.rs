@@ -1,0 +1,121 @@
+//! Files of equal rows, each with a checksum of its own, so that a single row can be read and trusted.
+//!
+//! All rows come first and all checksums after them: a range of rows is then one read straight into the
+//! caller's buffer.
+
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use bytemuck::{Pod, cast_slice_mut};
+use stratum_base::Corrupt;
+
+use crate::Meta;
+
+/// Rows handled at once where the buffer is on the stack.
+pub(crate) const STACK_ROWS: usize = 256;
+
+/// One of a dataset's binary files, whose length follows from the manifest.
+#[derive(Debug)]
+pub(crate) struct DataFile {
+    file: File,
+    path: PathBuf,
+}
+
+impl DataFile {
+    pub fn open(folder: &Path, name: &str, expected_bytes: u64) -> Result<Self> {
+        let path = folder.join(name);
+        let file = File::open(&path).with_context(|| format!("cannot open {name}"))?;
+        let bytes = file.metadata()?.len();
+        ensure!(bytes == expected_bytes, "{name} has {bytes} bytes instead of {expected_bytes}");
+        Ok(Self { file, path })
+    }
+
+    pub fn read_at<T: Pod>(&self, offset: u64, into: &mut [T]) -> Result<()> {
+        self.file
+            .read_exact_at(cast_slice_mut(into), offset)
+            .map_err(|error| self.corrupt(format_args!("cannot read at byte {offset}: {error}")))
+    }
+
+    pub fn corrupt(&self, what: std::fmt::Arguments) -> anyhow::Error {
+        Corrupt(format!("{}: {what}", self.path.display())).into()
+    }
+}
+
+/// The checksum of the row or tile at `position`. It is never 0, so a hole in a partial copy never passes,
+/// and it depends on the position, so neither does a misplaced write.
+pub(crate) fn checksum(position: u32, parts: &[&[u8]]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(position);
+    parts.iter().for_each(|part| hasher.update(part));
+    hasher.finalize().max(1)
+}
+
+/// The tables of a dataset, each with a row for every vertex.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Table {
+    /// Original id, degrees, loops and split.
+    Vertices,
+    Features,
+    Labels,
+    /// Id and degrees, by falling degree: the hubs of any threshold are a prefix.
+    Ranking,
+}
+
+impl Table {
+    pub const ALL: [Self; 4] = [Self::Vertices, Self::Features, Self::Labels, Self::Ranking];
+
+    pub fn file_name(self) -> &'static str {
+        match self {
+            Self::Vertices => "vertices.bin",
+            Self::Features => "features.bin",
+            Self::Labels => "labels.bin",
+            Self::Ranking => "ranking.bin",
+        }
+    }
+
+    pub fn row_bytes(self, meta: &Meta) -> u64 {
+        4 * match self {
+            Self::Vertices => 5,
+            Self::Features => meta.features as u64,
+            Self::Labels => meta.labels.width() as u64,
+            Self::Ranking => 3,
+        }
+    }
+
+    pub fn file_bytes(self, meta: &Meta) -> u64 {
+        meta.vertices * (self.row_bytes(meta) + 4)
+    }
+
+    /// Where some rows lie in the file, and where their checksums do.
+    pub fn spans(self, meta: &Meta, rows: &Range<u32>) -> [Range<u64>; 2] {
+        let row_bytes = self.row_bytes(meta);
+        let span =
+            |base: u64, size: u64| base + u64::from(rows.start) * size..base + u64::from(rows.end) * size;
+        [span(0, row_bytes), span(meta.vertices * row_bytes, 4)]
+    }
+
+    /// Reads and checks `rows`, which must fill `into` exactly.
+    pub fn read<T: Pod>(self, file: &DataFile, meta: &Meta, rows: Range<u32>, into: &mut [T]) -> Result<()> {
+        let (into, row_bytes): (&mut [u8], _) = (cast_slice_mut(into), self.row_bytes(meta) as usize);
+        assert!(u64::from(rows.end) <= meta.vertices, "rows {rows:?} of {} vertices", meta.vertices);
+        assert_eq!(into.len(), rows.len() * row_bytes, "the buffer must fit rows {rows:?} of {self:?}");
+        let [data, checksums] = self.spans(meta, &rows);
+        file.read_at(data.start, into)?;
+
+        let mut stored = [0u32; STACK_ROWS];
+        for (number, block) in into.chunks(STACK_ROWS * row_bytes).enumerate() {
+            let (skipped, stored) = (number * STACK_ROWS, &mut stored[..block.len() / row_bytes]);
+            file.read_at(checksums.start + 4 * skipped as u64, stored)?;
+            for ((row, &stored), id) in
+                block.chunks(row_bytes).zip(&*stored).zip(rows.start + skipped as u32..)
+            {
+                if checksum(id, &[row]) != stored {
+                    return Err(file.corrupt(format_args!("row {id} is missing or fails its checksum")));
+                }
+            }
+        }
+        Ok(())
+    }
+}

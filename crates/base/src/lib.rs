@@ -1,6 +1,10 @@
-//! The words that every part of Stratum shares: ids, and the kinds of failure that have an exit code.
+//! The words that every part of Stratum shares: ids, sizes, and the kinds of failure that have an exit code.
+
+mod units;
 
 use serde::{Deserialize, Serialize};
+
+pub use units::{ByteRate, ByteSize};
 
 macro_rules! id {
     ($(#[$doc:meta])* $name:ident) => {

@@ -56,7 +56,7 @@ pub enum OptimizerKind {
 
 /// Weight decay, for all parameters or by the start of their names.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(untagged)]
+#[serde(untagged, expecting = "expected a number, or numbers by group like { encoder = 5e-4, convs = 0.01 }")]
 pub enum WeightDecay {
     /// The same for every parameter.
     All(f64),
@@ -138,7 +138,7 @@ impl Default for OptimizerSpec {
 
 /// How many of the latest saved epochs stay on disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "lowercase", expecting = "expected a number of epochs, or \"all\"")]
 pub enum KeepEpochs {
     /// Every one.
     All,

@@ -2,6 +2,8 @@
 
 mod cluster;
 mod learning;
+mod load;
+mod validate;
 
 use std::path::PathBuf;
 

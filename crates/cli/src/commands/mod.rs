@@ -1,0 +1,52 @@
+//! The commands, one file each.
+
+mod agent;
+mod export;
+mod generate;
+mod import;
+mod node;
+mod plan;
+mod predict;
+mod reference;
+mod report;
+mod status;
+mod train;
+mod verify;
+
+/// What the user asked for.
+#[derive(clap::Subcommand)]
+pub enum Command {
+    Import(import::Args),
+    Generate(generate::Args),
+    Plan(plan::Args),
+    Train(train::Args),
+    Reference(reference::Args),
+    Agent(agent::Args),
+    Status(status::Args),
+    Export(export::Args),
+    Predict(predict::Args),
+    Verify(verify::Args),
+    Report(report::Args),
+    #[command(hide = true)]
+    Node(node::Args),
+}
+
+impl Command {
+    /// Runs the command to its end.
+    pub fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Import(args) => import::run(args),
+            Self::Generate(args) => generate::run(args),
+            Self::Plan(args) => plan::run(args),
+            Self::Train(args) => train::run(args),
+            Self::Reference(args) => reference::run(args),
+            Self::Agent(args) => agent::run(args),
+            Self::Status(args) => status::run(args),
+            Self::Export(args) => export::run(args),
+            Self::Predict(args) => predict::run(args),
+            Self::Verify(args) => verify::run(args),
+            Self::Report(args) => report::run(args),
+            Self::Node(args) => node::run(args),
+        }
+    }
+}

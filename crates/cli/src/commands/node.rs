@@ -1,0 +1,12 @@
+//! `stratum node`.
+
+use anyhow::{Result, bail};
+
+/// Runs one cell of a plan. Agents start this.
+#[derive(clap::Args)]
+pub struct Args {}
+
+/// Runs the command.
+pub fn run(_args: Args) -> Result<()> {
+    bail!("`stratum node` is not built yet")
+}

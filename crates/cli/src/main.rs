@@ -1,0 +1,26 @@
+//! The `stratum` command. Data goes to stdout and progress to stderr.
+//!
+//! The same binary runs as a node under a tight cap on its address space, so nothing here starts a thread
+//! or a runtime: each command starts what it needs.
+
+mod commands;
+mod failure;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Trains deep graph neural networks that fit no single machine, with the same bits as if they did.
+#[derive(Parser)]
+#[command(name = "stratum", version, after_help = failure::EXIT_CODES)]
+struct Cli {
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+fn main() -> ExitCode {
+    match Cli::parse().command.run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => failure::report(&error),
+    }
+}

@@ -1,0 +1,116 @@
+//! Reads a job file, and turns whatever is wrong with it into a message that names the line and the fix.
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use stratum_base::BadInput;
+use toml::de::DeTable;
+
+use crate::Job;
+
+const TABLES: [&str; 5] = ["model", "optimizer", "training", "cluster", "plan"];
+
+impl Job {
+    /// Reads and checks the job file at `path`. The job's paths come out absolute.
+    pub fn load(path: &Path) -> Result<Job> {
+        let text = std::fs::read_to_string(path)
+            .map_err(|error| BadInput(format!("cannot read the job file {}: {error}", path.display())))?;
+        let mut job = Job::parse(&text, &path.display().to_string())?;
+        job.resolve_paths(std::path::absolute(path)?.parent().unwrap_or(Path::new("/")));
+        Ok(job)
+    }
+
+    /// Parses and checks a job file's text, calling it `name` in messages. Paths are left as written.
+    pub fn parse(text: &str, name: &str) -> Result<Job, BadInput> {
+        let source = Source { name, text };
+        let job: Job =
+            toml::from_str(text).map_err(|error| source.complain(error.span(), &explain(error.message())))?;
+        match job.first_mistake() {
+            None => Ok(job),
+            Some(mistake) => Err(source.complain(source.find(mistake.key), &mistake.to_string())),
+        }
+    }
+
+    fn resolve_paths(&mut self, folder: &Path) {
+        let resolve = |path: &Path| folder.join(path).components().collect::<PathBuf>();
+        if !self.dataset.contains("://") {
+            self.dataset = resolve(Path::new(&self.dataset)).to_string_lossy().into_owned();
+        }
+        self.run = resolve(&self.run);
+        for path in [&mut self.model.graph, &mut self.model.initial_weights].into_iter().flatten() {
+            *path = resolve(path);
+        }
+    }
+}
+
+struct Source<'a> {
+    name: &'a str,
+    text: &'a str,
+}
+
+impl Source<'_> {
+    /// Where the value of a dotted key such as `training.epochs` is written, if it is.
+    fn find(&self, dotted_key: &str) -> Option<Range<usize>> {
+        let root = DeTable::parse(self.text).ok()?;
+        let mut keys = dotted_key.split('.');
+        let mut value = root.get_ref().get(keys.next()?)?;
+        for key in keys {
+            value = value.get_ref().get(key)?;
+        }
+        Some(value.span())
+    }
+
+    fn complain(&self, span: Option<Range<usize>>, message: &str) -> BadInput {
+        let Some(before) = span.filter(|span| span.end > 0).and_then(|span| self.text.get(..span.start))
+        else {
+            return BadInput(format!("{}: {message}", self.name));
+        };
+        let row = before.matches('\n').count();
+        let line = self.text.lines().nth(row).unwrap_or_default();
+        BadInput(format!("{}, line {}: {message}\n    {}", self.name, row + 1, line.trim()))
+    }
+}
+
+/// Rewrites serde's complaints in the user's terms.
+fn explain(message: &str) -> String {
+    let quoted = quoted_words(message);
+    match quoted.split_first() {
+        Some((key, known)) if message.starts_with("unknown field") => {
+            let fix = match (table_holding(key), nearest(key, known)) {
+                (Some(place), _) => format!("it belongs {place}"),
+                (None, Some(near)) => format!("did you mean `{near}`?"),
+                (None, None) => format!("the keys here are {}", known.join(", ")),
+            };
+            format!("unknown key `{key}`; {fix}")
+        }
+        Some((value, known)) if message.starts_with("unknown variant") => {
+            format!("\"{value}\" is not known; choose from {}", known.join(", "))
+        }
+        Some((key, _)) if message.starts_with("missing field") => format!("`{key}` is missing; add it"),
+        _ => message
+            .replace("expected u64", "expected a whole number, 0 or more")
+            .replace("expected u32", "expected a whole number, 0 or more")
+            .replace("expected usize", "expected a whole number, 0 or more")
+            .replace("expected f64", "expected a number"),
+    }
+}
+
+fn quoted_words(message: &str) -> Vec<&str> {
+    message.split('`').skip(1).step_by(2).collect()
+}
+
+fn nearest<'a>(word: &str, known: &[&'a str]) -> Option<&'a str> {
+    let scored = known.iter().map(|&name| (strsim::jaro_winkler(word, name), name));
+    scored.filter(|&(likeness, _)| likeness > 0.8).max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, name)| name)
+}
+
+/// Where a key that is right but misplaced should go. Serde lists a table's keys when it meets a strange one.
+fn table_holding(key: &str) -> Option<String> {
+    let holds = |header: &str| {
+        let probe = toml::from_str::<Job>(&format!("{header}\n'?' = 0"));
+        probe.is_err_and(|error| quoted_words(error.message()).contains(&key))
+    };
+    let table = TABLES.iter().map(|table| format!("[{table}]")).find(|header| holds(header));
+    table.map(|header| format!("under {header}")).or(holds("").then(|| "at the top, before any table".into()))
+}

@@ -1,0 +1,81 @@
+//! What a user reads when a job file is wrong.
+
+use std::path::Path;
+
+use insta::assert_snapshot;
+use stratum_job::Job;
+
+const START: &str = "dataset = \"data\"\nrun = \"runs/first\"\n[model]\n";
+
+fn complaint(rest: &str) -> String {
+    Job::parse(&format!("{START}{rest}"), "job.toml").unwrap_err().0
+}
+
+#[test]
+fn paths_are_relative_to_the_file() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("job.toml");
+    std::fs::write(&path, START).unwrap();
+    let job = Job::load(&path).unwrap();
+    assert_eq!(Path::new(&job.dataset), folder.path().join("data"));
+    assert_eq!(job.run, folder.path().join("runs/first"));
+}
+
+#[test]
+fn a_misspelt_key_gets_its_spelling() {
+    assert_snapshot!(complaint("hiden_channels = 64"), @r#"
+    job.toml, line 4: unknown key `hiden_channels`; did you mean `hidden_channels`?
+        hiden_channels = 64
+    "#);
+    assert_snapshot!(complaint("[trainig]"), @r#"
+    job.toml, line 4: unknown key `trainig`; did you mean `training`?
+        [trainig]
+    "#);
+}
+
+#[test]
+fn a_misplaced_key_gets_its_table() {
+    assert_snapshot!(complaint("epochs = 5"), @r#"
+    job.toml, line 4: unknown key `epochs`; it belongs under [training]
+        epochs = 5
+    "#);
+}
+
+#[test]
+fn a_missing_key_is_named() {
+    assert_snapshot!(Job::parse("run = \"r\"\n[model]", "job.toml").unwrap_err(), @r#"
+    job.toml: `dataset` is missing; add it
+    "#);
+}
+
+#[test]
+fn a_wrong_value_gets_the_right_ones() {
+    assert_snapshot!(complaint("[optimizer]\nkind = \"lion\""), @r#"
+    job.toml, line 5: "lion" is not known; choose from sgd, adam, adamw
+        kind = "lion"
+    "#);
+    assert_snapshot!(complaint("num_layers = -3"), @r#"
+    job.toml, line 4: invalid value: integer `-3`, expected a whole number, 0 or more
+        num_layers = -3
+    "#);
+    assert_snapshot!(complaint("dropout = 1.0"), @r#"
+    job.toml, line 4: `model.dropout` must be at least 0 and below 1
+        dropout = 1.0
+    "#);
+    assert_snapshot!(complaint("[training]\nkeep_epochs = \"most\""), @r#"
+    job.toml, line 5: expected a number of epochs, or "all"
+        keep_epochs = "most"
+    "#);
+}
+
+#[test]
+fn an_impossible_grid_gets_the_numbers() {
+    assert_snapshot!(complaint("[cluster]\nnodes = 4\n[plan]\npartitions = 3\nstages = 2"), @r#"
+    job.toml, line 5: `cluster.nodes` is 4, but a grid of 3 partitions by 2 stages needs 6; raise it, or lower `partitions` or `stages` under [plan]
+        nodes = 4
+    "#);
+    assert_snapshot!(complaint("num_layers = 2\n[plan]\nstages = 9"), @r#"
+    job.toml, line 6: `plan.stages` can be at most 4, one for each graph layer, the encoder and the head; lower it
+        stages = 9
+    "#);
+}

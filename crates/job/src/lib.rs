@@ -9,7 +9,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
-pub use cluster::{ClusterSpec, PlanSpec};
+pub use cluster::{ClusterSpec, PlanSpec, Stash};
 pub use learning::*;
 
 /// A parsed job file. Paths have been resolved against the file's folder.

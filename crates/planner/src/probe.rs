@@ -1,0 +1,81 @@
+//! Measures the machine that this process runs on, in a few hundredths of a second.
+//!
+//! Each rate is the best of many short trials, which a busy machine disturbs least.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use sysinfo::{MemoryRefreshKind, RefreshKind, System};
+
+use crate::resources::Hardware;
+
+/// Taken for a link until someone measures or states it: 10 Gbit/s.
+const ASSUMED_LINK_BYTES_PER_SECOND: f64 = 1.25e9;
+
+/// The share of free memory and disk offered to nodes. The rest is for agents, etcd and saved epochs.
+const OFFERED_SHARE: f64 = 0.9;
+
+impl Hardware {
+    /// Measures this machine, with the disk that holds `folder` or its nearest existing parent.
+    ///
+    /// A link takes two machines to measure, so that rate is a guess for the caller to replace.
+    pub fn probe(folder: &Path) -> Result<Self> {
+        let folder = folder.ancestors().find(|parent| parent.is_dir()).unwrap_or(Path::new("."));
+        let measuring = || format!("measuring the disk of {}", folder.display());
+        let disk = rustix::fs::statvfs(folder).with_context(measuring)?;
+        Ok(Self {
+            cores: std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32),
+            memory_bytes: (available_memory_bytes() as f64 * OFFERED_SHARE) as u64,
+            disk_bytes: ((disk.f_bavail * disk.f_frsize) as f64 * OFFERED_SHARE) as u64,
+            core_flops: core_flops(),
+            disk_bytes_per_second: tempfile::tempfile_in(folder)
+                .and_then(|file| disk_bytes_per_second(&file))
+                .with_context(measuring)?,
+            link_bytes_per_second: ASSUMED_LINK_BYTES_PER_SECOND,
+        })
+    }
+}
+
+/// What the kernel could give us now, within a scheduler's cgroup limit if there is one.
+fn available_memory_bytes() -> u64 {
+    let memory = RefreshKind::nothing().with_memory(MemoryRefreshKind::nothing().with_ram());
+    let system = System::new_with_specifics(memory);
+    let within_cgroup = system.cgroup_limits().map(|limits| limits.total_memory.saturating_sub(limits.rss));
+    system.available_memory().min(within_cgroup.unwrap_or(u64::MAX))
+}
+
+fn least_seconds(trials: usize, mut work: impl FnMut()) -> f64 {
+    let timed = |_| {
+        let start = Instant::now();
+        work();
+        start.elapsed().as_secs_f64()
+    };
+    (0..trials).map(timed).fold(f64::INFINITY, f64::min)
+}
+
+fn core_flops() -> f64 {
+    const SIDE: usize = 256;
+    let (input, mut output) = (vec![0.5; SIDE * SIDE], vec![0.0; SIDE * SIDE]);
+    let seconds = least_seconds(30, || product(SIDE, &input, &mut output));
+    2.0 * SIDE.pow(3) as f64 / seconds
+}
+
+fn product(side: usize, input: &[f32], output: &mut [f32]) {
+    let (a, c, row) = (input.as_ptr(), output.as_mut_ptr(), side as isize);
+    unsafe { matrixmultiply::sgemm(side, side, side, 1.0, a, row, 1, a, row, 1, 0.0, c, row, 1) }
+}
+
+/// Rounded to a power of two, so that noise seldom makes one job's plan differ from run to run.
+fn disk_bytes_per_second(file: &File) -> std::io::Result<f64> {
+    let block = vec![0xa5; 4 << 20];
+    let mut outcome = Ok(());
+    let seconds = least_seconds(3, || {
+        if outcome.is_ok() {
+            outcome = file.write_all_at(&block, 0).and_then(|()| file.sync_data());
+        }
+    });
+    outcome.map(|()| (block.len() as f64 / seconds).log2().round().exp2())
+}

@@ -1,0 +1,133 @@
+//! The machines that a job may use: what was measured, overruled by what the job file states.
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use stratum_job::{ClusterSpec, Job, PlanSpec};
+
+/// Saving needs two machines.
+const DEFAULT_MACHINES: u32 = 2;
+
+/// The most nodes offered on a machine when the job gives their cap but not their number.
+const MOST_DEFAULT_NODES_A_MACHINE: u64 = 16;
+
+/// What a computer has, and how fast it is.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hardware {
+    /// Cores that its nodes share.
+    pub cores: u32,
+    /// Memory that its nodes' budgets must fit together.
+    pub memory_bytes: u64,
+    /// Disk that its nodes' spills must fit together.
+    pub disk_bytes: u64,
+    /// One core's operations a second in dense float32 products.
+    pub core_flops: f64,
+    /// The disk's rate of writing, and of reading.
+    pub disk_bytes_per_second: f64,
+    /// The network link's rate, each way.
+    pub link_bytes_per_second: f64,
+}
+
+impl Hardware {
+    fn overruled_by(self, stated: &ClusterSpec) -> Self {
+        Self {
+            cores: stated.cores.unwrap_or(self.cores),
+            memory_bytes: stated.machine_memory.map_or(self.memory_bytes, |size| size.0),
+            disk_bytes: self.disk_bytes,
+            core_flops: stated.core_gflops.map_or(self.core_flops, |gflops| gflops * 1e9),
+            disk_bytes_per_second: stated.disk_rate.map_or(self.disk_bytes_per_second, |rate| rate.0),
+            link_bytes_per_second: stated.link_rate.map_or(self.link_bytes_per_second, |rate| rate.0),
+        }
+    }
+}
+
+/// A machine that may run nodes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Machine {
+    /// Its name in plans and events.
+    pub name: String,
+    /// The most nodes that it may run.
+    pub nodes: u32,
+    /// What its nodes share.
+    pub hardware: Hardware,
+}
+
+/// Everything that a plan may use.
+///
+/// To replan onto the survivors of a loss, remove the lost machine from `machines` and plan again.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Resources {
+    /// The machines. A plan may leave some of them without nodes.
+    pub machines: Vec<Machine>,
+    /// The hard cap on each node's memory.
+    pub cap_bytes: u64,
+    /// The most that one node may spill, if the job limits it.
+    pub spill_bytes: Option<u64>,
+    /// For emulated machines: the one computer whose cores, memory and disk they all share.
+    pub host: Option<Hardware>,
+}
+
+impl Resources {
+    /// The job's machines, emulated on this host and named `m0`, `m1` and so on.
+    pub fn local(job: &Job) -> Result<Self> {
+        Ok(Self::emulated(job, Hardware::probe(&job.run)?))
+    }
+
+    /// The job's machines, emulated on `host`.
+    pub fn emulated(job: &Job, host: Hardware) -> Self {
+        // Emulated machines talk over loopback, which costs processor time only.
+        let machine = Hardware { link_bytes_per_second: f64::MAX, ..host };
+        let mut resources = Self::deal_nodes(job, numbered(&job.cluster, machine), host.memory_bytes);
+        resources.host = Some(host);
+        resources
+    }
+
+    /// The job's number of separate machines, each like `hardware` except where the job says otherwise.
+    pub fn alike(job: &Job, hardware: Hardware) -> Self {
+        Self::separate(job, numbered(&job.cluster, hardware))
+    }
+
+    /// Separate machines, each with its name and its own probe. The job's nodes are dealt to them evenly.
+    pub fn separate(job: &Job, probed: Vec<(String, Hardware)>) -> Self {
+        let least = probed.iter().map(|(_, hardware)| hardware.overruled_by(&job.cluster).memory_bytes).min();
+        let memory_bytes = least.unwrap_or(0).saturating_mul(probed.len() as u64);
+        Self::deal_nodes(job, probed, memory_bytes)
+    }
+
+    /// How many nodes there may be in all.
+    pub fn nodes(&self) -> u32 {
+        self.machines.iter().map(|machine| machine.nodes).sum()
+    }
+
+    /// Fills in whichever of the number of nodes and their cap is missing, from `memory_bytes` in all.
+    fn deal_nodes(job: &Job, probed: Vec<(String, Hardware)>, memory_bytes: u64) -> Self {
+        let (cluster, count) = (&job.cluster, probed.len().max(1) as u32);
+        let nodes = cluster.nodes.unwrap_or_else(|| {
+            let room = cluster.memory.map_or(1, |cap| memory_bytes / u64::from(count) / cap.0.max(1));
+            let each = room.clamp(1, MOST_DEFAULT_NODES_A_MACHINE) as u32;
+            default_nodes(&job.plan, each * count)
+        });
+        let machine = |(index, (name, hardware)): (u32, (String, Hardware))| Machine {
+            name,
+            nodes: nodes / count + u32::from(index < nodes % count),
+            hardware: hardware.overruled_by(cluster),
+        };
+        Self {
+            machines: (0..).zip(probed).map(machine).collect(),
+            cap_bytes: cluster.memory.map_or(memory_bytes / u64::from(nodes.max(1)), |cap| cap.0),
+            spill_bytes: cluster.disk.map(|size| size.0),
+            host: None,
+        }
+    }
+}
+
+fn numbered(cluster: &ClusterSpec, hardware: Hardware) -> Vec<(String, Hardware)> {
+    (0..cluster.machines.unwrap_or(DEFAULT_MACHINES)).map(|index| (format!("m{index}"), hardware)).collect()
+}
+
+/// Exactly the pinned grid, or else `unpinned` nodes unless what is pinned needs more.
+fn default_nodes(pins: &PlanSpec, unpinned: u32) -> u32 {
+    match (pins.partitions, pins.pinned_stages()) {
+        (Some(partitions), Some(stages)) => partitions.saturating_mul(stages),
+        (partitions, stages) => unpinned.max(partitions.or(stages).unwrap_or(1)),
+    }
+}

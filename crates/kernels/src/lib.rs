@@ -1,0 +1,1 @@
+//! Arithmetic whose bits depend on neither order nor processor.

@@ -1,0 +1,74 @@
+//! The built-in models: an encoder, a stack of one kind of graph layer, and a head.
+
+mod gcn;
+mod gcnii;
+mod sage;
+
+use anyhow::Result;
+use stratum_base::{BadInput, bad_input};
+use stratum_job::ModelSpec;
+
+use crate::builder::Builder;
+use crate::graph::Model;
+use crate::ops::{Op, Value};
+
+/// What a graph layer is given.
+struct Inputs<'a> {
+    spec: &'a ModelSpec,
+    /// The layer's number, from 1.
+    depth: usize,
+    /// The previous layer's result.
+    x: Value,
+    /// The encoder's result.
+    x0: Value,
+}
+
+type Layer = fn(&mut Builder, &Inputs) -> Value;
+
+const LAYERS: [(&str, Layer); 3] = [("gcn", gcn::layer), ("sage", sage::layer), ("gcnii", gcnii::layer)];
+
+impl Model {
+    /// The model that a job asks for, on a dataset with `features` columns and `outputs` labels.
+    pub fn new(spec: &ModelSpec, features: usize, outputs: usize) -> Result<Self> {
+        let model = match LAYERS.iter().find(|(name, _)| *name == spec.kind) {
+            Some(&(_, layer)) => stack(spec, layer, features, outputs),
+            None if spec.kind == "custom" => custom(spec)?,
+            None => {
+                let known = LAYERS.map(|(name, _)| name).join(", ");
+                bad_input!("[model] kind = \"{}\" is unknown: use {known} or custom", spec.kind)
+            }
+        };
+        model.check(features, outputs)?;
+        Ok(model)
+    }
+}
+
+fn stack(spec: &ModelSpec, layer: Layer, features: usize, outputs: usize) -> Model {
+    let mut net = Builder::default();
+    net.begin_layer("encoder");
+    let x = net.push(Op::Features, &[], features);
+    let x = net.dropout(x, spec.dropout);
+    let x = net.linear(x, "", spec.hidden_channels);
+    let x0 = net.relu(x);
+
+    let embedding = (1..=spec.num_layers).fold(x0, |x, depth| {
+        net.begin_layer(&format!("convs.{}", depth - 1));
+        let x = net.dropout(x, spec.dropout);
+        let x = layer(&mut net, &Inputs { spec, depth, x, x0 });
+        net.relu(x)
+    });
+
+    net.begin_layer("head");
+    let x = net.dropout(embedding, spec.dropout);
+    net.linear(x, "", outputs);
+    net.finish(embedding)
+}
+
+fn custom(spec: &ModelSpec) -> Result<Model> {
+    let Some(path) = &spec.graph else {
+        bad_input!("[model] kind = \"custom\" needs `graph`, the file that holds its operations");
+    };
+    let refuse = |error: String| BadInput(format!("[model] graph {}: {error}", path.display()));
+    let text = std::fs::read_to_string(path).map_err(|error| refuse(error.to_string()))?;
+    Ok(serde_json::from_str(&text).map_err(|error| refuse(error.to_string()))?)
+}

@@ -1,0 +1,178 @@
+//! The operations that models and their gradients are made of.
+//!
+//! Every value has one row for each vertex. All operations but [`Op::Aggregate`] compute a row from the
+//! same row of their inputs, so they can run on any machine, in any company, with the same result.
+
+use serde::{Deserialize, Serialize};
+
+/// The result of an operation, named by the operation's position in its graph.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Value(pub usize);
+
+/// A position in [`Model::parameters`](crate::Model::parameters).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Param(pub usize);
+
+/// A function of one number.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Unary {
+    /// `e^x`
+    Exp,
+    /// The natural logarithm.
+    Log,
+    /// The hyperbolic tangent.
+    Tanh,
+    /// `1 / (1 + e^-x)`
+    Sigmoid,
+    /// `1 / sqrt(x)`
+    Rsqrt,
+    /// `1 / x`
+    Reciprocal,
+    /// `x + constant`
+    Shift(f32),
+    /// `max(x, constant)`
+    AtLeast(f32),
+}
+
+/// One of a vertex's edge counts, with repeated edges counted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Degree {
+    /// Edges that end at it, loops included.
+    In,
+    /// Edges that start at it, loops included.
+    Out,
+    /// Its self loops.
+    Loops,
+}
+
+/// What an aggregation does about self loops.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Loops {
+    /// They are edges like any other.
+    #[default]
+    Keep,
+    /// They are ignored.
+    Drop,
+    /// They are replaced by exactly one on every vertex, of weight 1 and of every type.
+    One,
+}
+
+/// Which edges an aggregation follows, and how it weighs them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Edges {
+    /// Whether rows flow from an edge's target to its source, as gradients do.
+    pub reversed: bool,
+    /// What to do about self loops.
+    pub loops: Loops,
+    /// Whether each row is multiplied by the dataset's `edge_weight`.
+    pub weighted: bool,
+    /// Follows only edges of this type.
+    pub edge_type: Option<u16>,
+}
+
+/// An operation. Its inputs and its width are in its [`Node`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Op {
+    /// The dataset's features.
+    Features,
+    /// One column holding a degree.
+    Degree(Degree),
+    /// The same number everywhere.
+    Constant(f32),
+    /// `x W`, or `x Wᵀ` if `transposed`, which is how `torch.nn.Linear` stores it.
+    MatMul {
+        /// The matrix `W`.
+        weight: Param,
+        /// Whether `W` is stored as `[out, in]`.
+        transposed: bool,
+    },
+    /// `x + b`, for a learned row `b`.
+    Bias(Param),
+    /// `x * g`, for a learned row `g`.
+    Gain(Param),
+    /// The sum of the inputs, each times its factor, added from left to right.
+    Combine(Vec<f32>),
+    /// `a * b`. A narrower `b` has one column for each equal group of `a`'s.
+    Multiply,
+    /// A function of each entry.
+    Map(Unary),
+    /// Sums equal groups of adjacent columns.
+    GroupSum,
+    /// Repeats each column to fill a group: the transpose of [`Op::GroupSum`].
+    Spread,
+    /// The columns from this one on.
+    Slice(usize),
+    /// Zeros, with the input placed from this column on: the transpose of [`Op::Slice`].
+    Pad(usize),
+    /// One bit for each entry, clear where it is zero or less. Stashing this costs 1/32 of a matrix.
+    Positive,
+    /// `x` where the bit of an [`Op::Positive`] is set, and this slope times `x` elsewhere.
+    Gate(f32),
+    /// Dropout. Operations with equal keys drop the same entries.
+    Dropout {
+        /// The chance that an entry is zeroed.
+        chance: f32,
+        /// Tells this dropout from the model's others.
+        key: u64,
+    },
+    /// The input, with no gradient flowing back.
+    Detach,
+    /// One column holding the row's greatest magnitude.
+    Peak,
+    /// The sum of the input's rows over each vertex's neighbours.
+    Aggregate(Edges),
+    /// The gradient of the batch's loss with respect to the input, which is the model's output.
+    LossGradient,
+    /// Has no result. Adds `xᵀ dy`, summed over vertices, to a matrix's gradient.
+    MatrixGradient {
+        /// The matrix.
+        weight: Param,
+        /// Whether it is stored as `[out, in]`.
+        transposed: bool,
+    },
+    /// Has no result. Adds the input, summed over vertices, to a learned row's gradient.
+    RowGradient(Param),
+}
+
+impl Op {
+    /// The parameter that this operation reads.
+    pub fn parameter(&self) -> Option<Param> {
+        match *self {
+            Op::MatMul { weight: param, .. } | Op::Bias(param) | Op::Gain(param) => Some(param),
+            _ => None,
+        }
+    }
+
+    /// The parameter whose gradient this operation adds to.
+    pub fn gradient_of(&self) -> Option<Param> {
+        match *self {
+            Op::MatrixGradient { weight: param, .. } | Op::RowGradient(param) => Some(param),
+            _ => None,
+        }
+    }
+
+    /// Whether a row of the result needs other vertices' rows.
+    pub fn crosses_edges(&self) -> bool {
+        matches!(self, Op::Aggregate(_))
+    }
+}
+
+/// An operation in its place in a graph.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Node {
+    /// What it computes.
+    pub op: Op,
+    /// Results of earlier nodes.
+    #[serde(default)]
+    pub inputs: Vec<Value>,
+    /// The 32-bit words in a row of the result.
+    pub width: usize,
+    /// The layer that it belongs to: 0 is the encoder and the last is the head.
+    pub layer: usize,
+}

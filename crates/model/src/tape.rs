@@ -1,0 +1,180 @@
+//! Reverse-mode differentiation, done once, on the graph.
+//!
+//! The gradient is written in the same operations as the model. The order of every addition is fixed
+//! here, before any plan exists, so a value that crosses stages is summed alike wherever they are cut.
+
+use crate::graph::Model;
+use crate::ops::{Edges, Node, Op, Unary, Value};
+
+/// One batch as a straight line of operations: the model's, then its gradient's.
+#[derive(Clone, Debug)]
+pub struct Tape {
+    /// The model's nodes, unchanged, and then the backward ones, from the last layer to the first.
+    pub nodes: Vec<Node>,
+    /// How many of them are the model's.
+    pub forward: usize,
+}
+
+impl Tape {
+    /// Differentiates `model`.
+    pub fn new(model: &Model) -> Self {
+        let forward = model.nodes.len();
+        let mut learned = Vec::with_capacity(forward);
+        for node in &model.nodes {
+            let passes = !matches!(node.op, Op::Positive | Op::Peak | Op::Detach);
+            let inherits = passes && node.inputs.iter().any(|input| learned[input.0]);
+            learned.push(inherits || node.op.parameter().is_some());
+        }
+        let mut writer = Writer {
+            nodes: model.nodes.clone(),
+            learned,
+            terms: vec![Vec::new(); forward],
+            layer: model.layers() - 1,
+        };
+        let seed = writer.apply(Op::LossGradient, &[model.output()]);
+        writer.contribute(model.output(), |_| seed);
+        for (index, node) in model.nodes.iter().enumerate().rev() {
+            if node.layer != writer.layer {
+                writer.settle();
+                writer.layer = node.layer;
+            }
+            if let Some(gradient) = writer.gradient(Value(index)) {
+                writer.differentiate(Value(index), node, gradient);
+            }
+        }
+        Self { nodes: writer.nodes, forward }
+    }
+}
+
+struct Writer {
+    nodes: Vec<Node>,
+    /// Whether each forward value depends on a parameter.
+    learned: Vec<bool>,
+    /// Each forward value's gradient so far, as a weighted sum that is not yet computed.
+    terms: Vec<Vec<(f32, Value)>>,
+    layer: usize,
+}
+
+impl Writer {
+    fn push(&mut self, op: Op, inputs: &[Value], width: usize) -> Value {
+        self.nodes.push(Node { op, inputs: inputs.to_vec(), width, layer: self.layer });
+        Value(self.nodes.len() - 1)
+    }
+
+    fn apply(&mut self, op: Op, inputs: &[Value]) -> Value {
+        self.push(op, inputs, self.width(inputs[0]))
+    }
+
+    fn width(&self, x: Value) -> usize {
+        self.nodes[x.0].width
+    }
+
+    fn contribute(&mut self, to: Value, term: impl FnOnce(&mut Self) -> Value) {
+        self.contribute_scaled(to, 1.0, term);
+    }
+
+    fn contribute_scaled(&mut self, to: Value, factor: f32, term: impl FnOnce(&mut Self) -> Value) {
+        if self.learned[to.0] {
+            let term = term(self);
+            self.terms[to.0].push((factor, term));
+        }
+    }
+
+    /// Computes the sum of what has been contributed to `of`, and forgets the terms.
+    fn gradient(&mut self, of: Value) -> Option<Value> {
+        let (factors, inputs): (Vec<_>, Vec<_>) = std::mem::take(&mut self.terms[of.0]).into_iter().unzip();
+        match factors[..] {
+            [] => None,
+            [1.0] => Some(inputs[0]),
+            _ => Some(self.apply(Op::Combine(factors), &inputs)),
+        }
+    }
+
+    /// Adds up every unfinished sum, so that each holds one matrix through an exchange or a hand-off.
+    fn settle(&mut self) {
+        for index in 0..self.terms.len() {
+            if self.terms[index].len() > 1 {
+                self.terms[index] = Vec::from_iter(self.gradient(Value(index)).map(|sum| (1.0, sum)));
+            }
+        }
+    }
+
+    /// Passes `dy`, the gradient of `y`, on to the inputs and the parameter of `y`'s node.
+    fn differentiate(&mut self, y: Value, node: &Node, dy: Value) {
+        let Some(&x) = node.inputs.first() else { return };
+        let width = self.width(x);
+        match node.op {
+            Op::MatMul { weight, transposed } => {
+                self.push(Op::MatrixGradient { weight, transposed }, &[x, dy], 0);
+                self.contribute(x, |w| w.push(Op::MatMul { weight, transposed: !transposed }, &[dy], width));
+            }
+            Op::Bias(row) => {
+                self.push(Op::RowGradient(row), &[dy], 0);
+                self.contribute(x, |_| dy);
+            }
+            Op::Gain(row) => {
+                let product = self.apply(Op::Multiply, &[dy, x]);
+                self.push(Op::RowGradient(row), &[product], 0);
+                self.contribute(x, |w| w.apply(Op::Gain(row), &[dy]));
+            }
+            Op::Combine(ref factors) => {
+                for (&factor, &input) in factors.iter().zip(&node.inputs) {
+                    self.contribute_scaled(input, factor, |_| dy);
+                }
+            }
+            Op::Multiply => {
+                let b = node.inputs[1];
+                self.contribute(b, |w| match w.apply(Op::Multiply, &[dy, x]) {
+                    product if w.width(b) == width => product,
+                    product => w.push(Op::GroupSum, &[product], w.width(b)),
+                });
+                self.contribute(x, |w| w.apply(Op::Multiply, &[dy, b]));
+            }
+            Op::Map(function) => self.contribute(x, |w| w.chain(function, x, y, dy)),
+            Op::GroupSum => self.contribute(x, |w| w.push(Op::Spread, &[dy], width)),
+            Op::Spread => self.contribute(x, |w| w.push(Op::GroupSum, &[dy], width)),
+            Op::Slice(start) => self.contribute(x, |w| w.push(Op::Pad(start), &[dy], width)),
+            Op::Pad(start) => self.contribute(x, |w| w.push(Op::Slice(start), &[dy], width)),
+            Op::Gate(slope) => self.contribute(x, |w| w.apply(Op::Gate(slope), &[dy, node.inputs[1]])),
+            Op::Dropout { .. } => self.contribute(x, |w| w.apply(node.op.clone(), &[dy])),
+            Op::Aggregate(edges) => {
+                self.settle();
+                let back = Edges { reversed: !edges.reversed, ..edges };
+                self.contribute(x, |w| w.apply(Op::Aggregate(back), &[dy]));
+            }
+            _ => unreachable!("no gradient reaches {:?}", node.op),
+        }
+    }
+
+    /// `dy` times the derivative of `y = function(x)`.
+    fn chain(&mut self, function: Unary, x: Value, y: Value, dy: Value) -> Value {
+        let times = |w: &mut Self, a, b| w.apply(Op::Multiply, &[a, b]);
+        match function {
+            Unary::Shift(_) => dy,
+            Unary::Exp => times(self, dy, y),
+            Unary::Log => {
+                let slope = self.apply(Op::Map(Unary::Reciprocal), &[x]);
+                times(self, dy, slope)
+            }
+            Unary::AtLeast(floor) => {
+                let excess = self.apply(Op::Map(Unary::Shift(-floor)), &[x]);
+                let above = self.push(Op::Positive, &[excess], self.width(x).div_ceil(32));
+                self.apply(Op::Gate(0.0), &[dy, above])
+            }
+            // The other derivatives are polynomials in `y`.
+            Unary::Tanh | Unary::Sigmoid | Unary::Rsqrt | Unary::Reciprocal => {
+                let first = times(self, dy, y);
+                let second = times(self, first, y);
+                match function {
+                    Unary::Tanh => self.apply(Op::Combine(vec![1.0, -1.0]), &[dy, second]),
+                    Unary::Sigmoid => self.apply(Op::Combine(vec![1.0, -1.0]), &[first, second]),
+                    Unary::Reciprocal => self.apply(Op::Combine(vec![-1.0]), &[second]),
+                    _ => {
+                        let third = times(self, second, y);
+                        self.apply(Op::Combine(vec![-0.5]), &[third])
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! What a node and its agent say to each other, as JSON lines on the node's stdin and stdout.
+//!
+//! The first line in is a [`Setup`], and the rest are [`Order`]s. The node exits when its stdin closes.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+use std::ops::Range;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+use stratum_base::NodeId;
+use stratum_job::{OptimizerSpec, TrainingSpec};
+use stratum_model::Model;
+use stratum_plan::Plan;
+
+/// How many finished epochs the nodes may be ahead of the last saved one.
+pub const UNSAVED_EPOCHS: u64 = 4;
+
+/// All that stays the same for a node's life.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Setup {
+    /// Which cell of the plan this is.
+    pub node: NodeId,
+    /// The plan.
+    pub plan: Plan,
+    /// The whole model.
+    pub model: Model,
+    /// The job's optimizer.
+    pub optimizer: OptimizerSpec,
+    /// The job's training options.
+    pub training: TrainingSpec,
+    /// The dataset, or a partial copy that has this node's tiles.
+    pub dataset: PathBuf,
+    /// A folder of this machine for shards, predictions and spilled rows. The agent removes what it takes.
+    pub outbox: PathBuf,
+    /// The folder with the run's credentials.
+    pub credentials: PathBuf,
+    /// Whether links to other machines are encrypted.
+    pub tls: bool,
+    /// The address to listen on.
+    pub listen: IpAddr,
+    /// The ports to try, or none to let the kernel choose.
+    pub ports: Option<Range<u16>>,
+}
+
+/// What a generation is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Task {
+    /// Trains up to the job's last epoch.
+    Train,
+    /// Writes every vertex's output, or its embedding.
+    Predict {
+        /// Whether to stop before the head.
+        embeddings: bool,
+    },
+}
+
+/// The beginning of a generation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Start {
+    /// Links from any other generation are refused.
+    pub generation: u64,
+    /// Every node's address, by [`NodeId`].
+    pub peers: Vec<SocketAddr>,
+    /// The saved epoch to start from.
+    pub epoch: u64,
+    /// Files of that epoch, written on any grid, that between them hold this stage's layers.
+    pub shards: Vec<PathBuf>,
+    /// What to do.
+    pub task: Task,
+}
+
+/// From the agent to the node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Order {
+    /// Abandons any generation under way, and begins this one.
+    Start(Start),
+    /// Abandons the generation under way. Tiles stay loaded.
+    Halt,
+    /// This epoch is saved, so training may run [`UNSAVED_EPOCHS`] beyond it.
+    Saved(u64),
+}
+
+/// How well an epoch's newest weights do, without dropout. A split with no vertices has no numbers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Scores {
+    /// The mean loss of the validation vertices.
+    pub val_loss: Option<f64>,
+    /// The job's metric on them.
+    pub val_score: Option<f64>,
+    /// The job's metric on the test vertices.
+    pub test_score: Option<f64>,
+}
+
+/// Something that a node spent time on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Span {
+    /// Such as `forward`, `backward`, `exchange` or `wait`.
+    pub name: String,
+    /// The batch that it was for.
+    pub batch: u64,
+    /// When it began, in microseconds of Unix time.
+    pub start_us: u64,
+    /// How long it took.
+    pub duration_us: u64,
+}
+
+/// A node vouches for its part of an epoch. Each node sends these in order.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EpochDone {
+    /// The generation that computed it.
+    pub generation: u64,
+    /// The epoch.
+    pub epoch: u64,
+    /// Of the stage's weights and optimizer state: equal in all replicas, and to the shard's digest.
+    pub digest: u64,
+    /// The stage's shard, written but not synced, if this node is its writer.
+    pub shard: Option<PathBuf>,
+    /// The epoch's training loss, from the last stage.
+    pub loss: Option<f64>,
+    /// From the last stage, if the epoch was evaluated.
+    pub scores: Option<Scores>,
+    /// Bytes sent to other nodes since the last report, by the machine that they went to.
+    pub bytes_sent: BTreeMap<u32, u64>,
+    /// The largest resident size so far, as the kernel reports it.
+    pub peak_bytes: u64,
+    /// The most versions by which weights that a layer used were behind its batch.
+    pub oldest_version_age: u64,
+    /// The seconds spent on each kind of [`Span`] since the last report.
+    pub seconds: BTreeMap<String, f64>,
+    /// The spans themselves, if the job asks for a trace.
+    pub spans: Vec<Span>,
+}
+
+/// Why a node gave up on a generation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FaultKind {
+    /// The link with this node broke, fell silent or delivered a bad frame.
+    Link(NodeId),
+    /// A loss or gradient is not finite. Trying again would give the same.
+    Diverged,
+    /// Data on this machine failed a check: in memory, spilled, in a shard or in the dataset.
+    Corrupt,
+    /// Anything else, such as a full disk.
+    Other,
+}
+
+/// From the node to the agent.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Report {
+    /// Sent twice a second from the first moment, however busy the node is.
+    Heartbeat,
+    /// The tiles are loaded, the budget is allocated, and the node listens here.
+    Ready(SocketAddr),
+    /// The node has its weights and all its links.
+    Running {
+        /// The generation.
+        generation: u64,
+    },
+    /// See [`EpochDone`].
+    Epoch(EpochDone),
+    /// A prediction is complete.
+    Predicted {
+        /// The generation.
+        generation: u64,
+        /// From the stage that computes them: for each owned vertex, its original id as a `u32` and then
+        /// its row as `f32`s, all little-endian.
+        rows: Option<PathBuf>,
+    },
+    /// The node has left the generation and awaits orders. With no generation, it could not load and exits.
+    Fault {
+        /// The generation.
+        generation: Option<u64>,
+        /// What kind of trouble it was.
+        kind: FaultKind,
+        /// The trouble, for the user.
+        reason: String,
+    },
+}

@@ -1,0 +1,3 @@
+//! A node: the process that runs one cell of a plan.
+
+pub mod control;

@@ -1,0 +1,107 @@
+//! A plan: which node holds which vertices and which layers.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use stratum_base::{NodeId, Partition, Stage};
+
+/// What a layer does with the activations that its backward pass needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Stash {
+    /// Holds them in memory.
+    Keep,
+    /// Computes them again, exchanges included, from the nearest earlier layer that has its own.
+    Recompute,
+    /// Writes them to disk.
+    Spill,
+}
+
+/// One partition's share of an aggregation in one direction.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Flow {
+    /// Edges summed here for vertices owned here, self loops included.
+    pub local_edges: u64,
+    /// Edges summed here for other partitions' vertices.
+    pub remote_edges: u64,
+    /// Partial sums sent.
+    pub rows_out: u64,
+    /// Those of them with over 63 terms, which take 8 bytes a column.
+    pub wide_rows_out: u64,
+    /// Partial sums received.
+    pub rows_in: u64,
+    /// Those of them with over 63 terms.
+    pub wide_rows_in: u64,
+}
+
+/// The size of one partition. A node refuses to load more than its plan counted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counts {
+    /// Tiles owned.
+    pub tiles: u64,
+    /// Other partitions' hubs that are mirrored here.
+    pub mirrors: u64,
+    /// Mirrors of this partition's hubs that others keep.
+    pub mirrored: u64,
+    /// Sums along the edges.
+    pub forward: Flow,
+    /// Sums against the edges.
+    pub backward: Flow,
+}
+
+/// Where a node runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cell {
+    /// The machine's position among those that the planner was given.
+    pub machine: u32,
+    /// How many cores it may keep busy.
+    pub threads: usize,
+}
+
+/// A grid of partitions by stages, with a node in each cell.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    /// The partition that owns each tile.
+    pub owners: Vec<Partition>,
+    /// Vertices with more edges than this, in and out together, are split.
+    pub hub_degree: u64,
+    /// How many such vertices there are.
+    pub hubs: u64,
+    /// The most edges that any tile has in one direction.
+    pub largest_tile_edges: u64,
+    /// Each partition's size.
+    pub counts: Vec<Counts>,
+    /// Each stage's layers. Together they run from the encoder, 0, to the head.
+    pub layers: Vec<Range<usize>>,
+    /// Each layer's way of stashing.
+    pub stash: Vec<Stash>,
+    /// Each node's place, by [`NodeId`].
+    pub cells: Vec<Cell>,
+}
+
+impl Plan {
+    /// How many partitions there are.
+    pub fn partitions(&self) -> u32 {
+        self.counts.len() as u32
+    }
+
+    /// How many stages there are.
+    pub fn stages(&self) -> u32 {
+        self.layers.len() as u32
+    }
+
+    /// The node in a cell.
+    pub fn node(&self, partition: Partition, stage: Stage) -> NodeId {
+        NodeId(partition.0 * self.stages() + stage.0)
+    }
+
+    /// The cell of a node.
+    pub fn cell_of(&self, node: NodeId) -> (Partition, Stage) {
+        (Partition(node.0 / self.stages()), Stage(node.0 % self.stages()))
+    }
+
+    /// The replica of a stage that writes its shard of each epoch.
+    pub fn shard_writer(&self, stage: Stage) -> NodeId {
+        self.node(Partition(stage.0 % self.partitions()), stage)
+    }
+}

@@ -1,0 +1,144 @@
+//! TLS 1.3 with certificates at both ends, usable by one sending and one receiving thread at once.
+
+use std::io::{self, Read, Write};
+use std::net::TcpStream;
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use anyhow::Result;
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::{ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection};
+
+use crate::{PemFiles, SERVER_NAME};
+
+/// How much is encrypted, or read from the socket, at a time.
+const BATCH_BYTES: usize = 64 << 10;
+
+/// A batch on its way in, one on its way out, rustls's copy of that, and its records in progress.
+pub(crate) const MEMORY_BYTES: u64 = 4 * BATCH_BYTES as u64;
+
+/// A run's TLS settings for both ends.
+pub(crate) struct TlsConfigs {
+    client: Arc<ClientConfig>,
+    server: Arc<ServerConfig>,
+}
+
+impl TlsConfigs {
+    pub fn load(files: &PemFiles) -> Result<Self> {
+        let mut roots = RootCertStore::empty();
+        roots.add(CertificateDer::from_pem_file(&files.ca)?)?;
+        let roots = Arc::new(roots);
+        let chain = vec![CertificateDer::from_pem_file(&files.cert)?];
+        let key = PrivateKeyDer::from_pem_file(&files.key)?;
+        let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
+        #[allow(deprecated, reason = "the successor, aws-lc, is a far longer build")]
+        let provider = Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() });
+
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(chain.clone(), key.clone_key())?;
+        client.resumption = rustls::client::Resumption::disabled();
+        let mut server = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
+            .with_single_cert(chain, key)?;
+        // Unread tickets would make a sender's close a reset, which discards its last frames.
+        server.send_tls13_tickets = 0;
+        server.session_storage = Arc::new(NoServerSessionStorage {});
+        Ok(Self { client: Arc::new(client), server: Arc::new(server) })
+    }
+
+    pub fn client(&self) -> io::Result<Connection> {
+        let name = SERVER_NAME.try_into().map_err(io::Error::other)?;
+        Ok(ClientConnection::new(self.client.clone(), name).map_err(io::Error::other)?.into())
+    }
+
+    pub fn server(&self) -> io::Result<Connection> {
+        Ok(ServerConnection::new(self.server.clone()).map_err(io::Error::other)?.into())
+    }
+}
+
+/// Drives TLS's own handshake to its end, or until a non-blocking `socket` would block.
+pub(crate) fn finish_handshake(connection: &mut Connection, mut socket: &TcpStream) -> io::Result<()> {
+    while connection.is_handshaking() || connection.wants_write() {
+        connection.complete_io(&mut socket)?;
+    }
+    Ok(())
+}
+
+/// An established session. `connection` is never held while waiting on the socket.
+pub(crate) struct Session {
+    socket: Arc<TcpStream>,
+    connection: Mutex<Connection>,
+    outgoing: Mutex<Vec<u8>>,
+    incoming: Mutex<(Box<[u8]>, Range<usize>)>,
+}
+
+impl Session {
+    pub fn new(socket: Arc<TcpStream>, mut connection: Connection) -> Self {
+        connection.set_buffer_limit(Some(BATCH_BYTES));
+        Self {
+            socket,
+            connection: Mutex::new(connection),
+            outgoing: Mutex::new(Vec::with_capacity(BATCH_BYTES + BATCH_BYTES / 64)),
+            incoming: Mutex::new((vec![0; BATCH_BYTES].into(), 0..0)),
+        }
+    }
+}
+
+impl Write for &Session {
+    fn write_vectored(&mut self, plain: &[io::IoSlice<'_>]) -> io::Result<usize> {
+        let mut outgoing = lock(&self.outgoing);
+        outgoing.clear();
+        let mut connection = lock(&self.connection);
+        let taken = connection.writer().write_vectored(plain)?;
+        while connection.wants_write() {
+            connection.write_tls(&mut *outgoing)?;
+        }
+        drop(connection);
+        (&*self.socket).write_all(&outgoing)?;
+        Ok(taken)
+    }
+
+    fn write(&mut self, plain: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[io::IoSlice::new(plain)])
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Read for &Session {
+    fn read(&mut self, plain: &mut [u8]) -> io::Result<usize> {
+        let (buffer, unread) = &mut *lock(&self.incoming);
+        loop {
+            let mut connection = lock(&self.connection);
+            match connection.reader().read(plain) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                outcome => return outcome,
+            }
+            if unread.start < unread.end {
+                unread.start += connection.read_tls(&mut &buffer[unread.clone()])?;
+                connection
+                    .process_new_packets()
+                    .map_err(|e| io::Error::new(io::ErrorKind::InvalidData, e))?;
+            } else {
+                drop(connection);
+                match (&*self.socket).read(buffer)? {
+                    0 => return Ok(0),
+                    received => *unread = 0..received,
+                }
+            }
+        }
+    }
+}
+
+/// Locks a link's state, which a panic elsewhere leaves no worse than a failed call does.
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+}

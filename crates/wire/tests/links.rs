@@ -1,0 +1,141 @@
+//! Links over real sockets, plain and encrypted.
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::{Ipv4Addr, TcpStream};
+use std::os::unix::fs::PermissionsExt;
+use std::thread;
+use std::time::Duration;
+
+use stratum_wire::{Credentials, Link, Listener, Security};
+
+const PATIENCE: Duration = Duration::from_secs(20);
+
+fn security(tls: bool) -> Security {
+    let dir = tempfile::tempdir().unwrap();
+    Security { credentials: Credentials::create(&dir.path().join("credentials")).unwrap(), tls }
+}
+
+fn listen(security: &Security) -> Listener {
+    Listener::bind((Ipv4Addr::LOCALHOST, 0).into(), security.clone()).unwrap()
+}
+
+fn join(listener: &Listener, security: &Security) -> (Link, Link) {
+    thread::scope(|scope| {
+        let caller =
+            scope.spawn(|| Link::connect(listener.local_addr(), security, b"it is I", PATIENCE).unwrap());
+        let (accepted, greeting) = listener.accept(PATIENCE).unwrap().unwrap();
+        assert_eq!(greeting, b"it is I");
+        (caller.join().unwrap(), accepted)
+    })
+}
+
+fn pairs() -> [(Link, Link); 2] {
+    [false, true].map(security).map(|security| join(&listen(&security), &security))
+}
+
+#[test]
+fn frames_go_both_ways_at_once() {
+    let payloads =
+        [0, 1, 65_536, 20_000_000, 3].map(|length| Vec::from_iter((0..length).map(|i| (i % 251) as u8)));
+    for (left, right) in pairs() {
+        thread::scope(|scope| {
+            for link in [&left, &right] {
+                scope.spawn(|| payloads.iter().for_each(|payload| link.send(u64::MAX - 1, payload).unwrap()));
+                scope.spawn(|| {
+                    for payload in &payloads {
+                        assert!(link.recv_vec(payload.len()).unwrap() == (u64::MAX - 1, payload.clone()));
+                    }
+                });
+            }
+        });
+    }
+}
+
+#[test]
+fn the_last_frame_outlives_its_sender() {
+    for (left, right) in pairs() {
+        let _watch = left.watch();
+        left.send(1, b"bye").unwrap();
+        drop(left);
+        assert_eq!(right.recv(&mut [0; 8]).unwrap(), (1, 3));
+        assert_eq!(right.recv(&mut [0; 8]).unwrap_err().kind(), ErrorKind::UnexpectedEof);
+    }
+}
+
+#[test]
+fn a_peer_that_does_not_read_is_not_silent_and_closing_unblocks() {
+    for (left, _right) in pairs() {
+        thread::scope(|scope| {
+            let sender = scope.spawn(|| left.send(0, &vec![0; 64 << 20]));
+            let receiver = scope.spawn(|| left.recv(&mut []));
+            thread::sleep(Duration::from_secs(3));
+            let silence = left.watch().silent_for();
+            left.watch().close();
+            assert_eq!(silence, Duration::ZERO);
+            assert!(sender.join().unwrap().is_err() && receiver.join().unwrap().is_err());
+        });
+    }
+}
+
+#[test]
+fn other_credentials_or_another_setting_are_turned_away() {
+    let ours = security(true);
+    let listener = listen(&ours);
+    for theirs in [security(true), Security { tls: false, ..ours.clone() }] {
+        thread::scope(|scope| {
+            let caller = scope.spawn(|| Link::connect(listener.local_addr(), &theirs, b"", PATIENCE).err());
+            while !caller.is_finished() {
+                assert!(listener.accept(Duration::from_millis(10)).unwrap().is_none());
+            }
+            assert_eq!(caller.join().unwrap().unwrap().kind(), ErrorKind::ConnectionAborted);
+        });
+    }
+}
+
+#[test]
+fn strangers_learn_nothing_and_hold_up_nobody() {
+    let security = security(false);
+    let listener = listen(&security);
+    let mut strangers = Vec::from_iter((0..400).map(|_| TcpStream::connect(listener.local_addr()).unwrap()));
+    for (number, stranger) in strangers.iter_mut().enumerate() {
+        stranger.write_all(&vec![number as u8; number % 100]).unwrap();
+    }
+    join(&listener, &security);
+    drop(listener);
+    assert!(strangers.iter_mut().all(|stranger| stranger.read(&mut [0]).unwrap_or(0) == 0));
+}
+
+#[test]
+fn a_crowd_of_callers_all_get_in() {
+    let security = security(true);
+    let listener = listen(&security);
+    thread::scope(|scope| {
+        for _ in 0..200 {
+            scope.spawn(|| Link::connect(listener.local_addr(), &security, b"", PATIENCE).unwrap());
+        }
+        (0..200).for_each(|_| drop(listener.accept(PATIENCE).unwrap().unwrap()));
+    });
+}
+
+#[test]
+fn a_taken_port_is_passed_over() {
+    let security = security(false);
+    let first = listen(&security);
+    let (ip, port) = (first.local_addr().ip(), first.local_addr().port());
+    assert!(Listener::bind_within(ip, port..=u16::MAX, security.clone()).unwrap().local_addr().port() > port);
+    assert_eq!(Listener::bind_within(ip, port..=port, security).err().unwrap().kind(), ErrorKind::AddrInUse);
+}
+
+#[test]
+fn credentials_are_private_and_made_once() {
+    let dir = tempfile::tempdir().unwrap();
+    let [made, again] = [(); 2].map(|()| Credentials::create(&dir.path().join("made")).unwrap());
+    let copy = again.copy_to(&dir.path().join("copy")).unwrap();
+    for folder in [made.dir(), copy.dir()] {
+        let files = folder.read_dir().unwrap().map(|entry| entry.unwrap().path());
+        for path in files.chain([folder.to_owned()]) {
+            assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{path:?}");
+        }
+    }
+    join(&listen(&Security { credentials: made, tls: true }), &Security { credentials: copy, tls: true });
+}

@@ -1,0 +1,42 @@
+# Needs Python 3.11+, Rust and make. Everything else goes into .venv/, target/ and build/.
+
+PYTHON ?= python3
+VENV ?= .venv
+BIN := $(abspath $(VENV))/bin
+export PATH := $(BIN):$(PATH)
+
+SOURCES := $(shell find crates etcd -type f -not -name '*.pyc') Cargo.toml Cargo.lock pyproject.toml
+
+.PHONY: all demo test lint clean
+.NOTPARALLEL:
+
+all: $(BIN)/stratum
+
+demo: $(BIN)/stratum
+	@examples/demo/run.sh
+
+test: lint $(BIN)/stratum
+	cargo test --workspace --quiet
+	STRATUM_BIN=$(BIN)/stratum $(BIN)/pytest -n auto --dist worksteal --durations 10
+
+lint: $(VENV)/test.installed
+	cargo fmt --all --check
+	cargo clippy --workspace --all-targets --quiet -- -D warnings
+	$(BIN)/ruff format --check
+	$(BIN)/ruff check
+	$(BIN)/mypy
+
+clean:
+	rm -rf $(VENV) build target
+
+$(BIN)/stratum: $(VENV)/build.installed $(SOURCES)
+	@echo "Building stratum and etcd. The first time takes a few minutes."
+	$(BIN)/pip install --quiet --no-build-isolation --no-deps --editable .
+
+$(VENV)/%.installed: requirements/%.txt | $(BIN)/pip
+	$(BIN)/pip install --quiet -r requirements/build.txt -r $<
+	@touch $@
+
+$(BIN)/pip:
+	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) and "Stratum needs Python 3.11 or later: make PYTHON=python3.11")'
+	$(PYTHON) -m venv $(VENV)

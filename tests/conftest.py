@@ -1,0 +1,43 @@
+"""Fixtures for every test. Their tools are in `harness.py`, and the graphs in `graphs.py`."""
+
+import os
+import shutil
+import sys
+from pathlib import Path
+
+import pytest
+
+pytest.register_assert_rewrite("harness")
+
+from harness import Lab  # noqa: E402
+
+
+def pytest_xdist_auto_num_workers() -> int:
+    """A test is a whole cluster, so it gets several cores."""
+    return max(2, len(os.sched_getaffinity(0)) // 3)
+
+
+@pytest.fixture(scope="session")
+def binary() -> Path:
+    """The `stratum` under test: STRATUM_BIN, or the one installed beside this Python."""
+    found = os.environ.get("STRATUM_BIN") or shutil.which(
+        "stratum", path=Path(sys.executable).parent
+    )
+    assert found, "run `make` first, or set STRATUM_BIN"
+    return Path(found).absolute()
+
+
+@pytest.fixture
+def lab(binary, tmp_path):
+    """A folder to work in. Whatever was started there is killed when the test ends."""
+    lab = Lab(binary, tmp_path)
+    yield lab
+    lab.close()
+
+
+@pytest.fixture(scope="session")
+def datasets() -> Path:
+    """The folder with cora.npz, pubmed.npz and ppi_biogrid.npz."""
+    if "STRATUM_DATASETS" not in os.environ:
+        pytest.skip("STRATUM_DATASETS does not name the folder of real graphs")
+    return Path(os.environ["STRATUM_DATASETS"]).absolute()

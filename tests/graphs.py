@@ -1,0 +1,97 @@
+"""Small graphs, each awkward in its own way, as the arrays that `Dataset.from_arrays` takes."""
+
+from collections.abc import Callable
+
+import numpy as np
+
+Graph = dict[str, np.ndarray]
+
+FEATURES = 13
+CLASSES = 5
+EDGE_TYPES = 3
+
+
+def directed(vertices: int = 400, edges: int = 2400) -> Graph:
+    """A directed power-law graph whose labels can be learnt from the features."""
+    random = np.random.default_rng(0)
+    popularity = 1 / np.arange(1, vertices + 1) ** 0.7
+    ends = random.choice(vertices, (2, edges), p=popularity / popularity.sum())
+    x = random.normal(size=(vertices, FEATURES)).astype(np.float32)
+    split = random.random(vertices)
+    return {
+        "edge_index": np.stack([ends[0], random.permutation(vertices)[ends[1]]]),
+        "x": x,
+        "y": (x[:, :CLASSES] + random.normal(size=(vertices, CLASSES))).argmax(1),
+        "train_mask": split < 0.5,
+        "val_mask": (split >= 0.5) & (split < 0.75),
+        "test_mask": split >= 0.75,
+    }
+
+
+def undirected() -> Graph:
+    graph = directed()
+    return graph | {"edge_index": np.hstack([graph["edge_index"], graph["edge_index"][::-1]])}
+
+
+def messy() -> Graph:
+    """Repeated edges, single and repeated self loops, and isolated vertices."""
+    graph = directed()
+    edges = graph["edge_index"]
+    edges = edges[:, (edges % 10 != 7).all(0)]
+    loops = np.tile(np.concatenate([np.arange(0, 400, 6), np.arange(0, 400, 18)]), (2, 1))
+    return graph | {"edge_index": np.hstack([edges, edges[:, :300], edges[:, :40], loops])}
+
+
+def huge_hub() -> Graph:
+    """One vertex that hears from all the others, and speaks to half of them."""
+    graph = directed(vertices=6000, edges=9000)
+    spokes = np.stack([np.arange(6000), np.full(6000, 11)])
+    return graph | {"edge_index": np.hstack([graph["edge_index"], spokes, spokes[::-1, ::2]])}
+
+
+def few_labels() -> Graph:
+    """Three training vertices, so that gradients fall by orders of magnitude with distance."""
+    graph = directed(vertices=3000, edges=12000)
+    return graph | {"train_mask": np.isin(np.arange(3000), [5, 1200, 2999])}
+
+
+def uneven_scales() -> Graph:
+    """Features that differ by 10^7 between columns, and by 10^6 between vertices."""
+    graph = messy()
+    rows = 10 ** np.random.default_rng(1).uniform(-6, 0, (400, 1))
+    return graph | {"x": (graph["x"] * rows * np.logspace(-6, 1, FEATURES)).astype(np.float32)}
+
+
+def multi_label() -> Graph:
+    graph = messy()
+    return graph | {"y": (graph["x"][:, :CLASSES] > np.linspace(0, 1, CLASSES)).astype(np.float32)}
+
+
+def regression() -> Graph:
+    graph = messy()
+    return graph | {"y": graph["x"][:, :2] * np.float32([0.5, 2]) + np.float32([1, -0.3])}
+
+
+def weighted() -> Graph:
+    """Edge weights over six orders of magnitude, and edge types of which one is rare."""
+    graph = messy()
+    random, edges = np.random.default_rng(2), graph["edge_index"].shape[1]
+    weights = (10 ** random.uniform(-6, 0, edges)).astype(np.float32)
+    types = random.choice(EDGE_TYPES, edges, p=[0.7, 0.28, 0.02])
+    return graph | {"edge_weight": weights, "edge_type": types}
+
+
+AWKWARD = ("undirected", "messy", "huge_hub", "few_labels", "uneven_scales", "multi_label")
+MAKERS: dict[str, Callable[[], Graph]] = {
+    make.__name__: make
+    for make in (
+        undirected,
+        messy,
+        huge_hub,
+        few_labels,
+        uneven_scales,
+        multi_label,
+        regression,
+        weighted,
+    )
+}

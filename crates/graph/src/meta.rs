@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use stratum_base::TileId;
 
 /// The name of the manifest inside a dataset's folder.
-pub(crate) const MANIFEST_FILE: &str = "dataset.json";
+pub(crate) const MANIFEST_FILE: &str = "meta.json";
 /// No manifest is longer.
 pub(crate) const MAX_MANIFEST_BYTES: u64 = 1 << 16;
 /// The most features or outputs that a vertex may have.

@@ -1,0 +1,105 @@
+//! Import: check a source, order its vertices, and write it as tiles.
+//!
+//! Memory holds a few numbers for each vertex; edges and features are only ever streamed. The result depends
+//! on the source alone, never on threads or memory.
+
+mod census;
+mod labels;
+mod write;
+
+use std::path::Path;
+
+use anyhow::Result;
+
+pub(crate) use census::Census;
+pub use labels::Task;
+
+use crate::source::{Source, read_finite};
+use crate::workspace::Workspace;
+use crate::{Meta, Progress, Vertex, order};
+
+/// Is told of an import's progress.
+pub type Observer<'a> = dyn Fn(Progress) -> Result<()> + Sync + 'a;
+
+/// How to import.
+#[derive(Clone, Copy)]
+pub struct Options<'a> {
+    /// Divide each row of features by its sum, as published results on the Planetoid graphs do.
+    pub normalize_features: bool,
+    /// Keep the source's order of vertices instead of finding communities.
+    pub keep_order: bool,
+    /// What the labels mean; by default their type and values decide.
+    pub task: Option<Task>,
+    /// The most threads to use; by default one for each core.
+    pub threads: Option<usize>,
+    /// The memory to which threads and buffers are sized, unless the process has a lower limit.
+    pub memory_bytes: u64,
+    /// Called often. An error from it stops the import and leaves nothing behind.
+    pub progress: Option<&'a Observer<'a>>,
+}
+
+impl Default for Options<'_> {
+    fn default() -> Self {
+        let memory_bytes = 2_000_000_000;
+        Self {
+            normalize_features: false,
+            keep_order: false,
+            task: None,
+            threads: None,
+            memory_bytes,
+            progress: None,
+        }
+    }
+}
+
+/// Makes the dataset `destination` from `source`, a folder of `.npy` files or an `.npz` file. A dataset
+/// that is already there is replaced once the new one is whole.
+pub fn import(source: &Path, destination: &Path, options: &Options) -> Result<Meta> {
+    import_with(destination, options, |workspace| Source::open(workspace, source))
+}
+
+/// Makes a dataset from the source that `open` returns.
+pub(crate) fn import_with(
+    destination: &Path,
+    options: &Options,
+    open: impl FnOnce(&Workspace) -> Result<Source> + Send,
+) -> Result<Meta> {
+    Workspace::build(destination, options, |workspace| convert(workspace, &open(workspace)?))
+}
+
+fn convert(workspace: &Workspace, source: &Source) -> Result<Meta> {
+    // Everything is checked before the slow work begins.
+    source.check_shapes()?;
+    let splits = labels::read_splits(workspace, source)?;
+    let labels = labels::infer(workspace, &source.y, &splits)?;
+    let census = Census::take(workspace, source)?;
+    let feature_tasks = workspace.tasks(source.vertices(), 8 * source.x.width());
+    workspace.map_in_order(
+        "checking features",
+        &feature_tasks,
+        |rows| read_finite(&source.x, rows).map(drop),
+        Ok,
+    )?;
+
+    let count = |flag: u8| splits.iter().filter(|&&split| split & flag != 0).count() as u64;
+    let meta = Meta {
+        vertices: source.vertices(),
+        edges: source.edges(),
+        features: source.x.width() as usize,
+        labels,
+        tile_rows: Meta::tile_rows_for(source.vertices()),
+        symmetric: census.symmetric,
+        weighted: source.edge_weight.is_some(),
+        edge_types: census.edge_types,
+        train: count(Vertex::TRAIN),
+        val: count(Vertex::VAL),
+        test: count(Vertex::TEST),
+        fingerprint: String::new(),
+    };
+    let order = if workspace.options.keep_order {
+        (0..meta.vertices as u32).collect()
+    } else {
+        order::by_communities(workspace, source, &census, meta.tile_rows as u32)?
+    };
+    write::Writer { workspace, source, census: &census, splits: &splits, order: &order, meta: &meta }.write()
+}

@@ -1,0 +1,216 @@
+//! Numeric arrays on disk, read by position and converted from whatever type they are stored in.
+
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::marker::PhantomData;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use bytemuck::{Pod, cast_slice, cast_slice_mut};
+
+use crate::workspace::{Workspace, ranges};
+
+/// The types of element that a source may have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Element {
+    U8,
+    U16,
+    U32,
+    U64,
+    I8,
+    I16,
+    I32,
+    I64,
+    F16,
+    F32,
+    F64,
+}
+
+impl Element {
+    pub fn bytes(self) -> u64 {
+        match self {
+            Self::U8 | Self::I8 => 1,
+            Self::U16 | Self::I16 | Self::F16 => 2,
+            Self::U32 | Self::I32 | Self::F32 => 4,
+            Self::U64 | Self::I64 | Self::F64 => 8,
+        }
+    }
+
+    pub fn is_float(self) -> bool {
+        matches!(self, Self::F16 | Self::F32 | Self::F64)
+    }
+}
+
+/// An array in row-major order.
+#[derive(Clone, Debug)]
+pub(crate) struct Array {
+    /// What messages call it.
+    pub place: String,
+    pub shape: Vec<u64>,
+    pub element: Element,
+    pub big_endian: bool,
+    pub file: Arc<File>,
+    pub offset: u64,
+}
+
+/// Defines a method that reads a range of elements as one type.
+macro_rules! reader {
+    ($(#[$doc:meta])* $name:ident -> $output:ty) => {
+        $(#[$doc])*
+        #[allow(clippy::unnecessary_cast)]
+        pub fn $name(&self, elements: Range<u64>) -> Result<Vec<$output>> {
+            match self.element {
+                Element::U8 => self.read_as(elements, |value: u8| value as $output),
+                Element::U16 => self.read_as(elements, |value: u16| value as $output),
+                Element::U32 => self.read_as(elements, |value: u32| value as $output),
+                Element::U64 => self.read_as(elements, |value: u64| i128::from(value) .min(i64::MAX.into()) as $output),
+                Element::I8 => self.read_as(elements, |value: i8| value as $output),
+                Element::I16 => self.read_as(elements, |value: i16| value as $output),
+                Element::I32 => self.read_as(elements, |value: i32| value as $output),
+                Element::I64 => self.read_as(elements, |value: i64| value as $output),
+                Element::F16 => self.read_as(elements, |value: half::f16| value.to_f32() as $output),
+                Element::F32 => self.read_as(elements, |value: f32| value as $output),
+                Element::F64 => self.read_as(elements, |value: f64| value as $output),
+            }
+        }
+    };
+}
+
+impl Array {
+    reader! {
+        /// Reads elements as integers.
+        integers -> i64
+    }
+    reader! {
+        /// Reads elements rounded to `f32`.
+        floats -> f32
+    }
+
+    /// Elements in each row.
+    pub fn width(&self) -> u64 {
+        self.shape.iter().skip(1).product()
+    }
+
+    /// Reads whole rows, rounded to `f32`.
+    pub fn float_rows(&self, rows: Range<u64>) -> Result<Vec<f32>> {
+        self.floats(rows.start * self.width()..rows.end * self.width())
+    }
+
+    /// One row, as an array of its own.
+    pub fn row(&self, row: u64) -> Self {
+        let offset = self.offset + row * self.width() * self.element.bytes();
+        Self { place: format!("{}[{row}]", self.place), shape: vec![self.width()], offset, ..self.clone() }
+    }
+
+    /// A row-major copy of a matrix whose file is column-major.
+    pub fn transposed_copy(self, workspace: &Workspace) -> Result<Self> {
+        let (rows, columns, size) = (self.shape[0], self.width(), self.element.bytes());
+        let file = workspace.scratch_file()?;
+        let block_elements = workspace.task_bytes / size;
+        let block_rows = rows.min((block_elements / columns).max(block_elements.isqrt()));
+        let column_ranges = ranges(columns, block_elements / block_rows);
+        let blocks: Vec<_> = ranges(rows, block_rows)
+            .into_iter()
+            .flat_map(|rows| column_ranges.iter().map(move |columns| (rows.clone(), columns.clone())))
+            .collect();
+        let copy = |(down, across): &(Range<u64>, Range<u64>)| {
+            let (height, width) = ((down.end - down.start) as usize, (across.end - across.start) as usize);
+            let mut by_column = vec![0; height * width * size as usize];
+            for (at, piece) in pieces(&mut by_column, across, down, rows) {
+                self.file.read_exact_at(piece, self.offset + at * size)?;
+            }
+            let mut by_row = vec![0; by_column.len()];
+            for (index, element) in by_row.chunks_mut(size as usize).enumerate() {
+                let from = (index % width * height + index / width) * element.len();
+                element.copy_from_slice(&by_column[from..][..element.len()]);
+            }
+            for (at, piece) in pieces(&mut by_row, down, across, columns) {
+                file.write_all_at(piece, at * size)?;
+            }
+            Ok(())
+        };
+        workspace.map_in_order("reordering a Fortran array", &blocks, copy, Ok)?;
+        Ok(Self { file: Arc::new(file), offset: 0, ..self })
+    }
+
+    fn read_as<S: Pod, T>(&self, elements: Range<u64>, convert: impl Fn(S) -> T) -> Result<Vec<T>> {
+        let mut stored = vec![S::zeroed(); (elements.end - elements.start) as usize];
+        let bytes: &mut [u8] = cast_slice_mut(&mut stored);
+        let offset = self.offset + elements.start * self.element.bytes();
+        self.file.read_exact_at(bytes, offset).with_context(|| format!("cannot read {}", self.place))?;
+        if self.big_endian {
+            bytes.chunks_mut(size_of::<S>()).for_each(<[u8]>::reverse);
+        }
+        Ok(stored.into_iter().map(convert).collect())
+    }
+}
+
+/// The contiguous pieces of a block of a matrix, each with its first element's position in the matrix. The
+/// block takes the stretch `within` from each of `lines`.
+fn pieces<'a>(
+    block: &'a mut [u8],
+    lines: &Range<u64>,
+    within: &Range<u64>,
+    line_length: u64,
+) -> impl Iterator<Item = (u64, &'a mut [u8])> + use<'a> {
+    let count = if within.end - within.start == line_length { 1 } else { lines.end - lines.start };
+    let starts = (lines.start * line_length + within.start..).step_by(line_length as usize);
+    starts.zip(block.chunks_mut(block.len() / count as usize))
+}
+
+/// A type that [`ArrayWriter`] can store.
+pub(crate) trait Stored: Pod {
+    const ELEMENT: Element;
+}
+
+impl Stored for u8 {
+    const ELEMENT: Element = Element::U8;
+}
+impl Stored for u32 {
+    const ELEMENT: Element = Element::U32;
+}
+impl Stored for i64 {
+    const ELEMENT: Element = Element::I64;
+}
+impl Stored for f32 {
+    const ELEMENT: Element = Element::F32;
+}
+
+/// Builds an [`Array`] in a scratch file, for sources that are not arrays already.
+pub(crate) struct ArrayWriter<T> {
+    file: BufWriter<File>,
+    len: u64,
+    element: PhantomData<T>,
+}
+
+impl<T: Stored> ArrayWriter<T> {
+    pub fn new(workspace: &Workspace) -> Result<Self> {
+        Ok(Self {
+            file: BufWriter::with_capacity(1 << 16, workspace.scratch_file()?),
+            len: 0,
+            element: PhantomData,
+        })
+    }
+
+    /// An array that holds `values`.
+    pub fn array_of(workspace: &Workspace, place: &str, values: &[T], width: usize) -> Result<Array> {
+        let mut writer = Self::new(workspace)?;
+        writer.extend(values)?;
+        writer.finish(place, width)
+    }
+
+    pub fn extend(&mut self, values: &[T]) -> Result<()> {
+        self.len += values.len() as u64;
+        Ok(self.file.write_all(cast_slice(values))?)
+    }
+
+    /// The array of all that was written, in rows of `width`.
+    pub fn finish(self, place: &str, width: usize) -> Result<Array> {
+        let shape =
+            if width == 1 { vec![self.len] } else { vec![self.len / width.max(1) as u64, width as u64] };
+        let file = Arc::new(self.file.into_inner()?);
+        Ok(Array { place: place.into(), shape, element: T::ELEMENT, big_endian: false, file, offset: 0 })
+    }
+}

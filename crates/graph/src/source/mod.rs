@@ -1,0 +1,174 @@
+//! What import reads. Every kind of source becomes the same arrays on disk, under PyTorch Geometric's names.
+
+mod array;
+mod npy;
+
+use std::ops::Range;
+use std::path::Path;
+
+use anyhow::Result;
+use stratum_base::bad_input;
+
+pub(crate) use array::{Array, ArrayWriter};
+
+use crate::meta::{MAX_VERTICES, MAX_WIDTH};
+use crate::workspace::Workspace;
+
+/// The masks' names, in the order of their flags in [`crate::Vertex::split`].
+pub(crate) const MASKS: [&str; 3] = ["train_mask", "val_mask", "test_mask"];
+
+/// A graph as the user gave it.
+pub(crate) struct Source {
+    /// The sources of the edges, and their destinations.
+    pub ends: [Array; 2],
+    pub edge_weight: Option<Array>,
+    pub edge_type: Option<Array>,
+    pub x: Array,
+    pub y: Array,
+    /// As in [`MASKS`].
+    pub masks: [Option<Array>; 3],
+}
+
+/// One edge of a source, checked.
+#[derive(Clone, Copy)]
+pub(crate) struct Edge {
+    pub from: u32,
+    pub to: u32,
+    pub kind: u32,
+    pub weight_bits: u32,
+}
+
+impl Source {
+    /// Opens a folder of `.npy` files or an `.npz` file.
+    pub fn open(workspace: &Workspace, path: &Path) -> Result<Self> {
+        let mut arrays = npy::Arrays::open(path)?;
+        Ok(Self {
+            ends: split_edge_index(&arrays.get(workspace, "edge_index")?)?,
+            edge_weight: arrays.find(workspace, "edge_weight")?,
+            edge_type: arrays.find(workspace, "edge_type")?,
+            x: require_matrix(arrays.get(workspace, "x")?)?,
+            y: arrays.get(workspace, "y")?,
+            masks: [
+                Some(arrays.get(workspace, MASKS[0])?),
+                arrays.find(workspace, MASKS[1])?,
+                arrays.find(workspace, MASKS[2])?,
+            ],
+        })
+    }
+
+    pub fn vertices(&self) -> u64 {
+        self.x.shape[0]
+    }
+
+    pub fn edges(&self) -> u64 {
+        self.ends[0].shape[0]
+    }
+
+    /// Checks that the arrays' shapes and types agree. Nothing else may be called before this.
+    pub fn check_shapes(&self) -> Result<()> {
+        let (x, vertices, edges) = (&self.x, self.vertices(), self.edges());
+        if !(1..=MAX_VERTICES).contains(&vertices) || !(1..=MAX_WIDTH as u64).contains(&x.width()) {
+            bad_input!(
+                "{} has shape {:?}; give 1 to {MAX_VERTICES} vertices with 1 to {MAX_WIDTH} features each",
+                x.place,
+                x.shape
+            );
+        }
+        require_rows(&self.y, vertices, MAX_WIDTH as u64, "row of x")?;
+        for mask in self.masks.iter().flatten() {
+            require_rows(mask, vertices, 1, "row of x")?;
+            require_integers(mask, "bool")?;
+        }
+        for array in self.ends.iter().chain(&self.edge_type).chain(&self.edge_weight) {
+            require_rows(array, edges, 1, "edge")?;
+        }
+        // NumPy makes an empty list float, which is harmless.
+        let mut ids = self.ends.iter().chain(&self.edge_type).filter(|_| edges > 0);
+        ids.try_for_each(|array| require_integers(array, "int64"))
+    }
+
+    /// Reads and checks some edges.
+    pub fn read_edges(&self, range: &Range<u64>) -> Result<impl Iterator<Item = Edge> + use<>> {
+        let read_ends = |array| read_ids(array, range, self.vertices(), "vertex ids (x has a row for each)");
+        let (from, to) = (read_ends(&self.ends[0])?, read_ends(&self.ends[1])?);
+        let kinds =
+            self.edge_type.as_ref().map(|array| read_ids(array, range, 1 << 16, "edge types")).transpose()?;
+        let weights = self.edge_weight.as_ref().map(|array| read_finite(array, range)).transpose()?;
+        Ok((0..from.len()).map(move |at| Edge {
+            from: from[at],
+            to: to[at],
+            kind: kinds.as_ref().map_or(0, |kinds| kinds[at]),
+            weight_bits: weights.as_ref().map_or(0, |weights| weights[at].to_bits()),
+        }))
+    }
+}
+
+/// Reads rows that must hold only finite numbers.
+pub(crate) fn read_finite(array: &Array, rows: &Range<u64>) -> Result<Vec<f32>> {
+    let values = array.float_rows(rows.clone())?;
+    if let Some(at) = values.iter().position(|value| !value.is_finite()) {
+        let (row, column) = (rows.start + at as u64 / array.width(), at as u64 % array.width());
+        bad_input!(
+            "{} has {} at row {row}, column {column}; replace what is not finite as a float32, \
+             for example with numpy.nan_to_num",
+            array.place,
+            values[at]
+        );
+    }
+    Ok(values)
+}
+
+fn read_ids(array: &Array, range: &Range<u64>, limit: u64, what: &str) -> Result<Vec<u32>> {
+    let ids = array.integers(range.clone())?;
+    if let Some(at) = ids.iter().position(|&id| id as u64 >= limit) {
+        let (place, edge, id) = (&array.place, range.start + at as u64, ids[at]);
+        bad_input!(
+            "{place} has {id} at edge {edge}, which is out of range; number {what} from 0 to {}",
+            limit - 1
+        );
+    }
+    Ok(ids.iter().map(|&id| id as u32).collect())
+}
+
+fn split_edge_index(array: &Array) -> Result<[Array; 2]> {
+    match array.shape[..] {
+        [2, _] => Ok([array.row(0), array.row(1)]),
+        [_, 2] => {
+            bad_input!("{} has shape {:?} instead of [2, edges]; transpose it", array.place, array.shape)
+        }
+        _ => bad_input!(
+            "{} has shape {:?}; give it the shape [2, edges], with the sources in row 0",
+            array.place,
+            array.shape
+        ),
+    }
+}
+
+fn require_matrix(x: Array) -> Result<Array> {
+    if x.shape.len() != 2 {
+        bad_input!("{} has shape {:?}; reshape it to [vertices, features]", x.place, x.shape);
+    }
+    Ok(x)
+}
+
+fn require_rows(array: &Array, rows: u64, max_width: u64, each: &str) -> Result<()> {
+    if array.shape.first() != Some(&rows)
+        || array.shape.len() > 2
+        || !(1..=max_width).contains(&array.width())
+    {
+        let entry = if max_width == 1 { "one value" } else { "one value or one row" };
+        bad_input!(
+            "{} has shape {:?}; give it {entry} for each {each}, {rows} in all",
+            array.place,
+            array.shape
+        );
+    }
+    Ok(())
+}
+
+fn require_integers(array: &Array, dtype: &str) -> Result<()> {
+    if array.element.is_float() {
+        bad_input!("{} holds floats; convert it with .astype(\"{dtype}\")", array.place);
+    }
+    Ok(())
+}

@@ -1,0 +1,183 @@
+//! NumPy's files: a folder of `.npy` arrays, or an `.npz` archive of them.
+//!
+//! The header is parsed here because a reader must not trust it: the libraries allocate whatever length it
+//! claims and multiply its shape unchecked.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Result;
+use stratum_base::{BadInput, bad_input};
+use zip::ZipArchive;
+use zip::result::ZipError;
+
+use super::array::{Array, Element};
+use crate::workspace::Workspace;
+
+const MAGIC: &[u8] = b"\x93NUMPY";
+/// NumPy itself refuses longer headers.
+const MAX_HEADER_BYTES: u64 = 10_000;
+
+/// Something that holds arrays by name.
+pub(crate) enum Arrays<'a> {
+    Folder(&'a Path),
+    Archive(&'a Path, ZipArchive<File>),
+}
+
+impl<'a> Arrays<'a> {
+    pub fn open(path: &'a Path) -> Result<Self> {
+        if path.is_dir() {
+            return Ok(Self::Folder(path));
+        }
+        match ZipArchive::new(open_file(path)?) {
+            Ok(archive) => Ok(Self::Archive(path, archive)),
+            Err(error) => bad_input!(
+                "{} is truncated or is not an .npz file ({error}); write it again with numpy.savez, \
+                 or name a folder of .npy files",
+                path.display()
+            ),
+        }
+    }
+
+    /// The array called `name`, if there is one.
+    pub fn find(&mut self, workspace: &Workspace, name: &str) -> Result<Option<Array>> {
+        let file_name = format!("{name}.npy");
+        let (file, place) = match self {
+            Self::Folder(folder) => {
+                let path = folder.join(file_name);
+                (path.exists().then(|| open_file(&path)).transpose()?, path.display().to_string())
+            }
+            Self::Archive(path, archive) => {
+                let place = format!("{}: {name}", path.display());
+                (unpack(workspace, archive, &file_name, &place)?, place)
+            }
+        };
+        file.map(|file| read_array(workspace, file, place)).transpose()
+    }
+
+    /// The array called `name`, which the source must have.
+    pub fn get(&mut self, workspace: &Workspace, name: &str) -> Result<Array> {
+        let Some(array) = self.find(workspace, name)? else {
+            let (Self::Folder(path) | Self::Archive(path, _)) = self;
+            bad_input!(
+                "{} has no {name}.npy; a source needs edge_index, x, y and train_mask, named as in PyTorch Geometric",
+                path.display()
+            )
+        };
+        Ok(array)
+    }
+}
+
+/// Opens a file that the user named.
+pub(crate) fn open_file(path: &Path) -> Result<File, BadInput> {
+    File::open(path)
+        .map_err(|error| BadInput(format!("cannot open {}: {error}; check the path", path.display())))
+}
+
+/// Copies a member to a scratch file, where it can be read by position. This also checks its CRC.
+fn unpack(
+    workspace: &Workspace,
+    archive: &mut ZipArchive<File>,
+    name: &str,
+    place: &str,
+) -> Result<Option<File>> {
+    let damaged =
+        |error: &dyn std::error::Error| BadInput(format!("{place} is damaged ({error}); write it again"));
+    let mut member = match archive.by_name(name) {
+        Err(ZipError::FileNotFound) => return Ok(None),
+        other => other.map_err(|error| damaged(&error))?,
+    };
+    let (mut file, mut buffer, mut done) = (workspace.scratch_file()?, vec![0; 1 << 20], 0);
+    loop {
+        workspace.report("unpacking", done, member.size())?;
+        match member.read(&mut buffer).map_err(|error| damaged(&error))? {
+            0 => return Ok(Some(file)),
+            count => {
+                io::Write::write_all(&mut file, &buffer[..count])?;
+                done += count as u64;
+            }
+        }
+    }
+}
+
+fn read_array(workspace: &Workspace, file: File, place: String) -> Result<Array> {
+    let file_bytes = file.metadata()?.len();
+    let mut start = vec![0; file_bytes.min(MAX_HEADER_BYTES) as usize];
+    let header = file.read_exact_at(&mut start, 0).ok().and_then(|()| Header::parse(&start));
+    let Some(Header { descr, fortran_order, shape, data_offset }) = header else {
+        bad_input!("{place} is truncated or is not an .npy array of numbers; write it again with numpy.save")
+    };
+    let Some((element, big_endian)) = parse_descr(descr) else {
+        bad_input!("{place} has the dtype {descr:?}; convert it to a bool, integer or float type")
+    };
+    // Empty axes count as 1 here, so that no product of some axes can overflow either.
+    let bound = shape.iter().try_fold(element.bytes(), |bytes, &axis| bytes.checked_mul(axis.max(1)));
+    let Some(needed) = bound.map(|bytes| if shape.contains(&0) { 0 } else { bytes }) else {
+        bad_input!("{place} claims the impossible shape {shape:?}; write it again with numpy.save")
+    };
+    if needed > file_bytes - data_offset {
+        let found = file_bytes - data_offset;
+        bad_input!(
+            "{place} is truncated: shape {shape:?} needs {needed} bytes and it has {found}; write or copy it again"
+        );
+    }
+    let must_transpose = fortran_order && shape.len() == 2 && shape.iter().all(|&axis| axis > 1);
+    let array = Array { place, shape, element, big_endian, file: Arc::new(file), offset: data_offset };
+    if must_transpose { array.transposed_copy(workspace) } else { Ok(array) }
+}
+
+struct Header<'a> {
+    descr: &'a str,
+    fortran_order: bool,
+    shape: Vec<u64>,
+    data_offset: u64,
+}
+
+impl<'a> Header<'a> {
+    /// Parses the likes of `{'descr': '<f4', 'fortran_order': False, 'shape': (3, 4), }`.
+    fn parse(start: &'a [u8]) -> Option<Self> {
+        let (length, rest) = match start.strip_prefix(MAGIC)? {
+            [1, _, a, b, rest @ ..] => (u32::from_le_bytes([*a, *b, 0, 0]), rest),
+            [2 | 3, _, a, b, c, d, rest @ ..] => (u32::from_le_bytes([*a, *b, *c, *d]), rest),
+            _ => return None,
+        };
+        let text = str::from_utf8(rest.get(..length as usize)?).ok()?;
+        let value = |key: &str| Some(text.split_once(key)?.1.split_once(':')?.1.trim_start());
+        let axes = value("shape")?.strip_prefix('(')?.split_once(')')?.0.split(',').map(str::trim);
+        Some(Self {
+            descr: value("descr")?.strip_prefix(['\'', '"'])?.split_once(['\'', '"'])?.0,
+            fortran_order: match value("fortran_order")?.split([',', '}', ' ']).next()? {
+                "True" => true,
+                "False" => false,
+                _ => return None,
+            },
+            shape: axes
+                .filter(|axis| !axis.is_empty())
+                .map(|axis| axis.parse().ok())
+                .collect::<Option<_>>()?,
+            data_offset: (start.len() - rest.len() + text.len()) as u64,
+        })
+    }
+}
+
+/// The type of element, and whether it is big-endian.
+fn parse_descr(descr: &str) -> Option<(Element, bool)> {
+    let element = match descr.strip_prefix(['<', '>', '|', '='])? {
+        "b1" | "u1" => Element::U8,
+        "u2" => Element::U16,
+        "u4" => Element::U32,
+        "u8" => Element::U64,
+        "i1" => Element::I8,
+        "i2" => Element::I16,
+        "i4" => Element::I32,
+        "i8" => Element::I64,
+        "f2" => Element::F16,
+        "f4" => Element::F32,
+        "f8" => Element::F64,
+        _ => return None,
+    };
+    Some((element, descr.starts_with('>')))
+}

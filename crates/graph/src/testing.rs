@@ -1,0 +1,130 @@
+//! Small datasets for tests, in this crate and in those that read datasets. They go through the real import.
+
+use std::path::Path;
+
+use anyhow::Result;
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+
+use crate::import::import_with;
+use crate::source::{ArrayWriter, MASKS, Source};
+use crate::workspace::Workspace;
+use crate::{Dataset, Labels, Options, Task};
+
+/// A graph under its original ids.
+#[derive(Clone, Debug)]
+pub struct InMemoryGraph {
+    /// Each edge's source and destination.
+    pub edges: Vec<(u32, u32)>,
+    /// One for each edge, or none.
+    pub edge_weights: Vec<f32>,
+    /// One for each edge, or none.
+    pub edge_types: Vec<u16>,
+    /// The width of `x`.
+    pub features: usize,
+    /// The features, row by row.
+    pub x: Vec<f32>,
+    /// What `y` means. The number of classes is taken from `y`, as at import.
+    pub labels: Labels,
+    /// `labels.width()` numbers for each vertex.
+    pub y: Vec<f32>,
+    /// The training, validation and test masks.
+    pub masks: [Vec<bool>; 3],
+    /// Whether the dataset keeps the original ids instead of ordering by community.
+    pub keep_order: bool,
+}
+
+impl InMemoryGraph {
+    /// The given edges, with random features, labels and masks. Vertex 0 is a training vertex.
+    pub fn with_edges(
+        vertices: u32,
+        edges: Vec<(u32, u32)>,
+        features: usize,
+        labels: Labels,
+        seed: u64,
+    ) -> Self {
+        let mut random = Pcg64Mcg::seed_from_u64(seed);
+        let x = (0..vertices as usize * features).map(|_| random.random_range(-1.0..1.0)).collect();
+        let y = (0..vertices as usize * labels.width()).map(|at| match labels {
+            Labels::Classes(count) if at == 0 => (count - 1) as f32,
+            Labels::Classes(count) => random.random_range(0..count) as f32,
+            Labels::MultiLabel(_) => f32::from(random.random_bool(0.3)),
+            Labels::Regression(_) => random.random_range(-2.0..2.0),
+        });
+        let masks = [0, 1, 2].map(|split| (0..vertices).map(|vertex| vertex % 4 == split).collect());
+        let (y, edge_weights, edge_types) = (y.collect(), Vec::new(), Vec::new());
+        Self { edges, edge_weights, edge_types, features, x, labels, y, masks, keep_order: false }
+    }
+
+    /// About 300 vertices with all that tends to break things: directed and repeated edges, repeated loops,
+    /// isolated vertices, hubs in each direction, a short last tile, and 13 features of very different scales.
+    pub fn awkward(seed: u64) -> Self {
+        let mut random = Pcg64Mcg::seed_from_u64(!seed);
+        let vertices = 16 * random.random_range(17..21) + random.random_range(1..16);
+        let linked = vertices - 9;
+        let mut edges = Vec::new();
+        for from in 0..linked {
+            for _ in 0..random.random_range(0..5) {
+                let reach = if random.random_bool(0.8) { 20 } else { linked };
+                edges.push((from, (from + random.random_range(0..reach)) % linked));
+            }
+            edges.extend(random.random_bool(0.8).then_some((from, 3)));
+            edges.extend(random.random_bool(0.5).then_some((7, from)));
+            edges.extend(random.random_bool(0.1).then_some([(from, 11), (11, from)]).into_iter().flatten());
+        }
+        edges.extend([(3, 3), (3, 3), (5, 5), (5, 5), (linked, linked)]);
+        edges.extend_from_within(..40);
+        let mut graph = Self::with_edges(vertices, edges, 13, Labels::Classes(5), seed);
+        for (at, value) in graph.x.iter_mut().enumerate() {
+            *value *= [1.0, 1e-3, 10.0, 1.0][at % graph.features % 4];
+        }
+        graph
+    }
+
+    /// Gives every edge a random positive weight.
+    pub fn weighted(self, seed: u64) -> Self {
+        let mut random = Pcg64Mcg::seed_from_u64(seed);
+        Self { edge_weights: self.edges.iter().map(|_| random.random_range(0.01..3.0)).collect(), ..self }
+    }
+
+    /// Gives the edges `count` types, in turn.
+    pub fn typed(self, count: u16) -> Self {
+        Self { edge_types: (0..count).cycle().take(self.edges.len()).collect(), ..self }
+    }
+
+    fn source(&self, workspace: &Workspace) -> Result<Source> {
+        let ids = |name: &str, ids: Vec<u32>| ArrayWriter::array_of(workspace, name, &ids, 1);
+        let floats =
+            |name: &str, values: &[f32], width| ArrayWriter::array_of(workspace, name, values, width);
+        let mask = |split: usize| {
+            ids(MASKS[split], self.masks[split].iter().map(|&on| on.into()).collect()).map(Some)
+        };
+        let (from, to) = self.edges.iter().copied().unzip();
+        let (weights, types) =
+            (&self.edge_weights, self.edge_types.iter().map(|&kind| kind.into()).collect());
+        Ok(Source {
+            ends: [ids("sources", from)?, ids("destinations", to)?],
+            edge_weight: (!weights.is_empty()).then(|| floats("edge_weight", weights, 1)).transpose()?,
+            edge_type: (!self.edge_types.is_empty()).then(|| ids("edge_type", types)).transpose()?,
+            x: floats("x", &self.x, self.features)?,
+            y: floats("y", &self.y, self.labels.width())?,
+            masks: [mask(0)?, mask(1)?, mask(2)?],
+        })
+    }
+}
+
+/// Imports `graph` into `folder`, which is new, empty or a dataset, and opens it.
+///
+/// # Panics
+/// If the graph is not valid.
+pub fn dataset(folder: &Path, graph: &InMemoryGraph) -> Dataset {
+    let task = Some(Task::of(graph.labels));
+    let options = Options { task, keep_order: graph.keep_order, threads: Some(1), ..Options::default() };
+    import_with(folder, &options, |workspace| graph.source(workspace)).expect("the graph is valid");
+    Dataset::open(folder).expect("what was just imported opens")
+}
+
+/// Imports [`InMemoryGraph::awkward`] into `folder` and opens it.
+pub fn awkward(folder: &Path, seed: u64) -> Dataset {
+    dataset(folder, &InMemoryGraph::awkward(seed))
+}

@@ -1,0 +1,195 @@
+//! Where a dataset is built: a hidden folder that takes the dataset's name only once it is whole, and
+//! threads that together stay within the memory cap.
+
+use std::fs::{self, File};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use rayon::prelude::*;
+use stratum_base::bad_input;
+
+use crate::Options;
+use crate::adjacency::INDEX_FILE;
+use crate::meta::MANIFEST_FILE;
+
+/// The memory that justifies one more thread. A thread uses about a quarter of it; the rest is left for the
+/// arrays that have an entry for each vertex.
+const BYTES_PER_THREAD: u64 = 120_000_000;
+const MAX_TASK_BYTES: u64 = 256 << 20;
+
+/// How far the making of a dataset has come.
+#[derive(Clone, Copy, Debug)]
+pub struct Progress<'a> {
+    /// What is being done, such as "sorting edges".
+    pub step: &'a str,
+    /// The share of that step that is done, from 0 to 1.
+    pub done: f64,
+}
+
+/// The folder, threads and options of one import. Dropping it removes whatever was not published.
+pub(crate) struct Workspace<'a> {
+    pub options: &'a Options<'a>,
+    /// The size of one task's largest buffer. It follows the memory cap, so no result may depend on it.
+    pub task_bytes: u64,
+    folder: PathBuf,
+    _lock: File,
+}
+
+impl<'a> Workspace<'a> {
+    /// Runs `build` on the workspace's threads, then gives the files that it wrote the name `destination`.
+    pub fn build<T: Send>(
+        destination: &Path,
+        options: &'a Options<'a>,
+        build: impl FnOnce(&Self) -> Result<T> + Send,
+    ) -> Result<T> {
+        let destination = fs::canonicalize(destination).or_else(|_| std::path::absolute(destination))?;
+        check_replaceable(&destination)?;
+        let memory_bytes = options.memory_bytes.min(address_space_limit());
+        let wanted =
+            options.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
+        let threads = (wanted as u64).min(memory_bytes / BYTES_PER_THREAD).max(1);
+        share_one_malloc_arena();
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads as usize).build()?;
+
+        let (folder, lock) = claim_folder(&destination)?;
+        let task_bytes = (memory_bytes / threads / 16).min(MAX_TASK_BYTES);
+        let workspace = Self { options, task_bytes, folder, _lock: lock };
+        fs::create_dir(workspace.output())?;
+        let built = pool.install(|| build(&workspace))?;
+        workspace.publish(&destination).with_context(|| format!("cannot write {}", destination.display()))?;
+        Ok(built)
+    }
+
+    /// A file without a name, which vanishes when it is closed.
+    pub fn scratch_file(&self) -> Result<File> {
+        tempfile::tempfile_in(&self.folder).context("cannot make a scratch file")
+    }
+
+    /// Creates one of the dataset's files.
+    pub fn create(&self, name: &str) -> Result<File> {
+        File::create_new(self.output().join(name)).with_context(|| format!("cannot create {name}"))
+    }
+
+    /// Tells the user how far a step has come, and fails if they have asked to stop.
+    pub fn report(&self, step: &str, done: u64, total: u64) -> Result<()> {
+        let progress = Progress { step, done: done as f64 / total.max(1) as f64 };
+        self.options.progress.map_or(Ok(()), |report| report(progress))
+    }
+
+    /// Maps tasks in parallel and consumes their results in order, holding one result a thread at most.
+    /// The first task's error is the one reported.
+    pub fn map_in_order<T: Sync, R: Send>(
+        &self,
+        step: &str,
+        tasks: &[T],
+        map: impl Fn(&T) -> Result<R> + Sync + Send,
+        mut consume: impl FnMut(R) -> Result<()>,
+    ) -> Result<()> {
+        let threads = rayon::current_num_threads();
+        for (number, wave) in tasks.chunks(threads).enumerate() {
+            self.report(step, (number * threads) as u64, tasks.len() as u64)?;
+            let results: Vec<_> = wave.par_iter().map(&map).collect();
+            results.into_iter().try_for_each(|result| consume(result?))?;
+        }
+        Ok(())
+    }
+
+    /// Cuts `0..count` into ranges of items that fill one task's buffer.
+    pub fn tasks(&self, count: u64, item_bytes: u64) -> Vec<Range<u64>> {
+        ranges(count, (self.task_bytes / item_bytes).max(1))
+    }
+
+    fn output(&self) -> PathBuf {
+        self.folder.join("new")
+    }
+
+    fn publish(&self, destination: &Path) -> Result<()> {
+        self.report("syncing to disk", 0, 1)?;
+        for entry in fs::read_dir(self.output())? {
+            File::open(entry?.path())?.sync_all()?;
+        }
+        File::open(self.output())?.sync_all()?;
+        let parent = destination.parent().context("it has no parent")?;
+        fs::create_dir_all(parent)?;
+        check_replaceable(destination)?;
+        if destination.exists() {
+            fs::rename(destination, self.folder.join("old"))?;
+        }
+        fs::rename(self.output(), destination)?;
+        Ok(File::open(parent)?.sync_all()?)
+    }
+}
+
+impl Drop for Workspace<'_> {
+    fn drop(&mut self) {
+        // What cannot be removed now is removed by the next import to the same place.
+        let _ = fs::remove_dir_all(&self.folder);
+    }
+}
+
+/// Cuts `0..count` into ranges of `size`, the last perhaps shorter.
+pub(crate) fn ranges(count: u64, size: u64) -> Vec<Range<u64>> {
+    (0..count).step_by(size as usize).map(|start| start..count.min(start + size)).collect()
+}
+
+/// Cuts a list of items into consecutive runs that weigh at most `limit`, or hold a single item.
+pub(crate) fn runs(weights: impl Iterator<Item = u64>, limit: u64) -> Vec<Range<u32>> {
+    let (mut runs, mut load) = (Vec::<Range<u32>>::new(), 0);
+    for (item, weight) in (0..).zip(weights) {
+        load += weight;
+        match runs.last_mut() {
+            Some(run) if load <= limit => run.end += 1,
+            _ => {
+                runs.push(item..item + 1);
+                load = weight;
+            }
+        }
+    }
+    runs
+}
+
+/// Only a dataset or an empty folder is ever replaced.
+fn check_replaceable(destination: &Path) -> Result<()> {
+    let is_dataset = [MANIFEST_FILE, INDEX_FILE].iter().all(|name| destination.join(name).is_file());
+    let is_empty = fs::read_dir(destination).is_ok_and(|mut entries| entries.next().is_none());
+    if destination.exists() && !is_dataset && !is_empty {
+        bad_input!("{} exists and is not a dataset; name a new folder, or remove it", destination.display());
+    }
+    Ok(())
+}
+
+/// Locks a hidden folder on the destination's file system, and clears what a killed import left in it.
+fn claim_folder(destination: &Path) -> Result<(PathBuf, File)> {
+    let base = destination.ancestors().skip(1).find(|folder| folder.exists()).context("it has no parent")?;
+    let name = destination.strip_prefix(base)?.to_string_lossy().replace('/', "-");
+    let folder = base.join(format!(".{name}.importing"));
+    if let Err(error) = fs::create_dir_all(&folder) {
+        bad_input!("cannot write in {}: {error}; name a folder that you can write to", base.display());
+    }
+    let lock = File::open(&folder)?;
+    if let Err(fs::TryLockError::WouldBlock) = lock.try_lock() {
+        bad_input!(
+            "another import is writing {}; wait for it, or name another folder",
+            destination.display()
+        );
+    }
+    for entry in fs::read_dir(&folder)? {
+        let path = entry?.path();
+        fs::remove_dir_all(&path).or_else(|_| fs::remove_file(&path))?;
+    }
+    Ok((folder, lock))
+}
+
+fn address_space_limit() -> u64 {
+    rustix::process::getrlimit(rustix::process::Resource::As).current.unwrap_or(u64::MAX)
+}
+
+/// glibc reserves 64 MB of address space for each thread's arena, which a cap on address space counts.
+fn share_one_malloc_arena() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: `mallopt` takes two integers and may be called at any time.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 1);
+    }
+}

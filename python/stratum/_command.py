@@ -1,0 +1,116 @@
+"""Runs the `stratum` binary, and turns its failures into exceptions.
+
+Training never happens inside the Python process, so Python's memory counts against no cap, and
+a notebook that dies loses no saved epoch.
+"""
+
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sysconfig
+import tempfile
+from collections.abc import Mapping
+from types import TracebackType
+from typing import Self
+
+from stratum.errors import (
+    BadInputError,
+    CorruptError,
+    DivergedError,
+    PlanRefusedError,
+    StratumError,
+)
+
+PathLike = str | os.PathLike[str]
+
+_BY_EXIT_CODE = {2: BadInputError, 3: PlanRefusedError}
+_BY_LABEL = {"diverged": DivergedError, "corrupt": CorruptError}
+_ERROR_LINE = re.compile(r"^error(?: \((\w+)\))?: ", re.MULTILINE)
+_STOP_SECONDS = 30
+
+
+def binary() -> str:
+    """The binary named by `STRATUM_BIN`, or else the one installed with this package."""
+    found = (
+        os.environ.get("STRATUM_BIN")
+        or shutil.which("stratum", path=sysconfig.get_path("scripts"))
+        or shutil.which("stratum")
+    )
+    if not found:
+        raise StratumError("the `stratum` binary is missing: reinstall, or set STRATUM_BIN")
+    return found
+
+
+def failure(exit_code: int, stderr: str) -> StratumError:
+    """The exception for a command that ended so, without the progress printed before it."""
+    lines = list(_ERROR_LINE.finditer(stderr))
+    if not lines:
+        return StratumError(f"stratum ended with code {exit_code}\n{stderr[-2000:]}".strip())
+    kind = _BY_EXIT_CODE.get(exit_code) or _BY_LABEL.get(lines[-1][1], StratumError)
+    return kind(stderr[lines[-1].end() :].strip())
+
+
+class Command:
+    """A running command, which is stopped as by Ctrl-C when its `with` block is left."""
+
+    def __init__(self, *arguments: PathLike) -> None:
+        # Files, not pipes: a run prints for days, and must never wait for a reader.
+        self._stdout = tempfile.TemporaryFile("w+")  # noqa: SIM115
+        self._stderr = tempfile.TemporaryFile("w+", errors="replace")  # noqa: SIM115
+        self._process = subprocess.Popen(
+            [binary(), *arguments],
+            stdin=subprocess.DEVNULL,
+            stdout=self._stdout,
+            stderr=self._stderr,
+        )
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(
+        self,
+        kind: type[BaseException] | None,
+        error: BaseException | None,
+        traceback: TracebackType | None,
+    ) -> None:
+        self._process.send_signal(signal.SIGINT)
+        if not self.ends_within(_STOP_SECONDS):
+            self._process.kill()
+            self._process.wait()
+        self._stdout.close()
+        self._stderr.close()
+
+    def ends_within(self, seconds: float) -> bool:
+        """Waits at most this long, and says whether the command has ended."""
+        try:
+            self._process.wait(seconds)
+        except subprocess.TimeoutExpired:
+            return False
+        return True
+
+    def output(self) -> str:
+        """Waits for the end, and returns what the command printed or raises its failure."""
+        if exit_code := self._process.wait():
+            self._stderr.seek(0)
+            raise failure(exit_code, self._stderr.read())
+        self._stdout.seek(0)
+        return self._stdout.read()
+
+
+def flags(options: Mapping[str, object]) -> list[str]:
+    """Keyword arguments as the command line's flags. A list repeats its flag."""
+    made = []
+    for key, values in options.items():
+        flag = "--" + key.replace("_", "-")
+        for value in values if isinstance(values, list | tuple) else [values]:
+            if value is not None and value is not False:
+                made.append(flag if value is True else f"{flag}={value}")
+    return made
+
+
+def execute(*arguments: PathLike) -> str:
+    """Runs `stratum ARGUMENTS` to its end, and returns what it printed."""
+    with Command(*arguments) as command:
+        return command.output()

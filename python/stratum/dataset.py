@@ -1,0 +1,179 @@
+"""Datasets: a graph imported once, from any of the forms that researchers keep them in."""
+
+import json
+import os
+import tempfile
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any, Literal, Self, TypedDict, Unpack
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from stratum._command import PathLike, execute, flags
+from stratum.errors import BadInputError
+
+_REQUIRED = ("edge_index", "x", "y", "train_mask")
+_OPTIONAL = ("val_mask", "test_mask", "edge_weight", "edge_type")
+
+
+class ImportOptions(TypedDict, total=False):
+    """What every `from_` method also takes."""
+
+    normalize_features: bool
+    """Divides each row of `x` by its sum, as published results on Cora and Pubmed do."""
+    task: Literal["classes", "multi-label", "regression"]
+    """By default integers are classes, 0/1 floats are multi-label and others are regression."""
+    memory: str
+    """The cap on the import, such as `"2GB"`."""
+
+
+class Dataset:
+    """An imported graph. `Dataset(path)` opens one, and the `from_` methods make one."""
+
+    def __init__(self, path: PathLike) -> None:
+        self.path = Path(path).absolute()
+        try:
+            self._meta: dict[str, Any] = json.loads((self.path / "meta.json").read_text())
+        except (OSError, ValueError) as error:
+            message = f"{path} is no dataset ({error}): make one with a `Dataset.from_` method"
+            raise BadInputError(message) from None
+
+    @classmethod
+    def from_files(cls, source: PathLike, path: PathLike, **options: Unpack[ImportOptions]) -> Self:
+        """Imports a folder of `.npy` files or one `.npz`, streaming it."""
+        execute("import", source, path, *flags(options))
+        return cls(path)
+
+    @classmethod
+    def from_arrays(
+        cls,
+        path: PathLike,
+        *,
+        edge_index: ArrayLike,
+        x: ArrayLike,
+        y: ArrayLike,
+        train_mask: ArrayLike,
+        val_mask: ArrayLike | None = None,
+        test_mask: ArrayLike | None = None,
+        edge_weight: ArrayLike | None = None,
+        edge_type: ArrayLike | None = None,
+        **options: Unpack[ImportOptions],
+    ) -> Self:
+        """Imports arrays that have PyG's names and shapes. They may be memory-mapped."""
+        arrays = {
+            "edge_index": edge_index,
+            "x": x,
+            "y": y,
+            "train_mask": train_mask,
+            "val_mask": val_mask,
+            "test_mask": test_mask,
+            "edge_weight": edge_weight,
+            "edge_type": edge_type,
+        }
+        # Beside the dataset, since the system's temporary disk is often small.
+        Path(path).parent.mkdir(parents=True, exist_ok=True)
+        with tempfile.TemporaryDirectory(prefix=".stratum-", dir=Path(path).parent) as source:
+            for name, array in arrays.items():
+                if array is not None:
+                    np.save(Path(source, f"{name}.npy"), np.asarray(array, order="C"))
+            return cls.from_files(source, path, **options)
+
+    @classmethod
+    def from_pyg(cls, data: Any, path: PathLike, **options: Unpack[ImportOptions]) -> Self:
+        """Imports a `torch_geometric.data.Data`, with its `edge_weight` and `edge_type` if any."""
+        if hasattr(data, "node_types"):
+            raise BadInputError("a HeteroData cannot be imported: pass `data.to_homogeneous()`")
+        tensors = {name: getattr(data, name, None) for name in _REQUIRED + _OPTIONAL}
+        if missing := [name for name in _REQUIRED if tensors[name] is None]:
+            raise BadInputError(f"the Data has no {', '.join(missing)}: set it before importing")
+        arrays = {
+            name: tensor.detach().cpu().to_dense().numpy()
+            for name, tensor in tensors.items()
+            if tensor is not None
+        }
+        if arrays["y"].dtype.kind == "i" and arrays["y"].shape[1:] == (1,):
+            arrays["y"] = arrays["y"][:, 0]  # OGB's loader gives classes as a column.
+        return cls.from_arrays(path, **arrays, **options)
+
+    @classmethod
+    def from_ogb(
+        cls,
+        folder: PathLike,
+        path: PathLike,
+        *,
+        split: str | None = None,
+        undirected: bool = False,
+        **options: Unpack[ImportOptions],
+    ) -> Self:
+        """Imports a downloaded `ogbn-*` folder, streaming it. `undirected` adds reverse edges."""
+        execute(
+            "import", folder, path, *flags({"split": split, "undirected": undirected, **options})
+        )
+        return cls(path)
+
+    @classmethod
+    def from_tables(
+        cls,
+        vertices: PathLike,
+        edges: PathLike,
+        path: PathLike,
+        *,
+        id_column: str = "id",
+        label_column: str | Sequence[str] = "label",
+        split_column: str = "split",
+        feature_column: str | Sequence[str] = (),
+        source_column: str = "source",
+        target_column: str = "target",
+        weight_column: str | None = None,
+        type_column: str | None = None,
+        undirected: bool = False,
+        **options: Unpack[ImportOptions],
+    ) -> Self:
+        """Imports two Parquet or CSV tables, streaming them. Ids may be strings.
+
+        The split column says `train`, `val`, `test` or nothing. Several label columns are
+        multi-label. The features are all the vertices' other columns, unless some are named.
+        """
+        columns = {name: value for name, value in locals().items() if name.endswith("_column")}
+        given = {"edges": os.fspath(edges), "undirected": undirected, **columns, **options}
+        execute("import", vertices, path, *flags(given))
+        return cls(path)
+
+    @property
+    def num_nodes(self) -> int:
+        """How many vertices there are."""
+        return int(self._meta["vertices"])
+
+    @property
+    def num_edges(self) -> int:
+        """How many directed edges there are."""
+        return int(self._meta["edges"])
+
+    @property
+    def num_features(self) -> int:
+        """The width of `x`."""
+        return int(self._meta["features"])
+
+    @property
+    def num_outputs(self) -> int:
+        """How many classes, labels or regression targets there are."""
+        (count,) = self._meta["labels"].values()
+        return int(count)
+
+    def ids(self) -> NDArray[Any]:
+        """The user's id of each vertex: the tables' strings, or else 0, 1, 2 and so on."""
+        names = self.path / "ids.txt"
+        if not names.exists():
+            return np.arange(self.num_nodes)
+        with names.open(encoding="utf-8", newline="\n") as lines:
+            return np.fromiter((line[:-1] for line in lines), object)
+
+    def __fspath__(self) -> str:
+        return os.fspath(self.path)
+
+    def __repr__(self) -> str:
+        return (
+            f"Dataset('{self.path}', {self.num_nodes:,} vertices, {self.num_edges:,} edges, "
+            f"{self.num_features} features, {self.num_outputs} outputs)"
+        )

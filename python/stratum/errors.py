@@ -1,0 +1,29 @@
+"""An exception class for each kind of failure. All derive from `StratumError`."""
+
+
+class StratumError(Exception):
+    """Something failed. The message is the command line's own."""
+
+
+class BadInputError(StratumError, ValueError):
+    """A dataset or job is wrong. The message names the place and the fix."""
+
+
+class UnsupportedOperationError(BadInputError):
+    """A layer uses an operation that cannot be computed exactly on a split graph."""
+
+
+class PlanRefusedError(StratumError):
+    """No plan fits the cluster. The message says what needs how much, and what would fit."""
+
+
+class DivergedError(StratumError):
+    """A loss or gradient was not finite. That epoch was not saved."""
+
+
+class CorruptError(StratumError):
+    """Stored data fails its checksum."""
+
+
+class StopTraining(Exception):
+    """Raised by a callback to stop a run cleanly. The run can be resumed."""

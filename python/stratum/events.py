@@ -1,0 +1,59 @@
+"""A run's `events.jsonl`, as typed records."""
+
+import dataclasses
+import json
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Self
+
+Event = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Epoch:
+    """An epoch that is durably saved. The scores are `None` unless it was evaluated."""
+
+    epoch: int
+    loss: float
+    seconds: float
+    weights_sha256: str
+    val_loss: float | None = None
+    val_score: float | None = None
+    test_score: float | None = None
+    machines: list[str] = dataclasses.field(default_factory=list)
+    bytes_between_nodes: int = 0
+    peak_node_bytes: int = 0
+
+    @classmethod
+    def from_event(cls, event: Event) -> Self:
+        """Reads an `epoch_saved` event."""
+        return cls(**{f.name: event[f.name] for f in dataclasses.fields(cls) if f.name in event})
+
+
+@dataclass(frozen=True)
+class Stall:
+    """Part of the cluster is unreachable, and nothing is saved until that ends."""
+
+    unreachable: list[int]
+    reason: str
+
+
+class EventLog:
+    """Follows a log that another process may be writing, or may not have made yet."""
+
+    def __init__(self, run: Path) -> None:
+        self._path = run / "events.jsonl"
+        self._read_bytes = 0
+
+    def new_events(self) -> Iterator[Event]:
+        """The events since the last call. A line still being written waits for the next."""
+        if not self._path.exists():
+            return
+        with self._path.open("rb") as lines:
+            lines.seek(self._read_bytes)
+            for line in lines:
+                if not line.endswith(b"\n"):
+                    return
+                self._read_bytes += len(line)
+                yield json.loads(line)

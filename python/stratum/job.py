@@ -1,0 +1,138 @@
+"""A job: what to train, on what, and where. It is the job file, as an object."""
+
+import dataclasses
+import json
+import os
+import tempfile
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import KW_ONLY, dataclass, field
+from pathlib import Path
+from typing import Any, Literal
+
+import tomli_w
+
+from stratum._command import PathLike, execute
+from stratum._progress import Watcher
+from stratum.events import Epoch, Stall
+from stratum.models import Model
+from stratum.optim import Adam, Optimizer
+from stratum.run import Run
+
+
+@dataclass(frozen=True, kw_only=True)
+class Training:
+    """The `[training]` table.
+
+    `patience` stops a run that many epochs after its least validation loss. `class_weights` is
+    torch's `weight` for classes, or `pos_weight` for multi-label.
+    """
+
+    epochs: int = 100
+    batches_per_epoch: int = 1
+    staleness: int = 0
+    seed: int = 0
+    eval_every: int = 10
+    keep_epochs: int | Literal["all"] = 3
+    patience: int | None = None
+    metric: Literal["accuracy", "f1", "macro_f1", "roc_auc", "r2"] | None = None
+    class_weights: Sequence[float] | None = None
+    trace: bool = False
+
+
+@dataclass(frozen=True)
+class Plan:
+    """The planner's choice and its predictions. `details` has all of `stratum plan --json`."""
+
+    partitions: int
+    stages: int
+    epoch_seconds: float
+    peak_node_bytes: int
+    bytes_between_nodes: int
+    naive_bytes: int
+    busiest_machine_ratio: float
+    details: dict[str, Any] = field(repr=False)
+
+
+@dataclass(frozen=True)
+class Job:
+    """Everything that a job file says.
+
+    `cluster` is the `[cluster]` table, such as `{"nodes": 44, "machines": 11, "memory": "2GB"}`;
+    left out, the run gets a small local cluster. `pin` is the `[plan]` table, such as
+    `{"partitions": 11}`, which takes choices away from the planner.
+    """
+
+    dataset: PathLike
+    run: PathLike
+    model: Model
+    optimizer: Optimizer = field(default_factory=Adam)
+    training: Training = field(default_factory=Training)
+    _: KW_ONLY
+    cluster: Mapping[str, Any] | None = None
+    pin: Mapping[str, Any] | None = None
+
+    def save(self, path: PathLike) -> Path:
+        """Writes the job file, for `stratum train` or a scheduler's script."""
+        path = Path(path).absolute()
+        path.parent.mkdir(parents=True, exist_ok=True)
+        is_url = "://" in os.fspath(self.dataset)
+        tables = {
+            "dataset": self.dataset if is_url else Path(self.dataset),
+            "run": Path(self.run),
+            "model": self.model.table(self.dataset, path),
+            "optimizer": self.optimizer,
+            "training": self.training,
+            "cluster": self.cluster,
+            "plan": self.pin,
+        }
+        path.write_text(tomli_w.dumps(_plain(tables)))
+        return path
+
+    def plan(self) -> Plan:
+        """Plans the job and trains nothing. Raises `PlanRefusedError` if it cannot fit."""
+        with tempfile.TemporaryDirectory() as folder:
+            details = json.loads(execute("plan", self.save(Path(folder, "job.toml")), "--json"))
+        names = [f.name for f in dataclasses.fields(Plan) if f.name != "details"]
+        return Plan(**{name: details[name] for name in names}, details=details)
+
+    def train(
+        self,
+        *,
+        progress: bool = True,
+        on_epoch: Callable[[Epoch], object] | None = None,
+        on_stall: Callable[[Stall], object] | None = None,
+    ) -> Run:
+        """Trains on the cluster, or resumes the run if it exists.
+
+        `on_epoch` is called for each epoch once it is saved, while training goes on, and may raise
+        `StopTraining`. The job file is left beside the run, as `<run>.toml`.
+        """
+        watcher = Watcher(self.training.epochs, progress, on_epoch, on_stall)
+        watcher.follow(Path(self.run), "train", self._save_beside(self.run))
+        return self.open()
+
+    def reference(self, run: PathLike, *, progress: bool = False) -> Run:
+        """Trains in one plain process, into `run`. A cluster gives exactly the same weights."""
+        watcher = Watcher(self.training.epochs, progress)
+        watcher.follow(Path(run), "reference", self._save_beside(run), "--run", run)
+        return Run(Path(run).absolute(), self.dataset, self.model)
+
+    def open(self) -> Run:
+        """The job's run as it is now, which another process may be training."""
+        return Run(Path(self.run).absolute(), self.dataset, self.model)
+
+    def _save_beside(self, run: PathLike) -> Path:
+        return self.save(f"{Path(run)}.toml")
+
+
+def _plain(value: Any) -> Any:
+    """What TOML can hold: no `None`, no arrays of numpy or torch, and paths good from anywhere."""
+    if dataclasses.is_dataclass(value):
+        value = {f.name: getattr(value, f.name) for f in dataclasses.fields(value)}
+    if isinstance(value, Mapping):
+        return {key: _plain(item) for key, item in value.items() if item is not None}
+    if isinstance(value, list | tuple):
+        return [_plain(item) for item in value]
+    if isinstance(value, os.PathLike):
+        return os.path.abspath(value)
+    return value.tolist() if hasattr(value, "tolist") else value

@@ -1,0 +1,73 @@
+"""The `[optimizer]` table, with `torch.optim`'s names, defaults and formulas."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+
+@dataclass(frozen=True)
+class StepLR:
+    """Multiplies the rate by `gamma` every `step_size` epochs."""
+
+    kind: str = field(default="step", init=False, repr=False)
+    step_size: int
+    gamma: float = 0.1
+
+
+@dataclass(frozen=True)
+class ExponentialLR:
+    """Multiplies the rate by `gamma` every epoch."""
+
+    kind: str = field(default="exponential", init=False, repr=False)
+    gamma: float
+
+
+@dataclass(frozen=True)
+class CosineAnnealingLR:
+    """Lowers the rate along a cosine to `eta_min`, over `t_max` epochs."""
+
+    kind: str = field(default="cosine", init=False, repr=False)
+    t_max: int
+    eta_min: float = 0.0
+
+
+@dataclass(frozen=True, kw_only=True)
+class Optimizer:
+    """What all optimizers share.
+
+    `weight_decay` is one number, or one for each group such as `{"encoder": 5e-4, "convs": 0.01}`.
+    `clip_grad_norm` works like torch's `clip_grad_norm_`. The rate rises in a straight line over
+    the first `warmup_epochs`.
+    """
+
+    kind: str = field(init=False, repr=False)
+    lr: float = 1e-3
+    weight_decay: float | Mapping[str, float] | None = None
+    clip_grad_norm: float | None = None
+    schedule: StepLR | ExponentialLR | CosineAnnealingLR | None = None
+    warmup_epochs: int = 0
+
+
+@dataclass(frozen=True, kw_only=True)
+class SGD(Optimizer):
+    """`torch.optim.SGD`."""
+
+    kind: str = field(default="sgd", init=False, repr=False)
+    momentum: float = 0.0
+    dampening: float = 0.0
+    nesterov: bool = False
+
+
+@dataclass(frozen=True, kw_only=True)
+class Adam(Optimizer):
+    """`torch.optim.Adam`."""
+
+    kind: str = field(default="adam", init=False, repr=False)
+    betas: tuple[float, float] = (0.9, 0.999)
+    eps: float = 1e-8
+
+
+@dataclass(frozen=True, kw_only=True)
+class AdamW(Adam):
+    """`torch.optim.AdamW`."""
+
+    kind: str = field(default="adamw", init=False, repr=False)

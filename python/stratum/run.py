@@ -1,0 +1,120 @@
+"""A run's folder: its history, its saved weights, and its predictions."""
+
+import json
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Literal
+
+import numpy as np
+import safetensors.numpy
+from numpy.typing import NDArray
+
+from stratum._command import PathLike, execute, flags
+from stratum.dataset import Dataset
+from stratum.errors import BadInputError
+from stratum.events import Epoch, Event, EventLog
+from stratum.models import Custom, Model
+
+Which = int | Literal["latest", "best"]
+
+
+@dataclass(frozen=True)
+class Predictions:
+    """A row of `values` for each vertex, in the source's order, and the user's id for each row."""
+
+    ids: NDArray[Any]
+    values: NDArray[np.float32]
+
+    def __getitem__(self, vertex: str | int) -> NDArray[np.float32]:
+        """One vertex's row, by a scan of the ids. For many, use `dict(zip(ids, values))`."""
+        (rows,) = np.nonzero(self.ids == vertex)
+        if not len(rows):
+            raise KeyError(vertex)
+        return np.asarray(self.values[rows[0]])
+
+
+@dataclass(frozen=True)
+class Run:
+    """What `Job.train` returns. `Job.open` gives the same without training."""
+
+    path: Path
+    dataset: PathLike
+    model: Model
+
+    def events(self) -> list[Event]:
+        """Every line of `events.jsonl` so far."""
+        return list(EventLog(self.path).new_events())
+
+    @property
+    def history(self) -> list[Epoch]:
+        """Every saved epoch, in order. `pandas.DataFrame(run.history)` makes a table of it."""
+        return [Epoch.from_event(e) for e in self.events() if e["event"] == "epoch_saved"]
+
+    @property
+    def best(self) -> Epoch:
+        """The evaluated epoch with the least validation loss. Its weights are always kept."""
+        evaluated = [epoch for epoch in self.history if epoch.val_loss is not None]
+        if not evaluated:
+            raise BadInputError(f"{self.path} has no evaluated epoch: set `eval_every` above 0")
+        return min(evaluated, key=lambda epoch: epoch.val_loss or 0.0)
+
+    def status(self) -> dict[str, Any]:
+        """The run's `state`, its latest `epoch`, and who is `unreachable`."""
+        return dict(json.loads(execute("status", self.path, "--json")))
+
+    def verify(self) -> None:
+        """Checks every stored copy of every kept epoch, and raises if one is bad."""
+        execute("verify", self.path)
+
+    def export(self, out: PathLike, epoch: Which = "latest") -> None:
+        """Writes an epoch's `state_dict` as safetensors. Epoch 0 is the initial weights."""
+        execute("export", self.path, out, *self._choose(epoch))
+
+    def weights(self, epoch: Which = "latest") -> dict[str, NDArray[np.float32]]:
+        """An epoch's `state_dict`, as numpy arrays."""
+        with tempfile.TemporaryDirectory() as folder:
+            self.export(out := Path(folder, "weights.safetensors"), epoch)
+            return safetensors.numpy.load(out.read_bytes())
+
+    def to_pyg(self, module: Any = None, epoch: Which = "latest") -> Any:
+        """The trained model as a torch module, in evaluation mode.
+
+        A built-in model needs no argument. For a custom one, pass the `module` to load into.
+        """
+        import torch
+
+        from stratum.pyg import Network
+
+        state = {name: torch.tensor(array) for name, array in self.weights(epoch).items()}
+        if module is None:
+            if isinstance(self.model, Custom):
+                raise BadInputError("for a custom model, pass `to_pyg` the module to load into")
+            module = Network(self.model, state["encoder.weight"].shape[1], len(state["head.bias"]))
+        module.load_state_dict(state)
+        return module.eval()
+
+    def predict(
+        self, out: PathLike | None = None, *, embeddings: bool = False, epoch: Which = "latest"
+    ) -> Predictions:
+        """Every vertex's logits, or its `embeddings`: the last graph layer's result.
+
+        They are computed on the cluster. Name a `.npy` file as `out` to keep them, mapped from
+        there instead of held in memory.
+        """
+        options = [*self._choose(epoch), *flags({"embeddings": embeddings})]
+        with tempfile.TemporaryDirectory() as folder:
+            path = out or Path(folder, "rows.npy")
+            execute("predict", self.path, path, *options)
+            values = np.load(path, mmap_mode="r" if out else None)
+        return Predictions(Dataset(self.dataset).ids(), values)
+
+    def report(self) -> Path:
+        """Writes a self-contained page about the run, and returns where."""
+        execute("report", self.path)
+        return self.path / "report.html"
+
+    def _choose(self, epoch: Which) -> list[str]:
+        if epoch == "latest":
+            return []
+        return ["--epoch", str(self.best.epoch if epoch == "best" else epoch)]

@@ -1,1 +1,20 @@
 //! Arithmetic whose bits depend on neither order nor processor.
+//!
+//! Three ideas make every plan give the same weights. [`dense`] products add their terms in one fixed
+//! order. [`neighbours`] are summed as integers, and tiles' gradients in [`binned`] accumulators, both of
+//! which add in any order. All of Stratum's `unsafe` arithmetic is here, and each piece has a plain twin in
+//! its tests.
+
+pub mod binned;
+pub mod checksum;
+pub mod dense;
+pub mod entries;
+mod isa;
+pub mod neighbours;
+mod pages;
+pub mod random;
+mod self_test;
+
+pub use isa::Isa;
+pub use pages::Pages;
+pub use self_test::computes_known_bits;

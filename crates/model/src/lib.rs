@@ -7,10 +7,31 @@
 mod builder;
 mod graph;
 mod layers;
+mod objective;
 mod ops;
+mod optimizer;
+mod reference;
+pub mod rows;
+mod scores;
+pub mod shard;
+mod state;
 mod tape;
+mod weights;
 
 pub use builder::Builder;
 pub use graph::{Init, Model, Parameter};
+pub use objective::Objective;
 pub use ops::{Degree, Edges, Loops, Node, Op, Param, Unary, Value};
+pub use optimizer::Optimizer;
+pub use reference::Reference;
+pub use scores::Scores;
+pub use state::State;
 pub use tape::Tape;
+pub use weights::{Weights, diverged};
+
+/// What a random stream is for: its first key after the seed.
+enum Purpose {
+    Weights,
+    Dropout,
+    Batches,
+}

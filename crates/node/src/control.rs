@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use stratum_base::NodeId;
 use stratum_job::{OptimizerSpec, TrainingSpec};
 use stratum_model::Model;
+pub use stratum_model::Scores;
 use stratum_plan::Plan;
 
 /// How many finished epochs the nodes may be ahead of the last saved one.
@@ -79,17 +80,6 @@ pub enum Order {
     Halt,
     /// This epoch is saved, so training may run [`UNSAVED_EPOCHS`] beyond it.
     Saved(u64),
-}
-
-/// How well an epoch's newest weights do, without dropout. A split with no vertices has no numbers.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Scores {
-    /// The mean loss of the validation vertices.
-    pub val_loss: Option<f64>,
-    /// The job's metric on them.
-    pub val_score: Option<f64>,
-    /// The job's metric on the test vertices.
-    pub test_score: Option<f64>,
 }
 
 /// Something that a node spent time on.

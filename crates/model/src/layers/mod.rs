@@ -6,11 +6,13 @@ mod sage;
 
 use anyhow::Result;
 use stratum_base::{BadInput, bad_input};
-use stratum_job::ModelSpec;
+use stratum_graph::Meta;
+use stratum_job::{Job, ModelSpec};
 
 use crate::builder::Builder;
 use crate::graph::Model;
 use crate::ops::{Op, Value};
+use crate::{Objective, Optimizer};
 
 /// What a graph layer is given.
 struct Inputs<'a> {
@@ -28,6 +30,23 @@ type Layer = fn(&mut Builder, &Inputs) -> Value;
 const LAYERS: [(&str, Layer); 3] = [("gcn", gcn::layer), ("sage", sage::layer), ("gcnii", gcnii::layer)];
 
 impl Model {
+    /// The model that a job asks for, once everything that it asks of the dataset has been checked.
+    pub fn for_job(job: &Job, meta: &Meta) -> Result<Self> {
+        let model = Self::new(&job.model, meta.features, meta.labels.outputs())?;
+        for node in &model.nodes {
+            let (Op::Aggregate(edges), layer) = (&node.op, model.layer_name(node.layer)) else { continue };
+            if edges.weighted && !meta.weighted {
+                bad_input!("layer {layer} weighs its edges: import the dataset with an `edge_weight`");
+            }
+            if edges.edge_type.is_some() && meta.edge_types == 0 {
+                bad_input!("layer {layer} follows one type of edge: import the dataset with an `edge_type`");
+            }
+        }
+        Objective::new(meta.labels, &job.training)?;
+        Optimizer::new(&job.optimizer, &model, job.training.batches_per_epoch)?;
+        Ok(model)
+    }
+
     /// The model that a job asks for, on a dataset with `features` columns and `outputs` labels.
     pub fn new(spec: &ModelSpec, features: usize, outputs: usize) -> Result<Self> {
         let model = match LAYERS.iter().find(|(name, _)| *name == spec.kind) {

@@ -1,0 +1,57 @@
+//! Times one core's kernels on a tile: `cargo run --release -p stratum-kernels --example kernel_rates`.
+
+use std::time::Instant;
+
+use stratum_kernels::random::Stream;
+use stratum_kernels::{Isa, Pages, binned, dense, entries};
+
+const WIDTH: usize = 256;
+
+fn time(name: &str, flops: usize, mut work: impl FnMut()) {
+    let mut once = || {
+        let start = Instant::now();
+        (0..100).for_each(|_| work());
+        start.elapsed().as_secs_f64() / 100.0
+    };
+    let seconds = (0..20).map(|_| once()).fold(f64::MAX, f64::min);
+    println!("{name:<20} {:7.1} us {:7.1} GFLOP/s", seconds * 1e6, flops as f64 / seconds / 1e9);
+}
+
+fn main() -> std::io::Result<()> {
+    println!("{:?}", Isa::chosen());
+    let tile = WIDTH * WIDTH;
+    let [mut x, mut w, mut out] = [Pages::<f32>::new(tile)?, Pages::new(tile)?, Pages::new(tile)?];
+    for (i, (x, w)) in x.iter_mut().zip(w.iter_mut()).enumerate() {
+        (*x, *w) = (Stream::new(1).signed_unit(i as u32), Stream::new(2).signed_unit(i as u32));
+    }
+    let (mut blocks, mut bits) = (Pages::new(binned::blocks_for(tile))?, vec![0; tile / 32]);
+
+    time("product", 2 * tile * WIDTH, || dense::product(&mut out, &x, &w, WIDTH));
+    time("transposed product", 2 * tile * WIDTH, || dense::transposed_product(&mut out, &x, &w, WIDTH));
+    time("matrixmultiply", 2 * tile * WIDTH, || unsafe {
+        let n = WIDTH as isize;
+        matrixmultiply::sgemm(
+            WIDTH,
+            WIDTH,
+            WIDTH,
+            1.0,
+            x.as_ptr(),
+            n,
+            1,
+            w.as_ptr(),
+            n,
+            1,
+            0.0,
+            out.as_mut_ptr(),
+            n,
+            1,
+        )
+    });
+    time("binned sum", tile, || binned::add(&mut blocks, &x));
+    time("combine", 3 * tile, || entries::zip(&mut out, &x, &w, |a, b| 0.9 * a + 0.1 * b));
+    time("positive", tile, || entries::positive(&mut bits, &x, WIDTH));
+    time("gate", tile, || entries::gate(&mut out, &x, &bits, 0.0, WIDTH));
+    time("peaks", tile, || entries::peaks(&mut out[..WIDTH], &x));
+    time("dropout", tile, || entries::dropout(&mut out, &x, 0.5, Stream::new(3)));
+    Ok(())
+}

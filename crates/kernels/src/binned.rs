@@ -1,0 +1,172 @@
+//! Sums of floats that come out the same in any order and any grouping, after ReproBLAS (Demmel, Ahrens
+//! and Nguyen, "Efficient Reproducible Floating Point Summation and BLAS").
+//!
+//! The float32 range is cut into bins of 40 bits at fixed places, so a term's slice in a bin does not
+//! depend on what else is summed. A [`Block`] keeps exact integer sums of the highest bin that any of its
+//! terms has reached and of the one below. That is at least 39 bits under the largest term, with room for
+//! 2^23 terms.
+
+use bytemuck::{Pod, Zeroable};
+
+use crate::isa::vectorized;
+
+/// How many sums share a block, and so their bins.
+pub const BLOCK_SUMS: usize = 64;
+
+/// The most terms that one sum can take.
+pub const MOST_TERMS: u64 = 1 << 23;
+
+const BIN_BITS: i32 = 40;
+
+/// A level above any float32's, which marks a term that was not finite.
+const SPOILED: u32 = 6;
+
+/// [`BLOCK_SUMS`] sums. All zeros is the empty sum.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+pub struct Block {
+    high: [i64; BLOCK_SUMS],
+    low: [i64; BLOCK_SUMS],
+    /// Which bin `low` holds.
+    level: u32,
+    padding: [u32; 15],
+}
+
+/// What an integer step in a bin is worth. Bin 0 holds the least float32.
+fn step(bin: u32) -> f64 {
+    f64::from_bits(((1023 - 149 + BIN_BITS * bin as i32) as u64) << 52)
+}
+
+/// The least level at which a magnitude, given as bits, rounds to zero in every bin above the two kept.
+#[inline(always)]
+fn level_for(magnitude: u32) -> u32 {
+    match magnitude >> 23 {
+        255 => SPOILED,
+        // The magnitude is under 2^(exponent - 126), and half of bin b's step is 2^(40 b - 150).
+        exponent => (exponent + 24).div_ceil(BIN_BITS as u32).saturating_sub(2),
+    }
+}
+
+impl Block {
+    #[inline(always)]
+    fn raise(&mut self, level: u32) {
+        if level > self.level {
+            self.low = if level == self.level + 1 { self.high } else { [0; BLOCK_SUMS] };
+            self.high = [0; BLOCK_SUMS];
+            self.level = level;
+        }
+    }
+
+    /// Adds a term to each sum from number `first` on.
+    #[inline(always)]
+    fn add(&mut self, first: usize, terms: &[f32]) {
+        self.raise(level_for(terms.iter().fold(0, |most, x| most.max(x.abs().to_bits()))));
+        // Adding 1.5 * 2^52 steps rounds to a whole step, and leaves the count of steps in the low bits.
+        let [low_shift, high_shift] = [0, 1].map(|bin| step(self.level + bin) * (3u64 << 51) as f64);
+        let steps = |shifted: f64, shift: f64| shifted.to_bits().wrapping_sub(shift.to_bits()) as i64;
+        for ((high, low), &x) in self.high[first..].iter_mut().zip(&mut self.low[first..]).zip(terms) {
+            let shifted = f64::from(x) + high_shift;
+            let rest = f64::from(x) - (shifted - high_shift);
+            *high = high.wrapping_add(steps(shifted, high_shift));
+            *low = low.wrapping_add(steps(rest + low_shift, low_shift));
+        }
+    }
+
+    fn value(&self, sum: usize) -> f64 {
+        if self.level >= SPOILED {
+            return f64::NAN;
+        }
+        self.high[sum] as f64 * step(self.level + 1) + self.low[sum] as f64 * step(self.level)
+    }
+}
+
+/// How many blocks hold `sums` sums.
+pub fn blocks_for(sums: usize) -> usize {
+    sums.div_ceil(BLOCK_SUMS)
+}
+
+/// Adds one term to each sum.
+pub fn add(blocks: &mut [Block], terms: &[f32]) {
+    let (whole, rest) = terms.as_chunks::<BLOCK_SUMS>();
+    vectorized! {
+        for (block, terms) in blocks[..whole.len()].iter_mut().zip(whole) {
+            block.add(0, terms);
+        }
+        if !rest.is_empty() {
+            blocks[whole.len()].add(0, rest);
+        }
+    }
+}
+
+/// Adds a term to one sum.
+pub fn add_one(blocks: &mut [Block], sum: usize, term: f32) {
+    blocks[sum / BLOCK_SUMS].add(sum % BLOCK_SUMS, &[term]);
+}
+
+/// Adds every term of `others` to `blocks`.
+pub fn merge(blocks: &mut [Block], others: &[Block]) {
+    vectorized! {
+        for (block, other) in blocks.iter_mut().zip(others) {
+            block.raise(other.level);
+            let add = |sums: &mut [i64], more: &[i64]| {
+                sums.iter_mut().zip(more).for_each(|(sum, &more)| *sum = sum.wrapping_add(more));
+            };
+            if other.level == block.level {
+                add(&mut block.high, &other.high);
+                add(&mut block.low, &other.low);
+            } else if other.level + 1 == block.level {
+                add(&mut block.low, &other.high);
+            }
+        }
+    }
+}
+
+/// Forgets every term.
+pub fn clear(blocks: &mut [Block]) {
+    bytemuck::fill_zeroes(blocks);
+}
+
+/// One sum, which is NaN if a term of its block was not finite.
+pub fn value(blocks: &[Block], sum: usize) -> f64 {
+    blocks[sum / BLOCK_SUMS].value(sum % BLOCK_SUMS)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::random::test_numbers;
+
+    fn sum_of<'a>(terms: impl Iterator<Item = &'a Vec<f32>>) -> Vec<Block> {
+        let mut blocks = vec![Block::zeroed(); 2];
+        terms.for_each(|terms| add(&mut blocks, terms));
+        blocks
+    }
+
+    #[test]
+    fn order_and_grouping_change_nothing_at_any_scale() {
+        for top in (-140..120).step_by(7) {
+            let scaled = |i: i32| {
+                let scale = 2f64.powi(top - i * 13 % 110);
+                test_numbers(i as u64, 70).iter().map(|&x| (f64::from(x) * scale) as f32).collect()
+            };
+            let terms: Vec<Vec<f32>> = (0..40).map(scaled).collect();
+            let forward = sum_of(terms.iter());
+            let mut grouped = sum_of([].iter());
+            terms.chunks(3).rev().for_each(|group| merge(&mut grouped, &sum_of(group.iter().rev())));
+            for sum in 0..70 {
+                assert_eq!(value(&forward, sum).to_bits(), value(&grouped, sum).to_bits());
+                let plain: f64 = terms.iter().map(|terms| f64::from(terms[sum])).sum();
+                assert!((value(&forward, sum) - plain).abs() <= 2f64.powi(top - 34));
+            }
+        }
+    }
+
+    #[test]
+    fn the_largest_float_is_summed_and_infinity_is_not() {
+        let mut blocks = [Block::zeroed()];
+        add(&mut blocks, &[f32::MAX]);
+        assert_eq!(value(&blocks, 0), f64::from(f32::MAX));
+        add_one(&mut blocks, 0, f32::INFINITY);
+        assert!(value(&blocks, 0).is_nan());
+    }
+}

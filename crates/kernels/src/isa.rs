@@ -1,0 +1,190 @@
+//! Chooses the processor's instructions at run time. The choice changes speed, never a bit.
+
+use std::sync::LazyLock;
+
+/// A set of vector instructions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Isa {
+    /// Whatever the build's target has.
+    Portable,
+    /// AVX2 with FMA.
+    Avx2,
+    /// AVX-512.
+    Avx512,
+}
+
+impl Isa {
+    /// The best that this processor has, or less if `STRATUM_ISA` is `avx2` or `portable`.
+    pub fn chosen() -> Self {
+        static CHOSEN: LazyLock<Isa> = LazyLock::new(|| match std::env::var("STRATUM_ISA").as_deref() {
+            Ok("portable") => Isa::Portable,
+            Ok("avx2") => Isa::best().min(Isa::Avx2),
+            _ => Isa::best(),
+        });
+        *CHOSEN
+    }
+
+    fn best() -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma") {
+            let wide = is_x86_feature_detected!("avx512f")
+                && is_x86_feature_detected!("avx512dq")
+                && is_x86_feature_detected!("avx512bw")
+                && is_x86_feature_detected!("avx512vl");
+            return if wide { Isa::Avx512 } else { Isa::Avx2 };
+        }
+        Isa::Portable
+    }
+
+    /// Every set that this processor can run.
+    #[cfg(test)]
+    pub(crate) fn all() -> impl Iterator<Item = Self> {
+        [Isa::Portable, Isa::Avx2, Isa::Avx512].into_iter().filter(|&isa| isa <= Isa::best())
+    }
+
+    /// Runs `kernel` compiled for this set, which must have come from [`Isa::chosen`] or `Isa::all`.
+    #[inline(always)]
+    pub(crate) fn run(self, kernel: impl Kernel) {
+        match self {
+            // SAFETY: `best` found these features.
+            #[cfg(target_arch = "x86_64")]
+            Isa::Avx512 => unsafe { x86::with_avx512(kernel) },
+            #[cfg(target_arch = "x86_64")]
+            Isa::Avx2 => unsafe { x86::with_avx2(kernel) },
+            _ => kernel.run::<Plain>(),
+        }
+    }
+}
+
+/// Work that is compiled once for each set of instructions. `run` must be `#[inline(always)]`.
+pub(crate) trait Kernel {
+    fn run<V: Vector>(self);
+}
+
+/// Runs plain loops, which the compiler vectorises for the chosen instructions.
+macro_rules! vectorized {
+    ($($body:tt)*) => {
+        $crate::Isa::chosen().run($crate::isa::Loops(#[inline(always)] || { $($body)* }))
+    };
+}
+pub(crate) use vectorized;
+
+pub(crate) struct Loops<F>(pub F);
+
+impl<F: FnOnce()> Kernel for Loops<F> {
+    #[inline(always)]
+    fn run<V: Vector>(self) {
+        self.0()
+    }
+}
+
+/// A register of `LANES` 32-bit words.
+///
+/// # Safety
+/// Methods may be called only inside a [`Kernel`] run with this type, and pointers must reach `LANES` words.
+pub(crate) trait Vector: Copy {
+    const LANES: usize;
+    /// Whether there are 32 registers, and not 16.
+    const ROOMY: bool;
+    unsafe fn splat(x: f32) -> Self;
+    unsafe fn load(from: *const f32) -> Self;
+    unsafe fn store(self, to: *mut f32);
+    /// `self + a * b`, rounded once.
+    unsafe fn add_product(self, a: Self, b: Self) -> Self;
+    /// `self + round(a * b)`, where `self` and the result hold integers.
+    unsafe fn add_rounded(self, a: Self, b: Self) -> Self;
+}
+
+#[derive(Clone, Copy)]
+struct Plain([f32; 4]);
+
+impl Vector for Plain {
+    const LANES: usize = 4;
+    const ROOMY: bool = false;
+
+    #[inline(always)]
+    unsafe fn splat(x: f32) -> Self {
+        Self([x; 4])
+    }
+    #[inline(always)]
+    unsafe fn load(from: *const f32) -> Self {
+        Self(unsafe { from.cast::<[f32; 4]>().read() })
+    }
+    #[inline(always)]
+    unsafe fn store(self, to: *mut f32) {
+        unsafe { to.cast::<[f32; 4]>().write(self.0) }
+    }
+    #[inline(always)]
+    unsafe fn add_product(self, a: Self, b: Self) -> Self {
+        Self(std::array::from_fn(|i| a.0[i].mul_add(b.0[i], self.0[i])))
+    }
+    #[inline(always)]
+    unsafe fn add_rounded(self, a: Self, b: Self) -> Self {
+        let term = |i: usize| crate::neighbours::round(a.0[i] * b.0[i]);
+        Self(std::array::from_fn(|i| f32::from_bits(self.0[i].to_bits().wrapping_add_signed(term(i)))))
+    }
+}
+
+/// Asks for the cache line at `address`, which need not be valid.
+#[inline(always)]
+pub(crate) fn prefetch<T>(address: *const T) {
+    // SAFETY: a prefetch never faults.
+    #[cfg(target_arch = "x86_64")]
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(address.cast());
+    }
+    let _ = address;
+}
+
+#[cfg(target_arch = "x86_64")]
+mod x86 {
+    use std::arch::x86_64::*;
+
+    use super::{Kernel, Vector};
+
+    #[target_feature(enable = "avx2,fma,avx512f,avx512dq,avx512bw,avx512vl")]
+    pub fn with_avx512(kernel: impl Kernel) {
+        kernel.run::<__m512>()
+    }
+
+    #[target_feature(enable = "avx2,fma")]
+    pub fn with_avx2(kernel: impl Kernel) {
+        kernel.run::<__m256>()
+    }
+
+    macro_rules! vector {
+        ($type:ty, $lanes:literal, $splat:ident, $load:ident, $store:ident, $fma:ident, $mul:ident,
+         $round:ident, $add:ident, $as_ints:ident, $as_floats:ident) => {
+            impl Vector for $type {
+                const LANES: usize = $lanes;
+                const ROOMY: bool = $lanes == 16;
+
+                #[inline(always)]
+                unsafe fn splat(x: f32) -> Self {
+                    unsafe { $splat(x) }
+                }
+                #[inline(always)]
+                unsafe fn load(from: *const f32) -> Self {
+                    unsafe { $load(from) }
+                }
+                #[inline(always)]
+                unsafe fn store(self, to: *mut f32) {
+                    unsafe { $store(to, self) }
+                }
+                #[inline(always)]
+                unsafe fn add_product(self, a: Self, b: Self) -> Self {
+                    unsafe { $fma(a, b, self) }
+                }
+                #[inline(always)]
+                unsafe fn add_rounded(self, a: Self, b: Self) -> Self {
+                    unsafe { $as_floats($add($as_ints(self), $round($mul(a, b)))) }
+                }
+            }
+        };
+    }
+
+    vector! { __m512, 16, _mm512_set1_ps, _mm512_loadu_ps, _mm512_storeu_ps, _mm512_fmadd_ps, _mm512_mul_ps,
+    _mm512_cvtps_epi32, _mm512_add_epi32, _mm512_castps_si512, _mm512_castsi512_ps }
+    vector! { __m256, 8, _mm256_set1_ps, _mm256_loadu_ps, _mm256_storeu_ps, _mm256_fmadd_ps, _mm256_mul_ps,
+    _mm256_cvtps_epi32, _mm256_add_epi32, _mm256_castps_si256, _mm256_castsi256_ps }
+}

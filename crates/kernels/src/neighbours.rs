@@ -1,0 +1,250 @@
+//! Sums over neighbours as integers, which add in any order.
+//!
+//! Each destination has its own [`Grid`], set by the largest entry among its terms. Every term is rounded
+//! to that grid once, so partial sums made on different machines add up to the same integer.
+
+use std::ops::Range;
+
+use crate::isa::{Isa, Kernel, Vector, prefetch, vectorized};
+
+/// A term's magnitude is at most 2 to this power, in units of its grid.
+const TERM_BITS: u32 = 25;
+
+/// The most terms whose sum is sure to fit 32 bits. Longer sums are *wide*, and take 64.
+pub const NARROW_TERMS: usize = (1 << (31 - TERM_BITS)) - 1;
+
+/// How many edges ahead a row is asked for.
+const LOOK_AHEAD: usize = 6;
+
+/// The spacing of one destination's integers. Grids order by coarseness, so they combine by `max`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(transparent)]
+pub struct Grid(u8);
+
+impl Grid {
+    /// The grid for terms whose greatest magnitude is `peak`: its float32 exponent.
+    #[inline]
+    pub fn holding(peak: f32) -> Self {
+        Self((peak.to_bits() >> 23) as u8)
+    }
+
+    fn exponent(self) -> u32 {
+        u32::from(self.0).max(TERM_BITS)
+    }
+
+    /// What a term is multiplied by before it is rounded.
+    #[inline]
+    pub fn scale(self) -> f32 {
+        f32::from_bits((253 + TERM_BITS - self.exponent()) << 23)
+    }
+
+    /// What one integer step is worth. It is NaN if a term was not finite, and so then is the sum.
+    #[inline]
+    pub fn unit(self) -> f32 {
+        if self.0 == u8::MAX { f32::NAN } else { f32::from_bits((self.exponent() + 1 - TERM_BITS) << 23) }
+    }
+}
+
+/// The nearest integer, ties to even, as the vector instructions round.
+#[inline(always)]
+pub fn round(x: f32) -> i32 {
+    // Adding 1.5 * 2^52 leaves the integer in the low bits, with no call into the C library.
+    (f64::from(x) + (3u64 << 51) as f64).to_bits() as i32
+}
+
+/// A row-major matrix to sum rows of, and lists of which rows.
+#[derive(Clone, Copy)]
+pub struct Sources<'a> {
+    /// The matrix.
+    pub rows: &'a [f32],
+    /// Row numbers. Sums take consecutive ranges of this, so rows past a range's end are prefetched.
+    pub list: &'a [u32],
+}
+
+impl Sources<'_> {
+    /// Sets `sum` to that of the rows that `terms` lists, which are at most [`NARROW_TERMS`].
+    pub fn sum(self, sum: &mut [i32], terms: Range<usize>, grid: Grid) {
+        Isa::chosen().run(Gather { sources: self, sum, terms, scale: grid.scale() });
+    }
+}
+
+struct Gather<'a> {
+    sources: Sources<'a>,
+    sum: &'a mut [i32],
+    terms: Range<usize>,
+    scale: f32,
+}
+
+impl Gather<'_> {
+    /// Sums `N` registers' worth of columns from `column`, and returns the next column.
+    #[inline(always)]
+    fn columns<V: Vector, const N: usize>(&mut self, column: usize) -> usize {
+        let (Sources { rows, list }, width) = (self.sources, self.sum.len());
+        // SAFETY: every pointer that is read or written comes from a slice of `N` registers.
+        unsafe {
+            let (mut sums, scale) = ([V::splat(0.0); N], V::splat(self.scale));
+            for term in self.terms.clone() {
+                let row = rows[list[term] as usize * width + column..][..N * V::LANES].as_ptr();
+                let later = list[(term + LOOK_AHEAD).min(list.len() - 1)] as usize * width + column;
+                for (i, sum) in sums.iter_mut().enumerate() {
+                    if (i * V::LANES).is_multiple_of(16) {
+                        prefetch(rows.as_ptr().wrapping_add(later + i * V::LANES));
+                    }
+                    *sum = sum.add_rounded(V::load(row.add(i * V::LANES)), scale);
+                }
+            }
+            let out = self.sum[column..][..N * V::LANES].as_mut_ptr();
+            for (i, sum) in sums.iter().enumerate() {
+                sum.store(out.add(i * V::LANES).cast());
+            }
+        }
+        column + N * V::LANES
+    }
+}
+
+impl Kernel for Gather<'_> {
+    #[inline(always)]
+    fn run<V: Vector>(mut self) {
+        let (Sources { rows, list }, width) = (self.sources, self.sum.len());
+        let mut column = 0;
+        while column + V::LANES <= width {
+            column = match (width - column) / V::LANES {
+                16.. if V::ROOMY => self.columns::<V, 16>(column),
+                8.. => self.columns::<V, 8>(column),
+                4.. => self.columns::<V, 4>(column),
+                2.. => self.columns::<V, 2>(column),
+                _ => self.columns::<V, 1>(column),
+            };
+        }
+        if column < width {
+            self.sum[column..].fill(0);
+            for &source in &list[self.terms] {
+                let row = &rows[source as usize * width..][column..width];
+                for (sum, x) in self.sum[column..].iter_mut().zip(row) {
+                    *sum = sum.wrapping_add(round(x * self.scale));
+                }
+            }
+        }
+    }
+}
+
+/// Adds one term, `weight * row`, to `sum`. The grid must hold `weight` times the row's peak.
+pub fn add_weighted(sum: &mut [i32], row: &[f32], weight: f32, grid: Grid) {
+    let scale = grid.scale();
+    vectorized! {
+        for (sum, x) in sum.iter_mut().zip(row) {
+            *sum = sum.wrapping_add(round(x * weight * scale));
+        }
+    }
+}
+
+/// Adds a narrow sum to another that will stay narrow.
+pub fn add_narrow(sum: &mut [i32], part: &[i32]) {
+    vectorized! {
+        for (sum, &x) in sum.iter_mut().zip(part) {
+            *sum = sum.wrapping_add(x);
+        }
+    }
+}
+
+/// Adds a narrow sum to a wide one.
+pub fn add_to_wide(sum: &mut [i64], part: &[i32]) {
+    vectorized! {
+        for (sum, &x) in sum.iter_mut().zip(part) {
+            *sum = sum.wrapping_add(x.into());
+        }
+    }
+}
+
+/// Writes a wide sum as its low words and then its high ones, which need no wider alignment.
+pub fn split_wide(halves: &mut [i32], sum: &[i64]) {
+    let (low, high) = halves.split_at_mut(sum.len());
+    vectorized! {
+        for ((low, high), &x) in low.iter_mut().zip(high).zip(sum) {
+            (*low, *high) = (x as i32, (x >> 32) as i32);
+        }
+    }
+}
+
+/// Adds what [`split_wide`] wrote to a wide sum.
+pub fn add_halves(sum: &mut [i64], halves: &[i32]) {
+    let (low, high) = halves.split_at(sum.len());
+    vectorized! {
+        for ((sum, &low), &high) in sum.iter_mut().zip(low).zip(high) {
+            *sum = sum.wrapping_add(i64::from(high) << 32 | i64::from(low as u32));
+        }
+    }
+}
+
+/// Turns a complete narrow sum, held as the bits of `row`, into floats.
+pub fn finish_narrow(row: &mut [f32], grid: Grid) {
+    let unit = grid.unit();
+    vectorized! {
+        for x in row {
+            *x = x.to_bits() as i32 as f32 * unit;
+        }
+    }
+}
+
+/// Turns a complete wide sum into floats.
+pub fn finish_wide(row: &mut [f32], sum: &[i64], grid: Grid) {
+    let unit = grid.unit();
+    vectorized! {
+        for (x, &sum) in row.iter_mut().zip(sum) {
+            *x = sum as f32 * unit;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::random::test_numbers;
+
+    #[test]
+    fn every_instruction_set_gives_the_plain_sum() {
+        let list: Vec<u32> = (0..70).map(|i| i * 7 % 20).collect();
+        let scale = Grid::holding(1.0).scale();
+        for width in [1, 7, 16, 50, 256, 509] {
+            let rows = test_numbers(3, 20 * width);
+            let term = |&source: &u32, c: usize| {
+                (rows[source as usize * width + c] * scale).round_ties_even() as i32
+            };
+            let plain: Vec<i32> = (0..width).map(|c| list[5..68].iter().map(|s| term(s, c)).sum()).collect();
+            for isa in Isa::all() {
+                let mut sum = vec![-1; width];
+                isa.run(Gather {
+                    sources: Sources { rows: &rows, list: &list },
+                    sum: &mut sum,
+                    terms: 5..68,
+                    scale,
+                });
+                assert_eq!(sum, plain, "{isa:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn the_longest_narrow_sum_of_the_largest_terms_fits() {
+        for peak in [0.0, 1e-44, 1e-30, 1.0f32.next_down(), 3e30] {
+            let (grid, mut sum) = (Grid::holding(peak), [0.0]);
+            let sources = Sources { rows: &[peak], list: &[0; NARROW_TERMS] };
+            sources.sum(bytemuck::cast_slice_mut(&mut sum), 0..NARROW_TERMS, grid);
+            finish_narrow(&mut sum, grid);
+            assert!((sum[0] - 63.0 * peak).abs() <= 1e-5 * peak + 1e-36, "{peak} gave {sum:?}");
+        }
+    }
+
+    #[test]
+    fn wide_sums_survive_being_split() {
+        let (sum, mut halves, mut back) = ([-1, 1 << 40, -(5 << 33) + 7], [0; 6], [0; 3]);
+        split_wide(&mut halves, &sum);
+        add_halves(&mut back, &halves);
+        assert_eq!(back, sum);
+    }
+
+    #[test]
+    fn a_term_that_is_not_finite_spoils_the_sum() {
+        assert!(Grid::holding(f32::INFINITY).unit().is_nan() && Grid::holding(f32::NAN).unit().is_nan());
+    }
+}

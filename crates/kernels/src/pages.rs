@@ -1,0 +1,51 @@
+//! Memory straight from the kernel, for everything that a node's budget names.
+
+use std::io;
+use std::marker::PhantomData;
+use std::ops::{Deref, DerefMut};
+
+use bytemuck::Pod;
+use memmap2::{Advice, MmapMut};
+
+const PAGE_BYTES: usize = 4096;
+
+/// A zeroed, page-aligned array, on huge pages where the kernel grants them.
+pub struct Pages<T> {
+    map: MmapMut,
+    len: usize,
+    element: PhantomData<T>,
+}
+
+impl<T: Pod> Pages<T> {
+    /// The memory that an array of `len` takes.
+    pub fn bytes_for(len: u64) -> u64 {
+        (len * size_of::<T>() as u64).max(1).next_multiple_of(PAGE_BYTES as u64)
+    }
+
+    /// Maps the array. Its pages become resident when they are first written.
+    pub fn new(len: usize) -> io::Result<Self> {
+        let map = MmapMut::map_anon(Self::bytes_for(len as u64) as usize)?;
+        // Only speed depends on it.
+        map.advise(Advice::HugePage).ok();
+        Ok(Self { map, len, element: PhantomData })
+    }
+
+    /// Makes a new array resident now, so that a lack of memory shows at once.
+    pub fn touch(&mut self) {
+        self.map.iter_mut().step_by(PAGE_BYTES).for_each(|byte| *byte = 0);
+    }
+}
+
+impl<T: Pod> Deref for Pages<T> {
+    type Target = [T];
+
+    fn deref(&self) -> &[T] {
+        bytemuck::cast_slice(&self.map[..self.len * size_of::<T>()])
+    }
+}
+
+impl<T: Pod> DerefMut for Pages<T> {
+    fn deref_mut(&mut self) -> &mut [T] {
+        bytemuck::cast_slice_mut(&mut self.map[..self.len * size_of::<T>()])
+    }
+}

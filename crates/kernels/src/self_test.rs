@@ -1,0 +1,39 @@
+//! A node proves that its processor computes known bits before it joins a run.
+
+use bytemuck::Zeroable;
+
+use crate::neighbours::{Grid, Sources};
+use crate::random::{Stream, test_numbers};
+use crate::{binned, checksum, dense, entries};
+
+const KNOWN: [u32; 4] = [167444257, 78554942, 401239238, 3896828167];
+
+/// Whether each kind of kernel gives, on this processor, what it gives on all others.
+pub fn computes_known_bits() -> bool {
+    fingerprint() == KNOWN
+}
+
+fn fingerprint() -> [u32; 4] {
+    const WIDTH: usize = 70;
+    let x = test_numbers(1, WIDTH * WIDTH);
+    let mut product = vec![0.0; x.len()];
+    dense::product(&mut product, &x, &test_numbers(2, x.len()), WIDTH);
+
+    let mut sum = [0; WIDTH];
+    Sources { rows: &product, list: &[3, 1, 4, 1, 5, 9] }.sum(&mut sum, 0..6, Grid::holding(8.0));
+
+    let mut blocks = [binned::Block::zeroed(); 2];
+    product.chunks(WIDTH).for_each(|row| binned::add(&mut blocks, row));
+
+    // The smallest results are subnormal, which some processors can be told to flush to zero.
+    let mut dropped = x.clone();
+    entries::dropout(&mut dropped, &product, 0.5, Stream::new(3));
+    entries::update(&mut dropped, &x, |a, b| a * libm::expf(100.0 * b - 30.0));
+
+    [checksum::words(&product), checksum::words(&sum), checksum::words(&blocks), checksum::words(&dropped)]
+}
+
+#[test]
+fn this_processor_computes_known_bits() {
+    assert_eq!(fingerprint(), KNOWN);
+}

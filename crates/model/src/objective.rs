@@ -1,0 +1,163 @@
+//! The loss: which vertices a batch takes, what each adds, and its gradient.
+//!
+//! A vertex's terms are computed in float64, summed within its tile, and added across tiles in binned sums.
+
+use anyhow::Result;
+use stratum_base::bad_input;
+use stratum_graph::{Labels, Vertex};
+use stratum_job::{Metric, TrainingSpec};
+use stratum_kernels::binned::{self, Block};
+use stratum_kernels::random::Stream;
+
+use crate::Purpose;
+use crate::rows::Rows;
+
+/// Cross-entropy for classes, binary cross-entropy for multi-label, and squared error for regression.
+#[derive(Clone, Debug)]
+pub struct Objective {
+    pub(crate) labels: Labels,
+    pub(crate) metric: Metric,
+    class_weights: Vec<f32>,
+    shares: Stream,
+    batches_per_epoch: u64,
+    /// What each of an epoch's batches divides its summed loss by.
+    masses: Vec<f64>,
+}
+
+impl Objective {
+    /// Refuses a metric or class weights that do not suit the labels.
+    pub fn new(labels: Labels, training: &TrainingSpec) -> Result<Self> {
+        let regression = matches!(labels, Labels::Regression(_));
+        let metric = training.metric.unwrap_or(match labels {
+            Labels::Classes(_) => Metric::Accuracy,
+            Labels::MultiLabel(_) => Metric::F1,
+            Labels::Regression(_) => Metric::R2,
+        });
+        if regression != (metric == Metric::R2) {
+            bad_input!(
+                "[training] metric {metric:?} does not suit the dataset's labels, {labels:?}: leave it out"
+            );
+        }
+        let class_weights = match &training.class_weights {
+            None => vec![1.0; labels.outputs()],
+            Some(weights) if weights.len() == labels.outputs() && !regression => weights.clone(),
+            Some(weights) => bad_input!(
+                "[training] class_weights has {} entries, and the dataset's labels are {labels:?}: give one for each class",
+                weights.len()
+            ),
+        };
+        let shares = Stream::new(training.seed).split(Purpose::Batches as u64);
+        let batches_per_epoch = training.batches_per_epoch;
+        Ok(Self { labels, metric, class_weights, shares, batches_per_epoch, masses: Vec::new() })
+    }
+
+    /// Which of an epoch's batches takes a vertex's loss, if it is a training vertex.
+    fn share_of(&self, vertex: &Vertex) -> Option<usize> {
+        let draw = u64::from(self.shares.bits(vertex.original_id));
+        (vertex.split & Vertex::TRAIN != 0).then_some(((draw * self.batches_per_epoch) >> 32) as usize)
+    }
+
+    fn share(&self, batch: u64) -> usize {
+        (batch % self.batches_per_epoch) as usize
+    }
+
+    /// How much a vertex counts in a mean.
+    pub(crate) fn mass(&self, label: &[f32]) -> f64 {
+        match self.labels {
+            Labels::Classes(_) => self.class_weights[label[0] as usize].into(),
+            _ => label.len() as f64,
+        }
+    }
+
+    /// Adds a tile's training vertices to `masses`, which has a sum for each of an epoch's batches.
+    pub fn add_masses(&self, rows: &Rows, masses: &mut [Block]) -> Result<()> {
+        let mut tile = vec![0.0; self.batches_per_epoch as usize];
+        for (vertex, label) in rows.vertices.iter().zip(rows.labels()?.chunks(self.labels.width())) {
+            if let Some(share) = self.share_of(vertex) {
+                tile[share] += self.mass(label) as f32;
+            }
+        }
+        binned::add(masses, &tile);
+        Ok(())
+    }
+
+    /// Takes the masses of all tiles. Losses and gradients need them.
+    pub fn set_masses(&mut self, masses: &[Block]) {
+        self.masses =
+            (0..self.batches_per_epoch as usize).map(|share| binned::value(masses, share)).collect();
+    }
+
+    /// Adds a tile's loss in `batch` to the first sum of `loss`.
+    pub fn add_loss(&self, outputs: &[f32], rows: &Rows, batch: u64, loss: &mut [Block]) -> Result<()> {
+        let mut sum = 0.0;
+        self.each_taken(outputs, rows, batch, |_, output, label| sum += self.loss(output, label, |_, _| ()))?;
+        binned::add(loss, &[sum as f32]);
+        Ok(())
+    }
+
+    /// The loss of `batch`, from that of all tiles. A batch that takes no vertex has a loss of zero.
+    pub fn mean_loss(&self, batch: u64, loss: &[Block]) -> f64 {
+        binned::value(loss, 0) * self.inverse_mass(batch)
+    }
+
+    fn inverse_mass(&self, batch: u64) -> f64 {
+        let mass = self.masses[self.share(batch)];
+        if mass > 0.0 { 1.0 / mass } else { 0.0 }
+    }
+
+    pub(crate) fn gradient(&self, out: &mut [f32], outputs: &[f32], rows: &Rows, batch: u64) -> Result<()> {
+        let (width, scale) = (self.labels.outputs(), self.inverse_mass(batch));
+        out.fill(0.0);
+        self.each_taken(outputs, rows, batch, |row, output, label| {
+            self.loss(output, label, |column, slope| out[row * width + column] = (slope * scale) as f32);
+        })
+    }
+
+    fn each_taken(
+        &self,
+        outputs: &[f32],
+        rows: &Rows,
+        batch: u64,
+        mut visit: impl FnMut(usize, &[f32], &[f32]),
+    ) -> Result<()> {
+        let labels = rows.labels()?;
+        let pairs = outputs.chunks(self.labels.outputs()).zip(labels.chunks(self.labels.width()));
+        for (row, (vertex, (output, label))) in rows.vertices.iter().zip(pairs).enumerate() {
+            if self.share_of(vertex) == Some(self.share(batch)) {
+                visit(row, output, label);
+            }
+        }
+        Ok(())
+    }
+
+    /// One vertex's loss. `slope` is told its derivative in each column.
+    pub(crate) fn loss(&self, output: &[f32], label: &[f32], mut slope: impl FnMut(usize, f64)) -> f64 {
+        let columns = output.iter().map(|&x| f64::from(x)).enumerate();
+        let term = |(column, x): (usize, f64)| {
+            let y = f64::from(label[column]);
+            if matches!(self.labels, Labels::Regression(_)) {
+                slope(column, 2.0 * (x - y));
+                return (x - y) * (x - y);
+            }
+            let positive = y * f64::from(self.class_weights[column]);
+            slope(column, (1.0 - y + positive) / (1.0 + libm::exp(-x)) - positive);
+            positive * softplus(-x) + (1.0 - y) * softplus(x)
+        };
+        let Labels::Classes(_) = self.labels else { return columns.map(term).sum() };
+
+        let (class, weight, total) = (label[0] as usize, self.mass(label), log_sum_exp(output));
+        for (column, x) in columns {
+            slope(column, weight * (libm::exp(x - total) - f64::from(column == class)));
+        }
+        weight * (total - f64::from(output[class]))
+    }
+}
+
+fn softplus(x: f64) -> f64 {
+    x.max(0.0) + libm::log1p(libm::exp(-x.abs()))
+}
+
+pub(crate) fn log_sum_exp(row: &[f32]) -> f64 {
+    let most = f64::from(row.iter().copied().fold(f32::MIN, f32::max));
+    most + libm::log(row.iter().map(|&x| libm::exp(f64::from(x) - most)).sum())
+}

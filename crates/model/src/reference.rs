@@ -1,0 +1,205 @@
+//! The reference trainer: the tape, run one operation at a time on whole matrices in one process.
+//!
+//! This defines the bits that every plan must produce. It has no partitions, mirrors, stages or exchanges.
+
+use anyhow::Result;
+use bytemuck::Zeroable;
+use rayon::prelude::*;
+use stratum_base::TileId;
+use stratum_graph::{Dataset, Direction, TileEdges, Vertex};
+use stratum_job::{Job, TrainingSpec};
+use stratum_kernels::binned::{self, Block};
+use stratum_kernels::entries;
+use stratum_kernels::neighbours::{Grid, round};
+
+use crate::ops::{Edges, Loops, Node, Op};
+use crate::rows::{self, Context, Ids, Rows};
+use crate::{Model, Objective, Optimizer, Scores, State, Tape, Weights, diverged, shard};
+
+/// A training run on one machine.
+pub struct Reference<'a> {
+    dataset: &'a Dataset,
+    vertices: Vec<Vertex>,
+    model: &'a Model,
+    tape: Tape,
+    objective: Objective,
+    optimizer: Optimizer,
+    training: TrainingSpec,
+    /// The weights and optimizer state so far.
+    pub state: State,
+}
+
+impl<'a> Reference<'a> {
+    /// Starts at epoch 0.
+    pub fn new(dataset: &'a Dataset, model: &'a Model, job: &Job) -> Result<Self> {
+        let (training, meta) = (job.training.clone(), dataset.meta());
+        let mut vertices = vec![Vertex::default(); meta.vertices as usize];
+        dataset.read_vertices(0..meta.vertices as u32, &mut vertices)?;
+        let objective = Objective::new(meta.labels, &training)?;
+        let optimizer = Optimizer::new(&job.optimizer, model, training.batches_per_epoch)?;
+        let (tape, state) = (Tape::new(model), shard::initial_state(model, job)?);
+        let mut this = Self { dataset, vertices, model, tape, objective, optimizer, training, state };
+
+        let blocks = binned::blocks_for(this.training.batches_per_epoch as usize);
+        let masses =
+            this.sum_tiles(blocks, |tile, sums| this.objective.add_masses(&this.rows(tile), sums))?;
+        this.objective.set_masses(&masses);
+        Ok(this)
+    }
+
+    /// Trains one more epoch, and returns its loss.
+    pub fn train_epoch(&mut self) -> Result<f64> {
+        let mut total = 0.0;
+        for _ in 0..self.training.batches_per_epoch {
+            let (batch, model) = (self.state.version(), self.model);
+            let epoch = self.optimizer.epoch_of(batch);
+            let weights = self.state.weights(self.training.version_used_by(batch))?;
+            let (outputs, gradient) = self.run(&self.tape.nodes, weights, Some(batch))?;
+            let sums = self.sum_tiles(1, |tile, sums| {
+                self.objective.add_loss(self.part(&outputs, tile), &self.rows(tile), batch, sums)
+            })?;
+            total += self.objective.mean_loss(batch, &sums);
+            anyhow::ensure!(total.is_finite(), diverged(model, "the loss", model.layers() - 1, epoch));
+            gradient.check_finite(model, "gradient", epoch)?;
+            let clip = self.optimizer.clip_factor(&gradient.squares_by_layer(model));
+            self.state.step(model, &self.optimizer, batch, &gradient, clip)?;
+        }
+        Ok(total / self.training.batches_per_epoch as f64)
+    }
+
+    /// Scores the newest weights.
+    pub fn evaluate(&self) -> Result<Scores> {
+        let (outputs, _) = self.run(&self.model.nodes, self.state.weights(self.state.version())?, None)?;
+        let tally = self.sum_tiles(self.objective.score_blocks(), |tile, tally| {
+            self.objective.add_scores(self.part(&outputs, tile), &self.rows(tile), tally)
+        })?;
+        Ok(self.objective.scores(&tally))
+    }
+
+    /// Runs `nodes`, and returns the model's output and its parameters' gradient.
+    fn run(&self, nodes: &[Node], weights: &Weights, batch: Option<u64>) -> Result<(Vec<f32>, Weights)> {
+        let (model, output) = (self.model, self.model.output().0);
+        let mut last_use = vec![0; nodes.len()];
+        nodes
+            .iter()
+            .enumerate()
+            .for_each(|(at, node)| node.inputs.iter().for_each(|input| last_use[input.0] = at));
+        let empty = |entries| vec![Block::zeroed(); binned::blocks_for(entries)];
+        let mut sums: Vec<_> = model.parameters.iter().map(|parameter| empty(parameter.entries())).collect();
+        let (mut values, mut transposes) = (Vec::<Vec<f32>>::new(), weights.clone());
+
+        for (at, node) in nodes.iter().enumerate() {
+            let inputs =
+                |tile| Vec::from_iter(node.inputs.iter().map(|input| self.part(&values[input.0], tile)));
+            let mut out = vec![0.0; self.vertices.len() * node.width];
+            if let Some(param) = node.op.gradient_of() {
+                let more = self.sum_tiles(sums[param.0].len(), |tile, sums| {
+                    let (mut tile_sum, count) =
+                        (vec![0.0; weights[param].len()], self.rows(tile).vertices.len());
+                    rows::add_gradient(&node.op, sums, &mut tile_sum, &inputs(tile), count);
+                    Ok(())
+                })?;
+                binned::merge(&mut sums[param.0], &more);
+            } else if let Op::Aggregate(edges) = node.op {
+                self.aggregate(&mut out, &values[node.inputs[0].0], edges)?;
+            } else {
+                transposes.prepare_transpose(model, weights, &node.op);
+                let (objective, seed) = (&self.objective, self.training.seed);
+                let context = Context { weights, transposes: &transposes, objective, seed, batch };
+                self.fill_tiles(&mut out, |tile, out| {
+                    rows::compute(node, out, &inputs(tile), &self.rows(tile), &context)
+                })?;
+            }
+            values.push(out);
+            for input in node.inputs.iter().filter(|input| last_use[input.0] == at && input.0 != output) {
+                values[input.0] = Vec::new();
+            }
+        }
+        let mut gradient = transposes;
+        model
+            .parameters_of(0..model.layers())
+            .for_each(|(param, _)| gradient.finish_gradient(param, &sums[param.0]));
+        Ok((values.swap_remove(output), gradient))
+    }
+
+    /// Each vertex rounds its terms to a grid set by the largest, and adds them as integers.
+    fn aggregate(&self, out: &mut [f32], x: &[f32], edges: Edges) -> Result<()> {
+        let width = x.len() / self.vertices.len();
+        let mut peaks = vec![0.0; self.vertices.len()];
+        self.fill_tiles(&mut peaks, |tile, peaks| {
+            entries::peaks(peaks, self.part(x, tile));
+            Ok(())
+        })?;
+        self.fill_tiles(out, |tile, out| {
+            let mut lists = TileEdges::default();
+            self.dataset.read_edges(
+                tile,
+                if edges.reversed { Direction::Out } else { Direction::In },
+                &mut lists,
+            )?;
+            for (row, (vertex, out)) in
+                self.dataset.meta().tile_range(tile).zip(out.chunks_mut(width)).enumerate()
+            {
+                let terms: Vec<(usize, f32)> = (lists.offsets[row] as usize..lists.offsets[row + 1] as usize)
+                    .filter(|&e| edges.loops == Loops::Keep || lists.neighbours[e] != vertex)
+                    .filter(|&e| edges.edge_type.is_none_or(|wanted| lists.types[e] == wanted))
+                    .map(|e| {
+                        (lists.neighbours[e] as usize, if edges.weighted { lists.weights[e] } else { 1.0 })
+                    })
+                    .chain((edges.loops == Loops::One).then_some((vertex as usize, 1.0)))
+                    .collect();
+                let grid = terms
+                    .iter()
+                    .map(|&(u, weight)| Grid::holding(peaks[u] * weight))
+                    .max()
+                    .unwrap_or_default();
+                let mut sums = vec![0i64; width];
+                for (u, weight) in terms {
+                    for (sum, x) in sums.iter_mut().zip(&x[u * width..]) {
+                        *sum += i64::from(round(x * weight * grid.scale()));
+                    }
+                }
+                out.iter_mut().zip(sums).for_each(|(out, sum)| *out = sum as f32 * grid.unit());
+            }
+            Ok(())
+        })
+    }
+
+    fn rows(&self, tile: TileId) -> Rows<'_> {
+        let ids = Ids::Tile(self.dataset.meta().tile_range(tile));
+        Rows { dataset: self.dataset, ids, vertices: self.part(&self.vertices, tile) }
+    }
+
+    fn part<'m, T>(&self, matrix: &'m [T], tile: TileId) -> &'m [T] {
+        let (ids, width) = (self.dataset.meta().tile_range(tile), matrix.len() / self.vertices.len());
+        &matrix[ids.start as usize * width..ids.end as usize * width]
+    }
+
+    fn fill_tiles(
+        &self,
+        matrix: &mut [f32],
+        fill: impl Fn(TileId, &mut [f32]) -> Result<()> + Sync,
+    ) -> Result<()> {
+        let tile_entries = matrix.len() / self.vertices.len() * self.dataset.meta().tile_rows;
+        matrix
+            .par_chunks_mut(tile_entries)
+            .enumerate()
+            .try_for_each(|(tile, part)| fill(TileId(tile as u32), part))
+    }
+
+    fn sum_tiles(
+        &self,
+        blocks: usize,
+        add: impl Fn(TileId, &mut [Block]) -> Result<()> + Sync,
+    ) -> Result<Vec<Block>> {
+        let empty = || vec![Block::zeroed(); blocks];
+        (0..self.dataset.meta().tiles())
+            .into_par_iter()
+            .with_min_len(4)
+            .try_fold(empty, |mut sums, tile| add(TileId(tile), &mut sums).map(|()| sums))
+            .try_reduce(empty, |mut sums, more| {
+                binned::merge(&mut sums, &more);
+                Ok(sums)
+            })
+    }
+}

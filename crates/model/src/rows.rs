@@ -1,0 +1,195 @@
+//! What each row-wise operation computes, on a block of rows.
+//!
+//! A row's result never depends on the rest of its block, so a mirror of a vertex gets its owner's bits.
+
+use std::ops::Range;
+
+use anyhow::Result;
+use stratum_graph::{Dataset, Vertex};
+use stratum_kernels::binned::{self, Block};
+use stratum_kernels::random::Stream;
+use stratum_kernels::{dense, entries};
+
+use crate::Purpose;
+use crate::objective::Objective;
+use crate::ops::{Degree, Node, Op, Unary};
+use crate::weights::Weights;
+
+/// Which vertices a block holds.
+#[derive(Clone, Debug)]
+pub enum Ids<'a> {
+    /// A tile's.
+    Tile(Range<u32>),
+    /// Any others.
+    Scattered(&'a [u32]),
+}
+
+impl Ids<'_> {
+    /// Fills `into`, which has `width` items for each vertex, by calling `read` on runs of vertices.
+    pub fn read<T>(
+        &self,
+        into: &mut [T],
+        width: usize,
+        read: impl Fn(Range<u32>, &mut [T]) -> Result<()>,
+    ) -> Result<()> {
+        match self {
+            Ids::Tile(range) => read(range.clone(), into),
+            Ids::Scattered(ids) => {
+                ids.iter().zip(into.chunks_mut(width)).try_for_each(|(&id, row)| read(id..id + 1, row))
+            }
+        }
+    }
+}
+
+/// A block of vertices.
+pub struct Rows<'a> {
+    /// Where their features and labels are.
+    pub dataset: &'a Dataset,
+    /// Which they are.
+    pub ids: Ids<'a>,
+    /// Their records.
+    pub vertices: &'a [Vertex],
+}
+
+impl Rows<'_> {
+    pub(crate) fn labels(&self) -> Result<Vec<f32>> {
+        let width = self.dataset.meta().labels.width();
+        let mut labels = vec![0.0; self.vertices.len() * width];
+        self.ids.read(&mut labels, width, |ids, into| self.dataset.read_labels(ids, into))?;
+        Ok(labels)
+    }
+}
+
+/// What an operation needs besides its rows.
+#[derive(Clone, Copy)]
+pub struct Context<'a> {
+    /// The version of the weights in use.
+    pub weights: &'a Weights,
+    /// Their transposes, from [`Weights::prepare_transpose`].
+    pub transposes: &'a Weights,
+    /// The loss.
+    pub objective: &'a Objective,
+    /// The job's seed.
+    pub seed: u64,
+    /// The batch being trained, or none when evaluating, which has no dropout.
+    pub batch: Option<u64>,
+}
+
+/// Computes a row-wise `node` for `rows`.
+pub fn compute(
+    node: &Node,
+    out: &mut [f32],
+    inputs: &[&[f32]],
+    rows: &Rows,
+    context: &Context,
+) -> Result<()> {
+    let (width, count) = (node.width, rows.vertices.len());
+    let x = inputs.first().copied().unwrap_or_default();
+    let x_width = x.len() / count;
+    fn pairs<'a>(
+        out: &'a mut [f32],
+        x: &'a [f32],
+        count: usize,
+    ) -> impl Iterator<Item = (&'a mut [f32], &'a [f32])> {
+        out.chunks_exact_mut(out.len() / count).zip(x.chunks_exact(x.len() / count))
+    }
+    match (&node.op, context.batch) {
+        (Op::Features, _) => rows.ids.read(out, width, |ids, into| rows.dataset.read_features(ids, into))?,
+        (&Op::Degree(degree), _) => {
+            out.iter_mut().zip(rows.vertices).for_each(|(out, vertex)| *out = degree.of(vertex) as f32);
+        }
+        (&Op::Constant(value), _) => out.fill(value),
+        (&Op::MatMul { weight, transposed }, _) => {
+            dense::product(
+                out,
+                x,
+                &if transposed { context.transposes } else { context.weights }[weight],
+                width,
+            );
+        }
+        (&Op::Bias(row), _) => {
+            pairs(out, x, count)
+                .for_each(|(out, x)| entries::zip(out, x, &context.weights[row], |x, b| x + b));
+        }
+        (&Op::Gain(row), _) => {
+            pairs(out, x, count)
+                .for_each(|(out, x)| entries::zip(out, x, &context.weights[row], |x, g| x * g));
+        }
+        (Op::Combine(factors), _) => combine(out, inputs, factors),
+        (Op::Multiply, _) if inputs[1].len() == x.len() => entries::zip(out, x, inputs[1], |a, b| a * b),
+        (Op::Multiply, _) => entries::scale_groups(out, x, inputs[1]),
+        (&Op::Map(function), _) => map(out, x, function),
+        (Op::GroupSum, _) => entries::sum_groups(out, x),
+        (Op::Spread, _) => out.chunks_exact_mut(width / x_width).zip(x).for_each(|(group, &x)| group.fill(x)),
+        (&Op::Slice(start), _) => {
+            pairs(out, x, count).for_each(|(out, x)| out.copy_from_slice(&x[start..][..width]))
+        }
+        (&Op::Pad(start), _) => {
+            out.fill(0.0);
+            pairs(out, x, count).for_each(|(out, x)| out[start..][..x_width].copy_from_slice(x));
+        }
+        (Op::Positive, _) => entries::positive(bytemuck::cast_slice_mut(out), x, x_width),
+        (&Op::Gate(slope), _) => entries::gate(out, x, bytemuck::cast_slice(inputs[1]), slope, width),
+        (&Op::Dropout { chance, key }, Some(batch)) => {
+            let stream = Stream::new(context.seed).split(Purpose::Dropout as u64).split(batch).split(key);
+            for ((out, x), vertex) in pairs(out, x, count).zip(rows.vertices) {
+                entries::dropout(out, x, chance, stream.split(vertex.original_id.into()));
+            }
+        }
+        (Op::Dropout { .. } | Op::Detach, _) => out.copy_from_slice(x),
+        (Op::Peak, _) => entries::peaks(out, x),
+        (Op::LossGradient, Some(batch)) => context.objective.gradient(out, x, rows, batch)?,
+        (other, _) => unreachable!("{other:?} is not row-wise"),
+    }
+    Ok(())
+}
+
+impl Degree {
+    fn of(self, vertex: &Vertex) -> u32 {
+        match self {
+            Degree::In => vertex.in_degree,
+            Degree::Out => vertex.out_degree,
+            Degree::Loops => vertex.self_loops,
+        }
+    }
+}
+
+fn combine(out: &mut [f32], inputs: &[&[f32]], factors: &[f32]) {
+    match *factors {
+        [p] => entries::map(out, inputs[0], |a| p * a),
+        [p, q, ..] => entries::zip(out, inputs[0], inputs[1], |a, b| p * a + q * b),
+        [] => unreachable!("a checked model has no empty sum"),
+    }
+    for (input, &factor) in inputs.iter().zip(factors).skip(2) {
+        entries::update(out, input, |sum, x| sum + factor * x);
+    }
+}
+
+fn map(out: &mut [f32], x: &[f32], function: Unary) {
+    match function {
+        Unary::Exp => entries::map(out, x, libm::expf),
+        Unary::Log => entries::map(out, x, libm::logf),
+        Unary::Tanh => entries::map(out, x, libm::tanhf),
+        Unary::Sigmoid => entries::map(out, x, |x| 1.0 / (1.0 + libm::expf(-x))),
+        Unary::Rsqrt => entries::map(out, x, |x| (1.0 / f64::from(x).sqrt()) as f32),
+        Unary::Reciprocal => entries::map(out, x, |x| 1.0 / x),
+        Unary::Shift(constant) => entries::map(out, x, |x| x + constant),
+        Unary::AtLeast(floor) => entries::map(out, x, |x| if x < floor { floor } else { x }),
+    }
+}
+
+/// Adds one whole tile of `count` vertices to a parameter's gradient. `tile_sum` has the parameter's size.
+pub fn add_gradient(op: &Op, sums: &mut [Block], tile_sum: &mut [f32], inputs: &[&[f32]], count: usize) {
+    match (op, inputs) {
+        (Op::MatrixGradient { transposed: false, .. }, &[left, right])
+        | (Op::MatrixGradient { transposed: true, .. }, &[right, left]) => {
+            dense::transposed_product(tile_sum, left, right, right.len() / count);
+        }
+        (Op::RowGradient(_), &[dy]) => {
+            tile_sum.fill(0.0);
+            dy.chunks_exact(tile_sum.len()).for_each(|row| entries::update(tile_sum, row, |sum, x| sum + x));
+        }
+        _ => unreachable!("{op:?} is no parameter's gradient"),
+    }
+    binned::add(sums, tile_sum);
+}

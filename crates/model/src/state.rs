@@ -1,0 +1,168 @@
+//! All that some layers need to go on training: the last `staleness + 1` versions, and the moments.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use anyhow::{Result, ensure};
+use stratum_base::Corrupt;
+use stratum_job::OptimizerSpec;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::graph::Model;
+use crate::ops::Param;
+use crate::optimizer::Optimizer;
+use crate::weights::Weights;
+
+/// The weights and optimizer state of a stage, or of the whole model.
+///
+/// It carries a digest of itself, checked before every step, so a bit that flips in memory is never saved.
+#[derive(Clone, Debug)]
+pub struct State {
+    version: u64,
+    /// Newest first. Versions before 0 are copies of it.
+    versions: VecDeque<Weights>,
+    moments: Vec<Weights>,
+    digest: u64,
+}
+
+/// The start of the names of the newest version's tensors.
+pub(crate) const NEWEST: &str = "weights.0.";
+
+/// One tensor's term in a digest. Terms add, so stages' digests add up to the whole model's.
+pub(crate) fn tensor_digest(name: &str, tensor: &[f32]) -> u64 {
+    xxh3_64_with_seed(bytemuck::cast_slice(tensor), xxh3_64(name.as_bytes()))
+}
+
+impl State {
+    /// Room for the state of `layers`, to be loaded from shards.
+    pub fn empty(model: &Model, layers: Range<usize>, optimizer: &OptimizerSpec, staleness: u64) -> Self {
+        Self::initial(model, Weights::zeros(model, layers.clone()), layers, optimizer, staleness)
+    }
+
+    pub(crate) fn initial(
+        model: &Model,
+        weights: Weights,
+        layers: Range<usize>,
+        optimizer: &OptimizerSpec,
+        staleness: u64,
+    ) -> Self {
+        let versions = vec![weights; staleness as usize + 1].into();
+        let moments = (0..Optimizer::moments(optimizer)).map(|_| Weights::zeros(model, layers.clone()));
+        let mut state = Self { version: 0, versions, moments: moments.collect(), digest: 0 };
+        state.seal(model, 0);
+        state
+    }
+
+    /// How many steps have been applied.
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    /// Covers every tensor.
+    pub fn digest(&self) -> u64 {
+        self.digest
+    }
+
+    /// One version of the weights. Asking for one that is too old, or not yet made, is a bug in the
+    /// schedule, and fails in production too.
+    pub fn weights(&self, version: u64) -> Result<&Weights> {
+        let held = self.version.checked_sub(version).and_then(|age| self.versions.get(age as usize));
+        held.ok_or_else(|| {
+            anyhow::anyhow!("version {version} was asked of weights at version {}", self.version)
+        })
+    }
+
+    /// Applies the step of `batch`, whose `gradient` is scaled by `clip`.
+    pub fn step(
+        &mut self,
+        model: &Model,
+        optimizer: &Optimizer,
+        batch: u64,
+        gradient: &Weights,
+        clip: f32,
+    ) -> Result<()> {
+        ensure!(batch == self.version, "batch {batch} tried to step weights at version {}", self.version);
+        self.verify(model)?;
+        let mut next = self.versions.pop_back().expect("there is always a version");
+        for (param, gradient) in gradient.iter() {
+            if let Some(newest) = self.versions.front() {
+                next[param].copy_from_slice(&newest[param]);
+            }
+            optimizer.update(batch, param, &mut next[param], &mut self.moments, gradient, clip);
+        }
+        self.versions.push_front(next);
+        self.seal(model, batch + 1);
+        let mut stepped = self.moments.iter().chain(self.versions.front());
+        stepped.try_for_each(|tensors| tensors.check_finite(model, "step", optimizer.epoch_of(batch)))
+    }
+
+    /// Fails with [`Corrupt`] if any bit has changed since the last step.
+    pub fn verify(&self, model: &Model) -> Result<()> {
+        let changed = || Corrupt(format!("the weights of version {} changed in memory", self.version));
+        ensure!(self.measure(model) == self.digest, changed());
+        Ok(())
+    }
+
+    pub(crate) fn seal(&mut self, model: &Model, version: u64) {
+        (self.version, self.digest) = (version, self.measure(model));
+    }
+
+    fn measure(&self, model: &Model) -> u64 {
+        self.tensors(model).fold(0, |sum, (name, _, tensor)| sum.wrapping_add(tensor_digest(&name, tensor)))
+    }
+
+    fn prefixes(&self) -> Vec<String> {
+        let versions = (0..self.versions.len()).map(|age| format!("weights.{age}."));
+        versions.chain((1..=self.moments.len()).map(|order| format!("moment.{order}."))).collect()
+    }
+
+    /// Every tensor, with its name in a shard.
+    pub(crate) fn tensors<'a>(
+        &'a self,
+        model: &'a Model,
+    ) -> impl Iterator<Item = (String, Param, &'a [f32])> {
+        self.prefixes().into_iter().zip(self.versions.iter().chain(&self.moments)).flat_map(
+            move |(prefix, tensors)| {
+                let name = move |param: Param| format!("{prefix}{}", model.parameters[param.0].name);
+                tensors.iter().map(move |(param, tensor)| (name(param), param, tensor))
+            },
+        )
+    }
+
+    /// Lets `fill` overwrite every tensor, given its name in a shard. The caller then seals the state.
+    pub(crate) fn fill(
+        &mut self,
+        model: &Model,
+        mut fill: impl FnMut(&str, &mut [f32]) -> Result<()>,
+    ) -> Result<()> {
+        let held: Vec<Param> = self.versions[0].iter().map(|(param, _)| param).collect();
+        for (prefix, tensors) in self.prefixes().iter().zip(self.versions.iter_mut().chain(&mut self.moments))
+        {
+            for &param in &held {
+                fill(&format!("{prefix}{}", model.parameters[param.0].name), &mut tensors[param])?;
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_job::ModelSpec;
+
+    use super::*;
+
+    #[test]
+    fn a_flipped_bit_stops_the_next_step_and_old_versions_expire() -> Result<()> {
+        let (model, spec) = (Model::new(&ModelSpec::default(), 3, 2)?, OptimizerSpec::default());
+        let (optimizer, gradient) = (Optimizer::new(&spec, &model, 1)?, Weights::random(&model, 1));
+        let mut state = State::empty(&model, 0..model.layers(), &spec, 1);
+        (0..3).try_for_each(|batch| state.step(&model, &optimizer, batch, &gradient, 1.0))?;
+        assert_eq!([1, 2, 3, 4].map(|version| state.weights(version).is_ok()), [false, true, true, false]);
+
+        let entry = &mut state.versions[1][Param(2)][5];
+        *entry = entry.next_up();
+        assert!(state.step(&model, &optimizer, 3, &gradient, 1.0).unwrap_err().is::<Corrupt>());
+        Ok(())
+    }
+}

@@ -1,0 +1,104 @@
+//! One number for each entry of some layers' parameters: a version of the weights, a moment or a gradient.
+
+use std::ops::{Index, IndexMut, Range};
+
+use anyhow::Result;
+use stratum_base::Diverged;
+use stratum_kernels::binned::{self, Block};
+use stratum_kernels::dense;
+use stratum_kernels::random::Stream;
+
+use crate::Purpose;
+use crate::graph::{Init, Model};
+use crate::ops::{Op, Param};
+
+/// Tensors by [`Param`]. Those of other stages' layers are empty.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Weights(Vec<Vec<f32>>);
+
+impl Weights {
+    /// Zeros for the parameters of `layers`.
+    pub fn zeros(model: &Model, layers: Range<usize>) -> Self {
+        let entries =
+            model.parameters.iter().map(|p| if layers.contains(&p.layer) { p.entries() } else { 0 });
+        Self(entries.map(|entries| vec![0.0; entries]).collect())
+    }
+
+    /// The whole model's random first weights.
+    pub fn random(model: &Model, seed: u64) -> Self {
+        let tensors = model.parameters.iter().zip(0..).map(|(parameter, key)| {
+            let stream = Stream::new(seed).split(Purpose::Weights as u64).split(key);
+            let entry = |index| match parameter.init {
+                Init::Uniform(bound) => bound * stream.signed_unit(index as u32),
+                Init::Constant(value) => value,
+            };
+            (0..parameter.entries()).map(entry).collect()
+        });
+        Self(tensors.collect())
+    }
+
+    /// The tensors that are held.
+    pub fn iter(&self) -> impl Iterator<Item = (Param, &[f32])> {
+        let all = self.0.iter().enumerate().map(|(index, tensor)| (Param(index), &tensor[..]));
+        all.filter(|(_, tensor)| !tensor.is_empty())
+    }
+
+    /// Takes from `weights` the transpose of the matrix that `op` multiplies by, if it needs one.
+    pub fn prepare_transpose(&mut self, model: &Model, weights: &Weights, op: &Op) {
+        if let &Op::MatMul { weight, transposed: true } = op {
+            dense::transpose(&mut self[weight], &weights[weight], model.parameters[weight.0].shape[1]);
+        }
+    }
+
+    /// Rounds a parameter's summed gradient to float32.
+    pub fn finish_gradient(&mut self, param: Param, sums: &[Block]) {
+        for (index, entry) in self[param].iter_mut().enumerate() {
+            *entry = binned::value(sums, index) as f32;
+        }
+    }
+
+    /// Each layer's sum of squares, which is zero for the layers that are not held.
+    pub fn squares_by_layer(&self, model: &Model) -> Vec<f64> {
+        let mut squares = vec![0.0; model.layers()];
+        for (param, tensor) in self.iter() {
+            squares[model.parameters[param.0].layer] +=
+                tensor.iter().map(|&x| f64::from(x) * f64::from(x)).sum::<f64>();
+        }
+        squares
+    }
+
+    /// Fails with [`Diverged`], calling the tensors `what`, if any entry is not finite.
+    pub fn check_finite(&self, model: &Model, what: &str, epoch: u64) -> Result<()> {
+        match self.iter().filter(|(_, tensor)| !tensor.iter().all(|x| x.is_finite())).last() {
+            Some((param, _)) => {
+                let parameter = &model.parameters[param.0];
+                Err(diverged(model, &format!("the {what} of {}", parameter.name), parameter.layer, epoch)
+                    .into())
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+/// The error for a number that is not finite.
+pub fn diverged(model: &Model, what: &str, layer: usize, epoch: u64) -> Diverged {
+    Diverged(format!(
+        "epoch {epoch}, layer {}: {what} is not finite, so the epoch was not saved. \
+         Lower [optimizer] lr, set clip_grad_norm, or scale the features down",
+        model.layer_name(layer)
+    ))
+}
+
+impl Index<Param> for Weights {
+    type Output = [f32];
+
+    fn index(&self, param: Param) -> &[f32] {
+        &self.0[param.0]
+    }
+}
+
+impl IndexMut<Param> for Weights {
+    fn index_mut(&mut self, param: Param) -> &mut [f32] {
+        &mut self.0[param.0]
+    }
+}

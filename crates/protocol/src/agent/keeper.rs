@@ -1,0 +1,278 @@
+//! The machine's disk: what is known to be durable on it, and the work that makes more so.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::Work;
+use crate::store::Contents;
+use crate::{Ballot, Cause, Directive, Epoch, Ledger, Phase, Promise, Record, Report, Source, Stall, Time};
+
+/// The pause before trying again what has failed.
+const RETRY: Duration = Duration::from_millis(500);
+
+/// The pause between the scrubber's reads.
+const SCRUB: Duration = Duration::from_secs(2);
+
+/// Work on the store. It may take any time, and pieces may finish in any order.
+#[derive(Clone, Debug, PartialEq)]
+pub enum DiskWork {
+    /// Syncs the fence and the records, of which either may be missing.
+    Write(Option<Promise>, Vec<Record>),
+    /// Gets an epoch and syncs it. Outboxes are those of the generation.
+    Fetch(Epoch, Source, Ballot),
+    /// Reads a copy through.
+    Check(Epoch),
+    /// Removes a copy.
+    Discard(Epoch),
+    /// Reads the fence and this many records back.
+    CheckRecords(u64),
+    /// Finds out whether the disk takes writes again.
+    Probe,
+}
+
+/// How a piece of work ended.
+#[derive(Clone, Debug, PartialEq)]
+pub enum DiskEvent {
+    /// The work is done.
+    Done(DiskWork),
+    /// A fetch is done, and the copy has this `weights_sha256`.
+    Fetched(Epoch, String),
+    /// This disk failed at the work, or at a node's.
+    Refused(Option<DiskWork>, String),
+    /// The bytes that the work needed were bad or could not be had.
+    Unavailable(DiskWork, String),
+}
+
+#[derive(Debug)]
+pub(super) struct Keeper {
+    /// The fence and the ledger here are ahead of the disk, while the copies are behind it.
+    held: Contents,
+    synced_generation: Ballot,
+    synced_records: u64,
+    writing: bool,
+    /// Whether the write under way adds to a file that has since been found damaged.
+    distrust_write: bool,
+    busy: BTreeSet<Epoch>,
+    retry_at: BTreeMap<Epoch, Time>,
+    /// The copies that have been read through in this generation.
+    checked: BTreeSet<Epoch>,
+    /// When to scrub next, and the copy below which to go on.
+    scrub: (Time, Epoch),
+    trouble: Option<String>,
+    probe_at: Option<Time>,
+}
+
+impl Keeper {
+    pub fn new(held: Contents) -> Self {
+        let mut keeper = Self {
+            synced_generation: held.promise.generation,
+            synced_records: if held.ledger_intact { held.ledger.next_epoch() } else { 0 },
+            held,
+            writing: false,
+            distrust_write: false,
+            busy: BTreeSet::new(),
+            retry_at: BTreeMap::new(),
+            checked: BTreeSet::new(),
+            scrub: (SCRUB, Epoch::MAX),
+            trouble: None,
+            probe_at: None,
+        };
+        keeper.hold_copies_to_records(0);
+        keeper
+    }
+
+    pub fn fence(&self) -> &Promise {
+        &self.held.promise
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.held.ledger
+    }
+
+    pub fn promise(&mut self, promise: Promise) {
+        self.held.promise = promise;
+        self.retry_at.clear();
+        self.checked.clear();
+    }
+
+    /// Takes in records, and tells whether any was new.
+    pub fn learn(&mut self, records: &[Record]) -> bool {
+        let before = self.ledger().next_epoch();
+        self.held.ledger.extend(records);
+        self.hold_copies_to_records(before);
+        self.ledger().next_epoch() > before
+    }
+
+    /// A copy whose weights are not the recorded ones is bad, however well it passes its own checksums.
+    fn hold_copies_to_records(&mut self, from: Epoch) {
+        let differs = |(&epoch, sum): (&Epoch, &String)| {
+            self.ledger().get(epoch).filter(|record| record.weights_sha256 != *sum).map(|_| epoch)
+        };
+        for epoch in self.held.copies.range(from..).filter_map(differs).collect::<Vec<_>>() {
+            self.condemn(epoch);
+        }
+    }
+
+    fn condemn(&mut self, epoch: Epoch) {
+        if self.held.copies.remove(&epoch).is_some() {
+            self.held.damaged.insert(epoch);
+        }
+    }
+
+    /// Whether the machine has caught up: its fence and whole ledger are on disk, and `base` was just read through.
+    pub fn can_start_from(&self, base: Epoch) -> bool {
+        self.synced_generation == self.fence().generation
+            && self.synced_records > base
+            && self.checked.contains(&base)
+            && self.held.copies.contains_key(&base)
+    }
+
+    pub fn decide(&mut self, now: Time, directive: Option<&Directive>, work: &mut Vec<Work>) {
+        if self.probe_at.take_if(|due| now >= *due).is_some() {
+            work.push(Work::Disk(DiskWork::Probe));
+        }
+        let generation = self.fence().generation;
+        let promise = (self.synced_generation < generation).then(|| self.fence().clone());
+        let records = self.ledger().since(self.synced_records);
+        if !self.writing && self.trouble.is_none() && (promise.is_some() || !records.is_empty()) {
+            work.push(Work::Disk(DiskWork::Write(promise, records.to_vec())));
+            (self.writing, self.distrust_write) = (true, false);
+        }
+        self.scrub(now, work);
+        let Some(Directive { chores, standing, .. }) = directive else { return };
+        for &epoch in &chores.discard {
+            let present = self.held.copies.contains_key(&epoch) || self.held.damaged.contains(&epoch);
+            if present && self.begin(now, epoch, DiskWork::Discard(epoch), work) {
+                self.held.copies.remove(&epoch);
+                self.held.damaged.insert(epoch);
+            }
+        }
+        for (epoch, source) in &chores.fetch {
+            if !self.held.copies.contains_key(epoch) && self.trouble.is_none() {
+                self.begin(now, *epoch, DiskWork::Fetch(*epoch, source.clone(), generation), work);
+            }
+        }
+        if let Phase::Preparing { base } = standing.phase
+            && self.held.copies.contains_key(&base)
+            && !self.checked.contains(&base)
+        {
+            self.begin(now, base, DiskWork::Check(base), work);
+        }
+    }
+
+    /// Reads everything back in turn, so that rot is found while there is still a good copy to repair it from.
+    fn scrub(&mut self, now: Time, work: &mut Vec<Work>) {
+        let (due, below) = self.scrub;
+        if now < due {
+            return;
+        }
+        let next = self.held.copies.range(..below).next_back().map(|(&epoch, _)| epoch);
+        self.scrub = (now + SCRUB, next.unwrap_or(Epoch::MAX));
+        match next {
+            Some(epoch) => drop(self.begin(now, epoch, DiskWork::Check(epoch), work)),
+            None if self.synced_records > 0 => {
+                work.push(Work::Disk(DiskWork::CheckRecords(self.synced_records)))
+            }
+            None => {}
+        }
+    }
+
+    /// Starts work on a copy, unless other work on it is under way or has just failed.
+    fn begin(&mut self, now: Time, epoch: Epoch, task: DiskWork, work: &mut Vec<Work>) -> bool {
+        self.retry_at.retain(|_, due| now < *due);
+        let begins = !self.retry_at.contains_key(&epoch) && self.busy.insert(epoch);
+        work.extend(begins.then_some(Work::Disk(task)));
+        begins
+    }
+
+    /// Takes in an outcome. Returns a fault if it dooms the generation.
+    pub fn on(&mut self, now: Time, event: DiskEvent) -> Option<Stall> {
+        match event {
+            DiskEvent::Done(task) => self.finish(task),
+            DiskEvent::Fetched(epoch, weights_sha256) => {
+                self.busy.remove(&epoch);
+                self.held.damaged.remove(&epoch);
+                self.held.copies.insert(epoch, weights_sha256);
+                self.hold_copies_to_records(epoch);
+            }
+            DiskEvent::Refused(task, reason) => {
+                if self.trouble.replace(reason).is_none() || task == Some(DiskWork::Probe) {
+                    self.probe_at = Some(now + RETRY);
+                }
+                self.abandon(now, &task?);
+            }
+            DiskEvent::Unavailable(task, reason) => {
+                self.abandon(now, &task);
+                match task {
+                    DiskWork::Check(epoch) => self.condemn(epoch),
+                    DiskWork::CheckRecords(_) => {
+                        (self.synced_generation, self.synced_records) = Default::default();
+                        self.distrust_write = true;
+                    }
+                    DiskWork::Fetch(epoch, Source::Outboxes(_), generation)
+                        if generation == self.fence().generation =>
+                    {
+                        return Some(Stall::new(
+                            Cause::Link,
+                            format!("epoch {epoch} could not be copied: {reason}"),
+                        ));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        None
+    }
+
+    fn finish(&mut self, task: DiskWork) {
+        match task {
+            DiskWork::Write(promise, records) => {
+                self.writing = false;
+                if !self.distrust_write {
+                    self.synced_generation =
+                        promise.map_or(self.synced_generation, |promise| promise.generation);
+                    self.synced_records += records.len() as u64;
+                }
+            }
+            DiskWork::Check(epoch) => {
+                self.busy.remove(&epoch);
+                self.checked.insert(epoch);
+            }
+            DiskWork::Discard(epoch) => {
+                self.busy.remove(&epoch);
+                self.held.damaged.remove(&epoch);
+                self.checked.remove(&epoch);
+            }
+            DiskWork::CheckRecords(_) => {}
+            DiskWork::Probe => self.trouble = None,
+            DiskWork::Fetch(..) => unreachable!("a fetch ends as `Fetched`"),
+        }
+    }
+
+    fn abandon(&mut self, now: Time, task: &DiskWork) {
+        match *task {
+            // A failed write may have left half a line, so the next one rewrites the ledger whole.
+            DiskWork::Write(..) => (self.writing, self.synced_records) = (false, 0),
+            DiskWork::Fetch(epoch, ..) | DiskWork::Check(epoch) | DiskWork::Discard(epoch) => {
+                self.busy.remove(&epoch);
+                self.retry_at.insert(epoch, now + RETRY);
+            }
+            DiskWork::CheckRecords(_) | DiskWork::Probe => {}
+        }
+    }
+
+    /// The parts of a report that are about the disk.
+    pub fn report(&self) -> Report {
+        let known = self.ledger().next_epoch();
+        Report {
+            promise: self.fence().clone(),
+            disk_trouble: self.trouble.clone(),
+            copies: self.held.copies.keys().copied().collect(),
+            unrecorded: self.held.copies.range(known..).map(|(&epoch, sum)| (epoch, sum.clone())).collect(),
+            damaged: self.held.damaged.clone(),
+            known,
+            synced: self.synced_records,
+            ..Report::default()
+        }
+    }
+}

@@ -1,0 +1,262 @@
+//! One machine's part: it obeys the highest generation that it has heard of, and reports what is true.
+
+mod crew;
+mod errand;
+mod keeper;
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use stratum_base::NodeId;
+
+pub use self::crew::NodeEvent;
+use self::crew::Nodes;
+pub use self::errand::Supply;
+use self::keeper::Keeper;
+pub use self::keeper::{DiskEvent, DiskWork};
+use crate::store::Contents;
+use crate::{
+    Ballot, Cause, Crew, Directive, Epoch, Goal, Ledger, Lineup, Machine, Order, Phase, Presence, Promise,
+    Report, SILENCE, Stall, Time, View,
+};
+
+/// A closed connection is dialled again well within this, unless its machine is really gone.
+const REDIAL: Duration = Duration::from_secs(2);
+
+/// Something for the agent's process to do.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Work {
+    /// Starts a node's process.
+    Spawn(NodeId),
+    /// Kills a node's process. No more of its events may be passed on.
+    Kill(NodeId),
+    /// Sets all the machine's nodes going.
+    Start {
+        /// The generation, by which nodes refuse links from any other.
+        generation: Ballot,
+        /// The epoch to start from.
+        base: Epoch,
+        /// Every node's address.
+        peers: Vec<SocketAddr>,
+    },
+    /// Stops all the machine's nodes, and empties the outbox.
+    Halt,
+    /// Lets the nodes run on, and takes the shards up to this epoch out of the outbox.
+    Release(Epoch),
+    /// To be answered by a [`DiskEvent`].
+    Disk(DiskWork),
+}
+
+/// The decisions of one machine.
+#[derive(Debug)]
+pub struct Agent {
+    name: Machine,
+    order: Option<Order>,
+    /// The latest directive of the promised generation, and when it came.
+    directive: Option<(Time, Directive)>,
+    coordinator_knows: u64,
+    saved: Option<Epoch>,
+    peers: Presence<()>,
+    nodes: Nodes,
+    keeper: Keeper,
+    work: Vec<Work>,
+}
+
+impl Agent {
+    /// An agent that has found `contents` on its disk.
+    pub fn new(now: Time, name: Machine, contents: Contents) -> Self {
+        Self {
+            nodes: Nodes::new(name.clone()),
+            name,
+            order: None,
+            directive: None,
+            coordinator_knows: 0,
+            saved: None,
+            peers: Presence::new(now),
+            keeper: Keeper::new(contents),
+            work: Vec::new(),
+        }
+    }
+
+    /// Follows a newer order. The nodes of the old one go.
+    pub fn follow(&mut self, now: Time, order: Order) {
+        if order.id > self.order_id() {
+            self.nodes.dismiss(&mut self.work);
+            self.nodes = Nodes::new(self.name.clone());
+            (self.order, self.directive, self.peers) = (Some(order), None, Presence::new(now));
+            if self.promise().lineup.order == self.order_id() {
+                self.confess_restart();
+            }
+        }
+    }
+
+    /// The user has been told that `epoch` is saved. No coordinator may then go on from an older one in silence.
+    pub fn remember_saved(&mut self, epoch: Option<Epoch>) {
+        self.saved = self.saved.max(epoch);
+    }
+
+    /// Takes in a directive, unless it is fenced off. The sender should get a report either way.
+    pub fn obey(&mut self, now: Time, directive: Directive) {
+        let Promise { generation, lineup } = &directive.standing.promise;
+        if lineup.order != self.order_id() {
+            return;
+        }
+        self.coordinator_knows = directive.known;
+        if *generation == Ballot::default() || *generation < self.promise().generation {
+            return;
+        }
+        if *generation > self.promise().generation {
+            self.keeper.promise(directive.standing.promise.clone());
+            self.nodes.begin_generation(&mut self.work);
+        }
+        if self.keeper.learn(&directive.records) {
+            self.nodes.forgive();
+        }
+        self.remember_saved(directive.standing.saved);
+        self.directive = Some((now, directive));
+    }
+
+    /// The coordinator's connection has closed.
+    pub fn lose_coordinator(&mut self) {
+        self.directive = None;
+    }
+
+    /// Who else is heard directly. This is how cuts that spare the coordinator are found.
+    pub fn peers(&mut self) -> &mut Presence<()> {
+        &mut self.peers
+    }
+
+    /// Takes in what a node has said or done.
+    pub fn on_node(&mut self, now: Time, node: NodeId, event: NodeEvent) {
+        if let NodeEvent::Fault { cause: Cause::Disk, reason, .. } = &event {
+            self.keeper.on(now, DiskEvent::Refused(None, reason.clone()));
+        }
+        self.nodes.on(now, node, event, &mut self.work);
+    }
+
+    /// Takes in the outcome of disk work.
+    pub fn on_disk(&mut self, now: Time, event: DiskEvent) {
+        if let Some(fault) = self.keeper.on(now, event) {
+            self.nodes.blame(fault);
+        }
+    }
+
+    /// What to do now. Call it after each batch of input, and a few times a second.
+    pub fn decide(&mut self, now: Time) -> Vec<Work> {
+        self.peers.expire(now);
+        self.directive.take_if(|(heard, _)| now >= *heard + SILENCE);
+        let directive = self.directive.as_ref().map(|(_, directive)| directive);
+        self.keeper.decide(now, directive, &mut self.work);
+        self.direct_nodes(now);
+        std::mem::take(&mut self.work)
+    }
+
+    fn direct_nodes(&mut self, now: Time) {
+        let phase = self.directive.as_ref().map(|(_, directive)| directive.standing.phase);
+        let wanted = match phase {
+            Some(Phase::Finished | Phase::Failed) => Vec::new(),
+            _ => self.own_nodes(),
+        };
+        let needed = matches!(phase, Some(Phase::Preparing { .. })) || self.has_work_left();
+        self.nodes.muster(now, &wanted, needed, &mut self.work);
+        match (phase, &self.directive) {
+            (Some(Phase::Running { base, released }), Some((_, directive))) => {
+                if matches!(self.crew(), Crew::Ready { .. }) && !directive.peers.is_empty() {
+                    let (generation, peers) = (self.promise().generation, directive.peers.clone());
+                    self.nodes.start(generation, base);
+                    self.work.push(Work::Start { generation, base, peers });
+                } else if self.nodes.is_untouched() {
+                    self.confess_restart();
+                }
+                self.nodes.release(released, &mut self.work);
+            }
+            (Some(_), _) => self.nodes.halt(&mut self.work),
+            (None, _) => {}
+        }
+    }
+
+    /// Whether to load nodes before any coordinator asks, which hides the election behind the loading.
+    fn has_work_left(&self) -> bool {
+        self.order.as_ref().is_some_and(|order| match &order.goal {
+            Goal::Train(training) => !self.ledger().latest().is_some_and(|latest| latest.ends(training)),
+            Goal::Predict(_) => self.directive.is_none() && !self.nodes.has_run(),
+            Goal::Rest => false,
+        })
+    }
+
+    fn confess_restart(&mut self) {
+        let nodes = self.own_nodes();
+        if !nodes.is_empty() {
+            self.nodes
+                .blame(Stall::new(Cause::Machine, format!("machine {} restarted", self.name)).naming(nodes));
+        }
+    }
+
+    fn own_nodes(&self) -> Vec<NodeId> {
+        self.order.as_ref().map_or(Vec::new(), |order| order.nodes_on(&self.lineup(), &self.name).to_vec())
+    }
+
+    fn crew(&self) -> Crew {
+        let asked = self.directive.as_ref().and_then(|(_, directive)| match directive.standing.phase {
+            Phase::Preparing { base } | Phase::Running { base, .. } => Some(base),
+            _ => None,
+        });
+        self.nodes.crew(asked.filter(|&base| self.keeper.can_start_from(base)))
+    }
+
+    fn deaf_to(&self, now: Time) -> Vec<Machine> {
+        let mut missing = self.peers.missing(now, &self.lineup().machines, REDIAL);
+        missing.retain(|machine| *machine != self.name);
+        missing
+    }
+
+    /// The id of the order that it follows, or zero.
+    pub fn order_id(&self) -> Ballot {
+        self.order.as_ref().map_or(Ballot::default(), |order| order.id)
+    }
+
+    /// The highest generation that it has heard of.
+    pub fn promise(&self) -> &Promise {
+        self.keeper.fence()
+    }
+
+    /// The latest lineup that it knows for its order.
+    pub fn lineup(&self) -> Lineup {
+        match &self.order {
+            Some(order) if self.promise().lineup.order != order.id => order.first_lineup(),
+            _ => self.promise().lineup.clone(),
+        }
+    }
+
+    /// The records that it knows.
+    pub fn ledger(&self) -> &Ledger {
+        self.keeper.ledger()
+    }
+
+    /// What to tell the coordinator.
+    pub fn report(&self, now: Time) -> Report {
+        Report {
+            order: self.order_id(),
+            has_run: self.nodes.has_run(),
+            crew: self.crew(),
+            faults: self.nodes.faults().to_vec(),
+            deaf_to: self.deaf_to(now),
+            vouches: self.nodes.vouches().to_vec(),
+            records: self.ledger().page(self.coordinator_knows),
+            saved: self.saved,
+            ..self.keeper.report()
+        }
+    }
+
+    /// What to tell an onlooker who has `known` records.
+    pub fn view(&self, now: Time, known: u64, etcd_answers: bool) -> View {
+        View {
+            order: self.order_id(),
+            standing: self.directive.as_ref().map(|(_, directive)| directive.standing.clone()),
+            deaf_to: self.deaf_to(now),
+            etcd_answers,
+            saved: self.saved,
+            records: self.ledger().page(known),
+        }
+    }
+}

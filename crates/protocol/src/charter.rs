@@ -1,0 +1,115 @@
+//! Which machines run etcd, and when to found it afresh.
+//!
+//! The bundled etcd is disposable. A member never starts from its own disk, which may be old: it joins anew,
+//! and so catches up before it votes. When there is no quorum left to join, the agents found a new cluster, and
+//! the run goes on from their ledgers and promises.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Ballot, HEARTBEAT, Machine, SILENCE, Time};
+
+/// etcd runs on this many machines where there are that many, and else on one: two would be no safer.
+const SEATS: usize = 3;
+
+/// How long etcd may answer nobody before it is founded afresh. Each vain attempt adds as much again.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// An agent, as one that could run a member.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Seat {
+    /// Its machine.
+    pub machine: Machine,
+    /// Tells this process from the machine's earlier and later agents.
+    pub life: u64,
+    /// Where its member listens for other members.
+    pub peer_address: SocketAddr,
+}
+
+/// One etcd cluster. Agents pass on the highest that they have seen.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Charter {
+    /// Zero if there is none yet.
+    pub id: Ballot,
+    /// The founding members. Their machines keep the seats, whichever agents run there later.
+    pub seats: Vec<Seat>,
+}
+
+/// What an agent sees of the machines.
+#[derive(Clone, Copy, Debug)]
+pub struct Outlook<'a> {
+    /// The agents that it hears, itself among them.
+    pub present: &'a [Seat],
+    /// The machines that have slots.
+    pub lineup: &'a [Machine],
+    /// The other machines that the order names.
+    pub others: &'a [Machine],
+    /// Whether etcd answers any of those present.
+    pub etcd_answers: bool,
+    /// How many of those present have a seat in this charter, but have lost their member.
+    pub lost_members: usize,
+    /// The generation that the agent has promised.
+    pub generation: Ballot,
+}
+
+/// One agent's decisions about the charter.
+#[derive(Debug)]
+pub struct Founder {
+    me: Machine,
+    charter: Charter,
+    born: Time,
+    /// When etcd last answered someone, or the charter changed.
+    hopeful_since: Time,
+    vain_attempts: u32,
+}
+
+impl Founder {
+    /// An agent that knows of no etcd yet.
+    pub fn new(now: Time, me: Machine) -> Self {
+        Self { me, charter: Charter::default(), born: now, hopeful_since: now, vain_attempts: 0 }
+    }
+
+    /// The charter in force.
+    pub fn charter(&self) -> &Charter {
+        &self.charter
+    }
+
+    /// Takes in another agent's charter.
+    pub fn hear(&mut self, now: Time, charter: &Charter) {
+        if charter.id > self.charter.id {
+            (self.charter, self.hopeful_since) = (charter.clone(), now);
+            self.vain_attempts += 1;
+        }
+    }
+
+    /// Founds a new cluster, if one is needed and it falls to this agent. `tiebreak` must be random.
+    pub fn decide(&mut self, now: Time, outlook: Outlook, tiebreak: u32) {
+        if outlook.etcd_answers {
+            (self.hopeful_since, self.vain_attempts) = (now, 0);
+        }
+        let mut seats = outlook.present.to_vec();
+        seats.sort_by_key(|seat| (!outlook.lineup.contains(&seat.machine), seat.machine.clone()));
+        let falls_to_me = seats.first().is_some_and(|first| first.machine == self.me);
+        // A few machines that are cut off must not come back with a charter that unseats everyone else's.
+        if falls_to_me && 2 * seats.len() >= outlook.lineup.len() && self.is_needed(now, outlook) {
+            seats.truncate(if seats.len() >= SEATS { SEATS } else { 1 });
+            self.hear(now, &Charter { id: self.charter.id.max(outlook.generation).next(tiebreak), seats });
+        }
+    }
+
+    fn is_needed(&self, now: Time, outlook: Outlook) -> bool {
+        let is_present = |machine: &Machine| outlook.present.iter().any(|seat| seat.machine == *machine);
+        let settled = now >= self.born + SILENCE;
+        if self.charter.seats.is_empty() {
+            return settled || outlook.lineup.iter().chain(outlook.others).all(is_present);
+        }
+        let abandoned = |seat: &Seat| !is_present(&seat.machine) && !outlook.lineup.contains(&seat.machine);
+        let short = self.charter.seats.len() < SEATS || self.charter.seats.iter().any(abandoned);
+        let could_be_whole = settled && outlook.etcd_answers && short && outlook.present.len() >= SEATS;
+        let hopeless = 2 * outlook.lost_members > self.charter.seats.len()
+            && now >= self.hopeful_since + HEARTBEAT * self.vain_attempts;
+        could_be_whole || hopeless || now >= self.hopeful_since + PATIENCE * self.vain_attempts.clamp(1, 6)
+    }
+}

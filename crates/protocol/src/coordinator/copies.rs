@@ -1,0 +1,117 @@
+//! Who holds which epoch: placing new copies, restoring lost ones, and removing old ones.
+
+use std::collections::BTreeSet;
+
+use super::{Coordinator, State};
+use crate::{Epoch, Goal, Machine, Record, Source};
+
+/// Repairs that one machine is given at a time, so that they do not crowd out new epochs.
+const MOST_FETCHES: usize = 3;
+
+impl Coordinator {
+    /// Hands out repairs and removals, newest epoch first.
+    pub(super) fn look_after_copies(&mut self) {
+        let base = match self.state {
+            State::Preparing(base) => base,
+            _ => None,
+        };
+        let stored = self.reports.iter().flat_map(|(_, report)| report.copies.iter().chain(&report.damaged));
+        let epochs: BTreeSet<Epoch> = stored.copied().collect();
+        let safe = self.safe_record().cloned();
+        for &epoch in epochs.iter().rev() {
+            let holders: Vec<_> = self.holders(epoch).map(|(machine, _)| machine.clone()).collect();
+            let source = Source::Copies(holders.clone());
+            if epoch >= self.ledger.next_epoch().max(1) {
+                self.settle_unrecorded(epoch);
+            } else if Some(epoch) == base {
+                let lacking: Vec<_> =
+                    self.lineup().iter().filter(|machine| !holders.contains(machine)).cloned().collect();
+                lacking.iter().for_each(|machine| self.order_fetch(machine, epoch, &source));
+                self.assign_copies(epoch, &source);
+            } else if safe.as_ref().is_some_and(|safe| !safe.keeps(epoch)) {
+                self.discard_where(epoch, |_| true);
+            } else if holders.len() >= self.order.copies {
+                self.trim(epoch, safe.as_ref());
+            } else if !holders.is_empty() {
+                self.assign_copies(epoch, &source);
+            }
+        }
+    }
+
+    /// The latest saved epoch's record, if that epoch has all its copies right now. Else nothing is removed.
+    fn safe_record(&self) -> Option<&Record> {
+        let saved = self.saved.filter(|_| !matches!(self.order.goal, Goal::Predict(_)))?;
+        self.ledger.get(saved).filter(|_| self.holders(saved).count() >= self.order.copies)
+    }
+
+    /// Asks enough sound machines to fetch `epoch` to bring it up to its number of copies.
+    pub(super) fn assign_copies(&mut self, epoch: Epoch, source: &Source) {
+        let lacking = self.order.copies.saturating_sub(self.holders(epoch).count());
+        let sound = self
+            .reports
+            .iter()
+            .filter(|(_, report)| report.disk_trouble.is_none() && !report.copies.contains(&epoch));
+        for machine in self.ranked(epoch, sound.map(|(machine, _)| machine)).iter().take(lacking) {
+            let queued = self.chores.get(machine).map_or(0, |chores| chores.fetch.len());
+            if queued < MOST_FETCHES || matches!(source, Source::Outboxes(_)) {
+                self.order_fetch(machine, epoch, source);
+            }
+        }
+    }
+
+    fn order_fetch(&mut self, machine: &Machine, epoch: Epoch, source: &Source) {
+        let fetch = &mut self.chores.entry(machine.clone()).or_default().fetch;
+        if !fetch.iter().any(|(queued, _)| *queued == epoch) {
+            fetch.push((epoch, source.clone()));
+        }
+    }
+
+    /// Removes bad copies and surplus ones of a kept epoch that has enough.
+    ///
+    /// The ranking is fixed, so however stale the reports are, the best-ranked holders are never told to remove
+    /// theirs. They must have promised this generation, or another coordinator might rank them otherwise.
+    fn trim(&mut self, epoch: Epoch, safe: Option<&Record>) {
+        let holders = self.ranked(epoch, self.holders(epoch).map(|(machine, _)| machine));
+        let (keepers, surplus) = holders.split_at(self.order.copies);
+        if keepers.iter().all(|machine| self.current(machine).is_some()) {
+            let superseded = safe.is_some_and(|safe| epoch < safe.epoch);
+            self.discard_where(epoch, |machine| {
+                if surplus.contains(machine) { superseded } else { !keepers.contains(machine) }
+            });
+        }
+    }
+
+    /// Copies that nobody has recorded are left for the generation that gets there, unless they differ.
+    fn settle_unrecorded(&mut self, epoch: Epoch) {
+        if self.unrecorded_sums(epoch).len() > 1 && self.informed {
+            self.discard_where(epoch, |_| true);
+        }
+    }
+
+    fn discard_where(&mut self, epoch: Epoch, chosen: impl Fn(&Machine) -> bool) {
+        for (machine, report) in self.reports.iter() {
+            if (report.copies.contains(&epoch) || report.damaged.contains(&epoch)) && chosen(machine) {
+                self.chores.entry(machine.clone()).or_default().discard.push(epoch);
+            }
+        }
+    }
+
+    /// Machines by their claim to hold `epoch`: those that its record names, those with slots, then by lot.
+    ///
+    /// The lot differs from epoch to epoch, which spreads the load and the risk.
+    fn ranked<'a>(&self, epoch: Epoch, machines: impl Iterator<Item = &'a Machine>) -> Vec<Machine> {
+        let named = self.ledger.get(epoch).map_or(&[][..], |record| &record.machines);
+        let mut machines: Vec<_> = machines.cloned().collect();
+        machines.sort_by_cached_key(|machine| {
+            (!named.contains(machine), !self.lineup().contains(machine), lot(epoch, machine))
+        });
+        machines
+    }
+}
+
+/// A CRC is linear, so it is followed by a multiplication, without which the order would hardly change.
+fn lot(epoch: Epoch, machine: &Machine) -> u64 {
+    const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
+    (u64::from(crc32fast::hash(machine.as_str().as_bytes())) ^ epoch.wrapping_mul(GOLDEN) >> 32)
+        .wrapping_mul(GOLDEN)
+}

@@ -1,0 +1,158 @@
+//! Finding faults, and ending the generation for them.
+
+use std::time::Duration;
+
+use super::{Coordinator, State};
+use crate::{Ballot, Cause, Machine, Report, SILENCE, Stall};
+
+/// A broken link is most often the echo of a death that is about to be reported, and that names the right node.
+const ECHO: Duration = Duration::from_millis(250);
+
+/// Epochs that were finished before the loss diverged get this long to be saved.
+const LAST_SAVES: Duration = Duration::from_secs(2);
+
+/// Each generation that ends with nothing saved adds this to the pause before the next, up to a limit.
+const BACK_OFF: Duration = Duration::from_millis(100);
+const MOST_BACK_OFF: Duration = Duration::from_secs(2);
+
+/// Enough to name everyone in a stall.
+const MOST_FAULTS: usize = 256;
+
+impl Coordinator {
+    /// Ends the generation if anything has gone wrong in it.
+    pub(super) fn watch(&mut self) {
+        if !matches!(self.state, State::Preparing(_) | State::Running(_)) {
+            return;
+        }
+        if self.highest > self.promise.generation {
+            return self.end_generation();
+        }
+        let mut faults: Vec<_> = self.current_faults().cloned().collect();
+        if matches!(self.state, State::Running(_)) {
+            faults.extend(
+                self.network_faults().into_iter().chain(self.disagreement()).chain(self.saving_faults()),
+            );
+        } else if self.goal_is_reached() {
+            return;
+        }
+        let Some(root) = faults.iter().map(|fault| fault.cause).min() else { return self.doubt(None) };
+        let patience = match root {
+            Cause::Link => ECHO,
+            Cause::Diverged => LAST_SAVES,
+            _ => Duration::ZERO,
+        };
+        self.doubt(Some(root));
+        if let State::Running(run) = &self.state
+            && self.now < run.doubted_since.unwrap_or(self.now) + patience
+        {
+            return;
+        }
+        self.end_generation();
+        faults.into_iter().for_each(|fault| self.note(fault));
+        if root <= Cause::Fatal {
+            self.enter(State::Failed);
+        }
+    }
+
+    fn doubt(&mut self, cause: Option<Cause>) {
+        if let State::Running(run) = &mut self.state {
+            run.doubted_since = cause.map(|_| run.doubted_since.unwrap_or(self.now));
+        }
+    }
+
+    /// The faults that agents have found in this generation.
+    pub(super) fn current_faults(&self) -> impl Iterator<Item = &Stall> {
+        self.reports.iter().filter_map(|(machine, _)| self.current(machine)).flat_map(|report| &report.faults)
+    }
+
+    /// Machines of the lineup that are silent, or else that cannot hear each other.
+    pub(super) fn network_faults(&self) -> Option<Stall> {
+        let (order, lineup) = (&self.order, &self.promise.lineup);
+        let silent = self.reports.missing(self.now, self.lineup(), Duration::ZERO);
+        Stall::of_silence(silent, order, lineup).or_else(|| {
+            let deaf_to = |machine| self.current(machine).into_iter().flat_map(|report| &report.deaf_to);
+            let pairs = |listener| deaf_to(listener).map(move |speaker| (listener, speaker));
+            Stall::of_cuts(&self.lineup().iter().flat_map(pairs).collect::<Vec<_>>(), order, lineup)
+        })
+    }
+
+    /// Those of `machines` whose disks refuse writes.
+    pub(super) fn disk_faults<'a>(&self, machines: impl IntoIterator<Item = &'a Machine>) -> Vec<Stall> {
+        let fault = |machine: &Machine| {
+            let reason = format!(
+                "the disk of {machine} refuses writes: {}",
+                self.reports.get(machine)?.disk_trouble.as_ref()?
+            );
+            Some(Stall::of_machines(
+                Cause::Disk,
+                reason,
+                vec![machine.clone()],
+                &self.order,
+                &self.promise.lineup,
+            ))
+        };
+        machines.into_iter().filter_map(fault).collect()
+    }
+
+    /// What keeps epochs from being saved even though every node runs.
+    fn saving_faults(&self) -> Vec<Stall> {
+        let mut faults = self.disk_faults(self.lineup());
+        let majority_can_write = 2 * faults.len() < self.lineup().len();
+        if let Some(shortage) = self.shortage_of_keepers() {
+            faults = shortage;
+        } else if majority_can_write {
+            faults.clear();
+        }
+        faults.extend(self.etcd_fault());
+        faults
+    }
+
+    /// Why there are too few machines to take a copy, if there are.
+    pub(super) fn shortage_of_keepers(&self) -> Option<Vec<Stall>> {
+        let able = self.reports.iter().filter(|(_, report)| report.disk_trouble.is_none()).count();
+        (able < self.order.copies).then(|| {
+            let mut faults = self.disk_faults(self.reports.iter().map(|(machine, _)| machine));
+            faults.extend(Stall::of_silence(self.absent(), &self.order, &self.promise.lineup));
+            faults
+        })
+    }
+
+    pub(super) fn etcd_fault(&self) -> Option<Stall> {
+        let (first, _) = self.etcd_failed?;
+        (self.now >= first + SILENCE / 2)
+            .then(|| Stall::new(Cause::Etcd, "etcd is unreachable, or has no quorum"))
+    }
+
+    /// Takes from a report what befell an earlier generation, so that the stall names everyone.
+    pub(super) fn note_history(&mut self, report: &Report) {
+        let lineup = &report.promise.lineup;
+        if lineup.order == self.order.id && lineup.since > self.promise.lineup.since {
+            self.end_generation();
+            self.promise.lineup = lineup.clone();
+        }
+        if matches!(self.state, State::Between(_) | State::Preparing(_)) && !self.goal_is_reached() {
+            report.faults.iter().for_each(|fault| self.note(fault.clone()));
+            if report.has_run && self.promise.generation == Ballot::default() {
+                self.note(Stall::new(Cause::Coordinator, "the coordinator was lost, and another took over"));
+            }
+        }
+    }
+
+    pub(super) fn note(&mut self, fault: Stall) {
+        if !self.faults.contains(&fault) {
+            self.faults.truncate(MOST_FAULTS - 1);
+            self.faults.insert(0, fault);
+        }
+    }
+
+    /// From here on nothing is committed, and nodes halt, until a new generation runs.
+    pub(super) fn end_generation(&mut self) {
+        match self.state {
+            State::Running(_) => self.faults.clear(),
+            State::Preparing(_) | State::Finished => {}
+            State::Between(_) | State::Failed => return,
+        }
+        self.enter(State::Between(self.now + MOST_BACK_OFF.min(BACK_OFF * self.setbacks)));
+        self.setbacks += 1;
+    }
+}

@@ -1,0 +1,256 @@
+//! From a fault to the next running generation: claim it, learn the ledger, find the epoch, fill the slots.
+
+use std::time::Duration;
+
+use super::{Coordinator, Request, Run, State};
+use crate::{Ballot, Cause, Crew, Epoch, Goal, Machine, Record, SILENCE, Stall, Time, listed};
+
+/// How long a new coordinator waits for every machine's first report before it claims a generation anyway.
+const CANVASS: Duration = Duration::from_secs(1);
+
+/// Why a generation cannot start yet: a stall, or nothing if it is only a matter of moments.
+type Wait = Option<Stall>;
+
+impl Coordinator {
+    pub(super) fn claim(&mut self, not_before: Time) -> Option<Request> {
+        self.obstacle = self.etcd_fault().or_else(|| self.unfitness());
+        let canvassed = self.everyone_is_present() || self.now >= self.born + CANVASS;
+        (canvassed && self.now >= not_before).then(|| Request::Claim(self.highest.next(self.tiebreak)))
+    }
+
+    /// etcd has granted `generation`.
+    pub(super) fn begin(&mut self, generation: Ballot, records: Vec<Record>) {
+        // Whatever comes before etcd's records was declared saved.
+        self.saved = self.saved.max(records.first().and_then(|first| first.epoch.checked_sub(1)));
+        self.ledger.extend(&records);
+        self.recovered = records;
+        self.promise.generation = generation;
+        self.enter(State::Preparing(None));
+    }
+
+    pub(super) fn prepare(&mut self) -> Option<Request> {
+        self.state = State::Preparing(None);
+        let wait = match self.learn_ledger() {
+            Ok(()) if self.ledger.latest().is_none() && self.order.goal != Goal::Rest => {
+                return self.commit_initial();
+            }
+            Ok(()) => self.proceed().err()?,
+            Err(wait) => wait,
+        };
+        match wait {
+            Some(stall) if stall.cause == Cause::Fatal => {
+                self.faults = vec![stall];
+                self.enter(State::Failed);
+            }
+            Some(stall) => {
+                if self.faults.is_empty() {
+                    self.note(stall.clone());
+                }
+                self.obstacle = Some(stall);
+            }
+            None => {}
+        }
+        None
+    }
+
+    /// Waits until the ledger must hold every epoch that was ever declared saved.
+    ///
+    /// Such an epoch's record is synced on a majority of the lineup, so any half of it has one that knows. A
+    /// disk may have been wiped or rolled back, though, so all are waited for as long as a machine is.
+    fn learn_ledger(&mut self) -> Result<(), Wait> {
+        let heard = self.lineup().iter().filter(|machine| self.reports.get(machine).is_some()).count();
+        let out_of_patience =
+            self.now >= self.born + self.order.replace_after && 2 * heard >= self.lineup().len();
+        let known = self.ledger.next_epoch();
+        self.informed |= self.everyone_is_present()
+            || (heard == self.lineup().len() && self.now >= self.born + SILENCE)
+            || out_of_patience;
+        if !self.informed {
+            return Err(self.unfitness_or_need());
+        }
+        if self.reports.iter().any(|(_, report)| report.known > known) {
+            return Err(None);
+        }
+        match self.saved {
+            Some(saved) if saved >= known && !self.may_redo() => Err(Some(self.missing_epoch(saved))),
+            Some(saved) if saved >= known => {
+                self.note(Stall::new(
+                    Cause::EpochMissing,
+                    format!("the record of saved epoch {saved} is lost"),
+                ));
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Finishes the run, or starts its nodes.
+    fn proceed(&mut self) -> Result<(), Wait> {
+        if self.order.goal == Goal::Rest {
+            self.enter(State::Finished);
+            return Ok(());
+        }
+        let base = self.choose_base()?;
+        if self.goal_is_reached() {
+            return self.finish(base);
+        }
+        self.state = State::Preparing(Some(base));
+        if let Some(stall) = self.unfitness_or_need() {
+            return Err(Some(stall));
+        }
+        let mut addresses = Vec::new();
+        for machine in self.lineup() {
+            match self.current(machine).map(|report| (&report.crew, report.synced)) {
+                Some((Crew::Ready { base: from, addresses: own }, synced))
+                    if *from == base && synced == self.ledger.next_epoch() =>
+                {
+                    addresses.extend(own.iter().copied());
+                }
+                _ => return Err(None),
+            }
+        }
+        if addresses.len() != self.order.node_count() || !self.is_secure(base) {
+            return Err(None);
+        }
+        addresses.sort();
+        let peers = addresses.into_iter().map(|(_, address)| address).collect();
+        self.saved = self.saved.max(Some(base));
+        self.enter(State::Running(Run { base, reached: base, peers, doubted_since: None }));
+        Ok(())
+    }
+
+    /// The latest epoch. Only with the user's leave is it an older one.
+    fn choose_base(&mut self) -> Result<Epoch, Wait> {
+        let wanted = match self.order.goal {
+            Goal::Predict(epoch) => epoch,
+            _ => self.ledger.next_epoch() - 1,
+        };
+        match (0..=wanted).rev().find(|&epoch| self.holders(epoch).next().is_some()) {
+            Some(held) if held == wanted => Ok(held),
+            Some(held) if self.may_redo() => {
+                let reason =
+                    format!("no good copy of epoch {wanted} is left, so the run goes back to epoch {held}");
+                self.note(Stall::new(Cause::EpochMissing, reason));
+                Ok(held)
+            }
+            _ => Err(Some(self.missing_epoch(wanted))),
+        }
+    }
+
+    /// Declares the goal reached, once the last epoch is secure and the copies are in order.
+    fn finish(&mut self, last: Epoch) -> Result<(), Wait> {
+        if !self.is_secure(last) {
+            let shortage = self.shortage_of_keepers().and_then(Stall::root_of);
+            return Err(shortage.or_else(|| self.unfitness_or_need()));
+        }
+        self.look_after_copies();
+        if !self.chores.is_empty() && self.now < self.since + self.order.replace_after {
+            return Err(None);
+        }
+        self.saved = self.saved.max(Some(last));
+        self.enter(State::Finished);
+        Ok(())
+    }
+
+    /// Whether the last epoch is recorded, and some machine has it.
+    pub(super) fn goal_is_reached(&self) -> bool {
+        match (&self.order.goal, self.ledger.latest()) {
+            (Goal::Train(training), Some(latest)) => {
+                latest.ends(training) && self.holders(latest.epoch).next().is_some()
+            }
+            _ => false,
+        }
+    }
+
+    fn may_redo(&self) -> bool {
+        matches!(self.order.goal, Goal::Train(training) if training.redo_lost)
+    }
+
+    /// A stall while an absent machine might still bring the epoch, and else the end of the run.
+    fn missing_epoch(&self, epoch: Epoch) -> Stall {
+        let absent = self.absent();
+        let way_out =
+            "`stratum train --redo-lost-epochs` goes back to the newest good one and computes the rest again";
+        if absent.is_empty() {
+            return Stall::new(
+                Cause::Fatal,
+                format!("every copy of saved epoch {epoch} is lost or corrupt; {way_out}"),
+            );
+        }
+        let reason = format!(
+            "no reachable machine has a good copy of saved epoch {epoch}; waiting for {} (or {way_out})",
+            listed(&absent)
+        );
+        Stall::of_machines(Cause::EpochMissing, reason, absent, &self.order, &self.promise.lineup)
+    }
+
+    /// Every machine that the run has known, and that is not here.
+    pub(super) fn absent(&self) -> Vec<Machine> {
+        let known = [self.lineup(), &self.order.machines, &self.order.others].into_iter().flatten();
+        let mut absent: Vec<_> = known
+            .chain(self.reports.departed())
+            .filter(|machine| self.reports.get(machine).is_none())
+            .cloned()
+            .collect();
+        absent.sort();
+        absent.dedup();
+        absent
+    }
+
+    fn everyone_is_present(&self) -> bool {
+        self.lineup().iter().chain(&self.order.others).all(|machine| self.reports.get(machine).is_some())
+    }
+
+    /// What is wrong with the lineup's machines.
+    fn unfitness(&self) -> Option<Stall> {
+        let mut faults = self.disk_faults(self.lineup());
+        faults.extend(self.network_faults());
+        let machines = faults.iter().flat_map(|fault| fault.machines.clone()).collect();
+        Some(Stall { machines, ..Stall::root_of(faults)? })
+    }
+
+    /// Like `unfitness`, but a machine that has been unfit too long gives its slot to a spare, or one is asked for.
+    pub(super) fn unfitness_or_need(&mut self) -> Option<Stall> {
+        let stall = self.unfitness();
+        let unfit = stall.as_ref().map_or(&[][..], |stall| &stall.machines);
+        self.unfit_since.retain(|machine, _| unfit.contains(machine));
+        let mut overdue = unfit.to_vec();
+        overdue.retain(|machine| {
+            self.now
+                >= *self.unfit_since.entry(machine.clone()).or_insert(self.now) + self.order.replace_after
+        });
+        let Some(stall) = stall else { return self.shortage_of_keepers().and_then(Stall::root_of) };
+        let Some(lost) = overdue.last().filter(|_| self.informed) else { return Some(stall) };
+        if let Some(spare) = self.spare() {
+            self.replace(lost, spare);
+            return Some(stall);
+        }
+        let reason = format!(
+            "{}, and there is no spare: the run needs {} back, or `stratum agent` started on another machine",
+            stall.reason,
+            listed(&overdue)
+        );
+        Some(Stall { cause: Cause::NeedsMachine, machines: overdue, reason, ..stall })
+    }
+
+    /// A sound machine without a slot. Of several, the one that hears the most of the lineup.
+    fn spare(&self) -> Option<Machine> {
+        let spares = self
+            .reports
+            .iter()
+            .filter(|(machine, report)| !self.lineup().contains(machine) && report.disk_trouble.is_none());
+        spares.min_by_key(|(_, report)| report.deaf_to.len()).map(|(machine, _)| machine.clone())
+    }
+
+    /// A lineup belongs to its generation, so changing it takes a new one.
+    fn replace(&mut self, lost: &Machine, spare: Machine) {
+        let lineup = &mut self.promise.lineup;
+        lineup
+            .machines
+            .iter_mut()
+            .filter(|machine| *machine == lost)
+            .for_each(|machine| *machine = spare.clone());
+        lineup.since = self.promise.generation;
+        self.end_generation();
+    }
+}

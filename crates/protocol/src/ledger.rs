@@ -1,0 +1,148 @@
+//! The list of saved epochs, of which every machine keeps a copy.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, Machine, Training};
+
+/// What evaluation found.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Scores {
+    /// The loss on the validation vertices.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub val_loss: Option<f64>,
+    /// The job's metric on the validation vertices.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub val_score: Option<f64>,
+    /// The job's metric on the test vertices.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub test_score: Option<f64>,
+}
+
+/// What was measured while an epoch trained.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Facts {
+    /// The mean loss of its batches. Only the last stage knows it.
+    pub loss: Option<f64>,
+    /// Wall time since the epoch before.
+    pub seconds: f64,
+    /// Bytes that nodes sent to other nodes.
+    pub bytes_between_nodes: u64,
+    /// The largest resident size of any node so far.
+    pub peak_node_bytes: u64,
+    /// The most steps by which the weights that a layer used were behind.
+    pub staleness_seen: u64,
+    /// Empty unless the epoch was evaluated.
+    #[serde(flatten)]
+    pub scores: Scores,
+}
+
+impl Facts {
+    /// The facts of two sets of nodes together.
+    pub fn merge(self, other: Self) -> Self {
+        Self {
+            loss: self.loss.or(other.loss),
+            seconds: self.seconds.max(other.seconds),
+            bytes_between_nodes: self.bytes_between_nodes + other.bytes_between_nodes,
+            peak_node_bytes: self.peak_node_bytes.max(other.peak_node_bytes),
+            staleness_seen: self.staleness_seen.max(other.staleness_seen),
+            scores: if self.scores == Scores::default() { other.scores } else { self.scores },
+        }
+    }
+}
+
+/// One saved epoch.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    /// Its number.
+    pub epoch: Epoch,
+    /// Identifies its weights.
+    pub weights_sha256: String,
+    /// Who held it when it was saved.
+    pub machines: Vec<Machine>,
+    /// What was measured.
+    pub facts: Facts,
+    /// The epoch with the least validation loss so far, and that loss.
+    pub best: Option<(Epoch, f64)>,
+    /// Epochs before this may be removed once this record is safe, but for epoch 0 and the best.
+    pub kept_from: Epoch,
+}
+
+impl Record {
+    /// The record of the epoch after `previous`, or of epoch 0.
+    pub fn after(
+        previous: Option<&Record>,
+        keep: Option<u64>,
+        weights_sha256: String,
+        machines: Vec<Machine>,
+        facts: Facts,
+    ) -> Self {
+        let epoch = previous.map_or(0, |previous| previous.epoch + 1);
+        let so_far = previous.and_then(|previous| previous.best);
+        let better = facts.scores.val_loss.filter(|&loss| so_far.is_none_or(|(_, least)| loss < least));
+        let kept_from = keep.map_or(0, |keep| (epoch + 1).saturating_sub(keep.max(1)));
+        let kept_from = kept_from.max(previous.map_or(0, |previous| previous.kept_from));
+        let best = better.map(|loss| (epoch, loss)).or(so_far);
+        Self { epoch, weights_sha256, machines, facts, best, kept_from }
+    }
+
+    /// The epoch with the least validation loss, if any was evaluated.
+    pub fn best_epoch(&self) -> Option<Epoch> {
+        self.best.map(|(epoch, _)| epoch)
+    }
+
+    /// Whether `epoch` must stay while this is the latest saved epoch.
+    pub fn keeps(&self, epoch: Epoch) -> bool {
+        epoch == 0 || epoch >= self.kept_from || Some(epoch) == self.best_epoch()
+    }
+
+    /// Whether training ends here, by count or for want of progress.
+    pub fn ends(&self, training: &Training) -> bool {
+        let waited = self.best_epoch().map(|best| self.epoch - best);
+        self.epoch >= training.epochs
+            || waited.zip(training.patience).is_some_and(|(waited, most)| waited >= most)
+    }
+}
+
+/// The records of epochs 0, 1, 2 and so on, without a gap.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Ledger(Vec<Record>);
+
+impl Ledger {
+    /// The most records in one message.
+    const PAGE: usize = 256;
+
+    /// Appends those of `records` that come next, and ignores the rest.
+    pub fn extend<'a>(&mut self, records: impl IntoIterator<Item = &'a Record>) {
+        for record in records {
+            if record.epoch == self.next_epoch() {
+                self.0.push(record.clone());
+            }
+        }
+    }
+
+    /// The first epoch without a record, which is also the number of records.
+    pub fn next_epoch(&self) -> Epoch {
+        self.0.len() as Epoch
+    }
+
+    /// The newest record.
+    pub fn latest(&self) -> Option<&Record> {
+        self.0.last()
+    }
+
+    /// The record of `epoch`.
+    pub fn get(&self, epoch: Epoch) -> Option<&Record> {
+        self.since(epoch).first()
+    }
+
+    /// The records from `epoch` on.
+    pub fn since(&self, epoch: Epoch) -> &[Record] {
+        self.0.get(epoch as usize..).unwrap_or_default()
+    }
+
+    /// One message's worth of records from `epoch` on.
+    pub fn page(&self, epoch: Epoch) -> Vec<Record> {
+        self.since(epoch).iter().take(Self::PAGE).cloned().collect()
+    }
+}

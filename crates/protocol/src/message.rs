@@ -1,0 +1,179 @@
+//! The messages: an agent's report, the coordinator's directive, and the view that an agent gives onlookers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+use stratum_base::NodeId;
+
+use crate::store::Checksum;
+use crate::{Ballot, Epoch, Facts, Lineup, Machine, Record, Stall};
+
+/// An agent's word that it obeys no generation below this one. It is kept on disk, and so outlives etcd.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Promise {
+    /// The generation.
+    pub generation: Ballot,
+    /// Its machines.
+    pub lineup: Lineup,
+}
+
+/// A node's word that it has finished an epoch.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Vouch {
+    /// Who.
+    pub node: NodeId,
+    /// Which epoch.
+    pub epoch: Epoch,
+    /// Of its stage's weights and optimizer state, on which all the stage's replicas must agree.
+    pub digest: u64,
+    /// Set by the one replica that wrote the stage's shard into its machine's outbox.
+    pub shard: Option<Checksum>,
+    /// What it measured.
+    pub facts: Facts,
+}
+
+/// How far a machine's nodes are with the promised generation.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Crew {
+    /// Some are loading or halting, or the promise is not on disk yet.
+    #[default]
+    Preparing,
+    /// All wait, and the machine has just read its copy of the base through.
+    Ready {
+        /// The epoch to start from.
+        base: Epoch,
+        /// Where the nodes listen.
+        addresses: Vec<(NodeId, SocketAddr)>,
+    },
+    /// All were started.
+    Running,
+    /// All have written their predictions.
+    Done,
+}
+
+/// All that the coordinator needs to know of a machine.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// The order that the agent follows.
+    pub order: Ballot,
+    /// The highest generation that it has heard of.
+    pub promise: Promise,
+    /// Whether it has started nodes under this order.
+    pub has_run: bool,
+    /// Its nodes.
+    pub crew: Crew,
+    /// What has gone wrong on the machine in this generation.
+    pub faults: Vec<Stall>,
+    /// The lineup's machines that it does not hear.
+    pub deaf_to: Vec<Machine>,
+    /// Why its disk refuses writes.
+    pub disk_trouble: Option<String>,
+    /// For epochs of this generation that are not yet saved.
+    pub vouches: Vec<Vouch>,
+    /// Epochs of which it has an intact, synced copy.
+    pub copies: BTreeSet<Epoch>,
+    /// The `weights_sha256` of those copies that its ledger has no record of.
+    pub unrecorded: BTreeMap<Epoch, String>,
+    /// Epochs of which it has a bad copy.
+    pub damaged: BTreeSet<Epoch>,
+    /// How many records its ledger has.
+    pub known: u64,
+    /// How many of those are synced.
+    pub synced: u64,
+    /// Records that the coordinator lacks.
+    pub records: Vec<Record>,
+    /// The latest epoch that any coordinator has declared saved.
+    pub saved: Option<Epoch>,
+}
+
+/// Where a generation stands.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Phase {
+    /// Nodes halt and wait.
+    #[default]
+    Waiting,
+    /// Nodes load, and machines get their copy of the saved epoch to start from.
+    Preparing {
+        /// That epoch.
+        base: Epoch,
+    },
+    /// Nodes run.
+    Running {
+        /// The saved epoch that they started from.
+        base: Epoch,
+        /// The latest epoch whose shards may leave the outboxes.
+        released: Epoch,
+    },
+    /// The goal is reached.
+    Finished,
+    /// The run cannot go on. The directive's stall says why.
+    Failed,
+}
+
+/// Where to get an epoch.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Source {
+    /// From whoever submitted the job, who has the initial weights.
+    Submitter,
+    /// From any one of these machines' copies.
+    Copies(Vec<Machine>),
+    /// Stage by stage, from the outboxes of the generation that has just computed it.
+    Outboxes(Vec<(Machine, Checksum)>),
+}
+
+/// What a machine should do about copies.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Chores {
+    /// Epochs to get and sync.
+    pub fetch: Vec<(Epoch, Source)>,
+    /// Epochs to remove.
+    pub discard: Vec<Epoch>,
+}
+
+/// The state of the run as a whole.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Standing {
+    /// The generation. Zero while a new coordinator only asks for reports.
+    pub promise: Promise,
+    /// Rises with each change and each heartbeat, so that whoever hears it second-hand can tell new from old.
+    pub sequence: u64,
+    /// Where it stands.
+    pub phase: Phase,
+    /// What holds it up, or once it runs, what last did.
+    pub stall: Option<Stall>,
+    /// The latest epoch that the user may be told is saved.
+    pub saved: Option<Epoch>,
+}
+
+/// All that the coordinator wants of a machine.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Directive {
+    /// The same for every machine.
+    pub standing: Standing,
+    /// Every node's address, by id, until the machine reports that it has started.
+    pub peers: Vec<SocketAddr>,
+    /// Its part in keeping copies.
+    pub chores: Chores,
+    /// How many records the coordinator has.
+    pub known: u64,
+    /// Records that the machine lacks.
+    pub records: Vec<Record>,
+}
+
+/// What an agent tells onlookers, who must learn of a stall even when it is the coordinator that is lost.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct View {
+    /// The order that it follows.
+    pub order: Ballot,
+    /// What its coordinator last said, unless that has been lost.
+    pub standing: Option<Standing>,
+    /// The lineup's machines that it does not hear.
+    pub deaf_to: Vec<Machine>,
+    /// Whether etcd answered its last call.
+    pub etcd_answers: bool,
+    /// The latest epoch that any coordinator has declared saved.
+    pub saved: Option<Epoch>,
+    /// Records that the onlooker lacks.
+    pub records: Vec<Record>,
+}

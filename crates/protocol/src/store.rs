@@ -1,0 +1,284 @@
+//! What a machine keeps on disk, and the order of writes and syncs that lets it survive a loss of power.
+//!
+//! ```text
+//! promise                              the fence
+//! ledger                               one record a line
+//! epochs/000012/manifest               a copy: the checksums of
+//! epochs/000012/stage-0.safetensors    its shards
+//! incoming/000013/                     a copy on its way
+//! ```
+//!
+//! Everything is checksummed, and whatever fails its check counts as absent.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, Ledger, Promise, Record};
+
+const PROMISE: &str = "promise";
+const LEDGER: &str = "ledger";
+const EPOCHS: &str = "epochs";
+const INCOMING: &str = "incoming";
+const ROOT: &str = "";
+
+/// A starting agent reads this many of its newest copies through. The scrubber gets to the others later.
+const CHECKED_AT_START: usize = 8;
+
+/// A folder on a file system. Nothing is durable until it is synced, a new name until its folder is.
+pub trait Disk {
+    /// A file's contents.
+    fn read(&self, path: &str) -> io::Result<Vec<u8>>;
+    /// Creates or replaces a file.
+    fn write(&self, path: &str, bytes: &[u8]) -> io::Result<()>;
+    /// Adds to the end of a file that exists.
+    fn append(&self, path: &str, bytes: &[u8]) -> io::Result<()>;
+    /// Makes a file's contents, or a folder's names, durable.
+    fn sync(&self, path: &str) -> io::Result<()>;
+    /// Moves a file or a folder in one step.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Removes a file or a folder, if it is there.
+    fn remove(&self, path: &str) -> io::Result<()>;
+    /// Creates a folder in one that exists, unless it is there.
+    fn create_folder(&self, path: &str) -> io::Result<()>;
+    /// The names in a folder.
+    fn list(&self, path: &str) -> io::Result<Vec<String>>;
+}
+
+/// Identifies a shard's bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checksum {
+    /// How many there are.
+    pub bytes: u64,
+    /// Their CRC-32.
+    pub crc32: u32,
+}
+
+impl Checksum {
+    /// The checksum of `bytes`.
+    pub fn of(bytes: &[u8]) -> Self {
+        Self { bytes: bytes.len() as u64, crc32: crc32fast::hash(bytes) }
+    }
+
+    /// Fails with `InvalidData`, naming `what`, unless `bytes` have this checksum.
+    pub fn verify(self, bytes: &[u8], what: &str) -> io::Result<()> {
+        if Self::of(bytes) == self { Ok(()) } else { Err(bad_checksum(what)) }
+    }
+}
+
+/// Describes one copy of an epoch.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// Ties the copy to the epoch's record.
+    pub weights_sha256: String,
+    /// One for each stage of the grid that wrote it.
+    pub shards: Vec<Checksum>,
+}
+
+/// What a store holds.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Contents {
+    /// The fence.
+    pub promise: Promise,
+    /// The records, up to the first bad one.
+    pub ledger: Ledger,
+    /// Whether the ledger's file holds those records and nothing else.
+    pub ledger_intact: bool,
+    /// The `weights_sha256` of each good copy.
+    pub copies: BTreeMap<Epoch, String>,
+    /// The bad copies.
+    pub damaged: BTreeSet<Epoch>,
+}
+
+/// A machine's durable state. Calls about different epochs or files may run at the same time.
+#[derive(Clone, Debug)]
+pub struct Store<D>(pub D);
+
+impl<D: Disk> Store<D> {
+    /// What a starting agent may rely on. It syncs first, as its predecessor may have died just before doing so.
+    pub fn recover(&self) -> Contents {
+        // A disk too full or broken for these still serves reads, and fails again at the first write.
+        let _ = self.0.remove(INCOMING);
+        let synced = [LEDGER, EPOCHS, ROOT].iter().all(|path| match self.0.sync(path) {
+            Err(error) => error.kind() == ErrorKind::NotFound,
+            Ok(()) => true,
+        });
+        let mut contents = self.survey(CHECKED_AT_START);
+        contents.ledger_intact &= synced;
+        contents
+    }
+
+    /// Reads the store without changing it, checking the shards of the `checked` newest copies.
+    pub fn survey(&self, checked: usize) -> Contents {
+        let (ledger, ledger_intact) = self.ledger();
+        let promise = self.load(PROMISE).unwrap_or_default();
+        let mut contents = Contents { promise, ledger, ledger_intact, ..Contents::default() };
+        for (age, epoch) in self.epochs().into_iter().rev().enumerate() {
+            match if age < checked { self.check(epoch) } else { self.manifest(epoch) } {
+                Ok(manifest) => drop(contents.copies.insert(epoch, manifest.weights_sha256)),
+                Err(_) if !self.epochs().contains(&epoch) => {}
+                Err(_) => drop(contents.damaged.insert(epoch)),
+            }
+        }
+        contents
+    }
+
+    /// Whether the ledger's file and the fence's can still be read, with at least `synced` records.
+    pub fn records_are_intact(&self, synced: u64) -> bool {
+        self.ledger().0.next_epoch() >= synced && self.load::<Promise>(PROMISE).is_ok()
+    }
+
+    /// The epochs that have a folder, good or bad.
+    fn epochs(&self) -> BTreeSet<Epoch> {
+        self.0.list(EPOCHS).unwrap_or_default().iter().filter_map(|name| name.parse().ok()).collect()
+    }
+
+    /// The records up to the first bad one, and whether there was no bad one.
+    fn ledger(&self) -> (Ledger, bool) {
+        let bytes = self.0.read(LEDGER).unwrap_or_default();
+        let lines = || bytes.split_inclusive(|&byte| byte == b'\n');
+        let mut ledger = Ledger::default();
+        ledger.extend(&lines().map_while(unseal).collect::<Vec<Record>>());
+        let intact = ledger.next_epoch() == lines().count() as u64;
+        (ledger, intact)
+    }
+
+    /// Makes the fence durable.
+    pub fn promise(&self, promise: &Promise) -> io::Result<()> {
+        self.save(PROMISE, promise)
+    }
+
+    /// Makes `records` durable: as the whole ledger if they start at epoch 0, and else at its end.
+    pub fn record(&self, records: &[Record]) -> io::Result<()> {
+        let lines: Vec<u8> = records.iter().flat_map(seal).collect();
+        if records.first().is_some_and(|first| first.epoch == 0) {
+            return self.replace(LEDGER, &lines);
+        }
+        self.0.append(LEDGER, &lines)?;
+        self.0.sync(LEDGER)
+    }
+
+    /// Durably replaces the small file `name`.
+    pub fn save(&self, name: &str, value: &impl Serialize) -> io::Result<()> {
+        self.replace(name, &seal(value))
+    }
+
+    /// What [`Store::save`] wrote.
+    pub fn load<T: DeserializeOwned>(&self, name: &str) -> io::Result<T> {
+        unseal(&self.0.read(name)?).ok_or_else(|| bad_checksum(name))
+    }
+
+    /// Writes one shard of an incoming copy, and returns its path. Stages must come in order.
+    pub fn receive(&self, epoch: Epoch, stage: usize, shard: &[u8]) -> io::Result<String> {
+        let folder = folder(INCOMING, epoch);
+        if stage == 0 {
+            self.0.remove(&folder)?;
+            self.0.create_folder(INCOMING)?;
+            self.0.create_folder(&folder)?;
+        }
+        let path = shard_in(&folder, stage);
+        self.0.write(&path, shard)?;
+        Ok(path)
+    }
+
+    /// Turns an incoming copy into a durable one. Only after this may the machine say that it holds the epoch.
+    pub fn keep(&self, manifest: &Manifest) -> io::Result<()> {
+        let (incoming, kept) = (folder(INCOMING, manifest.epoch), folder(EPOCHS, manifest.epoch));
+        self.0.write(&manifest_in(&incoming), &seal(manifest))?;
+        for stage in 0..manifest.shards.len() {
+            self.0.sync(&shard_in(&incoming, stage))?;
+        }
+        self.0.sync(&manifest_in(&incoming))?;
+        self.0.sync(&incoming)?;
+        self.0.create_folder(EPOCHS)?;
+        self.0.remove(&kept)?;
+        self.0.rename(&incoming, &kept)?;
+        self.0.sync(EPOCHS)?;
+        self.0.sync(ROOT)
+    }
+
+    /// Removes what [`Store::receive`] wrote, when the rest cannot be had.
+    pub fn abandon(&self, epoch: Epoch) -> io::Result<()> {
+        self.0.remove(&folder(INCOMING, epoch))
+    }
+
+    /// Removes a copy. It is moved away first, so that no reader takes half a copy for a damaged one.
+    pub fn discard(&self, epoch: Epoch) -> io::Result<()> {
+        let (kept, leaving) = (folder(EPOCHS, epoch), folder(INCOMING, epoch));
+        let moved = self.0.rename(&kept, &leaving).is_ok();
+        self.0.remove(if moved { &leaving } else { &kept })
+    }
+
+    /// A copy's description.
+    pub fn manifest(&self, epoch: Epoch) -> io::Result<Manifest> {
+        let path = manifest_in(&folder(EPOCHS, epoch));
+        let manifest: Manifest = self.load(&path)?;
+        if manifest.epoch == epoch { Ok(manifest) } else { Err(bad_checksum(&path)) }
+    }
+
+    /// One shard of a copy, checked.
+    pub fn shard(&self, manifest: &Manifest, stage: usize) -> io::Result<Vec<u8>> {
+        let path = shard_path(manifest.epoch, stage);
+        let checksum = manifest.shards.get(stage).ok_or(ErrorKind::NotFound)?;
+        let bytes = self.0.read(&path)?;
+        checksum.verify(&bytes, &path)?;
+        Ok(bytes)
+    }
+
+    /// Reads a copy through.
+    pub fn check(&self, epoch: Epoch) -> io::Result<Manifest> {
+        let manifest = self.manifest(epoch)?;
+        (0..manifest.shards.len()).try_for_each(|stage| self.shard(&manifest, stage).map(drop))?;
+        Ok(manifest)
+    }
+
+    /// Finds out whether the disk takes `bytes` more.
+    pub fn probe(&self, bytes: usize) -> io::Result<()> {
+        let written = self.0.write("probe", &vec![0xff; bytes]).and_then(|()| self.0.sync("probe"));
+        written.and(self.0.remove("probe"))
+    }
+
+    fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let draft = format!("{name}.new");
+        self.0.write(&draft, bytes)?;
+        self.0.sync(&draft)?;
+        self.0.rename(&draft, name)?;
+        self.0.sync(ROOT)
+    }
+}
+
+/// Where a copy's shard lies in the store.
+pub fn shard_path(epoch: Epoch, stage: usize) -> String {
+    shard_in(&folder(EPOCHS, epoch), stage)
+}
+
+fn folder(parent: &str, epoch: Epoch) -> String {
+    format!("{parent}/{epoch:06}")
+}
+
+fn shard_in(folder: &str, stage: usize) -> String {
+    format!("{folder}/stage-{stage}.safetensors")
+}
+
+fn manifest_in(folder: &str) -> String {
+    format!("{folder}/manifest")
+}
+
+fn bad_checksum(what: &str) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, format!("{what} fails its checksum"))
+}
+
+/// One line: a CRC in hexadecimal, a space, and the JSON that it covers.
+fn seal(value: &impl Serialize) -> Vec<u8> {
+    let json = serde_json::to_string(value).expect("the protocol's types are plain data");
+    format!("{:08x} {json}\n", crc32fast::hash(json.as_bytes())).into_bytes()
+}
+
+fn unseal<T: DeserializeOwned>(line: &[u8]) -> Option<T> {
+    let (crc, json) = std::str::from_utf8(line).ok()?.strip_suffix('\n')?.split_once(' ')?;
+    (crc == format!("{:08x}", crc32fast::hash(json.as_bytes()))).then(|| serde_json::from_str(json).ok())?
+}

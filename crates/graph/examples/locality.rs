@@ -5,6 +5,7 @@
 //! "Kept" is the share of edges inside one of P equal contiguous parts. "Rows" is what one aggregation moves
 //! between those parts, for each vertex, with hubs split above `HUB_DEGREE`. "Cached" is the share of neighbour
 //! rows that a sweep over the vertices finds in a cache of `CACHE_ROWS` rows that evicts the least recently used.
+//! "Busiest" is the most edges that one part sums, against the mean.
 
 use std::collections::VecDeque;
 use std::path::PathBuf;
@@ -33,12 +34,13 @@ fn main() -> Result<()> {
             percent(cache.hits)
         );
         for parts in PARTS {
-            let (kept, rows) = cut(&dataset, parts)?;
+            let Cut { kept, rows, busiest } = cut(&dataset, parts)?;
             print!(
                 "; {parts} parts: kept {:.1}%, rows {:.3}",
                 percent(kept),
                 rows as f64 / meta.vertices as f64
             );
+            print!(", busiest {:.2}", (busiest * parts) as f64 / meta.edges as f64);
         }
         println!();
     }
@@ -56,8 +58,14 @@ fn for_each_edge(dataset: &Dataset, mut visit: impl FnMut(u32, u32)) -> Result<(
     Ok(())
 }
 
-/// The edges kept and the rows moved.
-fn cut(dataset: &Dataset, parts: u64) -> Result<(u64, u64)> {
+struct Cut {
+    kept: u64,
+    rows: u64,
+    /// The most edges that one part sums.
+    busiest: u64,
+}
+
+fn cut(dataset: &Dataset, parts: u64) -> Result<Cut> {
     let meta = dataset.meta();
     let mut vertices = vec![Vertex::default(); meta.vertices as usize];
     dataset.read_vertices(0..meta.vertices as u32, &mut vertices)?;
@@ -65,17 +73,21 @@ fn cut(dataset: &Dataset, parts: u64) -> Result<(u64, u64)> {
     let part = |vertex: u32| u64::from(meta.tile_of(vertex).0) * parts / u64::from(meta.tiles());
     // For each vertex, a bit for each part that sends it a partial sum, and one for each that mirrors it.
     let (mut kept, mut senders, mut mirrors) = (0, vec![0u64; degrees.len()], vec![0u64; degrees.len()]);
+    let mut summed = vec![0; parts as usize];
     for_each_edge(dataset, |from, to| {
         let rank = |vertex: u32| (degrees[vertex as usize], vertex);
+        let from_hub = rank(from) > rank(to) && rank(from).0 > HUB_DEGREE;
+        summed[part(if from_hub { to } else { from }) as usize] += 1;
         if part(from) == part(to) {
             kept += 1;
-        } else if rank(from) > rank(to) && rank(from).0 > HUB_DEGREE {
+        } else if from_hub {
             mirrors[from as usize] |= 1 << part(to);
         } else {
             senders[to as usize] |= 1 << part(from);
         }
     })?;
-    Ok((kept, senders.iter().chain(&mirrors).map(|parts| u64::from(parts.count_ones())).sum()))
+    let rows = senders.iter().chain(&mirrors).map(|parts| u64::from(parts.count_ones())).sum();
+    Ok(Cut { kept, rows, busiest: summed.into_iter().max().unwrap_or(0) })
 }
 
 struct Cache {

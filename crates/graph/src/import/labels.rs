@@ -1,6 +1,7 @@
 //! Masks and labels: which vertices count, and what is predicted for them.
 
 use std::ops::Range;
+use std::slice;
 
 use anyhow::Result;
 use stratum_base::bad_input;
@@ -53,7 +54,7 @@ pub(super) fn read_splits(workspace: &Workspace, source: &Source) -> Result<Vec<
     for (bit, mask) in source.masks.iter().enumerate() {
         let Some(mask) = mask else { continue };
         for rows in workspace.tasks(source.vertices(), 8) {
-            for (row, value) in rows.clone().zip(mask.integers(rows)?) {
+            for (row, value) in rows.clone().zip(mask.integers(&[rows])?) {
                 if !(0..=1).contains(&value) {
                     bad_input!(
                         "{} has {value} at row {row}; a mask is true or false for each vertex",
@@ -118,7 +119,7 @@ struct Survey {
 fn survey(workspace: &Workspace, y: &Array, splits: &[u8], task: Task) -> Result<Survey> {
     let survey_rows = |rows: &Range<u64>| {
         let mut part = Survey::default();
-        for (row, values) in rows.clone().zip(y.float_rows(rows.clone())?.chunks(y.width() as usize)) {
+        for (row, values) in rows.clone().zip(y.floats(slice::from_ref(rows))?.chunks(y.width() as usize)) {
             for &value in values {
                 if task.admits(value) {
                     part.greatest = part.greatest.max(value);

@@ -16,7 +16,7 @@ use crate::adjacency::{INDEX_FILE, IndexEntry};
 use crate::meta::{MANIFEST_FILE, Manifest};
 use crate::order::inverse;
 use crate::sorter::{Sorter, take_row};
-use crate::source::{Edge, Source, read_finite};
+use crate::source::{Array, Edge, Source};
 use crate::table::{Table, checksum};
 use crate::workspace::{Workspace, ranges};
 use crate::{Direction, Meta, TileEdges};
@@ -111,58 +111,68 @@ impl Writer<'_> {
     }
 
     fn write_tables(&self, content: &mut Sha256, self_loops: &[u32]) -> Result<()> {
-        let source_row = |row: usize| u64::from(self.order[row])..u64::from(self.order[row]) + 1;
-        self.write_table(Table::Vertices, "writing vertices", content, |row| {
+        let gather = |array: &Array, rows: Range<usize>| {
+            array.floats(
+                &self.order[rows].iter().map(|&id| u64::from(id)..u64::from(id) + 1).collect::<Vec<_>>(),
+            )
+        };
+        let vertex = |row: usize| {
             let id = self.order[row];
             let [ins, outs] = self.census.degrees(id);
-            Ok([id, ins, outs, self_loops[row], self.splits[id as usize].into()])
+            [id, ins, outs, self_loops[row], self.splits[id as usize].into()]
+        };
+        self.write_table(Table::Vertices, "writing vertices", content, |rows| {
+            Ok(rows.map(vertex).collect())
         })?;
-        self.write_table(Table::Labels, "writing labels", content, |row| {
-            let values = self.source.y.float_rows(source_row(row))?;
-            Ok(values.into_iter().map(|value| labels::stored(self.meta.labels, value)))
+        self.write_table(Table::Labels, "writing labels", content, |rows| {
+            Ok(gather(&self.source.y, rows)?
+                .into_iter()
+                .map(|value| labels::stored(self.meta.labels, value))
+                .collect())
         })?;
-        self.write_table(Table::Features, "writing features", content, |row| {
-            let values = read_finite(&self.source.x, &source_row(row))?;
-            Ok(if self.workspace.options.normalize_features { normalized(values) } else { values })
+        self.write_table(Table::Features, "writing features", content, |rows| {
+            let mut values = gather(&self.source.x, rows)?;
+            if self.workspace.options.normalize_features {
+                values.chunks_mut(self.meta.features).for_each(normalize);
+            }
+            Ok(values)
         })?;
 
         let mut ranking: Vec<u32> = (0..self.meta.vertices as u32).collect();
         ranking.par_sort_unstable_by_key(|&row| (Reverse(self.census.degree(self.order[row as usize])), row));
-        self.write_table(Table::Ranking, "ranking hubs", content, |rank| {
-            let [ins, outs] = self.census.degrees(self.order[ranking[rank] as usize]);
-            Ok([ranking[rank], ins, outs])
+        let ranked = |&row: &u32| {
+            let [ins, outs] = self.census.degrees(self.order[row as usize]);
+            [row, ins, outs]
+        };
+        self.write_table(Table::Ranking, "ranking hubs", content, |ranks| {
+            Ok(ranking[ranks].iter().map(ranked).collect())
         })
     }
 
-    fn write_table<T: Pod, Row: IntoIterator<Item = T>>(
+    fn write_table<T: Pod + Send>(
         &self,
         table: Table,
         step: &str,
         content: &mut Sha256,
-        make_row: impl Fn(usize) -> Result<Row> + Sync,
+        make_rows: impl Fn(Range<usize>) -> Result<Vec<T>> + Sync,
     ) -> Result<()> {
         let (file, row_bytes) = (self.workspace.create(table.file_name())?, table.row_bytes(self.meta));
-        let write_block = |rows: &Range<u64>| {
-            let rows = rows.start as u32..rows.end as u32;
-            let mut values = Vec::with_capacity(rows.len() * row_bytes as usize / size_of::<T>());
-            for row in rows.clone() {
-                values.extend(make_row(row as usize)?);
-            }
-            let bytes: &[u8] = cast_slice(&values);
+        let make_block = |rows: &Range<u64>| {
+            let values = make_rows(rows.start as usize..rows.end as usize)?;
+            let (rows, bytes): (_, &[u8]) = (rows.start as u32..rows.end as u32, cast_slice(&values));
             let checksums: Vec<u32> = rows
                 .clone()
                 .zip(bytes.chunks(row_bytes as usize))
                 .map(|(id, row)| checksum(id, &[row]))
                 .collect();
-            let [data_span, checksum_span] = table.spans(self.meta, &rows);
-            file.write_all_at(bytes, data_span.start)?;
-            file.write_all_at(cast_slice(&checksums), checksum_span.start)?;
-            Ok(Sha256::digest(bytes))
+            Ok((table.spans(self.meta, &rows), Sha256::digest(bytes), values, checksums))
         };
+        // Threads that write to one file only queue for its lock, so one thread does.
         let blocks = ranges(self.meta.vertices, BLOCK_BYTES.div_ceil(row_bytes));
-        self.workspace.map_in_order(step, &blocks, write_block, |digest| {
+        self.workspace.map_in_order(step, &blocks, make_block, |([data, sums], digest, values, checksums)| {
             content.update(digest);
-            Ok(())
+            file.write_all_at(cast_slice(&values), data.start)?;
+            Ok(file.write_all_at(cast_slice(&checksums), sums.start)?)
         })
     }
 }
@@ -199,11 +209,10 @@ impl Block {
     }
 }
 
-/// A row divided by the sum of its absolute values. A row of zeros stays.
-fn normalized(mut row: Vec<f32>) -> Vec<f32> {
+/// Divides a row by the sum of its absolute values. A row of zeros stays.
+fn normalize(row: &mut [f32]) {
     let sum: f64 = row.iter().map(|&value| f64::from(value.abs())).sum();
     if sum > 0.0 {
         row.iter_mut().for_each(|value| *value = (f64::from(*value) / sum) as f32);
     }
-    row
 }

@@ -29,7 +29,9 @@ impl Louvain<'_> {
     /// The community of each vertex, as a number below the number of vertices.
     pub fn communities(&self, graph: &Links) -> Result<Vec<u32>> {
         let mut cluster_of: Vec<u32> = (0..graph.vertices()).collect();
-        if self.improve(graph, &mut cluster_of, 1.0, knob("UP", 4.0) as u32)? == 0 {
+        if self.improve(graph, &mut cluster_of, knob("RES", 1.0), knob("UP", 4.0) as u32)? == 0
+            || knob("ONE", 0.0) > 0.0
+        {
             return Ok(cluster_of);
         }
         let (coarse, coarse_of) = graph.contract(self.workspace, self.step, &cluster_of)?;
@@ -44,7 +46,7 @@ impl Louvain<'_> {
             *cluster = names[merged[coarse_of[*cluster as usize] as usize] as usize];
         }
         drop(coarse_of);
-        self.improve(graph, &mut cluster_of, 1.0, knob("DOWN", 12.0) as u32)?;
+        self.improve(graph, &mut cluster_of, knob("RES", 1.0), knob("DOWN", 12.0) as u32)?;
         Ok(cluster_of)
     }
 
@@ -97,21 +99,25 @@ impl Louvain<'_> {
             for batch in chunks.chunks(chunks_per_batch as usize) {
                 let choose = |vertices| state.choose_all(graph, vertices);
                 let chosen: Vec<_> = batch.par_iter().map(choose).collect::<Result<_>>()?;
-                for (vertex, cluster) in chosen.into_iter().flatten() {
-                    state.relocate(vertex, graph.volumes[vertex as usize], cluster);
-                    moves += 1;
-                }
+                moves += chosen.iter().flatten().filter(|step| state.apply(graph, step)).count() as u64;
             }
             if knob("LOG", 0.0) > 0.0 && linked > 1000 {
                 eprintln!("{} n={linked} links={} pass {pass} moves {moves}", self.step, graph.link_count());
             }
             all_moves += moves;
-            if moves * SETTLED <= linked {
+            if moves * knob("SETTLED", SETTLED as f32) as u64 <= linked {
                 break;
             }
         }
         Ok(all_moves)
     }
+}
+
+struct Move {
+    vertex: u32,
+    to: u32,
+    /// The volume that the cluster had when it was chosen.
+    seen_volume: f64,
 }
 
 struct Clusters<'a> {
@@ -122,7 +128,7 @@ struct Clusters<'a> {
 
 impl Clusters<'_> {
     /// The vertices among `vertices` that would move, and where to.
-    fn choose_all(&self, graph: &Links, vertices: &Range<u32>) -> Result<Vec<(u32, u32)>> {
+    fn choose_all(&self, graph: &Links, vertices: &Range<u32>) -> Result<Vec<Move>> {
         let (mut moves, mut offers) = (Vec::new(), Vec::new());
         for (vertex, list) in
             vertices.clone().zip(graph.read(vertices)?.iter()).filter(|(_, list)| !list.is_empty())
@@ -130,7 +136,7 @@ impl Clusters<'_> {
             offers.clear();
             offers.extend(list.iter().map(|link| Link { to: self.cluster_of[link.to as usize], ..*link }));
             let choice = self.choose(vertex, graph.volumes[vertex as usize], &mut offers);
-            moves.extend(choice.map(|cluster| (vertex, cluster)));
+            moves.extend(choice.map(|to| Move { vertex, to, seen_volume: self.volumes[to as usize] }));
         }
         Ok(moves)
     }
@@ -158,9 +164,15 @@ impl Clusters<'_> {
         (best.0 > staying).then_some(best.1)
     }
 
-    fn relocate(&mut self, vertex: u32, volume: f32, cluster: u32) {
-        let old = std::mem::replace(&mut self.cluster_of[vertex as usize], cluster);
-        self.volumes[old as usize] -= f64::from(volume);
-        self.volumes[cluster as usize] += f64::from(volume);
+    /// Makes a move unless its cluster has since mostly left, or two vertices would swap places for ever.
+    fn apply(&mut self, graph: &Links, &Move { vertex, to, seen_volume }: &Move) -> bool {
+        if self.volumes[to as usize] < seen_volume / 2.0 {
+            return false;
+        }
+        let from = std::mem::replace(&mut self.cluster_of[vertex as usize], to);
+        let volume = f64::from(graph.volumes[vertex as usize]);
+        self.volumes[from as usize] -= volume;
+        self.volumes[to as usize] += volume;
+        true
     }
 }

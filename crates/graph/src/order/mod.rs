@@ -44,7 +44,7 @@ pub(crate) fn by_communities(
         let louvain = Louvain { workspace, step: &step };
         groups.scale_volumes(&mut graph.volumes);
         let community_of = louvain.communities(&graph)?;
-        let places = louvain.places(&graph, &community_of, 1.0)?;
+        let places = louvain.places(&graph, &community_of, knob("PLACES", 1.0))?;
         let open = groups.split(&community_of, &places, tile_rows);
         drop((community_of, places));
         graph =
@@ -74,7 +74,8 @@ fn weigh_edges(workspace: &Workspace, source: &Source, census: &Census, shuffled
     let full_degree = knob("PULL", 4.0) * (2.0 * source.edges() as f32 / source.vertices() as f32).max(8.0);
     let weight_at = |&vertex: &u32| (full_degree / census.degree(vertex) as f32).min(1.0);
     let weights: Vec<f32> = shuffled.par_iter().map(weight_at).collect();
-    let counts = |vertex: u32| weights[vertex as usize] >= MIN_WEIGHT;
+    let knob_min = knob("MIN", MIN_WEIGHT * knob("PULL", 4.0).min(4.0) / 4.0);
+    let counts = |vertex: u32| weights[vertex as usize] >= knob_min;
 
     let capacity = |vertex: u32| census.degree(shuffled[vertex as usize]) >> u32::from(census.symmetric);
     let vertices = shuffled.len() as u32;
@@ -100,10 +101,17 @@ fn weigh_edges(workspace: &Workspace, source: &Source, census: &Census, shuffled
     };
     workspace.map_in_order("reading the graph", &workspace.tasks(source.edges(), 8), push, Ok)?;
 
+    let mode = knob("MIX", 0.0) as u32;
+    let mix = |a: f32, b: f32| match mode {
+        0 => a.min(b),
+        1 => (a * b).sqrt(),
+        2 => a + b,
+        _ => a * b,
+    };
     let into_lists = |rows: Range<u32>, records: Vec<[u32; 2]>| {
         let (mut lists, mut list, mut records) = (Lists::default(), Vec::new(), &records[..]);
         let link =
-            |&[from, to]: &[u32; 2]| Link { to, weight: weights[from as usize].min(weights[to as usize]) };
+            |&[from, to]: &[u32; 2]| Link { to, weight: mix(weights[from as usize], weights[to as usize]) };
         for row in rows {
             list.extend(take_row(&mut records, row).iter().map(link));
             merge_parallel(&mut list);

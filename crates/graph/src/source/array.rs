@@ -55,24 +55,24 @@ pub(crate) struct Array {
     pub offset: u64,
 }
 
-/// Defines a method that reads a range of elements as one type.
+/// Defines a method that reads ranges of rows as one type.
 macro_rules! reader {
     ($(#[$doc:meta])* $name:ident -> $output:ty) => {
         $(#[$doc])*
         #[allow(clippy::unnecessary_cast)]
-        pub fn $name(&self, elements: Range<u64>) -> Result<Vec<$output>> {
+        pub fn $name(&self, rows: &[Range<u64>]) -> Result<Vec<$output>> {
             match self.element {
-                Element::U8 => self.read_as(elements, |value: u8| value as $output),
-                Element::U16 => self.read_as(elements, |value: u16| value as $output),
-                Element::U32 => self.read_as(elements, |value: u32| value as $output),
-                Element::U64 => self.read_as(elements, |value: u64| i128::from(value) .min(i64::MAX.into()) as $output),
-                Element::I8 => self.read_as(elements, |value: i8| value as $output),
-                Element::I16 => self.read_as(elements, |value: i16| value as $output),
-                Element::I32 => self.read_as(elements, |value: i32| value as $output),
-                Element::I64 => self.read_as(elements, |value: i64| value as $output),
-                Element::F16 => self.read_as(elements, |value: half::f16| value.to_f32() as $output),
-                Element::F32 => self.read_as(elements, |value: f32| value as $output),
-                Element::F64 => self.read_as(elements, |value: f64| value as $output),
+                Element::U8 => self.read_as(rows, |value: u8| value as $output),
+                Element::U16 => self.read_as(rows, |value: u16| value as $output),
+                Element::U32 => self.read_as(rows, |value: u32| value as $output),
+                Element::U64 => self.read_as(rows, |value: u64| value.min(i64::MAX as u64) as $output),
+                Element::I8 => self.read_as(rows, |value: i8| value as $output),
+                Element::I16 => self.read_as(rows, |value: i16| value as $output),
+                Element::I32 => self.read_as(rows, |value: i32| value as $output),
+                Element::I64 => self.read_as(rows, |value: i64| value as $output),
+                Element::F16 => self.read_as(rows, |value: half::f16| value.to_f32() as $output),
+                Element::F32 => self.read_as(rows, |value: f32| value as $output),
+                Element::F64 => self.read_as(rows, |value: f64| value as $output),
             }
         }
     };
@@ -80,22 +80,17 @@ macro_rules! reader {
 
 impl Array {
     reader! {
-        /// Reads elements as integers.
+        /// Reads rows as integers.
         integers -> i64
     }
     reader! {
-        /// Reads elements rounded to `f32`.
+        /// Reads rows rounded to `f32`.
         floats -> f32
     }
 
     /// Elements in each row.
     pub fn width(&self) -> u64 {
         self.shape.iter().skip(1).product()
-    }
-
-    /// Reads whole rows, rounded to `f32`.
-    pub fn float_rows(&self, rows: Range<u64>) -> Result<Vec<f32>> {
-        self.floats(rows.start * self.width()..rows.end * self.width())
     }
 
     /// One row, as an array of its own.
@@ -135,11 +130,18 @@ impl Array {
         Ok(Self { file: Arc::new(file), offset: 0, ..self })
     }
 
-    fn read_as<S: Pod, T>(&self, elements: Range<u64>, convert: impl Fn(S) -> T) -> Result<Vec<T>> {
-        let mut stored = vec![S::zeroed(); (elements.end - elements.start) as usize];
+    fn read_as<S: Pod, T>(&self, rows: &[Range<u64>], convert: impl Fn(S) -> T) -> Result<Vec<T>> {
+        let row_bytes = self.width() * self.element.bytes();
+        let count: u64 = rows.iter().map(|range| range.end - range.start).sum();
+        let mut stored = vec![S::zeroed(); (count * self.width()) as usize];
         let bytes: &mut [u8] = cast_slice_mut(&mut stored);
-        let offset = self.offset + elements.start * self.element.bytes();
-        self.file.read_exact_at(bytes, offset).with_context(|| format!("cannot read {}", self.place))?;
+        let mut filled = 0;
+        for range in rows {
+            let piece = &mut bytes[filled..][..((range.end - range.start) * row_bytes) as usize];
+            let offset = self.offset + range.start * row_bytes;
+            self.file.read_exact_at(piece, offset).with_context(|| format!("cannot read {}", self.place))?;
+            filled += piece.len();
+        }
         if self.big_endian {
             bytes.chunks_mut(size_of::<S>()).for_each(<[u8]>::reverse);
         }

@@ -5,6 +5,7 @@ mod npy;
 
 use std::ops::Range;
 use std::path::Path;
+use std::slice;
 
 use anyhow::Result;
 use stratum_base::bad_input;
@@ -105,7 +106,7 @@ impl Source {
 
 /// Reads rows that must hold only finite numbers.
 pub(crate) fn read_finite(array: &Array, rows: &Range<u64>) -> Result<Vec<f32>> {
-    let values = array.float_rows(rows.clone())?;
+    let values = array.floats(slice::from_ref(rows))?;
     if let Some(at) = values.iter().position(|value| !value.is_finite()) {
         let (row, column) = (rows.start + at as u64 / array.width(), at as u64 % array.width());
         bad_input!(
@@ -119,7 +120,7 @@ pub(crate) fn read_finite(array: &Array, rows: &Range<u64>) -> Result<Vec<f32>> 
 }
 
 fn read_ids(array: &Array, range: &Range<u64>, limit: u64, what: &str) -> Result<Vec<u32>> {
-    let ids = array.integers(range.clone())?;
+    let ids = array.integers(slice::from_ref(range))?;
     if let Some(at) = ids.iter().position(|&id| id as u64 >= limit) {
         let (place, edge, id) = (&array.place, range.start + at as u64, ids[at]);
         bad_input!(

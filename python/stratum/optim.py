@@ -36,7 +36,7 @@ class Optimizer:
 
     `weight_decay` is one number, or one for each group such as `{"encoder": 5e-4, "convs": 0.01}`.
     `clip_grad_norm` works like torch's `clip_grad_norm_`. The rate rises in a straight line over
-    the first `warmup_epochs`.
+    the first `warmup_epochs`, and the `schedule` begins after them.
     """
 
     kind: str = field(init=False, repr=False)

@@ -10,6 +10,7 @@ pub mod checksum;
 pub mod dense;
 pub mod entries;
 mod isa;
+pub mod maximum;
 pub mod neighbours;
 mod pages;
 pub mod random;

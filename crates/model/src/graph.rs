@@ -37,6 +37,11 @@ impl Parameter {
     pub fn entries(&self) -> usize {
         self.shape.iter().product()
     }
+
+    /// Its rows and columns as a matrix, with all dimensions but the last flattened.
+    pub fn as_matrix(&self) -> [usize; 2] {
+        self.shape.split_last().map_or([0, 0], |(&columns, rest)| [rest.iter().product(), columns])
+    }
 }
 
 /// The forward pass of a network. Its JSON form is what a `custom` model's file holds.
@@ -114,7 +119,7 @@ impl Model {
             (Op::Degree(_), []) | (Op::Peak, [_]) => width == 1,
             (Op::Constant(_), []) => true,
             (&Op::MatMul { weight, transposed }, &[x]) => {
-                self.parameters[weight.0].shape == if transposed { [width, x] } else { [x, width] }
+                self.parameters[weight.0].as_matrix() == if transposed { [width, x] } else { [x, width] }
             }
             (Op::Bias(row) | Op::Gain(row), &[x]) => x == width && self.parameters[row.0].entries() == x,
             (Op::Combine(factors), [_, ..]) => {
@@ -123,6 +128,12 @@ impl Model {
             (Op::Multiply, &[a, b]) => a == width && a.is_multiple_of(b),
             (Op::Dropout { chance, .. }, &[x]) => x == width && (0.0..1.0).contains(chance),
             (Op::Map(_) | Op::Detach | Op::Aggregate(_), &[x]) => x == width,
+            (Op::Concat, [_, ..]) => widths.iter().sum::<usize>() == width,
+            (Op::Maximum(_), &[x]) => width == 2 * x,
+            (Op::Attend(attention), &[x, heads, target]) => {
+                let plain = !attention.derivative && !attention.edges.weighted;
+                plain && x == width && x.is_multiple_of(heads) && target == 2 * heads
+            }
             (Op::GroupSum, &[x]) => x.is_multiple_of(width),
             (Op::Spread, &[x]) => width.is_multiple_of(x),
             (Op::Slice(start), &[x]) => start.saturating_add(width) <= x,

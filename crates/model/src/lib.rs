@@ -7,10 +7,12 @@
 mod builder;
 mod graph;
 mod layers;
+mod messages;
 mod objective;
 mod ops;
 mod optimizer;
 mod reference;
+mod roc;
 pub mod rows;
 mod scores;
 pub mod shard;
@@ -20,6 +22,7 @@ mod weights;
 
 pub use builder::Builder;
 pub use graph::{Init, Model, Parameter};
+pub use messages::{Attention, Ends};
 pub use objective::Objective;
 pub use ops::{Degree, Edges, Loops, Node, Op, Param, Unary, Value};
 pub use optimizer::Optimizer;

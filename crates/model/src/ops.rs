@@ -1,9 +1,11 @@
 //! The operations that models and their gradients are made of.
 //!
-//! Every value has one row for each vertex. All operations but [`Op::Aggregate`] compute a row from the
-//! same row of their inputs, so they can run on any machine, in any company, with the same result.
+//! Every value has one row for each vertex. All operations but those that follow [`Op::edges`] compute a
+//! row from the same row of their inputs, so they can run on any machine, in any company, with the same result.
 
 use serde::{Deserialize, Serialize};
+
+use crate::messages::Attention;
 
 /// The result of an operation, named by the operation's position in its graph.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -74,6 +76,13 @@ pub struct Edges {
     pub edge_type: Option<u16>,
 }
 
+impl Edges {
+    /// The same edges, followed the other way.
+    pub fn back(self) -> Self {
+        Self { reversed: !self.reversed, ..self }
+    }
+}
+
 /// An operation. Its inputs and its width are in its [`Node`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -109,6 +118,8 @@ pub enum Op {
     Slice(usize),
     /// Zeros, with the input placed from this column on: the transpose of [`Op::Slice`].
     Pad(usize),
+    /// The inputs' columns, side by side.
+    Concat,
     /// One bit for each entry, clear where it is zero or less. Stashing this costs 1/32 of a matrix.
     Positive,
     /// `x` where the bit of an [`Op::Positive`] is set, and this slope times `x` elsewhere.
@@ -126,6 +137,19 @@ pub enum Op {
     Peak,
     /// The sum of the input's rows over each vertex's neighbours.
     Aggregate(Edges),
+    /// Each column's maximum over a vertex's neighbours, and then as many columns naming who gave it.
+    Maximum(Edges),
+    /// A maximum's gradient: sums the first input's entries in the columns where the second input names
+    /// the destination as the winner.
+    Route {
+        /// The maximum's edges, reversed.
+        edges: Edges,
+        /// Whether the least weight of repeated edges counts, or the greatest.
+        least_weight: bool,
+    },
+    /// Sums the first input over neighbours, weighted by attention. The second input is the scalars of
+    /// the end that a row comes from, and the third those of the end that it goes to.
+    Attend(Attention),
     /// The gradient of the batch's loss with respect to the input, which is the model's output.
     LossGradient,
     /// Has no result. Adds `xᵀ dy`, summed over vertices, to a matrix's gradient.
@@ -156,9 +180,18 @@ impl Op {
         }
     }
 
+    /// The edges that this operation follows, unless it is row-wise.
+    pub fn edges(&self) -> Option<Edges> {
+        match *self {
+            Op::Aggregate(edges) | Op::Maximum(edges) | Op::Route { edges, .. } => Some(edges),
+            Op::Attend(attention) => Some(attention.edges),
+            _ => None,
+        }
+    }
+
     /// Whether a row of the result needs other vertices' rows.
     pub fn crosses_edges(&self) -> bool {
-        matches!(self, Op::Aggregate(_))
+        self.edges().is_some()
     }
 }
 

@@ -9,12 +9,12 @@ use stratum_base::TileId;
 use stratum_graph::{Dataset, Direction, TileEdges, Vertex};
 use stratum_job::{Job, TrainingSpec};
 use stratum_kernels::binned::{self, Block};
-use stratum_kernels::entries;
 use stratum_kernels::neighbours::{Grid, round};
+use stratum_kernels::{entries, maximum};
 
 use crate::ops::{Edges, Loops, Node, Op};
 use crate::rows::{self, Context, Ids, Rows};
-use crate::{Model, Objective, Optimizer, Scores, State, Tape, Weights, diverged, shard};
+use crate::{Ends, Model, Objective, Optimizer, Scores, State, Tape, Weights, diverged, shard};
 
 /// A training run on one machine.
 pub struct Reference<'a> {
@@ -100,8 +100,13 @@ impl<'a> Reference<'a> {
                     Ok(())
                 })?;
                 binned::merge(&mut sums[param.0], &more);
-            } else if let Op::Aggregate(edges) = node.op {
-                self.aggregate(&mut out, &values[node.inputs[0].0], edges)?;
+            } else if let Some(edges) = node.op.edges() {
+                let whole = Vec::from_iter(node.inputs.iter().map(|input| &values[input.0][..]));
+                match node.op {
+                    Op::Aggregate(_) => self.aggregate(&mut out, whole[0], edges)?,
+                    Op::Maximum(_) => self.maximum(&mut out, whole[0], edges)?,
+                    _ => self.sum_messages(&mut out, &node.op, &whole, edges)?,
+                }
             } else {
                 transposes.prepare_transpose(model, weights, &node.op);
                 let (objective, seed) = (&self.objective, self.training.seed);
@@ -124,45 +129,75 @@ impl<'a> Reference<'a> {
 
     /// Each vertex rounds its terms to a grid set by the largest, and adds them as integers.
     fn aggregate(&self, out: &mut [f32], x: &[f32], edges: Edges) -> Result<()> {
-        let width = x.len() / self.vertices.len();
         let mut peaks = vec![0.0; self.vertices.len()];
         self.fill_tiles(&mut peaks, |tile, peaks| {
             entries::peaks(peaks, self.part(x, tile));
             Ok(())
         })?;
+        self.fill_from_neighbours(out, edges, |_, terms, out| {
+            let grids = terms.iter().map(|&(u, weight)| Grid::holding(peaks[u as usize] * weight));
+            let (grid, mut sums) = (grids.max().unwrap_or_default(), vec![0; out.len()]);
+            terms.iter().for_each(|&(u, weight)| add_rounded(&mut sums, self.row(x, u), weight, grid));
+            out.iter_mut().zip(sums).for_each(|(out, sum)| *out = sum as f32 * grid.unit());
+        })
+    }
+
+    /// The same, for terms that depend on both ends of their edge.
+    fn sum_messages(&self, out: &mut [f32], op: &Op, inputs: &[&[f32]], edges: Edges) -> Result<()> {
+        self.fill_from_neighbours(out, edges, |destination, terms, out| {
+            let own = inputs.get(2).map_or(&[][..], |input| self.row(input, destination));
+            let messages = op.counted(terms.iter().copied()).map(|(u, weight)| {
+                let (row, beside) = (self.row(inputs[0], u), self.row(inputs[1], u));
+                Ends { row, beside, own, destination, weight }
+            });
+            let messages: Vec<Ends> = messages.collect();
+            let grids = messages.iter().map(|ends| Grid::holding(op.message(out, ends)));
+            let (grid, mut sums) = (grids.max().unwrap_or_default(), vec![0; out.len()]);
+            for ends in &messages {
+                op.message(out, ends);
+                add_rounded(&mut sums, out, 1.0, grid);
+            }
+            out.iter_mut().zip(sums).for_each(|(out, sum)| *out = sum as f32 * grid.unit());
+        })
+    }
+
+    fn maximum(&self, out: &mut [f32], x: &[f32], edges: Edges) -> Result<()> {
+        self.fill_from_neighbours(out, edges, |_, terms, out| {
+            let mut keys = vec![0; out.len() / 2];
+            terms.iter().for_each(|&(u, weight)| maximum::raise(&mut keys, self.row(x, u), weight, u));
+            maximum::finish(out, &keys);
+        })
+    }
+
+    /// Calls `fill` with each vertex, its `(neighbour, weight)` pairs and its row of `out`.
+    fn fill_from_neighbours(
+        &self,
+        out: &mut [f32],
+        edges: Edges,
+        fill: impl Fn(u32, &[(u32, f32)], &mut [f32]) + Sync,
+    ) -> Result<()> {
+        let width = out.len() / self.vertices.len();
         self.fill_tiles(out, |tile, out| {
             let mut lists = TileEdges::default();
-            self.dataset.read_edges(
-                tile,
-                if edges.reversed { Direction::Out } else { Direction::In },
-                &mut lists,
-            )?;
-            for (row, (vertex, out)) in
-                self.dataset.meta().tile_range(tile).zip(out.chunks_mut(width)).enumerate()
-            {
-                let terms: Vec<(usize, f32)> = (lists.offsets[row] as usize..lists.offsets[row + 1] as usize)
+            let direction = if edges.reversed { Direction::Out } else { Direction::In };
+            self.dataset.read_edges(tile, direction, &mut lists)?;
+            let rows = self.dataset.meta().tile_range(tile).zip(out.chunks_mut(width));
+            for ((vertex, out), ends) in rows.zip(lists.offsets.windows(2)) {
+                let terms: Vec<(u32, f32)> = (ends[0] as usize..ends[1] as usize)
                     .filter(|&e| edges.loops == Loops::Keep || lists.neighbours[e] != vertex)
                     .filter(|&e| edges.edge_type.is_none_or(|wanted| lists.types[e] == wanted))
-                    .map(|e| {
-                        (lists.neighbours[e] as usize, if edges.weighted { lists.weights[e] } else { 1.0 })
-                    })
-                    .chain((edges.loops == Loops::One).then_some((vertex as usize, 1.0)))
+                    .map(|e| (lists.neighbours[e], if edges.weighted { lists.weights[e] } else { 1.0 }))
+                    .chain((edges.loops == Loops::One).then_some((vertex, 1.0)))
                     .collect();
-                let grid = terms
-                    .iter()
-                    .map(|&(u, weight)| Grid::holding(peaks[u] * weight))
-                    .max()
-                    .unwrap_or_default();
-                let mut sums = vec![0i64; width];
-                for (u, weight) in terms {
-                    for (sum, x) in sums.iter_mut().zip(&x[u * width..]) {
-                        *sum += i64::from(round(x * weight * grid.scale()));
-                    }
-                }
-                out.iter_mut().zip(sums).for_each(|(out, sum)| *out = sum as f32 * grid.unit());
+                fill(vertex, &terms, out);
             }
             Ok(())
         })
+    }
+
+    fn row<'m>(&self, matrix: &'m [f32], vertex: u32) -> &'m [f32] {
+        let width = matrix.len() / self.vertices.len();
+        &matrix[vertex as usize * width..][..width]
     }
 
     fn rows(&self, tile: TileId) -> Rows<'_> {
@@ -202,4 +237,8 @@ impl<'a> Reference<'a> {
                 Ok(sums)
             })
     }
+}
+
+fn add_rounded(sums: &mut [i64], row: &[f32], weight: f32, grid: Grid) {
+    sums.iter_mut().zip(row).for_each(|(sum, x)| *sum += i64::from(round(x * weight * grid.scale())));
 }

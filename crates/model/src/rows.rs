@@ -128,6 +128,7 @@ pub fn compute(
             out.fill(0.0);
             pairs(out, x, count).for_each(|(out, x)| out[start..][..x_width].copy_from_slice(x));
         }
+        (Op::Concat, _) => concat(out, inputs, count),
         (Op::Positive, _) => entries::positive(bytemuck::cast_slice_mut(out), x, x_width),
         (&Op::Gate(slope), _) => entries::gate(out, x, bytemuck::cast_slice(inputs[1]), slope, width),
         (&Op::Dropout { chance, key }, Some(batch)) => {
@@ -162,6 +163,17 @@ fn combine(out: &mut [f32], inputs: &[&[f32]], factors: &[f32]) {
     }
     for (input, &factor) in inputs.iter().zip(factors).skip(2) {
         entries::update(out, input, |sum, x| sum + factor * x);
+    }
+}
+
+fn concat(out: &mut [f32], inputs: &[&[f32]], count: usize) {
+    let (width, mut start) = (out.len() / count, 0);
+    for input in inputs {
+        let part = input.len() / count;
+        for (out, x) in out.chunks_exact_mut(width).zip(input.chunks_exact(part)) {
+            out[start..][..part].copy_from_slice(x);
+        }
+        start += part;
     }
 }
 

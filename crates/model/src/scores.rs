@@ -6,7 +6,8 @@ use stratum_graph::{Labels, Vertex};
 use stratum_job::Metric;
 use stratum_kernels::binned::{self, Block};
 
-use crate::objective::Objective;
+use crate::objective::{Objective, log_sum_exp};
+use crate::roc;
 use crate::rows::Rows;
 
 /// How well some weights do, without dropout. A split with no vertices has no numbers.
@@ -31,24 +32,40 @@ impl Objective {
 
     /// The size of the tally that [`Objective::add_scores`] adds to.
     pub fn score_blocks(&self) -> usize {
-        binned::blocks_for(SPLITS.len() * self.split_sums())
+        let curves = if self.metric == Metric::RocAuc { self.labels.outputs() } else { 0 };
+        SPLITS.len() * (binned::blocks_for(self.split_sums()) + curves * roc::BLOCKS)
     }
 
     /// Adds a tile's validation and test vertices to `tally`.
     pub fn add_scores(&self, outputs: &[f32], rows: &Rows, tally: &mut [Block]) -> Result<()> {
-        let (labels, mut tile) = (rows.labels()?, vec![0.0; SPLITS.len() * self.split_sums()]);
-        let pairs = outputs.chunks(self.labels.outputs()).zip(labels.chunks(self.labels.width()));
-        for (vertex, (output, label)) in rows.vertices.iter().zip(pairs) {
-            for (split, sums) in SPLITS.iter().zip(tile.chunks_mut(self.split_sums())) {
-                if vertex.split & split != 0 {
-                    sums.iter_mut()
-                        .zip(self.terms(output, label).flatten())
-                        .for_each(|(sum, term)| *sum += term);
+        let labels = rows.labels()?;
+        for (split, tally) in SPLITS.iter().zip(tally.chunks_mut(self.score_blocks() / SPLITS.len())) {
+            let (sums, curves) = tally.split_at_mut(binned::blocks_for(self.split_sums()));
+            let mut tile = vec![0.0; self.split_sums()];
+            let pairs = outputs.chunks(self.labels.outputs()).zip(labels.chunks(self.labels.width()));
+            for (_, (output, label)) in rows.vertices.iter().zip(pairs).filter(|(v, _)| v.split & split != 0)
+            {
+                tile.iter_mut().zip(self.terms(output, label).flatten()).for_each(|(sum, term)| *sum += term);
+                if !curves.is_empty() {
+                    self.add_to_curves(curves, output, label);
                 }
             }
+            // Added as two floats, since R² takes a difference of sums that may be nearly equal.
+            binned::add(sums, &Vec::from_iter(tile.iter().map(|&sum| sum as f32)));
+            binned::add(sums, &Vec::from_iter(tile.iter().map(|&sum| (sum - f64::from(sum as f32)) as f32)));
         }
-        binned::add(tally, &tile.iter().map(|&sum| sum as f32).collect::<Vec<_>>());
         Ok(())
+    }
+
+    /// Each class is scored against all the others, by its softmax.
+    fn add_to_curves(&self, curves: &mut [Block], output: &[f32], label: &[f32]) {
+        let total = matches!(self.labels, Labels::Classes(_)).then(|| log_sum_exp(output));
+        for (column, (curve, &x)) in curves.chunks_mut(roc::BLOCKS).zip(output).enumerate() {
+            match total.map(|total| f64::from(x) - total) {
+                Some(log) => roc::add(curve, log - libm::log(-libm::expm1(log)), column == label[0] as usize),
+                None => roc::add(curve, x.into(), label[column] > 0.5),
+            }
+        }
     }
 
     fn terms(&self, output: &[f32], label: &[f32]) -> impl Iterator<Item = [f64; 3]> {
@@ -67,17 +84,19 @@ impl Objective {
 
     /// The scores, from the tally of all tiles.
     pub fn scores(&self, tally: &[Block]) -> Scores {
+        let blocks = self.score_blocks() / SPLITS.len();
         let [val, test] = [0, 1].map(|split| {
-            let sums: Vec<f64> =
-                (0..self.split_sums()).map(|i| binned::value(tally, split * self.split_sums() + i)).collect();
+            let tally = &tally[split * blocks..][..blocks];
+            let (sums, curves) = tally.split_at(binned::blocks_for(self.split_sums()));
+            let sums: Vec<f64> = (0..self.split_sums()).map(|i| binned::value(sums, i)).collect();
             let (&[loss, mass, vertices], columns) =
                 sums.as_chunks().0.split_first().expect("there is a first triple");
-            (mass != 0.0).then(|| (loss / mass, self.score(vertices, columns)))
+            (mass != 0.0).then(|| (loss / mass, self.score(vertices, columns, curves)))
         });
         Scores { val_loss: val.map(|v| v.0), val_score: val.map(|v| v.1), test_score: test.map(|t| t.1) }
     }
 
-    fn score(&self, vertices: f64, columns: &[[f64; 3]]) -> f64 {
+    fn score(&self, vertices: f64, columns: &[[f64; 3]], curves: &[Block]) -> f64 {
         let [hits, predicted, actual] =
             [0, 1, 2].map(|i| columns.iter().map(|column| column[i]).sum::<f64>());
         let ratio = |a: f64, b: f64| if b == 0.0 { 0.0 } else { a / b };
@@ -87,7 +106,8 @@ impl Objective {
             Metric::Accuracy if classes => hits / vertices,
             Metric::Accuracy => 1.0 - (predicted + actual - 2.0 * hits) / (vertices * columns.len() as f64),
             Metric::F1 => ratio(2.0 * hits, predicted + actual),
-            Metric::MacroF1 | Metric::RocAuc => {
+            Metric::RocAuc => mean(curves.chunks(roc::BLOCKS).filter_map(roc::area).collect()),
+            Metric::MacroF1 => {
                 let seen =
                     columns.iter().filter(|[_, predicted, actual]| !classes || predicted + actual > 0.0);
                 mean(seen.map(|[hits, predicted, actual]| ratio(2.0 * hits, predicted + actual)).collect())

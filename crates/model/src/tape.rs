@@ -4,6 +4,7 @@
 //! here, before any plan exists, so a value that crosses stages is summed alike wherever they are cut.
 
 use crate::graph::Model;
+use crate::messages::Attention;
 use crate::ops::{Edges, Node, Op, Unary, Value};
 
 /// One batch as a straight line of operations: the model's, then its gradient's.
@@ -135,15 +136,66 @@ impl Writer {
             Op::Spread => self.contribute(x, |w| w.push(Op::GroupSum, &[dy], width)),
             Op::Slice(start) => self.contribute(x, |w| w.push(Op::Pad(start), &[dy], width)),
             Op::Pad(start) => self.contribute(x, |w| w.push(Op::Slice(start), &[dy], width)),
+            Op::Concat => {
+                let mut start = 0;
+                for &part in &node.inputs {
+                    self.contribute(part, |w| w.push(Op::Slice(start), &[dy], w.width(part)));
+                    start += self.width(part);
+                }
+            }
             Op::Gate(slope) => self.contribute(x, |w| w.apply(Op::Gate(slope), &[dy, node.inputs[1]])),
             Op::Dropout { .. } => self.contribute(x, |w| w.apply(node.op.clone(), &[dy])),
             Op::Aggregate(edges) => {
                 self.settle();
-                let back = Edges { reversed: !edges.reversed, ..edges };
-                self.contribute(x, |w| w.apply(Op::Aggregate(back), &[dy]));
+                self.contribute(x, |w| w.apply(Op::Aggregate(edges.back()), &[dy]));
+            }
+            Op::Maximum(edges) => {
+                self.settle();
+                self.contribute(x, |w| w.route(edges.back(), x, y, dy));
+            }
+            Op::Attend(attention) => {
+                self.settle();
+                self.differentiate_attention(attention, &node.inputs, dy);
             }
             _ => unreachable!("no gradient reaches {:?}", node.op),
         }
+    }
+
+    /// Sends the gradient of each maximum in `y` back to the entry of `x` that won it.
+    fn route(&mut self, edges: Edges, x: Value, y: Value, dy: Value) -> Value {
+        let width = self.width(x);
+        let inputs = [self.push(Op::Slice(0), &[dy], width), self.push(Op::Slice(width), &[y], width)];
+        let by_greatest = self.apply(Op::Route { edges, least_weight: false }, &inputs);
+        if !edges.weighted {
+            return by_greatest;
+        }
+        // Among repeated edges, a positive entry won by the greatest weight, and a negative one by the least.
+        let by_least = self.apply(Op::Route { edges, least_weight: true }, &inputs);
+        let positive = self.push(Op::Positive, &[x], width.div_ceil(32));
+        let [kept, dropped] = [by_greatest, by_least].map(|sum| self.apply(Op::Gate(0.0), &[sum, positive]));
+        self.apply(Op::Combine(vec![1.0, -1.0, 1.0]), &[by_least, dropped, kept])
+    }
+
+    /// An edge's share of a score's gradient is `w' x[u] · dy[v]`, which needs both ends' rows. Summed
+    /// over either end it factors into a row-wise product with one more aggregation:
+    ///
+    /// ```text
+    /// dx[u] = Σᵥ w dy[v]        da[u] = x[u] · Σᵥ w' dy[v]        db[v] = dy[v] · Σᵤ w' x[u]
+    /// ```
+    fn differentiate_attention(&mut self, attention: Attention, inputs: &[Value], dy: Value) {
+        let &[x, source, target] = inputs else { unreachable!("a checked attention has three inputs") };
+        let (heads, back) = (self.width(source), Attention { edges: attention.edges.back(), ..attention });
+        let score_gradient = |w: &mut Self, row, attention, inputs: &[Value]| {
+            let sum = w.apply(Op::Attend(Attention { derivative: true, ..attention }), inputs);
+            let product = w.apply(Op::Multiply, &[row, sum]);
+            w.push(Op::GroupSum, &[product], heads)
+        };
+        self.contribute(target, |w| {
+            let db = score_gradient(w, dy, attention, inputs);
+            w.push(Op::Pad(0), &[db], 2 * heads)
+        });
+        self.contribute(source, |w| score_gradient(w, x, back, &[dy, target, source]));
+        self.contribute(x, |w| w.apply(Op::Attend(back), &[dy, target, source]));
     }
 
     /// `dy` times the derivative of `y = function(x)`.

@@ -46,7 +46,7 @@ impl Weights {
     /// Takes from `weights` the transpose of the matrix that `op` multiplies by, if it needs one.
     pub fn prepare_transpose(&mut self, model: &Model, weights: &Weights, op: &Op) {
         if let &Op::MatMul { weight, transposed: true } = op {
-            dense::transpose(&mut self[weight], &weights[weight], model.parameters[weight.0].shape[1]);
+            dense::transpose(&mut self[weight], &weights[weight], model.parameters[weight.0].as_matrix()[1]);
         }
     }
 

@@ -34,7 +34,7 @@ impl Model {
     pub fn for_job(job: &Job, meta: &Meta) -> Result<Self> {
         let model = Self::new(&job.model, meta.features, meta.labels.outputs())?;
         for node in &model.nodes {
-            let (Op::Aggregate(edges), layer) = (&node.op, model.layer_name(node.layer)) else { continue };
+            let (Some(edges), layer) = (node.op.edges(), model.layer_name(node.layer)) else { continue };
             if edges.weighted && !meta.weighted {
                 bad_input!("layer {layer} weighs its edges: import the dataset with an `edge_weight`");
             }

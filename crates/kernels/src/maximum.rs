@@ -1,0 +1,81 @@
+//! Maxima over neighbours, with who gave them, as integers that combine in any order.
+//!
+//! A key holds a value above its vertex's id, so the greatest key is the greatest value and, among equal
+//! values, the lowest id. Zero is below every key, and stands for no neighbour.
+
+use crate::isa::vectorized;
+
+const SIGN: u32 = 1 << 31;
+
+/// A float's bits, changed so that they order as the floats do. NaN is the greatest, so none is hidden.
+#[inline(always)]
+fn ordered(x: f32) -> u32 {
+    match x.to_bits() {
+        _ if x.is_nan() => u32::MAX,
+        bits if bits & SIGN == 0 => bits | SIGN,
+        bits => !bits,
+    }
+}
+
+/// How a vertex is named as a winner. Zero names nobody.
+#[inline(always)]
+fn name_of(vertex: u32) -> u32 {
+    vertex.wrapping_add(1)
+}
+
+/// Raises `keys` by the candidates `weight * row` of `vertex`.
+pub fn raise(keys: &mut [u64], row: &[f32], weight: f32, vertex: u32) {
+    let low = u64::from(!name_of(vertex));
+    vectorized! {
+        for (key, x) in keys.iter_mut().zip(row) {
+            *key = (*key).max(u64::from(ordered(x * weight)) << 32 | low);
+        }
+    }
+}
+
+/// Writes the maxima and then their winners' names. Both are zero where there was no candidate.
+pub fn finish(row: &mut [f32], keys: &[u64]) {
+    let (values, winners) = row.split_at_mut(keys.len());
+    for ((value, winner), &key) in values.iter_mut().zip(winners).zip(keys) {
+        let bits = match ((key >> 32) as u32, !key as u32) {
+            (0, _) => [0, 0],
+            (high, name) if high & SIGN == 0 => [!high, name],
+            (high, name) => [high & !SIGN, name],
+        };
+        [*value, *winner] = bits.map(f32::from_bits);
+    }
+}
+
+/// `weight * row` in the columns that `vertex` won, and zero in the others.
+pub fn won_by(out: &mut [f32], row: &[f32], winners: &[f32], weight: f32, vertex: u32) {
+    vectorized! {
+        for ((out, x), winner) in out.iter_mut().zip(row).zip(winners) {
+            *out = if winner.to_bits() == name_of(vertex) { x * weight } else { 0.0 };
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_greatest_value_wins_and_the_lowest_id_breaks_ties_in_any_order() {
+        let rows = [(7, [-3.0, 2.0, 1.0]), (0, [-1e-40, 2.0, -1.0]), (9, [f32::MIN, 2.0, f32::NAN])];
+        for order in [[0, 1, 2], [2, 1, 0], [1, 2, 0]] {
+            let (mut keys, mut result, mut won) = ([0; 3], [0.0; 6], [0.0; 3]);
+            order.iter().for_each(|&i| raise(&mut keys, &rows[i].1, 1.0, rows[i].0));
+            finish(&mut result, &keys);
+            assert!(result[..2] == [-1e-40, 2.0] && result[2].is_nan());
+            won_by(&mut won, &[1.0, 2.0, 3.0], &result[3..], 2.0, 0);
+            assert_eq!(won, [2.0, 4.0, 0.0]);
+        }
+    }
+
+    #[test]
+    fn no_candidate_gives_zero_and_no_winner() {
+        let mut result = [1.0; 2];
+        finish(&mut result, &[0]);
+        assert_eq!(result.map(f32::to_bits), [0, 0]);
+    }
+}

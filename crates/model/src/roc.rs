@@ -1,0 +1,50 @@
+//! The area under the ROC curve, from histograms of scores, which add in any order.
+//!
+//! Sorting all vertices' scores would need them in one place. Counting them in fine bins does not, and
+//! differs only in that two scores in one bin count as a tie.
+
+use stratum_kernels::binned::{self, BLOCK_SUMS, Block};
+
+const BINS: usize = 2048;
+
+/// The bins are even in `asinh` of the log-odds, from minus to plus this. So they are 0.005 wide around
+/// even odds and 0.5% wide far from them, out to log-odds of 74.
+const REACH: f64 = 5.0;
+
+/// The size of one label's histograms: its negative vertices', and then its positive ones'.
+pub(crate) const BLOCKS: usize = 2 * BINS / BLOCK_SUMS;
+
+/// Counts one vertex.
+pub(crate) fn add(histograms: &mut [Block], log_odds: f64, positive: bool) {
+    let bin = ((libm::asinh(log_odds) / REACH + 1.0) * (BINS / 2) as f64) as usize;
+    binned::add_one(histograms, usize::from(positive) * BINS + bin.min(BINS - 1), 1.0);
+}
+
+/// The chance that a positive vertex outscores a negative one, if there are both.
+pub(crate) fn area(histograms: &[Block]) -> Option<f64> {
+    let (mut negatives, mut positives, mut wins) = (0.0, 0.0, 0.0);
+    for bin in 0..BINS {
+        let [negative, positive] = [bin, BINS + bin].map(|sum| binned::value(histograms, sum));
+        wins += positive * (negatives + negative / 2.0);
+        (negatives, positives) = (negatives + negative, positives + positive);
+    }
+    (negatives * positives > 0.0).then(|| wins / (negatives * positives))
+}
+
+#[cfg(test)]
+mod tests {
+    use bytemuck::Zeroable;
+
+    use super::*;
+
+    #[test]
+    fn ties_count_half_and_certainty_fits() {
+        let mut histograms = vec![Block::zeroed(); BLOCKS];
+        add(&mut histograms, f64::NEG_INFINITY, false);
+        add(&mut histograms, 0.3, false);
+        assert_eq!(area(&histograms), None);
+        add(&mut histograms, 0.3, true);
+        add(&mut histograms, f64::INFINITY, true);
+        assert_eq!(area(&histograms), Some(3.5 / 4.0));
+    }
+}

@@ -12,6 +12,7 @@ from typing import TypeVar
 import numpy as np
 import psutil
 import tomli_w
+from safetensors.numpy import load_file
 
 from graphs import Graph
 
@@ -127,6 +128,8 @@ class Lab:
         self.binary, self.folder = binary, folder
         # Descendants inherit the mark, so they are found even after their parents have died.
         self.environment = os.environ | {"STRATUM_TEST_FOLDER": str(folder)}
+        # Goes before every command, such as to enter a network namespace.
+        self.prefix: list[str] = []
         self._made = 0
 
     def fresh(self, stem: str, suffix: str = "") -> Path:
@@ -135,9 +138,14 @@ class Lab:
         return self.folder / f"{stem}-{self._made}{suffix}"
 
     def stratum(self, *arguments, code: int = 0, env: dict | None = None):
-        """Runs a command to its end, which must be the exit code `code`."""
+        """Runs a `stratum` command to its end, which must be the exit code `code`."""
+        return self.run(self.binary, *arguments, code=code, env=env)
+
+    def run(self, *command, code: int = 0, env: dict | None = None):
+        """Runs any program to its end."""
         done = subprocess.run(
-            [self.binary, *map(_text, arguments)],
+            [*self.prefix, *map(_text, command)],
+            cwd=self.folder,
             env=self.environment | (env or {}),
             stdin=subprocess.DEVNULL,
             capture_output=True,
@@ -154,7 +162,9 @@ class Lab:
     def spawn(self, *command, env: dict | None = None) -> Background:
         """Starts any program in the background."""
         log, environment = self.fresh("output", ".log"), self.environment | (env or {})
-        return Background(list(map(_text, command)), log, env=environment, cwd=self.folder)
+        return Background(
+            [*self.prefix, *map(_text, command)], log, env=environment, cwd=self.folder
+        )
 
     def source(self, graph: Graph) -> Path:
         """Writes a graph as a folder of .npy files."""
@@ -182,6 +192,11 @@ class Lab:
         run = Run(self.fresh("reference"))
         self.stratum("reference", job, "--run", run)
         return run
+
+    def export(self, run: Run, *options) -> dict[str, np.ndarray]:
+        path = self.fresh("weights", ".safetensors")
+        self.stratum("export", run, path, *options)
+        return load_file(path)
 
     def processes(self) -> list[psutil.Process]:
         """All that this lab has started, directly or not, and that still lives."""

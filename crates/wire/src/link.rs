@@ -5,6 +5,8 @@ use std::net::{SocketAddr, TcpStream};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use socket2::SockRef;
+
 use crate::handshake::{CHALLENGE_BYTES, Handshake};
 use crate::tls::{self, Session, lock};
 use crate::{Security, Watch, frame};
@@ -22,7 +24,7 @@ pub struct Link {
 impl Link {
     /// The most heap that one link holds.
     pub const fn memory_bytes(tls: bool) -> u64 {
-        if tls { tls::MEMORY_BYTES } else { 64 }
+        if tls { tls::MEMORY_BYTES } else { 512 }
     }
 
     /// Connects to a [`Listener`](crate::Listener), which must be in `accept` before `timeout` runs out.
@@ -55,6 +57,7 @@ impl Link {
 
     pub(crate) fn established(socket: TcpStream, connection: Option<rustls::Connection>) -> io::Result<Self> {
         Watch::keep_probing(&socket)?;
+        skip_pacing_within_a_host(&socket);
         let socket = Arc::new(socket);
         let session = connection.map(|connection| Box::new(Session::new(socket.clone(), connection)));
         Ok(Self { socket, session, sending: Mutex::new(()), receiving: Mutex::new(()) })
@@ -119,6 +122,16 @@ impl Link {
     /// A handle by which another thread can check on this link, or close it.
     pub fn watch(&self) -> Watch {
         Watch::new(&self.socket)
+    }
+}
+
+/// Where BBR is the default, it paces even loopback, and costs a third of its speed (journal/wire.md).
+fn skip_pacing_within_a_host(socket: &TcpStream) {
+    if let (Ok(here), Ok(there)) = (socket.local_addr(), socket.peer_addr())
+        && (here.ip() == there.ip() || there.ip().is_loopback())
+    {
+        // Reno is the one algorithm that needs no privilege. Without it the link is only slower.
+        let _ = SockRef::from(socket).set_tcp_congestion(b"reno");
     }
 }
 

@@ -1,37 +1,15 @@
 //! Links over real sockets, plain and encrypted.
 
+mod common;
+
 use std::io::{ErrorKind, Read, Write};
-use std::net::{Ipv4Addr, TcpStream};
+use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::thread;
 use std::time::Duration;
 
+use common::{PATIENCE, join, listen, pairs, security};
 use stratum_wire::{Credentials, Link, Listener, Security};
-
-const PATIENCE: Duration = Duration::from_secs(20);
-
-fn security(tls: bool) -> Security {
-    let dir = tempfile::tempdir().unwrap();
-    Security { credentials: Credentials::create(&dir.path().join("credentials")).unwrap(), tls }
-}
-
-fn listen(security: &Security) -> Listener {
-    Listener::bind((Ipv4Addr::LOCALHOST, 0).into(), security.clone()).unwrap()
-}
-
-fn join(listener: &Listener, security: &Security) -> (Link, Link) {
-    thread::scope(|scope| {
-        let caller =
-            scope.spawn(|| Link::connect(listener.local_addr(), security, b"it is I", PATIENCE).unwrap());
-        let (accepted, greeting) = listener.accept(PATIENCE).unwrap().unwrap();
-        assert_eq!(greeting, b"it is I");
-        (caller.join().unwrap(), accepted)
-    })
-}
-
-fn pairs() -> [(Link, Link); 2] {
-    [false, true].map(security).map(|security| join(&listen(&security), &security))
-}
 
 #[test]
 fn frames_go_both_ways_at_once() {
@@ -138,4 +116,25 @@ fn credentials_are_private_and_made_once() {
         }
     }
     join(&listen(&Security { credentials: made, tls: true }), &Security { credentials: copy, tls: true });
+}
+
+#[test]
+fn a_link_stays_within_its_declared_memory() {
+    for tls in [false, true] {
+        let security = security(tls);
+        let (listener, payload) = (listen(&security), vec![7; 8 << 20]);
+        let mut buffer = payload.clone();
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                let (link, _) = listener.accept(PATIENCE).unwrap().unwrap();
+                link.send(0, &link.recv_vec(usize::MAX).unwrap().1).unwrap();
+            });
+            let heap = allocation_counter::measure(|| {
+                let link = Link::connect(listener.local_addr(), &security, b"", PATIENCE).unwrap();
+                link.send(0, &payload).unwrap();
+                link.recv(&mut buffer).unwrap();
+            });
+            assert!(heap.bytes_max <= Link::memory_bytes(tls), "{} bytes with tls {tls}", heap.bytes_max);
+        });
+    }
 }

@@ -1,0 +1,54 @@
+//! A real cut, made with nftables in a network namespace of the test's own.
+
+mod common;
+
+use std::process::Command;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use common::pairs;
+
+const OUTER_NAMESPACE: &str = "STRATUM_TEST_OUTER_NAMESPACE";
+const SILENCE: Duration = Duration::from_secs(5);
+
+fn succeeds(program: &str, arguments: &[&str]) -> bool {
+    Command::new(program).args(arguments).status().is_ok_and(|status| status.success())
+}
+
+#[test]
+fn a_cut_makes_idle_and_busy_links_silent() {
+    let namespace = std::fs::read_link("/proc/self/ns/net").unwrap();
+    if std::env::var_os(OUTER_NAMESPACE).is_some_and(|outer| outer != namespace) {
+        return cut_and_watch();
+    }
+    if !succeeds("unshare", &["--net", "sh", "-c", "ip link set lo up && nft list ruleset"]) {
+        return eprintln!("skipped: needs root, iproute2 and nftables");
+    }
+    let this_test = std::env::current_exe().unwrap();
+    assert!(
+        Command::new("unshare")
+            .arg("--net")
+            .arg(this_test)
+            .arg("--nocapture")
+            .env(OUTER_NAMESPACE, namespace)
+            .status()
+            .unwrap()
+            .success()
+    );
+}
+
+fn cut_and_watch() {
+    assert!(succeeds("ip", &["link", "set", "lo", "up"]));
+    let [(idle, _idle_peer), (sender, receiver)] = pairs();
+    assert!(succeeds(
+        "nft",
+        &["table inet cut { chain inward { type filter hook input priority 0; policy drop; }; }"]
+    ));
+    sender.send(0, b"lost").unwrap();
+    let cut = Instant::now();
+    while [&idle, &sender, &receiver].iter().any(|link| link.watch().silent_for() < SILENCE) {
+        assert!(cut.elapsed() < 2 * SILENCE, "the cut went unnoticed");
+        thread::sleep(Duration::from_millis(50));
+    }
+    eprintln!("noticed after {:?}", cut.elapsed());
+}

@@ -1,0 +1,71 @@
+# The wire: frames, strangers, TLS and cut links
+
+The stand-in job moves gigabytes a second between nodes, on cores that also do the mathematics. Every port must
+keep strangers out, a node has no memory for threads or buffers that its budget does not list, and a cut link must
+be told from a slow peer within 10 seconds.
+
+Rates below are from `cargo run --release -p stratum-wire --example throughput`: one link over loopback, 2 GiB a
+run. The 32-core host was busy with compilers (load 8 to 12), so trust the ratios. "One core" pins sender and
+receiver to the same core, and so measures their CPU cost together; it was the steadier figure.
+
+## What a frame costs
+
+| 256 KiB frames, GB/s, three runs | one core | two cores |
+|---|---|---|
+| bare TCP, no frames, the host's default (BBR) | 2.98-3.22 | 3.90-4.62 (not pinned) |
+| frames with CRC-32, BBR | 2.24-2.27 | 2.05-4.72 (not pinned, six runs) |
+| **frames with CRC-32, Reno** | 2.42-2.80 | 5.92-6.36 |
+| **the same inside TLS** | 1.23-1.34 | 2.06-2.78 |
+
+A frame is one `writev` of header and payload, and is read straight into the caller's buffer.
+
+**Wrong guess: the checksum is what frames cost.** `crc32fast` hashes a cached buffer at 54-67 GB/s, which explains
+only a quarter of the gap to bare TCP. Looking for the rest found something larger: the host's default congestion
+control was BBR, which paces packets even on loopback. One run of each setting:
+
+| 256 KiB frames, GB/s | one core | two cores |
+|---|---|---|
+| BBR | 2.05 | 4.01 |
+| Reno | 2.67 | 5.98 |
+| CUBIC | 2.62 | 6.11 |
+| BBR, socket buffers of 200 kB | 3.10 | 3.43 |
+| Reno, socket buffers of 200 kB | 4.02 | 5.18 |
+
+Links within one host now ask for Reno, which needs no privilege. Links between hosts keep the site's choice.
+
+## What TLS costs
+
+About 0.4 core-seconds for each GB, both ends together (1.3 against 2.7 GB/s on one core), with AES-128-GCM from
+`ring`. So a saturated 10 Gbit/s link costs half a core more, shared between its ends. A link's heap grows from 121
+bytes to 206 kB; a test holds both to `Link::memory_bytes`.
+
+## Keeping strangers out without TLS
+
+TLS is optional, and authentication is not. The options:
+
+- **Always do a TLS handshake, then drop to plain.** A stranger could then make a node allocate and sign, outside its
+  budget.
+- **Send the token.** Anyone who sees one packet has it.
+- **An HMAC challenge and response** (chosen). The first 59 bytes must already carry a valid HMAC, so a stranger gets
+  no byte back, and holds one of 128 small slots at most. TLS, when asked for, follows on the same socket.
+
+Only the third was built. Without TLS it does not protect against someone who can rewrite packets on the path.
+
+Handshakes advance inside `accept` by `poll`, since a thread for each would take address space from a capped node.
+With 400 strangers holding connections open, a true caller still gets in.
+
+Certificates carry one fixed name, so they hold at any address. That is not enough for etcd's members, which check
+one another's addresses, so the authority's key travels with the credentials and a machine certifies itself.
+
+## Telling a cut from a slow peer
+
+A timeout on `recv` would have to outlast the slowest epoch. But the peer's *kernel* acknowledges packets however
+slow its process is, so `Watch::silent_for` reads `TCP_INFO`. Retransmissions alone miss the end that only waits,
+and a sender stuck behind a closed window, whose probes back off to minutes. So keepalive probes start after 3 idle
+seconds. Under a real nftables cut, idle, sending and receiving links all showed 5 seconds of silence after 5.02 s.
+A sender whose peer merely does not read showed none.
+
+## Fuzzing
+
+Property tests run 20,000 cases each against the decoder (any changed byte, any truncation, noise behind a valid
+header checksum) and the handshake (any changed byte in any message, noise). They found nothing.

@@ -4,18 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use stratum_base::{NodeId, Partition, Stage};
-
-/// What a layer does with the activations that its backward pass needs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Stash {
-    /// Holds them in memory.
-    Keep,
-    /// Computes them again, exchanges included, from the nearest earlier layer that has its own.
-    Recompute,
-    /// Writes them to disk.
-    Spill,
-}
+use stratum_job::Stash;
 
 /// One partition's share of an aggregation in one direction.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,15 @@
 //! What the planner and the nodes must agree on: the grid, what each stage does, in what order, and how
 //! much memory that takes.
 
+mod budget;
+mod compile;
 mod grid;
+mod placement;
+mod program;
+mod schedule;
 
-pub use grid::{Cell, Counts, Flow, Plan, Stash};
+pub use budget::{Budget, DISK_BLOCK_BYTES, Demand, Layout, STACK_BYTES};
+pub use grid::{Cell, Counts, Flow, Plan};
+pub use program::{Instruction, Matrices, Place, Program, Routine, RowCost, Saved, Step, Work};
+pub use schedule::{Action, in_flight, schedule};
+pub use stratum_job::Stash;

@@ -1,0 +1,257 @@
+//! A node's memory, item by item. The planner refuses by this, and the node allocates by it.
+
+use std::ops::Range;
+
+use serde::Serialize;
+use stratum_base::Stage;
+use stratum_graph::{Meta, Vertex};
+use stratum_job::{OptimizerSpec, TrainingSpec};
+use stratum_kernels::Pages;
+use stratum_kernels::binned::{self, Block};
+use stratum_model::{Model, Objective, Optimizer};
+
+use crate::grid::Counts;
+use crate::program::{Matrices, Program, Routine};
+use crate::schedule::in_flight;
+
+/// The stack of each of a node's threads.
+pub const STACK_BYTES: usize = 256 << 10;
+
+/// Spilled tiles start and end on a multiple of this, as direct I/O requires.
+pub const DISK_BLOCK_BYTES: usize = 4096;
+
+/// The program and its libraries as mapped, the main stack, a few small threads and the allocator's slack.
+const PROCESS_BYTES: u64 = 56 << 20;
+
+/// What a link may hold in user space, which is nothing much unless it is encrypted.
+const LINK_BYTES: u64 = 96 << 10;
+
+/// About how many entries of its own rows a thread sums in one round of an exchange. They stay in cache.
+const ROUND_WORDS: usize = 128 << 10;
+
+/// The least size of a frame's buffer.
+const LEAST_FRAME_WORDS: usize = 32 << 10;
+
+/// All that decides a node's size.
+#[derive(Clone)]
+pub struct Demand<'a> {
+    /// The dataset.
+    pub meta: &'a Meta,
+    /// The model.
+    pub model: &'a Model,
+    /// The job's training options.
+    pub training: &'a TrainingSpec,
+    /// The job's optimizer.
+    pub optimizer: &'a OptimizerSpec,
+    /// The stage's program.
+    pub program: &'a Program,
+    /// The stage's layers.
+    pub layers: Range<usize>,
+    /// Which stage it is.
+    pub stage: Stage,
+    /// How many stages there are.
+    pub stages: u32,
+    /// How many partitions there are.
+    pub partitions: u32,
+    /// The partition's size.
+    pub counts: &'a Counts,
+    /// [`Plan::hubs`](crate::Plan::hubs).
+    pub hubs: u64,
+    /// [`Plan::largest_tile_edges`](crate::Plan::largest_tile_edges).
+    pub largest_tile_edges: u64,
+    /// The node's threads.
+    pub threads: usize,
+}
+
+/// The sizes of what a node allocates when it starts.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Layout {
+    /// Rows in a matrix: the owned tiles, and then the mirrors, in blocks of a tile's size.
+    pub rows: usize,
+    /// Batches that may be stashed at once.
+    pub in_flight: usize,
+    /// The pool of matrices.
+    pub matrices: Matrices,
+    /// Tiles in a round of an exchange.
+    pub round_tiles: usize,
+    /// Words in a frame's buffer. Each thread has one to send from and one to receive into.
+    pub frame_words: usize,
+    /// Each thread's 64-bit sums.
+    pub wide_sums: usize,
+    /// Words of each thread's scratch tiles.
+    pub scratch_words: usize,
+    /// Words of each thread's room for one tile's gradient of one parameter.
+    pub tile_sum_words: usize,
+    /// Each thread's blocks, for the sums of one pass.
+    pub pass_blocks: usize,
+    /// Blocks for the loss, the scores, or the batches' masses.
+    pub tally_blocks: usize,
+    /// Gradients that may await their step.
+    pub gradients: usize,
+    /// Bytes on disk of one tile of each saved value, which is zero for those kept in memory.
+    pub spilled_tile_bytes: Vec<usize>,
+}
+
+/// A node's needs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Budget {
+    /// Memory in bytes, by what it is for.
+    pub items: Vec<(&'static str, u64)>,
+    /// The size of the file of spilled activations.
+    pub disk_bytes: u64,
+}
+
+impl Budget {
+    /// The address space that the node never exceeds, and so its resident size too.
+    pub fn memory_bytes(&self) -> u64 {
+        self.items.iter().map(|(_, bytes)| bytes).sum()
+    }
+}
+
+impl Layout {
+    /// Words that a scratch tile takes, so that the next one starts on a cache line.
+    pub fn scratch_tile_words(tile_rows: usize, width: usize) -> usize {
+        (tile_rows * width).next_multiple_of(16)
+    }
+}
+
+impl Demand<'_> {
+    /// Sizes the node's arrays.
+    pub fn layout(&self) -> Layout {
+        let Self { program, model, training, counts, .. } = *self;
+        let tile_rows = self.meta.tile_rows;
+        let in_flight = in_flight(self.stage, self.stages, training.staleness);
+        let steps = || program.routines().into_iter().flat_map(|routine| &routine.steps);
+
+        let exchanges = program.routines().into_iter().flat_map(Routine::exchanges);
+        let width = exchanges.map(|node| node.width).max().unwrap_or(1);
+        let round_tiles = (ROUND_WORDS / (width * tile_rows)).clamp(1, self.meta.tiles() as usize);
+        let round_rows = round_tiles * tile_rows;
+
+        let on_disk = |width: usize| (4 * tile_rows * width).next_multiple_of(DISK_BLOCK_BYTES);
+        let spilled_tile_bytes: Vec<_> =
+            program.saved.iter().map(|v| usize::from(v.spilled) * on_disk(v.width)).collect();
+        let frames = spilled_tile_bytes.iter().map(|bytes| bytes / 4).chain([2 * round_rows * width + 1]);
+
+        let masses = binned::blocks_for(training.batches_per_epoch as usize);
+        let objective =
+            Objective::new(self.meta.labels, training).ok().filter(|_| self.layers.end == model.layers());
+        let tally_blocks = objective.map_or(0, |objective| objective.score_blocks().max(masses));
+        let entries =
+            |node: &stratum_model::Node| node.op.gradient_of().map_or(0, |p| model.parameters[p.0].entries());
+        let scratch =
+            |widths: &[usize]| widths.iter().map(|&w| Layout::scratch_tile_words(tile_rows, w)).sum();
+        let blocks = steps().map(|step| step.nodes().map(entries).map(binned::blocks_for).sum()).max();
+        let clipped = self.optimizer.clip_grad_norm.is_some();
+        Layout {
+            rows: (counts.tiles as usize + (counts.mirrors as usize).div_ceil(tile_rows)) * tile_rows,
+            in_flight,
+            matrices: program.matrices(in_flight, training.staleness > 0),
+            round_tiles,
+            frame_words: frames.fold(LEAST_FRAME_WORDS, usize::max),
+            wide_sums: round_rows * width,
+            scratch_words: steps().map(|step| scratch(&step.scratch)).max().unwrap_or(0),
+            tile_sum_words: steps().flat_map(|step| step.nodes().map(entries)).max().unwrap_or(0),
+            pass_blocks: tally_blocks + blocks.unwrap_or(0),
+            tally_blocks,
+            gradients: if clipped { crate::in_flight(Stage(0), self.stages, training.staleness) } else { 1 },
+            spilled_tile_bytes,
+        }
+    }
+
+    /// Adds up the node's needs at its worst moment.
+    pub fn budget(&self) -> Budget {
+        let layout = self.layout();
+        let (rows, tiles) = (layout.rows as u64, (layout.rows / self.meta.tile_rows) as u64);
+        let matrices = layout
+            .matrices
+            .iter()
+            .map(|(&width, &count)| count as u64 * Pages::<f32>::bytes_for(rows * width as u64));
+        let checksums = 4 * tiles * (layout.in_flight * self.program.saved.len()) as u64;
+        let training = [
+            ("activations", matrices.sum::<u64>() + checksums),
+            ("weights and optimizer", self.parameter_bytes(&layout)),
+            ("threads' buffers", self.threads as u64 * self.thread_bytes(&layout)),
+        ];
+        // What loading needs is freed before the rest is allocated.
+        let loading = self.loading_bytes().saturating_sub(training.iter().map(|(_, bytes)| bytes).sum());
+        let mut items = training.to_vec();
+        items.extend([
+            ("graph", self.graph_bytes(&layout)),
+            ("loading the graph", loading),
+            ("links", LINK_BYTES * (u64::from(self.partitions) + 1)),
+            ("process", PROCESS_BYTES + self.description_bytes()),
+        ]);
+        items.retain(|&(_, bytes)| bytes > 0);
+        let spilled = layout.spilled_tile_bytes.iter().sum::<usize>() as u64;
+        Budget { items, disk_bytes: layout.in_flight as u64 * tiles * spilled }
+    }
+
+    /// Versions, moments, gradients, transposes and binned sums, and one tensor read from a shard.
+    fn parameter_bytes(&self, layout: &Layout) -> u64 {
+        let copies =
+            self.training.staleness + 2 + (Optimizer::moments(self.optimizer) + layout.gradients) as u64;
+        let each = self.model.parameters_of(self.layers.clone()).map(|(_, parameter)| {
+            let entries = parameter.entries();
+            copies * heap_bytes(4 * entries as u64)
+                + (binned::blocks_for(entries) * size_of::<Block>()) as u64
+        });
+        let largest = self.model.parameters.iter().map(|parameter| parameter.entries()).max().unwrap_or(0);
+        // Each copy lists all of the model's tensors, and a shard's header names them.
+        let names = 512 * copies * self.model.parameters.len() as u64;
+        each.sum::<u64>()
+            + Pages::<Block>::bytes_for(2 * layout.tally_blocks as u64)
+            + 4 * largest as u64
+            + names
+    }
+
+    /// Each of the plan's threads is a pair: one sums and receives while the other sums and sends.
+    fn thread_bytes(&self, layout: &Layout) -> u64 {
+        let words = [layout.frame_words, layout.frame_words, layout.scratch_words, layout.tile_sum_words];
+        let labels =
+            4 * self.meta.tile_rows * self.meta.labels.outputs() + layout.tally_blocks * size_of::<Block>();
+        words.map(|words| Pages::<f32>::bytes_for(words as u64)).iter().sum::<u64>()
+            + 2 * Pages::<i64>::bytes_for(layout.wide_sums as u64)
+            + Pages::<Block>::bytes_for(layout.pass_blocks as u64)
+            + (2 * (STACK_BYTES + (32 << 10)) + labels + 8 * layout.round_tiles * self.meta.tile_rows) as u64
+    }
+
+    fn edge_bytes(&self) -> u64 {
+        4 + 4 * u64::from(self.meta.weighted) + 2 * u64::from(self.meta.edge_types > 0)
+    }
+
+    fn graph_bytes(&self, layout: &Layout) -> u64 {
+        let (counts, tiles) = (self.counts, u64::from(self.meta.tiles()));
+        let own_rows = counts.tiles * self.meta.tile_rows as u64;
+        let flows =
+            [counts.forward, counts.backward].into_iter().take(if self.meta.symmetric { 1 } else { 2 });
+        let lists = flows.map(|flow| {
+            // An offset and a grid for each sum made here, and a row number for each received.
+            let sums = own_rows + flow.rows_out;
+            (own_rows + flow.local_edges + flow.remote_edges) * self.edge_bytes()
+                + 9 * sums
+                + 4 * flow.rows_in
+        });
+        let rounds = 2 * 8 * (tiles + u64::from(self.partitions) * (counts.tiles + 64));
+        let vertices = (layout.rows * size_of::<Vertex>()) as u64 + 4 * (counts.mirrors + counts.mirrored);
+        lists.sum::<u64>() + rounds + vertices + 64 * tiles
+    }
+
+    fn loading_bytes(&self) -> u64 {
+        let counts = self.counts;
+        let flows = [counts.forward, counts.backward].map(|flow| 16 * flow.remote_edges + 8 * flow.rows_in);
+        let hubs = 3 * 16 * self.hubs + self.meta.vertices / 8 + 8 * counts.mirrored;
+        flows[0].max(flows[1]) + hubs + 2 * self.largest_tile_edges * self.edge_bytes()
+    }
+
+    /// The model, its tape, the program and the plan, as parsed and as JSON.
+    fn description_bytes(&self) -> u64 {
+        let nodes = u64::from(self.partitions) * u64::from(self.stages);
+        4096 * self.model.nodes.len() as u64 + 1024 * nodes + 32 * u64::from(self.meta.tiles())
+    }
+}
+
+/// What the allocator takes for a block: large ones get whole pages.
+fn heap_bytes(bytes: u64) -> u64 {
+    if bytes < 64 << 10 { bytes + 32 } else { (bytes + 32).next_multiple_of(4096) }
+}

@@ -1,0 +1,267 @@
+//! Cuts a stage's routines out of the tape.
+//!
+//! Work is listed on demand: a value that is wanted and not at hand is computed from its inputs, back to
+//! whatever is saved. Recomputation is nothing more than that.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Range;
+
+use stratum_model::{Model, Node, Op, Tape, Value};
+
+use crate::Stash;
+use crate::placement::{Listing, Register};
+use crate::program::{Program, Routine, Saved, Work};
+
+impl Program {
+    /// The program of the stage that holds `layers`. `stash` has an entry for every layer of the model.
+    pub fn compile(model: &Model, tape: &Tape, layers: Range<usize>, stash: &[Stash]) -> Self {
+        let mut ambient = Vec::with_capacity(tape.nodes.len());
+        for node in &tape.nodes {
+            let cheap = !node.op.crosses_edges() && !matches!(node.op, Op::MatMul { .. }) && node.width > 0;
+            ambient.push(cheap && node.inputs.iter().all(|input| ambient[input.0]));
+        }
+        let mut cut = Cut { model, tape, layers, ambient, saved: Vec::new() };
+        cut.saved = cut.choose_saved(stash);
+        let saved = cut.saved.iter().map(|&(_, saved)| saved).collect();
+        Self { forward: cut.forward(true), backward: cut.backward(), evaluate: cut.forward(false), saved }
+    }
+}
+
+/// One stage's view of the tape.
+struct Cut<'a> {
+    model: &'a Model,
+    tape: &'a Tape,
+    layers: Range<usize>,
+    /// Whether each value follows cheaply from the dataset alone, like a degree's square root. Such a
+    /// value is never stored or sent: every pass that needs it makes it again.
+    ambient: Vec<bool>,
+    saved: Vec<(Value, Saved)>,
+}
+
+impl Cut<'_> {
+    fn node(&self, value: Value) -> &Node {
+        &self.tape.nodes[value.0]
+    }
+
+    fn forward_part(&self) -> Range<usize> {
+        0..self.tape.forward
+    }
+
+    fn backward_part(&self) -> Range<usize> {
+        self.tape.forward..self.tape.nodes.len()
+    }
+
+    /// This stage's values in a part of the tape.
+    fn own(&self, part: Range<usize>) -> impl Iterator<Item = Value> {
+        part.map(Value)
+            .filter(|&value| !self.ambient[value.0] && self.layers.contains(&self.node(value).layer))
+    }
+
+    /// The values in a part of the tape that are made on one side of `layer` and used on the other.
+    fn crossing(&self, part: Range<usize>, layer: usize) -> BTreeSet<Value> {
+        let uses =
+            self.tape.nodes[part.clone()].iter().flat_map(|user| user.inputs.iter().map(move |&v| (user, v)));
+        uses.filter(|&(user, value)| (user.layer < layer) != (self.node(value).layer < layer))
+            .map(|(_, value)| value)
+            .filter(|value| part.contains(&value.0) && !self.ambient[value.0])
+            .collect()
+    }
+
+    /// The forward values that a layer's backward pass reads.
+    fn needs(&self, layer: usize) -> impl Iterator<Item = Value> {
+        let backward = &self.tape.nodes[self.backward_part()];
+        let [start, end] =
+            [layer + 1, layer].map(|above| backward.partition_point(|node| node.layer >= above));
+        let inputs = backward[start..end].iter().flat_map(|node| node.inputs.iter().copied());
+        inputs.filter(|value| value.0 < self.tape.forward && !self.ambient[value.0])
+    }
+
+    fn choose_saved(&self, stash: &[Stash]) -> Vec<(Value, Saved)> {
+        let needs =
+            |how| self.layers.clone().filter(move |&layer| stash[layer] == how).flat_map(|l| self.needs(l));
+        let mut spilled: BTreeMap<Value, bool> = needs(Stash::Spill).map(|value| (value, true)).collect();
+        spilled.extend(needs(Stash::Keep).map(|value| (value, false)));
+
+        // Recomputation that reaches back to an earlier stage's value saves that instead.
+        let spills = stash[self.layers.clone()].contains(&Stash::Spill);
+        let (mut wanted, mut seen) = (Vec::from_iter(needs(Stash::Recompute)), BTreeSet::new());
+        while let Some(value) = wanted.pop() {
+            if self.ambient[value.0] || spilled.contains_key(&value) || !seen.insert(value) {
+                continue;
+            }
+            if self.node(value).layer < self.layers.start {
+                spilled.insert(value, spills);
+            } else {
+                wanted.extend(&self.node(value).inputs);
+            }
+        }
+        spilled
+            .into_iter()
+            .map(|(value, spilled)| (value, Saved { width: self.node(value).width, spilled }))
+            .collect()
+    }
+
+    fn saved_index(&self, value: Value) -> Option<usize> {
+        self.saved.binary_search_by_key(&value, |&(value, _)| value).ok()
+    }
+
+    fn forward(&self, training: bool) -> Routine {
+        let arriving = self.crossing(self.forward_part(), self.layers.start);
+        let mut lister = Lister::new(self, &arriving, false);
+        let output = self.model.output();
+        let last = (self.layers.end == self.model.layers() && self.ambient[output.0]).then_some(output);
+        for value in arriving.iter().copied().chain(self.own(self.forward_part())).chain(last) {
+            let mut uses = Vec::new();
+            if training {
+                uses.extend(self.saved_index(value).map(Work::Save));
+                uses.extend((value == output).then_some(Work::Loss));
+            } else if value == output {
+                uses = vec![Work::Score, Work::Emit { embedding: false }];
+            }
+            let embeds = !training && value == self.model.embedding && !arriving.contains(&value);
+            uses.extend(embeds.then_some(Work::Emit { embedding: true }));
+            let register = lister.get(value);
+            uses.into_iter().for_each(|work| _ = lister.listing.push(work, vec![register], 0));
+        }
+        lister.send(&self.crossing(self.forward_part(), self.layers.end));
+        for &(value, saved) in self.saved.iter().filter(|(_, saved)| training && !saved.spilled) {
+            let mut register = lister.get(value);
+            // A matrix that is sent on goes back to the pool afterwards, so the stash needs its own.
+            if lister.listing.outbound.contains(&register) {
+                register = lister.helper(Op::Detach, value, register, saved.width);
+            }
+            lister.listing.to_stash.push(register);
+        }
+        lister.listing.allocate()
+    }
+
+    fn backward(&self) -> Routine {
+        let mut lister = Lister::new(self, &self.crossing(self.backward_part(), self.layers.end), true);
+        for &(value, saved) in self.saved.iter().filter(|(_, saved)| !saved.spilled) {
+            let register = lister.listing.register(saved.width);
+            lister.listing.from_stash.push(register);
+            lister.lasting.insert(value, register);
+        }
+        let mut layer = self.layers.end;
+        for value in self.own(self.backward_part()) {
+            if self.node(value).layer != layer {
+                layer = self.node(value).layer;
+                // Recomputing first keeps exchanges out of the middle of the layer's own work.
+                self.needs(layer)
+                    .filter(|&need| self.saved_index(need).is_none())
+                    .for_each(|v| _ = lister.get(v));
+            }
+            lister.get(value);
+        }
+        lister.send(&self.crossing(self.backward_part(), self.layers.start));
+        lister.listing.allocate()
+    }
+}
+
+/// Lists the work that brings values to hand.
+struct Lister<'a> {
+    cut: &'a Cut<'a>,
+    /// Whether saved values come from the stash.
+    restoring: bool,
+    listing: Listing,
+    lasting: HashMap<Value, Register>,
+    /// Ambient and restored values, which are fetched afresh in each pass.
+    passing: HashMap<Value, Register>,
+}
+
+impl<'a> Lister<'a> {
+    fn new(cut: &'a Cut<'a>, inbound: &BTreeSet<Value>, restoring: bool) -> Self {
+        let mut listing = Listing::default();
+        listing.inbound = inbound.iter().map(|&value| listing.register(cut.node(value).width)).collect();
+        let lasting = inbound.iter().copied().zip(listing.inbound.iter().copied()).collect();
+        Self { cut, restoring, listing, lasting, passing: HashMap::new() }
+    }
+
+    fn send(&mut self, outbound: &BTreeSet<Value>) {
+        self.listing.outbound = outbound.iter().map(|&value| self.get(value)).collect();
+    }
+
+    /// Lists an operation on `value` that is not on the tape.
+    fn helper(&mut self, op: Op, value: Value, register: Register, width: usize) -> Register {
+        let node = Node { op, inputs: vec![value], width, layer: self.cut.node(value).layer };
+        self.listing.push(Work::Compute(node), vec![register], width)
+    }
+
+    fn restored_index(&self, value: Value) -> Option<usize> {
+        self.cut.saved_index(value).filter(|_| self.restoring)
+    }
+
+    fn passes(&self, value: Value) -> bool {
+        self.cut.ambient[value.0] || self.restored_index(value).is_some()
+    }
+
+    fn get(&mut self, value: Value) -> Register {
+        let passes = self.passes(value);
+        if let Some(&register) = if passes { &self.passing } else { &self.lasting }.get(&value) {
+            return register;
+        }
+        let register = match (self.restored_index(value), self.lasting.get(&value)) {
+            (Some(index), Some(&kept)) => {
+                self.listing.push(Work::Restore(index), vec![kept], 0);
+                kept
+            }
+            (Some(index), None) => {
+                self.listing.push(Work::Restore(index), vec![], self.cut.node(value).width)
+            }
+            (None, _) => self.compute(value),
+        };
+        if passes { &mut self.passing } else { &mut self.lasting }.insert(value, register);
+        register
+    }
+
+    fn compute(&mut self, value: Value) -> Register {
+        let node = self.cut.node(value);
+        // Inputs that may take an exchange come first, so that passing ones need not outlive it.
+        for &input in &node.inputs {
+            if !self.passes(input) {
+                self.get(input);
+            }
+        }
+        let mut inputs: Vec<Register> = node.inputs.iter().map(|&input| self.get(input)).collect();
+        if node.op.crosses_edges() {
+            inputs.push(self.helper(Op::Peak, node.inputs[0], inputs[0], 1));
+            self.passing.clear();
+        }
+        self.listing.push(Work::Compute(node.clone()), inputs, node.width)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_job::ModelSpec;
+
+    use super::*;
+
+    /// Full-width matrices, and exchanges in a batch, for a stage of a 32-layer model.
+    fn needs(kind: &str, layers: Range<usize>, stash: impl Fn(usize) -> Stash) -> (usize, usize) {
+        let spec =
+            ModelSpec { kind: kind.into(), num_layers: 32, hidden_channels: 256, ..ModelSpec::default() };
+        let model = Model::new(&spec, 100, 7).unwrap();
+        let program =
+            Program::compile(&model, &Tape::new(&model), layers, &Vec::from_iter((0..34).map(stash)));
+        (
+            program.matrices(1, false)[&256],
+            program.forward.exchanges().count() + program.backward.exchanges().count(),
+        )
+    }
+
+    #[test]
+    fn a_gcnii_stage_takes_a_matrix_a_layer_and_two_more() {
+        for layers in [0..9, 9..17, 25..34] {
+            assert_eq!(needs("gcnii", layers, |_| Stash::Keep), (10, 16));
+        }
+        assert_eq!(needs("gcn", 9..17, |_| Stash::Keep), (9, 16));
+    }
+
+    #[test]
+    fn spilling_and_recomputing_trade_matrices_for_work() {
+        assert_eq!(needs("gcnii", 0..34, |_| Stash::Spill), (3, 64));
+        let every_fourth = |layer| if layer % 4 == 1 || layer > 28 { Stash::Keep } else { Stash::Recompute };
+        assert_eq!(needs("gcnii", 0..34, every_fourth), (14, 64 + 21));
+    }
+}

@@ -1,0 +1,119 @@
+//! Register allocation: gives each value of a straight line of work a slot or a scratch tile.
+
+use crate::program::{Instruction, Place, Routine, Step, Work};
+
+/// A value in a [`Listing`], written once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Register(usize);
+
+/// A routine whose values have no places yet.
+#[derive(Default)]
+pub(crate) struct Listing {
+    widths: Vec<usize>,
+    lines: Vec<Line>,
+    pub inbound: Vec<Register>,
+    pub from_stash: Vec<Register>,
+    pub outbound: Vec<Register>,
+    pub to_stash: Vec<Register>,
+}
+
+struct Line {
+    work: Work,
+    inputs: Vec<Register>,
+    output: Option<Register>,
+}
+
+impl Line {
+    fn crosses_edges(&self) -> bool {
+        matches!(&self.work, Work::Compute(node) if node.op.crosses_edges())
+    }
+}
+
+impl Listing {
+    pub fn register(&mut self, width: usize) -> Register {
+        self.widths.push(width);
+        Register(self.widths.len() - 1)
+    }
+
+    /// Appends work whose result has `width` words a row. It has none if that is zero.
+    pub fn push(&mut self, work: Work, inputs: Vec<Register>, width: usize) -> Register {
+        let register = self.register(width);
+        self.lines.push(Line { work, inputs, output: (width > 0).then_some(register) });
+        register
+    }
+
+    /// Cuts the lines into steps. A place is reused as soon as its value is dead, most recent first, so a
+    /// pass mostly writes over what it has just read.
+    pub fn allocate(self) -> Routine {
+        // The line after which each register is dead.
+        let mut ends = vec![None; self.widths.len()];
+        for (at, line) in self.lines.iter().enumerate() {
+            line.inputs.iter().chain(&line.output).for_each(|register| ends[register.0] = Some(at));
+        }
+        self.outbound.iter().chain(&self.to_stash).for_each(|register| ends[register.0] = Some(usize::MAX));
+
+        let (mut slots, mut places) = (Vec::new(), vec![None; self.widths.len()]);
+        let mut unused = Vec::new();
+        for register in self.inbound.iter().chain(&self.from_stash) {
+            places[register.0] = Some(Place::Slot(slots.len()));
+            unused.extend(ends[register.0].is_none().then_some(slots.len()));
+            slots.push(self.widths[register.0]);
+        }
+        let slots_of = |registers: &[Register], places: &[Option<Place>]| -> Vec<usize> {
+            registers.iter().filter_map(|register| places[register.0]?.slot()).collect()
+        };
+        let (inbound, from_stash) = (slots_of(&self.inbound, &places), slots_of(&self.from_stash, &places));
+
+        let mut steps =
+            Vec::from_iter((!unused.is_empty()).then(|| Step { release: unused, ..Step::default() }));
+        let mut first = 0;
+        for lines in self.lines.chunk_by(|a, b| !a.crosses_edges() && !b.crosses_edges()) {
+            let (mut step, mut free) = (Step::default(), Vec::<(Place, usize)>::new());
+            for (at, line) in (first..).zip(lines) {
+                if let Some(Register(output)) = line.output {
+                    let (width, lasts) = (self.widths[output], ends[output] >= Some(first + lines.len()));
+                    let needs_slot = lasts || line.crosses_edges();
+                    let suits =
+                        |&(place, w): &(Place, usize)| w == width && place.slot().is_some() == needs_slot;
+                    places[output] = Some(match free.iter().rposition(suits) {
+                        Some(position) => free.remove(position).0,
+                        None if needs_slot => {
+                            step.acquire.push(slots.len());
+                            slots.push(width);
+                            Place::Slot(slots.len() - 1)
+                        }
+                        None => {
+                            step.scratch.push(width);
+                            Place::Scratch(step.scratch.len() - 1)
+                        }
+                    });
+                }
+                let place =
+                    |register: &Register| places[register.0].expect("a value is written before it is read");
+                let (inputs, output) =
+                    (line.inputs.iter().map(place).collect(), line.output.as_ref().map(place));
+                step.instructions.push(Instruction { work: line.work.clone(), inputs, output });
+                for register in line.inputs.iter().chain(&line.output) {
+                    if ends[register.0].take_if(|end| *end == at).is_some() {
+                        free.push((place(register), self.widths[register.0]));
+                    }
+                }
+            }
+            step.release = free.iter().filter_map(|(place, _)| place.slot()).collect();
+            steps.push(step);
+            first += lines.len();
+        }
+        let (outbound, to_stash) = (slots_of(&self.outbound, &places), slots_of(&self.to_stash, &places));
+        Routine { slots, inbound, from_stash, steps, outbound, to_stash }
+    }
+}
+
+impl Place {
+    /// The slot, if this is one.
+    pub fn slot(self) -> Option<usize> {
+        match self {
+            Place::Slot(slot) => Some(slot),
+            Place::Scratch(_) => None,
+        }
+    }
+}

@@ -1,0 +1,230 @@
+//! What a stage does for one batch, compiled from the tape.
+//!
+//! A routine alternates *passes*, which run row-wise instructions on one tile at a time, with *exchanges*,
+//! which aggregate. A value that is born and dies within a pass lives in a thread's scratch, in cache. Only
+//! the others take a *slot*: a matrix with a row for every local vertex. Slots are what fills a node.
+
+use std::collections::BTreeMap;
+
+use stratum_model::{Node, Op};
+
+/// Where a value lives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Place {
+    /// A matrix, by its position in [`Routine::slots`].
+    Slot(usize),
+    /// One tile of a thread's scratch, by its position in [`Step::scratch`].
+    Scratch(usize),
+}
+
+/// What an instruction does. Numbers are positions in [`Program::saved`].
+#[derive(Clone, Debug, PartialEq)]
+pub enum Work {
+    /// Runs a node of the tape.
+    Compute(Node),
+    /// Notes the checksum of a saved value, and writes the value to disk if it is spilled.
+    Save(usize),
+    /// Checks a saved value, after reading it from disk if it is spilled.
+    Restore(usize),
+    /// Adds the output's loss to the tally.
+    Loss,
+    /// Adds the output's scores to the tally, when evaluating.
+    Score,
+    /// Writes its input to the prediction, when that is what was asked for.
+    Emit {
+        /// Whether the input is the embedding, and not the output.
+        embedding: bool,
+    },
+}
+
+/// One piece of work, with its places. The output never shares a place with an input.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Instruction {
+    /// What to do.
+    pub work: Work,
+    /// What it reads. An aggregation's last input is the [`Op::Peak`] of its first.
+    pub inputs: Vec<Place>,
+    /// What it writes.
+    pub output: Option<Place>,
+}
+
+/// A pass, or an exchange.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Step {
+    /// Slots that take a matrix before the step.
+    pub acquire: Vec<usize>,
+    /// Many row-wise instructions, or one that crosses edges.
+    pub instructions: Vec<Instruction>,
+    /// The width of each scratch tile.
+    pub scratch: Vec<usize>,
+    /// Slots that give their matrix back after the step.
+    pub release: Vec<usize>,
+}
+
+impl Step {
+    /// The tape's nodes that this step runs.
+    pub fn nodes(&self) -> impl Iterator<Item = &Node> {
+        self.instructions.iter().filter_map(|instruction| match &instruction.work {
+            Work::Compute(node) => Some(node),
+            _ => None,
+        })
+    }
+
+    /// The aggregation, if this step is an exchange.
+    pub fn exchange(&self) -> Option<&Node> {
+        self.nodes().next().filter(|node| node.op.crosses_edges())
+    }
+}
+
+/// How many matrices there are of each width.
+pub type Matrices = BTreeMap<usize, usize>;
+
+/// A stage's part of a forward pass, a backward pass or an evaluation.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Routine {
+    /// The width of each slot.
+    pub slots: Vec<usize>,
+    /// Slots filled by the neighbouring stage, in the order that it sends them.
+    pub inbound: Vec<usize>,
+    /// Slots filled from the batch's stash.
+    pub from_stash: Vec<usize>,
+    /// The work.
+    pub steps: Vec<Step>,
+    /// Slots sent on to the neighbouring stage.
+    pub outbound: Vec<usize>,
+    /// Slots that become the batch's stash.
+    pub to_stash: Vec<usize>,
+}
+
+/// A routine's work for each local row, as the cost model needs it.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct RowCost {
+    /// Floating-point operations in dense products.
+    pub product_flops: u64,
+    /// The part of those that is for parameters' gradients, which mirrors skip.
+    pub gradient_flops: u64,
+    /// Words that entry-by-entry instructions write, in cache.
+    pub entry_words: u64,
+    /// Words that passes read from or write to slots, in main memory.
+    pub streamed_words: u64,
+    /// Words of features read from the dataset.
+    pub feature_words: u64,
+    /// Words handed to the neighbouring stage.
+    pub outbound_words: u64,
+}
+
+impl Routine {
+    fn count(&self, slots: &[usize]) -> Matrices {
+        let mut matrices = Matrices::new();
+        slots.iter().for_each(|&slot| *matrices.entry(self.slots[slot]).or_default() += 1);
+        matrices
+    }
+
+    /// The most matrices of each width that are held at once.
+    fn peak(&self) -> Matrices {
+        let mut held = [&self.inbound[..], &self.from_stash].concat();
+        let mut peak = self.count(&held);
+        for step in &self.steps {
+            held.extend(&step.acquire);
+            peak = most([peak, self.count(&held)]);
+            held.retain(|slot| !step.release.contains(slot));
+        }
+        peak
+    }
+
+    /// Every aggregation, recomputed ones included.
+    pub fn exchanges(&self) -> impl Iterator<Item = &Node> {
+        self.steps.iter().filter_map(Step::exchange)
+    }
+
+    /// Adds up the passes and the hand-off.
+    pub fn row_cost(&self) -> RowCost {
+        let words = |slots: &[usize]| slots.iter().map(|&slot| self.slots[slot] as u64).sum();
+        let mut cost = RowCost { outbound_words: words(&self.outbound), ..RowCost::default() };
+        for step in self.steps.iter().filter(|step| step.exchange().is_none()) {
+            let width = |place: Place| match place {
+                Place::Slot(slot) => self.slots[slot] as u64,
+                Place::Scratch(tile) => step.scratch[tile] as u64,
+            };
+            let mut touched = Vec::new();
+            for Instruction { work, inputs, output } in &step.instructions {
+                for &place in inputs.iter().filter(|place| matches!(place, Place::Slot(_))) {
+                    cost.streamed_words += if touched.contains(&place) { 0 } else { width(place) };
+                    touched.push(place);
+                }
+                touched.extend(*output);
+                cost.streamed_words +=
+                    output.filter(|place| matches!(place, Place::Slot(_))).map_or(0, width);
+                let Work::Compute(node) = work else { continue };
+                match node.op {
+                    Op::MatMul { .. } => cost.product_flops += 2 * width(inputs[0]) * node.width as u64,
+                    Op::MatrixGradient { .. } => {
+                        cost.gradient_flops += 2 * width(inputs[0]) * width(inputs[1])
+                    }
+                    Op::Features => cost.feature_words += node.width as u64,
+                    _ => cost.entry_words += node.width as u64,
+                }
+            }
+        }
+        cost.product_flops += cost.gradient_flops;
+        cost
+    }
+}
+
+/// A value that the forward pass leaves for the backward pass.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Saved {
+    /// Its width.
+    pub width: usize,
+    /// Whether it waits on disk, and not in a slot.
+    pub spilled: bool,
+}
+
+/// All that a stage can be asked to do. [`Program::compile`] makes it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Program {
+    /// A batch's forward pass.
+    pub forward: Routine,
+    /// Its backward pass.
+    pub backward: Routine,
+    /// A forward pass that saves nothing, for scores and predictions.
+    pub evaluate: Routine,
+    /// What each batch in flight holds between the first two.
+    pub saved: Vec<Saved>,
+}
+
+impl Program {
+    /// The three routines.
+    pub fn routines(&self) -> [&Routine; 3] {
+        [&self.forward, &self.backward, &self.evaluate]
+    }
+
+    /// The matrices that suffice at the worst moment of the schedule, with `in_flight` batches stashed.
+    /// If hand-offs `overlap`, one routine's are still being sent while the next one's arrive.
+    pub fn matrices(&self, in_flight: usize, overlap: bool) -> Matrices {
+        let stash = self.forward.count(&self.forward.to_stash);
+        let mut moments = self.routines().map(Routine::peak).to_vec();
+        if overlap {
+            let sending = most(self.routines().map(|routine| routine.count(&routine.outbound)));
+            let [forward, backward, _] = self.routines().map(|routine| routine.count(&routine.inbound));
+            moments.push(sum([sending, most([forward, sum([backward, stash.clone()])])]));
+        }
+        sum(std::iter::repeat_n(stash, in_flight - 1).chain([most(moments)]))
+    }
+}
+
+fn fold(all: impl IntoIterator<Item = Matrices>, join: fn(usize, usize) -> usize) -> Matrices {
+    let mut joined = Matrices::new();
+    for (width, count) in all.into_iter().flatten() {
+        joined.entry(width).and_modify(|held| *held = join(*held, count)).or_insert(count);
+    }
+    joined
+}
+
+fn most(all: impl IntoIterator<Item = Matrices>) -> Matrices {
+    fold(all, usize::max)
+}
+
+fn sum(all: impl IntoIterator<Item = Matrices>) -> Matrices {
+    fold(all, |a, b| a + b)
+}

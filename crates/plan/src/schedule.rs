@@ -1,0 +1,97 @@
+//! What a stage does next: one forward pass, one backward pass (PipeDream's 1F1B), for any staleness.
+
+use std::ops::Range;
+
+use stratum_base::Stage;
+use stratum_job::{OptimizerSpec, TrainingSpec};
+
+/// One thing for a stage to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// This batch's forward pass.
+    Forward(u64),
+    /// This batch's backward pass.
+    Backward(u64),
+    /// This batch's optimizer step.
+    Step(u64),
+    /// Scores this epoch's newest weights.
+    Evaluate(u64),
+    /// Vouches for this epoch.
+    Report(u64),
+}
+
+/// How many batches a stage has between their forward and backward passes.
+///
+/// Staleness allows `staleness + 1`, and more than there are stages from here on would only wait.
+pub fn in_flight(stage: Stage, stages: u32, staleness: u64) -> usize {
+    (staleness + 1).min((stages - stage.0).into()) as usize
+}
+
+/// A stage's actions for some batches, which begin and end on an epoch's boundary.
+///
+/// Every stage sees what flows forward (passes, evaluations and clipped steps) in the same order.
+pub fn schedule(
+    stage: Stage,
+    stages: u32,
+    batches: Range<u64>,
+    training: &TrainingSpec,
+    optimizer: &OptimizerSpec,
+) -> impl Iterator<Item = Action> {
+    let [lead, own] = [Stage(0), stage].map(|stage| in_flight(stage, stages, training.staleness) as u64);
+    // A clipped step needs the whole gradient's norm, which only the first stage knows.
+    let clipped = optimizer.clip_grad_norm.is_some();
+    (batches.start..batches.end + lead).flat_map(move |now| {
+        let batch = |behind| now.checked_sub(behind).filter(|batch| batches.contains(batch));
+        // The first stage has just finished this batch, so every stage has.
+        let finished = batch(lead);
+        let epoch = finished
+            .map(|batch| batch + 1)
+            .filter(|version| version.is_multiple_of(training.batches_per_epoch));
+        let epoch = epoch.map(|version| version / training.batches_per_epoch);
+        let actions = [
+            finished.filter(|_| clipped).map(Action::Step),
+            epoch.filter(|&epoch| training.evaluates(epoch)).map(Action::Evaluate),
+            epoch.map(Action::Report),
+            batch(0).map(Action::Forward),
+            batch(own - 1).map(Action::Backward),
+            batch(own - 1).filter(|_| !clipped).map(Action::Step),
+        ];
+        actions.into_iter().flatten()
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_action_finds_its_version_and_the_stash_is_bounded() {
+        for (stages, staleness, clip) in
+            (1..10).flat_map(|s| (0..9).flat_map(move |k| [(s, k, None), (s, k, Some(1.0))]))
+        {
+            let training =
+                TrainingSpec { staleness, batches_per_epoch: 2, eval_every: 1, ..TrainingSpec::default() };
+            let optimizer = OptimizerSpec { clip_grad_norm: clip, ..OptimizerSpec::default() };
+            for stage in (0..stages).map(Stage) {
+                let (mut version, mut stashed, mut reported) = (4, 0, 2);
+                for action in schedule(stage, stages, 4..30, &training, &optimizer) {
+                    let held = version - staleness.min(version)..=version;
+                    match action {
+                        Action::Forward(batch) | Action::Backward(batch) => {
+                            assert!(held.contains(&training.version_used_by(batch)));
+                            stashed =
+                                if action == Action::Forward(batch) { stashed + 1 } else { stashed - 1 };
+                            assert!(stashed <= in_flight(stage, stages, staleness));
+                        }
+                        Action::Step(batch) => assert_eq!(std::mem::replace(&mut version, batch + 1), batch),
+                        Action::Evaluate(epoch) => assert!(held.contains(&(2 * epoch))),
+                        Action::Report(epoch) => {
+                            assert_eq!(std::mem::replace(&mut reported, epoch) + 1, epoch)
+                        }
+                    }
+                }
+                assert_eq!((version, stashed, reported), (30, 0, 15));
+            }
+        }
+    }
+}

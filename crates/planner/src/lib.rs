@@ -1,6 +1,73 @@
 //! Chooses how to split a job over its machines, or refuses it.
+//!
+//! One pass over the edges (`survey`) yields a graph of tiles and a sample of vertices. The `search`
+//! estimates every grid from the sample, `cuts` its layers into stages that fit the nodes' own memory
+//! budget, and prices it (`cost`). For the best few it then assigns the tiles (`partition`) and counts
+//! every row (`tally`), so that no plan is accepted on an estimate.
 
+mod cost;
+mod cuts;
+mod description;
+mod grids;
+mod layout;
+mod memo;
+mod page;
+mod partition;
+mod placement;
+mod prediction;
 mod probe;
+mod refusal;
 mod resources;
+mod sample;
+mod search;
+mod splits;
+mod stage;
+mod stashing;
+mod survey;
+mod tally;
 
+use anyhow::Result;
+use stratum_graph::Dataset;
+use stratum_job::Job;
+use stratum_model::Model;
+
+pub use description::Description;
+pub use placement::Together;
+pub use prediction::{Item, Planned, Prediction, RunnerUp, StageSummary};
 pub use resources::{Hardware, Machine, Resources};
+
+use search::Search;
+use splits::Splits;
+use stage::Programs;
+
+/// Each thread takes address space, and planning has to fit a node's cap.
+const MOST_THREADS: usize = 12;
+
+/// The fastest plan that fits. The same arguments always give the same plan.
+///
+/// Fails with [`stratum_base::BadInput`] if the job pins something impossible, and with
+/// [`stratum_base::Refused`] if nothing fits.
+pub fn plan(job: &Job, model: &Model, dataset: &Dataset, resources: &Resources) -> Result<Planned> {
+    in_parallel(|| choose(job, model, &Splits::of(dataset, job.plan.random_tiles)?, resources))
+}
+
+/// What [`plan`] would predict for a graph like the one described.
+pub fn imagine(job: &Job, model: &Model, graph: &Description, resources: &Resources) -> Result<Prediction> {
+    in_parallel(|| Ok(choose(job, model, &graph.splits()?, resources)?.prediction))
+}
+
+fn choose(job: &Job, model: &Model, graph: &Splits, resources: &Resources) -> Result<Planned> {
+    let search = Search { job, programs: &Programs::new(model.clone(), &job.training), graph, resources };
+    grids::check_pins(&search)?;
+    let candidates = search.run()?;
+    let (first, others) = candidates.split_first().expect("possible pins leave a grid");
+    if !first.fits() {
+        return Err(refusal::explain(&search, first)?.into());
+    }
+    Ok(Planned::new(first, others, resources))
+}
+
+fn in_parallel<T: Send>(work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(MOST_THREADS));
+    rayon::ThreadPoolBuilder::new().num_threads(threads).build()?.install(work)
+}

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
+use stratum_base::ByteSize;
 use stratum_job::{ClusterSpec, Job, PlanSpec};
 
 /// Saving needs two machines.
@@ -76,9 +77,15 @@ impl Resources {
     pub fn emulated(job: &Job, host: Hardware) -> Self {
         // Emulated machines talk over loopback, which costs processor time only.
         let machine = Hardware { link_bytes_per_second: f64::MAX, ..host };
-        let mut resources = Self::deal_nodes(job, numbered(&job.cluster, machine), host.memory_bytes);
-        resources.host = Some(host);
-        resources
+        let shared = Hardware {
+            cores: host.cores,
+            memory_bytes: host.memory_bytes,
+            ..host.overruled_by(&job.cluster)
+        };
+        Self {
+            host: Some(shared),
+            ..Self::deal_nodes(job, numbered(&job.cluster, machine), host.memory_bytes)
+        }
     }
 
     /// The job's number of separate machines, each like `hardware` except where the job says otherwise.
@@ -86,11 +93,29 @@ impl Resources {
         Self::separate(job, numbered(&job.cluster, hardware))
     }
 
+    /// The same for machines that do not exist yet: they have room for whatever the job allows a node.
+    pub fn imagined(job: &Job, hardware: Hardware) -> Self {
+        let unless_capped = |cap: Option<ByteSize>, bytes| if cap.is_some() { u64::MAX } else { bytes };
+        let memory_bytes = unless_capped(job.cluster.nodes.and(job.cluster.memory), hardware.memory_bytes);
+        let disk_bytes = unless_capped(job.cluster.disk, hardware.disk_bytes);
+        Self::alike(job, Hardware { memory_bytes, disk_bytes, ..hardware })
+    }
+
     /// Separate machines, each with its name and its own probe. The job's nodes are dealt to them evenly.
     pub fn separate(job: &Job, probed: Vec<(String, Hardware)>) -> Self {
         let least = probed.iter().map(|(_, hardware)| hardware.overruled_by(&job.cluster).memory_bytes).min();
         let memory_bytes = least.unwrap_or(0).saturating_mul(probed.len() as u64);
         Self::deal_nodes(job, probed, memory_bytes)
+    }
+
+    /// What there would be if the job file were changed to `job`. Added machines are like the first.
+    pub(crate) fn restated(&self, job: &Job) -> Self {
+        if let Some(host) = self.host {
+            return Self::emulated(job, host);
+        }
+        let count = job.cluster.machines.map_or(self.machines.len(), |count| count as usize);
+        let machines = self.machines.iter().chain(std::iter::repeat(&self.machines[0])).take(count);
+        Self::separate(job, machines.map(|machine| (machine.name.clone(), machine.hardware)).collect())
     }
 
     /// How many nodes there may be in all.

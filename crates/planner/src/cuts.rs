@@ -1,0 +1,176 @@
+//! Cuts the layers into stages and chooses how each stashes, for one split and one placement.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use stratum_base::Stage;
+use stratum_plan::{Budget, Stash, in_flight};
+
+use crate::cost::{StageTime, Time};
+use crate::layout::Layout;
+use crate::stashing::Family;
+
+/// Only this many of the worst stages are tried as givers of a layer.
+const GIVERS: usize = 3;
+
+/// Among cuts that take equally long, the more even one leaves room for the next move to gain.
+const UNEVENNESS_WEIGHT: f64 = 1e-3;
+
+/// A stage with its choices made.
+#[derive(Clone, Debug)]
+pub(crate) struct Fitted {
+    pub layers: Range<usize>,
+    pub stash: Vec<Stash>,
+    pub time: StageTime,
+    /// What its fullest node needs.
+    pub budget: Budget,
+    /// The share by which that is too much: zero if it fits.
+    pub excess: f64,
+}
+
+/// All the stages of a layout.
+#[derive(Clone, Debug)]
+pub(crate) struct Cut {
+    pub stages: Vec<Arc<Fitted>>,
+    pub time: Time,
+}
+
+impl Cut {
+    /// The worst stage's excess: zero if the cut fits.
+    pub fn excess(&self) -> f64 {
+        self.stages.iter().map(|stage| stage.excess).fold(0.0, f64::max)
+    }
+
+    pub fn lengths(&self) -> Vec<usize> {
+        self.stages.iter().map(|stage| stage.layers.len()).collect()
+    }
+
+    fn badness(&self) -> (f64, f64) {
+        let norm = |of: fn(&Fitted) -> f64| {
+            self.stages.iter().map(|stage| of(stage).powi(4)).sum::<f64>().powf(0.25)
+        };
+        (
+            norm(|stage| stage.excess),
+            self.time.seconds + UNEVENNESS_WEIGHT * norm(|stage| stage.time.alone.seconds),
+        )
+    }
+}
+
+/// Finds a layout's best cut.
+pub(crate) struct Cutter<'a> {
+    layout: &'a Layout<'a>,
+    known: HashMap<(usize, Range<usize>), Arc<Fitted>>,
+}
+
+impl<'a> Cutter<'a> {
+    pub fn new(layout: &'a Layout<'a>) -> Self {
+        Self { layout, known: HashMap::new() }
+    }
+
+    /// The time with even stages and memory to spare, which the best cut will hardly beat.
+    pub fn bound(&self) -> Time {
+        let (mut times, mut start) = (Vec::new(), 0);
+        for length in self.first_lengths() {
+            times.push(self.layout.stage_time(&(start..start + length), &vec![Stash::Keep; length]));
+            start += length;
+        }
+        self.layout.time(&times)
+    }
+
+    /// Graph layers shared evenly.
+    pub fn even(&mut self) -> Cut {
+        self.cut(&self.first_lengths())
+    }
+
+    /// Moves one layer at a time from the worst stages, while that helps.
+    pub fn improve(&mut self, mut cut: Cut) -> Cut {
+        let hopeless = cut.stages.iter().all(|stage| stage.excess > 0.0);
+        if hopeless || self.layout.job.plan.layers_per_stage.is_some() {
+            return cut;
+        }
+        while let Some(better) = self.better(&cut) {
+            cut = better;
+        }
+        cut
+    }
+
+    fn better(&mut self, cut: &Cut) -> Option<Cut> {
+        let lengths = cut.lengths();
+        let pipelined = self.layout.job.training.staleness > 0;
+        let strained =
+            |stage: &Fitted| stage.excess > 0.0 || stage.stash.iter().any(|&way| way != Stash::Keep);
+        let mut givers: Vec<usize> = (0..lengths.len())
+            .filter(|&stage| lengths[stage] > 1 && (pipelined || strained(&cut.stages[stage])))
+            .collect();
+        let burden = |&stage: &usize| {
+            [cut.stages[stage].excess, cut.stages[stage].time.alone.seconds].map(f64::to_bits)
+        };
+        givers.sort_by_key(|stage| std::cmp::Reverse(burden(stage)));
+        let (mut best, mut least) = (None, cut.badness());
+        for giver in givers.into_iter().take(GIVERS) {
+            for taker in (0..lengths.len()).filter(|&taker| taker != giver) {
+                let mut moved = lengths.clone();
+                moved[giver] -= 1;
+                moved[taker] += 1;
+                let tried = self.cut(&moved);
+                if tried.badness() < (least.0, least.1 * (1.0 - 1e-9)) {
+                    (least, best) = (tried.badness(), Some(tried));
+                }
+            }
+        }
+        best
+    }
+
+    /// The graph layers are shared evenly, with the encoder and the head added at the ends, unless
+    /// there are so many stages that those two need their own.
+    fn first_lengths(&self) -> Vec<usize> {
+        let (layers, stages) = (self.layout.programs.model.layers(), self.layout.stages as usize);
+        let share = |count: usize| (0..stages).map(|stage| (count + stage) / stages).collect::<Vec<_>>();
+        let mut lengths = match &self.layout.job.plan.layers_per_stage {
+            Some(pinned) => pinned.clone(),
+            None if layers >= stages + 2 => share(layers - 2),
+            None => return share(layers),
+        };
+        lengths[0] += 1;
+        lengths[stages - 1] += 1;
+        lengths
+    }
+
+    /// Fits stages of these numbers of layers.
+    pub fn cut(&mut self, lengths: &[usize]) -> Cut {
+        let (mut stages, mut start, layout) = (Vec::new(), 0, self.layout);
+        for (stage, length) in lengths.iter().enumerate() {
+            let layers = start..start + length;
+            let entry = self.known.entry((stage, layers.clone()));
+            stages.push(entry.or_insert_with(|| Arc::new(fit(layout, stage, layers))).clone());
+            start += length;
+        }
+        Cut { time: layout.time(&stages.iter().map(|stage| stage.time).collect::<Vec<_>>()), stages }
+    }
+}
+
+/// The fastest way to stash that fits, or else the one that comes closest.
+fn fit(layout: &Layout, stage: usize, layers: Range<usize>) -> Fitted {
+    let with = |stash: &[Stash]| {
+        let (budget, time) = (layout.budget(stage, &layers, stash), layout.stage_time(&layers, stash));
+        Fitted { layers: layers.clone(), stash: stash.to_vec(), time, excess: layout.excess(&budget), budget }
+    };
+    let pinned = layout.job.plan.stash;
+    let plain = with(&vec![pinned.unwrap_or(Stash::Keep); layers.len()]);
+    if pinned.is_some() || plain.excess == 0.0 {
+        return plain;
+    }
+    let too_big =
+        |way: &Vec<Stash>| layout.budget(stage, &layers, way).memory_bytes() > layout.placement.memory_bytes;
+    let in_flight = in_flight(Stage(stage as u32), layout.stages, layout.job.training.staleness);
+    let families =
+        Family::ALL.into_iter().filter(|family| layout.placement.disk_bytes > 0 || !family.spills());
+    let first_to_fit = families.filter_map(|family| {
+        let ways = family.ways(layers.len(), in_flight);
+        let (leanest, others) = ways.split_last()?;
+        Some(with(if too_big(leanest) { leanest } else { &ways[others.partition_point(too_big)] }))
+    });
+    let rank = |fitted: &Fitted| (fitted.excess, fitted.time.alone.seconds);
+    first_to_fit.fold(plain, |best, tried| if rank(&tried) < rank(&best) { tried } else { best })
+}

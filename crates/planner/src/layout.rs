@@ -1,0 +1,73 @@
+//! Every choice of a plan but the layers': a split of the vertices, a grid on machines, and threads.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use stratum_base::Stage;
+use stratum_job::Job;
+use stratum_plan::{Budget, Counts, Demand, Stash};
+
+use crate::placement::Placement;
+use crate::splits::{Split, Splits};
+use crate::stage::Programs;
+
+#[derive(Clone)]
+pub(crate) struct Layout<'a> {
+    pub job: &'a Job,
+    pub programs: &'a Programs,
+    pub graph: &'a Splits<'a>,
+    pub split: Arc<Split>,
+    pub stages: u32,
+    pub placement: Arc<Placement>,
+    pub threads: u32,
+}
+
+impl Layout<'_> {
+    pub fn nodes(&self) -> u32 {
+        self.split.partitions * self.stages
+    }
+
+    /// How many stages can be at work at once.
+    pub fn in_flight(&self) -> u64 {
+        self.job.training.staleness.saturating_add(1).min(self.stages.into())
+    }
+
+    /// The rows that a partition computes, mirrors included.
+    pub fn rows(&self, counts: &Counts) -> u64 {
+        counts.tiles * self.graph.meta.tile_rows as u64 + counts.mirrors
+    }
+
+    /// The bytes that a batch would move if the vertices were hashed over as many nodes.
+    pub fn naive_batch_bytes(&self) -> f64 {
+        let model = &self.programs.model;
+        let row_bytes = 4 * model.nodes[model.embedding.0].width;
+        (model.layers().saturating_sub(2) * row_bytes) as f64 * self.graph.naive_rows(self.nodes())
+    }
+
+    /// What no node of a stage exceeds.
+    pub fn budget(&self, stage: usize, layers: &Range<usize>, stash: &[Stash]) -> Budget {
+        let demand = Demand {
+            meta: &self.graph.meta,
+            model: &self.programs.model,
+            training: &self.job.training,
+            optimizer: &self.job.optimizer,
+            program: &self.programs.get(layers, stash).program,
+            layers: layers.clone(),
+            stage: Stage(stage as u32),
+            stages: self.stages,
+            partitions: self.split.partitions,
+            counts: &self.split.worst,
+            hubs: self.split.hubs,
+            largest_tile_edges: self.graph.largest_tile_edges,
+            threads: self.threads as usize,
+        };
+        demand.budget()
+    }
+
+    /// The share by which `budget` is more than a node may have: zero if it fits.
+    pub fn excess(&self, budget: &Budget) -> f64 {
+        let over = |needed: u64, limit: u64| needed.saturating_sub(limit) as f64 / limit.max(1) as f64;
+        over(budget.memory_bytes(), self.placement.memory_bytes)
+            + over(budget.disk_bytes, self.placement.disk_bytes)
+    }
+}

@@ -1,0 +1,137 @@
+//! A plan as a page of text.
+
+use std::fmt::{self, Display, Formatter};
+
+use stratum_base::ByteSize;
+use stratum_plan::Stash;
+
+use crate::placement::Together;
+use crate::prediction::{Item, Planned, Prediction, StageSummary};
+
+impl Display for Planned {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        self.prediction.fmt(f)
+    }
+}
+
+impl Display for Prediction {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        self.overview(f)?;
+        writeln!(f, "\nStages")?;
+        for (index, stage) in self.by_stage.iter().enumerate() {
+            writeln!(f, "  {index:>2}  {stage}")?;
+        }
+        writeln!(
+            f,
+            "\nThe fullest node: {} of {}",
+            ByteSize(self.peak_node_bytes),
+            ByteSize(self.cap_bytes)
+        )?;
+        self.memory.iter().try_for_each(|item| writeln!(f, "{item}"))?;
+        if !self.runners_up.is_empty() {
+            writeln!(f, "\nRunners-up")?;
+        }
+        for other in &self.runners_up {
+            let time = other.epoch_seconds.map_or_else(String::new, duration);
+            writeln!(f, "  {:>4} x {:<3} {time:>8}  {}", other.partitions, other.stages, other.reason)?;
+        }
+        self.warnings.iter().try_for_each(|warning| writeln!(f, "\nWarning: {warning}."))
+    }
+}
+
+impl Prediction {
+    /// The plan in one line.
+    pub fn headline(&self) -> String {
+        format!(
+            "{} x {} on {}, about {} an epoch",
+            counted(self.partitions.into(), "partition"),
+            counted(self.stages.into(), "stage"),
+            counted(self.machines.into(), "machine"),
+            duration(self.epoch_seconds)
+        )
+    }
+
+    fn overview(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}\n", self.headline())?;
+        let nodes = self.partitions * self.stages;
+        write!(f, "  nodes    {nodes} with {} each", counted(self.threads.into(), "thread"))?;
+        if self.idle_nodes > 0 {
+            write!(f, "; {} left idle", self.idle_nodes)?;
+        }
+        if nodes > self.machines && self.partitions > 1 && self.stages > 1 {
+            f.write_str(match self.together {
+                Together::Partition => "; a partition's stages share a machine",
+                Together::Stage => "; a stage's partitions share a machine",
+            })?;
+        }
+        match self.hubs {
+            0 => writeln!(f, "\n  hubs     none is split")?,
+            hubs => writeln!(
+                f,
+                "\n  hubs     {hubs} above degree {}, with {} mirrors",
+                self.hub_degree, self.mirrors
+            )?,
+        }
+        if self.bytes_between_nodes > 0 {
+            writeln!(
+                f,
+                "  traffic  {} an epoch, {:.0}% of the naive split's {}; the busiest machine has {:.2} times the mean",
+                ByteSize(self.bytes_between_nodes),
+                100.0 * self.share_of_naive(),
+                ByteSize(self.naive_bytes),
+                self.busiest_machine_ratio
+            )?;
+        }
+        let share = |seconds: f64| 100.0 * seconds / self.epoch_seconds;
+        writeln!(
+            f,
+            "  waiting  {:.0}% for links, {:.0}% for disks",
+            share(self.link_seconds),
+            share(self.disk_seconds)
+        )
+    }
+}
+
+impl Display for StageSummary {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let span = match &self.layers[..] {
+            [first, .., last] => format!("{first} to {last}"),
+            one => one.concat(),
+        };
+        write!(
+            f,
+            "{span:<21} {:>8} {:>8} a batch",
+            ByteSize(self.memory_bytes),
+            duration(self.batch_seconds)
+        )?;
+        for (way, verb) in
+            [(Stash::Keep, "keeps"), (Stash::Recompute, "recomputes"), (Stash::Spill, "spills")]
+        {
+            match self.stash.iter().filter(|&&stash| stash == way).count() {
+                0 => {}
+                layers => write!(f, ", {verb} {layers}")?,
+            }
+        }
+        if self.spill_bytes > 0 { write!(f, " ({})", ByteSize(self.spill_bytes)) } else { Ok(()) }
+    }
+}
+
+impl Display for Item {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        write!(f, "  {:>9}  {}", ByteSize(self.bytes), self.name)
+    }
+}
+
+pub(crate) fn counted(count: u64, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
+
+fn duration(seconds: f64) -> String {
+    match seconds {
+        ..0.01 => format!("{:.1} ms", seconds * 1e3),
+        ..1.0 => format!("{:.0} ms", seconds * 1e3),
+        ..120.0 => format!("{seconds:.1} s"),
+        ..7200.0 => format!("{:.1} min", seconds / 60.0),
+        _ => format!("{:.1} h", seconds / 3600.0),
+    }
+}

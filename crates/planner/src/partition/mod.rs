@@ -1,0 +1,126 @@
+//! Deals tiles to partitions so that few rows cross, and rows, edges and traffic are all even.
+//!
+//! The method is multilevel: merge tiles that belong together into ever larger groups, place the
+//! groups, then take them apart again and move what is misplaced at each level. Communities thus move
+//! whole, which evens out the loads without cutting anything.
+
+mod coarsen;
+mod refine;
+
+use stratum_base::Partition;
+
+use refine::Placement;
+
+/// What a tile adds to its partition, by [`ROWS`], [`EDGES`] and [`TRAFFIC`].
+pub(crate) type Load = [f64; 3];
+/// Rows held, which decide memory and dense work.
+pub(crate) const ROWS: usize = 0;
+/// Edges summed.
+pub(crate) const EDGES: usize = 1;
+/// Rows exchanged.
+pub(crate) const TRAFFIC: usize = 2;
+
+/// Tiles, or groups of them, and how strongly they are tied to each other.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct TileGraph {
+    pub loads: Vec<Load>,
+    /// For each tile, other tiles with about the rows that keeping the two together saves. Symmetric.
+    pub ties: Vec<Vec<(u32, f32)>>,
+}
+
+impl TileGraph {
+    /// Builds the graph from ties that may be one-sided or repeated.
+    pub fn new(loads: Vec<Load>, one_sided: impl Iterator<Item = (u32, u32, f32)>) -> Self {
+        let mut ties = vec![Vec::new(); loads.len()];
+        for (a, b, strength) in one_sided.filter(|(a, b, _)| a != b) {
+            ties[a as usize].push((b, strength / 2.0));
+            ties[b as usize].push((a, strength / 2.0));
+        }
+        for list in &mut ties {
+            list.sort_by_key(|&(other, _)| other);
+            list.dedup_by(|next, kept| {
+                kept.1 += if next.0 == kept.0 { next.1 } else { 0.0 };
+                next.0 == kept.0
+            });
+            list.shrink_to_fit();
+        }
+        Self { loads, ties }
+    }
+
+    /// Each partition's load, given the owner of each tile.
+    pub fn loads_by_owner(&self, owners: impl Iterator<Item = u32>, partitions: u32) -> Vec<Load> {
+        let mut loads = vec![[0.0; 3]; partitions as usize];
+        for (owner, &load) in owners.zip(&self.loads) {
+            loads[owner as usize] = plus(loads[owner as usize], load);
+        }
+        loads
+    }
+
+    pub fn total(&self) -> Load {
+        self.loads.iter().fold([0.0; 3], |sum, load| plus(sum, *load))
+    }
+}
+
+fn plus(a: Load, b: Load) -> Load {
+    std::array::from_fn(|kind| a[kind] + b[kind])
+}
+
+/// The owner of each tile. There must be at least as many tiles as partitions; none is left empty.
+pub(crate) fn split(tiles: &TileGraph, partitions: u32) -> Vec<Partition> {
+    let levels = coarsen::levels(tiles, partitions);
+    let coarsest = levels.last().map_or(tiles, |level| &level.graph);
+    let mut owners = Placement::start(coarsest, partitions);
+    for level in levels.iter().rev() {
+        let placed = Placement::new(&level.graph, partitions, owners).refined();
+        owners = level.group_of.iter().map(|&group| placed[group as usize]).collect();
+    }
+    Placement::new(tiles, partitions, owners).finished()
+}
+
+/// Evens out `owners` again, given each partition's load that its tiles do not explain, such as mirrors.
+pub(crate) fn rebalance(tiles: &TileGraph, owners: &[Partition], unexplained: &[Load]) -> Vec<Partition> {
+    let owners = owners.iter().map(|owner| owner.0).collect();
+    Placement::new(tiles, unexplained.len() as u32, owners).burdened(unexplained).finished()
+}
+
+/// Deals the tiles like shuffled cards.
+pub(crate) fn at_random(tiles: u32, partitions: u32, seed: u64) -> Vec<Partition> {
+    let mut owners: Vec<_> = (0..tiles).map(|tile| Partition(tile % partitions)).collect();
+    fastrand::Rng::with_seed(seed).shuffle(&mut owners);
+    owners
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Cliques of 10 tiles whose members are scattered over the order; the first half is thrice as dense.
+    fn scattered_cliques(cliques: u32) -> TileGraph {
+        let tiles = 10 * cliques;
+        let density = |tile: u32| if tile % cliques < cliques / 2 { 3.0 } else { 1.0 };
+        let loads = (0..tiles).map(|tile| [256.0, density(tile), density(tile)]).collect();
+        let ties = (0..tiles).flat_map(|a| (0..10).map(move |i| (a, a % cliques + i * cliques, 25.0)));
+        TileGraph::new(loads, ties)
+    }
+
+    #[test]
+    fn communities_stay_whole_and_every_load_is_even() {
+        let tiles = scattered_cliques(40);
+        let owners = split(&tiles, 5);
+        assert!((0..400).all(|tile| owners[tile] == owners[tile % 40]));
+        let loads = tiles.loads_by_owner(owners.iter().map(|owner| owner.0), 5);
+        assert_eq!(loads, [[80.0 * 256.0, 160.0, 160.0]; 5]);
+    }
+
+    #[test]
+    fn no_partition_is_empty_or_more_than_a_tile_ahead() {
+        let tiles = scattered_cliques(3);
+        for partitions in 1..=30 {
+            let owners = split(&tiles, partitions);
+            for partition in 0..partitions {
+                let owned = owners.iter().filter(|owner| owner.0 == partition).count() as u32;
+                assert!((30 / partitions..=30u32.div_ceil(partitions)).contains(&owned));
+            }
+        }
+    }
+}

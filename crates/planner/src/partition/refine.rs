@@ -1,0 +1,176 @@
+//! Improves a placement one move at a time.
+//!
+//! One cost covers both aims: the ties that are cut, plus a weighted square of each partition's
+//! distance from the mean in each kind of load.
+
+use stratum_base::Partition;
+
+use super::{Load, ROWS, TileGraph, plus};
+
+/// With weight `w`, a gap of `1 / 2w` of the mean is worth tearing a tile from all its ties.
+const GENTLE: Load = [2.0, 1.0, 1.0];
+/// Rows must end up even to a tile, so their weight rises while the other loads can still follow.
+const FIRMER: [Load; 3] = [[4.0, 2.0, 2.0], [16.0, 2.0, 2.0], [64.0, 2.0, 2.0]];
+
+const MOST_SWEEPS: usize = 8;
+
+/// Besides the partitions that it is tied to, a member considers this many that rotate.
+const STRANGERS: usize = 16;
+
+/// The members of a graph, each in a partition.
+pub(super) struct Placement<'a> {
+    graph: &'a TileGraph,
+    owners: Vec<u32>,
+    loads: Vec<Load>,
+    mean: Load,
+    weights: Load,
+    /// Scratch: one member's ties to each partition. All zero between uses.
+    pull: Vec<f64>,
+}
+
+impl<'a> Placement<'a> {
+    pub fn new(graph: &'a TileGraph, partitions: u32, owners: Vec<u32>) -> Self {
+        let loads = graph.loads_by_owner(owners.iter().copied(), partitions);
+        let mean = graph.total().map(|total| (total / f64::from(partitions)).max(f64::MIN_POSITIVE));
+        Self { graph, owners, loads, mean, weights: GENTLE, pull: vec![0.0; partitions as usize] }
+    }
+
+    /// The better of two starts. Runs of the dataset's order suit a graph with a shape, such as a mesh;
+    /// packing the largest groups first suits one made of communities.
+    pub fn start(graph: &'a TileGraph, partitions: u32) -> Vec<u32> {
+        let mut starts = [Self::in_order(graph, partitions), Self::packed(graph, partitions)];
+        starts.iter_mut().for_each(Self::settle);
+        let [in_order, packed] = starts;
+        if in_order.cost() <= packed.cost() { in_order.owners } else { packed.owners }
+    }
+
+    fn in_order(graph: &'a TileGraph, partitions: u32) -> Self {
+        let (share, mut before) = (graph.total()[ROWS] / f64::from(partitions), 0.0);
+        let owner = |load: &Load| {
+            before += load[ROWS];
+            (((before - load[ROWS] / 2.0) / share) as u32).min(partitions - 1)
+        };
+        Self::new(graph, partitions, graph.loads.iter().map(owner).collect())
+    }
+
+    fn packed(graph: &'a TileGraph, partitions: u32) -> Self {
+        let mut placement = Self::new(graph, partitions, Vec::new());
+        placement.owners = vec![0; graph.loads.len()];
+        let size = |member: usize| (0..3).map(|kind| graph.loads[member][kind] / placement.mean[kind]).sum();
+        let mut members: Vec<(f64, usize)> = (0..graph.loads.len()).map(|m| (size(m), m)).collect();
+        members.sort_by(|a, b| b.0.total_cmp(&a.0));
+        for (_, member) in members {
+            let load = graph.loads[member];
+            let crowding = |partition: usize| placement.crowding(placement.loads[partition], load);
+            let emptiest = least_by(0..partitions as usize, crowding).unwrap_or(0);
+            placement.owners[member] = emptiest as u32;
+            placement.loads[emptiest] = plus(placement.loads[emptiest], load);
+        }
+        placement
+    }
+
+    /// Adds load that stays where it is.
+    pub fn burdened(mut self, fixed: &[Load]) -> Self {
+        self.loads.iter_mut().zip(fixed).for_each(|(load, extra)| *load = plus(*load, *extra));
+        self
+    }
+
+    pub fn refined(mut self) -> Vec<u32> {
+        self.settle();
+        self.owners
+    }
+
+    /// Refines a placement of single tiles until its rows are as even as tiles allow.
+    pub fn finished(mut self) -> Vec<Partition> {
+        for weights in FIRMER {
+            self.weights = weights;
+            self.settle();
+        }
+        self.even_rows();
+        self.owners.into_iter().map(Partition).collect()
+    }
+
+    fn settle(&mut self) {
+        for sweep in 0..MOST_SWEEPS {
+            let moves = (0..self.owners.len()).filter(|&member| self.improve(member, sweep)).count();
+            if moves * 1000 <= self.owners.len() {
+                break;
+            }
+        }
+    }
+
+    /// Moves a member to where it costs least, and says whether that was elsewhere.
+    fn improve(&mut self, member: usize, sweep: usize) -> bool {
+        let (ties, partitions) = (&self.graph.ties[member], self.loads.len());
+        let mut choices = Vec::with_capacity(ties.len() + STRANGERS);
+        for &(other, strength) in ties {
+            let partition = self.owners[other as usize] as usize;
+            choices.extend((self.pull[partition] == 0.0).then_some(partition));
+            self.pull[partition] += f64::from(strength);
+        }
+        choices.extend((0..STRANGERS.min(partitions)).map(|i| (member + sweep * STRANGERS + i) % partitions));
+        let home = self.owners[member] as usize;
+        let change = |to: usize| self.balance_change(member, to) + self.pull[home] - self.pull[to];
+        let best = least_by(choices.iter().copied().filter(|&to| to != home), change);
+        let best = best.filter(|&to| change(to) < -1e-9);
+        choices.into_iter().for_each(|partition| self.pull[partition] = 0.0);
+        best.map(|to| self.shift(member, to)).is_some()
+    }
+
+    /// Hands the cheapest tile from the fullest partition to the emptiest, while that narrows the gap.
+    fn even_rows(&mut self) {
+        let mut members = vec![Vec::new(); self.loads.len()];
+        self.owners.iter().enumerate().for_each(|(member, &owner)| members[owner as usize].push(member));
+        loop {
+            let rows = |partition: usize| self.loads[partition][ROWS];
+            let givers = (0..members.len()).filter(|&partition| members[partition].len() > 1);
+            let Some(from) = least_by(givers, |partition| -rows(partition)) else { return };
+            let empty = members.iter().position(Vec::is_empty);
+            let to = empty.or(least_by(0..members.len(), rows)).unwrap_or(0);
+            let narrows = |member: usize| self.graph.loads[member][ROWS] < rows(from) - rows(to);
+            let cost = |m: usize| self.balance_change(m, to) + self.tie_to(m, from) - self.tie_to(m, to);
+            let movable = members[from].iter().copied().filter(|&member| empty.is_some() || narrows(member));
+            let Some(member) = least_by(movable, cost) else { return };
+            members[from].retain(|&other| other != member);
+            members[to].push(member);
+            self.shift(member, to);
+        }
+    }
+
+    fn shift(&mut self, member: usize, to: usize) {
+        let (from, load) = (self.owners[member] as usize, self.graph.loads[member]);
+        self.loads[from] = plus(self.loads[from], load.map(|part| -part));
+        self.loads[to] = plus(self.loads[to], load);
+        self.owners[member] = to as u32;
+    }
+
+    fn tie_to(&self, member: usize, partition: usize) -> f64 {
+        let there = |(other, _): &&(u32, f32)| self.owners[*other as usize] as usize == partition;
+        self.graph.ties[member].iter().filter(there).map(|&(_, strength)| f64::from(strength)).sum()
+    }
+
+    /// What adding `load` to `held` adds to the cost, up to a term that is the same everywhere.
+    fn crowding(&self, held: Load, load: Load) -> f64 {
+        let term = |kind: usize| {
+            self.weights[kind] * (held[kind] / self.mean[kind]) * (load[kind] / self.mean[kind])
+        };
+        2.0 * self.mean[ROWS] * (0..3).map(term).sum::<f64>()
+    }
+
+    fn balance_change(&self, member: usize, to: usize) -> f64 {
+        let (from, load) = (self.owners[member] as usize, self.graph.loads[member]);
+        let gap = std::array::from_fn(|kind| self.loads[to][kind] - self.loads[from][kind] + load[kind]);
+        self.crowding(gap, load)
+    }
+
+    fn cost(&self) -> f64 {
+        let kept: f64 =
+            self.owners.iter().enumerate().map(|(m, &owner)| self.tie_to(m, owner as usize)).sum();
+        (self.loads.iter().map(|&load| self.crowding(load, load)).sum::<f64>() - kept) / 2.0
+    }
+}
+
+/// The first item with the least `cost`.
+fn least_by(items: impl Iterator<Item = usize>, cost: impl Fn(usize) -> f64) -> Option<usize> {
+    items.map(|item| (cost(item), item)).min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, item)| item)
+}

@@ -1,0 +1,283 @@
+//! The planner's answer: the plan, what it is expected to cost, and what it beat.
+
+use std::sync::Arc;
+
+use serde::Serialize;
+use stratum_base::ByteSize;
+use stratum_plan::{Cell, Plan, Stash};
+
+use crate::cuts::Fitted;
+use crate::placement::Together;
+use crate::resources::Resources;
+use crate::search::{BALANCE_AIM, Candidate, FINALISTS, TRAFFIC_AIM};
+
+/// A plan with its prediction, which prints as a page for people and serialises for programs.
+#[derive(Clone, Debug)]
+pub struct Planned {
+    /// What the nodes follow.
+    pub plan: Plan,
+    /// What to expect of it.
+    pub prediction: Prediction,
+}
+
+/// What `stratum plan --json` prints. Seconds and bytes are for an epoch, without evaluation unless
+/// every epoch has one.
+#[derive(Clone, Debug, Serialize)]
+pub struct Prediction {
+    /// Rows of the grid.
+    pub partitions: u32,
+    /// Columns of the grid.
+    pub stages: u32,
+    /// Nodes that have no cell, and are not started.
+    pub idle_nodes: u32,
+    /// Machines that have nodes.
+    pub machines: u32,
+    /// What the nodes on a machine have in common.
+    pub together: Together,
+    /// Each node's threads.
+    pub threads: u32,
+    /// The degree above which a vertex is split.
+    pub hub_degree: u64,
+    /// Vertices that are split.
+    pub hubs: u64,
+    /// Their mirrors, in all partitions together.
+    pub mirrors: u64,
+    /// An epoch's time.
+    pub epoch_seconds: f64,
+    /// The part of it spent waiting for links.
+    pub link_seconds: f64,
+    /// The part of it spent waiting for disks.
+    pub disk_seconds: f64,
+    /// Bytes that all nodes send.
+    pub bytes_between_nodes: u64,
+    /// Bytes that they would send if vertices were hashed over as many nodes.
+    pub naive_bytes: u64,
+    /// The most bytes that a machine's nodes send and receive, over the mean of machines with nodes.
+    pub busiest_machine_ratio: f64,
+    /// The fullest node's memory.
+    pub peak_node_bytes: u64,
+    /// The cap on it.
+    pub cap_bytes: u64,
+    /// The same memory, item by item.
+    pub memory: Vec<Item>,
+    /// The most that any node spills.
+    pub peak_spill_bytes: u64,
+    /// Each stage's layers and needs.
+    pub by_stage: Vec<StageSummary>,
+    /// The best plans on other grids, always with the best that has one stage.
+    pub runners_up: Vec<RunnerUp>,
+    /// Aims that the plan misses.
+    pub warnings: Vec<String>,
+}
+
+/// Part of a node's memory.
+#[derive(Clone, Debug, Serialize)]
+pub struct Item {
+    /// What it holds.
+    pub name: &'static str,
+    /// Its size.
+    pub bytes: u64,
+}
+
+/// One column of the grid.
+#[derive(Clone, Debug, Serialize)]
+pub struct StageSummary {
+    /// Its layers' names.
+    pub layers: Vec<String>,
+    /// What each does with its activations.
+    pub stash: Vec<Stash>,
+    /// Its fullest node's memory.
+    pub memory_bytes: u64,
+    /// The most that one of its nodes spills.
+    pub spill_bytes: u64,
+    /// Its time for a batch, if no other stage is at work.
+    pub batch_seconds: f64,
+}
+
+/// A plan that lost. Its counts are mostly estimates.
+#[derive(Clone, Debug, Serialize)]
+pub struct RunnerUp {
+    /// Rows of its grid.
+    pub partitions: u32,
+    /// Columns of its grid.
+    pub stages: u32,
+    /// An epoch's time, if it fits.
+    pub epoch_seconds: Option<f64>,
+    /// Why it lost.
+    pub reason: String,
+}
+
+impl Planned {
+    pub(crate) fn new(winner: &Candidate, others: &[Candidate], resources: &Resources) -> Self {
+        Self { plan: winner.plan(), prediction: Prediction::new(winner, others, resources) }
+    }
+}
+
+impl Prediction {
+    fn new(winner: &Candidate, others: &[Candidate], resources: &Resources) -> Self {
+        let (layout, split) = (&winner.layout, &winner.layout.split);
+        let batches = layout.job.training.batches_per_epoch as f64;
+        let time = winner.cut.time.scaled(batches);
+        let moved = winner.bytes_moved_by_machine();
+        let (total, busiest) = (moved.iter().sum::<f64>(), moved.iter().copied().fold(0.0, f64::max));
+        let (by_stage, memory) = (winner.stage_summaries(), winner.fullest_node());
+        let mut prediction = Self {
+            partitions: split.partitions,
+            stages: layout.stages,
+            idle_nodes: resources.nodes() - layout.nodes(),
+            machines: layout.placement.machines,
+            together: layout.placement.together,
+            threads: layout.threads,
+            hub_degree: split.hub_degree,
+            hubs: split.hubs,
+            mirrors: split.counts.iter().map(|counts| counts.mirrors).sum(),
+            epoch_seconds: time.seconds,
+            link_seconds: time.link_seconds,
+            disk_seconds: time.disk_seconds,
+            bytes_between_nodes: (total / 2.0 * batches) as u64,
+            naive_bytes: (layout.naive_batch_bytes() * batches) as u64,
+            busiest_machine_ratio: (busiest * f64::from(layout.placement.machines) / total).max(1.0),
+            peak_node_bytes: memory.iter().map(|item| item.bytes).sum(),
+            cap_bytes: resources.cap_bytes,
+            memory,
+            peak_spill_bytes: by_stage.iter().map(|stage| stage.spill_bytes).max().unwrap_or(0),
+            by_stage,
+            runners_up: runners_up(winner, others),
+            warnings: Vec::new(),
+        };
+        prediction.warnings = prediction.missed_aims();
+        prediction
+    }
+
+    /// The share of the naive split's bytes that the plan moves.
+    pub fn share_of_naive(&self) -> f64 {
+        self.bytes_between_nodes as f64 / self.naive_bytes.max(1) as f64
+    }
+
+    fn missed_aims(&self) -> Vec<String> {
+        let heavy = (self.share_of_naive() > TRAFFIC_AIM).then(|| {
+            format!(
+                "this plan moves {:.0}% of the naive split's bytes, which is above the aim of {:.0}%; \
+                 fewer partitions and more stages would move less",
+                100.0 * self.share_of_naive(),
+                100.0 * TRAFFIC_AIM
+            )
+        });
+        let lopsided = (self.busiest_machine_ratio > BALANCE_AIM).then(|| {
+            let ratio = self.busiest_machine_ratio;
+            format!("the busiest machine moves {ratio:.2} times the mean, above the aim of {BALANCE_AIM}")
+        });
+        heavy.into_iter().chain(lopsided).collect()
+    }
+}
+
+impl Candidate<'_> {
+    fn plan(&self) -> Plan {
+        let (layout, split) = (&self.layout, &self.layout.split);
+        let cell = |&machine: &u32| Cell { machine, threads: layout.threads as usize };
+        Plan {
+            owners: split.owners.clone(),
+            hub_degree: split.hub_degree,
+            hubs: split.hubs,
+            largest_tile_edges: layout.graph.largest_tile_edges,
+            counts: split.counts.clone(),
+            layers: self.cut.stages.iter().map(|stage| stage.layers.clone()).collect(),
+            stash: self.cut.stages.iter().flat_map(|stage| stage.stash.iter().copied()).collect(),
+            cells: layout.placement.machine_of.iter().map(cell).collect(),
+        }
+    }
+
+    /// The bytes that each machine's nodes send and receive in a batch.
+    fn bytes_moved_by_machine(&self) -> Vec<f64> {
+        let (layout, machine_of) = (&self.layout, &self.layout.placement.machine_of);
+        let mut moved = vec![0.0; machine_of.iter().max().map_or(0, |&last| last as usize + 1)];
+        for (counts, row) in layout.split.counts.iter().zip(machine_of.chunks(layout.stages as usize)) {
+            for (stage, &machine) in self.cut.stages.iter().zip(row) {
+                let work = layout.programs.get(&stage.layers, &stage.stash).work;
+                moved[machine as usize] += layout.exchanged_bytes(&work, counts).iter().sum::<f64>()
+                    + 4.0 * work.handed_words.iter().sum::<f64>() * layout.rows(counts) as f64;
+            }
+        }
+        moved
+    }
+
+    fn stage_summaries(&self) -> Vec<StageSummary> {
+        let model = &self.layout.programs.model;
+        let summary = |stage: &Arc<Fitted>| StageSummary {
+            layers: stage.layers.clone().map(|layer| model.layer_name(layer)).collect(),
+            stash: stage.stash.clone(),
+            memory_bytes: stage.budget.memory_bytes(),
+            spill_bytes: stage.budget.disk_bytes,
+            batch_seconds: stage.time.alone.seconds,
+        };
+        self.cut.stages.iter().map(summary).collect()
+    }
+
+    /// The items of the largest budget, largest first.
+    pub(crate) fn fullest_node(&self) -> Vec<Item> {
+        let budgets = self.cut.stages.iter().map(|stage| &stage.budget);
+        let fullest = budgets.max_by_key(|budget| budget.memory_bytes()).expect("a plan has a stage");
+        let mut items: Vec<_> = fullest.items.iter().map(|&(name, bytes)| Item { name, bytes }).collect();
+        items.sort_by_key(|item| std::cmp::Reverse(item.bytes));
+        items
+    }
+
+    fn layers_that(&self, way: Stash) -> usize {
+        self.cut.stages.iter().flat_map(|stage| &stage.stash).filter(|&&stash| stash == way).count()
+    }
+
+    /// Cores that are at work at once.
+    fn busy_cores(&self) -> f64 {
+        let (layout, placement) = (&self.layout, &self.layout.placement);
+        let active = layout.in_flight() as f64;
+        let each =
+            f64::from(layout.threads).min((placement.cores_alone / active).max(placement.cores_at_once));
+        each * active * f64::from(layout.split.partitions)
+    }
+
+    fn why_behind(&self, winner: &Self) -> String {
+        if !self.fits() {
+            let needed = self.cut.stages.iter().map(|stage| stage.budget.memory_bytes()).max().unwrap_or(0);
+            return format!("does not fit: a node would need {}", ByteSize(needed));
+        }
+        let mut reasons = Vec::new();
+        for (way, verb) in [(Stash::Recompute, "recomputes"), (Stash::Spill, "spills")] {
+            if self.layers_that(way) > winner.layers_that(way) {
+                reasons.push(format!("{verb} {} of the layers", self.layers_that(way)));
+            }
+        }
+        if self.busy_cores() < 0.97 * winner.busy_cores() {
+            reasons.push(format!(
+                "keeps {:.0} cores busy, not {:.0}",
+                self.busy_cores(),
+                winner.busy_cores()
+            ));
+        }
+        if self.batch_bytes() > 1.03 * winner.batch_bytes() {
+            let bytes = self.batch_bytes() * self.layout.job.training.batches_per_epoch as f64;
+            reasons.push(format!("moves {}", ByteSize(bytes as u64)));
+        }
+        if self.cut.time.link_seconds > winner.cut.time.link_seconds + 0.02 * winner.cut.time.seconds {
+            reasons.push("waits longer for links".into());
+        }
+        if reasons.is_empty() {
+            let close = self.cut.time.seconds < 1.1 * winner.cut.time.seconds;
+            reasons.push(if close { "about as good" } else { "its nodes wait longer for each other" }.into());
+        }
+        reasons.join(", ")
+    }
+}
+
+fn runners_up(winner: &Candidate, others: &[Candidate]) -> Vec<RunnerUp> {
+    let one_stage =
+        others.iter().position(|other| other.grid().stages == 1).filter(|_| winner.grid().stages > 1);
+    let told = others.iter().enumerate().filter(|&(rank, _)| rank + 1 < FINALISTS || Some(rank) == one_stage);
+    let batches = winner.layout.job.training.batches_per_epoch as f64;
+    let summary = |(_, other): (usize, &Candidate)| RunnerUp {
+        partitions: other.grid().partitions,
+        stages: other.grid().stages,
+        epoch_seconds: other.fits().then_some(other.cut.time.seconds * batches),
+        reason: other.why_behind(winner),
+    };
+    told.map(summary).collect()
+}

@@ -1,0 +1,196 @@
+//! Says why a job cannot fit, and finds the nearest changes that would.
+//!
+//! Each suggestion is planned in full before it is made, so it is accepted for certain.
+
+use std::fmt::Write;
+
+use anyhow::Result;
+use rayon::prelude::*;
+use stratum_base::{ByteSize, Refused};
+use stratum_job::{Job, PlanSpec};
+use stratum_model::Model;
+
+use crate::grids;
+use crate::page::counted;
+use crate::search::{Candidate, Search};
+use crate::stage::Programs;
+
+/// No more nodes than this are suggested.
+const MOST_NODES: u64 = 4096;
+/// Sizes are suggested from a ladder of two-digit numbers of bytes, with this many rungs a decade.
+const RUNGS_A_DECADE: u64 = 90;
+/// The ladder ends at this power of ten.
+const DECADES: u64 = 15;
+
+/// A setting that can be eased by steps.
+#[derive(Clone, Copy)]
+enum Knob {
+    Nodes,
+    Machines,
+    Memory,
+    MachineMemory,
+    Disk,
+    Width,
+    Staleness,
+    Pins,
+}
+
+/// A changed job, and the lines of the job file that changed.
+struct Change {
+    job: Job,
+    lines: String,
+}
+
+impl Knob {
+    const ALL: [Self; 8] = [
+        Self::Nodes,
+        Self::Machines,
+        Self::Memory,
+        Self::MachineMemory,
+        Self::Disk,
+        Self::Width,
+        Self::Staleness,
+        Self::Pins,
+    ];
+
+    /// How many steps it can be turned.
+    fn steps(self, search: &Search) -> u64 {
+        let (job, resources) = (search.job, search.resources);
+        let more_nodes = MOST_NODES.saturating_sub(resources.nodes().into());
+        let more_bytes = |bytes: u64| (RUNGS_A_DECADE * DECADES).saturating_sub(rung_below(bytes));
+        match self {
+            Self::Nodes => more_nodes,
+            Self::Machines if resources.host.is_none() => {
+                more_nodes / u64::from(resources.machines[0].nodes.max(1))
+            }
+            Self::Memory => more_bytes(resources.cap_bytes),
+            Self::MachineMemory => job.cluster.machine_memory.map_or(0, |size| more_bytes(size.0)),
+            Self::Disk => resources.spill_bytes.map_or(0, more_bytes),
+            Self::Width if job.model.graph.is_none() => job.model.hidden_channels as u64 - 1,
+            Self::Staleness => job.training.staleness,
+            Self::Pins => u64::from(job.plan != PlanSpec::default()),
+            Self::Machines | Self::Width => 0,
+        }
+    }
+
+    fn turned(self, search: &Search, steps: u64) -> Change {
+        let (mut job, resources) = (search.job.clone(), search.resources);
+        let (nodes, machines) = (resources.nodes(), resources.machines.len() as u32);
+        job.cluster.machines = Some(machines);
+        let raise = |key: &str, size: &mut Option<ByteSize>, bytes: u64| {
+            let raised = ByteSize(rung(rung_below(bytes) + steps));
+            *size = Some(raised);
+            format!("[cluster] {key} = \"{}\"", raised.to_string().replace(' ', ""))
+        };
+        let cluster = &mut job.cluster;
+        let lines = match self {
+            Self::Nodes => format!("[cluster] nodes = {}", cluster.nodes.insert(nodes + steps as u32)),
+            Self::Machines => {
+                let machines = cluster.machines.insert(machines + steps as u32);
+                let nodes = cluster.nodes.insert(nodes + steps as u32 * resources.machines[0].nodes);
+                format!("[cluster] machines = {machines} and nodes = {nodes}")
+            }
+            Self::Memory => raise("memory", &mut cluster.memory, resources.cap_bytes),
+            Self::MachineMemory => raise(
+                "machine_memory",
+                &mut cluster.machine_memory,
+                resources.machines[0].hardware.memory_bytes,
+            ),
+            Self::Disk => raise("disk", &mut cluster.disk, resources.spill_bytes.unwrap_or(0)),
+            Self::Width => {
+                job.model.hidden_channels -= steps as usize;
+                format!("[model] hidden_channels = {}", job.model.hidden_channels)
+            }
+            Self::Staleness => {
+                job.training.staleness -= steps;
+                format!("[training] staleness = {}", job.training.staleness)
+            }
+            Self::Pins => {
+                job.plan = PlanSpec::default();
+                "no [plan] table".into()
+            }
+        };
+        Change { job, lines }
+    }
+
+    /// The least turn that is accepted: found by estimates, then confirmed.
+    fn nearest(self, search: &Search) -> Option<String> {
+        let most = self.steps(search);
+        let seems_to_fit = |steps| self.turned(search, steps).passes(search, |it| it.seems_to_fit());
+        let mut strides = (0..).map(|power| 4u64.pow(power)).take_while(|&steps| steps < most).chain([most]);
+        let mut fitting = strides.find(|&steps| steps > 0 && seems_to_fit(steps))?;
+        let mut failing = fitting / 4;
+        while failing + 1 < fitting {
+            let middle = failing.midpoint(fitting);
+            *(if seems_to_fit(middle) { &mut fitting } else { &mut failing }) = middle;
+        }
+        let further =
+            [0, 1, 2, 4, 8, 16, 32].into_iter().map(|extra| fitting + extra).filter(|&steps| steps <= most);
+        let accepted =
+            |change: &Change| change.passes(search, |it| it.run().is_ok_and(|found| found[0].fits()));
+        further.map(|steps| self.turned(search, steps)).find(accepted).map(|change| change.lines)
+    }
+}
+
+impl Change {
+    fn passes(&self, old: &Search, test: impl Fn(&Search) -> bool) -> bool {
+        let (job, meta) = (&self.job, &old.graph.meta);
+        let narrower = (job.model != old.job.model)
+            .then(|| Model::new(&job.model, meta.features, meta.labels.outputs()));
+        let Ok(programs) =
+            narrower.map(|model| model.map(|model| Programs::new(model, &job.training))).transpose()
+        else {
+            return false;
+        };
+        let programs = programs.as_ref().unwrap_or(old.programs);
+        let search = Search { job, programs, graph: old.graph, resources: &old.resources.restated(job) };
+        grids::check_pins(&search).is_ok() && test(&search)
+    }
+}
+
+fn rung(index: u64) -> u64 {
+    (10 + index % RUNGS_A_DECADE) * 10u64.pow((index / RUNGS_A_DECADE) as u32)
+}
+
+fn rung_below(bytes: u64) -> u64 {
+    (0..RUNGS_A_DECADE * DECADES).rfind(|&index| rung(index) <= bytes).unwrap_or(0)
+}
+
+/// The refusal of a job whose `closest` plan does not fit.
+pub(crate) fn explain(search: &Search, closest: &Candidate) -> Result<Refused> {
+    let (resources, placement, grid) = (search.resources, &closest.layout.placement, closest.grid());
+    let memory = closest.fullest_node();
+    let mut text = format!(
+        "this job does not fit {} of {}.\nThe closest plan has {} x {}, and its fullest node needs {}:\n",
+        counted(resources.nodes().into(), "node"),
+        ByteSize(resources.cap_bytes),
+        counted(grid.partitions.into(), "partition"),
+        counted(grid.stages.into(), "stage"),
+        ByteSize(memory.iter().map(|item| item.bytes).sum()),
+    );
+    memory.iter().try_for_each(|item| writeln!(text, "{item}"))?;
+    if placement.memory_bytes < resources.cap_bytes {
+        let whose = if resources.host.is_some() { "host" } else { "machine" };
+        writeln!(
+            text,
+            "The {whose} has only {} of memory for each of its nodes.",
+            ByteSize(placement.memory_bytes)
+        )?;
+    }
+    let spilled = closest.cut.stages.iter().map(|stage| stage.budget.disk_bytes).max().unwrap_or(0);
+    if spilled > 0 {
+        writeln!(
+            text,
+            "It spills {} a node, and may spill {}.",
+            ByteSize(spilled),
+            ByteSize(placement.disk_bytes)
+        )?;
+    }
+    let changes: Vec<String> = Knob::ALL.par_iter().filter_map(|knob| knob.nearest(search)).collect();
+    if changes.is_empty() {
+        text += "No single change to the job file would fit. It needs machines with more memory.";
+    } else {
+        write!(text, "Any one of these would fit:\n  {}", changes.join("\n  "))?;
+    }
+    Ok(Refused(text))
+}

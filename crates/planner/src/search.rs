@@ -1,0 +1,243 @@
+//! Searches the grids, best first: bound each, fit the promising ones, and count only the winners.
+
+use std::cmp::{Ordering, Reverse, min_by};
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use anyhow::Result;
+use rayon::prelude::*;
+use stratum_job::{Job, Stash};
+
+use crate::cuts::{Cut, Cutter};
+use crate::grids::{self, Grid};
+use crate::layout::Layout;
+use crate::placement::Placement;
+use crate::resources::Resources;
+use crate::splits::{Care, Splits};
+use crate::stage::Programs;
+
+/// The share of the naive split's bytes that a good plan stays within.
+pub(crate) const TRAFFIC_AIM: f64 = 0.4;
+/// How far above the mean a good plan's busiest machine is.
+pub(crate) const BALANCE_AIM: f64 = 1.25;
+/// A plan that misses an aim has to be this much faster to win. Predictions are no surer than that.
+const MISSED_AIM: f64 = 1.08;
+/// The same for having more partitions than machines, since a node has a link for each partition.
+const MANY_LINKS: f64 = 1.02;
+
+/// How many grids are fitted properly, so that the runners-up can be told.
+pub(crate) const FINALISTS: usize = 5;
+/// Grids are fitted this many at a time. A fixed number keeps the result the same on any machine.
+const BATCH: usize = 16;
+/// A counted plan wins unless an estimate is better by this factor.
+const ESTIMATE_ERROR: f64 = 1.02;
+/// The most splits that are counted once one fits, and before one does.
+const MOST_COUNTS: [usize; 2] = [4, 12];
+
+/// A plan under consideration, which may not fit.
+#[derive(Clone)]
+pub(crate) struct Candidate<'a> {
+    pub layout: Layout<'a>,
+    pub cut: Cut,
+    /// Its seconds a batch, raised for the aims that it misses. Infinite if it does not fit.
+    score: f64,
+}
+
+impl<'a> Candidate<'a> {
+    fn new(layout: &Layout<'a>, cut: Cut) -> Self {
+        let unscored = Self { layout: layout.clone(), cut, score: f64::INFINITY };
+        if unscored.cut.excess() > 0.0 {
+            return unscored;
+        }
+        let heavy = unscored.batch_bytes() > TRAFFIC_AIM * layout.naive_batch_bytes();
+        let lopsided = layout.placement.crowding > BALANCE_AIM - 0.1;
+        let many_links = layout.split.partitions > layout.placement.machines;
+        let penalties = [(heavy, MISSED_AIM), (lopsided, MISSED_AIM), (many_links, MANY_LINKS)];
+        let penalty: f64 =
+            penalties.iter().filter(|(applies, _)| *applies).map(|(_, factor)| factor).product();
+        Self { score: unscored.cut.time.seconds * penalty, ..unscored }
+    }
+
+    pub fn fits(&self) -> bool {
+        self.score.is_finite()
+    }
+
+    pub fn grid(&self) -> Grid {
+        Grid { partitions: self.layout.split.partitions, stages: self.layout.stages }
+    }
+
+    /// The bytes that all nodes send in a batch, roughly.
+    pub fn batch_bytes(&self) -> f64 {
+        let sent = self.cut.stages.iter().map(|stage| stage.time.effort);
+        sent.map(|effort| effort.exchanged_bytes + effort.handed_bytes).sum::<f64>()
+            * f64::from(self.grid().partitions)
+    }
+
+    fn key(&self) -> (u32, u64) {
+        (self.layout.split.partitions, self.layout.split.hub_degree)
+    }
+
+    fn compare(&self, other: &Self) -> Ordering {
+        self.score.total_cmp(&other.score).then(self.cut.excess().total_cmp(&other.cut.excess()))
+    }
+}
+
+/// A job on a graph with some resources.
+#[derive(Clone, Copy)]
+pub(crate) struct Search<'a> {
+    pub job: &'a Job,
+    pub programs: &'a Programs,
+    pub graph: &'a Splits<'a>,
+    pub resources: &'a Resources,
+}
+
+/// The numbers of partitions and the thresholds that a search has counted.
+type Counted = HashSet<(u32, u64)>;
+
+impl<'a> Search<'a> {
+    /// The best of each grid that was fitted. If any plan fits, the first is the winner, counted exactly.
+    /// Otherwise the first is the one that comes closest, and does not fit.
+    pub fn run(&self) -> Result<Vec<Candidate<'a>>> {
+        let (mut counted, mut fitted) = (Counted::new(), Vec::<Candidate>::new());
+        let mut waiting = self.bounded_grids()?;
+        let (mut winner, mut closest) = (None::<Candidate>, None::<Candidate>);
+        loop {
+            self.fit_promising(&mut waiting, &mut fitted, &counted)?;
+            let leader = fitted[0].clone();
+            let beaten = |winner: &Candidate| leader.score * ESTIMATE_ERROR < winner.score;
+            let patience = MOST_COUNTS[usize::from(winner.is_none())];
+            if !leader.fits() || counted.len() >= patience || !winner.as_ref().is_none_or(beaten) {
+                let first = winner.or((!leader.fits()).then_some(leader)).or(closest);
+                fitted.retain(|other| first.as_ref().is_none_or(|first| other.grid() != first.grid()));
+                return Ok(first.into_iter().chain(fitted).collect());
+            }
+            let (partitions, hub_degree) = leader.key();
+            counted.insert(leader.key());
+            self.graph.split(partitions, hub_degree, Care::Counted)?;
+            let alike: Vec<_> =
+                fitted.par_iter_mut().filter(|it| it.grid().partitions == partitions).collect();
+            let exact = alike.into_par_iter().map(|candidate| {
+                *candidate = self.best_of(candidate.grid(), &self.hub_degrees(partitions), &counted)?;
+                self.best_of(candidate.grid(), &[hub_degree], &counted)
+            });
+            for exact in exact.collect::<Result<Vec<_>>>()? {
+                let best = if exact.fits() { &mut winner } else { &mut closest };
+                if best.as_ref().is_none_or(|best| exact.compare(best).is_lt()) {
+                    *best = Some(exact);
+                }
+            }
+        }
+    }
+
+    /// Whether some plan fits by estimate, which is far quicker to tell.
+    pub fn seems_to_fit(&self) -> bool {
+        let mut grids = grids::worth_trying(self);
+        grids.sort_by_key(|grid| Reverse(grid.partitions * grid.stages));
+        grids.iter().par_bridge().any(|&grid| {
+            let layouts = self.layouts(grid, &self.hub_degrees(grid.partitions), &Counted::new());
+            layouts.is_ok_and(|layouts| leanest(&layouts).fits())
+        })
+    }
+
+    /// Every grid with a bound on its score, the most promising last.
+    fn bounded_grids(&self) -> Result<Vec<(f64, Grid)>> {
+        let bounded = |grid: Grid| {
+            let layouts = self.layouts(grid, &self.hub_degrees(grid.partitions), &Counted::new())?;
+            let bounds = layouts.iter().map(|layout| Cutter::new(layout).bound().seconds);
+            Ok((bounds.fold(f64::INFINITY, f64::min), grid))
+        };
+        let mut grids: Vec<_> =
+            grids::worth_trying(self).into_par_iter().map(bounded).collect::<Result<_>>()?;
+        grids.sort_by(|a, b| b.0.total_cmp(&a.0));
+        Ok(grids)
+    }
+
+    /// Fits grids until no other can be a finalist or the best with one stage, and sorts them.
+    fn fit_promising(
+        &self,
+        waiting: &mut Vec<(f64, Grid)>,
+        fitted: &mut Vec<Candidate<'a>>,
+        counted: &Counted,
+    ) -> Result<()> {
+        loop {
+            fitted.sort_by(Candidate::compare);
+            let score = |candidate: Option<&Candidate>| candidate.map_or(f64::INFINITY, |it| it.score);
+            let last_finalist = score(fitted.get(FINALISTS - 1));
+            let one_stage = score(fitted.iter().find(|it| it.grid().stages == 1));
+            let promising = |&(bound, grid): &(f64, Grid)| {
+                bound < last_finalist || (grid.stages == 1 && bound < one_stage)
+            };
+            let next: Vec<_> = waiting.iter().rev().copied().filter(promising).take(BATCH).collect();
+            if next.is_empty() {
+                return Ok(());
+            }
+            waiting.retain(|entry| !next.contains(entry));
+            let best =
+                |&(_, grid): &(f64, Grid)| self.best_of(grid, &self.hub_degrees(grid.partitions), counted);
+            fitted.extend(next.par_iter().map(best).collect::<Result<Vec<_>>>()?);
+        }
+    }
+
+    fn best_of(&self, grid: Grid, hub_degrees: &[u64], counted: &Counted) -> Result<Candidate<'a>> {
+        let layouts = self.layouts(grid, hub_degrees, counted)?;
+        let mut best = leanest(&layouts);
+        if !best.fits() {
+            return Ok(best);
+        }
+        // The best lengths of the stages differ little from layout to layout.
+        let lengths = best.cut.lengths();
+        let mut bounded: Vec<_> = layouts.iter().map(|it| (Cutter::new(it).bound().seconds, it)).collect();
+        bounded.sort_by(|a, b| a.0.total_cmp(&b.0));
+        for (bound, layout) in bounded {
+            if bound < best.score {
+                let tried = Candidate::new(layout, Cutter::new(layout).cut(&lengths));
+                best = min_by(best, tried, Candidate::compare);
+            }
+        }
+        let improved = Candidate::new(&best.layout, Cutter::new(&best.layout).improve(best.cut.clone()));
+        Ok(min_by(best, improved, Candidate::compare))
+    }
+
+    fn hub_degrees(&self, partitions: u32) -> Vec<u64> {
+        let all = self.graph.hub_degrees();
+        match self.job.plan.hub_degree {
+            Some(pinned) => vec![pinned],
+            None if partitions == 1 => all[all.len() - 1..].to_vec(),
+            None => all,
+        }
+    }
+
+    fn layouts(&self, grid: Grid, hub_degrees: &[u64], counted: &Counted) -> Result<Vec<Layout<'a>>> {
+        let (Self { job, programs, graph, resources }, Grid { partitions, stages }) = (*self, grid);
+        let placements: Vec<_> =
+            Placement::all(resources, partitions, stages).into_iter().map(Arc::new).collect();
+        let placed = counted.iter().any(|&(known, _)| known == partitions);
+        let mut layouts = Vec::new();
+        for &hub_degree in hub_degrees {
+            let estimate = if placed { Care::Placed } else { Care::Rough };
+            let care = if counted.contains(&(partitions, hub_degree)) { Care::Counted } else { estimate };
+            let split = graph.split(partitions, hub_degree, care)?;
+            for placement in &placements {
+                for threads in grids::threads_worth_trying(job, placement, split.mean.tiles) {
+                    let (split, placement) = (split.clone(), placement.clone());
+                    layouts.push(Layout { job, programs, graph, split, stages, placement, threads });
+                }
+            }
+        }
+        Ok(layouts)
+    }
+}
+
+/// Fits the layout that has the most memory to spare: if it does not fit, no other will.
+fn leanest<'a>(layouts: &[Layout<'a>]) -> Candidate<'a> {
+    let shortfall = |layout: &&Layout| {
+        let length = layout.programs.model.layers() / layout.stages as usize;
+        let needed = layout.budget(0, &(0..length), &vec![Stash::Keep; length]).memory_bytes();
+        (i128::from(needed) - i128::from(layout.placement.memory_bytes), Reverse(layout.placement.disk_bytes))
+    };
+    let fewest_threads = layouts.iter().filter(|layout| layout.threads == layouts[0].threads);
+    let layout = fewest_threads.min_by_key(shortfall).expect("a grid has a layout");
+    let mut cutter = Cutter::new(layout);
+    let even = cutter.even();
+    Candidate::new(layout, cutter.improve(even))
+}

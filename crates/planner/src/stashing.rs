@@ -1,0 +1,73 @@
+//! The ways in which a stage's layers might stash their activations.
+
+use stratum_plan::Stash;
+
+/// A sequence of ways, each taking less memory than the one before.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Family {
+    /// More and more layers are recomputed, in gaps that shrink along the stage: when a late gap is
+    /// recomputed, all the earlier kept layers are still held.
+    Tapering,
+    /// The same with even gaps. Best with many batches in flight, of which only one is being recomputed.
+    Even,
+    /// More and more layers spill, starting with the first, whose turn to be read back comes last.
+    Spilling,
+    /// More and more layers spill, and the rest are recomputed. Best if the disk is small or slow.
+    Mixed,
+}
+
+impl Family {
+    pub const ALL: [Self; 4] = [Self::Tapering, Self::Even, Self::Spilling, Self::Mixed];
+
+    pub fn spills(self) -> bool {
+        matches!(self, Self::Spilling | Self::Mixed)
+    }
+
+    /// The family's ways for a stage of `layers`.
+    pub fn ways(self, layers: usize, in_flight: usize) -> Vec<Vec<Stash>> {
+        let spilling =
+            |spilled| (0..layers).map(move |at| if at < spilled { Stash::Spill } else { Stash::Keep });
+        // With fewer kept layers than this, the gap takes more than they save.
+        let fewest_kept = (layers / in_flight).isqrt().max(1);
+        match self {
+            Self::Tapering => (1..layers).rev().map_while(|room| tapering(layers, room)).collect(),
+            Self::Even => (fewest_kept..layers).rev().map(|count| even(layers, count, Stash::Keep)).collect(),
+            Self::Spilling => (1..=layers).map(|spilled| spilling(spilled).collect()).collect(),
+            Self::Mixed => (1..layers).map(|count| even(layers, count, Stash::Spill)).collect(),
+        }
+    }
+}
+
+fn even(layers: usize, count: usize, held: Stash) -> Vec<Stash> {
+    let mut way = vec![Stash::Recompute; layers];
+    (0..count).for_each(|index| way[index * layers / count] = held);
+    way
+}
+
+/// Holds no more than `room` layers at any time, recomputing as few as can be.
+fn tapering(layers: usize, room: usize) -> Option<Vec<Stash>> {
+    let mut way = Vec::with_capacity(layers);
+    for left in (1..=room).rev() {
+        let recomputed = (layers - way.len()).saturating_sub(left).min(left - 1);
+        way.push(Stash::Keep);
+        way.extend(std::iter::repeat_n(Stash::Recompute, recomputed));
+    }
+    (way.len() == layers).then_some(way)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn spelt(family: Family, layers: usize) -> Vec<String> {
+        let spell = |way: Vec<Stash>| way.iter().map(|stash| format!("{stash:?}").remove(0)).collect();
+        family.ways(layers, 1).into_iter().map(spell).collect()
+    }
+
+    #[test]
+    fn each_family_gives_up_memory_step_by_step() {
+        assert_eq!(spelt(Family::Tapering, 6), ["KRKKKK", "KRRKKK", "KRRKRK"]);
+        assert_eq!(spelt(Family::Mixed, 4), ["SRRR", "SRSR", "SSSR"]);
+        assert_eq!(spelt(Family::Spilling, 3), ["SKK", "SSK", "SSS"]);
+    }
+}

@@ -1,0 +1,164 @@
+//! One pass over the edges, which gathers all that the search needs to know of a graph.
+//!
+//! It keeps four bytes a vertex and a few hundred a tile.
+
+use anyhow::Result;
+use rayon::prelude::*;
+use stratum_base::{Partition, TileId};
+use stratum_graph::{Dataset, Direction, TileEdges, Vertex};
+
+use crate::partition::{EDGES, Load, ROWS, TRAFFIC, TileGraph};
+use crate::sample::{Sample, Sampled};
+use crate::tally::{End, Tally};
+
+/// A tile remembers only its strongest ties.
+const TIES_KEPT: usize = 32;
+
+/// While the threshold is unknown, a vertex this many times the mean degree is taken for a hub.
+const LIKELY_HUB_FACTOR: f64 = 32.0;
+
+/// A tile's traffic is judged by cutting the dataset's order into this many runs.
+const LIKELY_PARTITIONS: u64 = 32;
+
+/// A dataset with what one pass learnt of it.
+pub(crate) struct Survey<'a> {
+    pub dataset: &'a Dataset,
+    degrees: Vec<u32>,
+    pub tiles: TileGraph,
+    pub sample: Sample,
+}
+
+/// One tile's neighbour lists, in both directions.
+#[derive(Default)]
+struct Lists {
+    stored: [TileEdges; 2],
+    symmetric: bool,
+}
+
+impl Lists {
+    fn read(&mut self, dataset: &Dataset, tile: TileId) -> Result<()> {
+        self.symmetric = dataset.meta().symmetric;
+        let directions = [Direction::In, Direction::Out].into_iter().take(self.distinct());
+        directions.zip(&mut self.stored).try_for_each(|(way, into)| dataset.read_edges(tile, way, into))
+    }
+
+    /// The sources and the destinations of the edges of the tile's `row`-th vertex.
+    fn of(&self, row: usize) -> [&[u32]; 2] {
+        [0, self.distinct() - 1].map(|way| &self.stored[way].neighbours[self.stored[way].span(row)])
+    }
+
+    fn distinct(&self) -> usize {
+        if self.symmetric { 1 } else { 2 }
+    }
+}
+
+#[derive(Default)]
+struct Findings {
+    load: Load,
+    ties: Vec<(u32, f32)>,
+    sampled: Vec<Sampled>,
+    list_lengths: Vec<u16>,
+}
+
+impl<'a> Survey<'a> {
+    pub fn of(dataset: &'a Dataset) -> Result<Self> {
+        let meta = dataset.meta();
+        let mut survey = Self {
+            dataset,
+            degrees: read_degrees(dataset)?,
+            tiles: TileGraph::default(),
+            sample: Sample::new(meta.vertices, meta.edges),
+        };
+        let scratch = || (Lists::default(), vec![0.0; meta.tiles() as usize]);
+        let findings: Vec<Findings> = (0..meta.tiles())
+            .into_par_iter()
+            .map_init(scratch, |(lists, strengths), tile| survey.examine(TileId(tile), lists, strengths))
+            .collect::<Result<_>>()?;
+        let ties =
+            (0..).zip(&findings).flat_map(|(a, found)| found.ties.iter().map(move |&(b, s)| (a, b, s)));
+        survey.tiles = TileGraph::new(findings.iter().map(|found| found.load).collect(), ties);
+        for &length in findings.iter().flat_map(|found| &found.list_lengths) {
+            survey.sample.lists_by_length[usize::from(length)] += 1.0;
+        }
+        survey.sample.vertices = findings.into_iter().flat_map(|found| found.sampled).collect();
+        Ok(survey)
+    }
+
+    /// Streams the edges once more, to count exactly what `owners` gives each partition.
+    pub fn count(&self, owners: &[Partition], partitions: u32, hub_degree: u64) -> Result<Tally> {
+        let meta = self.dataset.meta();
+        let owner = |id: u32| owners[meta.tile_of(id).index()].index();
+        let empty = || Tally::new(partitions, hub_degree);
+        let count_tile = |(mut tally, mut lists): (Tally, Lists), tile: TileId| {
+            lists.read(self.dataset, tile)?;
+            tally.counts[owners[tile.index()].index()].tiles += 1;
+            for (row, id) in meta.tile_range(tile).enumerate() {
+                let neighbours = lists.of(row).map(|list| list.iter().map(|&other| self.end(other)));
+                tally.add(self.end(id), 1, neighbours, owner);
+            }
+            anyhow::Ok((tally, lists))
+        };
+        let tiles = (0..meta.tiles()).into_par_iter().map(TileId);
+        let parts = tiles.try_fold(|| (empty(), Lists::default()), count_tile);
+        parts.map(|part| Ok(part?.0)).try_reduce(empty, |a, b| Ok(a.merged(b)))
+    }
+
+    fn end(&self, id: u32) -> End {
+        End { degree: self.degrees[id as usize], id }
+    }
+
+    /// `strengths` has a zero for each tile, and is left so.
+    fn examine(&self, tile: TileId, lists: &mut Lists, strengths: &mut [f32]) -> Result<Findings> {
+        let meta = self.dataset.meta();
+        let hub_degree = (LIKELY_HUB_FACTOR * self.sample.mean_degree()) as u64;
+        let run_of = |tile: u32| 1u64 << (u64::from(tile) * LIKELY_PARTITIONS / u64::from(meta.tiles()));
+        let (mut found, mut near, mut tied) = (Findings::default(), Vec::new(), Vec::new());
+        lists.read(self.dataset, tile)?;
+        for (row, id) in meta.tile_range(tile).enumerate() {
+            let (vertex, neighbours) = (self.end(id), lists.of(row));
+            near.clear();
+            for &other in neighbours.iter().take(lists.distinct()).copied().flatten() {
+                match vertex.hub_end(self.end(other), hub_degree) {
+                    None => near.push(meta.tile_of(other).0),
+                    Some(hub) if hub.id == other => found.load[EDGES] += 2.0,
+                    Some(_) => {}
+                }
+            }
+            found.load[EDGES] += near.len() as f64;
+            near.dedup();
+            for &other in &near {
+                tied.extend((strengths[other as usize] == 0.0).then_some(other));
+                strengths[other as usize] += 1.0 / near.len() as f32;
+            }
+            let runs = near.iter().fold(0, |runs, &other| runs | run_of(other)) & !run_of(tile.0);
+            found.load[TRAFFIC] += f64::from(runs.count_ones());
+            found.load[ROWS] += 1.0;
+            found.list_lengths.extend(neighbours.map(|list| distinct_others(list, id)));
+            found.sampled.extend(self.sample.draw(vertex, neighbours, |other| self.end(other)));
+        }
+        found.ties =
+            tied.iter().map(|&other| (other, std::mem::take(&mut strengths[other as usize]))).collect();
+        found.ties.sort_by(|a, b| b.1.total_cmp(&a.1));
+        found.ties.truncate(TIES_KEPT);
+        found.ties.shrink_to_fit();
+        Ok(found)
+    }
+}
+
+fn distinct_others(sorted: &[u32], own: u32) -> u16 {
+    sorted.chunk_by(u32::eq).filter(|same| same[0] != own).take(u16::MAX.into()).count() as u16
+}
+
+fn read_degrees(dataset: &Dataset) -> Result<Vec<u32>> {
+    const BLOCK: usize = 1 << 12;
+    let mut degrees = vec![0; dataset.meta().vertices as usize];
+    degrees.par_chunks_mut(BLOCK).enumerate().try_for_each(|(block, degrees)| -> Result<()> {
+        let (first, mut vertices) = ((block * BLOCK) as u32, vec![Vertex::default(); degrees.len()]);
+        dataset.read_vertices(first..first + degrees.len() as u32, &mut vertices)?;
+        for (degree, vertex) in degrees.iter_mut().zip(vertices) {
+            *degree = vertex.degree().try_into()?;
+        }
+        Ok(())
+    })?;
+    Ok(degrees)
+}

@@ -1,0 +1,168 @@
+//! Counts what each partition holds and sends, by the rule that the nodes follow.
+//!
+//! An edge with a hub end is summed where its other end is owned, and that partition mirrors the hub.
+//! Any other edge is summed where its row comes from. All of this can be told from one vertex's own
+//! neighbours, so the same code counts a whole graph exactly and a sample roughly.
+
+use stratum_plan::{Counts, Flow};
+
+/// A partial sum of more terms than this is sent wide.
+const NARROW_TERMS: u64 = 63;
+
+/// One end of an edge. Of two hubs, the greater is the hub end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct End {
+    pub degree: u32,
+    pub id: u32,
+}
+
+impl End {
+    /// The end that is mirrored for the edge between `self` and `other`, if either is.
+    pub fn hub_end(self, other: End, hub_degree: u64) -> Option<End> {
+        let greater = self.max(other);
+        (u64::from(greater.degree) > hub_degree && self != other).then_some(greater)
+    }
+}
+
+/// Every partition's counts so far.
+pub(crate) struct Tally {
+    pub counts: Vec<Counts>,
+    pub hubs: u64,
+    hub_degree: u64,
+    /// Scratch: for each partition, the current vertex's terms summed there.
+    terms: Vec<u64>,
+    touched: Vec<usize>,
+    /// Scratch: for each partition, the last hub found to be mirrored there.
+    last_mirrored: Vec<Option<End>>,
+}
+
+impl Tally {
+    pub fn new(partitions: u32, hub_degree: u64) -> Self {
+        let partitions = partitions as usize;
+        Self {
+            counts: vec![Counts::default(); partitions],
+            hubs: 0,
+            hub_degree,
+            terms: vec![0; partitions],
+            touched: Vec::new(),
+            last_mirrored: vec![None; partitions],
+        }
+    }
+
+    /// Adds a vertex `times` over, given the sources and the destinations of its edges.
+    pub fn add(
+        &mut self,
+        vertex: End,
+        times: u64,
+        neighbours: [impl Iterator<Item = End>; 2],
+        owner: impl Fn(u32) -> usize,
+    ) {
+        let home = owner(vertex.id);
+        self.hubs += times * u64::from(u64::from(vertex.degree) > self.hub_degree);
+        for (backward, list) in [false, true].into_iter().zip(neighbours) {
+            for other in list {
+                let hub = vertex.hub_end(other, self.hub_degree);
+                let site = if hub == Some(other) { home } else { owner(other.id) };
+                if self.terms[site] == 0 {
+                    self.touched.push(site);
+                }
+                self.terms[site] += 1;
+                if hub == Some(vertex) && site != home && self.last_mirrored[site].replace(vertex) != hub {
+                    self.counts[site].mirrors += times;
+                    self.counts[home].mirrored += times;
+                }
+            }
+            self.close_sums(home, backward, times);
+        }
+    }
+
+    fn close_sums(&mut self, home: usize, backward: bool, times: u64) {
+        for site in self.touched.drain(..) {
+            let terms = std::mem::take(&mut self.terms[site]);
+            let wide = times * u64::from(terms > NARROW_TERMS);
+            let sender = flow(&mut self.counts[site], backward);
+            if site == home {
+                sender.local_edges += times * terms;
+                continue;
+            }
+            sender.remote_edges += times * terms;
+            sender.rows_out += times;
+            sender.wide_rows_out += wide;
+            let receiver = flow(&mut self.counts[home], backward);
+            receiver.rows_in += times;
+            receiver.wide_rows_in += wide;
+        }
+    }
+
+    pub fn merged(mut self, other: Self) -> Self {
+        self.hubs += other.hubs;
+        for (mine, theirs) in self.counts.iter_mut().zip(other.counts) {
+            *mine = combine(*mine, theirs, u64::saturating_add);
+        }
+        self
+    }
+}
+
+fn flow(counts: &mut Counts, backward: bool) -> &mut Flow {
+    if backward { &mut counts.backward } else { &mut counts.forward }
+}
+
+/// Applies `each` to every pair of like numbers.
+pub(crate) fn combine(a: Counts, b: Counts, each: impl Fn(u64, u64) -> u64) -> Counts {
+    let flow = |a: Flow, b: Flow| Flow {
+        local_edges: each(a.local_edges, b.local_edges),
+        remote_edges: each(a.remote_edges, b.remote_edges),
+        rows_out: each(a.rows_out, b.rows_out),
+        wide_rows_out: each(a.wide_rows_out, b.wide_rows_out),
+        rows_in: each(a.rows_in, b.rows_in),
+        wide_rows_in: each(a.wide_rows_in, b.wide_rows_in),
+    };
+    Counts {
+        tiles: each(a.tiles, b.tiles),
+        mirrors: each(a.mirrors, b.mirrors),
+        mirrored: each(a.mirrored, b.mirrored),
+        forward: flow(a.forward, b.forward),
+        backward: flow(a.backward, b.backward),
+    }
+}
+
+/// The mean of the partitions' counts, divided by `divisor`.
+pub(crate) fn mean(counts: &[Counts], divisor: u64) -> Counts {
+    let sum = counts.iter().fold(Counts::default(), |sum, &one| combine(sum, one, u64::saturating_add));
+    combine(sum, sum, |total, _| total.div_ceil(counts.len() as u64 * divisor))
+}
+
+/// The greatest of each count, which no partition exceeds in any way.
+pub(crate) fn worst(counts: &[Counts]) -> Counts {
+    counts.iter().fold(Counts::default(), |most, &one| combine(most, one, u64::max))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Vertex 0 on partition 0 is joined both ways to 1 and 2 on partition 1, and to 3 on partition 2.
+    fn star(hub_degree: u64) -> Vec<Counts> {
+        let end = |id: u32| End { id, degree: if id == 0 { 6 } else { 2 } };
+        let mut tally = Tally::new(3, hub_degree);
+        for id in 0..4 {
+            let list = if id == 0 { 1..4 } else { 0..1 };
+            tally.add(end(id), 1, [list.clone().map(end), list.map(end)], |id| id.div_ceil(2) as usize);
+        }
+        tally.counts
+    }
+
+    #[test]
+    fn a_whole_hub_sends_a_row_to_every_neighbour() {
+        let counts = star(6);
+        assert_eq!((counts[0].forward.rows_out, counts[0].forward.rows_in, counts[0].mirrored), (3, 2, 0));
+    }
+
+    #[test]
+    fn a_split_hub_sends_a_row_to_every_partition() {
+        let counts = star(5);
+        assert_eq!((counts[0].forward.rows_out, counts[0].forward.rows_in, counts[0].mirrored), (0, 2, 2));
+        let Counts { mirrors, backward, .. } = counts[1];
+        assert_eq!((mirrors, backward.local_edges, backward.remote_edges, backward.rows_out), (1, 2, 2, 1));
+    }
+}

@@ -1,5 +1,9 @@
 //! The `[cluster]` and `[plan]` tables. Nothing here changes a bit of the result.
 
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::str::FromStr;
+
 use serde::{Deserialize, Serialize};
 use stratum_base::{ByteRate, ByteSize};
 
@@ -25,6 +29,83 @@ pub struct ClusterSpec {
     pub disk_rate: Option<ByteRate>,
     /// How fast each machine's network link carries data, each way.
     pub link_rate: Option<ByteRate>,
+    /// Who starts the agents.
+    pub launcher: Launcher,
+    /// How many machines hold each saved epoch. Left out: two.
+    pub copies: Option<u32>,
+    /// Further machines that the launcher starts, which wait to take a lost one's place.
+    pub spares: u32,
+    /// How long a lost machine is waited for before a spare takes its place. Left out: 20.
+    pub replace_after_seconds: Option<u64>,
+    /// The `HOST:PORT` at which `stratum train` waits for agents. Left out: any port.
+    pub listen: Option<String>,
+    /// The ports that `stratum train` and the agents that it launches may listen on. Left out: any.
+    pub ports: Option<Ports>,
+    /// Whether nodes encrypt what they send to other machines. All other traffic always is.
+    pub tls: bool,
+    /// The site's own etcd, to use in place of the bundled one.
+    pub etcd: Option<EtcdSpec>,
+}
+
+impl ClusterSpec {
+    /// How many machines hold each saved epoch.
+    pub fn copies(&self) -> u32 {
+        self.copies.unwrap_or(2)
+    }
+}
+
+/// Who starts the agents.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Launcher {
+    /// `stratum train` does, emulating the machines on its own host.
+    #[default]
+    Local,
+    /// The user or a scheduler does, with `stratum agent` on each machine.
+    Manual,
+}
+
+/// The `[cluster.etcd]` table. Its paths must be good on every machine.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EtcdSpec {
+    /// Such as `https://etcd-1:2379`.
+    pub endpoints: Vec<String>,
+    /// The authority that signed etcd's certificates, as a PEM file.
+    pub ca: Option<PathBuf>,
+    /// The client's certificate.
+    pub cert: Option<PathBuf>,
+    /// The client's private key.
+    pub key: Option<PathBuf>,
+}
+
+/// A range of ports, written like `9000-9999`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Ports(pub RangeInclusive<u16>);
+
+impl FromStr for Ports {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let ends = text.split_once('-').and_then(|(first, last)| first.parse().ok().zip(last.parse().ok()));
+        let ends = ends.filter(|&(first, last)| 0 < first && first <= last);
+        ends.map(|(first, last)| Self(first..=last)).ok_or(format!("\"{text}\" is no range of ports like \"9000-9999\""))
+    }
+}
+
+impl TryFrom<String> for Ports {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl From<Ports> for String {
+    fn from(ports: Ports) -> Self {
+        format!("{}-{}", ports.0.start(), ports.0.end())
+    }
 }
 
 /// The `[plan]` table.

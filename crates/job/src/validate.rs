@@ -121,6 +121,7 @@ impl Job {
     fn check_grid(&self) -> Checked {
         at_least_one("cluster.nodes", self.cluster.nodes)?;
         at_least_one("cluster.machines", self.cluster.machines)?;
+        at_least_one("cluster.copies", self.cluster.copies)?;
         at_least_one("plan.partitions", self.plan.partitions)?;
         at_least_one("plan.stages", self.plan.stages)?;
         let (partitions, stages) = (self.plan.partitions.unwrap_or(1), self.plan.stages.unwrap_or(1));

@@ -90,7 +90,8 @@ impl FromStr for Ports {
     fn from_str(text: &str) -> Result<Self, String> {
         let ends = text.split_once('-').and_then(|(first, last)| first.parse().ok().zip(last.parse().ok()));
         let ends = ends.filter(|&(first, last)| 0 < first && first <= last);
-        ends.map(|(first, last)| Self(first..=last)).ok_or(format!("\"{text}\" is no range of ports like \"9000-9999\""))
+        ends.map(|(first, last)| Self(first..=last))
+            .ok_or(format!("\"{text}\" is no range of ports like \"9000-9999\""))
     }
 }
 

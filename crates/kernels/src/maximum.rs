@@ -1,7 +1,7 @@
 //! Maxima over neighbours, with who gave them, as integers that combine in any order.
 //!
-//! A key holds a value above its vertex's id, so the greatest key is the greatest value and, among equal
-//! values, the lowest id. Zero is below every key, and stands for no neighbour.
+//! A key holds a value above its vertex's name, so the greatest key is the greatest value and, among equal
+//! values, the lowest name. Zero is below every key, and stands for no neighbour.
 
 use crate::isa::vectorized;
 
@@ -17,15 +17,9 @@ fn ordered(x: f32) -> u32 {
     }
 }
 
-/// How a vertex is named as a winner. Zero names nobody.
-#[inline(always)]
-fn name_of(vertex: u32) -> u32 {
-    vertex.wrapping_add(1)
-}
-
-/// Raises `keys` by the candidates `weight * row` of `vertex`.
-pub fn raise(keys: &mut [u64], row: &[f32], weight: f32, vertex: u32) {
-    let low = u64::from(!name_of(vertex));
+/// Raises `keys` by the candidates `weight * row` of the vertex with this `name`, which is not zero.
+pub fn raise(keys: &mut [u64], row: &[f32], weight: f32, name: u32) {
+    let low = u64::from(!name);
     vectorized! {
         for (key, x) in keys.iter_mut().zip(row) {
             *key = (*key).max(u64::from(ordered(x * weight)) << 32 | low);
@@ -46,11 +40,11 @@ pub fn finish(row: &mut [f32], keys: &[u64]) {
     }
 }
 
-/// `weight * row` in the columns that `vertex` won, and zero in the others.
-pub fn won_by(out: &mut [f32], row: &[f32], winners: &[f32], weight: f32, vertex: u32) {
+/// `weight * row` in the columns that `name` won, and zero in the others.
+pub fn won_by(out: &mut [f32], row: &[f32], winners: &[f32], weight: f32, name: u32) {
     vectorized! {
         for ((out, x), winner) in out.iter_mut().zip(row).zip(winners) {
-            *out = if winner.to_bits() == name_of(vertex) { x * weight } else { 0.0 };
+            *out = if winner.to_bits() == name { x * weight } else { 0.0 };
         }
     }
 }
@@ -60,14 +54,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_greatest_value_wins_and_the_lowest_id_breaks_ties_in_any_order() {
-        let rows = [(7, [-3.0, 2.0, 1.0]), (0, [-1e-40, 2.0, -1.0]), (9, [f32::MIN, 2.0, f32::NAN])];
+    fn the_greatest_value_wins_and_the_lowest_name_breaks_ties_in_any_order() {
+        let rows = [(7, [-3.0, 2.0, 1.0]), (1, [-1e-40, 2.0, -1.0]), (9, [f32::MIN, 2.0, f32::NAN])];
         for order in [[0, 1, 2], [2, 1, 0], [1, 2, 0]] {
             let (mut keys, mut result, mut won) = ([0; 3], [0.0; 6], [0.0; 3]);
             order.iter().for_each(|&i| raise(&mut keys, &rows[i].1, 1.0, rows[i].0));
             finish(&mut result, &keys);
             assert!(result[..2] == [-1e-40, 2.0] && result[2].is_nan());
-            won_by(&mut won, &[1.0, 2.0, 3.0], &result[3..], 2.0, 0);
+            won_by(&mut won, &[1.0, 2.0, 3.0], &result[3..], 2.0, 1);
             assert_eq!(won, [2.0, 4.0, 0.0]);
         }
     }

@@ -116,7 +116,7 @@ impl Model {
         let width = node.width;
         match (&node.op, &widths[..]) {
             (Op::Features, []) => width == features,
-            (Op::Degree(_), []) | (Op::Peak, [_]) => width == 1,
+            (Op::Degree(_) | Op::Name, []) | (Op::Peak, [_]) => width == 1,
             (Op::Constant(_), []) => true,
             (&Op::MatMul { weight, transposed }, &[x]) => {
                 self.parameters[weight.0].as_matrix() == if transposed { [width, x] } else { [x, width] }
@@ -129,7 +129,7 @@ impl Model {
             (Op::Dropout { chance, .. }, &[x]) => x == width && (0.0..1.0).contains(chance),
             (Op::Map(_) | Op::Detach | Op::Aggregate(_), &[x]) => x == width,
             (Op::Concat, [_, ..]) => widths.iter().sum::<usize>() == width,
-            (Op::Maximum(_), &[x]) => width == 2 * x,
+            (Op::Maximum(_), &[x, _]) => width == 2 * x && self.nodes[node.inputs[1].0].op == Op::Name,
             (Op::Attend(attention), &[x, heads, target]) => {
                 let plain = !attention.derivative && !attention.edges.weighted;
                 plain && x == width && x.is_multiple_of(heads) && target == 2 * heads

@@ -1,6 +1,6 @@
 //! What one edge adds to a sum whose terms depend on both of its ends: attention, and a maximum's gradient.
 //!
-//! A term is made where the edge's source row lives. Of the destination it needs only the id, or
+//! A term is made where the edge's source row lives. Of the destination it needs only the name, or
 //! attention's few scalars, so still no neighbour's features travel.
 
 use serde::{Deserialize, Serialize};
@@ -54,10 +54,8 @@ pub struct Ends<'a> {
     pub row: &'a [f32],
     /// The source's row of the second input.
     pub beside: &'a [f32],
-    /// The destination's row of the third input, if there is one.
+    /// The destination's row of the third input.
     pub own: &'a [f32],
-    /// The destination's id in the dataset.
-    pub destination: u32,
     /// The edge's weight, or 1.
     pub weight: f32,
 }
@@ -67,7 +65,9 @@ impl Op {
     pub fn message(&self, out: &mut [f32], ends: &Ends) -> f32 {
         match self {
             Op::Attend(attention) => attention.weigh(out, ends),
-            Op::Route { .. } => maximum::won_by(out, ends.row, ends.beside, ends.weight, ends.destination),
+            Op::Route { .. } => {
+                maximum::won_by(out, ends.row, ends.beside, ends.weight, ends.own[0].to_bits())
+            }
             _ => unreachable!("{self:?} has no messages"),
         }
         let mut peak = [0.0];

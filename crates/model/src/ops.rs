@@ -91,6 +91,8 @@ pub enum Op {
     Features,
     /// One column holding a degree.
     Degree(Degree),
+    /// One column whose bits name the vertex: its original id plus one, so that zero names nobody.
+    Name,
     /// The same number everywhere.
     Constant(f32),
     /// `x W`, or `x Wᵀ` if `transposed`, which is how `torch.nn.Linear` stores it.
@@ -137,10 +139,11 @@ pub enum Op {
     Peak,
     /// The sum of the input's rows over each vertex's neighbours.
     Aggregate(Edges),
-    /// Each column's maximum over a vertex's neighbours, and then as many columns naming who gave it.
+    /// Each column's maximum over a vertex's neighbours, and then as many columns with the winner's
+    /// [`Op::Name`], which is the second input.
     Maximum(Edges),
-    /// A maximum's gradient: sums the first input's entries in the columns where the second input names
-    /// the destination as the winner.
+    /// A maximum's gradient: sums the first input's entries in the columns where the second input holds
+    /// the destination's [`Op::Name`], which is the third.
     Route {
         /// The maximum's edges, reversed.
         edges: Edges,

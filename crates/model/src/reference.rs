@@ -104,7 +104,7 @@ impl<'a> Reference<'a> {
                 let whole = Vec::from_iter(node.inputs.iter().map(|input| &values[input.0][..]));
                 match node.op {
                     Op::Aggregate(_) => self.aggregate(&mut out, whole[0], edges)?,
-                    Op::Maximum(_) => self.maximum(&mut out, whole[0], edges)?,
+                    Op::Maximum(_) => self.maximum(&mut out, whole[0], whole[1], edges)?,
                     _ => self.sum_messages(&mut out, &node.op, &whole, edges)?,
                 }
             } else {
@@ -145,10 +145,10 @@ impl<'a> Reference<'a> {
     /// The same, for terms that depend on both ends of their edge.
     fn sum_messages(&self, out: &mut [f32], op: &Op, inputs: &[&[f32]], edges: Edges) -> Result<()> {
         self.fill_from_neighbours(out, edges, |destination, terms, out| {
-            let own = inputs.get(2).map_or(&[][..], |input| self.row(input, destination));
+            let own = self.row(inputs[2], destination);
             let messages = op.counted(terms.iter().copied()).map(|(u, weight)| {
                 let (row, beside) = (self.row(inputs[0], u), self.row(inputs[1], u));
-                Ends { row, beside, own, destination, weight }
+                Ends { row, beside, own, weight }
             });
             let messages: Vec<Ends> = messages.collect();
             let grids = messages.iter().map(|ends| Grid::holding(op.message(out, ends)));
@@ -161,10 +161,12 @@ impl<'a> Reference<'a> {
         })
     }
 
-    fn maximum(&self, out: &mut [f32], x: &[f32], edges: Edges) -> Result<()> {
+    fn maximum(&self, out: &mut [f32], x: &[f32], names: &[f32], edges: Edges) -> Result<()> {
         self.fill_from_neighbours(out, edges, |_, terms, out| {
             let mut keys = vec![0; out.len() / 2];
-            terms.iter().for_each(|&(u, weight)| maximum::raise(&mut keys, self.row(x, u), weight, u));
+            for &(u, weight) in terms {
+                maximum::raise(&mut keys, self.row(x, u), weight, names[u as usize].to_bits());
+            }
             maximum::finish(out, &keys);
         })
     }

@@ -98,6 +98,9 @@ pub fn compute(
         (&Op::Degree(degree), _) => {
             out.iter_mut().zip(rows.vertices).for_each(|(out, vertex)| *out = degree.of(vertex) as f32);
         }
+        (Op::Name, _) => {
+            out.iter_mut().zip(rows.vertices).for_each(|(out, v)| *out = f32::from_bits(v.original_id + 1));
+        }
         (&Op::Constant(value), _) => out.fill(value),
         (&Op::MatMul { weight, transposed }, _) => {
             dense::product(

@@ -151,7 +151,7 @@ impl Writer {
             }
             Op::Maximum(edges) => {
                 self.settle();
-                self.contribute(x, |w| w.route(edges.back(), x, y, dy));
+                self.contribute(x, |w| w.route(edges.back(), [x, node.inputs[1]], y, dy));
             }
             Op::Attend(attention) => {
                 self.settle();
@@ -162,9 +162,9 @@ impl Writer {
     }
 
     /// Sends the gradient of each maximum in `y` back to the entry of `x` that won it.
-    fn route(&mut self, edges: Edges, x: Value, y: Value, dy: Value) -> Value {
+    fn route(&mut self, edges: Edges, [x, names]: [Value; 2], y: Value, dy: Value) -> Value {
         let width = self.width(x);
-        let inputs = [self.push(Op::Slice(0), &[dy], width), self.push(Op::Slice(width), &[y], width)];
+        let inputs = [self.push(Op::Slice(0), &[dy], width), self.push(Op::Slice(width), &[y], width), names];
         let by_greatest = self.apply(Op::Route { edges, least_weight: false }, &inputs);
         if !edges.weighted {
             return by_greatest;

@@ -32,7 +32,8 @@ def aggregate(
             count = degree(x, edge_type=edge_type, self_loops=self_loops, reverse=reverse)
             return x.apply({"aggregate": edges}) / count.clamp(min=1.0)
         case "max":
-            return x.apply({"maximum": edges}, width=2 * x.width)[:, : x.width]
+            and_winners = x.apply({"maximum": edges}, x.source("name", 1), width=2 * x.width)
+            return and_winners[:, : x.width]
     refuse(f"aggregate(reduce={reduce!r})", "use 'sum', 'mean' or 'max'")
 
 

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use crate::checksum;
 use crate::isa::{Isa, Kernel, Vector, prefetch, vectorized};
 
 /// A term's magnitude is at most 2 to this power, in units of its grid.
@@ -63,8 +64,10 @@ pub struct Sources<'a> {
 
 impl Sources<'_> {
     /// Sets `sum` to that of the rows that `terms` lists, which are at most [`NARROW_TERMS`].
-    pub fn sum(self, sum: &mut [i32], terms: Range<usize>, grid: Grid) {
+    /// Returns its checksum.
+    pub fn sum(self, sum: &mut [i32], terms: Range<usize>, grid: Grid) -> u32 {
         Isa::chosen().run(Gather { sources: self, sum, terms, scale: grid.scale() });
+        checksum::words(sum)
     }
 }
 
@@ -176,24 +179,27 @@ pub fn add_halves(sum: &mut [i64], halves: &[i32]) {
     }
 }
 
-/// Turns a complete narrow sum, held as the bits of `row`, into floats.
-pub fn finish_narrow(row: &mut [f32], grid: Grid) {
-    let unit = grid.unit();
+/// Turns a complete narrow sum, held as the bits of `row`, into floats. Returns the sum's checksum.
+pub fn finish_narrow(row: &mut [f32], grid: Grid) -> u32 {
+    let (unit, check) = (grid.unit(), checksum::words(row));
     vectorized! {
         for x in row {
             *x = x.to_bits() as i32 as f32 * unit;
         }
     }
+    check
 }
 
-/// Turns a complete wide sum into floats.
-pub fn finish_wide(row: &mut [f32], sum: &[i64], grid: Grid) {
-    let unit = grid.unit();
+/// Turns a complete wide sum into floats. Returns the checksum of its low words.
+pub fn finish_wide(row: &mut [f32], sum: &[i64], grid: Grid) -> u32 {
+    let (unit, mut check) = (grid.unit(), 0);
     vectorized! {
         for (x, &sum) in row.iter_mut().zip(sum) {
             *x = sum as f32 * unit;
         }
+        check = sum.iter().fold(0, |check: i64, &sum| check.wrapping_add(sum));
     }
+    check as u32
 }
 
 #[cfg(test)]

@@ -11,7 +11,8 @@ const PAGE_BYTES: usize = 4096;
 
 /// A zeroed, page-aligned array, on huge pages where the kernel grants them.
 pub struct Pages<T> {
-    map: MmapMut,
+    /// None for the default, empty array.
+    map: Option<MmapMut>,
     len: usize,
     element: PhantomData<T>,
 }
@@ -27,12 +28,20 @@ impl<T: Pod> Pages<T> {
         let map = MmapMut::map_anon(Self::bytes_for(len as u64) as usize)?;
         // Only speed depends on it.
         map.advise(Advice::HugePage).ok();
-        Ok(Self { map, len, element: PhantomData })
+        Ok(Self { map: Some(map), len, element: PhantomData })
     }
 
-    /// Makes a new array resident now, so that a lack of memory shows at once.
-    pub fn touch(&mut self) {
-        self.map.iter_mut().step_by(PAGE_BYTES).for_each(|byte| *byte = 0);
+    /// Maps the array and makes it resident now, so that a lack of memory shows at once.
+    pub fn resident(len: usize) -> io::Result<Self> {
+        let mut pages = Self::new(len)?;
+        pages.iter_mut().step_by(PAGE_BYTES.div_ceil(size_of::<T>())).for_each(|item| *item = T::zeroed());
+        Ok(pages)
+    }
+}
+
+impl<T> Default for Pages<T> {
+    fn default() -> Self {
+        Self { map: None, len: 0, element: PhantomData }
     }
 }
 
@@ -40,12 +49,13 @@ impl<T: Pod> Deref for Pages<T> {
     type Target = [T];
 
     fn deref(&self) -> &[T] {
-        bytemuck::cast_slice(&self.map[..self.len * size_of::<T>()])
+        self.map.as_ref().map_or(&[], |map| bytemuck::cast_slice(&map[..self.len * size_of::<T>()]))
     }
 }
 
 impl<T: Pod> DerefMut for Pages<T> {
     fn deref_mut(&mut self) -> &mut [T] {
-        bytemuck::cast_slice_mut(&mut self.map[..self.len * size_of::<T>()])
+        let bytes = self.len * size_of::<T>();
+        self.map.as_mut().map_or(&mut [], |map| bytemuck::cast_slice_mut(&mut map[..bytes]))
     }
 }

@@ -73,7 +73,7 @@ impl<'a> Reference<'a> {
         let tally = self.sum_tiles(self.objective.score_blocks(), |tile, tally| {
             self.objective.add_scores(self.part(&outputs, tile), &self.rows(tile), tally)
         })?;
-        Ok(self.objective.scores(&tally))
+        self.objective.scores(&tally, self.model, self.state.version() / self.training.batches_per_epoch)
     }
 
     /// Runs `nodes`, and returns the model's output and its parameters' gradient.

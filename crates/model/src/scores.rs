@@ -9,6 +9,7 @@ use stratum_kernels::binned::{self, Block};
 use crate::objective::{Objective, log_sum_exp};
 use crate::roc;
 use crate::rows::Rows;
+use crate::{Model, diverged};
 
 /// How well some weights do, without dropout. A split with no vertices has no numbers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -82,8 +83,8 @@ impl Objective {
         std::iter::once([self.loss(output, label, |_, _| ()), self.mass(label), 1.0]).chain(columns)
     }
 
-    /// The scores, from the tally of all tiles.
-    pub fn scores(&self, tally: &[Block]) -> Scores {
+    /// The scores of an epoch, from the tally of all tiles. They must be finite.
+    pub fn scores(&self, tally: &[Block], model: &Model, epoch: u64) -> Result<Scores> {
         let blocks = self.score_blocks() / SPLITS.len();
         let [val, test] = [0, 1].map(|split| {
             let tally = &tally[split * blocks..][..blocks];
@@ -93,7 +94,9 @@ impl Objective {
                 sums.as_chunks().0.split_first().expect("there is a first triple");
             (mass != 0.0).then(|| (loss / mass, self.score(vertices, columns, curves)))
         });
-        Scores { val_loss: val.map(|v| v.0), val_score: val.map(|v| v.1), test_score: test.map(|t| t.1) }
+        let finite = val.iter().chain(&test).all(|(loss, _)| loss.is_finite());
+        anyhow::ensure!(finite, diverged(model, "the evaluation's loss", model.layers() - 1, epoch));
+        Ok(Scores { val_loss: val.map(|v| v.0), val_score: val.map(|v| v.1), test_score: test.map(|t| t.1) })
     }
 
     fn score(&self, vertices: f64, columns: &[[f64; 3]], curves: &[Block]) -> f64 {

@@ -96,7 +96,7 @@ pub struct Span {
 }
 
 /// A node vouches for its part of an epoch. Each node sends these in order.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct EpochDone {
     /// The generation that computed it.
     pub generation: u64,

@@ -1,3 +1,23 @@
 //! A node: the process that runs one cell of a plan.
+//!
+//! Start at `stage`, which follows the schedule, and `exchange`, which is all that crosses cut edges.
 
+mod cell;
+mod collective;
 pub mod control;
+mod crew;
+mod exchange;
+mod generation;
+mod handoff;
+mod mesh;
+mod part;
+mod pass;
+mod pool;
+mod routes;
+mod serve;
+mod sites;
+mod stage;
+mod stash;
+mod timeline;
+
+pub use serve::{main, serve};

@@ -1,6 +1,6 @@
 //! `stratum node`.
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 
 /// Runs one cell of a plan. Agents start this.
 #[derive(clap::Args)]
@@ -8,5 +8,5 @@ pub struct Args {}
 
 /// Runs the command.
 pub fn run(_args: Args) -> Result<()> {
-    bail!("`stratum node` is not built yet")
+    stratum_node::main()
 }

@@ -1,0 +1,169 @@
+//! One cell of the plan: a partition's rows, a stage's layers, and everything that the budget names.
+//!
+//! It is built once and outlives generations, so recovery reloads only weights.
+
+use anyhow::{Result, ensure};
+use stratum_base::Stage;
+use stratum_graph::Dataset;
+use stratum_model::rows::Context;
+use stratum_model::{Objective, Op, Optimizer, State, Tape, Weights, diverged};
+use stratum_plan::{Demand, Layout, Program, Routine, Step};
+
+use crate::collective::Replicas;
+use crate::control::Setup;
+use crate::crew::Crew;
+use crate::exchange::{Exchange, Grids};
+use crate::part::Part;
+use crate::pass::{Pass, Prediction, Sums};
+use crate::pool::{Matrix, Pool};
+use crate::stash::Stash;
+use crate::timeline::Timeline;
+
+/// The part of a cell that never changes.
+pub(crate) struct Cell {
+    pub setup: Setup,
+    pub stage: Stage,
+    pub program: Program,
+    pub layout: Layout,
+    pub optimizer: Optimizer,
+    pub part: Part,
+    pub crew: Crew,
+    pub pool: Pool,
+    stash: Stash,
+}
+
+/// The part that training writes to.
+pub(crate) struct Memory {
+    pub state: State,
+    pub objective: Objective,
+    pub sums: Sums,
+    /// Batches take these in turn.
+    pub gradients: Vec<Weights>,
+    transposes: Weights,
+    grids: Grids,
+}
+
+/// One run of a routine.
+#[derive(Clone, Copy)]
+pub(crate) struct Run<'a> {
+    pub routine: &'a Routine,
+    /// The name of its passes on the timeline.
+    pub name: &'static str,
+    pub version: u64,
+    /// None when evaluating.
+    pub batch: Option<u64>,
+    pub epoch: u64,
+    pub prediction: Option<&'a Prediction>,
+}
+
+impl Cell {
+    pub fn load(setup: Setup) -> Result<(Self, Memory)> {
+        ensure!(stratum_kernels::computes_known_bits(), "this processor does not compute the known bits");
+        let Setup { plan, model, training, .. } = &setup;
+        let (partition, stage) = plan.cell_of(setup.node);
+        let (layers, threads) = (plan.layers[stage.index()].clone(), plan.cells[setup.node.index()].threads);
+        let program = Program::compile(model, &Tape::new(model), layers.clone(), &plan.stash);
+        let part = Part::load(Dataset::open(&setup.dataset)?, plan, partition)?;
+        let meta = part.dataset.meta();
+        let layout = Demand {
+            meta,
+            model,
+            training,
+            optimizer: &setup.optimizer,
+            program: &program,
+            layers: layers.clone(),
+            stage,
+            stages: plan.stages(),
+            partitions: plan.partitions(),
+            counts: &plan.counts[partition.index()],
+            hubs: plan.hubs,
+            largest_tile_edges: plan.largest_tile_edges,
+            threads,
+        }
+        .layout();
+
+        let zeros = || Weights::zeros(model, layers.clone());
+        let memory = Memory {
+            state: State::empty(model, layers.clone(), &setup.optimizer, training.staleness),
+            objective: Objective::new(meta.labels, training)?,
+            sums: Sums::new(model, layers.clone(), &layout)?,
+            gradients: (0..layout.gradients).map(|_| zeros()).collect(),
+            transposes: zeros(),
+            grids: Grids::new(&part),
+        };
+        let optimizer = Optimizer::new(&setup.optimizer, model, training.batches_per_epoch)?;
+        let stash = Stash::new(&layout, part.blocks(), &setup.outbox.join(format!("spill-{}", setup.node)))?;
+        let (crew, pool) = (Crew::new(&layout, threads)?, Pool::new(&layout)?);
+        Ok((Self { setup, stage, program, layout, optimizer, part, crew, pool, stash }, memory))
+    }
+
+    /// Takes a routine's steps. `slots` holds its inbound and stashed matrices, and is left with its results.
+    pub fn run(
+        &self,
+        run: Run,
+        slots: &mut [Option<Matrix>],
+        memory: &mut Memory,
+        replicas: Replicas,
+        timeline: &Timeline,
+    ) -> Result<()> {
+        for step in &run.routine.steps {
+            for &slot in &step.acquire {
+                slots[slot] = Some(self.pool.take(run.routine.slots[slot])?);
+            }
+            let name = if step.exchange().is_some() { "exchange" } else { run.name };
+            let _timer = timeline.time(name, run.batch.unwrap_or(run.version));
+            match step.exchange() {
+                Some(_) => self.exchange(run, step, slots, &mut memory.grids, replicas)?,
+                None => self.pass(run, step, slots, memory, replicas)?,
+            }
+            step.release.iter().for_each(|&slot| slots[slot] = None);
+        }
+        Ok(())
+    }
+
+    fn pass(
+        &self,
+        run: Run,
+        step: &Step,
+        slots: &mut [Option<Matrix>],
+        memory: &mut Memory,
+        replicas: Replicas,
+    ) -> Result<()> {
+        let Memory { state, objective, sums, transposes, .. } = memory;
+        let weights = state.weights(run.version)?;
+        step.nodes().for_each(|node| transposes.prepare_transpose(&self.setup.model, weights, &node.op));
+        let context =
+            Context { weights, transposes, objective, seed: self.setup.training.seed, batch: run.batch };
+        let Run { routine, prediction, .. } = run;
+        Pass { part: &self.part, routine, step, context, stash: &self.stash, prediction }
+            .run(replicas, slots, sums)
+    }
+
+    fn exchange(
+        &self,
+        run: Run,
+        step: &Step,
+        slots: &mut [Option<Matrix>],
+        grids: &mut Grids,
+        replicas: Replicas,
+    ) -> Result<()> {
+        let (instruction, node) = (&step.instructions[0], step.exchange().expect("the step is an exchange"));
+        let slot = |place: &stratum_plan::Place| place.slot().expect("an exchange works on whole matrices");
+        let output = instruction.output.as_ref().map(slot).expect("an exchange has a result");
+        let mut out = slots[output].take().expect("it was acquired");
+        let inputs: Vec<&[f32]> =
+            instruction.inputs.iter().flat_map(|place| &slots[slot(place)]).map(|m| &m.rows[..]).collect();
+
+        let (part, round_tiles, width) = (&self.part, self.layout.round_tiles, node.width);
+        match (&node.op, &inputs[..]) {
+            (&Op::Aggregate(edges), &[x, peaks]) => {
+                Exchange { replicas, part, round_tiles, edges, width, x, peaks }.run(&mut out.rows, grids)?;
+            }
+            (other, _) => unreachable!("{other:?} is no exchange"),
+        }
+        let what = if run.name == "backward" { "a gradient" } else { "an activation" };
+        ensure!(grids.are_finite(), diverged(&self.setup.model, what, node.layer, run.epoch));
+        slots[output] = Some(out);
+        Ok(())
+    }
+}

@@ -1,0 +1,272 @@
+//! A layer's exchange: one exact sum over neighbours, across all of a stage's partitions.
+
+use std::ops::Range;
+
+use anyhow::{Result, ensure};
+use stratum_base::{Corrupt, Partition};
+use stratum_kernels::checksum;
+use stratum_kernels::neighbours::{self as sums, Grid, NARROW_TERMS, Sources};
+use stratum_model::Edges;
+
+use crate::collective::{Replicas, Turn, split};
+use crate::crew::Post;
+use crate::part::Part;
+use crate::routes::{EVERY_TYPE, Lists, Routes};
+
+/// A grid is one byte, so a frame holds those of this many rounds of sums.
+const ROUNDS_OF_GRIDS: usize = 8;
+
+/// The grid of every sum that is made here.
+pub(crate) struct Grids {
+    owned: Vec<Grid>,
+    remote: Vec<Grid>,
+}
+
+impl Grids {
+    pub fn new(part: &Part) -> Self {
+        let remote = part.routes(false).remote.len().max(part.routes(true).remote.len());
+        Self { owned: vec![Grid::default(); part.owned_rows()], remote: vec![Grid::default(); remote] }
+    }
+
+    /// Whether every term of the last exchange's owned rows was finite.
+    pub fn are_finite(&self) -> bool {
+        self.owned.iter().max().is_none_or(|coarsest| !coarsest.unit().is_nan())
+    }
+}
+
+/// One aggregation of `x`.
+pub(crate) struct Exchange<'a> {
+    pub replicas: Replicas<'a>,
+    pub part: &'a Part,
+    pub round_tiles: usize,
+    pub edges: Edges,
+    pub width: usize,
+    pub x: &'a [f32],
+    /// The greatest magnitude in each row of `x`.
+    pub peaks: &'a [f32],
+}
+
+impl Exchange<'_> {
+    /// Fills `out`, mirrors' rows included. No row of `x` leaves this node.
+    pub fn run(&self, out: &mut [f32], grids: &mut Grids) -> Result<()> {
+        let (owned, mirrors) = out.split_at_mut(self.part.first_mirror_row() * self.width);
+        let owned = &mut owned[..grids.owned.len() * self.width];
+        self.find_grids(&mut grids.owned)?;
+        self.tell_grids(grids)?;
+        self.add_sums(owned, grids)?;
+        self.fill_mirrors(owned, mirrors)
+    }
+
+    /// Each owner learns the coarsest grid that any partition needs for each of its vertices.
+    fn find_grids(&self, grids: &mut [Grid]) -> Result<()> {
+        let (routes, tiles) = (self.routes(), ROUNDS_OF_GRIDS * self.round_tiles);
+        let round_rows = tiles * self.part.tile_rows;
+        self.replicas.all_to_all(
+            |to| self.part.ranks_of(to).len().div_ceil(tiles),
+            |post, turn| {
+                let lists = self.lists_for(&turn, tiles);
+                let frame = post.frame_of(lists.len());
+                for (grid, list) in frame.iter_mut().zip(lists) {
+                    *grid = self.grid(&routes.remote, routes.remote.terms(list));
+                }
+                turn.send(frame)
+            },
+            grids.chunks_mut(round_rows).enumerate(),
+            |post, (round, grids), turns| {
+                let first = round * round_rows;
+                (first..)
+                    .zip(&mut *grids)
+                    .for_each(|(row, grid)| *grid = self.grid(&routes.local, self.local_terms(row)));
+                for turn in turns {
+                    let awaited = routes.awaited(turn.partition, first..first + grids.len());
+                    let theirs = post.frame_of(awaited.len());
+                    turn.receive(theirs)?;
+                    for (sum, &theirs) in awaited.iter().zip(&*theirs) {
+                        grids[sum.row() - first] = grids[sum.row() - first].max(theirs);
+                    }
+                }
+                Ok(())
+            },
+        )
+    }
+
+    /// Each owner tells that grid to the partitions that sum for the vertex.
+    fn tell_grids(&self, Grids { owned, remote }: &mut Grids) -> Result<()> {
+        let (routes, partitions) = (self.routes(), self.replicas.partitions());
+        let awaited: Vec<_> = partitions.clone().map(|from| routes.awaited(from, 0..owned.len())).collect();
+        let from = split(remote, partitions.map(|owner| routes.lists_for(self.part.ranks_of(owner)).len()));
+        let grid_for =
+            |to: Partition, index: usize| std::slice::from_ref(&owned[awaited[to.index()][index].row()]);
+        self.replicas.deliver(1, |to| awaited[to.index()].len(), grid_for, from)
+    }
+
+    /// Partial sums go to their owners, which add them to their own and turn the totals into floats.
+    fn add_sums(&self, owned: &mut [f32], grids: &Grids) -> Result<()> {
+        let round_rows = self.round_tiles * self.part.tile_rows;
+        self.replicas.all_to_all(
+            |to| self.part.ranks_of(to).len().div_ceil(self.round_tiles),
+            |post, turn| self.send_round(post, turn, &grids.remote),
+            owned.chunks_mut(round_rows * self.width).zip(grids.owned.chunks(round_rows)).enumerate(),
+            |post, (round, (out, grids)), turns| {
+                self.finish_round(post, round * round_rows, out, grids, turns)
+            },
+        )
+    }
+
+    /// Owners send their hubs' finished sums to the mirrors.
+    fn fill_mirrors(&self, owned: &[f32], mirrors: &mut [f32]) -> Result<()> {
+        let (mirrored, width) = (&self.part.mirrored, self.width);
+        let from = split(mirrors, self.part.first_mirrors.windows(2).map(|ends| (ends[1] - ends[0]) * width));
+        let row_for =
+            |to: Partition, index: usize| &owned[mirrored[to.index()][index] as usize * width..][..width];
+        self.replicas.deliver(width, |to| mirrored[to.index()].len(), row_for, from)
+    }
+
+    /// A frame is a row of words for each narrow sum, two for each wide one, and their checksum.
+    fn send_round(&self, Post { frame, wide }: &mut Post, turn: Turn, grids: &[Grid]) -> Result<()> {
+        let (lists, width) = (&self.routes().remote, self.width);
+        let (mut end, mut check) = (0, 0u32);
+        for list in self.lists_for(&turn, self.round_tiles) {
+            let (terms, row) = (lists.terms(list), &mut frame[end..][..width]);
+            if terms.len() <= NARROW_TERMS {
+                check = check.wrapping_add(self.narrow_sum(row, lists, terms, grids[list]));
+                end += width;
+            } else {
+                check = check.wrapping_add(self.wide_sum(&mut wide[..width], row, lists, terms, grids[list]));
+                sums::split_wide(&mut frame[end..][..2 * width], &wide[..width]);
+                end += 2 * width;
+            }
+        }
+        frame[end] = check as i32;
+        turn.send(&frame[..end + usize::from(end > 0)])
+    }
+
+    /// Narrow totals build up in place in `out`, and wide ones aside. Integer sums are exact, so the totals'
+    /// checksum must be the sum of their parts', or a bit has flipped on the way.
+    fn finish_round(
+        &self,
+        Post { frame, wide }: &mut Post,
+        first: usize,
+        out: &mut [f32],
+        grids: &[Grid],
+        turns: &mut dyn Iterator<Item = Turn>,
+    ) -> Result<()> {
+        let (routes, width, rows) = (self.routes(), self.width, first..first + grids.len());
+        let mut wide = wide.chunks_exact_mut(width);
+        let mut wide: Vec<_> =
+            rows.clone().map(|row| self.is_wide(row).then(|| wide.next()).flatten()).collect();
+        let narrow: &mut [i32] = bytemuck::cast_slice_mut(out);
+        let mut check = 0u32;
+        for (at, narrow) in narrow.chunks_exact_mut(width).enumerate() {
+            let terms = self.local_terms(first + at);
+            check = check.wrapping_add(match &mut wide[at] {
+                Some(wide) => self.wide_sum(wide, narrow, &routes.local, terms, grids[at]),
+                None => self.narrow_sum(narrow, &routes.local, terms, grids[at]),
+            });
+        }
+        for turn in turns {
+            let awaited = routes.awaited(turn.partition, rows.clone());
+            let words = width * (awaited.len() + awaited.iter().filter(|sum| sum.is_wide()).count());
+            turn.receive(&mut frame[..words + usize::from(words > 0)])?;
+            let mut rest = &frame[..];
+            for sum in awaited {
+                let (at, part);
+                (at, (part, rest)) = (sum.row() - first, rest.split_at(width << u8::from(sum.is_wide())));
+                match &mut wide[at] {
+                    Some(wide) if sum.is_wide() => sums::add_halves(wide, part),
+                    Some(wide) => sums::add_to_wide(wide, part),
+                    None => sums::add_narrow(&mut narrow[at * width..][..width], part),
+                }
+            }
+            check = check.wrapping_add(if words > 0 { rest[0] as u32 } else { 0 });
+        }
+        for ((out, wide), &grid) in out.chunks_exact_mut(width).zip(wide).zip(grids) {
+            check = check.wrapping_sub(match wide {
+                Some(wide) => sums::finish_wide(out, wide, grid),
+                None => sums::finish_narrow(out, grid),
+            });
+        }
+        ensure!(
+            check == 0,
+            Corrupt("a sum over neighbours disagrees with the checksums of its parts".into())
+        );
+        Ok(())
+    }
+
+    /// Sets `sum`, and returns its checksum.
+    fn narrow_sum(&self, sum: &mut [i32], lists: &Lists, terms: Range<usize>, grid: Grid) -> u32 {
+        if self.is_plain() {
+            return Sources { rows: self.x, list: &lists.sources }.sum(sum, terms, grid);
+        }
+        sum.fill(0);
+        for (source, weight) in self.weighted(lists, terms) {
+            sums::add_weighted(sum, &self.x[source * self.width..][..self.width], weight, grid);
+        }
+        checksum::words(sum)
+    }
+
+    /// Sets `sum`, a narrow sum at a time, and returns the checksum of its low words.
+    fn wide_sum(
+        &self,
+        sum: &mut [i64],
+        narrow: &mut [i32],
+        lists: &Lists,
+        terms: Range<usize>,
+        grid: Grid,
+    ) -> u32 {
+        sum.fill(0);
+        terms.clone().step_by(NARROW_TERMS).fold(0, |check: u32, start| {
+            let more = self.narrow_sum(narrow, lists, start..terms.end.min(start + NARROW_TERMS), grid);
+            sums::add_to_wide(sum, narrow);
+            check.wrapping_add(more)
+        })
+    }
+
+    fn grid(&self, lists: &Lists, terms: Range<usize>) -> Grid {
+        let coarsest = if self.is_plain() {
+            lists.sources[terms].iter().map(|&source| Grid::holding(self.peaks[source as usize])).max()
+        } else {
+            self.weighted(lists, terms)
+                .map(|(source, weight)| Grid::holding(self.peaks[source] * weight))
+                .max()
+        };
+        coarsest.unwrap_or_default()
+    }
+
+    /// Whether every edge counts, with a weight of one.
+    fn is_plain(&self) -> bool {
+        !self.edges.weighted && self.edges.edge_type.is_none()
+    }
+
+    /// The rows and weights of the terms that count.
+    fn weighted(&self, lists: &Lists, terms: Range<usize>) -> impl Iterator<Item = (usize, f32)> {
+        let filter = self.edges.edge_type.zip(lists.types.as_ref());
+        let weights = lists.weights.as_ref().filter(|_| self.edges.weighted);
+        terms
+            .filter(move |&term| {
+                filter.is_none_or(|(wanted, types)| [wanted, EVERY_TYPE].contains(&types[term]))
+            })
+            .map(move |term| (lists.sources[term] as usize, weights.map_or(1.0, |weights| weights[term])))
+    }
+
+    fn routes(&self) -> &Routes {
+        self.part.routes(self.edges.reversed)
+    }
+
+    fn local_terms(&self, row: usize) -> Range<usize> {
+        self.routes().local_terms(row, self.part.vertices[row].self_loops, self.edges.loops)
+    }
+
+    /// Whether an owned row's total, with an added self loop, may not fit 32 bits.
+    fn is_wide(&self, row: usize) -> bool {
+        let vertex = &self.part.vertices[row];
+        (if self.edges.reversed { vertex.out_degree } else { vertex.in_degree }) as usize >= NARROW_TERMS
+    }
+
+    /// The remote lists of a turn, when each round covers `tiles` tiles.
+    fn lists_for(&self, turn: &Turn, tiles: usize) -> Range<usize> {
+        let ranks = self.part.ranks_of(turn.partition);
+        let first = ranks.start + turn.round * tiles;
+        self.routes().lists_for(first..ranks.end.min(first + tiles))
+    }
+}

@@ -1,0 +1,133 @@
+//! One attempt at training, from a saved epoch until the first fault.
+//!
+//! Ending a generation closes its links, so every thread that waits on a peer returns at once.
+
+use std::io::Write;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use stratum_base::{Corrupt, Diverged, NodeId};
+use stratum_wire::Watch;
+
+use crate::control::{FaultKind, Report};
+
+/// A link whose packets go unacknowledged for this long is cut.
+const SILENCE: Duration = Duration::from_secs(6);
+
+/// How often a waiting thread checks that its generation is not over.
+const PATIENCE: Duration = Duration::from_millis(50);
+
+/// Locks a mutex. A panic ends the process, so none is ever poisoned.
+pub(crate) fn lock<T: ?Sized>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Trouble on the link with a node.
+#[derive(Debug, thiserror::Error)]
+#[error("the link with node {0} failed: {1}")]
+pub(crate) struct LinkFailed(pub NodeId, pub String);
+
+/// The way to the agent.
+#[derive(Clone)]
+pub(crate) struct Reporter(pub Arc<Mutex<dyn Write + Send>>);
+
+impl Reporter {
+    /// An agent that is gone also closes the node's input, which ends it, so errors are of no interest.
+    pub fn send(&self, report: &Report) {
+        let line = serde_json::to_string(report).expect("reports are plain data") + "\n";
+        let mut output = lock(&self.0);
+        output.write_all(line.as_bytes()).and_then(|()| output.flush()).ok();
+    }
+
+    pub fn fault(&self, generation: Option<u64>, error: &anyhow::Error) {
+        let kind = match error.downcast_ref() {
+            Some(&LinkFailed(peer, _)) => FaultKind::Link(peer),
+            None if error.is::<Diverged>() => FaultKind::Diverged,
+            None if error.is::<Corrupt>() => FaultKind::Corrupt,
+            None => FaultKind::Other,
+        };
+        self.send(&Report::Fault { generation, kind, reason: format!("{error:#}") });
+    }
+}
+
+/// A number that only grows, and that threads wait for.
+#[derive(Default)]
+pub(crate) struct Counter {
+    value: Mutex<u64>,
+    grown: Condvar,
+}
+
+impl Counter {
+    pub fn raise(&self, to: u64) {
+        let mut value = lock(&self.value);
+        *value = to.max(*value);
+        drop(value);
+        self.grown.notify_all();
+    }
+
+    pub fn wait_for(&self, least: u64, generation: &Generation) -> Result<()> {
+        let mut value = lock(&self.value);
+        while *value < least {
+            generation.check()?;
+            value = self.grown.wait_timeout(value, PATIENCE).unwrap_or_else(PoisonError::into_inner).0;
+        }
+        Ok(())
+    }
+}
+
+/// What a generation's threads share with those that listen to the agent.
+pub(crate) struct Generation {
+    pub number: u64,
+    pub reporter: Reporter,
+    /// The last saved epoch.
+    pub saved: Counter,
+    over: AtomicBool,
+    links: Mutex<Vec<(NodeId, Watch)>>,
+}
+
+impl Generation {
+    pub fn new(number: u64, reporter: Reporter) -> Self {
+        Self {
+            number,
+            reporter,
+            saved: Counter::default(),
+            over: AtomicBool::new(false),
+            links: Mutex::default(),
+        }
+    }
+
+    pub fn check(&self) -> Result<()> {
+        ensure!(!self.over.load(Ordering::SeqCst), "generation {} is over", self.number);
+        Ok(())
+    }
+
+    /// Makes a link end with the generation.
+    pub fn watch(&self, peer: NodeId, link: Watch) -> Result<()> {
+        lock(&self.links).push((peer, link));
+        self.check()
+    }
+
+    /// Fails the generation if the network has swallowed one of its links.
+    pub fn check_links(&self) {
+        let cut =
+            lock(&self.links).iter().find(|(_, link)| link.silent_for() >= SILENCE).map(|&(peer, _)| peer);
+        if let Some(peer) = cut {
+            self.fail(&LinkFailed(peer, format!("nothing was acknowledged for {SILENCE:?}")).into());
+        }
+    }
+
+    /// Ends the generation. Only the first cause is reported, and before any peer sees its link close.
+    pub fn fail(&self, error: &anyhow::Error) {
+        if !self.over.swap(true, Ordering::SeqCst) {
+            self.reporter.fault(Some(self.number), error);
+            self.end();
+        }
+    }
+
+    pub fn end(&self) {
+        self.over.store(true, Ordering::SeqCst);
+        lock(&self.links).drain(..).for_each(|(_, link)| link.close());
+    }
+}

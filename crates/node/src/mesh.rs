@@ -1,0 +1,167 @@
+//! A node's links for one generation: to the other replicas of its stage, and to the stages on either side.
+//!
+//! Both ends of a link know the size and order of every frame in advance, so frames carry no addresses and
+//! are read straight into place. TCP's window is the flow control: a slow reader stops its writer.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use stratum_base::{NodeId, Partition, Stage};
+use stratum_plan::{Plan, STACK_BYTES};
+use stratum_wire::{FRAME_OVERHEAD_BYTES, Link, Listener, Security};
+
+use crate::control::Start;
+use crate::generation::{Generation, LinkFailed};
+
+/// One try at calling a peer, after which the caller looks whether it is still wanted.
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// How long a peer may take to join a generation, since its agent may be fetching shards.
+const JOIN_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// The link with one node.
+pub(crate) struct Peer {
+    node: NodeId,
+    machine: u32,
+    link: Link,
+    bytes_sent: AtomicU64,
+}
+
+impl Peer {
+    fn failed(&self, error: impl ToString) -> anyhow::Error {
+        LinkFailed(self.node, error.to_string()).into()
+    }
+
+    /// Counts a frame that is about to be sent.
+    pub fn count(&self, payload: &[u8]) {
+        self.bytes_sent.fetch_add(payload.len() as u64 + FRAME_OVERHEAD_BYTES, Ordering::Relaxed);
+    }
+
+    pub fn send_counted(&self, tag: u64, payload: &[u8]) -> Result<()> {
+        self.link.send(tag, payload).map_err(|error| self.failed(error))
+    }
+
+    pub fn send(&self, tag: u64, payload: &[u8]) -> Result<()> {
+        self.count(payload);
+        self.send_counted(tag, payload)
+    }
+
+    /// Receives the next frame, which must have this tag and fill `into`.
+    pub fn receive(&self, tag: u64, into: &mut [u8]) -> Result<()> {
+        match self.link.recv(into) {
+            Ok(found) if found == (tag, into.len()) => Ok(()),
+            Ok(found) => {
+                Err(self.failed(format!("frame {found:?} came in place of {:?}", (tag, into.len()))))
+            }
+            Err(error) => Err(self.failed(error)),
+        }
+    }
+}
+
+/// All of a node's links.
+pub(crate) struct Mesh {
+    pub me: Partition,
+    /// By partition. There is none for this node's own.
+    pub replicas: Vec<Option<Peer>>,
+    pub previous: Option<Peer>,
+    pub next: Option<Peer>,
+}
+
+impl Mesh {
+    /// Bytes sent to each machine since the last call.
+    pub fn take_bytes_sent(&self) -> BTreeMap<u32, u64> {
+        let mut bytes = BTreeMap::new();
+        for peer in self.replicas.iter().chain([&self.previous, &self.next]).flatten() {
+            *bytes.entry(peer.machine).or_default() += peer.bytes_sent.swap(0, Ordering::Relaxed);
+        }
+        bytes
+    }
+}
+
+/// Where a node makes and takes calls.
+pub(crate) struct Door {
+    pub listener: Listener,
+    pub security: Security,
+    /// Links by generation and caller. A caller may hear of a generation first.
+    pub answered: BTreeMap<(u64, NodeId), Link>,
+}
+
+impl Door {
+    /// Calls the peers that have higher numbers, while answering those that have lower ones.
+    pub fn connect(
+        &mut self,
+        plan: &Plan,
+        me: NodeId,
+        start: &Start,
+        generation: &Generation,
+    ) -> Result<Mesh> {
+        let (partition, stage) = plan.cell_of(me);
+        let beside =
+            |stage: Option<u32>| Some(plan.node(partition, Stage(stage.filter(|&s| s < plan.stages())?)));
+        let (previous, next) = (beside(stage.0.checked_sub(1)), beside(Some(stage.0 + 1)));
+        let replicas = (0..plan.partitions()).map(|other| plan.node(Partition(other), stage));
+        let peers = replicas.clone().chain(previous).chain(next).filter(|&peer| peer != me);
+        let (lower, higher): (Vec<_>, Vec<_>) = peers.partition(|&peer| peer < me);
+
+        let security = self.security.clone();
+        let mut links = std::thread::scope(|scope| -> Result<BTreeMap<_, _>> {
+            let calls = std::thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, || {
+                let called =
+                    higher.iter().map(|&peer| Ok((peer, call(me, peer, start, &security, generation)?)));
+                called.collect::<Result<BTreeMap<_, _>>>().inspect_err(|error| generation.fail(error))
+            })?;
+            let answered = self.answer(&lower, generation).inspect_err(|error| generation.fail(error));
+            Ok(calls.join().expect("a panic ends the process")?.into_iter().chain(answered?).collect())
+        })?;
+        links.iter().try_for_each(|(&peer, link)| generation.watch(peer, link.watch()))?;
+
+        let mut peer = |node: NodeId| {
+            let machine = plan.cells[node.index()].machine;
+            links.remove(&node).map(|link| Peer { node, machine, link, bytes_sent: AtomicU64::new(0) })
+        };
+        let (previous, next) = (previous.and_then(&mut peer), next.and_then(&mut peer));
+        Ok(Mesh { me: partition, replicas: replicas.map(peer).collect(), previous, next })
+    }
+
+    fn answer(&mut self, callers: &[NodeId], generation: &Generation) -> Result<BTreeMap<NodeId, Link>> {
+        let (number, began) = (generation.number, Instant::now());
+        while let Some(&absent) =
+            callers.iter().find(|&&caller| !self.answered.contains_key(&(number, caller)))
+        {
+            generation.check()?;
+            anyhow::ensure!(began.elapsed() < JOIN_TIMEOUT, LinkFailed(absent, "it never called".into()));
+            if let Some((link, greeting)) = self.listener.accept(Duration::from_millis(50))? {
+                self.answered.extend(serde_json::from_slice(&greeting).map(|caller| (caller, link)));
+            }
+        }
+        let links =
+            callers.iter().filter_map(|&caller| Some((caller, self.answered.remove(&(number, caller))?)));
+        let links = links.collect();
+        self.answered.retain(|&(theirs, _), _| theirs > number);
+        Ok(links)
+    }
+}
+
+fn call(
+    me: NodeId,
+    peer: NodeId,
+    start: &Start,
+    security: &Security,
+    generation: &Generation,
+) -> Result<Link> {
+    let (greeting, began) = (serde_json::to_vec(&(generation.number, me))?, Instant::now());
+    loop {
+        generation.check()?;
+        match Link::connect(start.peers[peer.index()], security, &greeting, CALL_TIMEOUT) {
+            Ok(link) => return Ok(link),
+            Err(error) if is_timeout(&error) && began.elapsed() < JOIN_TIMEOUT => {}
+            Err(error) => return Err(LinkFailed(peer, error.to_string()).into()),
+        }
+    }
+}
+
+fn is_timeout(error: &std::io::Error) -> bool {
+    matches!(error.kind(), std::io::ErrorKind::TimedOut | std::io::ErrorKind::WouldBlock)
+}

@@ -1,0 +1,170 @@
+//! A partition of the graph, as its nodes hold it.
+//!
+//! It is worked out from the partition's own tiles alone, so a restarted node needs nothing from its peers.
+//! Local rows are the owned tiles in order, and then the mirrors, by owner and id.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use anyhow::{Result, ensure};
+use stratum_base::{Partition, TileId};
+use stratum_graph::{Dataset, Direction, TileEdges, Vertex};
+use stratum_model::rows::{Ids, Rows};
+use stratum_plan::Plan;
+
+use crate::routes::Routes;
+use crate::sites::Sites;
+
+/// The vertices of a partition, and their records.
+pub(crate) struct Part {
+    pub dataset: Dataset,
+    pub me: Partition,
+    pub tile_rows: usize,
+    pub tiles: Vec<TileId>,
+    /// Where each partition's tiles start when all are sorted by owner, and then their number.
+    pub first_ranks: Vec<usize>,
+    /// Ids of the hubs mirrored here.
+    pub mirrors: Vec<u32>,
+    /// Where each owner's mirrors start in `mirrors`, and then their number.
+    pub first_mirrors: Vec<usize>,
+    /// For each partition, the rows here that it mirrors.
+    pub mirrored: Vec<Vec<u32>>,
+    /// By local row.
+    pub vertices: Vec<Vertex>,
+    /// Along the edges, and then against them unless the graph is symmetric.
+    routes: Vec<Routes>,
+}
+
+impl Part {
+    /// Reads a partition's tiles. Fails if there is more than the plan counted, as the budget rests on that.
+    pub fn load(dataset: Dataset, plan: &Plan, me: Partition) -> Result<Self> {
+        let (sites, counts) = (Sites::new(&dataset, plan)?, &plan.counts[me.index()]);
+        let directions = &[Direction::In, Direction::Out][..if dataset.meta().symmetric { 1 } else { 2 }];
+        let mut part = Self {
+            me,
+            tile_rows: dataset.meta().tile_rows,
+            dataset,
+            tiles: sites.tiles_of(me),
+            first_ranks: sites.first_ranks.clone(),
+            mirrors: Vec::new(),
+            first_mirrors: Vec::new(),
+            mirrored: vec![Vec::new(); sites.partitions()],
+            vertices: Vec::new(),
+            routes: Vec::new(),
+        };
+        part.find_mirrors(&sites, directions)?;
+        let mirrored = part.mirrored.iter().map(Vec::len).sum();
+        let found = [part.tiles.len(), part.mirrors.len(), mirrored].map(|count| count as u64);
+        let planned = [counts.tiles, counts.mirrors, counts.mirrored];
+        ensure!(
+            found == planned,
+            "partition {me} has {found:?} tiles, mirrors and mirrored rows, not {planned:?}"
+        );
+
+        let mut vertices = vec![Vertex::default(); part.used_rows()];
+        for (block, vertices) in vertices.chunks_mut(part.tile_rows).enumerate() {
+            let (ids, count) = part.ids(block);
+            ids.read(&mut vertices[..count], 1, |ids, into| part.dataset.read_vertices(ids, into))?;
+        }
+        part.vertices = vertices;
+        for (&direction, flow) in directions.iter().zip([counts.forward, counts.backward]) {
+            part.routes.push(Routes::build(&part, &sites, direction, &flow)?);
+        }
+        Ok(part)
+    }
+
+    fn find_mirrors(&mut self, sites: &Sites, directions: &[Direction]) -> Result<()> {
+        let mut mirrors = BTreeSet::new();
+        let mut mirrored = std::mem::take(&mut self.mirrored);
+        for &direction in directions {
+            self.each_list(direction, |vertex, edges, span| {
+                for &other in edges.neighbours[span].iter().filter(|&&other| sites.owner(other) != self.me) {
+                    let rows = &mut mirrored[sites.owner(other).index()];
+                    if sites.is_hub_end(other, vertex) {
+                        mirrors.insert((sites.owner(other), other));
+                    } else if sites.is_hub_end(vertex, other) && rows.last() != Some(&sites.row(vertex)) {
+                        rows.push(sites.row(vertex));
+                    }
+                }
+            })?;
+        }
+        for rows in &mut mirrored {
+            rows.sort_unstable();
+            rows.dedup();
+            rows.shrink_to_fit();
+        }
+        self.mirrored = mirrored;
+        self.mirrors = mirrors.iter().map(|&(_, hub)| hub).collect();
+        let first = |partition| self.mirrors.partition_point(|&hub| sites.owner(hub).index() < partition);
+        self.first_mirrors = (0..=sites.partitions()).map(first).collect();
+        Ok(())
+    }
+
+    /// Visits each owned vertex in order, with where its edges are in its tile's.
+    pub fn each_list(
+        &self,
+        direction: Direction,
+        mut visit: impl FnMut(u32, &TileEdges, Range<usize>),
+    ) -> Result<()> {
+        let mut edges = TileEdges::default();
+        for &tile in &self.tiles {
+            self.dataset.read_edges(tile, direction, &mut edges)?;
+            let vertices = self.dataset.meta().tile_range(tile).enumerate();
+            vertices.for_each(|(row, vertex)| visit(vertex, &edges, edges.span(row)));
+        }
+        Ok(())
+    }
+
+    /// The local row of a vertex that is owned or mirrored here.
+    pub fn local_row(&self, sites: &Sites, vertex: u32) -> u32 {
+        let owner = sites.owner(vertex);
+        if owner == self.me {
+            return sites.row(vertex);
+        }
+        let (first, end) = (self.first_mirrors[owner.index()], self.first_mirrors[owner.index() + 1]);
+        (self.first_mirror_row() + first + self.mirrors[first..end].partition_point(|&hub| hub < vertex))
+            as u32
+    }
+
+    pub fn routes(&self, reversed: bool) -> &Routes {
+        &self.routes[usize::from(reversed) % self.routes.len()]
+    }
+
+    /// The ranks of a partition's tiles.
+    pub fn ranks_of(&self, partition: Partition) -> Range<usize> {
+        self.first_ranks[partition.index()]..self.first_ranks[partition.index() + 1]
+    }
+
+    /// How many vertices are owned. Only the dataset's last tile is short, and it comes last here too.
+    pub fn owned_rows(&self) -> usize {
+        self.tiles.len().checked_sub(1).map_or(0, |last| last * self.tile_rows + self.ids(last).1)
+    }
+
+    pub fn first_mirror_row(&self) -> usize {
+        self.tiles.len() * self.tile_rows
+    }
+
+    pub fn used_rows(&self) -> usize {
+        self.first_mirror_row() + self.mirrors.len()
+    }
+
+    /// How many blocks of rows there are: owned tiles, and then mirrors.
+    pub fn blocks(&self) -> usize {
+        self.used_rows().div_ceil(self.tile_rows)
+    }
+
+    fn ids(&self, block: usize) -> (Ids<'_>, usize) {
+        if let Some(&tile) = self.tiles.get(block) {
+            let ids = self.dataset.meta().tile_range(tile);
+            return (Ids::Tile(ids.clone()), ids.len());
+        }
+        let rest = &self.mirrors[(block - self.tiles.len()) * self.tile_rows..];
+        let count = rest.len().min(self.tile_rows);
+        (Ids::Scattered(&rest[..count]), count)
+    }
+
+    pub fn rows(&self, block: usize) -> Rows<'_> {
+        let (ids, count) = self.ids(block);
+        Rows { dataset: &self.dataset, ids, vertices: &self.vertices[block * self.tile_rows..][..count] }
+    }
+}

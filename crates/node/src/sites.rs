@@ -1,0 +1,87 @@
+//! Where each edge is summed.
+//!
+//! An edge is summed where its source lives, so that only sums cross. But if its higher-degree end is a hub,
+//! it is summed where its other end lives, in both directions, and that partition mirrors the hub.
+
+use anyhow::Result;
+use stratum_base::{Partition, TileId};
+use stratum_graph::Dataset;
+use stratum_plan::Plan;
+
+/// Every vertex's owner and place.
+pub(crate) struct Sites<'a> {
+    owners: &'a [Partition],
+    tile_shift: u32,
+    /// Each tile's position when tiles are sorted by owner.
+    ranks: Vec<u32>,
+    /// The rank of each partition's first tile, and then the number of tiles.
+    pub first_ranks: Vec<usize>,
+    hubs: Vec<(u32, u64)>,
+    is_hub: Vec<u64>,
+}
+
+impl<'a> Sites<'a> {
+    pub fn new(dataset: &Dataset, plan: &'a Plan) -> Result<Self> {
+        let meta = dataset.meta();
+        anyhow::ensure!(plan.owners.len() == meta.tiles() as usize, "the plan is for another dataset");
+        let mut by_owner: Vec<usize> = (0..plan.owners.len()).collect();
+        by_owner.sort_by_key(|&tile| plan.owners[tile]);
+        let mut ranks = vec![0; by_owner.len()];
+        (0..).zip(&by_owner).for_each(|(rank, &tile)| ranks[tile] = rank);
+        let first_rank = |partition| by_owner.partition_point(|&tile| plan.owners[tile].0 < partition);
+        let first_ranks = (0..=plan.partitions()).map(first_rank).collect();
+
+        let hubs = dataset.hubs(plan.hub_degree)?;
+        let mut is_hub = vec![0; meta.vertices.div_ceil(64) as usize];
+        hubs.iter().for_each(|&(hub, _)| is_hub[hub as usize / 64] |= 1 << (hub % 64));
+        Ok(Self {
+            owners: &plan.owners,
+            tile_shift: meta.tile_rows.ilog2(),
+            ranks,
+            first_ranks,
+            hubs,
+            is_hub,
+        })
+    }
+
+    pub fn partitions(&self) -> usize {
+        self.first_ranks.len() - 1
+    }
+
+    pub fn tiles_of(&self, partition: Partition) -> Vec<TileId> {
+        (0..self.owners.len() as u32)
+            .map(TileId)
+            .filter(|tile| self.owners[tile.index()] == partition)
+            .collect()
+    }
+
+    pub fn owner(&self, vertex: u32) -> Partition {
+        self.owners[(vertex >> self.tile_shift) as usize]
+    }
+
+    /// The position of a vertex's tile when tiles are sorted by owner.
+    pub fn rank(&self, vertex: u32) -> u32 {
+        self.ranks[(vertex >> self.tile_shift) as usize]
+    }
+
+    /// A vertex's row in its owner's matrices.
+    pub fn row(&self, vertex: u32) -> u32 {
+        let tile = self.rank(vertex) - self.first_ranks[self.owner(vertex).index()] as u32;
+        tile << self.tile_shift | vertex & ((1 << self.tile_shift) - 1)
+    }
+
+    fn is_hub(&self, vertex: u32) -> bool {
+        self.is_hub[vertex as usize / 64] >> (vertex % 64) & 1 == 1
+    }
+
+    /// Whether `vertex` is the hub end of its edge with `other`.
+    pub fn is_hub_end(&self, vertex: u32, other: u32) -> bool {
+        let order = |hub| (self.hubs[self.hubs.partition_point(|&(id, _)| id < hub)].1, hub);
+        self.is_hub(vertex) && (!self.is_hub(other) || order(vertex) > order(other))
+    }
+
+    /// The partition that adds `source`'s row to `destination`'s sum.
+    pub fn site(&self, source: u32, destination: u32) -> Partition {
+        self.owner(if self.is_hub_end(source, destination) { destination } else { source })
+    }
+}

@@ -1,0 +1,271 @@
+//! A node's part in one generation: it follows its stage's schedule, and vouches for each epoch.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use stratum_kernels::binned;
+use stratum_model::{Scores, diverged, shard};
+use stratum_plan::{Action, schedule};
+
+use crate::cell::{Cell, Memory, Run};
+use crate::collective::Replicas;
+use crate::control::{EpochDone, Report, Start, Task, UNSAVED_EPOCHS};
+use crate::generation::Generation;
+use crate::handoff::{Courier, Flow};
+use crate::mesh::Mesh;
+use crate::pass::Prediction;
+use crate::pool::Matrix;
+use crate::timeline::Timeline;
+
+/// A cell at work.
+pub(crate) struct Trainer<'a> {
+    cell: &'a Cell,
+    memory: &'a mut Memory,
+    replicas: Replicas<'a>,
+    timeline: &'a Timeline,
+    courier: Courier,
+    /// The stashes of the batches in flight, oldest first.
+    stashes: VecDeque<Vec<Matrix>>,
+    /// With clipping, each unstepped batch's sums of squares for the layers from here on.
+    squares: VecDeque<Vec<f64>>,
+    /// Epochs that are not yet reported.
+    epochs: BTreeMap<u64, EpochDone>,
+}
+
+/// Does the task of a generation, from its saved epoch.
+pub(crate) fn work(
+    cell: &Cell,
+    memory: &mut Memory,
+    mesh: &Arc<Mesh>,
+    generation: &Arc<Generation>,
+    start: &Start,
+) -> Result<()> {
+    let version = start.epoch * cell.setup.training.batches_per_epoch;
+    shard::load(&start.shards, &cell.setup.model, version, &mut memory.state)?;
+    binned::clear(&mut memory.sums.gradients);
+    generation.reporter.send(&Report::Running { generation: generation.number });
+    let mut trainer = Trainer {
+        cell,
+        memory,
+        replicas: Replicas { mesh, crew: &cell.crew, generation },
+        timeline: &Timeline::new(cell.setup.training.trace),
+        courier: Courier::new(mesh.clone(), generation.clone(), cell.part.used_rows()),
+        stashes: VecDeque::new(),
+        squares: VecDeque::new(),
+        epochs: BTreeMap::new(),
+    };
+    let outcome = match start.task {
+        Task::Train => trainer.train(version),
+        Task::Predict { embeddings } => trainer.predict(start.epoch, embeddings),
+    };
+    // The next generation needs the matrices that the courier holds.
+    outcome.inspect_err(|error| generation.fail(error)).and(trainer.courier.finish())
+}
+
+impl<'a> Trainer<'a> {
+    fn train(&mut self, first: u64) -> Result<()> {
+        let setup = &self.cell.setup;
+        if self.is_last() {
+            self.weigh_batches()?;
+        }
+        let batches = first..first.max(setup.training.epochs * setup.training.batches_per_epoch);
+        for action in
+            schedule(self.cell.stage, setup.plan.stages(), batches, &setup.training, &setup.optimizer)
+        {
+            match action {
+                Action::Forward(batch) => self.forward(batch)?,
+                Action::Backward(batch) => self.backward(batch)?,
+                Action::Step(batch) => self.step(batch)?,
+                Action::Evaluate(epoch) => self.epoch(epoch).scores = self.evaluate(epoch, None)?,
+                Action::Report(epoch) => self.report(epoch)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn is_last(&self) -> bool {
+        self.replicas.mesh.next.is_none()
+    }
+
+    fn clips(&self) -> bool {
+        self.cell.setup.optimizer.clip_grad_norm.is_some()
+    }
+
+    fn epoch(&mut self, epoch: u64) -> &mut EpochDone {
+        let generation = self.replicas.generation.number;
+        self.epochs.entry(epoch).or_insert_with(|| EpochDone { generation, epoch, ..EpochDone::default() })
+    }
+
+    /// Finds what each batch's loss is divided by.
+    fn weigh_batches(&mut self) -> Result<()> {
+        let Memory { objective, sums, .. } = self.memory;
+        binned::clear(&mut sums.tally);
+        let part = &self.cell.part;
+        (0..part.tiles.len())
+            .try_for_each(|block| objective.add_masses(&part.rows(block), &mut sums.tally))?;
+        self.replicas.all_reduce(&mut sums.tally)?;
+        objective.set_masses(&sums.tally);
+        Ok(())
+    }
+
+    /// Receives a routine's inputs and runs it. Returns what it sends on, and what it stashes.
+    fn perform(
+        &mut self,
+        run: Run,
+        flow: Flow,
+        note: &mut [f64],
+        stash: Vec<Matrix>,
+    ) -> Result<[Vec<Matrix>; 2]> {
+        let (routine, tag) = (run.routine, run.batch.unwrap_or(run.version));
+        let mut slots: Vec<Option<Matrix>> = routine.slots.iter().map(|_| None).collect();
+        routine.from_stash.iter().zip(stash).for_each(|(&slot, matrix)| slots[slot] = Some(matrix));
+
+        let waiting = self.timeline.time("wait", tag);
+        // Without staleness the budget has no room for two hand-offs at once, and they never cross.
+        if self.cell.setup.training.staleness == 0 {
+            self.courier.finish()?;
+        }
+        self.courier.receive_note(flow, tag, note)?;
+        drop(waiting);
+        let receiving = self.timeline.time("hand-off", tag);
+        for &slot in &routine.inbound {
+            self.courier.receive(flow, tag, slots[slot].insert(self.cell.pool.take(routine.slots[slot])?))?;
+        }
+        self.courier.finish()?;
+        drop(receiving);
+
+        self.cell.run(run, &mut slots, self.memory, self.replicas, self.timeline)?;
+        Ok([&routine.outbound, &routine.to_stash]
+            .map(|list| list.iter().filter_map(|&slot| slots[slot].take()).collect()))
+    }
+
+    /// A batch's run of a routine. Its passes look their version up, and fail if it is not the one held.
+    fn batch_run(&mut self, routine: &'a stratum_plan::Routine, name: &'static str, batch: u64) -> Run<'a> {
+        let (version, epoch) =
+            (self.cell.setup.training.version_used_by(batch), self.cell.optimizer.epoch_of(batch));
+        let age = &mut self.epoch(epoch).oldest_version_age;
+        *age = (batch - version).max(*age);
+        Run { routine, name, version, batch: Some(batch), epoch, prediction: None }
+    }
+
+    fn forward(&mut self, batch: u64) -> Result<()> {
+        binned::clear(&mut self.memory.sums.tally);
+        let run = self.batch_run(&self.cell.program.forward, "forward", batch);
+        let [outbound, stash] = self.perform(run, Flow::Forward, &mut [], Vec::new())?;
+        self.stashes.push_back(stash);
+        self.courier.send(Flow::Forward, batch, Vec::new(), outbound)?;
+        if self.is_last() {
+            let (model, tally) = (&self.cell.setup.model, &mut self.memory.sums.tally[..1]);
+            self.replicas.all_reduce(tally)?;
+            let loss = self.memory.objective.mean_loss(batch, tally);
+            ensure!(loss.is_finite(), diverged(model, "the loss", model.layers() - 1, run.epoch));
+            *self.epoch(run.epoch).loss.get_or_insert(0.0) += loss;
+        }
+        Ok(())
+    }
+
+    fn backward(&mut self, batch: u64) -> Result<()> {
+        let model = &self.cell.setup.model;
+        let run = self.batch_run(&self.cell.program.backward, "backward", batch);
+        let stash = self.stashes.pop_front().context("a backward pass has no stash")?;
+        let mut squares = vec![0.0; if self.clips() { model.layers() } else { 0 }];
+        let [outbound, _] = self.perform(run, Flow::Backward, &mut squares, stash)?;
+        if self.clips() {
+            let gradient = self.finish_gradient(batch)?;
+            let own = self.memory.gradients[gradient].squares_by_layer(model);
+            squares.iter_mut().zip(own).for_each(|(square, own)| *square += own);
+            self.squares.push_back(squares.clone());
+        }
+        self.courier.send(Flow::Backward, batch, squares, outbound)
+    }
+
+    /// Adds up the replicas' sums, and returns which of the memory's gradients holds the result.
+    fn finish_gradient(&mut self, batch: u64) -> Result<usize> {
+        let _timer = self.timeline.time("reduce", batch);
+        let (setup, Memory { sums, gradients, .. }) = (&self.cell.setup, &mut *self.memory);
+        let lane = (batch % gradients.len() as u64) as usize;
+        self.replicas.all_reduce(&mut sums.gradients)?;
+        for (param, _) in setup.model.parameters_of(setup.plan.layers[self.cell.stage.index()].clone()) {
+            gradients[lane].finish_gradient(param, sums.gradient(param));
+        }
+        binned::clear(&mut sums.gradients);
+        gradients[lane].check_finite(&setup.model, "gradient", self.cell.optimizer.epoch_of(batch))?;
+        Ok(lane)
+    }
+
+    fn step(&mut self, batch: u64) -> Result<()> {
+        let Cell { setup, optimizer, stage, .. } = self.cell;
+        let (lane, clip) = match self.squares.pop_front() {
+            None => (self.finish_gradient(batch)?, 1.0),
+            // The first stage has every layer's squares, and its factor is passed down the line.
+            Some(squares) => {
+                let mut clip = [f64::from(optimizer.clip_factor(&squares))];
+                self.courier.receive_note(Flow::Forward, batch, &mut clip)?;
+                self.courier.send_note(batch, &clip)?;
+                ((batch % self.memory.gradients.len() as u64) as usize, clip[0] as f32)
+            }
+        };
+        let _timer = self.timeline.time("step", batch);
+        let Memory { state, gradients, .. } = &mut *self.memory;
+        state.step(&setup.model, optimizer, batch, &gradients[lane], clip)?;
+
+        let (epoch, digest) = (optimizer.epoch_of(batch), state.digest());
+        if optimizer.epoch_of(batch + 1) > epoch {
+            let name = format!("shard-{}-{epoch}-{stage}", self.replicas.generation.number);
+            let shard = (setup.plan.shard_writer(*stage) == setup.node).then(|| setup.outbox.join(name));
+            shard.iter().try_for_each(|path| shard::write(path, &setup.model, state))?;
+            let done = self.epoch(epoch);
+            (done.digest, done.shard) = (digest, shard);
+        }
+        Ok(())
+    }
+
+    /// Runs an epoch's newest weights forward. The last stage returns the scores.
+    fn evaluate(&mut self, epoch: u64, prediction: Option<&Prediction>) -> Result<Option<Scores>> {
+        let setup = &self.cell.setup;
+        let (routine, version) = (&self.cell.program.evaluate, epoch * setup.training.batches_per_epoch);
+        binned::clear(&mut self.memory.sums.tally);
+        let run = Run { routine, name: "evaluate", version, batch: None, epoch, prediction };
+        let [outbound, _] = self.perform(run, Flow::Forward, &mut [], Vec::new())?;
+        self.memory.state.verify(&setup.model)?;
+        self.courier.send(Flow::Forward, version, Vec::new(), outbound)?;
+        if !self.is_last() {
+            return Ok(None);
+        }
+        self.replicas.all_reduce(&mut self.memory.sums.tally)?;
+        self.memory.objective.scores(&self.memory.sums.tally, &setup.model, epoch).map(Some)
+    }
+
+    fn report(&mut self, epoch: u64) -> Result<()> {
+        let Replicas { mesh, generation, .. } = self.replicas;
+        let mut done = self.epochs.remove(&epoch).context("an epoch was reported before its step")?;
+        done.loss = done.loss.map(|total| total / self.cell.setup.training.batches_per_epoch as f64);
+        (done.bytes_sent, done.peak_bytes) = (mesh.take_bytes_sent(), peak_resident_bytes()?);
+        (done.seconds, done.spans) = self.timeline.take();
+        generation.reporter.send(&Report::Epoch(done));
+        if mesh.previous.is_none() {
+            let _timer = self.timeline.time("save", self.memory.state.version());
+            generation.saved.wait_for((epoch + 1).saturating_sub(UNSAVED_EPOCHS), generation)?;
+        }
+        Ok(())
+    }
+
+    fn predict(&mut self, epoch: u64, embedding: bool) -> Result<()> {
+        let Cell { setup, stage, .. } = self.cell;
+        let (model, generation) = (&setup.model, self.replicas.generation);
+        let wanted = &model.nodes[if embedding { model.embedding } else { model.output() }.0];
+        let rows = (setup.plan.layers[stage.index()].contains(&wanted.layer))
+            .then(|| setup.outbox.join(format!("prediction-{}-{}", generation.number, setup.node)));
+        let file = rows.as_ref().map(std::fs::File::create).transpose()?;
+        self.evaluate(epoch, file.map(|file| Prediction { file, embedding }).as_ref())?;
+        generation.reporter.send(&Report::Predicted { generation: generation.number, rows });
+        Ok(())
+    }
+}
+
+fn peak_resident_bytes() -> Result<u64> {
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB"));
+    Ok(1024 * kib.context("the kernel reports no peak size")?.parse::<u64>()?)
+}

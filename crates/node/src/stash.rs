@@ -1,0 +1,101 @@
+//! Guards what forward passes leave for backward passes: a checksum for every saved tile, and the disk.
+
+use std::fs::File;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use anyhow::{Context, Result, ensure};
+use stratum_base::Corrupt;
+use stratum_kernels::checksum;
+use stratum_plan::Layout;
+
+use crate::crew::Post;
+
+/// One block of rows of one saved value of one batch.
+#[derive(Clone, Copy)]
+pub(crate) struct SavedTile {
+    pub batch: u64,
+    pub value: usize,
+    pub block: usize,
+}
+
+/// Room for every batch that may be in flight. Batches take the lanes in turn.
+pub(crate) struct Stash {
+    lanes: usize,
+    blocks: usize,
+    checksums: Vec<AtomicU32>,
+    /// Each value's size on disk, for one tile.
+    tile_bytes: Vec<usize>,
+    file: Option<File>,
+}
+
+impl Stash {
+    /// Reserves all the disk that will be needed. The file has no name, so it never outlives the node.
+    pub fn new(layout: &Layout, blocks: usize, path: &Path) -> Result<Self> {
+        let (lanes, tile_bytes) = (layout.in_flight, layout.spilled_tile_bytes.clone());
+        let bytes = lanes * blocks * tile_bytes.iter().sum::<usize>();
+        let file = (bytes > 0).then(|| reserve(path, bytes)).transpose();
+        let file =
+            file.with_context(|| format!("cannot reserve {bytes} bytes to spill to at {}", path.display()))?;
+        let checksums = (0..lanes * blocks * tile_bytes.len()).map(|_| AtomicU32::new(0)).collect();
+        Ok(Self { lanes, blocks, checksums, tile_bytes, file })
+    }
+
+    fn lane(&self, tile: SavedTile) -> usize {
+        (tile.batch % self.lanes as u64) as usize * self.blocks + tile.block
+    }
+
+    fn checksum(&self, tile: SavedTile) -> &AtomicU32 {
+        &self.checksums[self.lane(tile) * self.tile_bytes.len() + tile.value]
+    }
+
+    /// The file and the place in it, if the value is spilled.
+    fn on_disk(&self, tile: SavedTile) -> Option<(&File, u64, usize)> {
+        let before = |value| self.tile_bytes[..value].iter().sum::<usize>();
+        let offset = self.lane(tile) * before(self.tile_bytes.len()) + before(tile.value);
+        Some((self.file.as_ref()?, offset as u64, self.tile_bytes[tile.value]))
+            .filter(|&(.., bytes)| bytes > 0)
+    }
+
+    pub fn save(&self, tile: SavedTile, rows: &[f32], post: &mut Post) -> Result<()> {
+        self.checksum(tile).store(checksum::words(rows), Ordering::Relaxed);
+        if let Some((file, offset, bytes)) = self.on_disk(tile) {
+            post.frame_of(rows.len()).copy_from_slice(rows);
+            file.write_all_at(post.frame_of(bytes), offset).context("cannot spill activations")?;
+        }
+        Ok(())
+    }
+
+    /// Reads a spilled tile back, and checks it.
+    pub fn read(&self, tile: SavedTile, rows: &mut [f32], post: &mut Post) -> Result<()> {
+        let (file, offset, bytes) = self.on_disk(tile).expect("only spilled values are read");
+        file.read_exact_at(post.frame_of(bytes), offset).context("cannot read spilled activations")?;
+        rows.copy_from_slice(post.frame_of(rows.len()));
+        self.check(tile, rows)
+    }
+
+    pub fn check(&self, tile: SavedTile, rows: &[f32]) -> Result<()> {
+        let intact = self.checksum(tile).load(Ordering::Relaxed) == checksum::words(rows);
+        ensure!(
+            intact,
+            Corrupt(format!("stashed activations of batch {} changed while they waited", tile.batch))
+        );
+        Ok(())
+    }
+}
+
+/// Direct I/O keeps spilled rows out of the page cache, which no cap on the process would see.
+fn reserve(path: &Path, bytes: usize) -> std::io::Result<File> {
+    let open = |flags| {
+        File::options().read(true).write(true).create(true).truncate(true).custom_flags(flags).open(path)
+    };
+    let file = open(libc::O_DIRECT).or_else(|_| open(0))?;
+    std::fs::remove_file(path)?;
+    // SAFETY: the descriptor is open.
+    match unsafe { libc::posix_fallocate(file.as_raw_fd(), 0, bytes as libc::off_t) } {
+        0 => Ok(file),
+        error => Err(std::io::Error::from_raw_os_error(error)),
+    }
+}

@@ -1,0 +1,210 @@
+//! Random jobs on random grids, each node on its own threads and sockets, against the reference.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{BufRead, BufReader, Lines, PipeReader, PipeWriter, Write, pipe};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, bail};
+use stratum_base::{NodeId, Partition, Stage};
+use stratum_graph::testing::{self, InMemoryGraph};
+use stratum_graph::{Dataset, Direction, TileEdges};
+use stratum_job::Job;
+use stratum_kernels::random::Stream;
+use stratum_model::{Model, Reference, shard};
+use stratum_node::control::{EpochDone, Order, Report, Setup, Start, Task};
+use stratum_plan::{Cell, Counts, Plan, Stash};
+use stratum_wire::Credentials;
+
+struct Dice(Stream, u32);
+
+impl Dice {
+    fn below(&mut self, end: usize) -> usize {
+        self.1 += 1;
+        self.0.bits(self.1) as usize % end
+    }
+
+    fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+        choices[self.below(choices.len())]
+    }
+}
+
+fn random_job(dice: &mut Dice) -> Result<Job> {
+    let text = format!(
+        "dataset = 'dataset'\nrun = 'run'\n\
+         [model]\nkind = '{}'\nnum_layers = {}\nhidden_channels = {}\ndropout = {:.1}\n\
+         [optimizer]\nlr = 0.01\n{}\n\
+         [training]\nepochs = 6\nbatches_per_epoch = {}\nstaleness = {}\neval_every = {}",
+        dice.pick(&["gcn", "sage", "gcnii"]),
+        1 + dice.below(7),
+        dice.pick(&[1, 5, 16, 16, 33, 33, 70, 70, 100, 600]),
+        dice.pick(&[0.0, 0.3]),
+        dice.pick(&["", "kind = 'sgd'\nmomentum = 0.9", "clip_grad_norm = 0.1"]),
+        1 + dice.below(3),
+        dice.pick(&[0, 0, 1, 3, 7]),
+        dice.below(3),
+    );
+    Ok(Job::parse(&text, "job")?)
+}
+
+fn random_plan(dice: &mut Dice, dataset: &Dataset, layers: usize) -> Result<Plan> {
+    let partitions = 1 + dice.below(5);
+    let owners = (0..dataset.meta().tiles()).map(|_| Partition(dice.below(partitions) as u32)).collect();
+    let cuts: Vec<usize> = (0..=layers).filter(|&cut| cut % layers == 0 || dice.below(2) == 0).collect();
+    let hub_degree = dice.pick(&[0, 6, 100, u64::MAX]);
+    let mut plan = Plan {
+        owners,
+        hub_degree,
+        hubs: dataset.hubs(hub_degree)?.len() as u64,
+        largest_tile_edges: dataset.meta().edges,
+        counts: vec![Counts::default(); partitions],
+        stash: (0..layers).map(|_| dice.pick(&[Stash::Keep, Stash::Recompute, Stash::Spill])).collect(),
+        cells: (0..partitions * (cuts.len() - 1))
+            .map(|_| Cell { machine: 0, threads: 1 + dice.below(3) })
+            .collect(),
+        layers: cuts.windows(2).map(|ends| ends[0]..ends[1]).collect(),
+    };
+    count(&mut plan, dataset)?;
+    Ok(plan)
+}
+
+/// Fills in the plan's counts straight from their definitions.
+fn count(plan: &mut Plan, dataset: &Dataset) -> Result<()> {
+    let (meta, hubs) = (dataset.meta(), BTreeMap::from_iter(dataset.hubs(plan.hub_degree)?));
+    let owner = |vertex| plan.owners[meta.tile_of(vertex).index()].index();
+    let is_hub_end = |a, b| hubs.contains_key(&a) && (hubs.get(&a), a) > (hubs.get(&b), b);
+    let (mut mirrors, mut sums, mut edges) = (BTreeSet::new(), BTreeSet::new(), TileEdges::default());
+    let mut flows = vec![[stratum_plan::Flow::default(); 2]; plan.counts.len()];
+    for (way, direction) in [Direction::In, Direction::Out].into_iter().enumerate() {
+        for to in 0..meta.vertices as u32 {
+            dataset.read_edges(meta.tile_of(to), direction, &mut edges)?;
+            for &from in &edges.neighbours[edges.span(to as usize % meta.tile_rows)] {
+                let site = owner(if is_hub_end(from, to) { to } else { from });
+                mirrors.extend((site != owner(from)).then_some((site, from)));
+                if site == owner(to) {
+                    flows[site][way].local_edges += 1;
+                    continue;
+                }
+                let is_new = u64::from(sums.insert((way, site, to)));
+                flows[site][way].remote_edges += 1;
+                flows[site][way].rows_out += is_new;
+                flows[owner(to)][way].rows_in += is_new;
+            }
+        }
+    }
+    for (p, (counts, [forward, backward])) in plan.counts.iter_mut().zip(flows).enumerate() {
+        let tiles = plan.owners.iter().filter(|owner| owner.index() == p).count() as u64;
+        let mirrored = mirrors.iter().filter(|&&(_, hub)| owner(hub) == p).count() as u64;
+        let mirrors = mirrors.iter().filter(|&&(site, _)| site == p).count() as u64;
+        *counts = Counts { tiles, mirrors, mirrored, forward, backward };
+    }
+    Ok(())
+}
+
+struct Node {
+    orders: PipeWriter,
+    reports: Lines<BufReader<PipeReader>>,
+}
+
+impl Node {
+    fn start(setup: &Setup) -> Result<Self> {
+        let ((input, orders), (reports, output)) = (pipe()?, pipe()?);
+        std::thread::spawn(|| stratum_node::serve(BufReader::new(input), output, || ()));
+        let mut node = Self { orders, reports: BufReader::new(reports).lines() };
+        node.tell(setup)?;
+        Ok(node)
+    }
+
+    fn tell(&mut self, message: &impl serde::Serialize) -> Result<()> {
+        Ok(writeln!(self.orders, "{}", serde_json::to_string(message)?)?)
+    }
+
+    /// The next report of a generation that `wanted` accepts. A minute of heartbeats alone is a deadlock.
+    fn await_report<T>(&mut self, number: u64, wanted: impl Fn(Report) -> Option<T>) -> Result<T> {
+        for line in self.reports.by_ref().take(150) {
+            match serde_json::from_str(&line?)? {
+                Report::Fault { generation, reason, .. } if generation.is_none_or(|g| g == number) => {
+                    bail!(reason)
+                }
+                report => {
+                    if let Some(found) = wanted(report) {
+                        return Ok(found);
+                    }
+                }
+            }
+        }
+        bail!("the node fell silent")
+    }
+}
+
+/// Trains, and starts a new generation from a saved epoch while later ones are under way.
+fn check(seed: u64, folder: &Path) -> Result<()> {
+    let dice = &mut Dice(Stream::new(seed), 0);
+    let dataset = testing::dataset(&folder.join("dataset"), &InMemoryGraph::awkward(seed));
+    let job = random_job(dice)?;
+    let model = Model::for_job(&job, dataset.meta())?;
+    let plan = random_plan(dice, &dataset, model.layers())?;
+    Credentials::create(&folder.join("credentials"))?;
+    let setup = |node| Setup {
+        node: NodeId(node as u32),
+        plan: plan.clone(),
+        model: model.clone(),
+        optimizer: job.optimizer.clone(),
+        training: job.training.clone(),
+        dataset: folder.join("dataset"),
+        outbox: folder.into(),
+        credentials: folder.join("credentials"),
+        tls: seed.is_multiple_of(5),
+        listen: [127, 0, 0, 1].into(),
+        ports: None,
+    };
+    let mut nodes =
+        (0..plan.cells.len()).map(|node| Node::start(&setup(node))).collect::<Result<Vec<_>>>()?;
+    let address = |report| if let Report::Ready(address) = report { Some(address) } else { None };
+    let peers = nodes.iter_mut().map(|node| node.await_report(0, address)).collect::<Result<Vec<_>>>()?;
+
+    let (mut reference, mut generation) = (Reference::new(&dataset, &model, &job)?, 0);
+    let mut shards: Vec<PathBuf> = vec![folder.join("initial")];
+    shard::write_initial(&shards[0], &model, &job)?;
+    for epoch in 1..=job.training.epochs {
+        let mut order = Order::Saved(epoch - 1);
+        if epoch == 1 || epoch == 3 {
+            generation += 1;
+            order = Order::Start(Start {
+                generation,
+                peers: peers.clone(),
+                epoch: epoch - 1,
+                shards,
+                task: Task::Train,
+            });
+        }
+        nodes.iter_mut().try_for_each(|node| node.tell(&order))?;
+        let done = |report| match report {
+            Report::Epoch(done) if done.generation == generation => Some(done),
+            _ => None,
+        };
+        let done = nodes
+            .iter_mut()
+            .map(|node| node.await_report(generation, done))
+            .collect::<Result<Vec<EpochDone>>>()?;
+
+        let loss = reference.train_epoch()?;
+        let scores = job.training.evaluates(epoch).then(|| reference.evaluate()).transpose()?;
+        for replicas in done.chunks(plan.layers.len()) {
+            let (last, digest) = (&replicas[replicas.len() - 1], replicas.iter().map(|done| done.digest));
+            assert_eq!((last.epoch, last.loss, last.scores), (epoch, Some(loss), scores), "seed {seed}");
+            assert_eq!(digest.fold(0, u64::wrapping_add), reference.state.digest(), "seed {seed}");
+        }
+        let writers = (0..plan.stages()).map(|stage| plan.shard_writer(Stage(stage)));
+        shards = writers.filter_map(|writer| done[writer.index()].shard.clone()).collect();
+    }
+    Ok(())
+}
+
+#[test]
+fn every_grid_gives_the_reference_bits() {
+    let cases = std::env::var("STRATUM_RANDOM_GRIDS").map_or(24, |cases| cases.parse().unwrap());
+    for seed in 0..cases {
+        let folder = tempfile::tempdir().unwrap();
+        check(seed, folder.path()).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+    }
+}

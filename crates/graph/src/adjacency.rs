@@ -7,6 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
+use serde::{Deserialize, Serialize};
 use stratum_base::TileId;
 
 use crate::Meta;
@@ -16,7 +17,7 @@ use crate::table::{DataFile, checksum};
 pub(crate) const INDEX_FILE: &str = "index.bin";
 
 /// Which of a vertex's edges are meant.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Direction {
     /// Edges that end at the vertex; its neighbours are their sources.
     In,
@@ -136,6 +137,14 @@ impl Adjacency {
         block_offset(meta, tile.0, edges.start)..block_offset(meta, tile.0 + 1, edges.end)
     }
 
+    pub fn checksum(&self, tile: TileId) -> u32 {
+        self.index[tile.index()].checksum
+    }
+
+    pub fn file(&self) -> &DataFile {
+        &self.file
+    }
+
     pub fn read(&self, meta: &Meta, tile: TileId, into: &mut TileEdges) -> Result<()> {
         let edges = self.edges(tile);
         let count = (edges.end - edges.start) as usize;
@@ -150,7 +159,7 @@ impl Adjacency {
             self.file.read_at(offset, part)?;
             offset += part.len() as u64;
         }
-        if checksum(tile.0, &into.parts()) != self.index[tile.index()].checksum || !into.is_in_bounds(meta) {
+        if checksum(tile.0, &into.parts()) != self.checksum(tile) || !into.is_in_bounds(meta) {
             return Err(self.file.corrupt(format_args!("tile {tile} is missing or fails its checksum")));
         }
         Ok(())

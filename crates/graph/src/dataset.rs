@@ -4,7 +4,7 @@
 use std::fs::File;
 use std::io::Read;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use bytemuck::Pod;
@@ -48,6 +48,7 @@ impl Vertex {
 /// [`stratum_base::Corrupt`]; a range out of bounds or a buffer of the wrong size panics.
 #[derive(Debug)]
 pub struct Dataset {
+    folder: PathBuf,
     meta: Meta,
     tables: Vec<DataFile>,
     adjacencies: Vec<Adjacency>,
@@ -71,7 +72,12 @@ impl Dataset {
         let Manifest { meta, index_checksum, .. } = Manifest::parse(&text).context(MANIFEST_FILE)?;
         let open_table = |table: &Table| DataFile::open(folder, table.file_name(), table.file_bytes(&meta));
         let tables = Table::ALL.iter().map(open_table).collect::<Result<_>>()?;
-        Ok(Self { adjacencies: Adjacency::open_all(folder, &meta, index_checksum)?, tables, meta })
+        Ok(Self {
+            adjacencies: Adjacency::open_all(folder, &meta, index_checksum)?,
+            tables,
+            meta,
+            folder: folder.to_owned(),
+        })
     }
 
     /// The dataset's sizes and identity.
@@ -119,7 +125,7 @@ impl Dataset {
     /// proportion to their number. A partial copy answers for its own threshold and any higher one.
     pub fn hubs(&self, above_degree: u64) -> Result<Vec<(u32, u64)>> {
         let (mut hubs, mut stored) = (Vec::new(), [[0u32; 3]; STACK_ROWS]);
-        for rows in self.ranking_blocks() {
+        for rows in self.meta.ranking_blocks() {
             let stored = &mut stored[..rows.len()];
             self.read_table(Table::Ranking, rows.clone(), stored)?;
             let ranked = stored.iter().map(|&[id, ins, outs]| (id, u64::from(ins) + u64::from(outs)));
@@ -133,14 +139,17 @@ impl Dataset {
         Ok(hubs)
     }
 
-    /// The pieces in which the ranking is read.
-    pub(crate) fn ranking_blocks(&self) -> impl Iterator<Item = Range<u32>> + use<> {
-        let end = self.meta.vertices as u32;
-        (0..end).step_by(STACK_ROWS).map(move |first| first..end.min(first + STACK_ROWS as u32))
+    /// Where the dataset is.
+    pub fn folder(&self) -> &Path {
+        &self.folder
     }
 
-    pub(crate) fn read_table<T: Pod>(&self, table: Table, rows: Range<u32>, into: &mut [T]) -> Result<()> {
-        table.read(&self.tables[table as usize], &self.meta, rows, into)
+    pub(crate) fn table_file(&self, table: Table) -> &DataFile {
+        &self.tables[table as usize]
+    }
+
+    fn read_table<T: Pod>(&self, table: Table, rows: Range<u32>, into: &mut [T]) -> Result<()> {
+        table.read(self.table_file(table), &self.meta, rows, into)
     }
 
     pub(crate) fn adjacency(&self, direction: Direction) -> &Adjacency {

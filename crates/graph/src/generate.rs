@@ -50,7 +50,9 @@ pub struct Recipe {
 /// Makes the dataset `destination` from a recipe.
 pub fn generate(recipe: &Recipe, destination: &Path, options: &Options) -> Result<Meta> {
     recipe.check()?;
-    import_with(destination, options, |workspace| Population::new(recipe).source(workspace))
+    import_with(destination, &Options { undirected: true, ..*options }, |workspace| {
+        Population::new(recipe).source(workspace)
+    })
 }
 
 impl Recipe {
@@ -127,14 +129,8 @@ impl<'a> Population<'a> {
             let chosen = (0..self.recipe.vertices as u32).map(|id| SPLITS[split].contains(&(id % 20)).into());
             ArrayWriter::<u8>::array_of(workspace, MASKS[split], &chosen.collect::<Vec<_>>(), 1).map(Some)
         };
-        Ok(Source {
-            ends: self.edges(workspace)?,
-            edge_weight: None,
-            edge_type: None,
-            x: self.features(workspace)?,
-            y: ArrayWriter::array_of(workspace, "y", &self.classes, 1)?,
-            masks: [mask(0)?, mask(1)?, mask(2)?],
-        })
+        let y = ArrayWriter::array_of(workspace, "y", &self.classes, 1)?;
+        Ok(Source::new(self.edges(workspace)?, self.features(workspace)?, y, [mask(0)?, mask(1)?, mask(2)?]))
     }
 
     /// A rank from `ranks`, in proportion to its attraction.
@@ -189,9 +185,7 @@ impl<'a> Population<'a> {
             |_, pairs| Ok(pairs),
             |mut pairs| {
                 pairs.dedup();
-                from.extend(pairs.as_flattened())?;
-                pairs.iter_mut().for_each(|pair| pair.reverse());
-                to.extend(pairs.as_flattened())
+                pairs.iter().try_for_each(|pair| from.extend(&pair[..1]).and_then(|()| to.extend(&pair[1..])))
             },
         )?;
         Ok([from.finish("sources", 1)?, to.finish("destinations", 1)?])

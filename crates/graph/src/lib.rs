@@ -7,8 +7,11 @@ mod adjacency;
 mod dataset;
 mod generate;
 mod import;
+#[cfg(test)]
+mod large_offsets;
 mod meta;
 mod order;
+pub mod partial;
 mod sorter;
 mod source;
 mod table;
@@ -18,8 +21,9 @@ mod workspace;
 pub use adjacency::{Direction, TileEdges};
 pub use dataset::{Dataset, Vertex};
 pub use generate::{Recipe, generate};
-pub use import::{Observer, Options, Task, import};
+pub use import::{Observer, Options, Task, import, import_tables};
 pub use meta::{Labels, Meta};
+pub use source::Tables;
 pub use workspace::Progress;
 
 #[cfg(target_endian = "big")]

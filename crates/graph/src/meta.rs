@@ -6,6 +6,8 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use stratum_base::TileId;
 
+use crate::table::STACK_ROWS;
+
 /// The name of the manifest inside a dataset's folder.
 pub(crate) const MANIFEST_FILE: &str = "meta.json";
 /// No manifest is longer.
@@ -101,6 +103,12 @@ impl Meta {
     /// Bytes that one stored edge takes: its neighbour, weight and type.
     pub fn edge_bytes(&self) -> u64 {
         4 + 4 * u64::from(self.weighted) + 2 * u64::from(self.edge_types > 0)
+    }
+
+    /// The pieces in which the ranking of vertices by degree is read.
+    pub(crate) fn ranking_blocks(&self) -> impl Iterator<Item = Range<u32>> + use<> {
+        let end = self.vertices as u32;
+        (0..end).step_by(STACK_ROWS).map(move |first| first..end.min(first + STACK_ROWS as u32))
     }
 
     /// Whether sizes computed from these numbers are free of overflow.

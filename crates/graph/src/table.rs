@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bytemuck::{Pod, cast_slice_mut};
+use serde::{Deserialize, Serialize};
 use stratum_base::Corrupt;
 
 use crate::Meta;
@@ -53,7 +54,7 @@ pub(crate) fn checksum(position: u32, parts: &[&[u8]]) -> u32 {
 }
 
 /// The tables of a dataset, each with a row for every vertex.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Table {
     /// Original id, degrees, loops and split.
     Vertices,

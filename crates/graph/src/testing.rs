@@ -102,13 +102,16 @@ impl InMemoryGraph {
         let (from, to) = self.edges.iter().copied().unzip();
         let (weights, types) =
             (&self.edge_weights, self.edge_types.iter().map(|&kind| kind.into()).collect());
+        let (x, y) = (floats("x", &self.x, self.features)?, floats("y", &self.y, self.labels.width())?);
         Ok(Source {
-            ends: [ids("sources", from)?, ids("destinations", to)?],
             edge_weight: (!weights.is_empty()).then(|| floats("edge_weight", weights, 1)).transpose()?,
             edge_type: (!self.edge_types.is_empty()).then(|| ids("edge_type", types)).transpose()?,
-            x: floats("x", &self.x, self.features)?,
-            y: floats("y", &self.y, self.labels.width())?,
-            masks: [mask(0)?, mask(1)?, mask(2)?],
+            ..Source::new(
+                [ids("sources", from)?, ids("destinations", to)?],
+                x,
+                y,
+                [mask(0)?, mask(1)?, mask(2)?],
+            )
         })
     }
 }

@@ -9,15 +9,15 @@ use anyhow::{Result, ensure};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use stratum_base::ByteSize;
-use stratum_graph::{Labels, Meta, Options, Progress, Task};
+use stratum_graph::{Labels, Meta, Options, Progress, Tables, Task};
 
 const BAR_LENGTH: u64 = 1000;
 
-/// Turns a graph in PyTorch Geometric's arrays into a dataset.
+/// Turns arrays, an OGB folder or tables into a dataset.
 #[derive(clap::Args)]
 pub struct Args {
     /// A folder of .npy files or one .npz, with edge_index, x, y and train_mask, and optionally val_mask,
-    /// test_mask, edge_weight and edge_type.
+    /// test_mask, edge_weight and edge_type. Or an OGB folder. Or, with --edges, a table of vertices.
     source: PathBuf,
     /// The folder to make. A dataset that is already there is replaced.
     dataset: PathBuf,
@@ -30,8 +30,65 @@ pub struct Args {
     /// Keep the source's order of vertices instead of finding communities.
     #[arg(long)]
     keep_order: bool,
+    /// Add the reverse of every edge, for a source that lists each undirected edge once.
+    #[arg(long)]
+    undirected: bool,
+    /// Which of an OGB folder's splits to use, if it has several.
+    #[arg(long)]
+    split: Option<String>,
     #[command(flatten)]
     limits: Limits,
+    #[command(flatten)]
+    columns: Columns,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Tables (.csv, .tsv, either gzipped, or .parquet)")]
+struct Columns {
+    /// The table with a row for each edge. SOURCE is then the one with a row for each vertex.
+    #[arg(long)]
+    edges: Option<PathBuf>,
+    /// The vertices' unique ids.
+    #[arg(long, default_value = "id", requires = "edges")]
+    id_column: String,
+    /// Class names, numbers or lists of numbers; empty where unknown. Repeat it for several labels.
+    #[arg(long, default_value = "label", requires = "edges")]
+    label_column: Vec<String>,
+    /// Says train, val, test or nothing.
+    #[arg(long, default_value = "split", requires = "edges")]
+    split_column: String,
+    /// Numbers or lists of numbers. Repeat it for several [default: all other columns]
+    #[arg(long, requires = "edges")]
+    feature_column: Vec<String>,
+    /// The id at which an edge starts.
+    #[arg(long, default_value = "source", requires = "edges")]
+    source_column: String,
+    /// The id at which an edge ends.
+    #[arg(long, default_value = "target", requires = "edges")]
+    target_column: String,
+    /// The edges' weights.
+    #[arg(long, requires = "edges")]
+    weight_column: Option<String>,
+    /// The edges' types, as names or numbers.
+    #[arg(long, requires = "edges")]
+    type_column: Option<String>,
+}
+
+impl Columns {
+    fn into_tables(self, vertices: &Path) -> Option<Tables> {
+        Some(Tables {
+            vertices: vertices.to_owned(),
+            id_column: self.id_column,
+            label_columns: self.label_column,
+            split_column: self.split_column,
+            feature_columns: self.feature_column,
+            edges: self.edges?,
+            source_column: self.source_column,
+            target_column: self.target_column,
+            weight_column: self.weight_column,
+            type_column: self.type_column,
+        })
+    }
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -59,13 +116,21 @@ pub fn run(args: Args) -> Result<()> {
         TaskName::MultiLabel => Task::MultiLabel,
         TaskName::Regression => Task::Regression,
     });
-    let Args { normalize_features, keep_order, .. } = args;
-    make_dataset(&args.dataset, &args.limits, |options| {
-        stratum_graph::import(
-            &args.source,
-            &args.dataset,
-            &Options { normalize_features, keep_order, task, ..options },
-        )
+    let Args { source, dataset, normalize_features, keep_order, undirected, split, limits, columns, .. } =
+        args;
+    make_dataset(&dataset, &limits, |options| {
+        let options = Options {
+            normalize_features,
+            keep_order,
+            undirected,
+            ogb_split: split.as_deref(),
+            task,
+            ..options
+        };
+        match columns.into_tables(&source) {
+            Some(tables) => stratum_graph::import_tables(&tables, &dataset, &options),
+            None => stratum_graph::import(&source, &dataset, &options),
+        }
     })
 }
 

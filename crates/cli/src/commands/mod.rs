@@ -16,7 +16,7 @@ mod verify;
 /// What the user asked for.
 #[derive(clap::Subcommand)]
 pub enum Command {
-    Import(import::Args),
+    Import(Box<import::Args>),
     Generate(generate::Args),
     Plan(plan::Args),
     Train(train::Args),
@@ -35,7 +35,7 @@ impl Command {
     /// Runs the command to its end.
     pub fn run(self) -> anyhow::Result<()> {
         match self {
-            Self::Import(args) => import::run(args),
+            Self::Import(args) => import::run(*args),
             Self::Generate(args) => generate::run(args),
             Self::Plan(args) => plan::run(args),
             Self::Train(args) => train::run(args),

@@ -15,6 +15,7 @@ use crate::workspace::Workspace;
 pub(crate) struct Census {
     /// Indexed by vertex, then by [`Direction`].
     degrees: Vec<[u32; 2]>,
+    pub edges: u64,
     pub symmetric: bool,
     pub edge_types: u32,
 }
@@ -23,7 +24,7 @@ impl Census {
     pub fn take(workspace: &Workspace, source: &Source) -> Result<Self> {
         let degrees: Vec<[AtomicU32; 2]> = (0..source.vertices()).map(|_| Default::default()).collect();
         let count = |range: &Range<u64>| {
-            let (mut imbalance, mut last_kind) = (0u128, 0);
+            let (mut edges, mut imbalance, mut last_kind) = (0u64, 0u128, 0);
             for Edge { from, to, kind, weight_bits } in source.read_edges(range)? {
                 degrees[to as usize][Direction::In as usize].fetch_add(1, Ordering::Relaxed);
                 degrees[from as usize][Direction::Out as usize].fetch_add(1, Ordering::Relaxed);
@@ -31,27 +32,28 @@ impl Census {
                 // and for any other with a chance near 2^-128.
                 let hash = |a: u32, b: u32| xxh3_128(bytemuck::bytes_of(&[a, b, kind, weight_bits]));
                 imbalance = imbalance.wrapping_add(hash(from, to)).wrapping_sub(hash(to, from));
-                last_kind = last_kind.max(kind);
+                (edges, last_kind) = (edges + 1, last_kind.max(kind));
             }
-            Ok((imbalance, last_kind))
+            Ok((edges, imbalance, last_kind))
         };
-        let (mut imbalance, mut last_kind) = (0u128, 0);
+        let (mut edges, mut imbalance, mut last_kind) = (0u64, 0u128, 0);
         workspace.map_in_order(
             "checking edges",
-            &workspace.tasks(source.edges(), 16),
+            &source.edge_tasks(workspace, 16),
             count,
-            |(part, kind)| {
-                (imbalance, last_kind) = (imbalance.wrapping_add(part), last_kind.max(kind));
+            |(count, part, kind)| {
+                (edges, imbalance, last_kind) =
+                    (edges + count, imbalance.wrapping_add(part), last_kind.max(kind));
                 Ok(())
             },
         )?;
 
         let degrees: Vec<_> = degrees.into_iter().map(|both| both.map(AtomicU32::into_inner)).collect();
-        if degrees.iter().flatten().map(|&degree| u64::from(degree)).sum::<u64>() != 2 * source.edges() {
+        if degrees.iter().flatten().map(|&degree| u64::from(degree)).sum::<u64>() != 2 * edges {
             bad_input!("a vertex has over {} edges in one direction; remove repeated edges", u32::MAX);
         }
         let edge_types = if source.edge_type.is_some() { last_kind + 1 } else { 0 };
-        Ok(Self { degrees, symmetric: imbalance == 0, edge_types })
+        Ok(Self { degrees, edges, symmetric: imbalance == 0, edge_types })
     }
 
     /// The in-degree and out-degree of a vertex.

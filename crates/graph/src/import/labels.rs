@@ -73,13 +73,15 @@ pub(super) fn read_splits(workspace: &Workspace, source: &Source) -> Result<Vec<
 }
 
 /// Decides what the labels are, and checks those of the vertices that are in a mask.
-pub(super) fn infer(workspace: &Workspace, y: &Array, splits: &[u8]) -> Result<Labels> {
-    let width = y.width() as usize;
+pub(super) fn infer(workspace: &Workspace, source: &Source, splits: &[u8]) -> Result<Labels> {
+    let (y, width) = (&source.y, source.y.width() as usize);
+    let fits = |task| survey(workspace, y, splits, task).map(|survey| survey.misfit.is_none());
     let task = match workspace.options.task {
         Some(task) => task,
         None if !y.element.is_float() && width == 1 => Task::Classes,
         None if !y.element.is_float() => Task::MultiLabel,
-        None if survey(workspace, y, splits, Task::MultiLabel)?.misfit.is_none() => Task::MultiLabel,
+        None if source.untyped_labels && width == 1 && fits(Task::Classes)? => Task::Classes,
+        None if fits(Task::MultiLabel)? => Task::MultiLabel,
         None => Task::Regression,
     };
     if task == Task::Classes && width != 1 {

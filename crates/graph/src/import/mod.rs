@@ -14,7 +14,7 @@ use anyhow::Result;
 pub(crate) use census::Census;
 pub use labels::Task;
 
-use crate::source::{Source, read_finite};
+use crate::source::{Source, Tables, read_finite};
 use crate::workspace::Workspace;
 use crate::{Meta, Progress, Vertex, order};
 
@@ -28,6 +28,10 @@ pub struct Options<'a> {
     pub normalize_features: bool,
     /// Keep the source's order of vertices instead of finding communities.
     pub keep_order: bool,
+    /// Add the reverse of every edge but loops, for a source that lists each undirected edge once.
+    pub undirected: bool,
+    /// Which of an OGB folder's splits to use, if it has several.
+    pub ogb_split: Option<&'a str>,
     /// What the labels mean; by default their type and values decide.
     pub task: Option<Task>,
     /// The most threads to use; by default one for each core.
@@ -44,6 +48,8 @@ impl Default for Options<'_> {
         Self {
             normalize_features: false,
             keep_order: false,
+            undirected: false,
+            ogb_split: None,
             task: None,
             threads: None,
             memory_bytes,
@@ -52,10 +58,15 @@ impl Default for Options<'_> {
     }
 }
 
-/// Makes the dataset `destination` from `source`, a folder of `.npy` files or an `.npz` file. A dataset
-/// that is already there is replaced once the new one is whole.
+/// Makes the dataset `destination` from `source`, a folder of `.npy` files, an `.npz` file or an OGB
+/// folder. A dataset that is already there is replaced once the new one is whole.
 pub fn import(source: &Path, destination: &Path, options: &Options) -> Result<Meta> {
     import_with(destination, options, |workspace| Source::open(workspace, source))
+}
+
+/// Like [`import`], from tables. The dataset keeps the vertices' ids in `ids.txt`.
+pub fn import_tables(tables: &Tables, destination: &Path, options: &Options) -> Result<Meta> {
+    import_with(destination, options, |workspace| tables.open(workspace))
 }
 
 /// Makes a dataset from the source that `open` returns.
@@ -64,14 +75,16 @@ pub(crate) fn import_with(
     options: &Options,
     open: impl FnOnce(&Workspace) -> Result<Source> + Send,
 ) -> Result<Meta> {
-    Workspace::build(destination, options, |workspace| convert(workspace, &open(workspace)?))
+    Workspace::build(destination, options, |workspace| {
+        convert(workspace, &Source { undirected: options.undirected, ..open(workspace)? })
+    })
 }
 
 fn convert(workspace: &Workspace, source: &Source) -> Result<Meta> {
     // Everything is checked before the slow work begins.
     source.check_shapes()?;
     let splits = labels::read_splits(workspace, source)?;
-    let labels = labels::infer(workspace, &source.y, &splits)?;
+    let labels = labels::infer(workspace, source, &splits)?;
     let census = Census::take(workspace, source)?;
     let feature_tasks = workspace.tasks(source.vertices(), 8 * source.x.width());
     workspace.map_in_order(
@@ -84,7 +97,7 @@ fn convert(workspace: &Workspace, source: &Source) -> Result<Meta> {
     let count = |flag: u8| splits.iter().filter(|&&split| split & flag != 0).count() as u64;
     let meta = Meta {
         vertices: source.vertices(),
-        edges: source.edges(),
+        edges: census.edges,
         features: source.x.width() as usize,
         labels,
         tile_rows: Meta::tile_rows_for(source.vertices()),

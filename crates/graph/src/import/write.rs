@@ -78,7 +78,7 @@ impl Writer<'_> {
             std::array::from_fn(|word| words[word])
         };
         let push = |range: &Range<u64>| sorter.push(self.source.read_edges(range)?.map(record).collect());
-        let tasks = self.workspace.tasks(self.meta.edges, Sorter::<N>::RECORD_BYTES);
+        let tasks = self.source.edge_tasks(self.workspace, Sorter::<N>::RECORD_BYTES);
         self.workspace.map_in_order("sorting edges", &tasks, push, Ok)?;
         Ok(sorter)
     }

@@ -10,13 +10,15 @@ use anyhow::Result;
 use rayon::prelude::*;
 
 use super::links::{Link, Links, NONE, merge_parallel};
-use super::{inverse, knob, scramble};
+use super::{inverse, scramble};
 use crate::workspace::Workspace;
 
 /// A pass has at least this many batches, so that few neighbours choose at the same time.
 const MIN_BATCHES: u64 = 32;
 const CHUNKS_PER_BATCH: usize = 32;
-/// Passes end when fewer than one vertex in this many moves.
+const MERGING_PASSES: u32 = 4;
+const REFINING_PASSES: u32 = 12;
+/// Passes end early when fewer than one vertex in this many moves.
 const SETTLED: u64 = 200;
 
 /// Clusters graphs, reporting progress under the name `step`.
@@ -29,9 +31,7 @@ impl Louvain<'_> {
     /// The community of each vertex, as a number below the number of vertices.
     pub fn communities(&self, graph: &Links) -> Result<Vec<u32>> {
         let mut cluster_of: Vec<u32> = (0..graph.vertices()).collect();
-        if self.improve(graph, &mut cluster_of, knob("RES", 1.0), knob("UP", 4.0) as u32)? == 0
-            || knob("ONE", 0.0) > 0.0
-        {
+        if self.improve(graph, &mut cluster_of, 1.0, MERGING_PASSES)? == 0 {
             return Ok(cluster_of);
         }
         let (coarse, coarse_of) = graph.contract(self.workspace, self.step, &cluster_of)?;
@@ -46,7 +46,7 @@ impl Louvain<'_> {
             *cluster = names[merged[coarse_of[*cluster as usize] as usize] as usize];
         }
         drop(coarse_of);
-        self.improve(graph, &mut cluster_of, knob("RES", 1.0), knob("DOWN", 12.0) as u32)?;
+        self.improve(graph, &mut cluster_of, 1.0, REFINING_PASSES)?;
         Ok(cluster_of)
     }
 
@@ -60,7 +60,7 @@ impl Louvain<'_> {
         let mut order: Vec<u32> = (0..coarse.vertices()).collect();
         if coarse.link_count() > 0 && resolution > f32::EPSILON {
             let mut parent_of = order.clone();
-            self.improve(&coarse, &mut parent_of, resolution / 2.0, 4)?;
+            self.improve(&coarse, &mut parent_of, resolution / 2.0, MERGING_PASSES)?;
             let parent_places = self.places(&coarse, &parent_of, resolution / 2.0)?;
             order.par_sort_unstable_by_key(|&child| {
                 (parent_places[parent_of[child as usize] as usize], child)
@@ -101,11 +101,8 @@ impl Louvain<'_> {
                 let chosen: Vec<_> = batch.par_iter().map(choose).collect::<Result<_>>()?;
                 moves += chosen.iter().flatten().filter(|step| state.apply(graph, step)).count() as u64;
             }
-            if knob("LOG", 0.0) > 0.0 && linked > 1000 {
-                eprintln!("{} n={linked} links={} pass {pass} moves {moves}", self.step, graph.link_count());
-            }
             all_moves += moves;
-            if moves * knob("SETTLED", SETTLED as f32) as u64 <= linked {
+            if moves * SETTLED <= linked {
                 break;
             }
         }

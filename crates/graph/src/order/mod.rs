@@ -19,13 +19,11 @@ use crate::workspace::Workspace;
 use links::{Link, Links, Lists, merge_parallel};
 use louvain::Louvain;
 
-/// Edges that weigh less than this are left out.
-const MIN_WEIGHT: f32 = 1.0 / 256.0;
+/// A vertex with this many times the mean degree says nothing about communities, and is left out.
+const GIANT_FACTOR: u64 = 1024;
+/// Groups straddle tiles, so they are split until several fit one.
+const LEAVES_PER_TILE: u32 = 4;
 const MAX_DEPTH: u32 = 8;
-
-fn knob(name: &str, default: f32) -> f32 {
-    std::env::var(format!("ORDER_{name}")).ok().and_then(|v| v.parse().ok()).unwrap_or(default)
-}
 
 /// The original id of each vertex, in the dataset's order.
 pub(crate) fn by_communities(
@@ -39,13 +37,13 @@ pub(crate) fn by_communities(
     shuffled.par_sort_unstable_by_key(|&vertex| (scramble(vertex), vertex));
     let mut graph = weigh_edges(workspace, source, census, &shuffled)?;
     let mut groups = Groups { start_of: vec![0; shuffled.len()] };
-    for depth in 1..=knob("DEPTH", MAX_DEPTH as f32) as u32 {
+    for depth in 1..=MAX_DEPTH {
         let step = format!("finding communities, depth {depth}");
         let louvain = Louvain { workspace, step: &step };
         groups.scale_volumes(&mut graph.volumes);
         let community_of = louvain.communities(&graph)?;
-        let places = louvain.places(&graph, &community_of, knob("PLACES", 1.0))?;
-        let open = groups.split(&community_of, &places, tile_rows);
+        let places = louvain.places(&graph, &community_of, 1.0)?;
+        let open = groups.split(&community_of, &places, tile_rows / LEAVES_PER_TILE);
         drop((community_of, places));
         graph =
             graph.filter(workspace, &step, |from, to| open[from as usize] && groups.together(from, to))?;
@@ -67,15 +65,15 @@ fn scramble(value: u32) -> u64 {
     xxhash_rust::xxh3::xxh3_64(&value.to_le_bytes())
 }
 
-/// The source as an undirected graph on the positions in `shuffled`, with hubs' edges weakened.
+/// The source as an undirected graph on the positions in `shuffled`, weighted as GCN weighs it.
+///
+/// At full weight a hub's edges glue communities together. Weighing by the greater degree alone sorts the
+/// vertices by degree instead, which leaves some partitions several times the edges of others.
 fn weigh_edges(workspace: &Workspace, source: &Source, census: &Census, shuffled: &[u32]) -> Result<Links> {
-    // No vertex pulls harder, in all, than one of this degree. A hub has neighbours in every partition wherever
-    // it is put, so its edges are cheap to cut, and at full weight they would glue communities together.
-    let full_degree = knob("PULL", 4.0) * (2.0 * source.edges() as f32 / source.vertices() as f32).max(8.0);
-    let weight_at = |&vertex: &u32| (full_degree / census.degree(vertex) as f32).min(1.0);
-    let weights: Vec<f32> = shuffled.par_iter().map(weight_at).collect();
-    let knob_min = knob("MIN", MIN_WEIGHT * knob("PULL", 4.0).min(4.0) / 4.0);
-    let counts = |vertex: u32| weights[vertex as usize] >= knob_min;
+    let giant_degree = GIANT_FACTOR * (2 * census.edges.div_ceil(source.vertices())).max(8);
+    let scale_of = |degree: u64| if degree > giant_degree { 0.0 } else { (degree as f32).sqrt().recip() };
+    let scales: Vec<f32> = shuffled.par_iter().map(|&vertex| scale_of(census.degree(vertex))).collect();
+    let counts = |vertex: u32| scales[vertex as usize] > 0.0;
 
     let capacity = |vertex: u32| census.degree(shuffled[vertex as usize]) >> u32::from(census.symmetric);
     let vertices = shuffled.len() as u32;
@@ -99,19 +97,11 @@ fn weigh_edges(workspace: &Workspace, source: &Source, census: &Census, shuffled
         }
         sorter.push(records)
     };
-    workspace.map_in_order("reading the graph", &workspace.tasks(source.edges(), 8), push, Ok)?;
+    workspace.map_in_order("reading the graph", &source.edge_tasks(workspace, 8), push, Ok)?;
 
-    let mode = knob("MIX", 0.0) as u32;
-    let mix = |a: f32, b: f32| match mode {
-        0 => a.min(b),
-        1 => (a * b).sqrt(),
-        2 => a + b,
-        _ => a * b,
-    };
     let into_lists = |rows: Range<u32>, records: Vec<[u32; 2]>| {
         let (mut lists, mut list, mut records) = (Lists::default(), Vec::new(), &records[..]);
-        let link =
-            |&[from, to]: &[u32; 2]| Link { to, weight: mix(weights[from as usize], weights[to as usize]) };
+        let link = |&[from, to]: &[u32; 2]| Link { to, weight: scales[from as usize] * scales[to as usize] };
         for row in rows {
             list.extend(take_row(&mut records, row).iter().map(link));
             merge_parallel(&mut list);
@@ -154,8 +144,8 @@ impl Groups {
     }
 
     /// Splits each group into its communities, in the order of their places. Returns whether each vertex's
-    /// new group is worth splitting again: it is larger than a tile, and smaller than before.
-    fn split(&mut self, community_of: &[u32], places: &[u32], tile_rows: u32) -> Vec<bool> {
+    /// new group is worth splitting again: it is larger than `leaf_rows`, and smaller than before.
+    fn split(&mut self, community_of: &[u32], places: &[u32], leaf_rows: u32) -> Vec<bool> {
         let community = |vertex: u32| community_of[vertex as usize];
         let order = self.sorted_by(|vertex| (places[community(vertex) as usize], community(vertex)));
         let (mut start_of, mut open, mut start) = (vec![0; order.len()], vec![false; order.len()], 0);
@@ -163,7 +153,7 @@ impl Groups {
             for part in group.chunk_by(|&a, &b| community(a) == community(b)) {
                 for &vertex in part {
                     start_of[vertex as usize] = start;
-                    open[vertex as usize] = part.len() > tile_rows as usize && part.len() < group.len();
+                    open[vertex as usize] = part.len() > leaf_rows as usize && part.len() < group.len();
                 }
                 start += part.len() as u32;
             }

@@ -2,6 +2,9 @@
 
 mod array;
 mod npy;
+mod ogb;
+mod rows;
+mod tables;
 
 use std::ops::Range;
 use std::path::Path;
@@ -11,6 +14,7 @@ use anyhow::Result;
 use stratum_base::bad_input;
 
 pub(crate) use array::{Array, ArrayWriter};
+pub use tables::Tables;
 
 use crate::meta::{MAX_VERTICES, MAX_WIDTH};
 use crate::workspace::Workspace;
@@ -28,6 +32,10 @@ pub(crate) struct Source {
     pub y: Array,
     /// As in [`MASKS`].
     pub masks: [Option<Array>; 3],
+    /// Whether `y` is float only because its file does not tell integers from floats.
+    pub untyped_labels: bool,
+    /// Whether each edge that is no loop also stands for its reverse.
+    pub undirected: bool,
 }
 
 /// One edge of a source, checked.
@@ -40,20 +48,35 @@ pub(crate) struct Edge {
 }
 
 impl Source {
-    /// Opens a folder of `.npy` files or an `.npz` file.
+    /// A source whose edges have neither weights nor types.
+    pub fn new(ends: [Array; 2], x: Array, y: Array, masks: [Option<Array>; 3]) -> Self {
+        Self {
+            ends,
+            edge_weight: None,
+            edge_type: None,
+            x,
+            y,
+            masks,
+            untyped_labels: false,
+            undirected: false,
+        }
+    }
+
+    /// Opens a folder of `.npy` files, an `.npz` file or an OGB folder.
     pub fn open(workspace: &Workspace, path: &Path) -> Result<Self> {
+        if ogb::is_in(path) {
+            return ogb::open(workspace, path, workspace.options.ogb_split);
+        }
         let mut arrays = npy::Arrays::open(path)?;
+        let ends = split_edge_index(&arrays.get(workspace, "edge_index")?)?;
+        let (x, y) = (require_matrix(arrays.get(workspace, "x")?)?, arrays.get(workspace, "y")?);
+        let train = Some(arrays.get(workspace, MASKS[0])?);
+        let mut find = |name| arrays.find(workspace, name);
+        let masks = [train, find(MASKS[1])?, find(MASKS[2])?];
         Ok(Self {
-            ends: split_edge_index(&arrays.get(workspace, "edge_index")?)?,
-            edge_weight: arrays.find(workspace, "edge_weight")?,
-            edge_type: arrays.find(workspace, "edge_type")?,
-            x: require_matrix(arrays.get(workspace, "x")?)?,
-            y: arrays.get(workspace, "y")?,
-            masks: [
-                Some(arrays.get(workspace, MASKS[0])?),
-                arrays.find(workspace, MASKS[1])?,
-                arrays.find(workspace, MASKS[2])?,
-            ],
+            edge_weight: find("edge_weight")?,
+            edge_type: find("edge_type")?,
+            ..Self::new(ends, x, y, masks)
         })
     }
 
@@ -61,13 +84,14 @@ impl Source {
         self.x.shape[0]
     }
 
-    pub fn edges(&self) -> u64 {
-        self.ends[0].shape[0]
+    /// Ranges for [`Self::read_edges`] that cover all edges, and fit a task at `edge_bytes` each.
+    pub fn edge_tasks(&self, workspace: &Workspace, edge_bytes: u64) -> Vec<Range<u64>> {
+        workspace.tasks(self.ends[0].shape[0], edge_bytes << u32::from(self.undirected))
     }
 
     /// Checks that the arrays' shapes and types agree. Nothing else may be called before this.
     pub fn check_shapes(&self) -> Result<()> {
-        let (x, vertices, edges) = (&self.x, self.vertices(), self.edges());
+        let (x, vertices, edges) = (&self.x, self.vertices(), self.ends[0].shape[0]);
         if !(1..=MAX_VERTICES).contains(&vertices) || !(1..=MAX_WIDTH as u64).contains(&x.width()) {
             bad_input!(
                 "{} has shape {:?}; give 1 to {MAX_VERTICES} vertices with 1 to {MAX_WIDTH} features each",
@@ -95,11 +119,16 @@ impl Source {
         let kinds =
             self.edge_type.as_ref().map(|array| read_ids(array, range, 1 << 16, "edge types")).transpose()?;
         let weights = self.edge_weight.as_ref().map(|array| read_finite(array, range)).transpose()?;
-        Ok((0..from.len()).map(move |at| Edge {
+        let listed = (0..from.len()).map(move |at| Edge {
             from: from[at],
             to: to[at],
             kind: kinds.as_ref().map_or(0, |kinds| kinds[at]),
             weight_bits: weights.as_ref().map_or(0, |weights| weights[at].to_bits()),
+        });
+        let undirected = self.undirected;
+        Ok(listed.flat_map(move |edge| {
+            let reverse = Edge { from: edge.to, to: edge.from, ..edge };
+            std::iter::once(edge).chain((undirected && edge.from != edge.to).then_some(reverse))
         }))
     }
 }

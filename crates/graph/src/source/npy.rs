@@ -36,7 +36,7 @@ impl<'a> Arrays<'a> {
             Ok(archive) => Ok(Self::Archive(path, archive)),
             Err(error) => bad_input!(
                 "{} is truncated or is not an .npz file ({error}); write it again with numpy.savez, \
-                 or name a folder of .npy files",
+                 or name a folder of .npy files (a table of vertices needs --edges)",
                 path.display()
             ),
         }

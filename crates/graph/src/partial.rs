@@ -1,0 +1,273 @@
+//! Partial copies: a dataset's files at their full length, with holes wherever a machine needs nothing.
+//!
+//! A copy is filled [`Part`] by part from any [`Origin`]. Each part carries its checksums, so it is verified
+//! before it is written, and a copy keeps no record of what it has: what passes its checksums is there. A hole,
+//! a torn write and a flipped bit are thus all repaired alike, and nothing needs to be synced.
+
+use std::fs::{self, File};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use bytemuck::pod_read_unaligned;
+use serde::{Deserialize, Serialize};
+use stratum_base::{Corrupt, TileId};
+
+use crate::adjacency::{INDEX_FILE, block_offset};
+use crate::meta::{MANIFEST_FILE, Manifest};
+use crate::table::{STACK_ROWS, Table, checksum};
+use crate::{Dataset, Direction, Meta, TileEdges};
+
+/// The files that every copy has whole.
+pub const HEADER_FILES: [&str; 2] = [MANIFEST_FILE, INDEX_FILE];
+/// Parts are fetched in batches of at most this size, unless one alone is larger.
+const BATCH_BYTES: u64 = 8 << 20;
+/// The most parts in a batch.
+pub const BATCH_PARTS: usize = 4096;
+
+/// The unit in which a dataset is copied and checked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part(Kind);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Kind {
+    Rows(Table, Range<u32>),
+    Edges(Direction, TileId),
+}
+
+impl Part {
+    /// The edges and the vertices of a tile: all that planning reads.
+    pub fn structure(meta: &Meta, tile: TileId) -> impl Iterator<Item = Self> + use<> {
+        let edges = Direction::stored(meta).iter().map(move |&direction| Kind::Edges(direction, tile));
+        edges.chain([Kind::Rows(Table::Vertices, meta.tile_range(tile))]).map(Self)
+    }
+
+    /// All of a tile.
+    pub fn tile(meta: &Meta, tile: TileId) -> impl Iterator<Item = Self> + use<> {
+        let data =
+            [Table::Features, Table::Labels].map(|table| Self(Kind::Rows(table, meta.tile_range(tile))));
+        Self::structure(meta, tile).chain(data)
+    }
+
+    /// What a mirror of a vertex needs.
+    pub fn vertex(id: u32) -> impl Iterator<Item = Self> {
+        [Table::Vertices, Table::Features, Table::Labels]
+            .into_iter()
+            .map(move |table| Self(Kind::Rows(table, id..id + 1)))
+    }
+
+    /// What [`Dataset::hubs`] reads to find the `count` vertices of greatest degree.
+    pub fn ranking(meta: &Meta, count: u64) -> impl Iterator<Item = Self> + use<> {
+        let blocks = meta.ranking_blocks().take(count as usize / STACK_ROWS + 1);
+        blocks.map(|rows| Self(Kind::Rows(Table::Ranking, rows)))
+    }
+
+    /// Whether a dataset has such a part. One that came over the network is checked with this.
+    fn is_in(&self, meta: &Meta) -> bool {
+        match &self.0 {
+            Kind::Rows(_, rows) => {
+                !rows.is_empty() && rows.len() <= STACK_ROWS && u64::from(rows.end) <= meta.vertices
+            }
+            Kind::Edges(direction, tile) => {
+                Direction::stored(meta).contains(direction) && tile.0 < meta.tiles()
+            }
+        }
+    }
+
+    /// The file that holds this part.
+    pub fn file_name(&self) -> &'static str {
+        match &self.0 {
+            Kind::Rows(table, _) => table.file_name(),
+            Kind::Edges(direction, _) => direction.file_name(),
+        }
+    }
+
+    /// The stretches of that file which, joined, are this part's bytes.
+    pub fn spans(&self, dataset: &Dataset) -> Vec<Range<u64>> {
+        match &self.0 {
+            Kind::Rows(table, rows) => table.spans(dataset.meta(), rows).into(),
+            Kind::Edges(direction, tile) => vec![dataset.adjacency(*direction).span(dataset.meta(), *tile)],
+        }
+    }
+
+    /// The number of those bytes.
+    pub fn bytes(&self, dataset: &Dataset) -> u64 {
+        self.spans(dataset).iter().map(|span| span.end - span.start).sum()
+    }
+
+    fn is_intact(&self, dataset: &Dataset, bytes: &[u8]) -> bool {
+        match &self.0 {
+            Kind::Rows(table, rows) => {
+                let (data, sums) = bytes.split_at(bytes.len() - 4 * rows.len());
+                let mut each = data
+                    .chunks(table.row_bytes(dataset.meta()) as usize)
+                    .zip(sums.chunks(4))
+                    .zip(rows.clone());
+                each.all(|((row, sum), id)| checksum(id, &[row]) == pod_read_unaligned::<u32>(sum))
+            }
+            Kind::Edges(direction, tile) => {
+                checksum(tile.0, &[bytes]) == dataset.adjacency(*direction).checksum(*tile)
+            }
+        }
+    }
+
+    /// Appends this part's bytes, if they are there and intact.
+    fn read(&self, dataset: &Dataset, onto: &mut Vec<u8>) -> Result<()> {
+        let file = match &self.0 {
+            Kind::Rows(table, _) => dataset.table_file(*table),
+            Kind::Edges(direction, _) => dataset.adjacency(*direction).file(),
+        };
+        let start = onto.len();
+        for span in self.spans(dataset) {
+            let held = onto.len();
+            onto.resize(held + (span.end - span.start) as usize, 0);
+            file.read_at(span.start, &mut onto[held..])?;
+        }
+        if !self.is_intact(dataset, &onto[start..]) {
+            return Err(file.corrupt(format_args!("{:?} is missing or fails its checksum", self.0)));
+        }
+        Ok(())
+    }
+}
+
+/// Somewhere to copy a dataset from. Nothing that it returns is trusted.
+pub trait Origin {
+    /// The whole of one of [`HEADER_FILES`].
+    fn header_file(&self, name: &str) -> Result<Vec<u8>>;
+
+    /// The bytes of one batch of parts, joined. `copy` is the dataset that they are for.
+    fn parts(&self, copy: &Dataset, parts: &[Part]) -> Result<Vec<u8>>;
+}
+
+impl Origin for Dataset {
+    fn header_file(&self, name: &str) -> Result<Vec<u8>> {
+        ensure!(HEADER_FILES.contains(&name), "{name} is not a header file");
+        Ok(fs::read(self.folder().join(name))?)
+    }
+
+    fn parts(&self, copy: &Dataset, parts: &[Part]) -> Result<Vec<u8>> {
+        ensure!(copy.meta() == self.meta(), "{} holds another dataset", self.folder().display());
+        ensure!(parts.iter().all(|part| part.is_in(self.meta())), "the dataset has no such parts");
+        ensure!(batches(self, parts).nth(1).is_none(), "too many parts for one batch");
+        let mut bytes = Vec::new();
+        parts.iter().try_for_each(|part| part.read(self, &mut bytes))?;
+        Ok(bytes)
+    }
+}
+
+/// Cuts `parts` into batches that [`PartialCopy::fetch`] can hold in memory.
+pub fn batches<'a>(dataset: &'a Dataset, mut parts: &'a [Part]) -> impl Iterator<Item = &'a [Part]> {
+    std::iter::from_fn(move || {
+        let mut total_bytes = 0;
+        let fitting = parts.iter().take(BATCH_PARTS).take_while(|part| {
+            total_bytes += part.bytes(dataset);
+            total_bytes <= BATCH_BYTES
+        });
+        let batch;
+        (batch, parts) = parts.split_at_checked(fitting.count().max(1))?;
+        Some(batch)
+    })
+}
+
+/// The description in a manifest's bytes.
+pub fn parse_meta(manifest: &[u8]) -> Result<Meta> {
+    Ok(Manifest::parse(manifest).context(MANIFEST_FILE)?.meta)
+}
+
+/// A folder that holds some of a dataset. Threads and processes may read it while it is being filled.
+#[derive(Debug)]
+pub struct PartialCopy {
+    dataset: Dataset,
+}
+
+impl PartialCopy {
+    /// Opens the copy in `folder` of the dataset with this fingerprint. If the folder holds anything else, or
+    /// a copy that does not open, it is started anew with the header files from `origin`.
+    pub fn open(folder: &Path, fingerprint: &str, origin: &dyn Origin) -> Result<Self> {
+        let open = |folder: &Path| {
+            let dataset = Dataset::open(folder).map_err(|error| Corrupt(error.to_string()))?;
+            let found = &dataset.meta().fingerprint;
+            ensure!(found == fingerprint, "the dataset found has the fingerprint {found}, not {fingerprint}");
+            Ok(Self { dataset })
+        };
+        open(folder).or_else(|_| {
+            create_empty(folder, origin)
+                .with_context(|| format!("cannot start a copy in {}", folder.display()))?;
+            open(folder)
+        })
+    }
+
+    /// The copy, for reading.
+    pub fn dataset(&self) -> &Dataset {
+        &self.dataset
+    }
+
+    /// Those of `parts` that are absent or damaged. It reads all the others.
+    pub fn missing(&self, parts: impl IntoIterator<Item = Part>) -> Vec<Part> {
+        let mut bytes = Vec::new();
+        let is_missing = |part: &Part| {
+            bytes.clear();
+            part.read(&self.dataset, &mut bytes).is_err()
+        };
+        parts.into_iter().filter(is_missing).collect()
+    }
+
+    /// Fetches, checks and stores one of [`batches`].
+    pub fn fetch(&self, batch: &[Part], origin: &dyn Origin) -> Result<()> {
+        let (dataset, fetched) = (&self.dataset, origin.parts(&self.dataset, batch)?);
+        let mut rest = &fetched[..];
+        for part in batch {
+            let bytes =
+                rest.split_off(..part.bytes(dataset) as usize).filter(|bytes| part.is_intact(dataset, bytes));
+            let damaged = || Corrupt(format!("{:?} of {} arrived damaged", part.0, part.file_name()));
+            self.store(part, bytes.ok_or_else(damaged)?)?;
+        }
+        Ok(())
+    }
+
+    fn store(&self, part: &Part, mut bytes: &[u8]) -> Result<()> {
+        let path: PathBuf = self.dataset.folder().join(part.file_name());
+        let mut write = || {
+            let file = File::options().write(true).open(&path)?;
+            part.spans(&self.dataset).into_iter().try_for_each(|span| {
+                let piece;
+                (piece, bytes) = bytes.split_at((span.end - span.start) as usize);
+                file.write_all_at(piece, span.start)
+            })
+        };
+        write().with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// The hubs that have an edge with any of `tiles`, by id. The ranking and those tiles must be present.
+    pub fn hubs_next_to(&self, tiles: &[TileId], hub_degree: u64) -> Result<Vec<u32>> {
+        let (meta, mut edges) = (self.dataset.meta(), TileEdges::default());
+        let mut is_neighbour = vec![0u64; meta.vertices.div_ceil(64) as usize];
+        for &tile in tiles {
+            for &direction in Direction::stored(meta) {
+                self.dataset.read_edges(tile, direction, &mut edges)?;
+                edges.neighbours.iter().for_each(|&id| is_neighbour[id as usize / 64] |= 1 << (id % 64));
+            }
+        }
+        let hubs = self.dataset.hubs(hub_degree)?.into_iter().map(|(id, _)| id);
+        Ok(hubs.filter(|&id| is_neighbour[id as usize / 64] >> (id % 64) & 1 == 1).collect())
+    }
+}
+
+/// Makes the files of a copy that has no parts yet.
+fn create_empty(folder: &Path, origin: &dyn Origin) -> Result<()> {
+    let (manifest, index) = (origin.header_file(MANIFEST_FILE)?, origin.header_file(INDEX_FILE)?);
+    let meta = parse_meta(&manifest)?;
+    if folder.exists() {
+        fs::remove_dir_all(folder)?;
+    }
+    fs::create_dir_all(folder)?;
+    let tables = Table::ALL.map(|table| (table.file_name(), table.file_bytes(&meta)));
+    let edge_file_bytes = block_offset(&meta, meta.tiles(), meta.edges);
+    let edges = Direction::stored(&meta).iter().map(|direction| (direction.file_name(), edge_file_bytes));
+    for (name, bytes) in edges.chain(tables) {
+        File::create(folder.join(name))?.set_len(bytes)?;
+    }
+    fs::write(folder.join(INDEX_FILE), index)?;
+    Ok(fs::write(folder.join(MANIFEST_FILE), manifest)?)
+}

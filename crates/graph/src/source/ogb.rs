@@ -1,0 +1,98 @@
+//! A node-property dataset of the Open Graph Benchmark, as it is downloaded.
+//!
+//! `raw/` holds the graph, as gzipped CSV or (for the largest) as NumPy archives, and each folder in `split/`
+//! lists the vertices of one way to split it.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use stratum_base::bad_input;
+
+use super::npy::Arrays;
+use super::rows::{Cell, Rows, Width};
+use super::{Array, ArrayWriter, Source, require_matrix, split_edge_index};
+use crate::workspace::Workspace;
+
+const EDGES: &str = "raw/edge.csv.gz";
+const ARCHIVE: &str = "raw/data.npz";
+
+pub(super) fn is_in(folder: &Path) -> bool {
+    [EDGES, ARCHIVE].iter().any(|name| folder.join(name).exists())
+}
+
+pub(super) fn open(workspace: &Workspace, folder: &Path, split: Option<&str>) -> Result<Source> {
+    let split = find_split(folder, split)?;
+    let (ends, x, y) = if folder.join(ARCHIVE).exists() {
+        let (graph, labels) = (folder.join(ARCHIVE), folder.join("raw/node-label.npz"));
+        let mut graph = Arrays::open(&graph)?;
+        let ends = split_edge_index(&graph.get(workspace, "edge_index")?)?;
+        let x = require_matrix(graph.get(workspace, "node_feat")?)?;
+        (ends, x, Arrays::open(&labels)?.get(workspace, "node_label")?)
+    } else {
+        let x = read_matrix(workspace, &folder.join("raw/node-feat.csv.gz"))?;
+        let y = read_matrix(workspace, &folder.join("raw/node-label.csv.gz"))?;
+        (read_edges(workspace, &folder.join(EDGES))?, x, y)
+    };
+    let mask = |name| read_mask(workspace, &split.join(format!("{name}.csv.gz")), x.shape[0]).map(Some);
+    let masks = [mask("train")?, mask("valid")?, mask("test")?];
+    Ok(Source { untyped_labels: true, ..Source::new(ends, x, y, masks) })
+}
+
+/// The folder of the split that is named, or of the only one.
+fn find_split(folder: &Path, name: Option<&str>) -> Result<PathBuf> {
+    let splits = folder.join("split");
+    let entries =
+        std::fs::read_dir(&splits).into_iter().flatten().flatten().filter(|entry| entry.path().is_dir());
+    let mut names: Vec<String> =
+        entries.map(|entry| entry.file_name().to_string_lossy().into_owned()).collect();
+    names.sort();
+    match (name, &names[..]) {
+        (Some(name), _) if names.iter().any(|known| known == name) => Ok(splits.join(name)),
+        (None, [only]) => Ok(splits.join(only)),
+        _ => bad_input!("{} holds the splits {names:?}; choose one with --split", splits.display()),
+    }
+}
+
+fn read_matrix(workspace: &Workspace, path: &Path) -> Result<Array> {
+    let (mut values, mut width, mut row) = (ArrayWriter::new(workspace)?, Width::default(), Vec::new());
+    Rows::open(path, false)?.for_each(workspace, |cells| {
+        row.clear();
+        if let Some(cell) = cells.iter().find(|cell| !cell.push_numbers(&mut row)) {
+            bad_input!("{:?} is not a number; download the dataset again", cell.text());
+        }
+        width.check("numbers", row.len())?;
+        values.extend(&row)
+    })?;
+    values.finish(&path.display().to_string(), width.get())
+}
+
+fn read_edges(workspace: &Workspace, path: &Path) -> Result<[Array; 2]> {
+    let (mut sources, mut targets) = (ArrayWriter::new(workspace)?, ArrayWriter::new(workspace)?);
+    Rows::open(path, false)?.for_each(workspace, |cells| {
+        let &[from, to] = cells else { bad_input!("an edge needs two vertices; download the dataset again") };
+        sources.extend(&[parse_vertex(from)?])?;
+        targets.extend(&[parse_vertex(to)?])
+    })?;
+    let place = path.display().to_string();
+    Ok([sources.finish(&place, 1)?, targets.finish(&place, 1)?])
+}
+
+fn read_mask(workspace: &Workspace, path: &Path, vertices: u64) -> Result<Array> {
+    let mut mask = vec![0u8; vertices as usize];
+    Rows::open(path, false)?.for_each(workspace, |cells| {
+        let vertex = parse_vertex(cells[0])?;
+        let Some(chosen) = mask.get_mut(vertex as usize) else {
+            bad_input!("vertex {vertex} is out of range: there are {vertices}; download the dataset again")
+        };
+        *chosen = 1;
+        Ok(())
+    })?;
+    ArrayWriter::array_of(workspace, &path.display().to_string(), &mask, 1)
+}
+
+fn parse_vertex(cell: Cell) -> Result<u32> {
+    let Ok(vertex) = cell.text().parse() else {
+        bad_input!("{:?} is not a vertex's number; download the dataset again", cell.text())
+    };
+    Ok(vertex)
+}

@@ -1,0 +1,189 @@
+//! Reads CSV and Parquet files row by row, as the same cells.
+
+use std::borrow::Cow;
+use std::fs::File;
+use std::io::Read;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use parquet::file::reader::{FileReader, SerializedFileReader};
+use parquet::record::Field;
+use stratum_base::{BadInput, bad_input};
+
+use super::npy::open_file;
+use crate::workspace::Workspace;
+
+const ROWS_BETWEEN_REPORTS: u64 = 1 << 14;
+
+/// One value of a table.
+#[derive(Clone, Copy)]
+pub(super) enum Cell<'a> {
+    Empty,
+    Text(&'a str),
+    Typed(&'a Field),
+}
+
+impl<'a> Cell<'a> {
+    fn of_text(text: &'a str) -> Self {
+        if text.trim().is_empty() { Self::Empty } else { Self::Text(text.trim()) }
+    }
+
+    fn of_field(field: &'a Field) -> Self {
+        match field {
+            Field::Null => Self::Empty,
+            Field::Str(text) => Self::of_text(text),
+            _ => Self::Typed(field),
+        }
+    }
+
+    /// The cell as a name; empty for an empty cell.
+    pub fn text(self) -> Cow<'a, str> {
+        match self {
+            Self::Empty => "".into(),
+            Self::Text(text) => text.into(),
+            Self::Typed(Field::Bytes(bytes)) => String::from_utf8_lossy(bytes.data()),
+            Self::Typed(field) => field.to_string().into(),
+        }
+    }
+
+    /// The cell as a number, if it is one. An empty cell is NaN.
+    pub fn number(self) -> Option<f64> {
+        match self {
+            Self::Empty => Some(f64::NAN),
+            Self::Text("true" | "True" | "TRUE") | Self::Typed(Field::Bool(true)) => Some(1.0),
+            Self::Text("false" | "False" | "FALSE") | Self::Typed(Field::Bool(false)) => Some(0.0),
+            Self::Text(text) => text.parse().ok(),
+            Self::Typed(&Field::Float(value)) => Some(value.into()),
+            Self::Typed(&Field::Double(value)) => Some(value),
+            Self::Typed(&Field::Float16(value)) => Some(value.into()),
+            Self::Typed(&Field::Int(value)) => Some(value.into()),
+            Self::Typed(&Field::Long(value)) => Some(value as f64),
+            Self::Typed(rare) => rare.to_string().parse().ok(),
+        }
+    }
+
+    /// Appends the cell's number, or all those of a list. Returns whether they all were numbers.
+    pub fn push_numbers(self, onto: &mut Vec<f32>) -> bool {
+        match self {
+            Self::Typed(Field::ListInternal(list)) => {
+                list.elements().iter().all(|field| Self::of_field(field).push_numbers(onto))
+            }
+            _ => self.number().map(|number| onto.push(number as f32)).is_some(),
+        }
+    }
+}
+
+enum Reader {
+    Csv(Box<csv::Reader<Box<dyn Read>>>),
+    Parquet(SerializedFileReader<File>),
+}
+
+/// A table in a `.parquet`, `.csv` or `.tsv` file; the last two may be gzipped.
+pub(super) struct Rows {
+    pub path: PathBuf,
+    /// Empty for a file without a header.
+    pub columns: Vec<String>,
+    reader: Reader,
+}
+
+impl Rows {
+    pub fn open(path: &Path, has_header: bool) -> Result<Self> {
+        let (file, name) = (open_file(path)?, path.to_string_lossy());
+        let (columns, reader) = if name.ends_with(".parquet") || name.ends_with(".pq") {
+            let reader = guarded(path, || SerializedFileReader::new(file))?;
+            let fields = reader.metadata().file_metadata().schema().get_fields();
+            (fields.iter().map(|field| field.name().to_owned()).collect(), Reader::Parquet(reader))
+        } else {
+            let text: Box<dyn Read> = if name.ends_with(".gz") {
+                Box::new(flate2::read::MultiGzDecoder::new(file))
+            } else {
+                Box::new(file)
+            };
+            let delimiter = if name.trim_end_matches(".gz").ends_with(".tsv") { b'\t' } else { b',' };
+            let mut reader =
+                csv::ReaderBuilder::new().delimiter(delimiter).has_headers(has_header).from_reader(text);
+            let header = guarded(path, || reader.headers().cloned())?;
+            let columns = header.iter().filter(|_| has_header).map(|name| name.trim().to_owned()).collect();
+            (columns, Reader::Csv(Box::new(reader)))
+        };
+        Ok(Self { path: path.to_owned(), columns, reader })
+    }
+
+    /// The position of a column that the option `flag` names.
+    pub fn column(&self, name: &str, flag: &str) -> Result<usize> {
+        let Some(position) = self.columns.iter().position(|column| column == name) else {
+            let (path, some) = (self.path.display(), &self.columns[..self.columns.len().min(20)]);
+            bad_input!(
+                "{path} has no column {name:?}; name one of its columns with {flag}: {}",
+                some.join(", ")
+            )
+        };
+        Ok(position)
+    }
+
+    /// Visits every row. A [`BadInput`] from `visit` is given the file and the row's number.
+    pub fn for_each(self, workspace: &Workspace, mut visit: impl FnMut(&[Cell]) -> Result<()>) -> Result<()> {
+        let (path, mut row) = (&self.path, 0);
+        let mut visit_next = |cells: &[Cell], total_rows: Option<u64>| {
+            if row % ROWS_BETWEEN_REPORTS == 0 {
+                let step = format!("reading {}", path.file_name().unwrap_or_default().display());
+                workspace.report(&step, total_rows.map_or(0, |_| row), total_rows.unwrap_or(1))?;
+            }
+            row += 1;
+            visit(cells).map_err(|error| match error.downcast::<BadInput>() {
+                Ok(what) => BadInput(format!("{}, row {row}: {what}", path.display())).into(),
+                Err(other) => other,
+            })
+        };
+        match self.reader {
+            Reader::Csv(mut reader) => {
+                let mut record = csv::StringRecord::new();
+                while guarded(path, || reader.read_record(&mut record))? {
+                    visit_next(&record.iter().map(Cell::of_text).collect::<Vec<_>>(), None)?;
+                }
+            }
+            Reader::Parquet(reader) => {
+                let total_rows = reader.metadata().file_metadata().num_rows() as u64;
+                let mut records = guarded(path, || reader.get_row_iter(None))?;
+                while let Some(record) = guarded(path, || records.next().transpose())? {
+                    let cells: Vec<_> =
+                        record.get_column_iter().map(|(_, field)| Cell::of_field(field)).collect();
+                    visit_next(&cells, Some(total_rows))?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Runs a decoder. Its errors are the file's fault, and so are its panics: Parquet's has some for bad data.
+fn guarded<T, E: std::fmt::Display>(
+    path: &Path,
+    decode: impl FnOnce() -> Result<T, E>,
+) -> Result<T, BadInput> {
+    let problem = match catch_unwind(AssertUnwindSafe(decode)) {
+        Ok(Ok(decoded)) => return Ok(decoded),
+        Ok(Err(error)) => error.to_string(),
+        Err(_) => "its data cannot be decoded".to_owned(),
+    };
+    Err(BadInput(format!("{} is damaged or truncated ({problem}); write it again", path.display())))
+}
+
+/// Checks that every row gives as many numbers as the first did.
+#[derive(Default)]
+pub(super) struct Width(Option<usize>);
+
+impl Width {
+    pub fn check(&mut self, what: &str, count: usize) -> Result<()> {
+        let first = *self.0.get_or_insert(count);
+        if count != first {
+            bad_input!("it has {count} {what} and the first row has {first}; give every row the same number");
+        }
+        Ok(())
+    }
+
+    pub fn get(&self) -> usize {
+        self.0.unwrap_or(1)
+    }
+}

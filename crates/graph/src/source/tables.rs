@@ -1,0 +1,312 @@
+//! A table of vertices and a table of edges, joined by the user's own ids.
+//!
+//! The ids are written to the dataset as they are read. Memory holds only a hash of each.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::PathBuf;
+
+use anyhow::Result;
+use stratum_base::bad_input;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::rows::{Cell, Rows, Width};
+use super::{Array, ArrayWriter, Source};
+use crate::workspace::Workspace;
+
+/// The files that give a dataset's numbers their names, one name a line.
+const NAME_FILES: [&str; 3] = ["ids.txt", "classes.txt", "edge_types.txt"];
+
+/// Two CSV or Parquet files, and which of their columns mean what.
+#[derive(Clone, Debug)]
+pub struct Tables {
+    /// The table with a row for each vertex.
+    pub vertices: PathBuf,
+    /// The vertices' column of unique ids.
+    pub id_column: String,
+    /// Their label: one column of names or numbers, or several columns or a list of numbers.
+    pub label_columns: Vec<String>,
+    /// The column that says "train", "val", "test" or nothing.
+    pub split_column: String,
+    /// Columns of numbers or lists of numbers. If empty, all that have no other use.
+    pub feature_columns: Vec<String>,
+    /// The table with a row for each edge.
+    pub edges: PathBuf,
+    /// The id at which an edge starts.
+    pub source_column: String,
+    /// The id at which it ends.
+    pub target_column: String,
+    /// Its weight.
+    pub weight_column: Option<String>,
+    /// Its type, a name or a number.
+    pub type_column: Option<String>,
+}
+
+impl Tables {
+    pub(crate) fn open(&self, workspace: &Workspace) -> Result<Source> {
+        let (mut ids, edges) = (Names::new(workspace, NAME_FILES[0])?, Rows::open(&self.edges, true)?);
+        let (x, y, masks) = self.read_vertices(workspace, &mut ids)?;
+        let (ends, edge_weight, edge_type) = self.read_edges(workspace, edges, &ids)?;
+        ids.finish()?;
+        Ok(Source {
+            edge_weight,
+            edge_type,
+            untyped_labels: true,
+            ..Source::new(ends, x, y, masks.map(Some))
+        })
+    }
+
+    fn read_vertices(&self, workspace: &Workspace, ids: &mut Names) -> Result<(Array, Array, [Array; 3])> {
+        let rows = Rows::open(&self.vertices, true)?;
+        let find_all = |names: &[String], flag| names.iter().map(|name| rows.column(name, flag)).collect();
+        let id = rows.column(&self.id_column, "--id-column")?;
+        let split = rows.column(&self.split_column, "--split-column")?;
+        let labels: Result<Vec<_>> = find_all(&self.label_columns, "--label-column");
+        let (labels, mut features) = (labels?, find_all(&self.feature_columns, "--feature-column")?);
+        if features.is_empty() {
+            // pandas writes its index as a column without a name, or with this one.
+            let is_data = |at: &usize| !matches!(rows.columns[*at].as_str(), "" | "__index_level_0__");
+            let unused =
+                (0..rows.columns.len()).filter(|at| ![id, split].contains(at) && !labels.contains(at));
+            features = unused.filter(is_data).collect();
+        }
+        if features.is_empty() {
+            bad_input!("{} has no column of features; add one, even if it is all ones", rows.path.display());
+        }
+
+        let (mut x, mut y) =
+            (Features::new(workspace, &rows, features)?, LabelColumns::new(workspace, labels)?);
+        let mut splits = Vec::new();
+        rows.for_each(workspace, |cells| {
+            let (name, known) = (cells[id].text(), ids.count());
+            if ids.number(&name)? < known {
+                bad_input!("the id {name:?} was given before; keep one row for each vertex");
+            }
+            splits.push(parse_split(cells[split])?);
+            x.push(cells)?;
+            y.push(cells)
+        })?;
+        let place = |what: &str| format!("{} ({what})", self.vertices.display());
+        let mask = |split: u8| {
+            let chosen: Vec<u8> = splits.iter().map(|&given| u8::from(given == Some(split))).collect();
+            ArrayWriter::array_of(workspace, &place(&self.split_column), &chosen, 1)
+        };
+        let x = x.values.finish(&place("features"), x.width.get())?;
+        Ok((x, y.finish(&place("labels"))?, [mask(0)?, mask(1)?, mask(2)?]))
+    }
+
+    fn read_edges(
+        &self,
+        workspace: &Workspace,
+        rows: Rows,
+        ids: &Names,
+    ) -> Result<([Array; 2], Option<Array>, Option<Array>)> {
+        let from = rows.column(&self.source_column, "--source-column")?;
+        let to = rows.column(&self.target_column, "--target-column")?;
+        let weight =
+            self.weight_column.as_ref().map(|name| rows.column(name, "--weight-column")).transpose()?;
+        let kind = self.type_column.as_ref().map(|name| rows.column(name, "--type-column")).transpose()?;
+        let (mut sources, mut targets) = (ArrayWriter::new(workspace)?, ArrayWriter::new(workspace)?);
+        let (mut weights, mut kinds) = (ArrayWriter::new(workspace)?, ArrayWriter::new(workspace)?);
+        let mut kind_names = Coding::new(workspace, NAME_FILES[2]);
+        rows.for_each(workspace, |cells| {
+            for (column, ends) in [(from, &mut sources), (to, &mut targets)] {
+                let name = cells[column].text();
+                let Some(vertex) = ids.find(&name) else {
+                    bad_input!(
+                        "{name:?} is not an id in {}; add the vertex or drop the edge",
+                        self.vertices.display()
+                    )
+                };
+                ends.extend(&[vertex])?;
+            }
+            if let Some(cell) = weight.map(|column| cells[column]) {
+                let Some(weight) = cell.number() else {
+                    bad_input!("the weight {:?} must be a number", cell.text())
+                };
+                weights.extend(&[weight as f32])?;
+            }
+            if let Some(cell) = kind.map(|column| cells[column]) {
+                let kind = kind_names.code(cell)?;
+                if kind.fract() != 0.0 {
+                    bad_input!("the type {:?} must be a name or a whole number", cell.text());
+                }
+                kinds.extend(&[kind as i64])?;
+            }
+            Ok(())
+        })?;
+        kind_names.finish()?;
+        let place = |what: &str| format!("{} ({what})", self.edges.display());
+        Ok((
+            [sources.finish(&place("sources"), 1)?, targets.finish(&place("targets"), 1)?],
+            weight.map(|_| weights.finish(&place("weights"), 1)).transpose()?,
+            kind.map(|_| kinds.finish(&place("types"), 1)).transpose()?,
+        ))
+    }
+}
+
+/// The position of a vertex's mask in [`super::MASKS`].
+fn parse_split(cell: Cell) -> Result<Option<u8>> {
+    Ok(match cell.text().as_ref() {
+        "" => None,
+        "train" => Some(0),
+        "val" | "valid" | "validation" => Some(1),
+        "test" => Some(2),
+        other => bad_input!("the split {other:?} is unknown; write train, val, test or nothing"),
+    })
+}
+
+/// Collects the features of each row.
+struct Features {
+    columns: Vec<(usize, String)>,
+    values: ArrayWriter<f32>,
+    width: Width,
+}
+
+impl Features {
+    fn new(workspace: &Workspace, rows: &Rows, columns: Vec<usize>) -> Result<Self> {
+        let columns = columns.into_iter().map(|at| (at, rows.columns[at].clone())).collect();
+        Ok(Self { columns, values: ArrayWriter::new(workspace)?, width: Width::default() })
+    }
+
+    fn push(&mut self, cells: &[Cell]) -> Result<()> {
+        let mut row = Vec::with_capacity(self.width.get());
+        for (at, name) in &self.columns {
+            let held = row.len();
+            if !cells[*at].push_numbers(&mut row) || !row[held..].iter().all(|value| value.is_finite()) {
+                bad_input!(
+                    "column {name:?} has {:?}, which is no finite number; fill it in, or choose the features \
+                     with --feature-column",
+                    cells[*at].text().chars().take(60).collect::<String>()
+                );
+            }
+        }
+        self.width.check("features", row.len())?;
+        self.values.extend(&row)
+    }
+}
+
+/// Collects the labels of each row, with NaN for none.
+struct LabelColumns<'a> {
+    columns: Vec<usize>,
+    classes: Coding<'a>,
+    values: ArrayWriter<f32>,
+    width: Width,
+    /// Unlabelled rows that are not written yet, since only a labelled one tells how long a list is.
+    pending_rows: u64,
+}
+
+impl<'a> LabelColumns<'a> {
+    fn new(workspace: &'a Workspace<'a>, columns: Vec<usize>) -> Result<Self> {
+        let (classes, values) = (Coding::new(workspace, NAME_FILES[1]), ArrayWriter::new(workspace)?);
+        Ok(Self { columns, classes, values, width: Width::default(), pending_rows: 0 })
+    }
+
+    fn push(&mut self, cells: &[Cell]) -> Result<()> {
+        let (cells, mut row): (Vec<_>, _) = (self.columns.iter().map(|&at| cells[at]).collect(), Vec::new());
+        match cells[..] {
+            [Cell::Empty] => {
+                self.pending_rows += 1;
+                return Ok(());
+            }
+            [name @ Cell::Text(_)] => row.push(self.classes.code(name)? as f32),
+            _ if cells.iter().all(|cell| cell.push_numbers(&mut row)) => {}
+            _ => bad_input!("a label is not a number; only a single column of labels may hold names"),
+        }
+        self.width.check("labels", row.len())?;
+        self.write_pending()?;
+        self.values.extend(&row)
+    }
+
+    fn write_pending(&mut self) -> Result<()> {
+        let count = std::mem::take(&mut self.pending_rows) * self.width.get() as u64;
+        (0..count).try_for_each(|_| self.values.extend(&[f32::NAN]))
+    }
+
+    fn finish(mut self, place: &str) -> Result<Array> {
+        self.write_pending()?;
+        self.classes.finish()?;
+        self.values.finish(place, self.width.get())
+    }
+}
+
+/// Turns a column into numbers: its own, or if its first value is a name, those of [`Names`].
+struct Coding<'a> {
+    workspace: &'a Workspace<'a>,
+    file_name: &'static str,
+    names: Option<Names>,
+    has_numbers: bool,
+}
+
+impl<'a> Coding<'a> {
+    fn new(workspace: &'a Workspace<'a>, file_name: &'static str) -> Self {
+        Self { workspace, file_name, names: None, has_numbers: false }
+    }
+
+    fn code(&mut self, cell: Cell) -> Result<f64> {
+        let names = match (&mut self.names, cell.number()) {
+            (Some(names), _) => names,
+            (None, Some(number)) => {
+                self.has_numbers = true;
+                return Ok(number);
+            }
+            (None, None) if self.has_numbers => {
+                bad_input!(
+                    "{:?} is in a column that began with numbers; use only names or only numbers",
+                    cell.text()
+                )
+            }
+            (none, None) => none.insert(Names::new(self.workspace, self.file_name)?),
+        };
+        Ok(names.number(&cell.text())?.into())
+    }
+
+    fn finish(self) -> Result<()> {
+        self.names.map_or(Ok(()), Names::finish)
+    }
+}
+
+/// Numbers names in the order of their first appearance, and lists them in one of the dataset's files.
+struct Names {
+    /// By 96 bits of a name's hash. Among a billion names, two share them with a chance of 10^-11.
+    numbers: HashMap<[u32; 3], u32>,
+    file: BufWriter<File>,
+}
+
+impl Names {
+    fn new(workspace: &Workspace, file_name: &str) -> Result<Self> {
+        Ok(Self { numbers: HashMap::new(), file: BufWriter::new(workspace.create(file_name)?) })
+    }
+
+    fn key(name: &str) -> [u32; 3] {
+        let hash = xxh3_128(name.as_bytes());
+        [0, 32, 64].map(|shift| (hash >> shift) as u32)
+    }
+
+    fn count(&self) -> u32 {
+        self.numbers.len() as u32
+    }
+
+    fn find(&self, name: &str) -> Option<u32> {
+        self.numbers.get(&Self::key(name)).copied()
+    }
+
+    fn number(&mut self, name: &str) -> Result<u32> {
+        if name.is_empty() || name.contains(['\n', '\r']) {
+            bad_input!(
+                "{name:?} cannot be an id or a name; give one that is neither empty nor broken over lines"
+            );
+        }
+        let next = self.count();
+        let number = *self.numbers.entry(Self::key(name)).or_insert(next);
+        if number == next {
+            writeln!(self.file, "{name}")?;
+        }
+        Ok(number)
+    }
+
+    fn finish(mut self) -> Result<()> {
+        Ok(self.file.flush()?)
+    }
+}

@@ -1,0 +1,263 @@
+"""`stratum import` and `stratum generate`: every way to say a graph, and every way to get it wrong."""
+
+import gzip
+import json
+import resource
+import signal
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet
+import pytest
+
+import graphs
+
+MASKS = {"train": "train_mask", "val": "val_mask", "test": "test_mask"}
+
+
+def meta(dataset: Path) -> dict:
+    return json.loads((dataset / "meta.json").read_text())
+
+
+def imported(lab, source, *options) -> dict:
+    dataset = lab.fresh("dataset")
+    lab.stratum("import", source, dataset, *options)
+    return meta(dataset)
+
+
+def refused(lab, source, *options) -> str:
+    """The message of an import that must fail as bad input and leave nothing."""
+    before = set(lab.folder.iterdir())
+    done = lab.stratum("import", source, lab.folder / "new" / "dataset", *options, code=2)
+    assert set(lab.folder.iterdir()) == before
+    return done.stderr.splitlines()[-1]
+
+
+def with_value(array: np.ndarray, index, value) -> np.ndarray:
+    array = array.astype(np.result_type(array, np.array(value)))
+    array[index] = value
+    return array
+
+
+def test_the_same_graph_gives_the_same_dataset_however_it_is_stored(lab):
+    graph = graphs.weighted()
+    graph["x"] = graph["x"].astype(np.float16).astype(np.float32)
+    expected = imported(lab, lab.source(graph))
+    narrow = {"edge_index": "u2", "x": "f2", "y": "i1", "edge_type": "u1", "val_mask": "i4"}
+    wide = {"edge_index": ">u8", "x": ">f8", "y": ">i2", "edge_weight": "f8"}
+    for variant in (
+        {name: graph[name].astype(dtype) for name, dtype in narrow.items()},
+        {name: graph[name].astype(dtype) for name, dtype in wide.items()},
+        {"y": graph["y"][:, None], "edge_weight": graph["edge_weight"][:, None]},
+        {name: graph[name][..., ::-1] for name in ("edge_index", "edge_weight", "edge_type")},
+    ):
+        assert imported(lab, lab.source(graph | variant)) == expected
+    fortran = lab.source({name: np.asfortranarray(array) for name, array in graph.items()})
+    for memory in ("2GB", "1600B"):
+        assert imported(lab, fortran, "--memory", memory) == expected
+    for save in (np.savez, np.savez_compressed):
+        save(archive := lab.fresh("graph", ".npz"), **graph)
+        assert imported(lab, archive) == expected
+
+
+def test_labels_tell_the_task(lab):
+    graph = graphs.messy()
+    del graph["val_mask"], graph["test_mask"]
+    known, flags = graph["train_mask"], graphs.multi_label()["y"]
+    for y, options, labels in [
+        (np.where(known, graph["y"], -1), [], {"classes": 5}),
+        (np.where(known[:, None], flags, np.nan), [], {"multi_label": 5}),
+        (flags.astype(bool), [], {"multi_label": 5}),
+        (flags, ["--task", "regression"], {"regression": 5}),
+        (graph["x"][:, 0], [], {"regression": 1}),
+        (graph["y"].astype(float), ["--task", "classes"], {"classes": 5}),
+    ]:
+        found = imported(lab, lab.source(graph | {"y": y}), *options)
+        assert (found["labels"], found["train"], found["val"]) == (labels, known.sum(), 0)
+
+
+def test_options_do_what_numpy_would(lab):
+    graph = graphs.messy()
+    x = with_value(np.abs(graph["x"]), 3, 0).astype(np.float64)
+    edges = graph["edge_index"]
+    changed = {
+        "x": x / np.maximum(x.sum(1, keepdims=True), 1e-9),
+        "edge_index": np.hstack([edges, edges[::-1, edges[0] != edges[1]]]),
+    }
+    found = imported(lab, lab.source(graph | {"x": x}), "--normalize-features", "--undirected")
+    assert found == imported(lab, lab.source(graph | changed))
+    assert found["symmetric"]
+
+
+MISTAKES = {
+    "has 400 at edge 9, which is out": ("edge_index", lambda a: with_value(a, (1, 9), 400)),
+    "has -1 at edge 0, which is out": ("edge_index", lambda a: with_value(a, (0, 0), -1)),
+    "has 4294967297 at edge 2": ("edge_index", lambda a: with_value(a, (0, 2), 2**32 + 1)),
+    "transpose it": ("edge_index", np.transpose),
+    "holds floats": ("edge_index", lambda a: a.astype(float)),
+    "NaN at row 17, column 3": ("x", lambda a: with_value(a, (17, 3), np.nan)),
+    "inf at row 0, column 1": ("x", lambda a: with_value(a, (0, 1), 1e300)),
+    "reshape it to [vertices, features]": ("x", lambda a: a[:, 0]),
+    "features each": ("x", lambda a: a[:, :0]),
+    "has the dtype": ("x", lambda a: a.astype(object)),
+    "has shape [399]": ("y", lambda a: a[1:]),
+    "has -1 at row 5, which is in a mask": ("y", lambda a: with_value(a, 5, -1)),
+    "has NaN at row 6, which is in a mask": ("y", lambda a: with_value(a, 6, np.nan)),
+    "no training vertices": ("train_mask", np.zeros_like),
+    "one value for each row of x, 400 in all": ("val_mask", np.flatnonzero),
+    "has 2 at row 1": ("test_mask", lambda a: with_value(a, 1, 2)),
+    "one value for each edge": ("edge_weight", lambda a: a[:-1]),
+    "has inf at row 4": ("edge_weight", lambda a: with_value(a, 4, np.inf)),
+    "edge types from 0 to 65535": ("edge_type", lambda a: with_value(a, 4, 70000)),
+}
+
+
+@pytest.mark.parametrize("words", MISTAKES)
+def test_a_bad_array_is_named(lab, words):
+    graph, (name, spoil) = graphs.weighted(), MISTAKES[words]
+    message = refused(lab, lab.source(graph | {name: spoil(graph[name])}))
+    assert f"{name}.npy" in message and words in message
+
+
+def test_missing_and_truncated_files_are_named(lab):
+    assert "nowhere" in refused(lab, lab.folder / "nowhere")
+    source = lab.source(graphs.messy())
+    np.savez(archive := lab.fresh("graph", ".npz"), **graphs.messy())
+    for path, given in ((source / "x.npy", source), (archive, archive)):
+        path.write_bytes(path.read_bytes()[:-100])
+        assert f"{path} is truncated" in refused(lab, given)
+    (source / "edge_index.npy").unlink()
+    assert "has no edge_index.npy" in refused(lab, source)
+
+
+def test_only_a_dataset_is_replaced_and_only_by_a_whole_one(lab):
+    source, dataset = lab.source(graphs.undirected()), lab.dataset(graphs.messy())
+    assert "is not a dataset" in lab.stratum("import", source, source, code=2).stderr
+    first = meta(dataset)
+    lab.stratum("import", lab.source(graphs.messy() | {"y": np.zeros(3)}), dataset, code=2)
+    assert meta(dataset) == first
+    lab.stratum("import", source, dataset)
+    assert meta(dataset) != first
+
+
+@pytest.mark.parametrize("stop", [signal.SIGINT, signal.SIGKILL])
+def test_a_stopped_import_leaves_no_dataset(lab, stop):
+    (parent := lab.fresh("parent")).mkdir()
+    running = lab.start("generate", parent / "graph", "--vertices", 3_000_000, "--threads", 1)
+    running.wait_for("progress", lambda: "drawing" in running.log.read_text())
+    assert "another import" in lab.stratum("generate", parent / "graph", code=2).stderr
+    running.send_signal(stop)
+    running.finish(code=None)
+    left = [path.name for path in parent.iterdir()]
+    assert left == ([] if stop == signal.SIGINT else [".graph.importing"])
+    lab.stratum("generate", parent / "graph", "--vertices", 100)
+    assert [path.name for path in parent.iterdir()] == ["graph"]
+
+
+def test_generating_fits_a_cap_smaller_than_the_graph(lab):
+    cap_bytes, dataset = 250_000_000, lab.fresh("dataset")
+    subprocess.run(
+        [lab.binary, "generate", dataset, "--vertices=100000", "--features=700", "--threads=32"],
+        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_AS, (cap_bytes, cap_bytes)),
+        check=True,
+    )
+    assert (dataset / "features.bin").stat().st_size > cap_bytes
+    (dataset / "features.bin").unlink()
+    assert "mixing" in lab.stratum("generate", dataset, "--mixing", 2, code=2).stderr
+
+
+def tables_of(graph: graphs.Graph) -> tuple[dict, dict]:
+    """The columns of a table of vertices and of a table of edges."""
+    ids = np.array([f"P{7 * vertex:05}" for vertex in range(len(graph["x"]))])
+    split = np.select([graph[mask] for mask in MASKS.values()], list(MASKS), "")
+    features = {f"f{index}": column for index, column in enumerate(graph["x"].T)}
+    source, target = ids[graph["edge_index"]]
+    vertices = {"id": ids, **features, "label": list(graph["y"]), "split": split}
+    return vertices, {"source": source, "target": target}
+
+
+def write_table(lab, columns: dict, suffix: str) -> Path:
+    path, table = lab.fresh("table", suffix), pa.table(columns)
+    if suffix == ".parquet":
+        pyarrow.parquet.write_table(table, path, row_group_size=150)
+    else:
+        with pa.output_stream(path) as file:
+            pyarrow.csv.write_csv(table, file)
+    return path
+
+
+def table_arguments(lab, vertices: dict, edges: dict, suffix: str) -> list:
+    return [write_table(lab, vertices, suffix), "--edges", write_table(lab, edges, suffix)]
+
+
+@pytest.mark.parametrize("suffix", [".csv", ".csv.gz", ".parquet"])
+def test_tables_give_the_same_dataset_and_keep_the_names(lab, suffix):
+    graph = graphs.weighted()
+    graph["y"][:5], graph["edge_type"][:3] = range(5), range(3)
+    vertices, edges = tables_of(graph)
+    vertices["label"] = np.array(list("vwxyz"))[graph["y"]]
+    edges |= {"score": graph["edge_weight"], "kind": np.array(list("cab"))[graph["edge_type"]]}
+    source, *options = table_arguments(lab, vertices, edges, suffix)
+    options += ["--weight-column", "score", "--type-column", "kind"]
+    lab.stratum("import", source, dataset := lab.fresh("dataset"), *options)
+    assert meta(dataset) == imported(lab, lab.source(graph))
+    for name, lines in {"ids": vertices["id"], "classes": "vwxyz", "edge_types": "cab"}.items():
+        assert (dataset / f"{name}.txt").read_text().splitlines() == list(lines)
+
+
+def test_parquet_may_hold_lists_and_unlabelled_rows(lab):
+    graph = graphs.multi_label()
+    for mask in MASKS.values():
+        graph[mask][:2] = False
+    graph["y"][:2] = 0
+    vertices, edges = tables_of(graph)
+    vertices |= {"embedding": list(graph["x"]), "label": [None, None, *graph["y"][2:]]}
+    arguments = table_arguments(lab, vertices, edges, ".parquet")
+    found = imported(lab, *arguments, "--feature-column", "embedding")
+    assert found == imported(lab, lab.source(graph))
+
+
+@pytest.mark.parametrize("suffix", [".csv", ".parquet"])
+def test_a_bad_table_is_named_with_its_row(lab, suffix):
+    vertices, edges = tables_of(graphs.messy())
+    for column, value, words in [
+        ("id", "P00000", 'row 4: the id "P00000" was given before'),
+        ("split", "dev", 'row 4: the split "dev" is unknown'),
+        ("f2", np.nan, 'row 4: column "f2"'),
+        ("target", "Q1", 'row 4: "Q1" is not an id'),
+    ]:
+        spoilt = [
+            table | {column: with_value(table[column], 3, value)} if column in table else table
+            for table in (vertices, edges)
+        ]
+        assert words in refused(lab, *table_arguments(lab, *spoilt, suffix))
+    arguments = table_arguments(lab, vertices, edges, suffix)
+    assert 'no column "name"' in refused(lab, *arguments, "--id-column", "name")
+    arguments[0].write_bytes(arguments[0].read_bytes()[:-60])
+    assert "truncated" in refused(lab, *arguments)
+
+
+@pytest.mark.parametrize("binary_format", [False, True])
+def test_an_ogb_folder_gives_the_same_dataset(lab, binary_format):
+    graph, folder = graphs.messy(), lab.fresh("ogbn")
+
+    def write(name: str, array: np.ndarray):
+        (folder / name).parent.mkdir(parents=True, exist_ok=True)
+        with gzip.open(folder / f"{name}.csv.gz", "wt") as file:
+            np.savetxt(file, array, "%.9g", delimiter=",")
+
+    for name, mask in zip(("train", "valid", "test"), MASKS.values(), strict=True):
+        write(f"split/time/{name}", np.flatnonzero(graph[mask]))
+    write("raw/num-node-list", np.array([400]))
+    if binary_format:
+        np.savez(folder / "raw/data.npz", edge_index=graph["edge_index"], node_feat=graph["x"])
+        np.savez(folder / "raw/node-label.npz", node_label=graph["y"][:, None].astype("f4"))
+    else:
+        write("raw/edge", graph["edge_index"].T)
+        write("raw/node-feat", graph["x"])
+        write("raw/node-label", graph["y"])
+    assert imported(lab, folder) == imported(lab, lab.source(graph))
+    assert '["time"]; choose one' in refused(lab, folder, "--split", "species")

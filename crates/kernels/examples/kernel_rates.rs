@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use stratum_kernels::random::Stream;
-use stratum_kernels::{Isa, Pages, binned, dense, entries};
+use stratum_kernels::{Isa, Pages, binned, dense, entries, signs};
 
 const WIDTH: usize = 256;
 
@@ -49,8 +49,8 @@ fn main() -> std::io::Result<()> {
     });
     time("binned sum", tile, || binned::add(&mut blocks, &x));
     time("combine", 3 * tile, || entries::zip(&mut out, &x, &w, |a, b| 0.9 * a + 0.1 * b));
-    time("positive", tile, || entries::positive(&mut bits, &x, WIDTH));
-    time("gate", tile, || entries::gate(&mut out, &x, &bits, 0.0, WIDTH));
+    time("positive", tile, || signs::positive(&mut bits, &x, WIDTH));
+    time("gate", tile, || signs::gate(&mut out, &x, &bits, 0.0, WIDTH));
     time("peaks", tile, || entries::peaks(&mut out[..WIDTH], &x));
     time("dropout", tile, || entries::dropout(&mut out, &x, 0.5, Stream::new(3)));
     Ok(())

@@ -64,12 +64,19 @@ pub(crate) trait Kernel {
 /// Runs plain loops, which the compiler vectorises for the chosen instructions.
 macro_rules! vectorized {
     ($($body:tt)*) => {
-        $crate::Isa::chosen().run($crate::isa::Loops(#[inline(always)] || { $($body)* }))
+        $crate::isa::run_loops(#[inline(always)] || { $($body)* })
     };
 }
 pub(crate) use vectorized;
 
-pub(crate) struct Loops<F>(pub F);
+/// The bound makes the closure an `FnOnce`. Any other kind is called through a shim that may not be inlined,
+/// and its loops are then compiled for the oldest processors.
+#[inline(always)]
+pub(crate) fn run_loops(loops: impl FnOnce()) {
+    Isa::chosen().run(Loops(loops));
+}
+
+struct Loops<F>(F);
 
 impl<F: FnOnce()> Kernel for Loops<F> {
     #[inline(always)]
@@ -93,6 +100,10 @@ pub(crate) trait Vector: Copy {
     unsafe fn add_product(self, a: Self, b: Self) -> Self;
     /// `self + round(a * b)`, where `self` and the result hold integers.
     unsafe fn add_rounded(self, a: Self, b: Self) -> Self;
+    /// A bit for each lane that is positive or NaN.
+    unsafe fn positive_bits(self) -> u32;
+    /// Multiplies by `slope` the lanes whose bit is clear.
+    unsafe fn gate(self, bits: u32, slope: Self) -> Self;
 }
 
 #[derive(Clone, Copy)]
@@ -122,6 +133,14 @@ impl Vector for Plain {
     unsafe fn add_rounded(self, a: Self, b: Self) -> Self {
         let term = |i: usize| crate::neighbours::round(a.0[i] * b.0[i]);
         Self(std::array::from_fn(|i| f32::from_bits(self.0[i].to_bits().wrapping_add_signed(term(i)))))
+    }
+    #[inline(always)]
+    unsafe fn positive_bits(self) -> u32 {
+        crate::signs::plain_bits(&self.0)
+    }
+    #[inline(always)]
+    unsafe fn gate(self, bits: u32, slope: Self) -> Self {
+        Self(std::array::from_fn(|i| crate::signs::plain_gate(self.0[i], bits >> i, slope.0[i])))
     }
 }
 
@@ -154,7 +173,7 @@ mod x86 {
 
     macro_rules! vector {
         ($type:ty, $lanes:literal, $splat:ident, $load:ident, $store:ident, $fma:ident, $mul:ident,
-         $round:ident, $add:ident, $as_ints:ident, $as_floats:ident) => {
+         $round:ident, $add:ident, $as_ints:ident, $as_floats:ident, $($own:item)*) => {
             impl Vector for $type {
                 const LANES: usize = $lanes;
                 const ROOMY: bool = $lanes == 16;
@@ -179,12 +198,34 @@ mod x86 {
                 unsafe fn add_rounded(self, a: Self, b: Self) -> Self {
                     unsafe { $as_floats($add($as_ints(self), $round($mul(a, b)))) }
                 }
+                $(#[inline(always)] $own)*
             }
         };
     }
 
-    vector! { __m512, 16, _mm512_set1_ps, _mm512_loadu_ps, _mm512_storeu_ps, _mm512_fmadd_ps, _mm512_mul_ps,
-    _mm512_cvtps_epi32, _mm512_add_epi32, _mm512_castps_si512, _mm512_castsi512_ps }
-    vector! { __m256, 8, _mm256_set1_ps, _mm256_loadu_ps, _mm256_storeu_ps, _mm256_fmadd_ps, _mm256_mul_ps,
-    _mm256_cvtps_epi32, _mm256_add_epi32, _mm256_castps_si256, _mm256_castsi256_ps }
+    vector! {
+        __m512, 16, _mm512_set1_ps, _mm512_loadu_ps, _mm512_storeu_ps, _mm512_fmadd_ps, _mm512_mul_ps,
+        _mm512_cvtps_epi32, _mm512_add_epi32, _mm512_castps_si512, _mm512_castsi512_ps,
+        unsafe fn positive_bits(self) -> u32 {
+            unsafe { _mm512_cmp_ps_mask::<_CMP_NLE_UQ>(self, _mm512_setzero_ps()).into() }
+        }
+        unsafe fn gate(self, bits: u32, slope: Self) -> Self {
+            unsafe { _mm512_mask_mul_ps(self, !bits as u16, self, slope) }
+        }
+    }
+
+    vector! {
+        __m256, 8, _mm256_set1_ps, _mm256_loadu_ps, _mm256_storeu_ps, _mm256_fmadd_ps, _mm256_mul_ps,
+        _mm256_cvtps_epi32, _mm256_add_epi32, _mm256_castps_si256, _mm256_castsi256_ps,
+        unsafe fn positive_bits(self) -> u32 {
+            unsafe { _mm256_movemask_ps(_mm256_cmp_ps::<_CMP_NLE_UQ>(self, _mm256_setzero_ps())) as u32 }
+        }
+        unsafe fn gate(self, bits: u32, slope: Self) -> Self {
+            unsafe {
+                let to_sign = _mm256_setr_epi32(31, 30, 29, 28, 27, 26, 25, 24);
+                let signs = _mm256_sllv_epi32(_mm256_set1_epi32(bits as i32), to_sign);
+                _mm256_blendv_ps(_mm256_mul_ps(self, slope), self, _mm256_castsi256_ps(signs))
+            }
+        }
+    }
 }

@@ -15,6 +15,7 @@ pub mod neighbours;
 mod pages;
 pub mod random;
 mod self_test;
+pub mod signs;
 
 pub use isa::Isa;
 pub use pages::Pages;

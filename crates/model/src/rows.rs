@@ -8,7 +8,7 @@ use anyhow::Result;
 use stratum_graph::{Dataset, Vertex};
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::random::Stream;
-use stratum_kernels::{dense, entries};
+use stratum_kernels::{dense, entries, signs};
 
 use crate::Purpose;
 use crate::objective::Objective;
@@ -132,8 +132,8 @@ pub fn compute(
             pairs(out, x, count).for_each(|(out, x)| out[start..][..x_width].copy_from_slice(x));
         }
         (Op::Concat, _) => concat(out, inputs, count),
-        (Op::Positive, _) => entries::positive(bytemuck::cast_slice_mut(out), x, x_width),
-        (&Op::Gate(slope), _) => entries::gate(out, x, bytemuck::cast_slice(inputs[1]), slope, width),
+        (Op::Positive, _) => signs::positive(bytemuck::cast_slice_mut(out), x, x_width),
+        (&Op::Gate(slope), _) => signs::gate(out, x, bytemuck::cast_slice(inputs[1]), slope, width),
         (&Op::Dropout { chance, key }, Some(batch)) => {
             let stream = Stream::new(context.seed).split(Purpose::Dropout as u64).split(batch).split(key);
             for ((out, x), vertex) in pairs(out, x, count).zip(rows.vertices) {

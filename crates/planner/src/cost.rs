@@ -81,7 +81,8 @@ pub(crate) struct StageTime {
 impl Layout<'_> {
     /// The bytes that a node sends to its stage's other nodes, and receives from them.
     pub fn exchanged_bytes(&self, work: &Work, counts: &Counts) -> [f64; 2] {
-        let mut bytes = [0.0; 2];
+        let others = 1.0 - 1.0 / f64::from(self.split.partitions);
+        let mut bytes = [34.0 * work.parameters * others; 2];
         for (way, flow) in [counts.forward, counts.backward].into_iter().enumerate() {
             let sent = (flow.rows_out, flow.wide_rows_out, counts.mirrored);
             let received = (flow.rows_in, flow.wide_rows_in, counts.mirrors);
@@ -118,7 +119,7 @@ impl Layout<'_> {
     }
 
     pub fn stage_time(&self, layers: &Range<usize>, stash: &[Stash]) -> StageTime {
-        let work = self.programs.get(layers, stash).work;
+        let work = self.programs.work(layers, stash);
         let (mean, worst) = (self.effort(&work, &self.split.mean), self.effort(&work, &self.split.worst));
         let shared = self.placement.alone;
         let own_flop = 1.0 / (self.placement.core_flops * f64::from(self.threads));

@@ -105,7 +105,7 @@ impl Description {
             let list: Vec<End> = (0..strangers).map(stranger).collect();
             sample.lists_by_length[usize::from((neighbours + random.f64()) as u16)] += 2.0 * weight;
             let vertex = somewhere(&mut random, neighbours);
-            sample.vertices.push(Sampled { vertex, weight, neighbours: [list.clone(), list] });
+            sample.vertices.push(Sampled { vertex, weight, neighbours: vec![list] });
         }
         sample
     }

@@ -51,7 +51,7 @@ impl Layout<'_> {
             model: &self.programs.model,
             training: &self.job.training,
             optimizer: &self.job.optimizer,
-            program: &self.programs.get(layers, stash).program,
+            program: &self.programs.program(layers, stash),
             layers: layers.clone(),
             stage: Stage(stage as u32),
             stages: self.stages,

@@ -14,6 +14,7 @@ mod memo;
 mod page;
 mod partition;
 mod placement;
+mod pool;
 mod prediction;
 mod probe;
 mod refusal;
@@ -36,24 +37,26 @@ pub use placement::Together;
 pub use prediction::{Item, Planned, Prediction, RunnerUp, StageSummary};
 pub use resources::{Hardware, Machine, Resources};
 
+use pool::pool;
 use search::Search;
 use splits::Splits;
 use stage::Programs;
 
-/// Each thread takes address space, and planning has to fit a node's cap.
-const MOST_THREADS: usize = 12;
+/// More threads than this gain little.
+const MOST_THREADS: usize = 16;
 
 /// The fastest plan that fits. The same arguments always give the same plan.
 ///
 /// Fails with [`stratum_base::BadInput`] if the job pins something impossible, and with
 /// [`stratum_base::Refused`] if nothing fits.
 pub fn plan(job: &Job, model: &Model, dataset: &Dataset, resources: &Resources) -> Result<Planned> {
-    in_parallel(|| choose(job, model, &Splits::of(dataset, job.plan.random_tiles)?, resources))
+    pool(MOST_THREADS)?
+        .install(|| choose(job, model, &Splits::of(dataset, job.plan.random_tiles)?, resources))
 }
 
 /// What [`plan`] would predict for a graph like the one described.
 pub fn imagine(job: &Job, model: &Model, graph: &Description, resources: &Resources) -> Result<Prediction> {
-    in_parallel(|| Ok(choose(job, model, &graph.splits()?, resources)?.prediction))
+    pool(MOST_THREADS)?.install(|| Ok(choose(job, model, &graph.splits()?, resources)?.prediction))
 }
 
 fn choose(job: &Job, model: &Model, graph: &Splits, resources: &Resources) -> Result<Planned> {
@@ -65,9 +68,4 @@ fn choose(job: &Job, model: &Model, graph: &Splits, resources: &Resources) -> Re
         return Err(refusal::explain(&search, first)?.into());
     }
     Ok(Planned::new(first, others, resources))
-}
-
-fn in_parallel<T: Send>(work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
-    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(MOST_THREADS));
-    rayon::ThreadPoolBuilder::new().num_threads(threads).build()?.install(work)
 }

@@ -73,7 +73,7 @@ fn add(a: f64, b: f64) -> f64 {
 }
 
 impl Placement {
-    /// The distinct ways to place a grid that has no more cells than there are nodes.
+    /// The good ways to place a grid that has no more cells than there are nodes.
     pub fn all(resources: &Resources, partitions: u32, stages: u32) -> Vec<Self> {
         let mut placements: Vec<Self> = Vec::new();
         let cells = partitions * stages;
@@ -82,8 +82,9 @@ impl Placement {
         for (together, group) in [(Together::Partition, stages), (Together::Stage, partitions)] {
             for most in [even, even.next_multiple_of(group)] {
                 let machine_of = fill(resources, partitions, stages, together, most);
-                if placements.iter().all(|known| known.machine_of != machine_of) {
-                    placements.push(Self::new(resources, stages as usize, together, machine_of));
+                let new = Self::new(resources, stages as usize, together, machine_of);
+                if !placements.iter().any(|known| known.is_as_good_as(&new)) {
+                    placements.push(new);
                 }
             }
         }
@@ -121,6 +122,19 @@ impl Placement {
             placement.share(host, claim(cells / stages as f64), claim(cells));
         }
         Self { crowding: fullest * f64::from(placement.machines) / cells, ..placement }
+    }
+
+    fn is_as_good_as(&self, other: &Self) -> bool {
+        /// Seconds for a unit of work that no job could notice, such as over loopback.
+        const NOTHING: f64 = 1e-30;
+        let costs = |it: &Self| {
+            let slowness =
+                [it.alone, it.at_once].map(|s| [s.flop, s.disk_byte, s.exchanged_byte, s.handed_byte]);
+            let others =
+                [it.crowding, -(it.memory_bytes as f64), -(it.disk_bytes as f64), -f64::from(it.machines)];
+            [slowness[0], slowness[1], others].into_iter().flatten()
+        };
+        costs(self).zip(costs(other)).all(|(mine, theirs)| mine <= theirs + NOTHING)
     }
 
     fn share(&mut self, hardware: &Hardware, alone: Claim, at_once: Claim) {

@@ -12,11 +12,12 @@ use crate::resources::Resources;
 use crate::search::{BALANCE_AIM, Candidate, FINALISTS, TRAFFIC_AIM};
 
 /// A plan with its prediction, which prints as a page for people and serialises for programs.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Planned {
     /// What the nodes follow.
     pub plan: Plan,
     /// What to expect of it.
+    #[serde(flatten)]
     pub prediction: Prediction,
 }
 
@@ -193,7 +194,7 @@ impl Candidate<'_> {
         let mut moved = vec![0.0; machine_of.iter().max().map_or(0, |&last| last as usize + 1)];
         for (counts, row) in layout.split.counts.iter().zip(machine_of.chunks(layout.stages as usize)) {
             for (stage, &machine) in self.cut.stages.iter().zip(row) {
-                let work = layout.programs.get(&stage.layers, &stage.stash).work;
+                let work = layout.programs.work(&stage.layers, &stage.stash);
                 moved[machine as usize] += layout.exchanged_bytes(&work, counts).iter().sum::<f64>()
                     + 4.0 * work.handed_words.iter().sum::<f64>() * layout.rows(counts) as f64;
             }

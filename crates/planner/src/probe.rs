@@ -1,15 +1,18 @@
 //! Measures the machine that this process runs on, in a few hundredths of a second.
 //!
-//! Each rate is the best of many short trials, which a busy machine disturbs least.
+//! Each rate is the median of short trials, few of which a busy machine interrupts.
 
 use std::fs::File;
+use std::hint::black_box;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
+use stratum_kernels::dense;
 use sysinfo::{MemoryRefreshKind, RefreshKind, System};
 
+use crate::pool::pool;
 use crate::resources::Hardware;
 
 /// Taken for a link until someone measures or states it: 10 Gbit/s.
@@ -17,6 +20,8 @@ const ASSUMED_LINK_BYTES_PER_SECOND: f64 = 1.25e9;
 
 /// The share of free memory and disk offered to nodes. The rest is for agents, etcd and saved epochs.
 const OFFERED_SHARE: f64 = 0.9;
+
+const MOST_CORES_TRIED: usize = 256;
 
 impl Hardware {
     /// Measures this machine, with the disk that holds `folder` or its nearest existing parent.
@@ -30,7 +35,7 @@ impl Hardware {
             cores: std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32),
             memory_bytes: (available_memory_bytes() as f64 * OFFERED_SHARE) as u64,
             disk_bytes: ((disk.f_bavail * disk.f_frsize) as f64 * OFFERED_SHARE) as u64,
-            core_flops: core_flops(),
+            core_flops: core_flops()?,
             disk_bytes_per_second: tempfile::tempfile_in(folder)
                 .and_then(|file| disk_bytes_per_second(&file))
                 .with_context(measuring)?,
@@ -47,32 +52,34 @@ fn available_memory_bytes() -> u64 {
     system.available_memory().min(within_cgroup.unwrap_or(u64::MAX))
 }
 
-fn least_seconds(trials: usize, mut work: impl FnMut()) -> f64 {
+fn median(values: &mut [f64]) -> f64 {
+    *values.select_nth_unstable_by(values.len() / 2, f64::total_cmp).1
+}
+
+fn median_seconds(trials: usize, mut work: impl FnMut()) -> f64 {
     let timed = |_| {
         let start = Instant::now();
         work();
         start.elapsed().as_secs_f64()
     };
-    (0..trials).map(timed).fold(f64::INFINITY, f64::min)
+    median(&mut (0..trials).map(timed).collect::<Vec<_>>())
 }
 
-fn core_flops() -> f64 {
+/// The median speed while all cores work, since cores that share hardware slow each other.
+fn core_flops() -> Result<f64> {
     const SIDE: usize = 256;
-    let (input, mut output) = (vec![0.5; SIDE * SIDE], vec![0.0; SIDE * SIDE]);
-    let seconds = least_seconds(30, || product(SIDE, &input, &mut output));
-    2.0 * SIDE.pow(3) as f64 / seconds
-}
-
-fn product(side: usize, input: &[f32], output: &mut [f32]) {
-    let (a, c, row) = (input.as_ptr(), output.as_mut_ptr(), side as isize);
-    unsafe { matrixmultiply::sgemm(side, side, side, 1.0, a, row, 1, a, row, 1, 0.0, c, row, 1) }
+    let mut seconds = pool(MOST_CORES_TRIED)?.broadcast(|_| {
+        let (input, mut output) = (vec![0.5; SIDE * SIDE], vec![0.0; SIDE * SIDE]);
+        median_seconds(40, || dense::product(black_box(&mut output), &input, &input, SIDE))
+    });
+    Ok(2.0 * SIDE.pow(3) as f64 / median(&mut seconds))
 }
 
 /// Rounded to a power of two, so that noise seldom makes one job's plan differ from run to run.
 fn disk_bytes_per_second(file: &File) -> std::io::Result<f64> {
     let block = vec![0xa5; 4 << 20];
     let mut outcome = Ok(());
-    let seconds = least_seconds(3, || {
+    let seconds = median_seconds(3, || {
         if outcome.is_ok() {
             outcome = file.write_all_at(&block, 0).and_then(|()| file.sync_data());
         }

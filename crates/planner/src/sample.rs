@@ -20,8 +20,8 @@ pub(crate) struct Sampled {
     pub vertex: End,
     /// How many vertices it stands for.
     pub weight: f64,
-    /// The sources and the destinations of its edges.
-    pub neighbours: [Vec<End>; 2],
+    /// The sources of its edges, and the destinations if they differ.
+    pub neighbours: Vec<Vec<End>>,
 }
 
 /// The drawn vertices of a graph.
@@ -45,14 +45,19 @@ impl Sample {
     }
 
     /// The vertex, if its id is drawn.
-    pub fn draw(&self, vertex: End, lists: [&[u32]; 2], end: impl Fn(u32) -> End) -> Option<Sampled> {
+    pub fn draw<'a>(
+        &self,
+        vertex: End,
+        lists: impl Iterator<Item = &'a [u32]>,
+        end: impl Fn(u32) -> End,
+    ) -> Option<Sampled> {
         let favour = (0.5 + f64::from(vertex.degree) / self.mean_degree()).sqrt();
         let chance = (favour * VERTICES_DRAWN / self.graph_vertices as f64).min(1.0);
         let thinned = |list: &[u32]| {
             list.iter().step_by(list.len().div_ceil(NEIGHBOURS_KEPT).max(1)).map(|&id| end(id)).collect()
         };
         let drawn = fastrand::Rng::with_seed(vertex.id.into()).f64() < chance;
-        drawn.then(|| Sampled { vertex, weight: 1.0 / chance, neighbours: lists.map(thinned) })
+        drawn.then(|| Sampled { vertex, weight: 1.0 / chance, neighbours: lists.map(thinned).collect() })
     }
 
     /// The mean partition, without its tiles, and the number of hubs.
@@ -60,7 +65,7 @@ impl Sample {
         let mut tally = Tally::new(partitions, hub_degree);
         for Sampled { vertex, weight, neighbours } in &self.vertices {
             let times = (weight * WEIGHT_PARTS as f64).round() as u64;
-            let lists = neighbours.each_ref().map(|list| list.iter().copied());
+            let lists = neighbours.iter().map(|list| list.iter().copied());
             tally.add(*vertex, times, lists, &owner);
         }
         let mut mean = tally::mean(&tally.counts, WEIGHT_PARTS);

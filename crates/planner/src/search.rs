@@ -29,6 +29,9 @@ const MANY_LINKS: f64 = 1.02;
 pub(crate) const FINALISTS: usize = 5;
 /// Grids are fitted this many at a time. A fixed number keeps the result the same on any machine.
 const BATCH: usize = 16;
+/// Even stages that are short of memory are slower by some factor. At least this power of the factor is
+/// taken to remain with the best stages: at staleness 0, and above it, where even stages are a worse guess.
+const LASTING_STRAIN: [f64; 2] = [0.7, 0.3];
 /// A counted plan wins unless an estimate is better by this factor.
 const ESTIMATE_ERROR: f64 = 1.02;
 /// The most splits that are counted once one fits, and before one does.
@@ -56,6 +59,12 @@ impl<'a> Candidate<'a> {
         let penalty: f64 =
             penalties.iter().filter(|(applies, _)| *applies).map(|(_, factor)| factor).product();
         Self { score: unscored.cut.time.seconds * penalty, ..unscored }
+    }
+
+    fn best_cut(layout: &Layout<'a>) -> Self {
+        let mut cutter = Cutter::new(layout);
+        let even = cutter.even();
+        Self::new(layout, cutter.improve(even))
     }
 
     pub fn fits(&self) -> bool {
@@ -135,7 +144,7 @@ impl<'a> Search<'a> {
         grids.sort_by_key(|grid| Reverse(grid.partitions * grid.stages));
         grids.iter().par_bridge().any(|&grid| {
             let layouts = self.layouts(grid, &self.hub_degrees(grid.partitions), &Counted::new());
-            layouts.is_ok_and(|layouts| leanest(&layouts).fits())
+            layouts.is_ok_and(|layouts| Candidate::best_cut(leanest(&layouts)).fits())
         })
     }
 
@@ -144,7 +153,11 @@ impl<'a> Search<'a> {
         let bounded = |grid: Grid| {
             let layouts = self.layouts(grid, &self.hub_degrees(grid.partitions), &Counted::new())?;
             let bounds = layouts.iter().map(|layout| Cutter::new(layout).bound().seconds);
-            Ok((bounds.fold(f64::INFINITY, f64::min), grid))
+            let mut lean = Cutter::new(leanest(&layouts));
+            let strain = (lean.even().time.seconds / lean.bound().seconds).max(1.0);
+            let lasting =
+                if self.job.training.staleness == 0 { LASTING_STRAIN[0] } else { LASTING_STRAIN[1] };
+            Ok((bounds.fold(f64::INFINITY, f64::min) * strain.powf(lasting), grid))
         };
         let mut grids: Vec<_> =
             grids::worth_trying(self).into_par_iter().map(bounded).collect::<Result<_>>()?;
@@ -180,7 +193,7 @@ impl<'a> Search<'a> {
 
     fn best_of(&self, grid: Grid, hub_degrees: &[u64], counted: &Counted) -> Result<Candidate<'a>> {
         let layouts = self.layouts(grid, hub_degrees, counted)?;
-        let mut best = leanest(&layouts);
+        let mut best = Candidate::best_cut(leanest(&layouts));
         if !best.fits() {
             return Ok(best);
         }
@@ -228,16 +241,13 @@ impl<'a> Search<'a> {
     }
 }
 
-/// Fits the layout that has the most memory to spare: if it does not fit, no other will.
-fn leanest<'a>(layouts: &[Layout<'a>]) -> Candidate<'a> {
+/// The layout that has the most memory to spare: if it does not fit, no other will.
+fn leanest<'a, 'b>(layouts: &'b [Layout<'a>]) -> &'b Layout<'a> {
     let shortfall = |layout: &&Layout| {
         let length = layout.programs.model.layers() / layout.stages as usize;
         let needed = layout.budget(0, &(0..length), &vec![Stash::Keep; length]).memory_bytes();
         (i128::from(needed) - i128::from(layout.placement.memory_bytes), Reverse(layout.placement.disk_bytes))
     };
     let fewest_threads = layouts.iter().filter(|layout| layout.threads == layouts[0].threads);
-    let layout = fewest_threads.min_by_key(shortfall).expect("a grid has a layout");
-    let mut cutter = Cutter::new(layout);
-    let even = cutter.even();
-    Candidate::new(layout, cutter.improve(even))
+    fewest_threads.min_by_key(shortfall).expect("a grid has a layout")
 }

@@ -1,13 +1,19 @@
-//! The programs that stages would run, each compiled once and summed up for the cost model.
+//! The programs that stages would run, compiled on demand and summed up for the cost model.
 
+use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
 use stratum_job::TrainingSpec;
 use stratum_model::{Model, Op, Tape};
 use stratum_plan::{Program, Routine, Stash};
 
 use crate::memo::Memo;
+
+/// Programs are large, so only those with this many of the model's operations in all are kept: about 100 MB.
+const OPERATIONS_KEPT: usize = 80_000;
 
 /// What some routines do. Flops and words are for each row; pairs are along the edges and against them.
 #[derive(Clone, Copy, Debug, Default)]
@@ -54,10 +60,17 @@ impl Work {
     }
 }
 
-/// A stage's program, and its work for a batch.
-pub(crate) struct Compiled {
-    pub program: Program,
-    pub work: Work,
+/// A stage's first layer, and how it and each later one stashes.
+type Key = (usize, Vec<Stash>);
+
+/// Weighs a program by its layers.
+#[derive(Clone)]
+struct Layers;
+
+impl Weighter<Key, Arc<Program>> for Layers {
+    fn weight(&self, (_, stash): &Key, _: &Arc<Program>) -> u64 {
+        stash.len() as u64
+    }
 }
 
 /// A model's programs.
@@ -65,22 +78,38 @@ pub(crate) struct Programs {
     pub model: Model,
     tape: Tape,
     evaluations_a_batch: f64,
-    known: Memo<(usize, Vec<Stash>), Compiled>,
+    recent: Cache<Key, Arc<Program>, Layers>,
+    works: Memo<Key, Work>,
 }
 
 impl Programs {
     /// Evaluation counts as work only if every epoch has it, so that the prediction is of a usual epoch.
     pub fn new(model: Model, training: &TrainingSpec) -> Self {
-        let evaluations_a_batch = f64::from(training.eval_every == 1) / training.batches_per_epoch as f64;
-        Self { tape: Tape::new(&model), model, evaluations_a_batch, known: Memo::default() }
+        let layers_kept = (OPERATIONS_KEPT * model.layers() / model.nodes.len()) as u64;
+        Self {
+            tape: Tape::new(&model),
+            evaluations_a_batch: f64::from(training.eval_every == 1) / training.batches_per_epoch as f64,
+            recent: Cache::with_weighter(256, layers_kept, Layers),
+            works: Memo::default(),
+            model,
+        }
     }
 
     /// `stash` has an entry for each of `layers`.
-    pub fn get(&self, layers: &Range<usize>, stash: &[Stash]) -> Arc<Compiled> {
-        self.known.get((layers.start, stash.to_vec()), |_| {
+    pub fn program(&self, layers: &Range<usize>, stash: &[Stash]) -> Arc<Program> {
+        let compile = || {
             let mut whole = vec![Stash::Keep; self.model.layers()];
             whole[layers.clone()].copy_from_slice(stash);
-            let program = Program::compile(&self.model, &self.tape, layers.clone(), &whole);
+            Ok::<_, Infallible>(Arc::new(Program::compile(&self.model, &self.tape, layers.clone(), &whole)))
+        };
+        let Ok(program) = self.recent.get_or_insert_with(&(layers.start, stash.to_vec()), compile);
+        program
+    }
+
+    /// The stage's work for a batch.
+    pub fn work(&self, layers: &Range<usize>, stash: &[Stash]) -> Work {
+        *self.works.get((layers.start, stash.to_vec()), |_| {
+            let program = self.program(layers, stash);
             let parameters =
                 self.model.parameters_of(layers.clone()).map(|(_, parameter)| parameter.entries());
             let spilled = program.saved.iter().filter(|saved| saved.spilled).map(|saved| saved.width);
@@ -92,7 +121,7 @@ impl Programs {
             work.add(&program.forward, 1.0);
             work.add(&program.backward, 1.0);
             work.add(&program.evaluate, self.evaluations_a_batch);
-            Compiled { program, work }
+            work
         })
     }
 }

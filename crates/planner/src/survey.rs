@@ -42,9 +42,9 @@ impl Lists {
         directions.zip(&mut self.stored).try_for_each(|(way, into)| dataset.read_edges(tile, way, into))
     }
 
-    /// The sources and the destinations of the edges of the tile's `row`-th vertex.
-    fn of(&self, row: usize) -> [&[u32]; 2] {
-        [0, self.distinct() - 1].map(|way| &self.stored[way].neighbours[self.stored[way].span(row)])
+    /// The sources of the edges of the tile's `row`-th vertex, and the destinations if they differ.
+    fn of(&self, row: usize) -> impl ExactSizeIterator<Item = &[u32]> + Clone {
+        self.stored[..self.distinct()].iter().map(move |edges| &edges.neighbours[edges.span(row)])
     }
 
     fn distinct(&self) -> usize {
@@ -78,7 +78,7 @@ impl<'a> Survey<'a> {
             (0..).zip(&findings).flat_map(|(a, found)| found.ties.iter().map(move |&(b, s)| (a, b, s)));
         survey.tiles = TileGraph::new(findings.iter().map(|found| found.load).collect(), ties);
         for &length in findings.iter().flat_map(|found| &found.list_lengths) {
-            survey.sample.lists_by_length[usize::from(length)] += 1.0;
+            survey.sample.lists_by_length[usize::from(length)] += if meta.symmetric { 2.0 } else { 1.0 };
         }
         survey.sample.vertices = findings.into_iter().flat_map(|found| found.sampled).collect();
         Ok(survey)
@@ -117,7 +117,7 @@ impl<'a> Survey<'a> {
         for (row, id) in meta.tile_range(tile).enumerate() {
             let (vertex, neighbours) = (self.end(id), lists.of(row));
             near.clear();
-            for &other in neighbours.iter().take(lists.distinct()).copied().flatten() {
+            for &other in neighbours.clone().flatten() {
                 match vertex.hub_end(self.end(other), hub_degree) {
                     None => near.push(meta.tile_of(other).0),
                     Some(hub) if hub.id == other => found.load[EDGES] += 2.0,
@@ -133,7 +133,7 @@ impl<'a> Survey<'a> {
             let runs = near.iter().fold(0, |runs, &other| runs | run_of(other)) & !run_of(tile.0);
             found.load[TRAFFIC] += f64::from(runs.count_ones());
             found.load[ROWS] += 1.0;
-            found.list_lengths.extend(neighbours.map(|list| distinct_others(list, id)));
+            found.list_lengths.extend(neighbours.clone().map(|list| distinct_others(list, id)));
             found.sampled.extend(self.sample.draw(vertex, neighbours, |other| self.end(other)));
         }
         found.ties =

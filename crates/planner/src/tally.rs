@@ -49,17 +49,19 @@ impl Tally {
         }
     }
 
-    /// Adds a vertex `times` over, given the sources and the destinations of its edges.
+    /// Adds a vertex `times` over, given the sources of its edges and then the destinations. In a
+    /// symmetric graph the first list serves for both.
     pub fn add(
         &mut self,
         vertex: End,
         times: u64,
-        neighbours: [impl Iterator<Item = End>; 2],
+        neighbours: impl ExactSizeIterator<Item = impl Iterator<Item = End>>,
         owner: impl Fn(u32) -> usize,
     ) {
         let home = owner(vertex.id);
         self.hubs += times * u64::from(u64::from(vertex.degree) > self.hub_degree);
-        for (backward, list) in [false, true].into_iter().zip(neighbours) {
+        let ways: &[&[bool]] = if neighbours.len() == 1 { &[&[false, true]] } else { &[&[false], &[true]] };
+        for (ways, list) in ways.iter().zip(neighbours) {
             for other in list {
                 let hub = vertex.hub_end(other, self.hub_degree);
                 let site = if hub == Some(other) { home } else { owner(other.id) };
@@ -72,13 +74,16 @@ impl Tally {
                     self.counts[home].mirrored += times;
                 }
             }
-            self.close_sums(home, backward, times);
+            for &backward in *ways {
+                self.close_sums(home, backward, times);
+            }
+            self.touched.drain(..).for_each(|site| self.terms[site] = 0);
         }
     }
 
     fn close_sums(&mut self, home: usize, backward: bool, times: u64) {
-        for site in self.touched.drain(..) {
-            let terms = std::mem::take(&mut self.terms[site]);
+        for &site in &self.touched {
+            let terms = self.terms[site];
             let wide = times * u64::from(terms > NARROW_TERMS);
             let sender = flow(&mut self.counts[site], backward);
             if site == home {
@@ -147,7 +152,7 @@ mod tests {
         let mut tally = Tally::new(3, hub_degree);
         for id in 0..4 {
             let list = if id == 0 { 1..4 } else { 0..1 };
-            tally.add(end(id), 1, [list.clone().map(end), list.map(end)], |id| id.div_ceil(2) as usize);
+            tally.add(end(id), 1, [list.map(end)].into_iter(), |id| id.div_ceil(2) as usize);
         }
         tally.counts
     }

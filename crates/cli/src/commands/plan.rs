@@ -1,10 +1,11 @@
 //! `stratum plan`.
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use stratum_graph::Dataset;
-use stratum_job::Job;
+use stratum_job::{Job, Launcher};
 use stratum_model::Model;
 use stratum_planner::{Description, Hardware, Prediction, Resources};
 
@@ -62,18 +63,21 @@ pub fn run(args: Args) -> Result<()> {
         Some(graph) => without_data(&job, &graph)?,
         None => with_data(&job)?,
     };
-    if args.json {
-        println!("{}", serde_json::to_string_pretty(&prediction)?);
-    } else {
-        print!("{prediction}");
-    }
-    Ok(())
+    let text =
+        if args.json { serde_json::to_string_pretty(&prediction)? + "\n" } else { prediction.to_string() };
+    Ok(std::io::stdout().write_all(text.as_bytes())?)
 }
 
 fn with_data(job: &Job) -> Result<Prediction> {
     let dataset = Dataset::open(Path::new(&job.dataset))?;
-    let model = Model::new(&job.model, dataset.meta().features, dataset.meta().labels.outputs())?;
-    Ok(stratum_planner::plan(job, &model, &dataset, &Resources::local(job)?)?.prediction)
+    let model = Model::for_job(job, dataset.meta())?;
+    let resources = if job.cluster.launcher == Launcher::Local {
+        Resources::local(job)?
+    } else {
+        eprintln!("The machines are taken to be like this one, except where [cluster] says otherwise.");
+        Resources::imagined(job, Hardware::probe(&job.run)?)
+    };
+    Ok(stratum_planner::plan(job, &model, &dataset, &resources)?.prediction)
 }
 
 fn without_data(job: &Job, graph: &Description) -> Result<Prediction> {

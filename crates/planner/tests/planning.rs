@@ -1,0 +1,221 @@
+//! The planner from outside, on imaginary hardware, so that nothing depends on this machine.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::Result;
+use stratum_base::{BadInput, Refused, TileId};
+use stratum_graph::{Dataset, Direction, Options, Recipe, TileEdges, testing};
+use stratum_job::{Job, Stash};
+use stratum_model::Model;
+use stratum_plan::{Counts, Plan};
+use stratum_planner::{Description, Hardware, Planned, Prediction, Resources, imagine, plan};
+use tempfile::TempDir;
+
+const HARDWARE: Hardware = Hardware {
+    cores: 4,
+    memory_bytes: 1 << 40,
+    disk_bytes: 1 << 40,
+    core_flops: 100e9,
+    disk_bytes_per_second: 500e6,
+    link_bytes_per_second: 1.25e9,
+};
+
+const STAND_IN: Description = Description {
+    vertices: 1_700_000,
+    edges: 49_000_000,
+    features: 256,
+    classes: 32,
+    mixing: 0.25,
+    degree_exponent: 2.3,
+    largest_degree: 1_000_000,
+};
+
+/// A 16-layer GCNII with these `table.key = value` settings, separated by `;`. Later ones win.
+fn job(settings: &str) -> Job {
+    let all = format!("model.num_layers = 16; model.hidden_channels = 256; {settings}");
+    let by_key: BTreeMap<_, _> = all.split(';').filter_map(|line| line.trim().split_once(" = ")).collect();
+    let lines: String = by_key.iter().map(|(key, value)| format!("{key} = {value}\n")).collect();
+    Job::parse(&format!("dataset = 'd'\nrun = 'r'\n{lines}"), "job.toml").unwrap()
+}
+
+fn planned(dataset: &Dataset, settings: &str) -> Result<Planned> {
+    let job = job(settings);
+    plan(&job, &Model::for_job(&job, dataset.meta())?, dataset, &Resources::alike(&job, HARDWARE))
+}
+
+fn imagined(graph: &Description, settings: &str) -> Prediction {
+    let job = job(settings);
+    let model = Model::new(&job.model, graph.features, graph.classes).unwrap();
+    imagine(&job, &model, graph, &Resources::imagined(&job, HARDWARE)).unwrap()
+}
+
+fn power_law(mixing: f64) -> (TempDir, Dataset) {
+    let folder = TempDir::new().unwrap();
+    let recipe =
+        Recipe { vertices: 60_000, edges: 1_200_000, features: 4, classes: 4, mixing, hubs: 2, seed: 1 };
+    stratum_graph::generate(&recipe, &folder.path().join("d"), &Options::default()).unwrap();
+    let dataset = Dataset::open(&folder.path().join("d")).unwrap();
+    (folder, dataset)
+}
+
+/// Applies the rule for hubs to one edge at a time, with none of the planner's economy.
+fn counted_by_hand(dataset: &Dataset, plan: &Plan) -> Vec<Counts> {
+    let (meta, mut lists, mut edges) = (dataset.meta(), TileEdges::default(), Vec::new());
+    let mut counts = vec![Counts::default(); plan.counts.len()];
+    for tile in (0..meta.tiles()).map(TileId) {
+        counts[plan.owners[tile.index()].index()].tiles += 1;
+        dataset.read_edges(tile, Direction::In, &mut lists).unwrap();
+        for (row, to) in meta.tile_range(tile).enumerate() {
+            edges.extend(lists.neighbours[lists.span(row)].iter().map(|&from| (from, to)));
+        }
+    }
+    let mut degrees = vec![0; meta.vertices as usize];
+    edges.iter().flat_map(|&(from, to)| [from, to]).for_each(|end| degrees[end as usize] += 1);
+    let owner = |vertex: u32| plan.owners[meta.tile_of(vertex).index()].index();
+    let (mut mirrors, mut terms) = (BTreeSet::new(), BTreeMap::<_, u64>::new());
+    for (a, b) in edges {
+        let (degree, high) = (degrees[a as usize], a).max((degrees[b as usize], b));
+        let hub_site = (degree > plan.hub_degree && a != b).then(|| owner(a + b - high));
+        mirrors.extend(hub_site.filter(|&site| site != owner(high)).map(|site| (high, site)));
+        *terms.entry((false, b, hub_site.unwrap_or(owner(a)))).or_default() += 1;
+        *terms.entry((true, a, hub_site.unwrap_or(owner(b)))).or_default() += 1;
+    }
+    for (hub, site) in mirrors {
+        counts[site].mirrors += 1;
+        counts[owner(hub)].mirrored += 1;
+    }
+    for ((backward, vertex, site), terms) in terms {
+        let (remote, wide) = (u64::from(site != owner(vertex)), u64::from(terms > 63));
+        for (partition, sums, receives) in [(site, 1, 0), (owner(vertex), 0, 1)] {
+            let flow =
+                if backward { &mut counts[partition].backward } else { &mut counts[partition].forward };
+            flow.local_edges += sums * terms * (1 - remote);
+            flow.remote_edges += sums * terms * remote;
+            flow.rows_out += sums * remote;
+            flow.wide_rows_out += sums * remote * wide;
+            flow.rows_in += receives * remote;
+            flow.wide_rows_in += receives * remote * wide;
+        }
+    }
+    counts
+}
+
+#[test]
+fn counts_are_exact_on_directed_and_symmetric_graphs() {
+    let folder = TempDir::new().unwrap();
+    for dataset in [testing::awkward(folder.path(), 3), power_law(0.3).1] {
+        for pins in ["plan.hub_degree = 0", "plan.hub_degree = 40; plan.random_tiles = 1", ""] {
+            let plan = planned(&dataset, &format!("plan.partitions = 5; {pins}")).unwrap().plan;
+            assert_eq!(plan.counts, counted_by_hand(&dataset, &plan), "{pins}");
+        }
+    }
+}
+
+#[test]
+fn a_prime_number_of_nodes_gets_an_even_plan_that_is_always_the_same() {
+    let (_folder, dataset) = power_law(0.2);
+    let settings = "cluster.nodes = 13; cluster.machines = 13; cluster.memory = '250MB'";
+    let Planned { plan, prediction } = planned(&dataset, settings).unwrap();
+    assert!(prediction.peak_node_bytes <= 250_000_000 && plan.cells.len() <= 13);
+    assert!(prediction.busiest_machine_ratio <= 1.25, "{prediction}");
+    assert_eq!(planned(&dataset, settings).unwrap().plan, plan);
+}
+
+#[test]
+fn the_survivors_of_a_lost_machine_get_a_plan_that_fits_each() {
+    let (_folder, dataset) = power_law(0.2);
+    let job = job("cluster.nodes = 8; cluster.machines = 4; cluster.memory = '300MB'; cluster.disk = 0");
+    let mut resources = Resources::alike(&job, HARDWARE);
+    resources.machines.remove(1);
+    resources.machines[0].hardware.memory_bytes = 500_000_000;
+    let model = Model::for_job(&job, dataset.meta()).unwrap();
+    let Planned { plan, prediction } = plan(&job, &model, &dataset, &resources).unwrap();
+    for (index, machine) in (0..).zip(&resources.machines) {
+        let nodes = plan.cells.iter().filter(|cell| cell.machine == index).count() as u64;
+        assert!(nodes <= 2 && nodes * prediction.peak_node_bytes <= machine.hardware.memory_bytes);
+    }
+    assert!(plan.cells.iter().all(|cell| cell.machine < 3) && !plan.stash.contains(&Stash::Spill));
+}
+
+/// Hides the numbers and the budget's items, which are not this crate's to fix.
+fn assert_reads_like(name: &str, text: &str) {
+    let filters =
+        vec![(r"(?m)(^ +[\d.]+ .?B  .*\n)+", "  (items)\n"), (r" *[\d.]*\d( ?([kMGT]?B|m?s)\b)?", " #")];
+    insta::with_settings!({ filters => filters, omit_expression => true }, { insta::assert_snapshot!(name, text) });
+}
+
+#[test]
+fn every_suggestion_of_a_refusal_is_accepted() {
+    let (_folder, dataset) = power_law(0.2);
+    let settings = "cluster.nodes = 8; cluster.machines = 2; cluster.memory = '280MB'; cluster.disk = 0; \
+                    training.staleness = 3; plan.stages = 4";
+    let refusal = planned(&dataset, settings).unwrap_err().downcast::<Refused>().unwrap().0;
+    assert_reads_like("refusal", &refusal);
+    for suggestion in refusal.lines().filter_map(|line| line.strip_prefix("  [")) {
+        let (table, keys) = suggestion.split_once("] ").unwrap();
+        let changes: String = keys.split(" and ").map(|key| format!("; {table}.{key}")).collect();
+        assert!(planned(&dataset, &format!("{settings}{changes}")).is_ok(), "{suggestion}");
+    }
+}
+
+#[test]
+fn a_plan_reads_as_a_page() {
+    let settings = "plan.partitions = 3; plan.stages = 2; plan.stash = 'spill'; plan.hub_degree = 1000";
+    assert_reads_like("page", &imagined(&Description { mixing: 1.0, ..STAND_IN }, settings).to_string());
+}
+
+#[test]
+fn impossible_pins_are_bad_input() {
+    let folder = TempDir::new().unwrap();
+    let dataset = testing::awkward(folder.path(), 0);
+    for (settings, complaint) in [
+        ("plan.partitions = 500", "tiles"),
+        ("plan.layers_per_stage = [8, 7]", "16 graph layers"),
+        ("plan.layers_per_stage = [8, 0, 8]", "none empty"),
+        ("cluster.nodes = 503; plan.use_all_nodes = true", "exactly 503"),
+    ] {
+        let error = planned(&dataset, settings).unwrap_err().downcast::<BadInput>().unwrap();
+        assert!(error.0.contains(complaint), "{error}");
+    }
+}
+
+#[test]
+fn scarce_memory_is_met_by_recomputing_and_then_by_spilling() {
+    let stashes = |settings: &str| -> Vec<Stash> {
+        let prediction = imagined(
+            &STAND_IN,
+            &format!("cluster.memory = '2GB'; plan.stages = 1; plan.use_all_nodes = true; {settings}"),
+        );
+        prediction.by_stage.into_iter().flat_map(|stage| stage.stash).collect()
+    };
+    assert!(stashes("cluster.nodes = 32; cluster.disk = 0").iter().all(|&stash| stash == Stash::Keep));
+    assert!(stashes("cluster.nodes = 12; cluster.disk = 0").contains(&Stash::Recompute));
+    assert!(stashes("cluster.nodes = 6; cluster.disk = '20GB'").contains(&Stash::Spill));
+}
+
+#[test]
+fn slow_links_call_for_a_pipeline_and_fast_ones_do_not() {
+    let stages = |link: &str, staleness: u32| {
+        let cluster = "cluster.nodes = 16; cluster.machines = 16; cluster.memory = '32GB'";
+        let settings = format!("{cluster}; cluster.link_rate = '{link}'; training.staleness = {staleness}");
+        imagined(&Description { mixing: 1.0, ..STAND_IN }, &settings).stages
+    };
+    assert!(stages("1Gbit/s", 7) > 1);
+    assert_eq!(stages("400Gbit/s", 0), 1);
+}
+
+#[test]
+fn stages_with_more_batches_in_flight_get_fewer_layers_when_memory_is_short() {
+    let cluster = "cluster.nodes = 16; cluster.machines = 16; cluster.memory = '6500MB'; cluster.disk = 0";
+    let prediction = imagined(&STAND_IN, &format!("{cluster}; training.staleness = 3; plan.stages = 4"));
+    assert!(prediction.by_stage[0].layers.len() < prediction.by_stage[3].layers.len(), "{prediction}");
+}
+
+#[test]
+fn counts_beyond_32_bits_survive() {
+    let halvard = Description { vertices: 400_000_000, edges: 12_000_000_000, ..STAND_IN };
+    let cluster = "cluster.nodes = 128; cluster.machines = 128; cluster.memory = '256GB'";
+    let prediction = imagined(&halvard, &format!("{cluster}; model.num_layers = 48; plan.stages = 1"));
+    assert!((100 << 30..=256_000_000_000).contains(&prediction.peak_node_bytes), "{prediction}");
+    assert!(prediction.bytes_between_nodes > 1 << 46 && prediction.share_of_naive() < 0.4, "{prediction}");
+}

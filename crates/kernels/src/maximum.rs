@@ -27,6 +27,15 @@ pub fn raise(keys: &mut [u64], row: &[f32], weight: f32, name: u32) {
     }
 }
 
+/// Raises `keys` by another partition's.
+pub fn merge(keys: &mut [u64], others: &[u64]) {
+    vectorized! {
+        for (key, &other) in keys.iter_mut().zip(others) {
+            *key = (*key).max(other);
+        }
+    }
+}
+
 /// Writes the maxima and then their winners' names. Both are zero where there was no candidate.
 pub fn finish(row: &mut [f32], keys: &[u64]) {
     let (values, winners) = row.split_at_mut(keys.len());

@@ -29,6 +29,13 @@ impl Grid {
         Self((peak.to_bits() >> 23) as u8)
     }
 
+    /// The grid for one term.
+    pub fn holding_row(row: &[f32]) -> Self {
+        let mut peak = [0.0];
+        crate::entries::peaks(&mut peak, row);
+        Self::holding(peak[0])
+    }
+
     fn exponent(self) -> u32 {
         u32::from(self.0).max(TERM_BITS)
     }

@@ -61,8 +61,8 @@ pub struct Ends<'a> {
 }
 
 impl Op {
-    /// Writes an edge's term of an [`Op::Attend`] or an [`Op::Route`], and returns its greatest magnitude.
-    pub fn message(&self, out: &mut [f32], ends: &Ends) -> f32 {
+    /// Writes an edge's term of an [`Op::Attend`] or an [`Op::Route`].
+    pub fn message(&self, out: &mut [f32], ends: &Ends) {
         match self {
             Op::Attend(attention) => attention.weigh(out, ends),
             Op::Route { .. } => {
@@ -70,14 +70,14 @@ impl Op {
             }
             _ => unreachable!("{self:?} has no messages"),
         }
-        let mut peak = [0.0];
-        entries::peaks(&mut peak, out);
-        peak[0]
+    }
+
+    /// Whether a run of repeated edges gives one term: a maximum is won only once.
+    pub fn counts_repeats_once(&self) -> bool {
+        matches!(self, Op::Route { .. })
     }
 
     /// The edges that count, among a destination's `(source, weight)` pairs with equal sources adjacent.
-    ///
-    /// A maximum is won once, so [`Op::Route`] takes one of each run of repeated edges.
     pub fn counted<S: Copy + PartialEq>(
         &self,
         terms: impl Iterator<Item = (S, f32)>,

@@ -146,17 +146,16 @@ impl<'a> Reference<'a> {
     fn sum_messages(&self, out: &mut [f32], op: &Op, inputs: &[&[f32]], edges: Edges) -> Result<()> {
         self.fill_from_neighbours(out, edges, |destination, terms, out| {
             let own = self.row(inputs[2], destination);
-            let messages = op.counted(terms.iter().copied()).map(|(u, weight)| {
-                let (row, beside) = (self.row(inputs[0], u), self.row(inputs[1], u));
-                Ends { row, beside, own, weight }
-            });
-            let messages: Vec<Ends> = messages.collect();
-            let grids = messages.iter().map(|ends| Grid::holding(op.message(out, ends)));
-            let (grid, mut sums) = (grids.max().unwrap_or_default(), vec![0; out.len()]);
-            for ends in &messages {
-                op.message(out, ends);
-                add_rounded(&mut sums, out, 1.0, grid);
-            }
+            let messages = Vec::from_iter(op.counted(terms.iter().copied()).map(|(u, weight)| {
+                op.message(
+                    out,
+                    &Ends { row: self.row(inputs[0], u), beside: self.row(inputs[1], u), own, weight },
+                );
+                out.to_vec()
+            }));
+            let grid = messages.iter().map(|message| Grid::holding_row(message)).max().unwrap_or_default();
+            let mut sums = vec![0; out.len()];
+            messages.iter().for_each(|message| add_rounded(&mut sums, message, 1.0, grid));
             out.iter_mut().zip(sums).for_each(|(out, sum)| *out = sum as f32 * grid.unit());
         })
     }

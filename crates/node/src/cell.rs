@@ -13,6 +13,7 @@ use crate::collective::Replicas;
 use crate::control::Setup;
 use crate::crew::Crew;
 use crate::exchange::{Exchange, Grids};
+use crate::messages::Columns;
 use crate::part::Part;
 use crate::pass::{Pass, Prediction, Sums};
 use crate::pool::{Matrix, Pool};
@@ -41,6 +42,8 @@ pub(crate) struct Memory {
     pub gradients: Vec<Weights>,
     transposes: Weights,
     grids: Grids,
+    /// Other partitions' scalars, for attention and a maximum's gradient.
+    told: Vec<f32>,
 }
 
 /// One run of a routine.
@@ -90,6 +93,7 @@ impl Cell {
             gradients: (0..layout.gradients).map(|_| zeros()).collect(),
             transposes: zeros(),
             grids: Grids::new(&part),
+            told: vec![0.0; layout.told_words],
         };
         let optimizer = Optimizer::new(&setup.optimizer, model, training.batches_per_epoch)?;
         let stash = Stash::new(&layout, part.blocks(), &setup.outbox.join(format!("spill-{}", setup.node)))?;
@@ -113,7 +117,7 @@ impl Cell {
             let name = if step.exchange().is_some() { "exchange" } else { run.name };
             let _timer = timeline.time(name, run.batch.unwrap_or(run.version));
             match step.exchange() {
-                Some(_) => self.exchange(run, step, slots, &mut memory.grids, replicas)?,
+                Some(_) => self.exchange(run, step, slots, memory, replicas)?,
                 None => self.pass(run, step, slots, memory, replicas)?,
             }
             step.release.iter().for_each(|&slot| slots[slot] = None);
@@ -144,21 +148,25 @@ impl Cell {
         run: Run,
         step: &Step,
         slots: &mut [Option<Matrix>],
-        grids: &mut Grids,
+        Memory { grids, told, .. }: &mut Memory,
         replicas: Replicas,
     ) -> Result<()> {
         let (instruction, node) = (&step.instructions[0], step.exchange().expect("the step is an exchange"));
         let slot = |place: &stratum_plan::Place| place.slot().expect("an exchange works on whole matrices");
         let output = instruction.output.as_ref().map(slot).expect("an exchange has a result");
         let mut out = slots[output].take().expect("it was acquired");
-        let inputs: Vec<&[f32]> =
-            instruction.inputs.iter().flat_map(|place| &slots[slot(place)]).map(|m| &m.rows[..]).collect();
+        let inputs = instruction.inputs.iter().flat_map(|place| &slots[slot(place)]);
+        let inputs = Vec::from_iter(inputs.map(|matrix| Columns(&matrix.rows, matrix.width)));
 
-        let (part, round_tiles, width) = (&self.part, self.layout.round_tiles, node.width);
-        match (&node.op, &inputs[..]) {
-            (&Op::Aggregate(edges), &[x, peaks]) => {
-                Exchange { replicas, part, round_tiles, edges, width, x, peaks }.run(&mut out.rows, grids)?;
+        let (part, round_tiles, width, x) = (&self.part, self.layout.round_tiles, node.width, inputs[0].0);
+        let edges = node.op.edges().expect("an exchange follows edges");
+        let exchange = Exchange { replicas, part, round_tiles, edges, width, x, peaks: &[], messages: None };
+        match (&node.op, &inputs[1..]) {
+            (Op::Aggregate(_), &[Columns(peaks, _)]) => {
+                Exchange { peaks, ..exchange }.run(&mut out.rows, grids)?
             }
+            (Op::Maximum(_), &[Columns(names, _)]) => exchange.maximum(&mut out.rows, names)?,
+            (op, &[beside, own]) => exchange.sum_messages(&mut out.rows, op, [beside, own], told, grids)?,
             (other, _) => unreachable!("{other:?} is no exchange"),
         }
         let what = if run.name == "backward" { "a gradient" } else { "an activation" };

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
+use bytemuck::Pod;
 use stratum_base::{Corrupt, Partition};
 use stratum_kernels::checksum;
 use stratum_kernels::neighbours::{self as sums, Grid, NARROW_TERMS, Sources};
@@ -10,6 +11,7 @@ use stratum_model::Edges;
 
 use crate::collective::{Replicas, Turn, split};
 use crate::crew::Post;
+use crate::messages::Messages;
 use crate::part::Part;
 use crate::routes::{EVERY_TYPE, Lists, Routes};
 
@@ -44,6 +46,8 @@ pub(crate) struct Exchange<'a> {
     pub x: &'a [f32],
     /// The greatest magnitude in each row of `x`.
     pub peaks: &'a [f32],
+    /// What makes the terms, unless they are rows of `x`.
+    pub messages: Option<Messages<'a>>,
 }
 
 impl Exchange<'_> {
@@ -52,7 +56,7 @@ impl Exchange<'_> {
         let (owned, mirrors) = out.split_at_mut(self.part.first_mirror_row() * self.width);
         let owned = &mut owned[..grids.owned.len() * self.width];
         self.find_grids(&mut grids.owned)?;
-        self.tell_grids(grids)?;
+        self.tell(&grids.owned, 1, &mut grids.remote)?;
         self.add_sums(owned, grids)?;
         self.fill_mirrors(owned, mirrors)
     }
@@ -90,14 +94,15 @@ impl Exchange<'_> {
         )
     }
 
-    /// Each owner tells that grid to the partitions that sum for the vertex.
-    fn tell_grids(&self, Grids { owned, remote }: &mut Grids) -> Result<()> {
-        let (routes, partitions) = (self.routes(), self.replicas.partitions());
-        let awaited: Vec<_> = partitions.clone().map(|from| routes.awaited(from, 0..owned.len())).collect();
-        let from = split(remote, partitions.map(|owner| routes.lists_for(self.part.ranks_of(owner)).len()));
-        let grid_for =
-            |to: Partition, index: usize| std::slice::from_ref(&owned[awaited[to.index()][index].row()]);
-        self.replicas.deliver(1, |to| awaited[to.index()].len(), grid_for, from)
+    /// Each owner tells a vertex's grid, or its `width` scalars, to the partitions that sum for the vertex.
+    pub fn tell<T: Pod + Send + Sync>(&self, owned: &[T], width: usize, remote: &mut [T]) -> Result<()> {
+        let (routes, partitions, rows) = (self.routes(), self.replicas.partitions(), self.part.owned_rows());
+        let awaited: Vec<_> = partitions.clone().map(|from| routes.awaited(from, 0..rows)).collect();
+        let lists = partitions.map(|owner| routes.lists_for(self.part.ranks_of(owner)).len());
+        let from = split(remote, lists.map(|lists| lists * width));
+        let row_for =
+            |to: Partition, index: usize| &owned[awaited[to.index()][index].row() * width..][..width];
+        self.replicas.deliver(width, |to| awaited[to.index()].len(), row_for, from)
     }
 
     /// Partial sums go to their owners, which add them to their own and turn the totals into floats.
@@ -114,7 +119,7 @@ impl Exchange<'_> {
     }
 
     /// Owners send their hubs' finished sums to the mirrors.
-    fn fill_mirrors(&self, owned: &[f32], mirrors: &mut [f32]) -> Result<()> {
+    pub fn fill_mirrors(&self, owned: &[f32], mirrors: &mut [f32]) -> Result<()> {
         let (mirrored, width) = (&self.part.mirrored, self.width);
         let from = split(mirrors, self.part.first_mirrors.windows(2).map(|ends| (ends[1] - ends[0]) * width));
         let row_for =
@@ -199,8 +204,11 @@ impl Exchange<'_> {
             return Sources { rows: self.x, list: &lists.sources }.sum(sum, terms, grid);
         }
         sum.fill(0);
-        for (source, weight) in self.weighted(lists, terms) {
-            sums::add_weighted(sum, &self.x[source * self.width..][..self.width], weight, grid);
+        match &self.messages {
+            Some(messages) => messages.add(self, sum, lists, terms, grid),
+            None => self.weighted(lists, terms).for_each(|(source, weight)| {
+                sums::add_weighted(sum, &self.x[source * self.width..][..self.width], weight, grid);
+            }),
         }
         checksum::words(sum)
     }
@@ -225,6 +233,8 @@ impl Exchange<'_> {
     fn grid(&self, lists: &Lists, terms: Range<usize>) -> Grid {
         let coarsest = if self.is_plain() {
             lists.sources[terms].iter().map(|&source| Grid::holding(self.peaks[source as usize])).max()
+        } else if let Some(messages) = &self.messages {
+            Some(messages.grid(self, lists, terms))
         } else {
             self.weighted(lists, terms)
                 .map(|(source, weight)| Grid::holding(self.peaks[source] * weight))
@@ -235,11 +245,11 @@ impl Exchange<'_> {
 
     /// Whether every edge counts, with a weight of one.
     fn is_plain(&self) -> bool {
-        !self.edges.weighted && self.edges.edge_type.is_none()
+        !self.edges.weighted && self.edges.edge_type.is_none() && self.messages.is_none()
     }
 
     /// The rows and weights of the terms that count.
-    fn weighted(&self, lists: &Lists, terms: Range<usize>) -> impl Iterator<Item = (usize, f32)> {
+    pub fn weighted(&self, lists: &Lists, terms: Range<usize>) -> impl Iterator<Item = (usize, f32)> {
         let filter = self.edges.edge_type.zip(lists.types.as_ref());
         let weights = lists.weights.as_ref().filter(|_| self.edges.weighted);
         terms
@@ -249,11 +259,11 @@ impl Exchange<'_> {
             .map(move |term| (lists.sources[term] as usize, weights.map_or(1.0, |weights| weights[term])))
     }
 
-    fn routes(&self) -> &Routes {
+    pub fn routes(&self) -> &Routes {
         self.part.routes(self.edges.reversed)
     }
 
-    fn local_terms(&self, row: usize) -> Range<usize> {
+    pub fn local_terms(&self, row: usize) -> Range<usize> {
         self.routes().local_terms(row, self.part.vertices[row].self_loops, self.edges.loops)
     }
 
@@ -264,7 +274,7 @@ impl Exchange<'_> {
     }
 
     /// The remote lists of a turn, when each round covers `tiles` tiles.
-    fn lists_for(&self, turn: &Turn, tiles: usize) -> Range<usize> {
+    pub fn lists_for(&self, turn: &Turn, tiles: usize) -> Range<usize> {
         let ranks = self.part.ranks_of(turn.partition);
         let first = ranks.start + turn.round * tiles;
         self.routes().lists_for(first..ranks.end.min(first + tiles))

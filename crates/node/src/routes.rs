@@ -62,6 +62,11 @@ impl Lists {
         self.offsets.len() - 1
     }
 
+    /// The list that a term is in.
+    pub fn holding(&self, term: usize) -> usize {
+        self.offsets.partition_point(|&start| start <= term as u64) - 1
+    }
+
     /// Where a list's terms are.
     pub fn terms(&self, list: usize) -> Range<usize> {
         self.offsets[list] as usize..self.offsets[list + 1] as usize

@@ -1,5 +1,7 @@
 //! Random jobs on random grids, each node on its own threads and sockets, against the reference.
 
+mod custom;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufRead, BufReader, Lines, PipeReader, PipeWriter, Write, pipe};
 use std::path::{Path, PathBuf};
@@ -137,11 +139,21 @@ impl Node {
 }
 
 /// Trains, and starts a new generation from a saved epoch while later ones are under way.
-fn check(seed: u64, folder: &Path) -> Result<()> {
+fn check(seed: u64, is_custom: bool, folder: &Path) -> Result<()> {
     let dice = &mut Dice(Stream::new(seed), 0);
-    let dataset = testing::dataset(&folder.join("dataset"), &InMemoryGraph::awkward(seed));
+    let mut graph = InMemoryGraph::awkward(seed);
+    if is_custom {
+        // Pairs of repeated edges straddle the ends of a hub's narrow sums.
+        graph.edges.extend_from_within(..);
+        graph = graph.weighted(seed).typed(2);
+    }
+    let dataset = testing::dataset(&folder.join("dataset"), &graph);
     let job = random_job(dice)?;
-    let model = Model::for_job(&job, dataset.meta())?;
+    let model = if is_custom {
+        custom::random_model(dice, dataset.meta())
+    } else {
+        Model::for_job(&job, dataset.meta())?
+    };
     let plan = random_plan(dice, &dataset, model.layers())?;
     Credentials::create(&folder.join("credentials"))?;
     let setup = |node| Setup {
@@ -200,11 +212,20 @@ fn check(seed: u64, folder: &Path) -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn every_grid_gives_the_reference_bits() {
+fn check_many(is_custom: bool) {
     let cases = std::env::var("STRATUM_RANDOM_GRIDS").map_or(24, |cases| cases.parse().unwrap());
     for seed in 0..cases {
         let folder = tempfile::tempdir().unwrap();
-        check(seed, folder.path()).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+        check(seed, is_custom, folder.path()).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
     }
+}
+
+#[test]
+fn every_grid_gives_the_reference_bits() {
+    check_many(false);
+}
+
+#[test]
+fn so_it_does_for_maxima_attention_and_weighted_or_typed_edges() {
+    check_many(true);
 }

@@ -78,6 +78,8 @@ pub struct Layout {
     pub frame_words: usize,
     /// Each thread's 64-bit sums.
     pub wide_sums: usize,
+    /// Words for the scalars of other partitions' vertices that sums are made for.
+    pub told_words: usize,
     /// Words of each thread's scratch tiles.
     pub scratch_words: usize,
     /// Words of each thread's room for one tile's gradient of one parameter.
@@ -127,6 +129,7 @@ impl Demand<'_> {
         let width = exchanges.map(|node| node.width).max().unwrap_or(1);
         let round_tiles = (ROUND_WORDS / (width * tile_rows)).clamp(1, self.meta.tiles() as usize);
         let round_rows = round_tiles * tile_rows;
+        let told = program.routines().into_iter().flat_map(Routine::told_scalars).max().unwrap_or(0);
 
         let on_disk = |width: usize| (4 * tile_rows * width).next_multiple_of(DISK_BLOCK_BYTES);
         let spilled_tile_bytes: Vec<_> =
@@ -150,6 +153,7 @@ impl Demand<'_> {
             round_tiles,
             frame_words: frames.fold(LEAST_FRAME_WORDS, usize::max),
             wide_sums: round_rows * width,
+            told_words: told * counts.forward.rows_out.max(counts.backward.rows_out) as usize,
             scratch_words: steps().map(|step| scratch(&step.scratch)).max().unwrap_or(0),
             tile_sum_words: steps().flat_map(|step| step.nodes().map(entries)).max().unwrap_or(0),
             pass_blocks: tally_blocks + blocks.unwrap_or(0),
@@ -170,6 +174,7 @@ impl Demand<'_> {
         let checksums = 4 * tiles * (layout.in_flight * self.program.saved.len()) as u64;
         let training = [
             ("activations", matrices.sum::<u64>() + checksums),
+            ("neighbours' scalars", 4 * layout.told_words as u64),
             ("weights and optimizer", self.parameter_bytes(&layout)),
             ("threads' buffers", self.threads as u64 * self.thread_bytes(&layout)),
         ];

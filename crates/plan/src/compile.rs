@@ -223,8 +223,10 @@ impl<'a> Lister<'a> {
             }
         }
         let mut inputs: Vec<Register> = node.inputs.iter().map(|&input| self.get(input)).collect();
-        if node.op.crosses_edges() {
+        if let Op::Aggregate(_) = node.op {
             inputs.push(self.helper(Op::Peak, node.inputs[0], inputs[0], 1));
+        }
+        if node.op.crosses_edges() {
             self.passing.clear();
         }
         self.listing.push(Work::Compute(node.clone()), inputs, node.width)

@@ -42,7 +42,7 @@ pub enum Work {
 pub struct Instruction {
     /// What to do.
     pub work: Work,
-    /// What it reads. An aggregation's last input is the [`Op::Peak`] of its first.
+    /// What it reads. An [`Op::Aggregate`]'s last input is the [`Op::Peak`] of its first.
     pub inputs: Vec<Place>,
     /// What it writes.
     pub output: Option<Place>,
@@ -135,6 +135,14 @@ impl Routine {
     /// Every aggregation, recomputed ones included.
     pub fn exchanges(&self) -> impl Iterator<Item = &Node> {
         self.steps.iter().filter_map(Step::exchange)
+    }
+
+    /// For each aggregation, how many scalars a vertex tells the partitions that sum for it.
+    pub fn told_scalars(&self) -> impl Iterator<Item = usize> {
+        let exchanges = self.steps.iter().filter(|step| step.exchange().is_some());
+        exchanges.map(|step| {
+            step.instructions[0].inputs.get(2).and_then(|own| own.slot()).map_or(0, |slot| self.slots[slot])
+        })
     }
 
     /// Adds up the passes and the hand-off.

@@ -84,11 +84,12 @@ impl Layout<'_> {
         let others = 1.0 - 1.0 / f64::from(self.split.partitions);
         let mut bytes = [34.0 * work.parameters * others; 2];
         for (way, flow) in [counts.forward, counts.backward].into_iter().enumerate() {
-            let sent = (flow.rows_out, flow.wide_rows_out, counts.mirrored);
-            let received = (flow.rows_in, flow.wide_rows_in, counts.mirrors);
-            for (bytes, (partial, wide, finished)) in bytes.iter_mut().zip([sent, received]) {
-                *bytes += 4.0 * work.exchanged_words[way] * (partial + wide + finished) as f64;
-                *bytes += 2.0 * work.exchanges[way] * partial as f64;
+            let sent = (flow.rows_out, flow.wide_rows_out, counts.mirrored, flow.rows_in);
+            let received = (flow.rows_in, flow.wide_rows_in, counts.mirrors, flow.rows_out);
+            for (bytes, (partial, wide, finished, answers)) in bytes.iter_mut().zip([sent, received]) {
+                *bytes += 4.0 * work.exchanged_words[way] * (partial + finished) as f64;
+                *bytes += 4.0 * work.summed_words[way] * wide as f64;
+                *bytes += work.grid_bytes[way] * partial as f64 + work.answered_bytes[way] * answers as f64;
             }
         }
         bytes

@@ -33,6 +33,11 @@ pub(crate) struct Work {
     pub steps: f64,
     pub exchanges: [f64; 2],
     pub exchanged_words: [f64; 2],
+    /// Those of them that are sums, which may be wide, and not maxima.
+    pub summed_words: [f64; 2],
+    /// What goes ahead of a partial sum, and what its owner answers: the grid, and any scalars.
+    pub grid_bytes: [f64; 2],
+    pub answered_bytes: [f64; 2],
     /// Entries of the parameters' gradients. This is not for each row.
     pub parameters: f64,
 }
@@ -52,8 +57,13 @@ impl Work {
         self.handed_words[0] += times * cost.outbound_words as f64;
         self.handed_words[1] += times * inbound as f64;
         self.steps += times * routine.steps.len() as f64;
-        for node in routine.exchanges() {
-            let way = usize::from(matches!(node.op, Op::Aggregate(edges) if edges.reversed));
+        for (node, told) in routine.exchanges().zip(routine.told_scalars()) {
+            let way = usize::from(node.op.edges().is_some_and(|edges| edges.reversed));
+            if !matches!(node.op, Op::Maximum(_)) {
+                self.summed_words[way] += times * node.width as f64;
+                self.answered_bytes[way] += times * (1 + 4 * told) as f64;
+                self.grid_bytes[way] += times;
+            }
             self.exchanges[way] += times;
             self.exchanged_words[way] += times * node.width as f64;
         }

@@ -1,0 +1,58 @@
+//! The exchange for a maximum over neighbours. Partial maxima cross as keys, which combine in any order.
+
+use std::ops::Range;
+
+use anyhow::Result;
+use stratum_kernels::maximum;
+
+use crate::crew::Post;
+use crate::exchange::Exchange;
+use crate::routes::Lists;
+
+impl Exchange<'_> {
+    /// Fills `out` with the maxima of `x` and their winners' `names`. No row of `x` leaves this node.
+    pub fn maximum(&self, out: &mut [f32], names: &[f32]) -> Result<()> {
+        let (routes, columns) = (self.routes(), self.width / 2);
+        let round_rows = self.round_tiles * self.part.tile_rows;
+        let (owned, mirrors) = out.split_at_mut(self.part.first_mirror_row() * self.width);
+        let owned = &mut owned[..self.part.owned_rows() * self.width];
+        let find = |keys: &mut [u64], lists: &Lists, terms: Range<usize>| {
+            keys.fill(0);
+            for (source, weight) in self.weighted(lists, terms) {
+                maximum::raise(keys, &self.x[source * columns..][..columns], weight, names[source].to_bits());
+            }
+        };
+        self.replicas.all_to_all(
+            |to| self.part.ranks_of(to).len().div_ceil(self.round_tiles),
+            |post, turn| {
+                let lists = self.lists_for(&turn, self.round_tiles);
+                let frame = post.frame_of(lists.len() * columns);
+                for (keys, list) in frame.chunks_exact_mut(columns).zip(lists) {
+                    find(keys, &routes.remote, routes.remote.terms(list));
+                }
+                turn.send(frame)
+            },
+            owned.chunks_mut(round_rows * self.width).enumerate(),
+            |Post { frame, wide }, (round, out), turns| {
+                let rows = round * round_rows..round * round_rows + out.len() / self.width;
+                let keys: &mut [u64] = bytemuck::cast_slice_mut(&mut wide[..rows.len() * columns]);
+                for (keys, row) in keys.chunks_exact_mut(columns).zip(rows.clone()) {
+                    find(keys, &routes.local, self.local_terms(row));
+                }
+                for turn in turns {
+                    let awaited = routes.awaited(turn.partition, rows.clone());
+                    let theirs: &mut [u64] =
+                        bytemuck::cast_slice_mut(&mut frame[..awaited.len() * self.width]);
+                    turn.receive(theirs)?;
+                    for (partial, theirs) in awaited.iter().zip(theirs.chunks_exact(columns)) {
+                        maximum::merge(&mut keys[(partial.row() - rows.start) * columns..], theirs);
+                    }
+                }
+                let finished = out.chunks_exact_mut(self.width).zip(keys.chunks_exact(columns));
+                finished.for_each(|(out, keys)| maximum::finish(out, keys));
+                Ok(())
+            },
+        )?;
+        self.fill_mirrors(owned, mirrors)
+    }
+}

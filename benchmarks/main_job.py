@@ -1,0 +1,102 @@
+"""Trains the stand-in job, and prints saved epochs an hour. The last line is JSON.
+
+    .venv/bin/python benchmarks/main_job.py GRAPH [--layers 8 --pyg --check-bits]
+
+GRAPH is a source graph, or without `--pyg` an imported dataset. The job is GCNII 32 x 256 on
+44 nodes of 2 GB on 11 emulated machines, so the host needs about 90 GB. `--set plan.stages=1`
+changes any key of the job.
+"""
+
+import argparse
+import json
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from itertools import pairwise
+from pathlib import Path
+
+from runs import hashes, imported, saved_epochs, setting, stratum, write_job
+
+
+def job_for(dataset: Path, options: argparse.Namespace) -> dict:
+    model = {"kind": options.kind, "num_layers": options.layers, "hidden_channels": options.width}
+    job = {
+        "dataset": str(dataset),
+        "model": model,
+        "optimizer": {"kind": "adam", "lr": 0.01},
+        "training": {"epochs": options.epochs, "eval_every": 0},
+        "cluster": {"nodes": 44, "machines": 11, "memory": "2GB"},
+        "plan": {},
+    }
+    for table, key, value in options.set:
+        job[table][key] = value
+    return job
+
+
+def train(job: Path) -> dict:
+    """An epoch's time is that from one save to the next, so everything is counted."""
+    began = time.time()
+    stratum("train", job)
+    run = job.with_suffix("")
+    epochs, nodes = saved_epochs(run), json.loads((run / "nodes.json").read_text())
+    seconds = [later["time"] - earlier["time"] for earlier, later in pairwise(epochs)]
+    partitions = len({node["partition"] for node in nodes})
+    # A partition's stages take turns at staleness 0, so their work adds up to the epoch.
+    work = {
+        kind: round(sum(node["seconds"].get(kind, 0) for node in nodes) / partitions, 3)
+        for kind in ("forward", "backward", "exchange", "hand-off", "reduce", "step")
+    }
+    return {
+        "grid": f"{partitions}x{len(nodes) // partitions}",
+        "epoch_seconds": statistics.median(seconds),
+        "slowest_over_median": max(seconds) / statistics.median(seconds),
+        "seconds_to_first_save": epochs[0]["time"] - began,
+        "seconds_by_work": work,
+        "bytes_between_nodes": epochs[-1]["bytes_between_nodes"],
+        "peak_node_bytes": epochs[-1]["peak_node_bytes"],
+        "losses": [epochs[0]["loss"], epochs[-1]["loss"]],
+        "weights_sha256": epochs[-1]["weights_sha256"],
+    }
+
+
+def pyg_seconds(options: argparse.Namespace) -> float:
+    command = [sys.executable, options.pyg, options.graph]
+    command += ["--layers", str(options.layers), "--width", str(options.width)]
+    command += ["--kind", options.kind] if options.kind != "gcnii" else []
+    output = subprocess.run(command, check=True, capture_output=True, text=True).stdout
+    return json.loads(output.splitlines()[-1])["epoch_seconds"]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("graph", type=Path)
+    parser.add_argument("--kind", default="gcnii")
+    parser.add_argument("--layers", type=int, default=32)
+    parser.add_argument("--width", type=int, default=256)
+    parser.add_argument("--epochs", type=int, default=5)
+    parser.add_argument("--set", type=setting, action="append", default=[], metavar="TABLE.KEY=V")
+    parser.add_argument("--check-bits", action="store_true", help="against `stratum reference`")
+    rival = Path(__file__).with_name("pyg_rival.py")
+    parser.add_argument("--pyg", nargs="?", const=rival, metavar="SCRIPT", help="time PyG too")
+    options = parser.parse_args()
+
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        job = write_job(folder, "run", job_for(imported(options.graph, folder), options))
+        result = train(job)
+        print(f"{3600 / result['epoch_seconds']:.1f} saved epochs an hour", flush=True)
+        if options.check_bits:
+            stratum("reference", job, "--run", folder / "reference")
+            if hashes(folder / "run") != hashes(folder / "reference"):
+                sys.exit("these are NOT the reference's bits")
+            print("every epoch has the reference's bits")
+    if options.pyg:
+        result["pyg_epoch_seconds"] = pyg_seconds(options)
+        print(f"{result['pyg_epoch_seconds'] / result['epoch_seconds']:.2f} times PyG's speed")
+    print(json.dumps(result))
+
+
+if __name__ == "__main__":
+    main()

@@ -5,6 +5,7 @@
 
 mod commands;
 mod failure;
+mod progress;
 
 use std::process::ExitCode;
 

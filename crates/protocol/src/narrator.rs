@@ -200,7 +200,7 @@ impl Narrator {
     }
 
     /// Why no coordinator is heard: machines that are gone or cut off, etcd, or the coordinator itself.
-    pub fn without_coordinator(&self, now: Time) -> Option<Stall> {
+    fn without_coordinator(&self, now: Time) -> Option<Stall> {
         let lineup = &self.lineup();
         let mut silent = self.views.missing(now, &lineup.machines, Duration::ZERO);
         let starting = self.standing.is_none() && now < self.born + FIRST_ELECTION;
@@ -221,7 +221,19 @@ impl Narrator {
         })
     }
 
-    fn lineup(&self) -> Lineup {
+    /// What the coordinator last said holds the run up.
+    pub fn stall(&self) -> Option<&Stall> {
+        let (_, standing) = self.standing.as_ref()?;
+        standing.stall.as_ref().filter(|_| matches!(standing.phase, Phase::Waiting | Phase::Preparing { .. }))
+    }
+
+    /// Whether the coordinator has said that the goal is reached.
+    pub fn is_finished(&self) -> bool {
+        self.standing.as_ref().is_some_and(|(_, standing)| standing.phase == Phase::Finished)
+    }
+
+    /// The machines that were last said to fill the slots.
+    pub fn lineup(&self) -> Lineup {
         self.standing
             .as_ref()
             .map_or_else(|| self.order.first_lineup(), |(_, standing)| standing.promise.lineup.clone())

@@ -14,6 +14,8 @@ use crate::{Lineup, Machine, Order};
 pub enum Cause {
     /// The loss or a gradient is not finite. The run fails.
     Diverged,
+    /// Every machine is here, and none has the epoch to go on from. The run fails.
+    EpochLost,
     /// Trying again cannot help. The run fails.
     Fatal,
     /// No reachable machine holds the epoch to go on from.

@@ -133,7 +133,7 @@ impl<D: Disk> Store<D> {
     }
 
     /// The epochs that have a folder, good or bad.
-    fn epochs(&self) -> BTreeSet<Epoch> {
+    pub fn epochs(&self) -> BTreeSet<Epoch> {
         self.0.list(EPOCHS).unwrap_or_default().iter().filter_map(|name| name.parse().ok()).collect()
     }
 
@@ -236,8 +236,11 @@ impl<D: Disk> Store<D> {
         Ok(manifest)
     }
 
-    /// Finds out whether the disk takes `bytes` more.
-    pub fn probe(&self, bytes: usize) -> io::Result<()> {
+    /// Finds out whether the disk takes one more copy, as large as the newest.
+    pub fn probe(&self) -> io::Result<()> {
+        let newest = self.epochs().into_iter().rev().find_map(|epoch| self.manifest(epoch).ok());
+        let bytes =
+            newest.map_or(1, |manifest| manifest.shards.iter().map(|shard| shard.bytes as usize).sum());
         let written = self.0.write("probe", &vec![0xff; bytes]).and_then(|()| self.0.sync("probe"));
         written.and(self.0.remove("probe"))
     }

@@ -1,12 +1,60 @@
 //! `stratum agent`.
 
-use anyhow::{Result, bail};
+use std::io::Write;
+use std::path::{PathBuf, absolute};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
-/// Joins this machine to a run.
+use anyhow::Result;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use stratum_cluster::agent::{self, Options};
+use stratum_cluster::supervisor::supervise;
+use stratum_job::Ports;
+
+/// Joins this machine to a run, and keeps its processes alive until it is stopped.
 #[derive(clap::Args)]
-pub struct Args {}
+pub struct Args {
+    /// Where `stratum train` listens, or any agent of the run.
+    #[arg(long, value_name = "HOST:PORT", required_unless_present = "supervised")]
+    join: Option<String>,
+    /// A copy of the run's credentials folder.
+    #[arg(long, value_name = "DIR", required_unless_present = "supervised")]
+    credentials: Option<PathBuf>,
+    /// A folder on this machine's own disk, for its saved epochs, tiles and spills.
+    #[arg(long, required_unless_present = "supervised")]
+    dir: Option<PathBuf>,
+    /// The machine's name [default: the one last used with this folder, or the host's]
+    #[arg(long)]
+    name: Option<String>,
+    /// The name or address by which other machines reach this one [default: the one facing --join]
+    #[arg(long, value_name = "HOST")]
+    advertise: Option<String>,
+    /// The agent's own port, for `--join` of other commands [default: the highest free one of --ports]
+    #[arg(long)]
+    port: Option<u16>,
+    /// The ports to listen on: four, and one for each node [default: any]
+    #[arg(long, value_name = "FIRST-LAST")]
+    ports: Option<Ports>,
+    /// Exit once `stratum train` has finished or is stopped, instead of staying to serve the saved epochs.
+    #[arg(long)]
+    exit_when_done: bool,
+    /// Be the agent itself, with these options as JSON, and not its supervisor.
+    #[arg(long, hide = true)]
+    supervised: Option<String>,
+}
 
 /// Runs the command.
-pub fn run(_args: Args) -> Result<()> {
-    bail!("`stratum agent` is not built yet")
+pub fn run(args: Args) -> Result<()> {
+    let Args { name, advertise, port, ports, exit_when_done, .. } = args;
+    let (Some(join), Some(credentials), Some(dir)) = (args.join, args.credentials, args.dir) else {
+        return agent::run(serde_json::from_str(&args.supervised.unwrap_or_default())?);
+    };
+    let (credentials, dir) = (absolute(credentials)?, absolute(dir)?);
+    let options =
+        Options { join, credentials, dir, name, advertise, port, ports, exit_when_done, emulated: false };
+    let stop = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register(signal, stop.clone())?;
+    }
+    supervise(&options, &stop, &|note| drop(writeln!(std::io::stderr(), "{note}")))
 }

@@ -1,12 +1,26 @@
 //! `stratum export`.
 
-use anyhow::{Result, bail};
+use std::path::PathBuf;
 
-/// Writes a saved epoch's weights as safetensors.
+use anyhow::Result;
+
+use super::status::RunArgs;
+
+/// Writes a saved epoch's weights as the PyTorch module's `state_dict`.
 #[derive(clap::Args)]
-pub struct Args {}
+pub struct Args {
+    #[command(flatten)]
+    run: RunArgs,
+    /// The safetensors file to write.
+    out: PathBuf,
+    /// Epoch 0 is the initial weights [default: the latest saved]
+    #[arg(long)]
+    epoch: Option<u64>,
+}
 
 /// Runs the command.
-pub fn run(_args: Args) -> Result<()> {
-    bail!("`stratum export` is not built yet")
+pub fn run(args: Args) -> Result<()> {
+    let epoch = stratum_cluster::archive::export(&args.run.into(), &args.out, args.epoch)?;
+    eprintln!("wrote epoch {epoch} to {}", args.out.display());
+    Ok(())
 }

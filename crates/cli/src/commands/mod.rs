@@ -1,6 +1,7 @@
 //! The commands, one file each.
 
 mod agent;
+mod coordinator;
 mod export;
 mod generate;
 mod import;
@@ -29,6 +30,8 @@ pub enum Command {
     Report(report::Args),
     #[command(hide = true)]
     Node(node::Args),
+    #[command(hide = true)]
+    Coordinator(coordinator::Args),
 }
 
 impl Command {
@@ -47,6 +50,7 @@ impl Command {
             Self::Verify(args) => verify::run(args),
             Self::Report(args) => report::run(args),
             Self::Node(args) => node::run(args),
+            Self::Coordinator(args) => coordinator::run(args),
         }
     }
 }

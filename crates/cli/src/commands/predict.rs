@@ -1,12 +1,31 @@
 //! `stratum predict`.
 
-use anyhow::{Result, bail};
+use std::path::PathBuf;
 
-/// Writes every vertex's logits, in the source's order.
+use anyhow::Result;
+use stratum_cluster::submit::predict;
+
+use crate::progress::Progress;
+
+/// Writes every vertex's logits, computed on the run's cluster, in the source's vertex order.
 #[derive(clap::Args)]
-pub struct Args {}
+pub struct Args {
+    /// The run's folder.
+    run: PathBuf,
+    /// The .npy file to write.
+    out: PathBuf,
+    /// The epoch whose weights to use [default: the latest saved]
+    #[arg(long)]
+    epoch: Option<u64>,
+    /// Write what the head is given, instead of what it gives.
+    #[arg(long)]
+    embeddings: bool,
+}
 
 /// Runs the command.
-pub fn run(_args: Args) -> Result<()> {
-    bail!("`stratum predict` is not built yet")
+pub fn run(args: Args) -> Result<()> {
+    let epoch =
+        Progress::new(0)?.show(|user| predict(&args.run, &args.out, args.epoch, args.embeddings, user))?;
+    eprintln!("wrote {} with the weights of epoch {epoch}", args.out.display());
+    Ok(())
 }

@@ -1,12 +1,27 @@
 //! `stratum reference`.
 
-use anyhow::{Result, bail};
+use std::path::PathBuf;
+
+use anyhow::Result;
+use stratum_job::Job;
+
+use crate::progress::Progress;
 
 /// Trains in one plain process, to check a cluster against.
 #[derive(clap::Args)]
-pub struct Args {}
+pub struct Args {
+    /// The job file. Its [cluster] and [plan] are ignored.
+    job: PathBuf,
+    /// The folder for the events and saved epochs. An earlier reference there is replaced.
+    #[arg(long, value_name = "DIR")]
+    run: PathBuf,
+}
 
 /// Runs the command.
-pub fn run(_args: Args) -> Result<()> {
-    bail!("`stratum reference` is not built yet")
+pub fn run(args: Args) -> Result<()> {
+    let job = Job::load(&args.job)?;
+    let progress = Progress::new(job.training.epochs)?;
+    let ledger = stratum_cluster::train_alone(&job, &args.run, |record| progress.saved(record))?;
+    progress.finish(&ledger);
+    Ok(())
 }

@@ -1,12 +1,27 @@
 //! `stratum train`.
 
-use anyhow::{Result, bail};
+use std::path::PathBuf;
+
+use anyhow::Result;
+use stratum_job::Job;
+
+use crate::progress::Progress;
 
 /// Starts the cluster and trains. The same command resumes the run.
 #[derive(clap::Args)]
-pub struct Args {}
+pub struct Args {
+    /// The job file.
+    job: PathBuf,
+    /// If no good copy of the latest saved epoch is left, go back to the newest that has one.
+    #[arg(long)]
+    redo_lost_epochs: bool,
+}
 
 /// Runs the command.
-pub fn run(_args: Args) -> Result<()> {
-    bail!("`stratum train` is not built yet")
+pub fn run(args: Args) -> Result<()> {
+    let job = Job::load(&args.job)?;
+    let progress = Progress::new(job.training.epochs)?;
+    let ledger = progress.show(|user| stratum_cluster::submit::train(&job, args.redo_lost_epochs, user))?;
+    progress.finish(&ledger);
+    Ok(())
 }

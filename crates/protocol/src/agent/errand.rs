@@ -2,28 +2,40 @@
 
 use std::io;
 
+use serde::{Deserialize, Serialize};
+
 use super::{DiskEvent, DiskWork};
 use crate::store::{Checksum, Disk, Manifest, Store};
 use crate::{Ballot, Epoch, Machine, Promise, Record, Source};
 
-/// What a fetch needs from outside the store. A holder of `None` is the submitter.
+/// A piece of an epoch that another process has.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Wanted {
+    /// The [`Manifest`] of its copy, as JSON.
+    Manifest(Epoch),
+    /// A stage's shard of its copy.
+    StoredShard(Epoch, usize),
+    /// A stage's shard in its outbox, from this generation.
+    FreshShard(Ballot, Epoch, usize),
+}
+
+impl Wanted {
+    /// The answer from a store, which is checked before it is given.
+    pub fn read<D: Disk>(self, store: &Store<D>) -> io::Result<Vec<u8>> {
+        match self {
+            Self::Manifest(epoch) => Ok(serde_json::to_vec(&store.manifest(epoch)?)?),
+            Self::StoredShard(epoch, stage) => store.shard(&store.manifest(epoch)?, stage),
+            Self::FreshShard(..) => Err(io::ErrorKind::NotFound.into()),
+        }
+    }
+}
+
+/// What a fetch needs from outside the store.
 pub trait Supply {
-    /// The description of a holder's copy.
-    fn manifest(&self, holder: Option<&Machine>, epoch: Epoch) -> io::Result<Manifest>;
-    /// A shard of a holder's copy.
-    fn stored_shard(&self, holder: Option<&Machine>, epoch: Epoch, stage: usize) -> io::Result<Vec<u8>>;
-    /// A shard that one of the writer's nodes has just made.
-    fn fresh_shard(
-        &self,
-        writer: &Machine,
-        generation: Ballot,
-        epoch: Epoch,
-        stage: usize,
-    ) -> io::Result<Vec<u8>>;
+    /// Asks a machine, or with `None` the submitter.
+    fn ask(&self, holder: Option<&Machine>, wanted: Wanted) -> io::Result<Vec<u8>>;
     /// Hashes the weights in the shards at these paths of the store.
     fn weights_sha256(&self, paths: &[String]) -> io::Result<String>;
-    /// About how many bytes an epoch takes.
-    fn epoch_bytes(&self) -> usize;
 }
 
 /// Whose fault a failure is.
@@ -42,11 +54,14 @@ impl DiskWork {
                 Ok(weights_sha256) => return DiskEvent::Fetched(*epoch, weights_sha256),
                 Err(failure) => store.abandon(*epoch).map_err(Failure::Disk).and(Err(failure)),
             },
-            Self::Check(epoch) => store.check(*epoch).map(drop).map_err(Failure::Data),
+            Self::Check(epoch) => match store.check(*epoch) {
+                Ok(manifest) => return DiskEvent::Checked(*epoch, manifest.shards.len()),
+                Err(error) => Err(Failure::Data(error)),
+            },
             Self::CheckRecords(synced) if store.records_are_intact(*synced) => Ok(()),
             Self::CheckRecords(_) => Err(Failure::Data(io::ErrorKind::InvalidData.into())),
             Self::Discard(epoch) => store.discard(*epoch).map_err(Failure::Disk),
-            Self::Probe => store.probe(supply.epoch_bytes()).map_err(Failure::Disk),
+            Self::Probe => store.probe().map_err(Failure::Disk),
         };
         match outcome {
             Ok(()) => DiskEvent::Done(self),
@@ -69,8 +84,10 @@ fn fetch<D: Disk>(
     generation: Ballot,
 ) -> Result<String, Failure> {
     let copy_from = |holder| {
-        let shards = supply.manifest(holder, epoch).map_err(Failure::Data)?.shards;
-        assemble(store, supply, epoch, shards, |stage| supply.stored_shard(holder, epoch, stage))
+        let manifest =
+            supply.ask(holder, Wanted::Manifest(epoch)).and_then(|json| Ok(serde_json::from_slice(&json)?));
+        let Manifest { shards, .. } = manifest.map_err(Failure::Data)?;
+        assemble(store, supply, epoch, shards, |stage| supply.ask(holder, Wanted::StoredShard(epoch, stage)))
     };
     match source {
         Source::Submitter => copy_from(None),
@@ -87,7 +104,7 @@ fn fetch<D: Disk>(
         Source::Outboxes(writers) => {
             let shards = writers.iter().map(|&(_, checksum)| checksum).collect();
             assemble(store, supply, epoch, shards, |stage| {
-                supply.fresh_shard(&writers[stage].0, generation, epoch, stage)
+                supply.ask(Some(&writers[stage].0), Wanted::FreshShard(generation, epoch, stage))
             })
         }
     }

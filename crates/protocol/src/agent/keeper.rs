@@ -37,6 +37,8 @@ pub enum DiskEvent {
     Done(DiskWork),
     /// A fetch is done, and the copy has this `weights_sha256`.
     Fetched(Epoch, String),
+    /// A copy was read through, and has this many shards.
+    Checked(Epoch, usize),
     /// This disk failed at the work, or at a node's.
     Refused(Option<DiskWork>, String),
     /// The bytes that the work needed were bad or could not be had.
@@ -54,8 +56,8 @@ pub(super) struct Keeper {
     distrust_write: bool,
     busy: BTreeSet<Epoch>,
     retry_at: BTreeMap<Epoch, Time>,
-    /// The copies that have been read through in this generation.
-    checked: BTreeSet<Epoch>,
+    /// The copies that have been read through in this generation, and their numbers of shards.
+    checked: BTreeMap<Epoch, usize>,
     /// When to scrub next, and the copy below which to go on.
     scrub: (Time, Epoch),
     trouble: Option<String>,
@@ -72,7 +74,7 @@ impl Keeper {
             distrust_write: false,
             busy: BTreeSet::new(),
             retry_at: BTreeMap::new(),
-            checked: BTreeSet::new(),
+            checked: BTreeMap::new(),
             scrub: (SCRUB, Epoch::MAX),
             trouble: None,
             probe_at: None,
@@ -123,8 +125,13 @@ impl Keeper {
     pub fn can_start_from(&self, base: Epoch) -> bool {
         self.synced_generation == self.fence().generation
             && self.synced_records > base
-            && self.checked.contains(&base)
+            && self.checked.contains_key(&base)
             && self.held.copies.contains_key(&base)
+    }
+
+    /// For a copy that it can start from.
+    pub fn shards_of(&self, base: Epoch) -> usize {
+        self.checked[&base]
     }
 
     pub fn decide(&mut self, now: Time, directive: Option<&Directive>, work: &mut Vec<Work>) {
@@ -154,7 +161,7 @@ impl Keeper {
         }
         if let Phase::Preparing { base } = standing.phase
             && self.held.copies.contains_key(&base)
-            && !self.checked.contains(&base)
+            && !self.checked.contains_key(&base)
         {
             self.begin(now, base, DiskWork::Check(base), work);
         }
@@ -192,8 +199,13 @@ impl Keeper {
             DiskEvent::Fetched(epoch, weights_sha256) => {
                 self.busy.remove(&epoch);
                 self.held.damaged.remove(&epoch);
+                self.checked.remove(&epoch);
                 self.held.copies.insert(epoch, weights_sha256);
                 self.hold_copies_to_records(epoch);
+            }
+            DiskEvent::Checked(epoch, shards) => {
+                self.busy.remove(&epoch);
+                self.checked.insert(epoch, shards);
             }
             DiskEvent::Refused(task, reason) => {
                 if self.trouble.replace(reason).is_none() || task == Some(DiskWork::Probe) {
@@ -234,10 +246,6 @@ impl Keeper {
                     self.synced_records += records.len() as u64;
                 }
             }
-            DiskWork::Check(epoch) => {
-                self.busy.remove(&epoch);
-                self.checked.insert(epoch);
-            }
             DiskWork::Discard(epoch) => {
                 self.busy.remove(&epoch);
                 self.held.damaged.remove(&epoch);
@@ -245,7 +253,7 @@ impl Keeper {
             }
             DiskWork::CheckRecords(_) => {}
             DiskWork::Probe => self.trouble = None,
-            DiskWork::Fetch(..) => unreachable!("a fetch ends as `Fetched`"),
+            DiskWork::Fetch(..) | DiskWork::Check(_) => unreachable!("these have outcomes of their own"),
         }
     }
 

@@ -11,7 +11,7 @@ use stratum_base::NodeId;
 
 pub use self::crew::NodeEvent;
 use self::crew::Nodes;
-pub use self::errand::Supply;
+pub use self::errand::{Supply, Wanted};
 use self::keeper::Keeper;
 pub use self::keeper::{DiskEvent, DiskWork};
 use crate::store::Contents;
@@ -36,6 +36,8 @@ pub enum Work {
         generation: Ballot,
         /// The epoch to start from.
         base: Epoch,
+        /// How many shards the machine's copy of it has.
+        shards: usize,
         /// Every node's address.
         peers: Vec<SocketAddr>,
     },
@@ -164,7 +166,12 @@ impl Agent {
                 if matches!(self.crew(), Crew::Ready { .. }) && !directive.peers.is_empty() {
                     let (generation, peers) = (self.promise().generation, directive.peers.clone());
                     self.nodes.start(generation, base);
-                    self.work.push(Work::Start { generation, base, peers });
+                    self.work.push(Work::Start {
+                        generation,
+                        base,
+                        shards: self.keeper.shards_of(base),
+                        peers,
+                    });
                 } else if self.nodes.is_untouched() {
                     self.confess_restart();
                 }

@@ -38,7 +38,7 @@ impl Coordinator {
             Err(wait) => wait,
         };
         match wait {
-            Some(stall) if stall.cause == Cause::Fatal => {
+            Some(stall) if stall.cause <= Cause::Fatal => {
                 self.faults = vec![stall];
                 self.enter(State::Failed);
             }
@@ -59,8 +59,8 @@ impl Coordinator {
     /// disk may have been wiped or rolled back, though, so all are waited for as long as a machine is.
     fn learn_ledger(&mut self) -> Result<(), Wait> {
         let heard = self.lineup().iter().filter(|machine| self.reports.get(machine).is_some()).count();
-        let out_of_patience =
-            self.now >= self.born + self.order.replace_after && 2 * heard >= self.lineup().len();
+        let out_of_patience = self.now >= self.born + self.order.replace_after
+            && (2 * heard >= self.lineup().len() || self.may_redo());
         let known = self.ledger.next_epoch();
         self.informed |= self.everyone_is_present()
             || (heard == self.lineup().len() && self.now >= self.born + SILENCE)
@@ -173,7 +173,7 @@ impl Coordinator {
             "`stratum train --redo-lost-epochs` goes back to the newest good one and computes the rest again";
         if absent.is_empty() {
             return Stall::new(
-                Cause::Fatal,
+                Cause::EpochLost,
                 format!("every copy of saved epoch {epoch} is lost or corrupt; {way_out}"),
             );
         }

@@ -1,0 +1,123 @@
+//! What the terminal shows while a job trains: a bar with the loss and the time left, and then the result.
+
+use std::io::Write;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use indicatif::{HumanDuration, ProgressBar, ProgressStyle};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use stratum_cluster::submit::{News, User};
+use stratum_protocol::narrator::Event;
+use stratum_protocol::{Ledger, Record, Scores, listed};
+
+/// Without a terminal there is no bar, but a line at most this often.
+const LINE_EVERY: Duration = Duration::from_secs(1);
+
+/// A stall of 1,000 nodes need not list them all.
+const MOST_NODES_NAMED: usize = 16;
+
+/// The bar, or the lines in its place.
+pub struct Progress {
+    bar: ProgressBar,
+    epochs: u64,
+    recent: Mutex<Recent>,
+}
+
+#[derive(Default)]
+struct Recent {
+    /// A moving mean, so that the time left follows the run's present pace.
+    epoch_seconds: Option<f64>,
+    val_score: Option<f64>,
+    printed: Option<Instant>,
+}
+
+impl Progress {
+    /// For a job of `epochs` epochs. Nothing shows until there is news.
+    pub fn new(epochs: u64) -> Result<Self> {
+        let style = ProgressStyle::with_template("{bar:30} {wide_msg}")?;
+        Ok(Self { bar: ProgressBar::new(epochs).with_style(style), epochs, recent: Mutex::default() })
+    }
+
+    /// Runs `command` with the news shown here, and with signals asking it to end cleanly.
+    pub fn show<T>(&self, command: impl FnOnce(&User) -> Result<T>) -> Result<T> {
+        let (stop, leave) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicBool::new(false)));
+        // A second Ctrl-C does not wait. Children die with this process in any case.
+        signal_hook::flag::register_conditional_shutdown(SIGINT, 1, stop.clone())?;
+        signal_hook::flag::register(SIGINT, stop.clone())?;
+        signal_hook::flag::register(SIGTERM, leave.clone())?;
+        command(&User { tell: &|news| self.tell(news), stop: &stop, leave: &leave })
+    }
+
+    fn tell(&self, news: News) {
+        match news {
+            News::Note(text) => self.say(&text),
+            News::Planned(prediction) => self.say(&prediction.headline()),
+            News::Story(Event::Saved(record)) => self.saved(record),
+            News::Story(Event::Resumed(epoch)) => self.say(&format!("resumed after epoch {epoch}")),
+            News::Story(Event::Stalled(stall)) => self.say(&match stall.unreachable.len() {
+                0 => format!("stalled: {}", stall.reason),
+                1..=MOST_NODES_NAMED => {
+                    format!("stalled: {} (unreachable nodes: {})", stall.reason, listed(&stall.unreachable))
+                }
+                many => format!("stalled: {} ({many} unreachable nodes)", stall.reason),
+            }),
+            News::Story(Event::Finished(_) | Event::Failed(_)) => {}
+        }
+    }
+
+    /// The terminal may be gone, and the run must go on.
+    fn say(&self, line: &str) {
+        self.bar.suspend(|| drop(writeln!(std::io::stderr(), "{line}")));
+    }
+
+    /// Moves the bar to an epoch that has been saved.
+    pub fn saved(&self, Record { epoch, facts, .. }: &Record) {
+        let recent = &mut *self.recent.lock().expect("no holder panics");
+        let seconds = recent.epoch_seconds.map_or(facts.seconds, |mean| 0.9 * mean + 0.1 * facts.seconds);
+        (recent.epoch_seconds, recent.val_score) =
+            (Some(seconds), facts.scores.val_score.or(recent.val_score));
+        let left =
+            HumanDuration(Duration::from_secs_f64(seconds * self.epochs.saturating_sub(*epoch) as f64));
+        let val = recent.val_score.map_or(String::new(), |score| format!("  val {score:.4}"));
+        let line = format!(
+            "epoch {epoch}/{}  loss {:.4}{val}  {left} left",
+            self.epochs,
+            facts.loss.unwrap_or(f64::NAN)
+        );
+        if !self.bar.is_hidden() {
+            self.bar.set_message(line);
+            self.bar.set_position(*epoch);
+        } else if recent.printed.is_none_or(|printed| printed.elapsed() >= LINE_EVERY)
+            || *epoch == self.epochs
+        {
+            recent.printed = Some(Instant::now());
+            self.say(&line);
+        }
+    }
+
+    /// Prints the result: the last epoch's, and the best one's if that is another.
+    pub fn finish(self, ledger: &Ledger) {
+        self.bar.finish_and_clear();
+        let Some(last) = ledger.latest() else { return };
+        println!("finished at {}", summary(last));
+        if let Some(best) =
+            last.best_epoch().filter(|&best| best != last.epoch).and_then(|best| ledger.get(best))
+        {
+            println!("best by validation loss: {}", summary(best));
+        }
+    }
+}
+
+fn summary(record: &Record) -> String {
+    let Scores { val_loss, val_score, test_score } = record.facts.scores;
+    let numbers = [
+        ("loss", record.facts.loss),
+        ("val loss", val_loss),
+        ("val score", val_score),
+        ("test score", test_score),
+    ];
+    let numbers = numbers.iter().filter_map(|(name, number)| Some(format!(", {name} {:.4}", (*number)?)));
+    format!("epoch {}{}", record.epoch, numbers.collect::<String>())
+}

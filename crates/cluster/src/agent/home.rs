@@ -1,0 +1,108 @@
+//! What an agent's threads share: who the machine is, its disk, and the way to other machines.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
+use std::sync::{Arc, Mutex};
+
+use anyhow::{Result, ensure};
+use stratum_protocol::agent::{Supply, Wanted};
+use stratum_protocol::store::Store;
+use stratum_protocol::{Machine, View, listed};
+use stratum_wire::Credentials;
+
+use super::Options;
+use super::outbox::Outbox;
+use crate::assignment::Assignment;
+use crate::disk::Folder;
+use crate::net::{Client, Contact, Interface, Query, Roster};
+use crate::process::{background, lock};
+
+/// With these two files, real machines carry on after a loss of power without the submitter.
+pub const ASSIGNMENT_FILE: &str = "assignment";
+pub const ROSTER_FILE: &str = "roster";
+
+pub struct Home {
+    pub options: Options,
+    pub name: Machine,
+    pub contact: Contact,
+    pub interface: Interface,
+    pub join_address: SocketAddr,
+    pub credentials: Credentials,
+    pub client: Client,
+    pub store: Store<Folder>,
+    pub outbox: Outbox,
+    /// The folder itself, locked.
+    pub folder_lock: File,
+    /// Held while the roster or the assignment is written.
+    pub saving: Mutex<()>,
+    pub roster: Mutex<Roster>,
+    pub assignment: Mutex<Option<Arc<Assignment>>>,
+    /// Where the submitter was last heard from.
+    pub submitter: Mutex<Option<SocketAddr>>,
+    pub view: Mutex<View>,
+}
+
+impl Home {
+    /// The assignment in force.
+    pub fn assignment(&self) -> Option<Arc<Assignment>> {
+        lock(&self.assignment).clone()
+    }
+
+    /// Writes the assignment in force. If that fails, the next agent learns it from another machine.
+    pub fn save_assignment(self: &Arc<Self>) {
+        let home = self.clone();
+        background("assignment", move || {
+            let _alone = lock(&home.saving);
+            home.store.save(ASSIGNMENT_FILE, &home.assignment())
+        });
+    }
+
+    /// Lets `change` alter the roster, and saves it if `change` says that it did.
+    pub fn update_roster(self: &Arc<Self>, change: impl FnOnce(&mut Roster) -> bool) {
+        if change(&mut lock(&self.roster)) && !self.options.emulated {
+            let home = self.clone();
+            background("roster", move || {
+                let _alone = lock(&home.saving);
+                let roster = lock(&home.roster).clone();
+                if home.store.load::<Roster>(ROSTER_FILE).ok().as_ref() != Some(&roster) {
+                    let _ = home.store.save(ROSTER_FILE, &roster);
+                }
+            });
+        }
+    }
+
+    /// Fails if the folder was wiped or swapped. The next agent then starts from what is really there.
+    pub fn check_still_there(&self) -> Result<()> {
+        let (held, dir) = (self.folder_lock.metadata()?, &self.store.0.0);
+        let same = fs::metadata(dir).is_ok_and(|found| found.ino() == held.ino());
+        ensure!(same && self.outbox.exists(), "{} was wiped or replaced", dir.display());
+        Ok(())
+    }
+
+    /// The address of a machine's agent, or of the submitter.
+    pub fn address_of(&self, machine: Option<&Machine>) -> io::Result<SocketAddr> {
+        let address = match machine {
+            Some(machine) => lock(&self.roster).contacts().get(machine).map(|contact| contact.address),
+            None => *lock(&self.submitter),
+        };
+        address.ok_or(ErrorKind::HostUnreachable.into())
+    }
+}
+
+impl Supply for Home {
+    fn ask(&self, holder: Option<&Machine>, wanted: Wanted) -> io::Result<Vec<u8>> {
+        if let (Wanted::FreshShard(generation, epoch, stage), true) = (wanted, holder == Some(&self.name)) {
+            return fs::read(self.outbox.shard_path(generation, epoch, stage));
+        }
+        let answer = self.client.bytes(self.address_of(holder)?, &Query::Epoch(wanted));
+        answer.map_err(|error| {
+            io::Error::other(format!("{} asked {} in vain: {error}", self.name, listed(holder)))
+        })
+    }
+
+    fn weights_sha256(&self, paths: &[String]) -> io::Result<String> {
+        self.store.0.weights_sha256(paths)
+    }
+}

@@ -1,0 +1,306 @@
+//! The machine's node processes: starting them under their caps, and translating to and from the protocol.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Sender};
+use std::time::Instant;
+
+use anyhow::Result;
+use stratum_base::NodeId;
+use stratum_node::control::{self, EpochDone, FaultKind, Report, Setup, Start, Task};
+use stratum_protocol::agent::{NodeEvent, Work};
+use stratum_protocol::store::shard_path;
+use stratum_protocol::{Ballot, Cause, Epoch, Facts, Goal, HEARTBEAT, Scores, Time, Vouch};
+
+use super::home::Home;
+use crate::assignment::Assignment;
+use crate::net::{Part, Started, Usage};
+use crate::process::{Output, Process, background, executable};
+
+/// News about the process that was started for a node with this serial number.
+pub struct Input(NodeId, u64, News);
+
+enum News {
+    Prepared(Box<Setup>),
+    Used(Usage),
+    Event(NodeEvent),
+}
+
+/// Work that touches the disk. One thread does it all, in order.
+type Errand = Box<dyn FnOnce(&Home) + Send>;
+
+struct Node {
+    serial: u64,
+    process: Option<Process>,
+    address: Option<SocketAddr>,
+}
+
+pub struct Nodes {
+    home: Arc<Home>,
+    inputs: Sender<super::Input>,
+    errands: Sender<Errand>,
+    nodes: BTreeMap<NodeId, Node>,
+    spawned: u64,
+    running: Ballot,
+    usage: BTreeMap<NodeId, Usage>,
+    /// What was last shown of the usage, and when to show it anew.
+    shown: (Time, Vec<Usage>),
+}
+
+impl Nodes {
+    pub fn new(home: Arc<Home>, inputs: Sender<super::Input>) -> Self {
+        let ((errands, queue), shared) = (mpsc::channel::<Errand>(), home.clone());
+        background("outbox", move || queue.iter().for_each(|errand| errand(&shared)));
+        let (nodes, running, usage, shown) = Default::default();
+        Self { home, inputs, errands, nodes, spawned: 0, running, usage, shown }
+    }
+
+    pub fn carry_out(&mut self, work: Work) {
+        let Some(assignment) = self.home.assignment() else { return };
+        match work {
+            Work::Spawn(node) => self.prepare(node, assignment),
+            Work::Kill(node) => drop(self.nodes.remove(&node)),
+            Work::Start { generation, base, shards, peers } => {
+                let shards =
+                    (0..shards).map(|stage| self.home.store.0.path(shard_path(base, stage))).collect();
+                let task = match assignment.order.goal {
+                    Goal::Predict(_) => Task::Predict { embeddings: assignment.embeddings },
+                    _ => Task::Train,
+                };
+                self.running = generation;
+                self.usage.clear();
+                self.tell_all(
+                    &control::Order::Start(Start {
+                        generation: generation.0,
+                        peers,
+                        epoch: base,
+                        shards,
+                        task,
+                    }),
+                    base,
+                );
+            }
+            Work::Halt => {
+                self.running = Ballot::default();
+                self.tell_all(&control::Order::Halt, Epoch::MAX);
+            }
+            Work::Release(epoch) => self.tell_all(&control::Order::Saved(epoch), epoch),
+            Work::Disk(_) => unreachable!("the loop does disk work itself"),
+        }
+    }
+
+    /// Gives an order, after which no shard up to `released` is wanted.
+    fn tell_all(&self, order: &control::Order, released: Epoch) {
+        let running = self.running;
+        let _ = self.errands.send(Box::new(move |home| drop(home.outbox.release(running, released))));
+        self.nodes.values().flat_map(|node| &node.process).for_each(|process| process.tell(order));
+    }
+
+    fn prepare(&mut self, node: NodeId, assignment: Arc<Assignment>) {
+        self.spawned += 1;
+        self.nodes.insert(node, Node { serial: self.spawned, process: None, address: None });
+        let (home, reporter) = (self.home.clone(), self.reporter(node, self.spawned));
+        background("prepare", move || match set_up(&home, &assignment, node) {
+            Ok(setup) => reporter.send(News::Prepared(Box::new(setup))),
+            Err(error) => reporter.send(News::Event(fault(None, &error))),
+        });
+    }
+
+    fn reporter(&self, node: NodeId, serial: u64) -> Reporter {
+        Reporter { node, serial, inputs: self.inputs.clone() }
+    }
+
+    /// Returns what the protocol should hear of it. A process that has been given up on is no longer heard.
+    pub fn take(&mut self, Input(id, serial, news): Input) -> Option<(NodeId, NodeEvent)> {
+        let node = self.nodes.get_mut(&id).filter(|node| node.serial == serial)?;
+        let event = match news {
+            News::Prepared(setup) => {
+                self.spawn(&setup, serial).map_or_else(|error| fault(None, &error), |()| NodeEvent::Alive)
+            }
+            News::Used(usage) => {
+                self.usage.insert(id, usage);
+                return None;
+            }
+            News::Event(NodeEvent::Ready(bound)) => {
+                NodeEvent::Ready(*node.address.insert(SocketAddr::new(self.home.interface.ip, bound.port())))
+            }
+            News::Event(event) => event,
+        };
+        Some((id, event))
+    }
+
+    fn spawn(&mut self, setup: &Setup, serial: u64) -> Result<()> {
+        let mut command = Command::new(executable());
+        command.arg("node");
+        let mut listener = Listener {
+            reporter: self.reporter(setup.node, serial),
+            errands: self.errands.clone(),
+            stages: setup.plan.stages(),
+            epoch_began: Instant::now(),
+        };
+        let cap_bytes = self.home.assignment().map(|assignment| assignment.resources.cap_bytes);
+        let process = Process::spawn(command, cap_bytes, move |output| listener.hear(output))?;
+        process.tell(setup);
+        self.nodes.entry(setup.node).and_modify(|node| node.process = Some(process));
+        Ok(())
+    }
+
+    /// The nodes that have loaded.
+    pub fn processes(&self) -> impl Iterator<Item = Started> {
+        self.nodes.iter().filter_map(|(&id, node)| {
+            Some(Started { part: Part::Node(id), pid: node.process.as_ref()?.pid(), address: node.address? })
+        })
+    }
+
+    /// Each node's latest epoch. While they run, it changes only once a heartbeat, to save letters.
+    pub fn usage(&mut self, now: Time) -> Vec<Usage> {
+        if now >= self.shown.0 || self.running == Ballot::default() {
+            self.shown = (now + HEARTBEAT, self.usage.values().cloned().collect());
+        }
+        self.shown.1.clone()
+    }
+}
+
+/// Gets all that a node needs onto this machine. It may take long, and the node is not missed meanwhile.
+fn set_up(home: &Home, assignment: &Assignment, node: NodeId) -> Result<Setup> {
+    let job = &assignment.subject.job;
+    Ok(Setup {
+        node,
+        plan: assignment.plan.clone(),
+        model: assignment.subject.model.clone(),
+        optimizer: job.optimizer.clone(),
+        training: job.training.clone(),
+        dataset: prepare_dataset(assignment),
+        outbox: home.outbox.clear_for(node)?,
+        credentials: home.credentials.dir().into(),
+        tls: job.cluster.tls,
+        listen: home.interface.bind_ip(),
+        ports: home.interface.ports.as_ref().map(|ports| *ports.0.start()..*ports.0.end()),
+    })
+}
+
+/// The folder from which this machine's nodes read their tiles.
+fn prepare_dataset(assignment: &Assignment) -> PathBuf {
+    assignment.subject.job.dataset.clone().into()
+}
+
+#[derive(Clone)]
+struct Reporter {
+    node: NodeId,
+    serial: u64,
+    inputs: Sender<super::Input>,
+}
+
+impl Reporter {
+    fn send(&self, news: News) {
+        let _ = self.inputs.send(super::Input::Node(Input(self.node, self.serial, news)));
+    }
+}
+
+/// Reads one node's stdout.
+struct Listener {
+    reporter: Reporter,
+    errands: Sender<Errand>,
+    stages: u32,
+    epoch_began: Instant,
+}
+
+impl Listener {
+    fn hear(&mut self, output: Output) {
+        let (node, stages) = (self.reporter.node, self.stages);
+        let event = match output {
+            Output::Exit(exit) => NodeEvent::Exited { killed: exit.killed, how: exit.how },
+            Output::Line(line) => match serde_json::from_str(&line) {
+                Ok(Report::Heartbeat) => NodeEvent::Alive,
+                Ok(Report::Ready(address)) => NodeEvent::Ready(address),
+                Ok(Report::Running { .. }) => return self.epoch_began = Instant::now(),
+                Ok(Report::Epoch(done)) => {
+                    let seconds =
+                        std::mem::replace(&mut self.epoch_began, Instant::now()).elapsed().as_secs_f64();
+                    let (bytes_sent, spent) = (done.bytes_sent.clone(), done.seconds.clone());
+                    let usage = Usage {
+                        node,
+                        epoch: done.epoch,
+                        peak_bytes: done.peak_bytes,
+                        bytes_sent,
+                        seconds: spent,
+                    };
+                    self.reporter.send(News::Used(usage));
+                    return self.after_errand(done.generation, move |home| {
+                        vouch(home, node, stages, &done, seconds)
+                    });
+                }
+                Ok(Report::Predicted { generation, rows }) => {
+                    return self.after_errand(generation, move |home| {
+                        home.outbox.take_predictions(node, rows.as_deref())?;
+                        Ok(NodeEvent::Predicted(Ballot(generation)))
+                    });
+                }
+                Ok(Report::Fault { generation, kind, reason }) => translate(generation, kind, reason),
+                Err(error) => translate(
+                    None,
+                    FaultKind::Other,
+                    format!("it wrote `{line}`, which is no report: {error}"),
+                ),
+            },
+        };
+        self.reporter.send(News::Event(event));
+    }
+
+    /// Reports the outcome of work on the outbox, while this thread goes on passing heartbeats.
+    fn after_errand(
+        &self,
+        generation: u64,
+        errand: impl FnOnce(&Home) -> Result<NodeEvent> + Send + 'static,
+    ) {
+        let reporter = self.reporter.clone();
+        let report = move |home: &Home| {
+            reporter.send(News::Event(errand(home).unwrap_or_else(|error| fault(Some(generation), &error))))
+        };
+        let _ = self.errands.send(Box::new(report));
+    }
+}
+
+fn vouch(home: &Home, node: NodeId, stages: u32, done: &EpochDone, seconds: f64) -> Result<NodeEvent> {
+    // A timeline is not worth an epoch.
+    let _ = home.outbox.trace(node, stages, &done.spans);
+    let shard = done
+        .shard
+        .as_ref()
+        .map(|path| home.outbox.take_shard(path, done, (node.0 % stages) as usize))
+        .transpose()?;
+    let facts = Facts {
+        loss: done.loss,
+        seconds,
+        bytes_between_nodes: done.bytes_sent.values().sum(),
+        peak_node_bytes: done.peak_bytes,
+        staleness_seen: done.oldest_version_age,
+        scores: done.scores.map_or(Scores::default(), crate::events::scores),
+    };
+    Ok(NodeEvent::Vouched(
+        Ballot(done.generation),
+        Vouch { node, epoch: done.epoch, digest: done.digest, shard, facts },
+    ))
+}
+
+fn fault(generation: Option<u64>, error: &anyhow::Error) -> NodeEvent {
+    let kind = if error.is::<stratum_base::Corrupt>() { FaultKind::Corrupt } else { FaultKind::Other };
+    translate(generation, kind, format!("{error:#}"))
+}
+
+fn translate(generation: Option<u64>, kind: FaultKind, reason: String) -> NodeEvent {
+    let disk_errors = [libc::ENOSPC, libc::EDQUOT, libc::EIO, libc::EROFS];
+    let (cause, peer) = match kind {
+        FaultKind::Link(peer) => (Cause::Link, Some(peer)),
+        FaultKind::Diverged => (Cause::Diverged, None),
+        FaultKind::Corrupt => (Cause::Corrupt, None),
+        FaultKind::Other if disk_errors.iter().any(|code| reason.contains(&format!("(os error {code})"))) => {
+            (Cause::Disk, None)
+        }
+        FaultKind::Other => (Cause::Node, None),
+    };
+    NodeEvent::Fault { generation: generation.map(Ballot), cause, peer, reason }
+}

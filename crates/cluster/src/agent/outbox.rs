@@ -1,0 +1,103 @@
+//! Where nodes leave shards, predictions and spans until others have fetched them. Nothing here is synced.
+
+use std::fs::{self, OpenOptions};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use stratum_base::{Corrupt, NodeId};
+use stratum_model::shard;
+use stratum_node::control::{EpochDone, Span};
+use stratum_protocol::store::Checksum;
+use stratum_protocol::{Ballot, Epoch};
+
+use crate::disk;
+
+/// A timeline stops growing here. Perfetto could not open more from every machine anyway.
+const MOST_TRACE_BYTES: u64 = 64 << 20;
+
+#[derive(Debug)]
+pub struct Outbox {
+    dir: PathBuf,
+    made: bool,
+}
+
+impl Outbox {
+    /// An empty outbox. If the disk refuses it, that is reported when a node is to start.
+    pub fn new(dir: PathBuf) -> Self {
+        let made = disk::remove(&dir).and_then(|()| fs::create_dir(&dir)).is_ok();
+        Self { dir, made }
+    }
+
+    /// False once something else has removed it.
+    pub fn exists(&self) -> bool {
+        !self.made || self.dir.exists()
+    }
+
+    /// An empty folder for a node that is about to start.
+    pub fn clear_for(&self, node: NodeId) -> io::Result<PathBuf> {
+        let dir = self.dir.join(format!("node-{node}"));
+        disk::remove(&dir).and_then(|()| fs::create_dir_all(&dir)).map(|()| dir)
+    }
+
+    pub fn shard_path(&self, generation: Ballot, epoch: Epoch, stage: usize) -> PathBuf {
+        self.dir.join(format!("{}-{epoch}-{stage}.safetensors", generation.0))
+    }
+
+    pub fn predictions_path(&self, node: NodeId) -> PathBuf {
+        self.dir.join(format!("predictions-{node}"))
+    }
+
+    pub fn trace_path(&self) -> PathBuf {
+        self.dir.with_file_name("trace.jsonl")
+    }
+
+    /// Takes a shard from its node, and checks that the file holds the state that the node vouches for.
+    pub fn take_shard(&self, written: &Path, done: &EpochDone, stage: usize) -> Result<Checksum> {
+        let path = self.shard_path(Ballot(done.generation), done.epoch, stage);
+        fs::rename(written, &path)?;
+        let checksum = Checksum::of(&fs::read(&path)?);
+        ensure!(
+            shard::digest(&path)? == done.digest,
+            Corrupt(format!("its shard of epoch {} is not its state", done.epoch))
+        );
+        Ok(checksum)
+    }
+
+    /// Takes a node's predictions, or notes that it has none.
+    pub fn take_predictions(&self, node: NodeId, rows: Option<&Path>) -> io::Result<()> {
+        let path = self.predictions_path(node);
+        rows.map_or_else(|| fs::write(&path, []), |rows| fs::rename(rows, &path))
+    }
+
+    /// Removes the shards that are saved or abandoned: all but those of `generation` after `epoch`.
+    pub fn release(&self, generation: Ballot, epoch: Epoch) -> io::Result<()> {
+        for entry in fs::read_dir(&self.dir)? {
+            let entry = entry?;
+            let name = entry.file_name().to_string_lossy().into_owned();
+            let numbers: Vec<u64> = name.split('-').map_while(|part| part.parse().ok()).collect();
+            if matches!(numbers[..], [of, at] if of != generation.0 || at <= epoch) {
+                fs::remove_file(entry.path())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds a node's spans to the machine's timeline, with a partition as a process and a stage as a thread.
+    pub fn trace(&self, node: NodeId, stages: u32, spans: &[Span]) -> io::Result<()> {
+        let event = |span: &Span| {
+            let (partition, stage, args) =
+                (node.0 / stages, node.0 % stages, json!({ "batch": span.batch, "node": node }));
+            let event = json!({ "name": span.name, "ph": "X", "ts": span.start_us, "dur": span.duration_us, "pid": partition, "tid": stage, "args": args });
+            format!("{event}\n")
+        };
+        if !spans.is_empty() {
+            let mut file = OpenOptions::new().create(true).append(true).open(self.trace_path())?;
+            if file.metadata()?.len() < MOST_TRACE_BYTES {
+                file.write_all(spans.iter().map(event).collect::<String>().as_bytes())?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,65 @@
+//! An agent's answers to queries.
+
+use std::fs::File;
+use std::io::{self, Cursor, ErrorKind, Read};
+use std::net::SocketAddr;
+use std::path::Path;
+use std::time::Instant;
+
+use stratum_planner::Hardware;
+use stratum_protocol::agent::Wanted;
+use stratum_protocol::store::Store;
+
+use super::home::Home;
+use crate::disk::Folder;
+use crate::net::{Answer, Query, json_answer};
+use crate::process::lock;
+
+/// Enough to get past TCP's slow start, and a second or two of a slow link.
+const FILLER_BYTES: u64 = 24 << 20;
+
+pub fn answer(home: &Home, query: Query) -> io::Result<Answer> {
+    match query {
+        Query::Assignment => json_answer(&home.assignment()),
+        Query::Roster => json_answer(&*lock(&home.roster)),
+        Query::View => json_answer(&*lock(&home.view)),
+        Query::Epoch(Wanted::FreshShard(generation, epoch, stage)) => {
+            file(&home.outbox.shard_path(generation, epoch, stage))
+        }
+        Query::Predictions(node) => file(&home.outbox.predictions_path(node)),
+        Query::Trace => file(&home.outbox.trace_path()),
+        Query::Hardware(neighbour) => json_answer(&measure(home, neighbour)?),
+        Query::Filler(bytes) => Ok(Box::new(io::repeat(0).take(bytes))),
+        query => answer_from_store(&home.store, query),
+    }
+}
+
+/// The answers that need only a store, and so can also be had from an emulated machine that is not running.
+pub fn answer_from_store(store: &Store<Folder>, query: Query) -> io::Result<Answer> {
+    match query {
+        Query::Contents(checked) => json_answer(&store.survey(checked)),
+        Query::Epoch(wanted) => Ok(Box::new(Cursor::new(wanted.read(store)?))),
+        _ => Err(ErrorKind::Unsupported.into()),
+    }
+}
+
+fn file(path: &Path) -> io::Result<Answer> {
+    Ok(Box::new(File::open(path)?))
+}
+
+fn measure(home: &Home, neighbour: Option<SocketAddr>) -> io::Result<Hardware> {
+    let mut hardware = Hardware::probe(&home.store.0.0).map_err(io::Error::other)?;
+    let seconds_for = |address, bytes| {
+        let started = Instant::now();
+        home.client
+            .stream(address, &Query::Filler(bytes), &mut io::sink())
+            .map(|()| started.elapsed().as_secs_f64())
+    };
+    // The first, small answer opens the link. If either fails, the planner's guess stands.
+    if let Some(Ok(seconds)) =
+        neighbour.map(|address| seconds_for(address, 1).and_then(|_| seconds_for(address, FILLER_BYTES)))
+    {
+        hardware.link_bytes_per_second = FILLER_BYTES as f64 / seconds;
+    }
+    Ok(hardware)
+}

@@ -1,0 +1,168 @@
+//! An agent's start: its options, its folder, its ports, and what it finds on its disk.
+
+use std::fs::File;
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, mpsc};
+
+use anyhow::{Context, Result};
+use rustix::process::Resource;
+use serde::{Deserialize, Serialize};
+use stratum_base::{BadInput, bad_input};
+use stratum_job::Ports;
+use stratum_protocol::store::Store;
+use stratum_protocol::{Agent, Machine, Presence, Time};
+use stratum_wire::{Credentials, Listener, Security};
+
+use super::government::Government;
+use super::home::{ASSIGNMENT_FILE, Home, ROSTER_FILE};
+use super::nodes::Nodes;
+use super::outbox::Outbox;
+use super::{Input, LEAST_CAP_BYTES, Loop, serve};
+use crate::disk::{self, Folder, store_at};
+use crate::net::{Caller, Client, Contact, Interface, Post, Role, Roster, open_office, resolve, secured};
+use crate::process::{Clock, Pulse, exit_on_panic, gather, limit_self};
+
+const NAME_FILE: &str = "name";
+
+/// How to run an agent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Options {
+    /// `HOST:PORT` of `stratum train`, or of any agent of the run.
+    pub join: String,
+    /// The folder with the run's credentials.
+    pub credentials: PathBuf,
+    /// The machine's own folder.
+    pub dir: PathBuf,
+    /// Left out: the name that the folder was last used under, or else the host's.
+    pub name: Option<String>,
+    /// The host name or address by which others reach it. Left out: the address from which `join` is reached.
+    pub advertise: Option<String>,
+    /// The agent's own port. Left out: the one that it last had, or else any.
+    pub port: Option<u16>,
+    /// The ports that the agent and its children may listen on. Left out: any.
+    pub ports: Option<Ports>,
+    /// Whether to exit once the submitter is done, instead of staying to serve copies and later orders.
+    pub exit_when_done: bool,
+    /// Whether the machine is emulated by the submitter, and so lives and dies with it.
+    pub emulated: bool,
+}
+
+/// Runs an agent under its supervisor, to which it writes on stdout.
+pub fn run(options: Options) -> Result<()> {
+    exit_on_panic();
+    limit_self(Resource::Nofile, None)?;
+    limit_self(Resource::As, Some(LEAST_CAP_BYTES))?;
+    let (home, listener) = settle(options)?;
+    let (home, now) = (Arc::new(home), Time::ZERO);
+    let (sender, inputs) = mpsc::channel();
+    let caller = Caller { role: Role::Agent, name: home.name.clone(), contact: home.contact };
+    let mut state = Loop {
+        post: Post::new(secured(&home.credentials), &caller),
+        agent: Agent::new(now, home.name.clone(), home.store.recover()),
+        nodes: Nodes::new(home.clone(), sender.clone()),
+        government: Government::new(home.clone(), sender.clone())?,
+        beats: Presence::new(now),
+        submitters: Presence::new(now),
+        coordinators: Default::default(),
+        fetching_assignment: false,
+        beats_due: now,
+        rounds_due: now,
+        pulse: Pulse::default(),
+        inputs: sender.clone(),
+        home: home.clone(),
+    };
+    if let (false, Ok(assignment)) = (home.options.emulated, home.store.load(ASSIGNMENT_FILE)) {
+        state.follow(now, Arc::new(assignment));
+    }
+    let deliver = move |mail| drop(sender.send(Input::Mail(mail)));
+    let _office = open_office(listener, deliver, move |query| serve::answer(&home, query));
+    let mut clock = Clock::new();
+    while state.turn(clock.now())? {
+        gather(&inputs).into_iter().for_each(|input| state.take(clock.now(), input));
+    }
+    Ok(())
+}
+
+fn settle(options: Options) -> Result<(Home, Listener)> {
+    let credentials = Credentials::load(&options.credentials)?;
+    // A real machine's folder may serve one run after another, and their epochs must never mix.
+    let dir = if options.emulated { options.dir.clone() } else { options.dir.join(credentials.id()) };
+    disk::create_durably(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    let folder_lock = File::open(&dir)?;
+    folder_lock.try_lock().with_context(|| format!("another agent is using {}", dir.display()))?;
+    let store = store_at(&dir);
+    let name = choose_name(&options, &store)?;
+    let mut roster: Roster = store.load(ROSTER_FILE).ok().filter(|_| !options.emulated).unwrap_or_default();
+    let last_address = roster.contacts().get(&name).map(|contact| contact.address);
+    let join_address = resolve(&options.join).map_err(|error| {
+        BadInput(format!("cannot resolve --join {}: {error}; give HOST:PORT", options.join))
+    })?;
+    let interface = Interface { ip: choose_ip(&options, join_address)?, ports: options.ports.clone() };
+    let listener = listen(&options, &interface, last_address, &secured(&credentials))?;
+    let contact = Contact::new(SocketAddr::new(interface.ip, listener.local_addr().port()));
+    roster.meet(&name, contact);
+    if !options.emulated {
+        println!("machine {name} listens at {}, and joins {}", contact.address, options.join);
+    }
+    let home = Home {
+        client: Client::new(secured(&credentials)),
+        outbox: Outbox::new(dir.join("outbox")),
+        roster: Mutex::new(roster),
+        assignment: Mutex::default(),
+        submitter: Mutex::default(),
+        view: Mutex::default(),
+        saving: Mutex::default(),
+        options,
+        name,
+        contact,
+        interface,
+        join_address,
+        credentials,
+        store,
+        folder_lock,
+    };
+    Ok((home, listener))
+}
+
+fn choose_name(options: &Options, store: &Store<Folder>) -> Result<Machine> {
+    let remembered = store.load::<String>(NAME_FILE).ok();
+    let host = || rustix::system::uname().nodename().to_string_lossy().into_owned();
+    let name = options.name.clone().or(remembered.clone()).unwrap_or_else(host);
+    if name.is_empty() || !name.chars().all(|letter| letter.is_ascii_alphanumeric() || "-_.".contains(letter))
+    {
+        bad_input!("\"{name}\" cannot name a machine; give --name only letters, digits, '-', '_' and '.'");
+    }
+    if !options.emulated && remembered.as_ref() != Some(&name) {
+        // A disk that refuses this is reported as soon as the run needs it.
+        let _ = store.save(NAME_FILE, &name);
+    }
+    Ok(Machine::from(&*name))
+}
+
+fn choose_ip(options: &Options, join_address: SocketAddr) -> Result<IpAddr> {
+    let Some(host) = &options.advertise else {
+        return Interface::ip_towards(join_address).with_context(|| format!("no route to {}", options.join));
+    };
+    let ip = host.parse().or_else(|_| resolve(&format!("{host}:0")).map(|address| address.ip()));
+    Ok(ip.map_err(|error| BadInput(format!("cannot resolve --advertise {host}: {error}")))?)
+}
+
+/// Keeps the last port if it can, so that machines that all lose power find each other again unaided.
+fn listen(
+    options: &Options,
+    interface: &Interface,
+    last: Option<SocketAddr>,
+    security: &Security,
+) -> Result<Listener> {
+    let bind = |port| Listener::bind(SocketAddr::new(interface.bind_ip(), port), security.clone());
+    if let Some(port) = options.port {
+        return bind(port).with_context(|| format!("cannot listen on port {port}"));
+    }
+    let allowed = |port: &u16| options.ports.as_ref().is_none_or(|ports| ports.0.contains(port));
+    let last_port = last.map(|address| address.port()).filter(allowed);
+    match last_port.and_then(|port| bind(port).ok()) {
+        Some(listener) => Ok(listener),
+        None => Ok(interface.reserve().and_then(|reserved| bind(reserved.bind.port()))?),
+    }
+}

@@ -1,0 +1,159 @@
+//! Getting one saved epoch out of a run.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail};
+use stratum_base::{Corrupt, bad_input};
+use stratum_model::shard::Snapshot;
+use stratum_protocol::agent::{DiskEvent, DiskWork, Supply, Wanted};
+use stratum_protocol::store::{Contents, Manifest, Store, shard_path};
+use stratum_protocol::{Ballot, Epoch, Ledger, Machine, Record, Source, View, listed};
+
+use super::{Archive, PROMPT, Place};
+use crate::disk::{self, Folder, store_at};
+use crate::events::Story;
+use crate::net::Query;
+use crate::run_folder::{EVENTS, KEPT};
+
+/// A run with short epochs may remove the latest one while it is being read.
+const ATTEMPTS: usize = 20;
+
+/// Writes the weights of `epoch`, or of the latest saved one, as a safetensors file. Returns the epoch.
+pub fn export(place: &Place, out: &Path, epoch: Option<Epoch>) -> Result<Epoch> {
+    let archive = Archive::open(place)?;
+    let folder = out.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    let Ok(scratch) = tempfile::tempdir_in(folder) else {
+        bad_input!("cannot write {}: its folder is missing or read-only", out.display());
+    };
+    let store = store_at(scratch.path());
+    let (mut tried, mut failure) = (None, None);
+    for _ in 0..ATTEMPTS {
+        let (record, holders) = choose(&archive, epoch)?;
+        if tried.replace(record.epoch) == Some(record.epoch) {
+            break;
+        }
+        match download(&archive, &record, &holders, &store) {
+            Ok(manifest) => {
+                let paths: Vec<_> = (0..manifest.shards.len())
+                    .map(|stage| store.0.path(shard_path(record.epoch, stage)))
+                    .collect();
+                disk::replace(out, |draft| Snapshot::read(&paths)?.export(draft))?;
+                return Ok(record.epoch);
+            }
+            Err(error) => failure = Some(error),
+        }
+    }
+    Err(failure.expect("only a failure ends the loop"))
+}
+
+/// Copies epoch 0, the best and the last into the run's folder, so that they outlast the machines.
+pub fn keep_locally(place: &Place, ledger: &Ledger) -> Result<()> {
+    let (archive, Some(last)) = (Archive::open(place)?, ledger.latest()) else { return Ok(()) };
+    let store = store_at(archive.folder.path(KEPT));
+    disk::create_durably(&store.0.0)?;
+    let wanted = [0, last.best_epoch().unwrap_or(0), last.epoch];
+    let contents = archive.ask_all(Query::Contents(0), PROMPT);
+    for record in wanted.iter().rev().filter_map(|&epoch| ledger.get(epoch)) {
+        if store.check(record.epoch).is_err() {
+            download(&archive, record, &holders(&contents, record), &store)?;
+        }
+    }
+    store.record(ledger.since(0))?;
+    Ok(store
+        .epochs()
+        .into_iter()
+        .filter(|epoch| !wanted.contains(epoch))
+        .try_for_each(|epoch| store.discard(epoch))?)
+}
+
+/// The record of `epoch`, or of the latest saved one, if the run still keeps it.
+pub fn latest_saved(place: &Place, epoch: Option<Epoch>) -> Result<Record> {
+    Ok(choose(&Archive::open(place)?, epoch)?.0)
+}
+
+/// The last epoch that the user has been told is saved, by the log or by any agent.
+pub(super) fn declared(archive: &Archive) -> Result<Option<Epoch>> {
+    let views = archive.ask_all::<View>(Query::View, PROMPT);
+    let logged = Story::read(&archive.folder.path(EVENTS))?.saved();
+    Ok(views.values().map(|view| view.saved).fold(logged, Option::max))
+}
+
+/// The longest ledger. They can differ in nothing else.
+pub(super) fn longest(contents: &BTreeMap<Machine, Contents>) -> Option<&Ledger> {
+    contents.values().map(|contents| &contents.ledger).max_by_key(|ledger| ledger.next_epoch())
+}
+
+fn choose(archive: &Archive, epoch: Option<Epoch>) -> Result<(Record, Vec<Machine>)> {
+    let declared = declared(archive)?.unwrap_or(0);
+    let contents = archive.ask_all(Query::Contents(0), PROMPT);
+    let recorded = longest(&contents).and_then(|ledger| Some((ledger, ledger.latest()?)));
+    let Some((ledger, latest)) =
+        recorded.filter(|(_, latest)| latest.epoch >= epoch.unwrap_or(declared).min(declared))
+    else {
+        match declared {
+            0 => bail!("no machine that answers has a saved epoch yet"),
+            _ => bail!(Corrupt(format!(
+                "epoch {declared} was saved, but no machine that answers has its record"
+            ))),
+        }
+    };
+    // The log may be behind a run that has since removed the epoch that the log ends with.
+    let epoch = epoch.unwrap_or(if declared >= latest.kept_from { declared } else { latest.epoch });
+    let Some(record) = ledger.get(epoch) else {
+        bad_input!("epoch {epoch} is not saved; the latest is {}", latest.epoch);
+    };
+    let holders = holders(&contents, record);
+    if holders.is_empty() && !latest.keeps(epoch) {
+        let best = latest.best_epoch().map(|best| format!("{best} (the best)"));
+        let kept =
+            ["0".into()].into_iter().chain(best).chain([format!("{} to {}", latest.kept_from, latest.epoch)]);
+        bad_input!(
+            "epoch {epoch} is no longer kept; the run has {}. `keep_epochs` says how many stay",
+            listed(kept)
+        );
+    }
+    Ok((record.clone(), holders))
+}
+
+fn holders(contents: &BTreeMap<Machine, Contents>, record: &Record) -> Vec<Machine> {
+    let holds = |contents: &Contents| contents.copies.get(&record.epoch) == Some(&record.weights_sha256);
+    contents.iter().filter(|(_, contents)| holds(contents)).map(|(machine, _)| machine.clone()).collect()
+}
+
+/// Fetches an epoch the way that an agent repairs one, and holds it to its record.
+fn download(
+    archive: &Archive,
+    record: &Record,
+    holders: &[Machine],
+    store: &Store<Folder>,
+) -> Result<Manifest> {
+    let fetch = DiskWork::Fetch(record.epoch, Source::Copies(holders.to_vec()), Ballot::default());
+    match fetch.run(store, &Download { archive, into: &store.0 }) {
+        DiskEvent::Fetched(epoch, sum) if sum == record.weights_sha256 => Ok(store.manifest(epoch)?),
+        DiskEvent::Refused(_, why) => {
+            Err(io::Error::other(why)).context(format!("cannot write to {}", store.0.0.display()))
+        }
+        _ => bail!(Corrupt(format!(
+            "no machine that answers has a good copy of epoch {}; see `stratum verify`",
+            record.epoch
+        ))),
+    }
+}
+
+struct Download<'a> {
+    archive: &'a Archive,
+    into: &'a Folder,
+}
+
+impl Supply for Download<'_> {
+    fn ask(&self, holder: Option<&Machine>, wanted: Wanted) -> io::Result<Vec<u8>> {
+        let holder = holder.and_then(|name| self.archive.holders.get(name)).ok_or(io::ErrorKind::NotFound)?;
+        holder.bytes(&Query::Epoch(wanted))
+    }
+
+    fn weights_sha256(&self, paths: &[String]) -> io::Result<String> {
+        self.into.weights_sha256(paths)
+    }
+}

@@ -1,0 +1,149 @@
+//! A run's saved epochs as seen from outside, in emulated machines' folders or through real machines' agents.
+
+mod export;
+mod verify;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use serde::de::DeserializeOwned;
+use stratum_base::{BadInput, bad_input};
+use stratum_protocol::Machine;
+use stratum_wire::Credentials;
+
+pub use self::export::export;
+pub(crate) use self::export::{keep_locally, latest_saved};
+pub use self::verify::{Finding, Verification, verify};
+use crate::agent::answer_from_store;
+use crate::assignment::Assignment;
+use crate::disk::store_at;
+use crate::net::{Client, Query, Roster, resolve, secured};
+use crate::process::background;
+use crate::run_folder::{CREDENTIALS, EVENTS, KEPT, ROSTER, RunFolder};
+
+/// How long to wait for an answer that takes no work.
+pub(crate) const PROMPT: Duration = Duration::from_secs(3);
+
+/// Where to find a run.
+#[derive(Clone, Debug)]
+pub struct Place {
+    /// The run's folder. With `join`, a copy of its credentials folder will do.
+    pub run: PathBuf,
+    /// `HOST:PORT` of any of its agents.
+    pub join: Option<String>,
+}
+
+/// Something that holds a store.
+#[derive(Clone)]
+pub(crate) enum Holder {
+    Folder(PathBuf),
+    Agent(Arc<Client>, SocketAddr),
+}
+
+impl Holder {
+    pub fn bytes(&self, query: &Query) -> io::Result<Vec<u8>> {
+        match self {
+            Self::Agent(client, address) => client.bytes(*address, query),
+            Self::Folder(dir) => {
+                let mut bytes = Vec::new();
+                answer_from_store(&store_at(dir), query.clone())?.read_to_end(&mut bytes)?;
+                Ok(bytes)
+            }
+        }
+    }
+
+    pub fn json<T: DeserializeOwned>(&self, query: &Query) -> io::Result<T> {
+        Ok(serde_json::from_slice(&self.bytes(query)?)?)
+    }
+}
+
+/// All of a run's holders.
+pub(crate) struct Archive {
+    pub folder: RunFolder,
+    pub holders: BTreeMap<Machine, Holder>,
+}
+
+impl Archive {
+    pub fn open(place: &Place) -> Result<Self> {
+        let folder = RunFolder(place.run.clone());
+        let emulated = folder
+            .machines()
+            .into_iter()
+            .map(|name| (name.clone(), Holder::Folder(folder.machine(name.as_str()))));
+        let mut holders: BTreeMap<_, _> = emulated.collect();
+        if folder.path(KEPT).exists() {
+            holders.insert(KEPT.into(), Holder::Folder(folder.path(KEPT)));
+        }
+        let roster: Option<Roster> = folder.read(ROSTER);
+        if roster.is_some() || place.join.is_some() {
+            holders.extend(agents(&folder, roster.unwrap_or_default(), place.join.as_deref())?);
+        } else if holders.is_empty() && !folder.path(EVENTS).exists() {
+            bad_input!(
+                "{} holds no run; name the folder that the job's `run` does, or add --join",
+                place.run.display()
+            );
+        }
+        Ok(Self { folder, holders })
+    }
+
+    /// Whether any holder is a real machine.
+    pub fn is_remote(&self) -> bool {
+        self.holders.values().any(|holder| matches!(holder, Holder::Agent(..)))
+    }
+
+    /// The answers of the holders that give one in time.
+    pub fn ask_all<T: DeserializeOwned + Send + 'static>(
+        &self,
+        query: Query,
+        patience: Duration,
+    ) -> BTreeMap<Machine, T> {
+        ask_at_once(self.holders.clone(), query, patience).collect()
+    }
+
+    /// The assignment that a machine follows.
+    pub fn assignment_of(&self, machine: &Machine) -> Option<Assignment> {
+        self.holders.get(machine)?.json(&Query::Assignment).ok()?
+    }
+}
+
+/// The run's agents, by the newest roster that any known address gives.
+fn agents(folder: &RunFolder, mut roster: Roster, join: Option<&str>) -> Result<Vec<(Machine, Holder)>> {
+    let inside = folder.path(CREDENTIALS);
+    let client = Arc::new(Client::new(secured(&Credentials::load(if inside.exists() {
+        &inside
+    } else {
+        &folder.0
+    })?)));
+    let agent = |address| Holder::Agent(client.clone(), address);
+    let joined = join.map(|join| {
+        resolve(join).map_err(|error| BadInput(format!("cannot resolve --join {join}: {error}")))
+    });
+    let known = roster.contacts().values().map(|contact| contact.address).chain(joined.transpose()?);
+    let first =
+        ask_at_once::<_, Roster>(known.map(|address| ((), agent(address))), Query::Roster, PROMPT).next();
+    match (first, join) {
+        (Some(((), newer)), _) => roster = newer,
+        (None, Some(join)) => anyhow::bail!("nobody with this run's credentials answers at {join}"),
+        (None, None) => {}
+    }
+    Ok(roster.contacts().iter().map(|(name, contact)| (name.clone(), agent(contact.address))).collect())
+}
+
+/// Answers in the order that they come. Those who are late are left behind.
+fn ask_at_once<K: Send + 'static, T: DeserializeOwned + Send + 'static>(
+    holders: impl IntoIterator<Item = (K, Holder)>,
+    query: Query,
+    patience: Duration,
+) -> impl Iterator<Item = (K, T)> {
+    let ((sender, answers), started) = (mpsc::channel(), Instant::now());
+    for (key, holder) in holders {
+        let (sender, query) = (sender.clone(), query.clone());
+        background("ask", move || holder.json(&query).is_ok_and(|answer| sender.send((key, answer)).is_ok()));
+    }
+    std::iter::from_fn(move || answers.recv_timeout(patience.saturating_sub(started.elapsed())).ok())
+}

@@ -1,0 +1,160 @@
+//! All that a machine needs to know of a job, and the check that a run is only ever resumed by the same job.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use stratum_base::{NodeId, bad_input};
+use stratum_graph::Meta;
+use stratum_job::{ClusterSpec, Job, KeepEpochs, ModelSpec};
+use stratum_model::Model;
+use stratum_plan::Plan;
+use stratum_planner::Resources;
+use stratum_protocol::store::Checksum;
+use stratum_protocol::{Ballot, Goal, Machine, Order, Training};
+
+const DEFAULT_REPLACE_AFTER_SECONDS: u64 = 20;
+
+/// What is trained, apart from where.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Subject {
+    /// The job file.
+    pub job: Job,
+    /// Its model.
+    pub model: Model,
+    /// Its dataset.
+    pub dataset: Meta,
+    /// Of epoch 0, which is how a change to the file of initial weights shows.
+    pub initial: Checksum,
+}
+
+/// A job, planned and addressed to machines. Agents pass on the one with the highest order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Assignment {
+    /// The part that the protocol acts on.
+    pub order: Order,
+    /// What is trained.
+    pub subject: Subject,
+    /// How it is split.
+    pub plan: Plan,
+    /// What the plan was made for.
+    pub resources: Resources,
+    /// Whether a prediction stops before the head.
+    pub embeddings: bool,
+}
+
+/// The protocol's view of a job's `[training]` table.
+pub fn training(job: &Job, redo_lost: bool) -> Training {
+    let keep = match job.training.keep_epochs {
+        KeepEpochs::All => None,
+        KeepEpochs::Latest(count) => Some(count),
+    };
+    Training { epochs: job.training.epochs, patience: job.training.patience, keep, redo_lost }
+}
+
+impl Subject {
+    /// Whether a plan for one serves the other, wherever each was submitted from.
+    pub fn runs_like(&self, other: &Self) -> bool {
+        let cluster = |job: &Job| ClusterSpec { listen: None, ..job.cluster.clone() };
+        let (ours, theirs) = (&self.job, &other.job);
+        (&ours.dataset, &ours.training, &ours.plan, cluster(ours))
+            == (&theirs.dataset, &theirs.training, &theirs.plan, cluster(theirs))
+    }
+
+    /// Refuses to go on from `earlier`'s epochs if any of them would have come out differently.
+    pub fn check_resumes(&self, earlier: &Self) -> Result<()> {
+        let mut changes = Vec::new();
+        differences("", &earlier.identity(), &self.identity(), &mut changes);
+        if changes.is_empty() && earlier.model != self.model {
+            changes.push("the operations of `model.graph` have changed".into());
+        } else if changes.is_empty() && earlier.initial != self.initial {
+            changes.push("`model.initial_weights` has changed".into());
+        }
+        if !changes.is_empty() {
+            bad_input!(
+                "the run in {} was begun with another job: {}. Change that back, or name a new `run`",
+                self.job.run.display(),
+                changes.join("; ")
+            );
+        }
+        Ok(())
+    }
+
+    /// The keys that decide the weights. Files count by their contents, not their places.
+    fn identity(&self) -> Value {
+        let Job { model, optimizer, training, .. } = &self.job;
+        json!({
+            "dataset": format!("fingerprint {}", self.dataset.fingerprint),
+            "model": ModelSpec { graph: None, initial_weights: None, ..model.clone() },
+            "optimizer": optimizer,
+            "training": {
+                "batches_per_epoch": training.batches_per_epoch,
+                "staleness": training.staleness,
+                "seed": training.seed,
+                "class_weights": training.class_weights,
+            },
+        })
+    }
+}
+
+fn differences(key: &str, before: &Value, now: &Value, changes: &mut Vec<String>) {
+    match (before.as_object(), now.as_object()) {
+        (Some(old), Some(new)) => {
+            for name in old.keys().chain(new.keys()).collect::<BTreeSet<_>>() {
+                let key = if key.is_empty() { name.clone() } else { format!("{key}.{name}") };
+                differences(&key, &before[name], &now[name], changes);
+            }
+        }
+        _ if before != now => changes.push(format!("`{key}` was {before} and is now {now}")),
+        _ => {}
+    }
+}
+
+impl Assignment {
+    /// Gives each of the plan's machines a slot. The order's id and what has been reported are left to fill in.
+    pub fn new(subject: Subject, plan: Plan, resources: Resources, goal: Goal) -> Self {
+        let nodes_on = |index| {
+            let cells = (0..).zip(&plan.cells).filter(move |(_, cell)| cell.machine == index);
+            cells.map(|(node, _)| NodeId(node)).collect::<Vec<_>>()
+        };
+        let machines = (0..).zip(&resources.machines);
+        let mut machines: Vec<_> =
+            machines.map(|(index, machine)| (Machine::from(&*machine.name), nodes_on(index))).collect();
+        machines.sort_by_key(|(_, nodes)| nodes.is_empty());
+        // A machine without nodes is a spare, unless saving cannot do without it.
+        let copies = subject.job.cluster.copies() as usize;
+        let slots = machines.iter().filter(|(_, nodes)| !nodes.is_empty()).count().max(copies);
+        let others =
+            machines.split_off(slots.min(machines.len())).into_iter().map(|(name, _)| name).collect();
+        let (machines, slots) = machines.into_iter().unzip();
+        let replace_after =
+            subject.job.cluster.replace_after_seconds.unwrap_or(DEFAULT_REPLACE_AFTER_SECONDS);
+        let order = Order {
+            id: Ballot::default(),
+            goal,
+            copies,
+            stages: plan.stages(),
+            slots,
+            machines,
+            others,
+            reported: None,
+            replace_after: Duration::from_secs(replace_after),
+        };
+        Self { order, subject, plan, resources, embeddings: false }
+    }
+
+    /// Hands each slot to the machine that `lineup` has in it, for an order that follows this one.
+    pub fn readdress(&mut self, lineup: &[Machine]) {
+        let swaps: Vec<_> = self.order.machines.iter().zip(lineup).filter(|(was, is)| was != is).collect();
+        for machine in &mut self.resources.machines {
+            let other = swaps.iter().find_map(|&(was, is)| match &*machine.name {
+                name if name == was.as_str() => Some(is),
+                name => (name == is.as_str()).then_some(was),
+            });
+            machine.name = other.map_or(machine.name.clone(), Machine::to_string);
+        }
+        self.order.machines = lineup.to_vec();
+    }
+}

@@ -1,0 +1,101 @@
+//! A machine's store on a real file system.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use stratum_model::shard::Snapshot;
+use stratum_protocol::store::{Disk, Store};
+
+/// No file of a store is larger, so a damaged one cannot make a reader allocate more.
+const MOST_FILE_BYTES: u64 = 1 << 30;
+
+/// A folder, as a [`Disk`].
+#[derive(Clone, Debug)]
+pub struct Folder(pub PathBuf);
+
+/// The store in `path`.
+pub fn store_at(path: impl Into<PathBuf>) -> Store<Folder> {
+    Store(Folder(path.into()))
+}
+
+impl Folder {
+    /// The full path of something in the folder.
+    pub fn path(&self, path: impl AsRef<Path>) -> PathBuf {
+        self.0.join(path)
+    }
+
+    /// Hashes the weights in the shards at these paths of the folder.
+    pub fn weights_sha256(&self, paths: &[String]) -> io::Result<String> {
+        let paths: Vec<_> = paths.iter().map(|path| self.path(path)).collect();
+        Ok(Snapshot::read(&paths).map_err(io::Error::other)?.sha256())
+    }
+}
+
+impl Disk for Folder {
+    fn read(&self, path: &str) -> io::Result<Vec<u8>> {
+        if fs::metadata(self.path(path))?.len() > MOST_FILE_BYTES {
+            return Err(ErrorKind::FileTooLarge.into());
+        }
+        fs::read(self.path(path))
+    }
+
+    fn write(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
+        fs::write(self.path(path), bytes)
+    }
+
+    fn append(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
+        OpenOptions::new().append(true).open(self.path(path))?.write_all(bytes)
+    }
+
+    fn sync(&self, path: &str) -> io::Result<()> {
+        File::open(self.path(path))?.sync_all()
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path(from), self.path(to))
+    }
+
+    fn remove(&self, path: &str) -> io::Result<()> {
+        remove(&self.path(path))
+    }
+
+    fn create_folder(&self, path: &str) -> io::Result<()> {
+        fs::create_dir(self.path(path)).or_else(|error| unless(ErrorKind::AlreadyExists, error))
+    }
+
+    fn list(&self, path: &str) -> io::Result<Vec<String>> {
+        fs::read_dir(self.path(path))?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect()
+    }
+}
+
+/// Removes a file or a folder, if it is there.
+pub fn remove(path: &Path) -> io::Result<()> {
+    let removed = if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) };
+    removed.or_else(|error| unless(ErrorKind::NotFound, error))
+}
+
+/// Creates a folder and its parents so that their names survive a loss of power.
+pub fn create_durably(path: &Path) -> io::Result<()> {
+    let missing: Vec<_> = path.ancestors().take_while(|ancestor| !ancestor.exists()).collect();
+    fs::create_dir_all(path)?;
+    missing.iter().filter_map(|made| made.parent()).try_for_each(|parent| File::open(parent)?.sync_all())
+}
+
+/// Has `fill` write a draft, and renames it to `path`, so that no reader and no crash sees half a file.
+pub fn replace(path: &Path, fill: impl FnOnce(&Path) -> anyhow::Result<()>) -> anyhow::Result<()> {
+    let mut draft = path.as_os_str().to_owned();
+    draft.push(".partial");
+    let draft = Path::new(&draft);
+    let outcome = fill(draft).and_then(|()| Ok(fs::rename(draft, path)?));
+    if outcome.is_err() {
+        let _ = remove(draft);
+    }
+    outcome
+}
+
+fn unless(harmless: ErrorKind, error: io::Error) -> io::Result<()> {
+    if error.kind() == harmless { Ok(()) } else { Err(error) }
+}

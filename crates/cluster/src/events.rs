@@ -1,0 +1,218 @@
+//! `events.jsonl`: what a run tells, one JSON object a line.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, BufRead, BufReader};
+use std::net::SocketAddr;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use stratum_base::NodeId;
+use stratum_protocol::narrator::Told;
+use stratum_protocol::{Epoch, Facts, Machine, Record, Scores, Stall};
+
+use crate::net::{Part, Service, Started};
+use crate::process::unix_time;
+
+/// A line of the log, without its time.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Event {
+    NodeStarted {
+        node: NodeId,
+        machine: Machine,
+        pid: u32,
+        address: SocketAddr,
+    },
+    ServiceStarted {
+        role: Service,
+        machine: Machine,
+        pid: u32,
+        address: SocketAddr,
+    },
+    EpochSaved {
+        epoch: Epoch,
+        #[serde(flatten)]
+        facts: Facts,
+        weights_sha256: String,
+        machines: Vec<Machine>,
+    },
+    Stalled(Stall),
+    Resumed {
+        epoch: Epoch,
+    },
+    Finished {
+        epoch: Epoch,
+        best_epoch: Option<Epoch>,
+    },
+    /// The user interrupted the run.
+    Stopped {
+        epoch: Epoch,
+    },
+    /// The run cannot go on.
+    Failed {
+        reason: String,
+    },
+}
+
+impl Event {
+    pub fn started(machine: &Machine, &Started { part, pid, address }: &Started) -> Self {
+        match part {
+            Part::Node(node) => Self::NodeStarted { node, machine: machine.clone(), pid, address },
+            Part::Service(role) => Self::ServiceStarted { role, machine: machine.clone(), pid, address },
+        }
+    }
+
+    pub fn saved(record: &Record) -> Self {
+        let Record { epoch, facts, weights_sha256, machines, .. } = record.clone();
+        Self::EpochSaved { epoch, facts, weights_sha256, machines }
+    }
+
+    pub fn finished(last: &Record) -> Self {
+        Self::Finished { epoch: last.epoch, best_epoch: last.best_epoch() }
+    }
+}
+
+/// The protocol's form of an evaluation.
+pub fn scores(scores: stratum_model::Scores) -> Scores {
+    Scores { val_loss: scores.val_loss, val_score: scores.val_score, test_score: scores.test_score }
+}
+
+/// Where a log has got to.
+#[derive(Clone, Debug, Default)]
+pub struct Story {
+    /// For a narrator to go on from.
+    pub told: Told,
+    /// What has been told of a stall that has not ended.
+    pub stalls: Vec<Stall>,
+    /// The event that ended the run, unless it has been started again since.
+    pub ending: Option<Event>,
+    /// The announcement of each process that may still be running.
+    processes: Vec<Event>,
+    /// The length of the whole lines.
+    bytes: u64,
+}
+
+impl Story {
+    /// Reads a log. One that is missing is empty.
+    pub fn read(path: &Path) -> io::Result<Self> {
+        let (mut story, mut line) = (Self::default(), Vec::new());
+        let mut log = match File::open(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(story),
+            file => BufReader::new(file?),
+        };
+        while log.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {
+            serde_json::from_slice(&line).iter().for_each(|event| story.take(event));
+            story.bytes += line.len() as u64;
+            line.clear();
+        }
+        Ok(story)
+    }
+
+    /// The last epoch in the log, if it has any.
+    pub fn saved(&self) -> Option<Epoch> {
+        Some(self.told.epoch).filter(|&epoch| epoch > 0)
+    }
+
+    fn take(&mut self, event: &Event) {
+        (self.told.anything, self.ending) = (true, None);
+        match event {
+            Event::NodeStarted { .. } | Event::ServiceStarted { .. } => {
+                self.processes.retain(|earlier| place(earlier) != place(event));
+                self.processes.push(event.clone());
+            }
+            Event::EpochSaved { epoch, .. } => self.told.epoch = *epoch,
+            Event::Stalled(stall) => self.stalls.push(stall.clone()),
+            Event::Resumed { .. } => self.stalls.clear(),
+            Event::Finished { .. } | Event::Stopped { .. } | Event::Failed { .. } => {
+                self.ending = Some(event.clone())
+            }
+        }
+        self.told.stalled = !self.stalls.is_empty();
+    }
+}
+
+/// A machine has one process at a time in each part.
+fn place(event: &Event) -> Option<(&Machine, Part)> {
+    match event {
+        Event::NodeStarted { node, machine, .. } => Some((machine, Part::Node(*node))),
+        Event::ServiceStarted { role, machine, .. } => Some((machine, Part::Service(*role))),
+        _ => None,
+    }
+}
+
+/// Appends to a log. Lines that a full disk refuses wait their turn, and the run goes on.
+#[derive(Debug)]
+pub struct Log {
+    file: File,
+    story: Story,
+    unwritten: Vec<u8>,
+}
+
+impl Log {
+    /// Opens a log, and cuts off a last line that a crash left unfinished.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let story = Story::read(path)?;
+        let file = OpenOptions::new().write(true).create(true).truncate(false).open(path)?;
+        file.set_len(story.bytes)?;
+        Ok(Self { file, story, unwritten: Vec::new() })
+    }
+
+    pub fn story(&self) -> &Story {
+        &self.story
+    }
+
+    /// Adds an event, unless it announces a process for the second time.
+    pub fn add(&mut self, event: &Event) {
+        #[derive(Serialize)]
+        struct Line<'a> {
+            time: f64,
+            #[serde(flatten)]
+            event: &'a Event,
+        }
+        if place(event).is_none() || !self.story.processes.contains(event) {
+            let line = Line { time: unix_time().as_secs_f64(), event };
+            serde_json::to_writer(&mut self.unwritten, &line).expect("events are plain data");
+            self.unwritten.push(b'\n');
+            self.story.take(event);
+        }
+    }
+
+    /// Writes what has been added.
+    pub fn flush(&mut self) -> io::Result<()> {
+        self.file
+            .write_all_at(&self.unwritten, self.story.bytes)
+            .inspect_err(|_| drop(self.file.set_len(self.story.bytes)))?;
+        self.story.bytes += std::mem::take(&mut self.unwritten).len() as u64;
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_line_cut_short_by_a_crash_is_dropped_and_the_story_goes_on() -> io::Result<()> {
+        let folder = tempfile::tempdir()?;
+        let path = folder.path().join("events.jsonl");
+        let saved = |epoch| Event::EpochSaved {
+            epoch,
+            facts: Facts::default(),
+            weights_sha256: "0".into(),
+            machines: vec![],
+        };
+        let mut log = Log::open(&path)?;
+        [1, 2].iter().for_each(|&epoch| log.add(&saved(epoch)));
+        log.flush()?;
+        log.file.set_len(log.story.bytes - 5)?;
+
+        let mut log = Log::open(&path)?;
+        assert_eq!(log.story().saved(), Some(1));
+        log.add(&saved(2));
+        log.flush()?;
+        assert_eq!(Story::read(&path)?.saved(), Some(2));
+        assert_eq!(std::fs::read_to_string(&path)?.lines().count(), 2);
+        Ok(())
+    }
+}

@@ -1,0 +1,29 @@
+//! The processes around the nodes, and the run's folder.
+//!
+//! `stratum-protocol` decides, and this crate does: it gives those decisions sockets, disks, child processes,
+//! a clock and etcd.
+//!
+//! ```text
+//! stratum train ── events.jsonl                      submit
+//!   ╎ order ↓   ↑ views
+//! supervisor ── agent ─┬─ nodes                      agent       on each machine
+//!                      ├─ etcd member                etcd        on three
+//!                      └─ coordinator                coordinator on the one that etcd elects
+//! ```
+
+pub mod agent;
+pub mod archive;
+mod assignment;
+pub mod coordinator;
+mod disk;
+mod etcd;
+mod events;
+mod net;
+mod process;
+mod run_folder;
+mod solo;
+pub mod status;
+pub mod submit;
+pub mod supervisor;
+
+pub use solo::train_alone;

@@ -1,0 +1,87 @@
+//! Choosing addresses and ports without racing other runs on the same host.
+
+use std::io::{self, ErrorKind};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+
+use serde::{Deserialize, Serialize};
+use socket2::{Domain, Socket, Type};
+use stratum_job::Ports;
+
+/// The first address of `HOST:PORT`, IPv4 if it has one.
+pub fn resolve(address: &str) -> io::Result<SocketAddr> {
+    address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).ok_or(ErrorKind::NotFound.into())
+}
+
+/// How a machine is reached.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Interface {
+    /// The address that others dial.
+    pub ip: IpAddr,
+    /// The ports that it may use, if not all.
+    pub ports: Option<Ports>,
+}
+
+/// A port that is bound but not listened on.
+///
+/// The kernel gives it to nobody who asks for any port, yet one listener that names it may have it. So a child
+/// can be told its port in advance, and its successor gets the same.
+#[derive(Debug)]
+pub struct Reserved {
+    /// What others dial.
+    pub address: SocketAddr,
+    /// What the listener binds.
+    pub bind: SocketAddr,
+    _socket: Socket,
+}
+
+impl Interface {
+    /// The address of this machine from which `peer` is reached. No packet is sent.
+    pub fn ip_towards(peer: SocketAddr) -> io::Result<IpAddr> {
+        let socket = UdpSocket::bind((any_like(peer.ip()), 0))?;
+        socket.connect(peer)?;
+        Ok(socket.local_addr()?.ip())
+    }
+
+    /// What to listen on: loopback only for a local run, and else every address, as NAT and tunnels need.
+    pub fn bind_ip(&self) -> IpAddr {
+        if self.ip.is_loopback() { self.ip } else { any_like(self.ip) }
+    }
+
+    /// Reserves a free port. In a range it is the highest, since nodes take theirs from the lowest up.
+    pub fn reserve(&self) -> io::Result<Reserved> {
+        let Some(Ports(range)) = &self.ports else { return self.reserve_port(0) };
+        range.clone().rev().find_map(|port| self.reserve_port(port).ok()).ok_or_else(|| {
+            let message =
+                format!("every port from {} to {} is taken; allow more", range.start(), range.end());
+            io::Error::new(ErrorKind::AddrInUse, message)
+        })
+    }
+
+    fn reserve_port(&self, port: u16) -> io::Result<Reserved> {
+        let wanted = SocketAddr::new(self.bind_ip(), port);
+        let socket = Socket::new(Domain::for_address(wanted), Type::STREAM, None)?;
+        socket.bind(&wanted.into())?;
+        socket.set_reuse_address(true)?;
+        let bind = socket.local_addr()?.as_socket().ok_or(ErrorKind::AddrNotAvailable)?;
+        Ok(Reserved { address: SocketAddr::new(self.ip, bind.port()), bind, _socket: socket })
+    }
+}
+
+fn any_like(ip: IpAddr) -> IpAddr {
+    if ip.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn a_reserved_port_goes_to_the_listener_that_names_it_and_to_no_other_reservation() -> io::Result<()> {
+        let interface = Interface { ip: Ipv4Addr::LOCALHOST.into(), ports: None };
+        let reserved = interface.reserve()?;
+        assert!(interface.reserve_port(reserved.bind.port()).is_err());
+        (0..2).try_for_each(|_| TcpListener::bind(reserved.bind).map(drop))
+    }
+}

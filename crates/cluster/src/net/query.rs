@@ -1,0 +1,155 @@
+//! Asking another process for something, and getting a stream of bytes back.
+
+use std::collections::HashMap;
+use std::io::{self, Cursor, ErrorKind, Read, Write};
+use std::net::SocketAddr;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use stratum_base::NodeId;
+use stratum_protocol::agent::Wanted;
+use stratum_wire::{Link, Security};
+
+use crate::process::lock;
+
+const CHUNK_BYTES: usize = 256 << 10;
+
+/// Tags of the frames of an answer. `WORKING` keeps a slow disk from passing for a dead machine.
+const DATA: u64 = 0;
+const END: u64 = 1;
+const FAILED: u64 = 2;
+const WORKING: u64 = 3;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const SILENT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A server hangs up on a link that is idle for twice this long, so a client stops reusing it sooner.
+const IDLE: Duration = Duration::from_secs(15);
+
+/// What can be asked. Answers are JSON, except for shards, predictions, traces and filler.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Query {
+    /// The assignment in force, if there is one.
+    Assignment,
+    /// The roster.
+    Roster,
+    /// The agent's view of the run.
+    View,
+    /// The store's contents, with this many of the newest copies read through.
+    Contents(usize),
+    /// A piece of an epoch.
+    Epoch(Wanted),
+    /// A node's predictions. Nodes that compute none answer with no bytes.
+    Predictions(NodeId),
+    /// The nodes' spans, as lines of Chrome trace events.
+    Trace,
+    /// The machine's hardware, with its link measured against this address, if any.
+    Hardware(Option<SocketAddr>),
+    /// This many bytes, to time a link with.
+    Filler(u64),
+}
+
+/// The bytes of an answer.
+pub type Answer = Box<dyn Read + Send>;
+
+/// An answer in JSON.
+pub fn json_answer(value: &impl Serialize) -> io::Result<Answer> {
+    Ok(Box::new(Cursor::new(serde_json::to_vec(value)?)))
+}
+
+/// Answers one query after another, until the link closes or idles.
+pub(super) fn serve(link: &Link, answer: &(impl Fn(Query) -> io::Result<Answer> + Sync)) -> io::Result<()> {
+    link.set_timeout(Some(2 * IDLE))?;
+    let mut chunk = Vec::new();
+    loop {
+        let query = serde_json::from_slice(&link.recv_vec(CHUNK_BYTES)?.1)?;
+        let sent = while_working(link, || answer(query)).and_then(|mut bytes| {
+            while bytes.by_ref().take(CHUNK_BYTES as u64).read_to_end(&mut chunk)? > 0 {
+                link.send(DATA, &chunk)?;
+                chunk.clear();
+            }
+            Ok(())
+        });
+        match sent {
+            Ok(()) => link.send(END, &[])?,
+            Err(error) => return link.send(FAILED, error.to_string().as_bytes()),
+        }
+    }
+}
+
+fn while_working<T>(link: &Link, work: impl FnOnce() -> T) -> T {
+    let (done, pending) = std::sync::mpsc::channel::<()>();
+    std::thread::scope(|scope| {
+        scope.spawn(move || {
+            let timed_out = Err(std::sync::mpsc::RecvTimeoutError::Timeout);
+            while pending.recv_timeout(SILENT_TIMEOUT / 4) == timed_out && link.send(WORKING, &[]).is_ok() {}
+        });
+        let outcome = work();
+        drop(done);
+        outcome
+    })
+}
+
+/// Asks queries. Links are reused, since short epochs would otherwise use up the host's ports.
+pub struct Client {
+    security: Security,
+    idle: Mutex<HashMap<SocketAddr, Vec<(Instant, Link)>>>,
+}
+
+impl Client {
+    /// A client with no links yet.
+    pub fn new(security: Security) -> Self {
+        Self { security, idle: Mutex::default() }
+    }
+
+    /// Writes the answer into `sink`.
+    pub fn stream(&self, address: SocketAddr, query: &Query, sink: &mut impl Write) -> io::Result<()> {
+        let query = serde_json::to_vec(query)?;
+        let begin = |link: Link| {
+            link.send(0, &query)?;
+            Ok((link.recv_vec(CHUNK_BYTES)?, link))
+        };
+        // An idle link may be to a process that has since been replaced at the same address.
+        let reused = self.take_idle(address).and_then(|link| begin(link).ok());
+        let (mut frame, link) = reused.map_or_else(|| self.connect(address).and_then(begin), Ok)?;
+        while frame.0 != END {
+            match frame {
+                (FAILED, why) => return Err(io::Error::other(String::from_utf8_lossy(&why))),
+                (_, bytes) => sink.write_all(&bytes)?,
+            }
+            frame = link.recv_vec(CHUNK_BYTES)?;
+        }
+        lock(&self.idle).entry(address).or_default().push((Instant::now(), link));
+        Ok(())
+    }
+
+    /// The whole answer.
+    pub fn bytes(&self, address: SocketAddr, query: &Query) -> io::Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        self.stream(address, query, &mut bytes)?;
+        Ok(bytes)
+    }
+
+    /// The answer, parsed.
+    pub fn json<T: DeserializeOwned>(&self, address: SocketAddr, query: &Query) -> io::Result<T> {
+        serde_json::from_slice(&self.bytes(address, query)?)
+            .map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
+    }
+
+    fn connect(&self, address: SocketAddr) -> io::Result<Link> {
+        let link = Link::connect(address, &self.security, b"null", CONNECT_TIMEOUT)?;
+        link.set_timeout(Some(SILENT_TIMEOUT))?;
+        Ok(link)
+    }
+
+    fn take_idle(&self, address: SocketAddr) -> Option<Link> {
+        let mut idle = lock(&self.idle);
+        idle.retain(|_, links| {
+            links.retain(|(since, _)| since.elapsed() < IDLE);
+            !links.is_empty()
+        });
+        Some(idle.get_mut(&address)?.pop()?.1)
+    }
+}

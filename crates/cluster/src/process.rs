@@ -1,0 +1,225 @@
+//! Child processes that cannot outlive their parent, threads, and a clock that skips its own pauses.
+
+use std::collections::VecDeque;
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant, SystemTime};
+
+use rustix::process::{self as unix, Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions};
+use serde::Serialize;
+use stratum_protocol::Time;
+
+/// How often a loop wakes when nothing happens.
+pub const TICK: Duration = Duration::from_millis(100);
+
+/// Threads here only wait and parse, and an agent's hundreds of them count against its cap.
+const STACK_BYTES: usize = 512 << 10;
+
+/// How many lines of a child's stderr are kept, to explain its death.
+const LAST_WORDS: usize = 4;
+
+/// The running `stratum` binary.
+pub fn executable() -> &'static Path {
+    static PATH: LazyLock<PathBuf> =
+        LazyLock::new(|| std::env::current_exe().unwrap_or_else(|_| "stratum".into()));
+    &PATH
+}
+
+/// Starts a thread. A process that cannot is beyond help, and is started again by its parent.
+pub fn background<T: Send + 'static>(name: &str, work: impl FnOnce() -> T + Send + 'static) -> JoinHandle<T> {
+    thread::Builder::new()
+        .name(name.into())
+        .stack_size(STACK_BYTES)
+        .spawn(work)
+        .expect("cannot start a thread")
+}
+
+/// Makes a panic in any thread end the process, whose parent then starts a whole one.
+pub fn exit_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::exit(1);
+    }));
+}
+
+/// Locks a mutex whose contents are whole between any two statements.
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Waits up to a [`TICK`] for input, and takes all that there is, so that a loop decides once for many inputs.
+pub fn gather<T>(inputs: &Receiver<T>) -> Vec<T> {
+    inputs.recv_timeout(TICK).into_iter().chain(inputs.try_iter().take(4096)).collect()
+}
+
+/// The time since 1970.
+pub fn unix_time() -> Duration {
+    SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
+}
+
+/// Sets the soft limit on a resource of this process, or lifts it as far as it goes.
+pub fn limit_self(resource: Resource, soft: Option<u64>) -> io::Result<()> {
+    let maximum = unix::getrlimit(resource).maximum;
+    Ok(unix::setrlimit(resource, Rlimit { current: soft.into_iter().chain(maximum).min(), maximum })?)
+}
+
+/// Time as a loop lives it. After being frozen, a process would otherwise accuse everyone else of silence.
+#[derive(Debug)]
+pub struct Clock {
+    last: Instant,
+    lived: Time,
+}
+
+impl Clock {
+    /// Starts at zero.
+    pub fn new() -> Self {
+        Self { last: Instant::now(), lived: Time::ZERO }
+    }
+
+    /// Must be read more than once a second.
+    pub fn now(&mut self) -> Time {
+        let last = std::mem::replace(&mut self.last, Instant::now());
+        self.lived += (self.last - last).min(Duration::from_secs(1));
+        self.lived
+    }
+}
+
+/// What a child has done.
+#[derive(Debug)]
+pub enum Output {
+    /// It wrote this line to stdout.
+    Line(String),
+    /// It has ended.
+    Exit(Exit),
+}
+
+/// How a child ended.
+#[derive(Debug)]
+pub struct Exit {
+    /// Its exit code, if it chose one.
+    pub code: Option<i32>,
+    /// Whether something else killed it.
+    pub killed: bool,
+    /// For the user, with its last words.
+    pub how: String,
+}
+
+/// A child. It is killed when this is dropped, and when the thread that started it ends, however that happens.
+#[derive(Debug)]
+pub struct Process {
+    child: Option<Child>,
+    pid: u32,
+    stdin: Sender<String>,
+}
+
+impl Process {
+    /// Starts `command` under a hard cap on its address space, or with none.
+    pub fn spawn(
+        mut command: Command,
+        cap_bytes: Option<u64>,
+        mut on: impl FnMut(Output) + Send + 'static,
+    ) -> io::Result<Self> {
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        // glibc reserves 64 MB of address space for each further arena, which a cap counts.
+        confine(command.env("MALLOC_ARENA_MAX", "1"), cap_bytes);
+        let mut child = command.spawn()?;
+        let pipes = child.stdin.take().zip(child.stdout.take()).zip(child.stderr.take());
+        let ((mut stdin, stdout), stderr) = pipes.expect("all three are piped");
+        let (pid, (sender, lines)) = (Pid::from_child(&child), mpsc::channel::<String>());
+        background("stdin", move || lines.iter().try_for_each(|line| stdin.write_all(line.as_bytes())));
+        let last_words = background("stderr", move || last_lines(stderr));
+        background("stdout", move || {
+            BufReader::new(stdout).lines().map_while(Result::ok).for_each(|line| on(Output::Line(line)));
+            on(Output::Exit(await_exit(pid, &last_words.join().unwrap_or_default())));
+        });
+        Ok(Self { pid: child.id(), child: Some(child), stdin: sender })
+    }
+
+    /// Its process id.
+    pub fn pid(&self) -> u32 {
+        self.pid
+    }
+
+    /// Writes a line of JSON to its stdin, without waiting for it to read.
+    pub fn tell(&self, message: &impl Serialize) {
+        let _ = self.stdin.send(serde_json::to_string(message).expect("messages are plain data") + "\n");
+    }
+
+    /// Kills it, and waits until it is gone.
+    pub fn end(mut self) {
+        if let Some(mut child) = self.child.take() {
+            let _ = (child.kill(), child.wait());
+        }
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        if let Some(mut child) = self.child.take() {
+            let _ = child.kill();
+            background("reaper", move || child.wait());
+        }
+    }
+}
+
+fn confine(command: &mut Command, cap_bytes: Option<u64>) {
+    let parent = unix::getpid();
+    let most = unix::getrlimit(Resource::As).maximum.into_iter().chain(cap_bytes).min();
+    let before_exec = move || {
+        unix::set_parent_process_death_signal(Some(Signal::KILL))?;
+        if unix::getppid() != Some(parent) {
+            return Err(io::ErrorKind::BrokenPipe.into());
+        }
+        Ok(unix::setrlimit(Resource::As, Rlimit { current: most, maximum: most })?)
+    };
+    // SAFETY: between fork and exec the closure makes three system calls, and neither locks nor allocates.
+    unsafe { command.pre_exec(before_exec) };
+}
+
+fn last_lines(stream: impl Read) -> String {
+    let mut last = VecDeque::new();
+    let lines = BufReader::new(stream).lines().map_while(Result::ok);
+    // A backtrace's lines are indented, and would push out the message above them.
+    for line in lines.filter(|line| line.starts_with(|first: char| !first.is_whitespace())) {
+        last.push_back(line);
+        last.drain(..last.len().saturating_sub(LAST_WORDS));
+    }
+    last.make_contiguous().join(" ")
+}
+
+/// Waits without reaping, so that the pid stays ours until the [`Process`] goes.
+fn await_exit(pid: Pid, last_words: &str) -> Exit {
+    let status = unix::waitid(WaitId::Pid(pid), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT).ok().flatten();
+    let code = status.as_ref().and_then(|status| status.exit_status());
+    let signal = status.as_ref().and_then(|status| status.terminating_signal());
+    let own_doing = [libc::SIGABRT, libc::SIGSEGV, libc::SIGBUS, libc::SIGILL];
+    let killed = code.is_none() && !signal.is_some_and(|signal| own_doing.contains(&signal));
+    let how = match (code, signal) {
+        (Some(code), _) => format!("exited with code {code}"),
+        (_, Some(signal)) => format!("was killed by signal {signal}"),
+        _ => "ended".into(),
+    };
+    let how = if killed || last_words.is_empty() { how } else { format!("{how}: {last_words}") };
+    Exit { code, killed, how }
+}
+
+/// Tells the parent that this process's main loop still turns.
+#[derive(Debug, Default)]
+pub struct Pulse(Time);
+
+impl Pulse {
+    /// Writes an empty line to stdout, if one is due.
+    pub fn beat(&mut self, now: Time) -> io::Result<()> {
+        if now >= self.0 {
+            self.0 = now + stratum_protocol::HEARTBEAT;
+            writeln!(io::stdout())?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,115 @@
+//! The run's folder, where `stratum train` runs.
+//!
+//! ```text
+//! events.jsonl      what happened
+//! job.json          the job, with every default filled in
+//! plan.json         the plan, as `stratum plan --json` prints it
+//! nodes.json        what each node used in the latest epoch
+//! trace.json        the timeline, if the job asks for one
+//! assignment.json   what the agents were last given
+//! credentials/      what every port of the run asks for
+//! machines/NAME/    an emulated machine's own folder
+//! roster.json       real machines' addresses
+//! kept/             the last and the best epoch, fetched from real machines before they go
+//! ```
+
+use std::fs::{self, File, TryLockError};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use stratum_protocol::Machine;
+
+use crate::agent::ASSIGNMENT_FILE;
+use crate::assignment::Assignment;
+use crate::disk::{self, store_at};
+use crate::process::TICK;
+
+pub const EVENTS: &str = "events.jsonl";
+pub const JOB: &str = "job.json";
+pub const PLAN: &str = "plan.json";
+pub const NODES: &str = "nodes.json";
+pub const TRACE: &str = "trace.json";
+pub const ASSIGNMENT: &str = "assignment.json";
+pub const CREDENTIALS: &str = "credentials";
+pub const MACHINES: &str = "machines";
+pub const ROSTER: &str = "roster.json";
+pub const KEPT: &str = "kept";
+const LOCK: &str = "lock";
+
+/// The one machine of a reference's folder.
+pub const REFERENCE_MACHINE: &str = "reference";
+
+/// A command that has just been stopped, or a `status`, lets go of the lock within this.
+const LOCK_PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug)]
+pub struct RunFolder(pub PathBuf);
+
+impl RunFolder {
+    pub fn path(&self, name: impl AsRef<Path>) -> PathBuf {
+        self.0.join(name)
+    }
+
+    pub fn machine(&self, name: &str) -> PathBuf {
+        self.path(MACHINES).join(name)
+    }
+
+    /// The emulated machines that have a folder.
+    pub fn machines(&self) -> Vec<Machine> {
+        let entries = fs::read_dir(self.path(MACHINES)).into_iter().flatten().flatten();
+        let folders = entries.filter(|entry| entry.path().is_dir());
+        let mut names: Vec<_> =
+            folders.map(|entry| Machine::from(&*entry.file_name().to_string_lossy())).collect();
+        names.sort();
+        names
+    }
+
+    /// Creates the folder if need be, and becomes its only writer until the file is dropped.
+    pub fn lock(&self) -> Result<File> {
+        let open = || disk::create_durably(&self.0).and_then(|()| File::create(self.path(LOCK)));
+        let (file, started) =
+            (open().with_context(|| format!("cannot write to {}", self.0.display()))?, Instant::now());
+        loop {
+            match file.try_lock() {
+                Err(TryLockError::WouldBlock) if started.elapsed() < LOCK_PATIENCE => {
+                    std::thread::sleep(TICK)
+                }
+                Err(TryLockError::WouldBlock) => {
+                    bail!(
+                        "another `stratum` command is already running {}; wait for it, or stop it first",
+                        self.0.display()
+                    )
+                }
+                outcome => return Ok(outcome.map(|()| file)?),
+            }
+        }
+    }
+
+    /// Whether a command is running the run from here.
+    pub fn is_locked(&self) -> bool {
+        File::open(self.path(LOCK))
+            .is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
+    }
+
+    /// A JSON file, if it is there and whole.
+    pub fn read<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
+        serde_json::from_slice(&fs::read(self.path(name)).ok()?).ok()
+    }
+
+    /// Replaces a JSON file. None is synced, since the machines hold all that cannot be made again.
+    pub fn write(&self, name: &str, value: &impl Serialize) -> Result<()> {
+        let json = serde_json::to_vec(value)?;
+        disk::replace(&self.path(name), |draft| Ok(File::create(draft)?.write_all(&json)?))
+            .with_context(|| format!("cannot write {}", self.path(name).display()))
+    }
+
+    /// What the agents were last given. Emulated machines have it too, should this folder's file be lost.
+    pub fn assignment(&self) -> Option<Assignment> {
+        let from_machine = |name: Machine| store_at(self.machine(name.as_str())).load(ASSIGNMENT_FILE).ok();
+        self.read(ASSIGNMENT).or_else(|| self.machines().into_iter().find_map(from_machine))
+    }
+}

@@ -1,0 +1,94 @@
+//! The reference trainer, writing a folder that `status`, `export` and `verify` read like a run's.
+
+use std::fs;
+use std::path::Path;
+use std::time::Instant;
+
+use anyhow::Result;
+use stratum_base::bad_input;
+use stratum_graph::Dataset;
+use stratum_job::{ClusterSpec, Job};
+use stratum_model::{Model, Reference, shard};
+use stratum_protocol::store::{Checksum, Manifest, Store};
+use stratum_protocol::{Facts, Ledger, Record};
+
+use crate::assignment::training;
+use crate::disk::{self, Folder, store_at};
+use crate::events::{Event, Log, scores};
+use crate::run_folder::{ASSIGNMENT, EVENTS, JOB, REFERENCE_MACHINE, RunFolder};
+
+/// Trains `job` from the start in this process, into `dir`, and returns all its records.
+pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> Result<Ledger> {
+    let dataset = Dataset::open(Path::new(&job.dataset))?;
+    let model = Model::for_job(job, dataset.meta())?;
+    let mut reference = Reference::new(&dataset, &model, job)?;
+    let folder = RunFolder(dir.into());
+    if folder.path(ASSIGNMENT).exists() {
+        bad_input!("{} holds a cluster's run; give --run another folder", dir.display());
+    }
+    let (_lock, store) = (folder.lock()?, store_at(folder.machine(REFERENCE_MACHINE)));
+    [&store.0.0, &folder.path(EVENTS)].into_iter().try_for_each(|earlier| disk::remove(earlier))?;
+    fs::create_dir_all(&store.0.0)?;
+    folder.write(
+        JOB,
+        &Job { cluster: ClusterSpec { copies: Some(1), ..ClusterSpec::default() }, ..job.clone() },
+    )?;
+    let (mut log, training) = (Log::open(&folder.path(EVENTS))?, training(job, false));
+    let (mut ledger, mut facts) = (Ledger::default(), Facts::default());
+    loop {
+        let weights_sha256 = store_epoch(&store, ledger.next_epoch(), &model, &reference)?;
+        let record = Record::after(
+            ledger.latest(),
+            training.keep,
+            weights_sha256,
+            vec![REFERENCE_MACHINE.into()],
+            facts,
+        );
+        store.record(std::slice::from_ref(&record))?;
+        store
+            .epochs()
+            .into_iter()
+            .filter(|&epoch| !record.keeps(epoch))
+            .try_for_each(|epoch| store.discard(epoch))?;
+        ledger.extend([&record]);
+        if record.epoch > 0 {
+            log.add(&Event::saved(&record));
+            on_saved(&record);
+        }
+        if record.ends(&training) {
+            log.add(&Event::finished(&record));
+            return Ok(log.flush().map(|()| ledger)?);
+        }
+        log.flush()?;
+        facts = train_epoch(&mut reference, job.training.evaluates(record.epoch + 1))?;
+    }
+}
+
+fn train_epoch(reference: &mut Reference, evaluate: bool) -> Result<Facts> {
+    let started = Instant::now();
+    let loss = Some(reference.train_epoch()?);
+    let scores = if evaluate { scores(reference.evaluate()?) } else { Default::default() };
+    Ok(Facts {
+        loss,
+        scores,
+        seconds: started.elapsed().as_secs_f64(),
+        peak_node_bytes: peak_bytes(),
+        ..Facts::default()
+    })
+}
+
+fn store_epoch(store: &Store<Folder>, epoch: u64, model: &Model, reference: &Reference) -> Result<String> {
+    let path = store.receive(epoch, 0, &[])?;
+    shard::write(&store.0.path(&path), model, &reference.state)?;
+    let shards = vec![Checksum::of(&fs::read(store.0.path(&path))?)];
+    let manifest = Manifest { epoch, weights_sha256: store.0.weights_sha256(&[path])?, shards };
+    store.keep(&manifest)?;
+    Ok(manifest.weights_sha256)
+}
+
+fn peak_bytes() -> u64 {
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let kibibytes =
+        status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next()?.parse().ok());
+    kibibytes.unwrap_or(0u64) << 10
+}

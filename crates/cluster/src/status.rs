@@ -1,0 +1,119 @@
+//! How a run stands: by its log while `stratum train` follows it from this folder, and else by its agents.
+
+use anyhow::Result;
+use serde::Serialize;
+use stratum_base::NodeId;
+use stratum_job::Job;
+use stratum_protocol::narrator::{self, Narrator, Told};
+use stratum_protocol::{Epoch, Goal, Stall, Time, View};
+
+use crate::archive::{Archive, PROMPT, Place};
+use crate::events::{Event, Story};
+use crate::net::Query;
+use crate::run_folder::{EVENTS, JOB, RunFolder};
+
+/// What a run is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum State {
+    /// It trains, or is about to.
+    Training,
+    /// It waits for something to come back, and saves nothing.
+    Stalled,
+    /// It has reached its last epoch.
+    Finished,
+    /// It is not running. `stratum train` resumes it.
+    Stopped,
+}
+
+/// What `stratum status` prints.
+#[derive(Clone, Debug, Serialize)]
+pub struct Status {
+    /// What the run is doing.
+    pub state: State,
+    /// The latest saved epoch.
+    pub epoch: Epoch,
+    /// The job's last epoch.
+    pub epochs: Option<Epoch>,
+    /// The nodes that hold up a stalled run.
+    pub unreachable: Vec<NodeId>,
+    /// Why it is stalled, or why it failed.
+    pub reason: Option<String>,
+    /// Whether its machines are emulated, so that its copies share one physical host.
+    pub emulated: bool,
+}
+
+/// Finds out how the run at `place` stands.
+pub fn status(place: &Place) -> Result<Status> {
+    let folder = RunFolder(place.run.clone());
+    let followed = folder.is_locked();
+    let logged = from_log(&folder, followed)?;
+    if followed && place.join.is_none() {
+        return Ok(logged);
+    }
+    let archive = Archive::open(place)?;
+    let told_by_agents = archive.is_remote().then(|| from_agents(&archive, &logged)).flatten();
+    Ok(told_by_agents.unwrap_or(logged))
+}
+
+fn from_log(folder: &RunFolder, followed: bool) -> Result<Status> {
+    let story = Story::read(&folder.path(EVENTS))?;
+    let status = Status {
+        state: if followed { State::Training } else { State::Stopped },
+        epoch: story.told.epoch,
+        epochs: folder.read::<Job>(JOB).map(|job| job.training.epochs),
+        unreachable: Vec::new(),
+        reason: None,
+        emulated: !folder.machines().is_empty(),
+    };
+    Ok(match (story.ending, story.stalls.last()) {
+        (Some(Event::Finished { .. }), _) => Status { state: State::Finished, ..status },
+        (Some(Event::Failed { reason }), _) => {
+            Status { state: State::Stopped, reason: Some(reason), ..status }
+        }
+        (None, Some(latest)) if followed => {
+            let everyone = story.stalls.iter().flat_map(|stall| stall.unreachable.iter().copied());
+            status.stalled(latest.clone().naming(everyone))
+        }
+        _ => status,
+    })
+}
+
+/// Asks a narrator who has just heard every agent that answers, and has waited long enough for the rest.
+fn from_agents(archive: &Archive, logged: &Status) -> Option<Status> {
+    let views = archive.ask_all::<View>(Query::View, PROMPT);
+    let (newest, _) = views.iter().max_by_key(|(_, view)| view.order)?;
+    let assignment = archive.assignment_of(newest)?;
+    let epoch = views.values().filter_map(|view| view.saved).fold(logged.epoch, Epoch::max);
+    let (goal, epochs) = (assignment.order.goal, assignment.subject.job.training.epochs);
+    let status = Status {
+        state: State::Training,
+        epoch,
+        epochs: Some(epochs),
+        unreachable: Vec::new(),
+        reason: None,
+        emulated: false,
+    };
+    let mut narrator = Narrator::new(Time::ZERO, assignment.order, Told { epoch, ..Told::default() });
+    let long_after = Time::from_secs(3600);
+    views.into_iter().for_each(|(machine, view)| narrator.hear(long_after, &machine, view));
+    let finished = narrator.is_finished();
+    Some(match (narrator.narrate(long_after).pop(), goal) {
+        (Some(narrator::Event::Failed(stall)), _) => {
+            Status { state: State::Stopped, reason: Some(stall.reason), ..status }
+        }
+        (_, Goal::Train(_)) if finished => Status { state: State::Finished, ..status },
+        (Some(narrator::Event::Stalled(stall)), Goal::Train(_)) => status.stalled(stall),
+        (_, Goal::Train(_)) => status,
+        _ if epoch >= epochs || logged.state == State::Finished => {
+            Status { state: State::Finished, ..status }
+        }
+        _ => Status { state: State::Stopped, ..status },
+    })
+}
+
+impl Status {
+    fn stalled(self, stall: Stall) -> Self {
+        Self { state: State::Stalled, unreachable: stall.unreachable, reason: Some(stall.reason), ..self }
+    }
+}

@@ -1,0 +1,141 @@
+//! `stratum predict`: one pass of the run's nodes, gathered into a `.npy` file in the source's vertex order.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use stratum_base::{BadInput, bad_input};
+use stratum_graph::Dataset;
+use stratum_job::Launcher;
+use stratum_protocol::narrator::{Event, Told};
+use stratum_protocol::{Epoch, Goal};
+
+use super::muster::emulated_machines;
+use super::session::Session;
+use super::train::failure;
+use super::{News, User};
+use crate::archive::{Place, latest_saved};
+use crate::assignment::Assignment;
+use crate::disk;
+use crate::net::Query;
+use crate::run_folder::RunFolder;
+
+/// A `.npy` header is padded to this, which leaves room for any shape.
+const HEADER_BYTES: usize = 128;
+
+/// Writes each vertex's output under `epoch`'s weights, or the latest's, or else its embedding. Returns the epoch.
+pub fn predict(run: &Path, out: &Path, epoch: Option<Epoch>, embeddings: bool, user: &User) -> Result<Epoch> {
+    let folder = RunFolder(std::path::absolute(run)?);
+    let Some(mut assignment) = folder.assignment() else {
+        bad_input!(
+            "{} holds no run of `stratum train`; name the folder that the job's `run` does",
+            run.display()
+        );
+    };
+    let (_lock, job) = (folder.lock()?, assignment.subject.job.clone());
+    if job.cluster.launcher == Launcher::Local
+        && *Dataset::open(Path::new(&job.dataset))?.meta() != assignment.subject.dataset
+    {
+        bad_input!("the dataset in {} is no longer the one that the run was trained on", job.dataset);
+    }
+    let epoch = latest_saved(&Place { run: run.into(), join: None }, epoch)?.epoch;
+    disk::replace(out, |draft| {
+        let file = File::create(draft)
+            .map_err(|error| BadInput(format!("cannot write {}: {error}", out.display())))?;
+        let mut session = Session::open(&job, folder, Vec::new(), user)?;
+        if job.cluster.launcher == Launcher::Local {
+            let machines = emulated_machines(&mut assignment, &session.folder);
+            session.launch(&job, &machines)?;
+        } else {
+            let found = session.find_cluster(&job)?;
+            ensure!(
+                !found.is_live,
+                "the machines are still at work on this run; wait for it, or stop it first"
+            );
+            assignment = found.assignment.unwrap_or(assignment);
+        }
+        assignment.order.goal = Goal::Predict(epoch);
+        session.issue(Assignment { embeddings, ..assignment }, Told::default());
+        await_pass(&mut session)?;
+        gather(&session, file)?;
+        if job.cluster.launcher == Launcher::Local { Ok(()) } else { session.dismiss_agents() }
+    })?;
+    Ok(epoch)
+}
+
+fn await_pass(session: &mut Session) -> Result<()> {
+    loop {
+        session.heed_user()?;
+        for event in session.pump()? {
+            match event {
+                Event::Finished(_) => return Ok(()),
+                Event::Failed(stall) => bail!(failure(stall)),
+                Event::Stalled(_) => (session.user.tell)(News::Story(&event)),
+                Event::Saved(_) | Event::Resumed(_) => {}
+            }
+        }
+    }
+}
+
+fn gather(session: &Session, file: File) -> Result<()> {
+    let Assignment { order, subject, embeddings, .. } = &*session.assignment();
+    let model = &subject.model;
+    let width = model.nodes[if *embeddings { model.embedding } else { model.output() }.0].width;
+    let mut rows = Scatter::new(file, subject.dataset.vertices, width)?;
+    for (nodes, machine) in order.slots.iter().zip(&session.lineup().machines) {
+        for &node in nodes {
+            let streamed =
+                session.client.stream(session.address_of(machine)?, &Query::Predictions(node), &mut rows);
+            streamed.with_context(|| {
+                format!("cannot get the rows of node {node} from {machine}; run the command again")
+            })?;
+        }
+    }
+    ensure!(rows.missing == 0 && rows.record.is_empty(), "the nodes left out {} vertices", rows.missing);
+    Ok(())
+}
+
+/// Takes a stream of records, each a `u32` vertex id and its row, and writes each row at its place.
+struct Scatter {
+    file: File,
+    vertices: u64,
+    row_bytes: usize,
+    record: Vec<u8>,
+    missing: u64,
+}
+
+impl Scatter {
+    fn new(mut file: File, vertices: u64, width: usize) -> io::Result<Self> {
+        const MAGIC: &[u8] = b"\x93NUMPY\x01\x00";
+        let text_bytes = HEADER_BYTES - MAGIC.len() - 2;
+        let text = format!("{{'descr': '<f4', 'fortran_order': False, 'shape': ({vertices}, {width}), }}");
+        let text = format!("{text:<padded$}\n", padded = text_bytes - 1);
+        file.write_all(&[MAGIC, &(text_bytes as u16).to_le_bytes(), text.as_bytes()].concat())?;
+        Ok(Self { file, vertices, row_bytes: 4 * width, record: Vec::new(), missing: vertices })
+    }
+}
+
+impl Write for Scatter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let taken = bytes.len().min(4 + self.row_bytes - self.record.len());
+        self.record.extend(&bytes[..taken]);
+        if let Some((id, row)) =
+            self.record.split_first_chunk().filter(|(_, row)| row.len() == self.row_bytes)
+        {
+            let vertex = u64::from(u32::from_le_bytes(*id));
+            if vertex >= self.vertices || self.missing == 0 {
+                return Err(io::Error::other(format!("a row of vertex {vertex} is not expected")));
+            }
+            self.file.write_all_at(row, HEADER_BYTES as u64 + vertex * self.row_bytes as u64)?;
+            self.missing -= 1;
+            self.record.clear();
+        }
+        Ok(taken)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,107 @@
+//! What the submitter gathers into the run's folder: nodes' usage, the timeline, and the last epochs.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::time::Duration;
+
+use anyhow::Result;
+use serde_json::json;
+use stratum_job::Launcher;
+use stratum_protocol::{Ledger, Machine, Phase};
+
+use super::session::Session;
+use crate::archive::{Place, keep_locally};
+use crate::disk;
+use crate::net::{Query, Sight, Usage};
+use crate::run_folder::{NODES, TRACE};
+
+/// Every agent that is well has heard the last word within this.
+const LAST_WORDS: Duration = Duration::from_secs(1);
+
+impl Session<'_> {
+    /// Gathers all that a finished run leaves, lets the agents go, and returns the records.
+    pub fn collect_results(&mut self) -> Result<Ledger> {
+        let knows = |sight: &Sight| {
+            sight.view.standing.as_ref().is_some_and(|standing| standing.phase == Phase::Finished)
+        };
+        self.linger(LAST_WORDS, |session| session.sights.iter().all(|(_, sight)| knows(sight)))?;
+        self.write_usage()?;
+        let job = &self.assignment().subject.job;
+        if job.training.trace {
+            self.write_trace()?;
+        }
+        let ledger = self.narrator.as_ref().map(|narrator| narrator.ledger().clone()).unwrap_or_default();
+        if job.cluster.launcher != Launcher::Local {
+            keep_locally(&Place { run: self.folder.0.clone(), join: None }, &ledger)?;
+            self.dismiss_agents()?;
+        }
+        Ok(ledger)
+    }
+
+    /// Tells real machines that the submitter is done. Agents that were asked to exit then do.
+    pub fn dismiss_agents(&mut self) -> Result<()> {
+        self.done = true;
+        self.linger(LAST_WORDS, |session| session.sights.iter().next().is_none())
+    }
+
+    /// Writes `nodes.json`, unless no node has finished an epoch.
+    pub fn write_usage(&self) -> Result<()> {
+        let (assignment, lineup) = (self.assignment(), self.lineup());
+        let Self { sights, folder, .. } = self;
+        let slots = assignment.order.slots.iter().zip(&lineup.machines);
+        let names: BTreeMap<u32, &Machine> = slots
+            .filter_map(|(nodes, name)| Some((assignment.plan.cells[nodes.first()?.index()].machine, name)))
+            .collect();
+        let describe = |machine: &Machine, usage: &Usage| {
+            let (partition, stage) = assignment.plan.cell_of(usage.node);
+            let bytes_sent: BTreeMap<_, _> =
+                usage.bytes_sent.iter().filter_map(|(to, bytes)| Some((names.get(to)?, bytes))).collect();
+            json!({
+                "node": usage.node, "machine": machine, "partition": partition, "stage": stage, "epoch": usage.epoch,
+                "cap_bytes": assignment.resources.cap_bytes, "peak_bytes": usage.peak_bytes,
+                "bytes_sent": bytes_sent, "seconds": usage.seconds,
+            })
+        };
+        let current = lineup.machines.iter().filter_map(|machine| Some((machine, sights.get(machine)?)));
+        let current = current.filter(|(_, sight)| sight.view.order == lineup.order);
+        let mut nodes: Vec<_> = current
+            .flat_map(|(machine, sight)| sight.usage.iter().map(|usage| describe(machine, usage)))
+            .collect();
+        nodes.sort_by_key(|node| node["node"].as_u64());
+        if nodes.is_empty() { Ok(()) } else { folder.write(NODES, &nodes) }
+    }
+
+    /// Writes `trace.json`, one machine's spans in memory at a time.
+    fn write_trace(&self) -> Result<()> {
+        let plan = &self.assignment().plan;
+        disk::replace(&self.folder.path(TRACE), |draft| {
+            let mut out = BufWriter::new(File::create(draft)?);
+            let name = |kind, pid, tid, name: String| {
+                json!({ "name": kind, "ph": "M", "pid": pid, "tid": tid, "args": { "name": name } })
+                    .to_string()
+            };
+            let mut names = Vec::new();
+            for partition in 0..plan.partitions() {
+                names.push(name("process_name", partition, 0, format!("partition {partition}")));
+                names.extend(
+                    (0..plan.stages())
+                        .map(|stage| name("thread_name", partition, stage, format!("stage {stage}"))),
+                );
+            }
+            write!(out, "{{\"traceEvents\":[\n{}", names.join(",\n"))?;
+            for (machine, _) in self.sights.iter() {
+                let lines = self.client.bytes(self.address_of(machine)?, &Query::Trace).unwrap_or_default();
+                // A killed agent may have left half a line.
+                for line in String::from_utf8_lossy(&lines)
+                    .lines()
+                    .filter(|line| serde_json::from_str::<serde::de::IgnoredAny>(line).is_ok())
+                {
+                    write!(out, ",\n{line}")?;
+                }
+            }
+            writeln!(out, "\n]}}")?;
+            Ok(out.flush()?)
+        })
+    }
+}

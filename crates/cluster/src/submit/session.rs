@@ -1,0 +1,251 @@
+//! The submitter's line to the agents: its port, their sights, and the order that it has issued.
+
+use std::io::{self, Cursor, ErrorKind};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::mpsc::{self, Receiver};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use stratum_base::BadInput;
+use stratum_job::{ClusterSpec, Job, Launcher};
+use stratum_protocol::agent::Wanted;
+use stratum_protocol::narrator::{Event, Narrator, Told};
+use stratum_protocol::store::{Checksum, Manifest};
+use stratum_protocol::{Ballot, Lineup, Machine, Presence};
+use stratum_wire::{Credentials, Listener, Security};
+
+use super::User;
+use super::launcher::Launch;
+use crate::assignment::Assignment;
+use crate::net::{
+    Answer, Caller, Client, Contact, Follow, Interface, Letter, Mail, Open, Post, Query, Role, Roster, Sight,
+    json_answer, open_office, resolve, secured,
+};
+use crate::process::{Clock, gather, lock};
+use crate::run_folder::{CREDENTIALS, ROSTER, RunFolder};
+
+/// What agents may ask the submitter for.
+#[derive(Default)]
+struct Offer {
+    assignment: Option<Arc<Assignment>>,
+    initial: Arc<[u8]>,
+    roster: Roster,
+}
+
+pub struct Session<'a> {
+    pub user: &'a User<'a>,
+    pub folder: RunFolder,
+    pub client: Client,
+    pub address: SocketAddr,
+    pub sights: Presence<Sight>,
+    pub clock: Clock,
+    /// Follows the order, once there is one.
+    pub narrator: Option<Narrator>,
+    /// Set once the agents are no longer needed.
+    pub done: bool,
+    emulated: bool,
+    offer: Arc<Mutex<Offer>>,
+    launch: Option<Launch>,
+    post: Post,
+    mail: Receiver<Mail>,
+    _office: Open,
+}
+
+impl<'a> Session<'a> {
+    /// Makes the run's credentials if it has none, and listens. `initial` is the shard of epoch 0.
+    pub fn open(job: &Job, folder: RunFolder, initial: Vec<u8>, user: &'a User<'a>) -> Result<Self> {
+        let security = secured(&Credentials::create(&folder.path(CREDENTIALS))?);
+        let (listener, emulated) =
+            (listen(&job.cluster, &security)?, job.cluster.launcher == Launcher::Local);
+        let roster = folder.read(ROSTER).filter(|_| !emulated).unwrap_or_default();
+        let offer = Arc::new(Mutex::new(Offer { assignment: None, initial: initial.into(), roster }));
+        let (address, (sender, mail), offered) = (listener.local_addr(), mpsc::channel(), offer.clone());
+        let contact = Contact::new(address);
+        let caller =
+            Caller { role: Role::Submitter, name: Machine::from(&*contact.life.to_string()), contact };
+        Ok(Self {
+            _office: open_office(
+                listener,
+                move |mail| drop(sender.send(mail)),
+                move |query| answer(&offered, query),
+            ),
+            client: Client::new(security.clone()),
+            post: Post::new(security, &caller),
+            sights: Presence::new(Duration::ZERO),
+            clock: Clock::new(),
+            narrator: None,
+            done: false,
+            launch: None,
+            user,
+            folder,
+            address,
+            emulated,
+            offer,
+            mail,
+        })
+    }
+
+    /// Has the job's launcher start agents.
+    pub fn launch(&mut self, job: &Job, emulated: &[Machine]) -> Result<()> {
+        self.launch = Some(Launch::start(job, &self.folder, self.address, emulated)?);
+        Ok(())
+    }
+
+    /// Issues an order that beats all that any agent has, and follows it.
+    pub fn issue(&mut self, mut assignment: Assignment, told: Told) {
+        let highest = self
+            .sights
+            .iter()
+            .map(|(_, sight)| sight.view.order)
+            .chain([assignment.order.id, self.order_id()])
+            .max();
+        assignment.order.id = highest.unwrap_or_default().next(fastrand::u32(..));
+        assignment.order.reported = Some(told.epoch).filter(|&epoch| epoch > 0);
+        self.follow(assignment, told);
+    }
+
+    /// Follows an order as it is.
+    pub fn follow(&mut self, assignment: Assignment, told: Told) {
+        self.narrator = Some(Narrator::new(self.clock.now(), assignment.order.clone(), told));
+        lock(&self.offer).assignment = Some(Arc::new(assignment));
+    }
+
+    /// What is being followed.
+    pub fn assignment(&self) -> Arc<Assignment> {
+        lock(&self.offer).assignment.clone().expect("an order has been issued")
+    }
+
+    fn order_id(&self) -> Ballot {
+        lock(&self.offer).assignment.as_ref().map_or(Ballot::default(), |assignment| assignment.order.id)
+    }
+
+    /// The machines that fill the slots now.
+    pub fn lineup(&self) -> Lineup {
+        self.narrator.as_ref().map(Narrator::lineup).unwrap_or_default()
+    }
+
+    /// Every agent that has been heard of.
+    pub fn roster(&self) -> Roster {
+        lock(&self.offer).roster.clone()
+    }
+
+    /// Where a machine's agent listens.
+    pub fn address_of(&self, machine: &Machine) -> Result<SocketAddr> {
+        Ok(lock(&self.offer)
+            .roster
+            .contacts()
+            .get(machine)
+            .with_context(|| format!("machine {machine} is unknown"))?
+            .address)
+    }
+
+    /// Writes to the agents, waits a moment for their letters, and returns what there is to tell.
+    pub fn pump(&mut self) -> Result<Vec<Event>> {
+        self.write_letters();
+        for mail in gather(&self.mail) {
+            self.read(mail);
+        }
+        for note in self.launch.as_mut().map_or(Ok(Vec::new()), Launch::poll)? {
+            self.user.note(note);
+        }
+        let (now, order) = (self.clock.now(), self.order_id());
+        self.sights.expire(now);
+        let Some(narrator) = &mut self.narrator else { return Ok(Vec::new()) };
+        let overtaken = self.sights.iter().any(|(_, sight)| sight.view.order > order);
+        ensure!(!overtaken, "another `stratum` command has taken this run over, so this one stops");
+        Ok(narrator.narrate(now))
+    }
+
+    /// Pumps until `is_over`, for at most `patience`, and drops what there is to tell.
+    pub fn linger(&mut self, patience: Duration, is_over: impl Fn(&Self) -> bool) -> Result<()> {
+        let deadline = self.clock.now() + patience;
+        while !is_over(self) && self.clock.now() < deadline {
+            self.pump()?;
+        }
+        Ok(())
+    }
+
+    /// Fails if the user has interrupted.
+    pub fn heed_user(&self) -> Result<()> {
+        if self.user.has_interrupted() {
+            bail!("interrupted");
+        }
+        Ok(())
+    }
+
+    fn write_letters(&mut self) {
+        let (now, order, done) = (self.clock.now(), self.order_id(), self.done);
+        let known = self.narrator.as_ref().map_or(u64::MAX, |narrator| narrator.ledger().next_epoch());
+        let told = self.narrator.as_ref().map(|narrator| narrator.told().epoch).filter(|&epoch| epoch > 0);
+        let roster = &lock(&self.offer).roster;
+        for (machine, &contact) in roster.contacts() {
+            let gossip = roster.gossip(self.sights.get(machine).map(|sight| &sight.gossip));
+            self.post.publish(now, contact, Letter::Follow(Follow { order, gossip, known, told, done }));
+        }
+        self.post.sweep(now);
+    }
+
+    fn read(&mut self, mail: Mail) {
+        let now = self.clock.now();
+        let (from, letter) = match mail {
+            Mail::Letter(from, letter) => (from, *letter),
+            Mail::Closed(from) => {
+                self.sights.lose(now, &from.name);
+                return self.narrator.iter_mut().for_each(|narrator| narrator.lose(now, &from.name));
+            }
+        };
+        let roster = &mut lock(&self.offer).roster;
+        let mut news = roster.meet(&from.name, from.contact);
+        if let Letter::Sight(sight) = letter {
+            news |= roster
+                .merge(&sight.gossip, |machine| *machine == from.name || self.sights.get(machine).is_some());
+            self.narrator.iter_mut().for_each(|narrator| narrator.hear(now, &from.name, sight.view.clone()));
+            self.sights.hear(now, &from.name, sight);
+        }
+        if let (true, false) = (news, self.emulated) {
+            self.folder.write(ROSTER, roster).unwrap_or_else(|error| self.user.note(format!("{error:#}")));
+        }
+    }
+}
+
+fn listen(cluster: &ClusterSpec, security: &Security) -> Result<Listener> {
+    let named = |address| {
+        resolve(address).map_err(|error| BadInput(format!("`cluster.listen` is no HOST:PORT here: {error}")))
+    };
+    let (ip, port): (IpAddr, _) = match (cluster.launcher, &cluster.listen) {
+        (Launcher::Local, _) => (Ipv4Addr::LOCALHOST.into(), None),
+        (_, None) => (Ipv4Addr::UNSPECIFIED.into(), None),
+        (_, Some(address)) => named(address).map(|address| (address.ip(), Some(address.port())))?,
+    };
+    // A host's own name often stands for loopback, so only a literal loopback address means loopback alone.
+    let literal = cluster
+        .listen
+        .as_ref()
+        .is_none_or(|address| address.parse::<SocketAddr>().is_ok() || address.starts_with("localhost:"));
+    let ip = if ip.is_loopback() && !literal { Ipv4Addr::UNSPECIFIED.into() } else { ip };
+    let interface = Interface { ip, ports: cluster.ports.clone() };
+    let bind = |address| Listener::bind(address, security.clone());
+    match port {
+        Some(port) => {
+            bind((interface.bind_ip(), port).into()).with_context(|| format!("cannot listen on port {port}"))
+        }
+        None => Ok(interface.reserve().and_then(|reserved| bind(reserved.bind))?),
+    }
+}
+
+fn answer(offer: &Mutex<Offer>, query: Query) -> io::Result<Answer> {
+    let offer = lock(offer);
+    match query {
+        Query::Assignment => json_answer(&offer.assignment),
+        Query::Roster => json_answer(&offer.roster),
+        // Whoever fetches an epoch hashes its weights for itself.
+        Query::Epoch(Wanted::Manifest(0)) => json_answer(&Manifest {
+            epoch: 0,
+            weights_sha256: String::new(),
+            shards: vec![Checksum::of(&offer.initial)],
+        }),
+        Query::Epoch(Wanted::StoredShard(0, 0)) => Ok(Box::new(Cursor::new(offer.initial.clone()))),
+        _ => Err(ErrorKind::Unsupported.into()),
+    }
+}

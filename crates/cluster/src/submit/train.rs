@@ -1,0 +1,223 @@
+//! `stratum train`: begin or resume a run, and follow it to its end.
+
+use std::path::Path;
+use std::sync::atomic::Ordering;
+
+use anyhow::{Context, Result, anyhow};
+use stratum_base::{Corrupt, Diverged, bad_input};
+use stratum_graph::Dataset;
+use stratum_job::{Job, Launcher};
+use stratum_model::{Model, shard};
+use stratum_planner::{Prediction, Resources};
+use stratum_protocol::narrator::{Event, Narrator};
+use stratum_protocol::store::Checksum;
+use stratum_protocol::{Cause, Goal, Ledger, SILENCE, Stall, Time};
+
+use super::muster::{check_machines, emulated_machines, plan};
+use super::session::Session;
+use super::{News, User};
+use crate::assignment::{Assignment, Subject, training};
+use crate::events::{self, Log};
+use crate::run_folder::{ASSIGNMENT, EVENTS, JOB, PLAN, REFERENCE_MACHINE, RunFolder};
+
+/// After a machine has been waited for and no spare has come, the run waits this many times as long again
+/// before it shrinks onto the survivors.
+const REPLAN_PATIENCE: u32 = 2;
+
+/// Trains `job` to its end, and returns all its records. `redo_lost` lets it go back past lost epochs.
+pub fn train(job: &Job, redo_lost: bool, user: &User) -> Result<Ledger> {
+    let dataset = Dataset::open(Path::new(&job.dataset))?;
+    let (subject, initial) = describe(job, &dataset)?;
+    let (folder, goal) = (RunFolder(job.run.clone()), Goal::Train(training(job, redo_lost)));
+    job.cluster.machines.map_or(Ok(()), |machines| check_machines(job, machines as usize))?;
+    // A job that is refused leaves no folder behind, and one that cannot resume is not planned in vain.
+    let early_lock = folder.path(EVENTS).exists().then(|| claim(&folder, &subject)).transpose()?;
+    let planned = (job.cluster.launcher == Launcher::Local).then(|| -> Result<_> {
+        job.cluster.etcd.as_ref().map_or_else(|| crate::etcd::binary().map(drop), |_| Ok(()))?;
+        plan(job, &subject, &dataset, Resources::local(job)?, goal)
+    });
+    let planned = planned.transpose()?;
+    let _lock = early_lock.map_or_else(|| claim(&folder, &subject), Ok)?;
+    folder.write(JOB, job)?;
+    let log = Log::open(&folder.path(EVENTS))?;
+    let mut run =
+        Run { session: Session::open(job, folder, initial, user)?, log, dataset, needs_machine: None };
+    match planned {
+        Some((mut assignment, prediction)) => {
+            let machines = emulated_machines(&mut assignment, &run.session.folder);
+            user.note(format!(
+                "{} machines are emulated on this host, so the copies of each epoch share one physical disk",
+                machines.len()
+            ));
+            run.issue(assignment, Some(prediction))?;
+            run.session.launch(job, &machines)?;
+        }
+        None => run.join_real_machines(&subject, goal)?,
+    }
+    run.follow()
+}
+
+/// What the job trains, and its epoch 0.
+fn describe(job: &Job, dataset: &Dataset) -> Result<(Subject, Vec<u8>)> {
+    let (model, scratch) = (Model::for_job(job, dataset.meta())?, tempfile::tempdir()?);
+    let path = scratch.path().join("initial");
+    shard::write_initial(&path, &model, job)?;
+    let initial = std::fs::read(path)?;
+    Ok((
+        Subject { job: job.clone(), model, dataset: dataset.meta().clone(), initial: Checksum::of(&initial) },
+        initial,
+    ))
+}
+
+/// Locks the folder, if the run in it is this job's.
+fn claim(folder: &RunFolder, subject: &Subject) -> Result<std::fs::File> {
+    if folder.machine(REFERENCE_MACHINE).exists() {
+        bad_input!("{} holds a reference's results; name another `run`", folder.0.display());
+    }
+    let lock = folder.lock()?;
+    folder.assignment().map_or(Ok(()), |earlier| subject.check_resumes(&earlier.subject))?;
+    Ok(lock)
+}
+
+struct Run<'a> {
+    session: Session<'a>,
+    log: Log,
+    dataset: Dataset,
+    /// When to plan for the survivors, if the run still needs a machine then.
+    needs_machine: Option<Time>,
+}
+
+impl Run<'_> {
+    fn issue(&mut self, assignment: Assignment, prediction: Option<Prediction>) -> Result<()> {
+        if let Some(prediction) = prediction {
+            (self.session.user.tell)(News::Planned(&prediction));
+            self.session.folder.write(PLAN, &prediction)?;
+        }
+        self.session.issue(assignment, self.log.story().told);
+        self.session.folder.write(ASSIGNMENT, &self.session.assignment())
+    }
+
+    /// Follows machines that are already at this job, and gives any others a new order.
+    fn join_real_machines(&mut self, subject: &Subject, goal: Goal) -> Result<()> {
+        let found = self.session.find_cluster(&subject.job)?;
+        found.assignment.as_ref().map_or(Ok(()), |theirs| subject.check_resumes(&theirs.subject))?;
+        let (mut assignment, prediction) =
+            match found.assignment.filter(|theirs| theirs.subject.runs_like(subject)) {
+                Some(theirs) if found.is_live && theirs.order.goal == goal => {
+                    self.session
+                        .user
+                        .note("the machines are already training this job, and are followed from here");
+                    self.session.folder.write(ASSIGNMENT, &theirs)?;
+                    self.session.follow(theirs, self.log.story().told);
+                    return Ok(());
+                }
+                Some(theirs) => (Assignment { subject: subject.clone(), ..theirs }, None),
+                None => {
+                    let resources = self.session.measure_machines(&subject.job)?;
+                    plan(&subject.job, subject, &self.dataset, resources, goal)
+                        .map(|(new, prediction)| (new, Some(prediction)))?
+                }
+            };
+        assignment.order.goal = goal;
+        self.session.name_others(&mut assignment);
+        self.issue(assignment, prediction)
+    }
+
+    fn follow(&mut self) -> Result<Ledger> {
+        let mut usage_due = Time::ZERO;
+        while !self.session.user.has_interrupted() {
+            let story = self.session.pump()?;
+            for (machine, sight) in self.session.sights.iter() {
+                sight
+                    .processes
+                    .iter()
+                    .for_each(|process| self.log.add(&events::Event::started(machine, process)));
+            }
+            story.iter().for_each(|event| self.log.add(&logged(event)));
+            let written = self.log.flush().context("cannot write events.jsonl");
+            for event in story {
+                (self.session.user.tell)(News::Story(&event));
+                match event {
+                    Event::Finished(_) => return written.and_then(|()| self.session.collect_results()),
+                    Event::Failed(stall) => return Err(failure(stall)),
+                    _ => {}
+                }
+            }
+            self.shrink_if_overdue()?;
+            if self.session.clock.now() >= usage_due {
+                usage_due = self.session.clock.now() + Time::from_secs(2);
+                // The report page can do without, and a full disk is no reason to stop.
+                let _ = self.session.write_usage();
+            }
+        }
+        self.stop()
+    }
+
+    fn shrink_if_overdue(&mut self) -> Result<()> {
+        let (now, patience) =
+            (self.session.clock.now(), self.session.assignment().order.replace_after * REPLAN_PATIENCE);
+        let stall = self
+            .session
+            .narrator
+            .as_ref()
+            .and_then(Narrator::stall)
+            .filter(|stall| stall.cause == Cause::NeedsMachine);
+        self.needs_machine = stall.map(|_| self.needs_machine.unwrap_or(now + patience));
+        let Some(lost) =
+            stall.filter(|_| self.needs_machine <= Some(now)).map(|stall| stall.machines.clone())
+        else {
+            return Ok(());
+        };
+        self.needs_machine = Some(Time::MAX);
+        match self.session.plan_for_survivors(&lost, &self.dataset) {
+            Ok((assignment, prediction)) => self.issue(assignment, Some(prediction))?,
+            Err(error) => self
+                .session
+                .user
+                .note(format!("the run waits, as no plan fits the machines that are left: {error:#}")),
+        }
+        Ok(())
+    }
+
+    fn stop(&mut self) -> Result<Ledger> {
+        let (assignment, epoch) = (self.session.assignment(), self.log.story().told.epoch);
+        let launcher = assignment.subject.job.cluster.launcher;
+        if launcher == Launcher::Manual && !self.session.user.stop.load(Ordering::Relaxed) {
+            return Err(anyhow!(
+                "interrupted; the machines go on training, and the same command follows them again"
+            ));
+        }
+        self.log.add(&events::Event::Stopped { epoch });
+        self.log.flush()?;
+        if launcher != Launcher::Local {
+            let mut rest = Assignment::clone(&assignment);
+            rest.readdress(&self.session.lineup().machines);
+            rest.order.goal = Goal::Rest;
+            self.issue(rest, None)?;
+            let id = self.session.assignment().order.id;
+            self.session
+                .linger(SILENCE, |session| session.sights.iter().all(|(_, sight)| sight.view.order == id))?;
+            self.session.dismiss_agents()?;
+        }
+        Err(anyhow!("interrupted after epoch {epoch}; the same command resumes the run"))
+    }
+}
+
+fn logged(event: &Event) -> events::Event {
+    match event {
+        Event::Saved(record) => events::Event::saved(record),
+        Event::Stalled(stall) => events::Event::Stalled(stall.clone()),
+        &Event::Resumed(epoch) => events::Event::Resumed { epoch },
+        Event::Finished(last) => events::Event::finished(last),
+        Event::Failed(stall) => events::Event::Failed { reason: stall.reason.clone() },
+    }
+}
+
+/// The error that a failed run ends with.
+pub fn failure(stall: Stall) -> anyhow::Error {
+    match stall.cause {
+        Cause::Diverged => Diverged(stall.reason).into(),
+        Cause::EpochLost => Corrupt(stall.reason).into(),
+        _ => anyhow!(stall.reason),
+    }
+}

@@ -1,0 +1,84 @@
+//! Keeps one machine's agent alive: a dead one is started again, and a frozen one is killed first.
+//!
+//! An agent leads a process group with its nodes, its etcd member and its coordinator, and they go together.
+
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rustix::process::{self as unix, Pid, Signal, WaitOptions};
+use stratum_base::BadInput;
+use stratum_protocol::{SILENCE, Time};
+
+use crate::agent::Options;
+use crate::process::{Clock, Exit, Output, Process, TICK, executable, gather};
+
+/// Longer than others wait, so that a frozen agent is reported as such before it is replaced.
+const FROZEN_AFTER: Duration = SILENCE.saturating_add(Duration::from_secs(2));
+
+/// An agent reads its newest copies through before its first sign of life, and its disk may be slow.
+const START_UP: Duration = Duration::from_secs(120);
+
+const RESTART_PAUSE: Duration = Duration::from_millis(500);
+const EXIT_CODE_OF_BAD_INPUT: i32 = 2;
+
+/// Runs agents one after another until `stop` is set, one is dismissed, or one finds its options wrong.
+pub fn supervise(options: &Options, stop: &AtomicBool, note: &dyn Fn(String)) -> Result<()> {
+    // The agent's orphans then become ours, so we can wait until the last is gone.
+    unix::set_child_subreaper(Some(unix::getpid()))?;
+    let mut last_complaint = String::new();
+    while let Some(exit) = one_life(options, stop, note)? {
+        match exit.code {
+            Some(0) => break,
+            Some(EXIT_CODE_OF_BAD_INPUT) => return Err(BadInput(format!("the agent {}", exit.how)).into()),
+            _ if exit.killed || exit.how == last_complaint => {}
+            _ => note(format!("the agent in {} {}; starting it again", options.dir.display(), exit.how)),
+        }
+        last_complaint = exit.how;
+        std::thread::sleep(RESTART_PAUSE);
+    }
+    Ok(())
+}
+
+/// How the agent ended, or `None` if we were told to stop.
+fn one_life(options: &Options, stop: &AtomicBool, note: &dyn Fn(String)) -> Result<Option<Exit>> {
+    if stop.load(Ordering::Relaxed) {
+        return Ok(None);
+    }
+    let mut command = Command::new(executable());
+    command.args(["agent", "--supervised", &serde_json::to_string(options)?]).process_group(0);
+    let (sender, outputs) = mpsc::channel();
+    let agent = Process::spawn(command, None, move |output| drop(sender.send(output)))
+        .context("cannot start an agent")?;
+    let (mut clock, mut deadline) = (Clock::new(), Time::ZERO + START_UP);
+    let exit = 'life: loop {
+        for output in gather(&outputs) {
+            match output {
+                Output::Line(line) if line.is_empty() => deadline = clock.now() + FROZEN_AFTER,
+                Output::Line(line) => note(line),
+                Output::Exit(exit) => break 'life Some(exit),
+            }
+        }
+        if stop.load(Ordering::Relaxed) {
+            break None;
+        } else if clock.now() >= deadline {
+            break Some(Exit { code: None, killed: true, how: "froze".into() });
+        }
+    };
+    end_group(agent);
+    Ok(exit)
+}
+
+fn end_group(agent: Process) {
+    let Some(group) = Pid::from_raw(agent.pid() as i32) else { return };
+    let _ = unix::kill_process_group(group, Signal::KILL);
+    agent.end();
+    while let Ok(reaped) = unix::waitpgid(group, WaitOptions::NOHANG) {
+        if reaped.is_none() {
+            std::thread::sleep(TICK / 20);
+        }
+    }
+}

@@ -12,6 +12,9 @@ use crate::layout::Layout;
 use crate::placement::Slowness;
 use crate::stage::Work;
 
+/// A frame's header.
+const FRAME_BYTES: u64 = 20;
+
 const PRODUCT_FLOP: f64 = 1.4;
 const ENTRY_WORD: f64 = 10.0;
 const DROPOUT_WORD: f64 = 30.0;
@@ -79,10 +82,16 @@ pub(crate) struct StageTime {
 }
 
 impl Layout<'_> {
+    /// The bytes that a node sends, and as many that it receives, to add up its stage's gradients.
+    pub fn gradient_bytes(&self, work: &Work) -> f64 {
+        let partitions = f64::from(self.split.partitions);
+        2.0 * (partitions - 1.0) * (work.summed_bytes / partitions + FRAME_BYTES as f64)
+    }
+
     /// The bytes that a node sends to its stage's other nodes, and receives from them.
     pub fn exchanged_bytes(&self, work: &Work, counts: &Counts) -> [f64; 2] {
-        let others = 1.0 - 1.0 / f64::from(self.split.partitions);
-        let mut bytes = [34.0 * work.parameters * others; 2];
+        let peers = u64::from(self.split.partitions - 1);
+        let mut bytes = [self.gradient_bytes(work); 2];
         for (way, flow) in [counts.forward, counts.backward].into_iter().enumerate() {
             let sent = (flow.rows_out, flow.wide_rows_out, counts.mirrored, flow.rows_in);
             let received = (flow.rows_in, flow.wide_rows_in, counts.mirrors, flow.rows_out);
@@ -90,6 +99,9 @@ impl Layout<'_> {
                 *bytes += 4.0 * work.exchanged_words[way] * (partial + finished) as f64;
                 *bytes += 4.0 * work.summed_words[way] * wide as f64;
                 *bytes += work.grid_bytes[way] * partial as f64 + work.answered_bytes[way] * answers as f64;
+                // Grids go there and back before the sums, so a peer's rows take three frames at least.
+                let frames = 3 * partial.min(peers) + finished.min(peers);
+                *bytes += work.exchanges[way] * (FRAME_BYTES * frames) as f64;
             }
         }
         bytes

@@ -51,6 +51,8 @@ pub struct Prediction {
     pub disk_seconds: f64,
     /// Bytes that all nodes send.
     pub bytes_between_nodes: u64,
+    /// The part of them that adds up the parameters' gradients, which `naive_bytes` leaves out.
+    pub gradient_bytes: u64,
     /// Bytes that they would send if vertices were hashed over as many nodes.
     pub naive_bytes: u64,
     /// The most bytes that a machine's nodes send and receive, over the mean of machines with nodes.
@@ -136,6 +138,7 @@ impl Prediction {
             link_seconds: time.link_seconds,
             disk_seconds: time.disk_seconds,
             bytes_between_nodes: (total / 2.0 * batches) as u64,
+            gradient_bytes: (winner.gradient_bytes() * batches) as u64,
             naive_bytes: (layout.naive_batch_bytes() * batches) as u64,
             busiest_machine_ratio: (busiest * f64::from(layout.placement.machines) / total).max(1.0),
             peak_node_bytes: memory.iter().map(|item| item.bytes).sum(),
@@ -200,6 +203,12 @@ impl Candidate<'_> {
             }
         }
         moved
+    }
+
+    fn gradient_bytes(&self) -> f64 {
+        let works =
+            self.cut.stages.iter().map(|stage| self.layout.programs.work(&stage.layers, &stage.stash));
+        works.map(|work| self.layout.gradient_bytes(&work) * f64::from(self.grid().partitions)).sum()
     }
 
     fn stage_summaries(&self) -> Vec<StageSummary> {

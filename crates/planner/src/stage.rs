@@ -7,6 +7,7 @@ use std::sync::Arc;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use stratum_job::TrainingSpec;
+use stratum_kernels::binned::{self, Block};
 use stratum_model::{Model, Op, Tape};
 use stratum_plan::{Program, Routine, Stash};
 
@@ -38,8 +39,9 @@ pub(crate) struct Work {
     /// What goes ahead of a partial sum, and what its owner answers: the grid, and any scalars.
     pub grid_bytes: [f64; 2],
     pub answered_bytes: [f64; 2],
-    /// Entries of the parameters' gradients. This is not for each row.
+    /// Entries of the parameters' gradients, and the bytes of their exact sums. These are not for each row.
     pub parameters: f64,
+    pub summed_bytes: f64,
 }
 
 impl Work {
@@ -120,11 +122,13 @@ impl Programs {
     pub fn work(&self, layers: &Range<usize>, stash: &[Stash]) -> Work {
         *self.works.get((layers.start, stash.to_vec()), |_| {
             let program = self.program(layers, stash);
-            let parameters =
-                self.model.parameters_of(layers.clone()).map(|(_, parameter)| parameter.entries());
+            let parameters: Vec<_> =
+                self.model.parameters_of(layers.clone()).map(|(_, it)| it.entries()).collect();
+            let blocks: usize = parameters.iter().copied().map(binned::blocks_for).sum();
             let spilled = program.saved.iter().filter(|saved| saved.spilled).map(|saved| saved.width);
             let mut work = Work {
-                parameters: parameters.sum::<usize>() as f64,
+                parameters: parameters.iter().sum::<usize>() as f64,
+                summed_bytes: (blocks * size_of::<Block>()) as f64,
                 spilled_words: spilled.sum::<usize>() as f64,
                 ..Work::default()
             };

@@ -119,6 +119,7 @@ impl Meta {
             && (1..=MAX_WIDTH).contains(&self.labels.outputs())
             && self.tile_rows == Self::tile_rows_for(self.vertices)
             && self.edge_types <= 1 << 16
+            && self.fingerprint.bytes().all(|byte| byte.is_ascii_alphanumeric())
             && self.train.max(self.val).max(self.test) <= self.vertices
     }
 }

@@ -23,8 +23,12 @@ use crate::{Dataset, Direction, Meta, TileEdges};
 pub const HEADER_FILES: [&str; 2] = [MANIFEST_FILE, INDEX_FILE];
 /// Parts are fetched in batches of at most this size, unless one alone is larger.
 const BATCH_BYTES: u64 = 8 << 20;
-/// The most parts in a batch.
-pub const BATCH_PARTS: usize = 4096;
+const BATCH_PARTS: usize = 2048;
+
+/// A partial copy's own disk has failed, not its origin.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot write to {}", .0.display())]
+pub struct Unwritable(PathBuf);
 
 /// The unit in which a dataset is copied and checked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,7 +67,13 @@ impl Part {
         blocks.map(|rows| Self(Kind::Rows(Table::Ranking, rows)))
     }
 
-    /// Whether a dataset has such a part. One that came over the network is checked with this.
+    /// Checks parts that came over the network: the dataset has them, and they are one of [`batches`].
+    pub fn check_batch(dataset: &Dataset, parts: &[Self]) -> Result<()> {
+        ensure!(parts.iter().all(|part| part.is_in(dataset.meta())), "the dataset has no such parts");
+        ensure!(batches(dataset, parts).nth(1).is_none(), "too many parts for one batch");
+        Ok(())
+    }
+
     fn is_in(&self, meta: &Meta) -> bool {
         match &self.0 {
             Kind::Rows(_, rows) => {
@@ -148,8 +158,7 @@ impl Origin for Dataset {
 
     fn parts(&self, copy: &Dataset, parts: &[Part]) -> Result<Vec<u8>> {
         ensure!(copy.meta() == self.meta(), "{} holds another dataset", self.folder().display());
-        ensure!(parts.iter().all(|part| part.is_in(self.meta())), "the dataset has no such parts");
-        ensure!(batches(self, parts).nth(1).is_none(), "too many parts for one batch");
+        Part::check_batch(self, parts)?;
         let mut bytes = Vec::new();
         parts.iter().try_for_each(|part| part.read(self, &mut bytes))?;
         Ok(bytes)
@@ -182,20 +191,20 @@ pub struct PartialCopy {
 }
 
 impl PartialCopy {
-    /// Opens the copy in `folder` of the dataset with this fingerprint. If the folder holds anything else, or
-    /// a copy that does not open, it is started anew with the header files from `origin`.
-    pub fn open(folder: &Path, fingerprint: &str, origin: &dyn Origin) -> Result<Self> {
-        let open = |folder: &Path| {
-            let dataset = Dataset::open(folder).map_err(|error| Corrupt(error.to_string()))?;
-            let found = &dataset.meta().fingerprint;
-            ensure!(found == fingerprint, "the dataset found has the fingerprint {found}, not {fingerprint}");
-            Ok(Self { dataset })
-        };
-        open(folder).or_else(|_| {
-            create_empty(folder, origin)
-                .with_context(|| format!("cannot start a copy in {}", folder.display()))?;
-            open(folder)
-        })
+    /// Opens the copy in `folder`, if it is one of the dataset with this fingerprint.
+    pub fn resume(folder: &Path, fingerprint: &str) -> Result<Self> {
+        let dataset = Dataset::open(folder).map_err(|error| Corrupt(error.to_string()))?;
+        ensure!(dataset.meta().fingerprint == fingerprint, "{} holds another dataset", folder.display());
+        Ok(Self { dataset })
+    }
+
+    /// Replaces whatever is in `folder` by a copy that has only the header files.
+    pub fn start(folder: &Path, fingerprint: &str, origin: &dyn Origin) -> Result<Self> {
+        let (manifest, index) = (origin.header_file(MANIFEST_FILE)?, origin.header_file(INDEX_FILE)?);
+        let meta = parse_meta(&manifest)?;
+        ensure!(meta.fingerprint == fingerprint, "it has another dataset");
+        create_empty(folder, &meta, &manifest, &index).context(Unwritable(folder.to_owned()))?;
+        Self::resume(folder, fingerprint)
     }
 
     /// The copy, for reading.
@@ -227,7 +236,7 @@ impl PartialCopy {
     }
 
     fn store(&self, part: &Part, mut bytes: &[u8]) -> Result<()> {
-        let path: PathBuf = self.dataset.folder().join(part.file_name());
+        let path = self.dataset.folder().join(part.file_name());
         let mut write = || {
             let file = File::options().write(true).open(&path)?;
             part.spans(&self.dataset).into_iter().try_for_each(|span| {
@@ -236,7 +245,7 @@ impl PartialCopy {
                 file.write_all_at(piece, span.start)
             })
         };
-        write().with_context(|| format!("cannot write {}", path.display()))
+        write().context(Unwritable(path))
     }
 
     /// The hubs that have an edge with any of `tiles`, by id. The ranking and those tiles must be present.
@@ -255,19 +264,17 @@ impl PartialCopy {
 }
 
 /// Makes the files of a copy that has no parts yet.
-fn create_empty(folder: &Path, origin: &dyn Origin) -> Result<()> {
-    let (manifest, index) = (origin.header_file(MANIFEST_FILE)?, origin.header_file(INDEX_FILE)?);
-    let meta = parse_meta(&manifest)?;
+fn create_empty(folder: &Path, meta: &Meta, manifest: &[u8], index: &[u8]) -> std::io::Result<()> {
     if folder.exists() {
         fs::remove_dir_all(folder)?;
     }
     fs::create_dir_all(folder)?;
-    let tables = Table::ALL.map(|table| (table.file_name(), table.file_bytes(&meta)));
-    let edge_file_bytes = block_offset(&meta, meta.tiles(), meta.edges);
-    let edges = Direction::stored(&meta).iter().map(|direction| (direction.file_name(), edge_file_bytes));
+    let tables = Table::ALL.map(|table| (table.file_name(), table.file_bytes(meta)));
+    let edge_file_bytes = block_offset(meta, meta.tiles(), meta.edges);
+    let edges = Direction::stored(meta).iter().map(|direction| (direction.file_name(), edge_file_bytes));
     for (name, bytes) in edges.chain(tables) {
         File::create(folder.join(name))?.set_len(bytes)?;
     }
     fs::write(folder.join(INDEX_FILE), index)?;
-    Ok(fs::write(folder.join(MANIFEST_FILE), manifest)?)
+    fs::write(folder.join(MANIFEST_FILE), manifest)
 }

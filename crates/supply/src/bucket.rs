@@ -1,0 +1,94 @@
+//! A dataset in S3-compatible storage: the files of its folder, under one prefix.
+//!
+//! The endpoint and the credentials come from the usual `AWS_*` variables or from the machine's role.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
+use stratum_base::{BadInput, bad_input};
+use stratum_graph::partial::{HEADER_FILES, Origin, Part, parse_meta};
+use stratum_graph::{Dataset, Meta};
+use tokio::runtime::Runtime;
+
+/// The client joins ranges up to 1 MiB apart into one request, so a call can hold that much for each range.
+const RANGES_PER_CALL: usize = 64;
+const RETRY_FOR: Duration = Duration::from_secs(20);
+
+pub(crate) struct Bucket {
+    url: String,
+    store: AmazonS3,
+    prefix: Path,
+    runtime: Runtime,
+}
+
+impl Bucket {
+    pub fn open(url: &str) -> Result<Self> {
+        let Some(rest) = url.strip_prefix("s3://") else {
+            bad_input!("`dataset` is {url:?}; give a folder, or a bucket as in \"s3://bucket/prefix\"")
+        };
+        let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+        let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_allow_http(true);
+        let store =
+            builder.with_retry(RetryConfig { retry_timeout: RETRY_FOR, ..RetryConfig::default() }).build();
+        Ok(Self {
+            url: url.to_owned(),
+            store: store
+                .map_err(|error| BadInput(format!("cannot use {url}: {error}; check the AWS_* variables")))?,
+            prefix: Path::from(prefix),
+            runtime: tokio::runtime::Builder::new_current_thread().enable_all().build()?,
+        })
+    }
+
+    /// The dataset's description. Failing to get it is the user's to fix.
+    pub fn meta(&self) -> Result<Meta, BadInput> {
+        self.header_file(HEADER_FILES[0]).and_then(|manifest| parse_meta(&manifest)).map_err(|error| {
+            BadInput(format!(
+                "there is no readable dataset at {}: {}. Upload a folder made by `stratum import`, and check \
+                 AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY",
+                self.url,
+                error.chain().nth(1).unwrap_or(error.as_ref())
+            ))
+        })
+    }
+
+    fn path(&self, name: &str) -> Path {
+        self.prefix.clone().join(name)
+    }
+}
+
+impl Origin for Bucket {
+    fn header_file(&self, name: &str) -> Result<Vec<u8>> {
+        let bytes = self.runtime.block_on(async { self.store.get(&self.path(name)).await?.bytes().await });
+        Ok(bytes.with_context(|| format!("cannot get {}/{name}", self.url))?.into())
+    }
+
+    fn parts(&self, copy: &Dataset, parts: &[Part]) -> Result<Vec<u8>> {
+        // For each file, its wanted ranges and where each goes in the answer.
+        let (mut by_file, mut total_bytes) = (BTreeMap::<_, Vec<(Range<u64>, usize)>>::new(), 0);
+        for part in parts {
+            for span in part.spans(copy) {
+                let bytes = (span.end - span.start) as usize;
+                by_file.entry(part.file_name()).or_default().push((span, total_bytes));
+                total_bytes += bytes;
+            }
+        }
+        let mut answer = vec![0; total_bytes];
+        for (name, mut wanted) in by_file {
+            wanted.sort_by_key(|(span, _)| span.start);
+            for group in wanted.chunks(RANGES_PER_CALL) {
+                let spans: Vec<_> = group.iter().map(|(span, _)| span.clone()).collect();
+                let pieces = self.runtime.block_on(self.store.get_ranges(&self.path(name), &spans));
+                let pieces = pieces.with_context(|| format!("cannot get {}/{name}", self.url))?;
+                for (piece, &(_, at)) in pieces.iter().zip(group) {
+                    answer[at..][..piece.len()].copy_from_slice(piece);
+                }
+            }
+        }
+        Ok(answer)
+    }
+}

@@ -1,0 +1,156 @@
+//! One machine's partial copy: filling it, repairing it and serving it.
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Instant;
+
+use anyhow::{Result, anyhow};
+use stratum_base::{Partition, TileId};
+use stratum_graph::Dataset;
+use stratum_graph::partial::{Part, PartialCopy, batches};
+
+use crate::request::{Errand, Supplier, Wanted};
+use crate::{Request, Shares, Whereabouts};
+
+/// A machine's cache of the dataset. All its threads share one.
+#[derive(Debug)]
+pub struct Depot {
+    machine: String,
+    folder: PathBuf,
+    copy: Mutex<Option<Arc<PartialCopy>>>,
+    /// Held while tiles are stocked for nodes. It tells when each set of tiles and hubs was last found whole.
+    stocked: Mutex<HashMap<(Vec<TileId>, u64), Instant>>,
+    /// Held while a source is asked, so that nothing is asked for twice. No other lock is taken under it.
+    at_source: Mutex<()>,
+}
+
+impl Depot {
+    /// The depot of the machine with this name. Nothing is read or written yet.
+    pub fn new(machine: &str, folder: PathBuf) -> Self {
+        let (copy, stocked, at_source) = Default::default();
+        Self { machine: machine.to_owned(), folder, copy, stocked, at_source }
+    }
+
+    /// Makes sure that all which a node of `partition` reads is here and intact, and returns the folder.
+    ///
+    /// It reads all of that each time, so calling it again repairs whatever has been damaged since.
+    pub fn stock(&self, whereabouts: Whereabouts, shares: &Shares, partition: Partition) -> Result<&Path> {
+        let (asked, key) = (Instant::now(), (shares.tiles_of(partition), shares.hub_degree));
+        let mut stocked = lock(&self.stocked);
+        // Nodes of one partition start together, and one check serves them all.
+        if stocked.get(&key).is_some_and(|&whole| whole > asked) {
+            return Ok(&self.folder);
+        }
+        let (errand, tiles) = (Errand::new(whereabouts), &key.0);
+        let copy = self.reopen(&errand)?;
+        let meta = copy.dataset().meta();
+        self.fetch_tiles(&copy, &errand, shares, tiles)?;
+        self.fetch(&copy, &errand, &shares.holders[0][0], Part::ranking(meta, shares.hubs).collect())?;
+        let hubs = copy.hubs_next_to(tiles, shares.hub_degree)?.into_iter();
+        self.fetch_all(
+            &copy,
+            &errand,
+            shares,
+            hubs.flat_map(|hub| Part::vertex(hub).map(move |part| (meta.tile_of(hub), part))),
+        )?;
+        stocked.insert(key, Instant::now());
+        Ok(&self.folder)
+    }
+
+    /// Keeps a copy of `partition`'s tiles for whoever may have to take its machine's place.
+    pub fn keep_spare(&self, whereabouts: Whereabouts, shares: &Shares, partition: Partition) -> Result<()> {
+        let errand = Errand::new(whereabouts);
+        self.fetch_tiles(&*self.open(&errand)?, &errand, shares, &shares.tiles_of(partition))
+    }
+
+    /// Answers another machine.
+    pub fn answer(&self, whereabouts: Whereabouts, request: &Request) -> Result<Vec<u8>> {
+        match &request.wanted {
+            Wanted::Seeded(parts) if request.fingerprint == whereabouts.fingerprint => {
+                let errand = Errand::new(whereabouts);
+                let copy = self.open(&errand)?;
+                Part::check_batch(copy.dataset(), parts)?;
+                request.answer_from(copy.dataset()).or_else(|_| {
+                    self.fetch_batch(&copy, &errand, parts, Supplier::SOURCES)?;
+                    request.answer_from(copy.dataset())
+                })
+            }
+            _ => request.answer_from(&Dataset::open(&self.folder).map_err(|_| anyhow!("it has no tiles"))?),
+        }
+    }
+
+    fn open(&self, errand: &Errand) -> Result<Arc<PartialCopy>> {
+        let (mut held, fingerprint) = (lock(&self.copy), errand.whereabouts.fingerprint);
+        if let Some(copy) = held.as_ref().filter(|copy| copy.dataset().meta().fingerprint == fingerprint) {
+            return Ok(copy.clone());
+        }
+        let suppliers = Supplier::SOURCES.into_iter().chain(errand.holders());
+        let copy = PartialCopy::resume(&self.folder, fingerprint).or_else(|_| {
+            errand.first(suppliers, |_, origin| PartialCopy::start(&self.folder, fingerprint, origin))
+        })?;
+        Ok(held.insert(Arc::new(copy)).clone())
+    }
+
+    /// Opens the files anew, as a node will: they may have been removed or cut short.
+    fn reopen(&self, errand: &Errand) -> Result<Arc<PartialCopy>> {
+        lock(&self.copy).take();
+        self.open(errand)
+    }
+
+    fn fetch_tiles(
+        &self,
+        copy: &PartialCopy,
+        errand: &Errand,
+        shares: &Shares,
+        tiles: &[TileId],
+    ) -> Result<()> {
+        let meta = copy.dataset().meta();
+        let parts = tiles.iter().flat_map(|&tile| Part::tile(meta, tile).map(move |part| (tile, part)));
+        self.fetch_all(copy, errand, shares, parts)
+    }
+
+    fn fetch_all(
+        &self,
+        copy: &PartialCopy,
+        errand: &Errand,
+        shares: &Shares,
+        parts: impl Iterator<Item = (TileId, Part)>,
+    ) -> Result<()> {
+        // Each machine begins with its own share and goes round from there, so no seeder is asked by all at once.
+        let mut groups = shares.by_seeder(parts);
+        let own = groups.partition_point(|&(seeder, _)| seeder < self.machine.as_str());
+        groups.rotate_left(own);
+        groups.into_iter().try_for_each(|(seeder, parts)| self.fetch(copy, errand, seeder, parts))
+    }
+
+    fn fetch(&self, copy: &PartialCopy, errand: &Errand, seeder: &str, parts: Vec<Part>) -> Result<()> {
+        let seeder = (seeder != self.machine).then(|| Supplier::Seeder(seeder.to_owned()));
+        batches(copy.dataset(), &copy.missing(parts)).try_for_each(|batch| {
+            let suppliers = seeder.iter().cloned().chain(Supplier::SOURCES).chain(errand.holders());
+            self.fetch_batch(copy, errand, batch, suppliers)
+        })
+    }
+
+    fn fetch_batch(
+        &self,
+        copy: &PartialCopy,
+        errand: &Errand,
+        batch: &[Part],
+        suppliers: impl IntoIterator<Item = Supplier>,
+    ) -> Result<()> {
+        errand.first(suppliers, |supplier, origin| {
+            if !Supplier::SOURCES.contains(supplier) {
+                return copy.fetch(batch, origin);
+            }
+            let _alone = lock(&self.at_source);
+            let missing = copy.missing(batch.iter().cloned());
+            if missing.is_empty() { Ok(()) } else { copy.fetch(&missing, origin) }
+        })
+    }
+}
+
+/// What the locks guard stays valid if a holder panics.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

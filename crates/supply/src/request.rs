@@ -1,0 +1,174 @@
+//! What machines ask each other for, and whom they ask in turn.
+
+use std::cell::{OnceCell, RefCell};
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow, ensure};
+use serde::{Deserialize, Serialize};
+use stratum_graph::Dataset;
+use stratum_graph::partial::{Origin, Part, Unwritable};
+
+use crate::bucket::Bucket;
+use crate::is_remote;
+
+/// Whoever takes this long to fail is probably gone, and is asked last from then on.
+const SLOW_FAILURE: Duration = Duration::from_secs(2);
+
+/// A question about a dataset. The answer is plain bytes, which the asker checks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    pub(crate) fingerprint: String,
+    pub(crate) wanted: Wanted,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Wanted {
+    HeaderFile(String),
+    /// Parts that the machine may happen to have.
+    Held(Vec<Part>),
+    /// Parts that the machine seeds. It gets them from the source if it must.
+    Seeded(Vec<Part>),
+}
+
+impl Request {
+    /// Answers with what `dataset` has.
+    pub fn answer_from(&self, dataset: &Dataset) -> Result<Vec<u8>> {
+        ensure!(dataset.meta().fingerprint == self.fingerprint, "it has another dataset");
+        match &self.wanted {
+            Wanted::HeaderFile(name) => dataset.header_file(name),
+            Wanted::Held(parts) | Wanted::Seeded(parts) => dataset.parts(dataset, parts),
+        }
+    }
+}
+
+/// The way to other machines.
+pub trait Network: Sync {
+    /// Puts a request to a machine's depot, or to the submitter if `machine` is `None`.
+    fn ask(&self, machine: Option<&str>, request: &Request) -> Result<Vec<u8>>;
+
+    /// The names of all other machines.
+    fn others(&self) -> Vec<String>;
+}
+
+/// Which dataset is wanted, and where it can be had.
+#[derive(Clone, Copy)]
+pub struct Whereabouts<'a> {
+    /// The job's `dataset`: a bucket, or a path that this machine may or may not see.
+    pub location: &'a str,
+    /// The dataset's fingerprint.
+    pub fingerprint: &'a str,
+    /// The way to the submitter and to other depots.
+    pub network: &'a dyn Network,
+}
+
+/// Someone to ask.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Supplier {
+    /// The bucket, or the path as this machine sees it.
+    Location,
+    Submitter,
+    Seeder(String),
+    Holder(String),
+}
+
+impl Supplier {
+    /// Those who have the whole dataset.
+    pub const SOURCES: [Self; 2] = [Self::Location, Self::Submitter];
+
+    fn name(&self) -> &str {
+        match self {
+            Self::Location => "the job's `dataset`",
+            Self::Submitter => "the submitter",
+            Self::Seeder(machine) | Self::Holder(machine) => machine,
+        }
+    }
+}
+
+/// Asks suppliers in turn, and remembers which of them are not worth waiting for.
+pub(crate) struct Errand<'a> {
+    pub whereabouts: Whereabouts<'a>,
+    location: OnceCell<Result<Box<dyn Origin>>>,
+    slow: RefCell<Vec<String>>,
+}
+
+impl<'a> Errand<'a> {
+    pub fn new(whereabouts: Whereabouts<'a>) -> Self {
+        Self { whereabouts, location: Default::default(), slow: Default::default() }
+    }
+
+    /// Every other machine, as a last resort.
+    pub fn holders(&self) -> impl Iterator<Item = Supplier> + use<> {
+        self.whereabouts.network.others().into_iter().map(Supplier::Holder)
+    }
+
+    /// Calls `attempt` with one supplier after another until it succeeds.
+    pub fn first<T>(
+        &self,
+        suppliers: impl IntoIterator<Item = Supplier>,
+        attempt: impl Fn(&Supplier, &dyn Origin) -> Result<T>,
+    ) -> Result<T> {
+        let (mut suppliers, mut failures): (Vec<_>, _) = (suppliers.into_iter().collect(), Vec::new());
+        suppliers.sort_by_key(|supplier| self.slow.borrow().iter().any(|name| name == supplier.name()));
+        for supplier in &suppliers {
+            let started = Instant::now();
+            let outcome = match supplier {
+                Supplier::Location => self.location().and_then(|origin| attempt(supplier, origin)),
+                _ => attempt(supplier, &Remote { whereabouts: self.whereabouts, supplier }),
+            };
+            match outcome {
+                Ok(done) => return Ok(done),
+                // This machine's own disk has failed, which no other supplier would change.
+                Err(error) if error.is::<Unwritable>() => return Err(error),
+                Err(error) => failures.push(format!("{}: {error:#}", supplier.name())),
+            }
+            if started.elapsed() > SLOW_FAILURE {
+                self.slow.borrow_mut().push(supplier.name().to_owned());
+            }
+        }
+        failures.truncate(4);
+        Err(anyhow!(
+            "nobody can supply this machine's tiles of {}; run `stratum train` where the dataset is ({})",
+            self.whereabouts.location,
+            failures.join("; ")
+        ))
+    }
+
+    fn location(&self) -> Result<&dyn Origin> {
+        let location = self.whereabouts.location;
+        let opened = self.location.get_or_init(|| {
+            if is_remote(location) {
+                return Ok(Box::new(Bucket::open(location)?));
+            }
+            Ok(Box::new(
+                Dataset::open(Path::new(location)).map_err(|_| anyhow!("it is not on this machine"))?,
+            ))
+        });
+        opened.as_deref().map_err(|error| anyhow!("{error:#}"))
+    }
+}
+
+struct Remote<'a> {
+    whereabouts: Whereabouts<'a>,
+    supplier: &'a Supplier,
+}
+
+impl Remote<'_> {
+    fn ask(&self, wanted: Wanted) -> Result<Vec<u8>> {
+        let machine = (*self.supplier != Supplier::Submitter).then(|| self.supplier.name());
+        self.whereabouts
+            .network
+            .ask(machine, &Request { fingerprint: self.whereabouts.fingerprint.into(), wanted })
+    }
+}
+
+impl Origin for Remote<'_> {
+    fn header_file(&self, name: &str) -> Result<Vec<u8>> {
+        self.ask(Wanted::HeaderFile(name.into()))
+    }
+
+    fn parts(&self, _: &Dataset, parts: &[Part]) -> Result<Vec<u8>> {
+        let wanted = if matches!(self.supplier, Supplier::Seeder(_)) { Wanted::Seeded } else { Wanted::Held };
+        self.ask(wanted(parts.to_vec()))
+    }
+}

@@ -1,0 +1,59 @@
+//! Which machines need which tiles, who seeds each, and who keeps a spare copy.
+
+use std::collections::BTreeMap;
+
+use stratum_base::{Partition, TileId};
+
+/// Consecutive tiles go to the same seeder in runs of this many, which keeps reads from the source long.
+const SEEDED_RUN: u32 = 16;
+
+/// A plan, as far as the dataset is concerned.
+#[derive(Clone, Debug)]
+pub struct Shares {
+    /// The partition that owns each tile.
+    pub owners: Vec<Partition>,
+    /// For each partition, the machines that the plan gives a node of it, each once.
+    pub holders: Vec<Vec<String>>,
+    /// The degree above which a vertex is mirrored.
+    pub hub_degree: u64,
+    /// How many vertices are above it.
+    pub hubs: u64,
+}
+
+impl Shares {
+    pub(crate) fn tiles_of(&self, partition: Partition) -> Vec<TileId> {
+        (0..)
+            .map(TileId)
+            .zip(&self.owners)
+            .filter(|&(_, &owner)| owner == partition)
+            .map(|(tile, _)| tile)
+            .collect()
+    }
+
+    /// Groups things by the seeder of their tile, and by partition so that any holder has a whole group.
+    pub(crate) fn by_seeder<T>(&self, items: impl IntoIterator<Item = (TileId, T)>) -> Vec<(&str, Vec<T>)> {
+        let mut groups = BTreeMap::<_, Vec<T>>::new();
+        for (tile, item) in items {
+            let owner = self.owners[tile.index()];
+            let holders = &self.holders[owner.index()];
+            let seeder = holders[(tile.0 / SEEDED_RUN) as usize % holders.len()].as_str();
+            groups.entry((seeder, owner)).or_default().push(item);
+        }
+        groups.into_iter().map(|((seeder, _), group)| (seeder, group)).collect()
+    }
+
+    /// The partitions of which the machine planned as `machine` keeps a spare copy: those that only the
+    /// machine before it needs, in the ring of all that have nodes.
+    pub fn spares_on(&self, machine: &str) -> Vec<Partition> {
+        let names = || self.holders.iter().flatten();
+        let previous = names().filter(|name| name.as_str() < machine).max().or_else(|| names().max());
+        let is_spared =
+            |holders: &[String]| matches!(holders, [only] if Some(only) == previous && only != machine);
+        (0..)
+            .map(Partition)
+            .zip(&self.holders)
+            .filter(|(_, holders)| is_spared(holders))
+            .map(|(id, _)| id)
+            .collect()
+    }
+}

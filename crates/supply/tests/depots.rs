@@ -1,0 +1,177 @@
+//! Depots that call each other directly, on machines that cannot see the submitter's folder.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use anyhow::{Result, ensure};
+use stratum_base::{Partition, TileId};
+use stratum_graph::partial::Part;
+use stratum_graph::testing::{self, InMemoryGraph};
+use stratum_graph::{Dataset, Direction, Labels, TileEdges};
+use stratum_supply::{Depot, Network, Request, Shares, Whereabouts};
+use tempfile::TempDir;
+
+const HUB_DEGREE: u64 = 100;
+const NEWCOMER: &str = "newcomer";
+
+struct Site {
+    folder: TempDir,
+    dataset: Dataset,
+    shares: Shares,
+    depots: BTreeMap<String, Depot>,
+    /// `None` stands for the submitter.
+    gone: Mutex<Vec<Option<&'static str>>>,
+    submitted_bytes: AtomicU64,
+}
+
+/// One machine's view of the site.
+struct Machine<'a>(&'a Site, &'a str);
+
+impl Network for Machine<'_> {
+    fn ask(&self, machine: Option<&str>, request: &Request) -> Result<Vec<u8>> {
+        let site = self.0;
+        ensure!(!site.gone.lock().unwrap().contains(&machine), "it is gone");
+        let Some(name) = machine else {
+            let answer = request.answer_from(&site.dataset)?;
+            site.submitted_bytes.fetch_add(answer.len() as u64, Ordering::Relaxed);
+            return Ok(answer);
+        };
+        site.depots[name].answer(Machine(site, name).whereabouts(), request)
+    }
+
+    fn others(&self) -> Vec<String> {
+        self.0.depots.keys().filter(|name| *name != self.1).cloned().collect()
+    }
+}
+
+impl Machine<'_> {
+    fn whereabouts(&self) -> Whereabouts<'_> {
+        Whereabouts {
+            location: "/not/on/this/machine",
+            fingerprint: &self.0.dataset.meta().fingerprint,
+            network: self,
+        }
+    }
+}
+
+impl Site {
+    /// Each partition has `machines_each` machines to itself.
+    fn new(partitions: u32, machines_each: u32) -> Self {
+        let vertices = 30_000;
+        let edges =
+            (0..vertices).flat_map(|from| [(from, (from * 7 + 1) % vertices), (from, from % 50 * 599)]);
+        let graph = InMemoryGraph::with_edges(vertices, edges.collect(), 64, Labels::Classes(3), 0);
+        let folder = tempfile::tempdir().unwrap();
+        let dataset =
+            testing::dataset(&folder.path().join("source"), &InMemoryGraph { keep_order: true, ..graph });
+        let tiles = dataset.meta().tiles();
+        let names = |partition: u32| {
+            (0..machines_each).map(|at| format!("m{}", partition * machines_each + at)).collect()
+        };
+        let shares = Shares {
+            owners: (0..tiles).map(|tile| Partition(tile * partitions / tiles)).collect(),
+            holders: (0..partitions).map(names).collect(),
+            hub_degree: HUB_DEGREE,
+            hubs: dataset.hubs(HUB_DEGREE).unwrap().len() as u64,
+        };
+        let machines = shares.holders.iter().flatten().map(String::as_str).chain([NEWCOMER]);
+        let depots =
+            machines.map(|name| (name.to_owned(), Depot::new(name, folder.path().join(name)))).collect();
+        Self { folder, dataset, shares, depots, gone: Mutex::default(), submitted_bytes: 0.into() }
+    }
+
+    fn stock(&self, name: &str, partition: u32) -> Result<()> {
+        let folder =
+            self.depots[name].stock(Machine(self, name).whereabouts(), &self.shares, Partition(partition))?;
+        self.assert_serves(folder, Partition(partition));
+        Ok(())
+    }
+
+    /// Stocks every machine at once, and returns the bytes that the submitter sent.
+    fn stock_all(&self) -> u64 {
+        std::thread::scope(|scope| {
+            for (partition, holders) in (0..).zip(&self.shares.holders) {
+                holders
+                    .iter()
+                    .for_each(|name| drop(scope.spawn(move || self.stock(name, partition).unwrap())));
+            }
+        });
+        self.submitted_bytes.swap(0, Ordering::Relaxed)
+    }
+
+    fn tiles_in(&self, copy: &Dataset) -> Vec<TileId> {
+        let is_there =
+            |&tile: &TileId| copy.read_edges(tile, Direction::Out, &mut TileEdges::default()).is_ok();
+        (0..self.dataset.meta().tiles()).map(TileId).filter(is_there).collect()
+    }
+
+    /// Checks that a node of `partition` would find its tiles, and the features of all its mirrors.
+    fn assert_serves(&self, folder: &Path, partition: Partition) {
+        let (copy, meta) = (Dataset::open(folder).unwrap(), self.dataset.meta());
+        let hubs = copy.hubs(HUB_DEGREE).unwrap();
+        assert_eq!(hubs, self.dataset.hubs(HUB_DEGREE).unwrap());
+        let owned = |&vertex: &u32| self.shares.owners[meta.tile_of(vertex).index()] == partition;
+        let (mut found, mut expected) = ([0.0; 64], [0.0; 64]);
+        for vertex in (0..meta.vertices as u32).filter(owned).chain(hubs.iter().map(|hub| hub.0)) {
+            copy.read_features(vertex..vertex + 1, &mut found).unwrap();
+            self.dataset.read_features(vertex..vertex + 1, &mut expected).unwrap();
+            assert_eq!(found, expected);
+        }
+        let there = self.tiles_in(&copy);
+        assert!(
+            (0..)
+                .map(TileId)
+                .zip(&self.shares.owners)
+                .all(|(tile, &owner)| owner != partition || there.contains(&tile))
+        );
+    }
+}
+
+#[test]
+fn machines_get_only_their_own_tiles_and_the_submitter_sends_each_once() {
+    let site = Site::new(2, 4);
+    let (sent_bytes, meta) = (site.stock_all(), site.dataset.meta());
+    let parts = (0..meta.tiles()).flat_map(|tile| Part::tile(meta, TileId(tile)));
+    let whole_bytes: u64 = parts.map(|part| part.bytes(&site.dataset)).sum();
+    assert!((whole_bytes..whole_bytes * 101 / 100).contains(&sent_bytes), "{sent_bytes} of {whole_bytes}");
+    let copy = Dataset::open(&site.folder.path().join("m5")).unwrap();
+    assert!(site.tiles_in(&copy).iter().all(|tile| site.shares.owners[tile.index()] == Partition(1)));
+    assert_eq!(site.stock_all(), 0);
+}
+
+#[test]
+fn damage_is_repaired_and_never_passed_on() {
+    let site = Site::new(1, 2);
+    site.stock_all();
+    let file = |machine: &str, name: &str| site.folder.path().join(machine).join(name);
+    for machine in ["m0", "m1"] {
+        let features = fs::File::options().write(true).open(file(machine, "features.bin")).unwrap();
+        features.write_all_at(b"rot", 1000).unwrap();
+    }
+    assert!((1..100_000).contains(&site.stock_all()));
+
+    site.gone.lock().unwrap().push(None);
+    fs::write(file("m0", "edges_in.bin"), "cut short").unwrap();
+    site.stock("m0", 0).unwrap();
+    fs::remove_dir_all(file("m1", "")).unwrap();
+    site.stock("m1", 0).unwrap();
+}
+
+#[test]
+fn a_newcomer_gets_a_lost_machines_tiles_without_the_submitter() {
+    let site = Site::new(3, 1);
+    site.stock_all();
+    site.gone.lock().unwrap().extend([None, Some("m2")]);
+    let message = site.stock(NEWCOMER, 2).unwrap_err().to_string();
+    assert!(message.contains("run `stratum train` where the dataset is"), "{message}");
+
+    site.gone.lock().unwrap().pop();
+    assert_eq!(site.shares.spares_on("m0"), [Partition(2)]);
+    site.depots["m0"].keep_spare(Machine(&site, "m0").whereabouts(), &site.shares, Partition(2)).unwrap();
+    site.gone.lock().unwrap().push(Some("m2"));
+    site.stock(NEWCOMER, 2).unwrap();
+}

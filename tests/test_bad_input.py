@@ -1,0 +1,101 @@
+"""Bad input gets exit code 2 and a message naming the place, and leaves nothing half written."""
+
+import math
+import re
+
+import numpy as np
+import pytest
+
+import graphs
+from harness import grid
+
+
+def with_item(array: np.ndarray, place, value) -> np.ndarray:
+    array[place] = value
+    return array
+
+
+def complaint(lab, *arguments) -> str:
+    """What a command says as it refuses its input and writes nothing."""
+    before = set(lab.folder.iterdir())
+    done = lab.stratum(*arguments, code=2)
+    assert set(lab.folder.iterdir()) == before
+    assert done.stdout == ""
+    return done.stderr
+
+
+@pytest.mark.parametrize(
+    ("name", "spoil", "words"),
+    [
+        ("edge_index", lambda edges: with_item(edges, (1, 123), 400), ["123", "400"]),
+        ("edge_index", lambda edges: with_item(edges, (0, 77), -1), ["77", "-1"]),
+        ("edge_index", lambda edges: np.ascontiguousarray(edges.T), ["[2400, 2]", "transpose"]),
+        ("x", lambda x: with_item(x, (321, 4), np.nan), ["321", "NaN"]),
+        ("y", lambda y: y[:-1], ["399", "400"]),
+        ("val_mask", lambda mask: mask[:50], ["50", "400"]),
+        ("train_mask", np.zeros_like, []),
+    ],
+)
+def test_a_spoilt_array(lab, name, spoil, words):
+    graph = graphs.directed()
+    source = lab.source(graph | {name: spoil(graph[name])})
+    message = complaint(lab, "import", source, "dataset")
+    assert all(word in message for word in [name, *words]), message
+
+
+@pytest.mark.parametrize("kept_bytes", [0, 20, 5000])
+def test_a_truncated_array(lab, kept_bytes):
+    features = lab.source(graphs.directed()) / "x.npy"
+    features.write_bytes(features.read_bytes()[:kept_bytes])
+    assert "x.npy" in complaint(lab, "import", features.parent, "dataset")
+
+
+def test_a_truncated_archive(lab):
+    archive = lab.folder / "graph.npz"
+    np.savez_compressed(archive, **graphs.directed())
+    archive.write_bytes(archive.read_bytes()[:-2000])
+    assert "graph.npz" in complaint(lab, "import", archive, "dataset")
+
+
+@pytest.mark.parametrize(
+    ("tables", "words"),
+    [
+        ({"model": {"hiden_channels": 8}}, ["line", "hiden_channels", "hidden_channels"]),
+        ({"model": {"kind": "gcn3"}}, ["gcn3", "gcnii"]),
+        ({"optimizer": {"weight_decay": {"conv": 0.1}}}, ["weight_decay", "convs"]),
+        ({"training": {"class_weights": [1.0, 2.0]}}, ["class_weights", "5"]),
+        ({"cluster": {"memory": "2 gigs"}}, ["memory", "2GB"]),
+        (grid(3, 2, nodes=4), ["nodes", "6"]),
+        (grid(1, 9), ["stages"]),
+        (grid(200, 1), ["partitions"]),
+    ],
+)
+def test_a_wrong_job(lab, tables, words):
+    message = complaint(lab, "train", lab.job(lab.dataset(graphs.directed()), **tables))
+    assert all(word in message for word in words), message
+
+
+def test_one_machine_is_refused_unless_one_copy_is_asked_for(lab):
+    job = lab.job(lab.dataset(graphs.directed()), **grid(2, 1, machines=1))
+    assert "copies = 1" in lab.stratum("train", job, code=3).stderr
+    assert lab.train(job.update(cluster={"copies": 1})).latest_epoch() == 6
+
+
+def test_things_that_are_not_there(lab):
+    assert "nothing.toml" in complaint(lab, "train", "nothing.toml")
+    assert "stratum import" in complaint(lab, "train", lab.job("nothing"))
+    assert "nothing" in complaint(lab, "import", "nothing", "dataset")
+    assert "nothing" in complaint(lab, "status", "nothing")
+    assert "nothing" in complaint(lab, "export", "nothing", "out.safetensors")
+
+
+def test_a_run_that_diverges_stops_and_saves_nothing_bad(lab):
+    optimizer = {"kind": "sgd", "lr": 1e6}
+    job = lab.job(lab.dataset(graphs.messy()), optimizer=optimizer, training={"epochs": 50})
+    job.update(**grid(2, 2))
+    message = lab.stratum("train", job, code=1).stderr
+    assert "error (diverged)" in message and re.search("layer|encoder|convs|head", message)
+    assert int(re.findall(r"epoch (\d+)", message)[-1]) > job.run.latest_epoch()
+    assert all(math.isfinite(event["loss"]) for event in job.run.events("epoch_saved"))
+    assert all(np.isfinite(tensor).all() for tensor in lab.export(job.run).values())
+    assert not lab.processes()

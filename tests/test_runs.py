@@ -1,0 +1,138 @@
+"""A run's life as its user sees it: events, exports, interrupts, resuming, and who may connect."""
+
+import hashlib
+import itertools
+import json
+import os
+import random
+import signal
+import socket
+import ssl
+from concurrent.futures import ThreadPoolExecutor
+
+import psutil
+import pytest
+
+import graphs
+from harness import grid
+
+ENDLESS = {"epochs": 10**6}
+
+
+@pytest.fixture
+def job(lab):
+    return lab.job(lab.dataset(graphs.messy()), **grid(2, 2, machines=3))
+
+
+def start_training(lab, job):
+    """Returns `stratum train` once it has saved a few more epochs."""
+    goal = job.run.latest_epoch() + 3
+    training = lab.start("train", job.update(training=ENDLESS))
+    training.wait_for("it saved epochs", lambda: job.run.latest_epoch() >= goal)
+    return training
+
+
+def status(lab, job) -> dict:
+    return json.loads(lab.stratum("status", job.run, "--json").stdout)
+
+
+def test_events_status_and_exports_agree(lab, job):
+    run = lab.train(job.update(training={"keep_epochs": "all"}, cluster={"memory": "500MB"}))
+    assert not lab.processes()
+    assert {event["node"] for event in run.events("node_started")} == {0, 1, 2, 3}
+    assert {e["role"] for e in run.events("service_started")} == {"agent", "coordinator", "etcd"}
+    assert not run.events("stalled")
+    assert run.events()[-1].items() >= {"event": "finished", "epoch": 6}.items()
+    assert status(lab, job).items() >= {"state": "finished", "epoch": 6, "unreachable": []}.items()
+    for saved in run.events("epoch_saved"):
+        assert len(set(saved["machines"])) >= 2
+        assert saved["bytes_between_nodes"] > 0 and 0 < saved["peak_node_bytes"] <= 500e6
+        assert ("test_score" in saved) == (saved["epoch"] % 2 == 0)
+        tensors = lab.export(run, "--epoch", saved["epoch"])
+        joined = b"".join(tensors[name].tobytes() for name in sorted(tensors))
+        assert hashlib.sha256(joined).hexdigest() == saved["weights_sha256"]
+    lab.stratum("verify", run)
+
+
+@pytest.mark.parametrize("staleness", [0, 2])
+def test_more_epochs_on_another_grid_continue_the_same_history(lab, job, staleness):
+    lab.train(job.update(training={"staleness": staleness}))
+    lab.train(job)
+    assert job.run.latest_epoch() == 6
+    lab.train(job.update(training={"epochs": 12}, **grid(1, 3, machines=3)))
+    assert job.run.events("resumed")[-1]["epoch"] == 6
+    assert job.run.history() == lab.reference(job).history()
+
+
+def test_a_changed_job_is_refused_by_name(lab, job):
+    history = lab.train(job).history()
+    changes = {
+        "hidden_channels": {"model": {"hidden_channels": 32}},
+        "seed": {"training": {"seed": 1}},
+        "dataset": {"dataset": str(lab.dataset(graphs.undirected()))},
+    }
+    original = dict(job.tables)
+    for name, change in changes.items():
+        job.tables = dict(original)
+        assert name in lab.stratum("train", job.update(**change), code=2).stderr
+    assert job.run.history() == history
+
+
+@pytest.mark.parametrize("stop", [signal.SIGINT, signal.SIGTERM])
+def test_an_interrupt_leaves_no_process_and_loses_nothing(lab, job, stop):
+    training = start_training(lab, job)
+    # A terminal signals the whole foreground group.
+    os.killpg(training.pid, stop)
+    training.finish(code=None)
+    assert not lab.processes()
+    latest = job.run.latest_epoch()
+    assert status(lab, job).items() >= {"state": "stopped", "epoch": latest}.items()
+    lab.train(job.update(training={"epochs": latest // 2 * 2 + 10}))
+    assert job.run.history() == lab.reference(job).history()
+
+
+def test_a_second_train_is_turned_away(lab, job):
+    first = start_training(lab, job)
+    second = lab.start("train", job)
+    second.finish(code=None)
+    assert second.returncode != 0 and first.poll() is None
+    assert status(lab, job)["state"] == "training"
+
+
+def answers(address, *requests: bytes) -> list[bytes]:
+    """What a port says to each request, in the clear and over TLS without a certificate."""
+    anonymous = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    anonymous.check_hostname, anonymous.verify_mode = False, ssl.CERT_NONE
+    heard = []
+    for request in requests:
+        for wrap in (lambda plain: plain, anonymous.wrap_socket):
+            try:
+                with wrap(socket.create_connection(address, timeout=1)) as connection:
+                    connection.sendall(request)
+                    heard.append(connection.recv(4096))
+            except OSError:
+                heard.append(b"")
+    return heard
+
+
+def test_strangers_get_nothing_at_any_port_and_disturb_nothing(lab, job):
+    training = start_training(lab, job)
+    sockets = [each for process in lab.processes() for each in process.net_connections()]
+    ports = [each.laddr for each in sockets if each.status == psutil.CONN_LISTEN]
+    assert len(ports) >= 4 + 3 + 3 * 2, "nodes, agents, and etcd's clients and peers"
+    assert all(port.ip.startswith("127.") for port in ports)
+    page = b"GET /version HTTP/1.1\r\nHost: stratum\r\nConnection: close\r\n\r\n"
+    lingering = [socket.create_connection(port) for port in ports]
+    with ThreadPoolExecutor(len(ports)) as pool:
+        heard = pool.map(lambda port: answers(port, page, random.Random(0).randbytes(999)), ports)
+    for answer in itertools.chain(*heard):
+        # Nothing, a TLS alert, or Go's remark that this is a TLS port.
+        assert answer == b"" or answer[0] == 0x15 or answer.startswith(b"HTTP/1.0 400")
+    goal = job.run.latest_epoch() + 3
+    training.wait_for("it went on", lambda: job.run.latest_epoch() >= goal)
+    assert not job.run.events("stalled")
+    for connection in lingering:
+        connection.close()
+
+    secrets = [*job.run.folder.rglob("*key.pem"), *job.run.folder.rglob("token")]
+    assert secrets and all(path.stat().st_mode & 0o077 == 0 for path in secrets)

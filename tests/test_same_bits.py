@@ -1,0 +1,70 @@
+"""Every saved epoch has the reference's bits, whatever the plan, the threads or the processor."""
+
+import pytest
+
+import graphs
+from harness import grid
+
+MODELS = ["gcn", "sage", "gcnii"]
+
+# Low enough that the test graphs' hubs are split.
+HUBS = {"hub_degree": 40}
+
+
+def assert_same_bits(lab, job, env=None):
+    history = lab.train(job, env).history()
+    assert [row[0] for row in history] == list(range(1, job.tables["training"]["epochs"] + 1))
+    assert len({row[1] for row in history}) == len(history), "the weights did not move"
+    assert history == lab.reference(job).history()
+
+
+@pytest.mark.parametrize("kind", MODELS)
+@pytest.mark.parametrize(("partitions", "stages"), [(1, 4), (5, 1), (3, 2)])
+def test_each_model_on_each_grid(lab, kind, partitions, stages):
+    tables = grid(partitions, stages, HUBS)
+    assert_same_bits(lab, lab.job(lab.dataset(graphs.messy()), model={"kind": kind}, **tables))
+
+
+@pytest.mark.parametrize("name", sorted(set(graphs.MAKERS) - {"messy"}))
+def test_awkward_graphs(lab, name):
+    assert_same_bits(lab, lab.job(lab.dataset(graphs.MAKERS[name]()), **grid(3, 2, HUBS)))
+
+
+@pytest.mark.parametrize(
+    ("kind", "threads", "hub_degree"), [("gcn", 1, 10**9), ("sage", 3, 1), ("gcnii", 7, 12)]
+)
+def test_random_tiles_threads_and_hub_thresholds(lab, kind, threads, hub_degree):
+    plan = {"random_tiles": threads, "threads": threads, "hub_degree": hub_degree}
+    job = lab.job(lab.dataset(graphs.huge_hub()), model={"kind": kind}, **grid(4, 2, plan))
+    assert_same_bits(lab, job)
+
+
+@pytest.mark.parametrize("kind", MODELS)
+@pytest.mark.parametrize("stash", ["recompute", "spill"])
+def test_activations_that_are_not_kept(lab, kind, stash):
+    tables = grid(2, 2, HUBS | {"stash": stash})
+    assert_same_bits(lab, lab.job(lab.dataset(graphs.messy()), model={"kind": kind}, **tables))
+
+
+@pytest.mark.parametrize(
+    ("staleness", "batches", "partitions", "stages", "stash"),
+    [
+        (0, 3, 2, 2, "keep"),
+        (1, 1, 3, 1, "keep"),
+        (2, 3, 2, 3, "recompute"),
+        (3, 1, 1, 4, "spill"),
+        (7, 2, 2, 4, "keep"),
+    ],
+)
+def test_staleness_and_batches(lab, staleness, batches, partitions, stages, stash):
+    training = {"epochs": 10, "staleness": staleness, "batches_per_epoch": batches}
+    tables = grid(partitions, stages, HUBS | {"stash": stash})
+    assert_same_bits(lab, lab.job(lab.dataset(graphs.messy()), training=training, **tables))
+
+
+def test_the_default_cluster(lab):
+    assert_same_bits(lab, lab.job(lab.dataset(graphs.messy())))
+
+
+def test_encrypted_links(lab):
+    assert_same_bits(lab, lab.job(lab.dataset(graphs.messy()), **grid(3, 2, HUBS, tls=True)))

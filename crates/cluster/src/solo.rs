@@ -6,11 +6,11 @@ use std::time::Instant;
 
 use anyhow::Result;
 use stratum_base::bad_input;
-use stratum_graph::Dataset;
 use stratum_job::{ClusterSpec, Job};
 use stratum_model::{Model, Reference, shard};
 use stratum_protocol::store::{Checksum, Manifest, Store};
 use stratum_protocol::{Facts, Ledger, Record};
+use stratum_supply::Need;
 
 use crate::assignment::training;
 use crate::disk::{self, Folder, store_at};
@@ -19,7 +19,7 @@ use crate::run_folder::{ASSIGNMENT, EVENTS, JOB, REFERENCE_MACHINE, RunFolder};
 
 /// Trains `job` from the start in this process, into `dir`, and returns all its records.
 pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> Result<Ledger> {
-    let dataset = Dataset::open(Path::new(&job.dataset))?;
+    let dataset = stratum_supply::open(&job.dataset, Need::Everything)?;
     let model = Model::for_job(job, dataset.meta())?;
     let mut reference = Reference::new(&dataset, &model, job)?;
     let folder = RunFolder(dir.into());

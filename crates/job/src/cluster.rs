@@ -35,6 +35,9 @@ pub struct ClusterSpec {
     pub copies: Option<u32>,
     /// Further machines that the launcher starts, which wait to take a lost one's place.
     pub spares: u32,
+    /// Whether tiles that only one real machine needs are also cached on a second, so that it can be replaced
+    /// with the submitter gone. Left out: yes, unless the dataset is in a bucket.
+    pub spare_tiles: Option<bool>,
     /// How long a lost machine is waited for before a spare takes its place. Left out: 20.
     pub replace_after_seconds: Option<u64>,
     /// The `HOST:PORT` at which `stratum train` waits for agents. Left out: any port.

@@ -28,6 +28,8 @@ pub enum Cause {
     Cut,
     /// A disk refuses writes.
     Disk,
+    /// Nobody who can be reached has the tiles that a machine needs.
+    Dataset,
     /// A node died or froze.
     Node,
     /// A machine computed or read something wrong.

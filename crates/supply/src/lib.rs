@@ -20,7 +20,7 @@ use stratum_graph::partial::{Part, PartialCopy, batches};
 
 use bucket::Bucket;
 pub use depot::Depot;
-pub use request::{Network, Request, Whereabouts};
+pub use request::{Network, Request, Unavailable, Whereabouts};
 pub use shares::Shares;
 
 /// How much of a remote dataset a command reads itself.

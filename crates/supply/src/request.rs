@@ -15,6 +15,17 @@ use crate::is_remote;
 /// Whoever takes this long to fail is probably gone, and is asked last from then on.
 const SLOW_FAILURE: Duration = Duration::from_secs(2);
 
+/// No supplier that can be reached has what is wanted. One may yet come.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "nobody can supply this machine's tiles of {location}; run `stratum train` where the dataset is ({})",
+    failures.join("; ")
+)]
+pub struct Unavailable {
+    location: String,
+    failures: Vec<String>,
+}
+
 /// A question about a dataset. The answer is plain bytes, which the asker checks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
@@ -127,11 +138,7 @@ impl<'a> Errand<'a> {
             }
         }
         failures.truncate(4);
-        Err(anyhow!(
-            "nobody can supply this machine's tiles of {}; run `stratum train` where the dataset is ({})",
-            self.whereabouts.location,
-            failures.join("; ")
-        ))
+        Err(Unavailable { location: self.whereabouts.location.to_owned(), failures }.into())
     }
 
     fn location(&self) -> Result<&dyn Origin> {

@@ -1,13 +1,13 @@
 //! `stratum plan`.
 
 use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::Result;
-use stratum_graph::Dataset;
 use stratum_job::{Job, Launcher};
 use stratum_model::Model;
 use stratum_planner::{Description, Hardware, Prediction, Resources};
+use stratum_supply::Need;
 
 /// Shows how a job would be split, and trains nothing.
 #[derive(clap::Args)]
@@ -69,7 +69,7 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 fn with_data(job: &Job) -> Result<Prediction> {
-    let dataset = Dataset::open(Path::new(&job.dataset))?;
+    let dataset = stratum_supply::open(&job.dataset, Need::Structure)?;
     let model = Model::for_job(job, dataset.meta())?;
     let resources = if job.cluster.launcher == Launcher::Local {
         Resources::local(job)?

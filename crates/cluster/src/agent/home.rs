@@ -10,6 +10,7 @@ use anyhow::{Result, ensure};
 use stratum_protocol::agent::{Supply, Wanted};
 use stratum_protocol::store::Store;
 use stratum_protocol::{Machine, View, listed};
+use stratum_supply::Depot;
 use stratum_wire::Credentials;
 
 use super::Options;
@@ -33,6 +34,7 @@ pub struct Home {
     pub client: Client,
     pub store: Store<Folder>,
     pub outbox: Outbox,
+    pub depot: Depot,
     /// The folder itself, locked.
     pub folder_lock: File,
     /// Held while the roster or the assignment is written.

@@ -8,6 +8,7 @@ mod nodes;
 mod outbox;
 mod serve;
 mod start;
+mod tiles;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
@@ -165,7 +165,7 @@ impl Nodes {
 }
 
 /// Gets all that a node needs onto this machine. It may take long, and the node is not missed meanwhile.
-fn set_up(home: &Home, assignment: &Assignment, node: NodeId) -> Result<Setup> {
+fn set_up(home: &Arc<Home>, assignment: &Arc<Assignment>, node: NodeId) -> Result<Setup> {
     let job = &assignment.subject.job;
     Ok(Setup {
         node,
@@ -173,18 +173,13 @@ fn set_up(home: &Home, assignment: &Assignment, node: NodeId) -> Result<Setup> {
         model: assignment.subject.model.clone(),
         optimizer: job.optimizer.clone(),
         training: job.training.clone(),
-        dataset: prepare_dataset(assignment),
+        dataset: super::tiles::prepare(home, assignment, node)?,
         outbox: home.outbox.clear_for(node)?,
         credentials: home.credentials.dir().into(),
         tls: job.cluster.tls,
         listen: home.interface.bind_ip(),
         ports: home.interface.ports.as_ref().map(|ports| *ports.0.start()..*ports.0.end()),
     })
-}
-
-/// The folder from which this machine's nodes read their tiles.
-fn prepare_dataset(assignment: &Assignment) -> PathBuf {
-    assignment.subject.job.dataset.clone().into()
 }
 
 #[derive(Clone)]
@@ -287,6 +282,14 @@ fn vouch(home: &Home, node: NodeId, stages: u32, done: &EpochDone, seconds: f64)
 }
 
 fn fault(generation: Option<u64>, error: &anyhow::Error) -> NodeEvent {
+    if error.is::<stratum_supply::Unavailable>() {
+        return NodeEvent::Fault {
+            generation: None,
+            cause: Cause::Dataset,
+            peer: None,
+            reason: error.to_string(),
+        };
+    }
     let kind = if error.is::<stratum_base::Corrupt>() { FaultKind::Corrupt } else { FaultKind::Other };
     translate(generation, kind, format!("{error:#}"))
 }

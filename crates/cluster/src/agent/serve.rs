@@ -12,7 +12,7 @@ use stratum_protocol::store::Store;
 
 use super::home::Home;
 use crate::disk::Folder;
-use crate::net::{Answer, Query, json_answer};
+use crate::net::{Answer, Query, bytes_answer, json_answer};
 use crate::process::lock;
 
 /// Enough to get past TCP's slow start, and a second or two of a slow link.
@@ -27,6 +27,7 @@ pub fn answer(home: &Home, query: Query) -> io::Result<Answer> {
             file(&home.outbox.shard_path(generation, epoch, stage))
         }
         Query::Predictions(node) => file(&home.outbox.predictions_path(node)),
+        Query::Tiles(request) => bytes_answer(super::tiles::answer(home, &request)),
         Query::Trace => file(&home.outbox.trace_path()),
         Query::Hardware(neighbour) => json_answer(&measure(home, neighbour)?),
         Query::Filler(bytes) => Ok(Box::new(io::repeat(0).take(bytes))),

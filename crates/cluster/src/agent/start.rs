@@ -12,6 +12,7 @@ use stratum_base::{BadInput, bad_input};
 use stratum_job::Ports;
 use stratum_protocol::store::Store;
 use stratum_protocol::{Agent, Machine, Presence, Time};
+use stratum_supply::Depot;
 use stratum_wire::{Credentials, Listener, Security};
 
 use super::government::Government;
@@ -108,6 +109,7 @@ fn settle(options: Options) -> Result<(Home, Listener)> {
     let home = Home {
         client: Client::new(secured(&credentials)),
         outbox: Outbox::new(dir.join("outbox")),
+        depot: Depot::new(name.as_str(), dir.join("dataset")),
         roster: Mutex::new(roster),
         assignment: Mutex::default(),
         submitter: Mutex::default(),

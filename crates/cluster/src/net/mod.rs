@@ -15,7 +15,7 @@ pub use self::letters::*;
 pub use self::office::{Mail, Open, open_office};
 pub use self::ports::{Interface, Reserved, resolve};
 pub use self::post::Post;
-pub use self::query::{Answer, Client, Query, json_answer};
+pub use self::query::{Answer, Client, Query, bytes_answer, json_answer};
 pub use self::roster::{Contact, Gossip, Roster};
 
 /// Control traffic is small, and an agent must be heard before it knows the job, so it always uses TLS.

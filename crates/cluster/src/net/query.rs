@@ -28,7 +28,7 @@ const SILENT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A server hangs up on a link that is idle for twice this long, so a client stops reusing it sooner.
 const IDLE: Duration = Duration::from_secs(15);
 
-/// What can be asked. Answers are JSON, except for shards, predictions, traces and filler.
+/// What can be asked. Answers are JSON, except for shards, tiles, predictions, traces and filler.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Query {
     /// The assignment in force, if there is one.
@@ -41,6 +41,8 @@ pub enum Query {
     Contents(usize),
     /// A piece of an epoch.
     Epoch(Wanted),
+    /// A piece of the dataset.
+    Tiles(stratum_supply::Request),
     /// A node's predictions. Nodes that compute none answer with no bytes.
     Predictions(NodeId),
     /// The nodes' spans, as lines of Chrome trace events.
@@ -57,6 +59,11 @@ pub type Answer = Box<dyn Read + Send>;
 /// An answer in JSON.
 pub fn json_answer(value: &impl Serialize) -> io::Result<Answer> {
     Ok(Box::new(Cursor::new(serde_json::to_vec(value)?)))
+}
+
+/// An answer of plain bytes, or the reason why there is none.
+pub fn bytes_answer(bytes: anyhow::Result<Vec<u8>>) -> io::Result<Answer> {
+    Ok(Box::new(Cursor::new(bytes.map_err(|error| io::Error::other(format!("{error:#}")))?)))
 }
 
 /// Answers one query after another, until the link closes or idles.

@@ -7,10 +7,10 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use stratum_base::{BadInput, bad_input};
-use stratum_graph::Dataset;
 use stratum_job::Launcher;
 use stratum_protocol::narrator::{Event, Told};
 use stratum_protocol::{Epoch, Goal};
+use stratum_supply::Need;
 
 use super::muster::emulated_machines;
 use super::session::Session;
@@ -36,7 +36,7 @@ pub fn predict(run: &Path, out: &Path, epoch: Option<Epoch>, embeddings: bool, u
     };
     let (_lock, job) = (folder.lock()?, assignment.subject.job.clone());
     if job.cluster.launcher == Launcher::Local
-        && *Dataset::open(Path::new(&job.dataset))?.meta() != assignment.subject.dataset
+        && *stratum_supply::open(&job.dataset, Need::Structure)?.meta() != assignment.subject.dataset
     {
         bad_input!("the dataset in {} is no longer the one that the run was trained on", job.dataset);
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use stratum_base::BadInput;
+use stratum_graph::Dataset;
 use stratum_job::{ClusterSpec, Job, Launcher};
 use stratum_protocol::agent::Wanted;
 use stratum_protocol::narrator::{Event, Narrator, Told};
@@ -20,7 +21,7 @@ use super::launcher::Launch;
 use crate::assignment::Assignment;
 use crate::net::{
     Answer, Caller, Client, Contact, Follow, Interface, Letter, Mail, Open, Post, Query, Role, Roster, Sight,
-    json_answer, open_office, resolve, secured,
+    bytes_answer, json_answer, open_office, resolve, secured,
 };
 use crate::process::{Clock, gather, lock};
 use crate::run_folder::{CREDENTIALS, ROSTER, RunFolder};
@@ -62,13 +63,15 @@ impl<'a> Session<'a> {
         let offer = Arc::new(Mutex::new(Offer { assignment: None, initial: initial.into(), roster }));
         let (address, (sender, mail), offered) = (listener.local_addr(), mpsc::channel(), offer.clone());
         let contact = Contact::new(address);
+        // Machines read a bucket for themselves.
+        let dataset = Dataset::open(job.dataset.as_ref()).ok();
         let caller =
             Caller { role: Role::Submitter, name: Machine::from(&*contact.life.to_string()), contact };
         Ok(Self {
             _office: open_office(
                 listener,
                 move |mail| drop(sender.send(mail)),
-                move |query| answer(&offered, query),
+                move |query| answer(&offered, dataset.as_ref(), query),
             ),
             client: Client::new(security.clone()),
             post: Post::new(security, &caller),
@@ -234,7 +237,10 @@ fn listen(cluster: &ClusterSpec, security: &Security) -> Result<Listener> {
     }
 }
 
-fn answer(offer: &Mutex<Offer>, query: Query) -> io::Result<Answer> {
+fn answer(offer: &Mutex<Offer>, dataset: Option<&Dataset>, query: Query) -> io::Result<Answer> {
+    if let (Query::Tiles(request), Some(dataset)) = (&query, dataset) {
+        return bytes_answer(request.answer_from(dataset));
+    }
     let offer = lock(offer);
     match query {
         Query::Assignment => json_answer(&offer.assignment),

@@ -1,6 +1,5 @@
 //! `stratum train`: begin or resume a run, and follow it to its end.
 
-use std::path::Path;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, anyhow};
@@ -12,6 +11,7 @@ use stratum_planner::{Prediction, Resources};
 use stratum_protocol::narrator::{Event, Narrator};
 use stratum_protocol::store::Checksum;
 use stratum_protocol::{Cause, Goal, Ledger, SILENCE, Stall, Time};
+use stratum_supply::Need;
 
 use super::muster::{check_machines, emulated_machines, plan};
 use super::session::Session;
@@ -26,7 +26,7 @@ const REPLAN_PATIENCE: u32 = 2;
 
 /// Trains `job` to its end, and returns all its records. `redo_lost` lets it go back past lost epochs.
 pub fn train(job: &Job, redo_lost: bool, user: &User) -> Result<Ledger> {
-    let dataset = Dataset::open(Path::new(&job.dataset))?;
+    let dataset = stratum_supply::open(&job.dataset, Need::Structure)?;
     let (subject, initial) = describe(job, &dataset)?;
     let (folder, goal) = (RunFolder(job.run.clone()), Goal::Train(training(job, redo_lost)));
     job.cluster.machines.map_or(Ok(()), |machines| check_machines(job, machines as usize))?;

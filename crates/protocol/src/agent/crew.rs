@@ -126,7 +126,10 @@ impl Nodes {
                         let reason = format!("node {id} on {} lost a link: {reason}", self.machine);
                         self.blame(Stall::new(cause, reason).naming(peer));
                     }
-                    _ => self.fail(id, cause, &format!("failed: {reason}"), cause != Cause::Disk, work),
+                    _ => {
+                        let own_fault = !matches!(cause, Cause::Disk | Cause::Dataset);
+                        self.fail(id, cause, &format!("failed: {reason}"), own_fault, work);
+                    }
                 }
             }
             _ => {}

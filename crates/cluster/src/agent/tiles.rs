@@ -1,0 +1,89 @@
+//! Where this machine's nodes read the dataset, and the agent's part in getting it there.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use stratum_base::{NodeId, Partition};
+use stratum_protocol::Machine;
+use stratum_supply::{Network, Request, Shares, Whereabouts, is_remote};
+
+use super::home::Home;
+use crate::assignment::Assignment;
+use crate::net::Query;
+use crate::process::{background, lock};
+
+/// A spare copy is worth a few tries. After those, it waits for the next time that a node starts.
+const SPARE_ATTEMPTS: u32 = 10;
+const SPARE_PAUSE: Duration = Duration::from_secs(5);
+
+/// The folder from which `node` reads, with all that it needs checked and in place.
+pub fn prepare(home: &Arc<Home>, assignment: &Arc<Assignment>, node: NodeId) -> Result<PathBuf> {
+    let (job, plan) = (&assignment.subject.job, &assignment.plan);
+    if home.options.emulated && !is_remote(&job.dataset) {
+        return Ok(job.dataset.clone().into());
+    }
+    let shares = shares(assignment);
+    let folder = home.depot.stock(whereabouts(home, assignment), &shares, plan.cell_of(node).0)?;
+
+    let machine = plan.cells[node.index()].machine;
+    let is_first_here = plan.cells[..node.index()].iter().all(|cell| cell.machine != machine);
+    // A bucket outlives any machine.
+    if is_first_here && job.cluster.spare_tiles.unwrap_or(!is_remote(&job.dataset)) {
+        let (home, assignment) = (home.clone(), assignment.clone());
+        background("spare tiles", move || {
+            let spares = shares.spares_on(&assignment.resources.machines[machine as usize].name);
+            spares.into_iter().for_each(|partition| keep_spare(&home, &assignment, &shares, partition));
+        });
+    }
+    Ok(folder.to_owned())
+}
+
+/// Answers another machine's request for tiles.
+pub fn answer(home: &Home, request: &Request) -> Result<Vec<u8>> {
+    let assignment = home.assignment().context("it has no job yet")?;
+    home.depot.answer(whereabouts(home, &assignment), request)
+}
+
+fn keep_spare(home: &Home, assignment: &Assignment, shares: &Shares, partition: Partition) {
+    for _ in 0..SPARE_ATTEMPTS {
+        let is_current = home.assignment().is_some_and(|current| current.order.id == assignment.order.id);
+        if !is_current || home.depot.keep_spare(whereabouts(home, assignment), shares, partition).is_ok() {
+            return;
+        }
+        std::thread::sleep(SPARE_PAUSE);
+    }
+}
+
+fn whereabouts<'a>(home: &'a Home, Assignment { subject, .. }: &'a Assignment) -> Whereabouts<'a> {
+    Whereabouts { location: &subject.job.dataset, fingerprint: &subject.dataset.fingerprint, network: home }
+}
+
+fn shares(Assignment { plan, resources, .. }: &Assignment) -> Shares {
+    let mut holders = vec![Vec::new(); plan.partitions() as usize];
+    for (node, cell) in (0..).map(NodeId).zip(&plan.cells) {
+        let (name, names) =
+            (&resources.machines[cell.machine as usize].name, &mut holders[plan.cell_of(node).0.index()]);
+        if !names.contains(name) {
+            names.push(name.clone());
+        }
+    }
+    Shares { owners: plan.owners.clone(), holders, hub_degree: plan.hub_degree, hubs: plan.hubs }
+}
+
+impl Network for Home {
+    fn ask(&self, machine: Option<&str>, request: &Request) -> Result<Vec<u8>> {
+        let address = self.address_of(machine.map(Machine::from).as_ref())?;
+        Ok(self.client.bytes(address, &Query::Tiles(request.clone()))?)
+    }
+
+    fn others(&self) -> Vec<String> {
+        lock(&self.roster)
+            .contacts()
+            .keys()
+            .filter(|&name| *name != self.name)
+            .map(Machine::to_string)
+            .collect()
+    }
+}

@@ -1,0 +1,142 @@
+"""Real machines get their tiles from the submitter, from each other or from a bucket."""
+
+import os
+import re
+import shutil
+import socket
+from pathlib import Path
+
+import pytest
+
+import graphs
+from harness import Background, Lab, grid, wait_until
+
+# Each process has its own idea of this path, so only the submitter sees a dataset there.
+SUBMITTERS_OWN = "/proc/self/cwd"
+MANUAL = {"launcher": "manual", "listen": "127.0.0.1:0", "replace_after_seconds": 2}
+MACHINES = "abcd"
+
+
+def generate(lab: Lab) -> Path:
+    lab.stratum("generate", dataset := lab.fresh("dataset"), "--vertices=8000", "--features=256")
+    return dataset
+
+
+def stored_bytes(file: Path) -> int:
+    return file.stat().st_blocks * 512
+
+
+class Site:
+    """A job on four machines with a partition each, none of which sees the dataset."""
+
+    def __init__(self, lab: Lab, epochs: int, **cluster):
+        self.lab, self.dataset = lab, generate(lab)
+        tables = grid(4, 1, {"hub_degree": 2000}, machines=4, **MANUAL, **cluster)
+        location = f"{SUBMITTERS_OWN}/{self.dataset.name}"
+        self.job = lab.job(location, training={"epochs": epochs}, **tables)
+        self.submit()
+        self.agents = {name: self.join(name, self.address) for name in MACHINES}
+
+    def submit(self) -> None:
+        self.train = self.lab.start("train", self.job)
+        self.address = self.train.wait_for(
+            "its address", lambda: re.search(r"--join (\S+)", self.train.log.read_text())
+        )[1]
+
+    def join(self, name: str, address: str) -> Background:
+        (home := self.lab.folder / name).mkdir(exist_ok=True)
+        place = ["--credentials", self.job.run.folder / "credentials", "--dir", home]
+        agent = [self.lab.binary, "agent", "--join", address, "--name", name, *place]
+        return self.lab.spawn("env", "--chdir", home, *agent)
+
+    def features(self, name: str) -> Path:
+        return next((self.lab.folder / name).glob("**/features.bin"))
+
+    def share_held(self, name: str) -> float:
+        return stored_bytes(self.features(name)) / stored_bytes(self.dataset / "features.bin")
+
+    def address_of(self, name: str) -> str:
+        return re.search(r"listens at (\S+),", self.agents[name].log.read_text())[1]
+
+    def assert_same_bits(self) -> None:
+        history = self.job.run.history()
+        self.job.update(dataset=str(self.dataset), training={"epochs": len(history)})
+        expected = self.lab.reference(self.job).history()
+        assert [epoch[:3] for epoch in history] == [epoch[:3] for epoch in expected]
+
+
+def test_machines_fetch_only_their_own_tiles_and_repair_them(lab):
+    site = Site(lab, epochs=100_000, spare_tiles=False)
+    site.train.wait_for("an epoch", site.job.run.latest_epoch)
+    assert all(0.1 < site.share_held(name) < 0.45 for name in MACHINES)
+
+    with site.features("b").open("r+b") as file:
+        file.write(bytes(site.features("b").stat().st_size))
+    site.train.wait_for("the stall", lambda: site.job.run.events("stalled"))
+    goal = site.job.run.latest_epoch() + 3
+    site.train.wait_for("more epochs", lambda: site.job.run.latest_epoch() >= goal)
+    assert "fails its checksum" in site.job.run.events("stalled")[0]["reason"]
+    site.train.terminate()
+    site.train.finish(code=None)
+    site.assert_same_bits()
+
+
+def test_a_newcomer_gets_a_lost_machines_tiles_with_the_submitter_gone(lab):
+    site = Site(lab, epochs=100_000)
+    site.train.wait_for("an epoch", site.job.run.latest_epoch)
+    wait_until("spare tiles", lambda: sum(map(site.share_held, MACHINES)) >= 2)
+    site.train.kill()
+    site.agents["d"].terminate()
+    site.agents["d"].finish()
+    shutil.rmtree(lab.folder / "d")
+
+    def saved_epoch() -> int:
+        place = [site.job.run.folder / "credentials", "--join", site.address_of("a")]
+        return int(re.search(r'"epoch": *(\d+)', lab.stratum("status", *place, "--json").stdout)[1])
+
+    goal = saved_epoch() + 10
+    site.join("e", site.address_of("a"))
+    wait_until("more epochs", lambda: saved_epoch() >= goal)
+    site.submit()
+    site.train.wait_for("the log to catch up", lambda: site.job.run.latest_epoch() >= goal)
+    site.train.terminate()
+    site.train.finish(code=None)
+    site.assert_same_bits()
+
+
+@pytest.fixture
+def bucket(lab):
+    """The folder that a real S3 server serves as s3://graphs."""
+    server = shutil.which("versitygw") or pytest.skip("versitygw, the S3 server, is not installed")
+    (folder := lab.fresh("s3") / "graphs").mkdir(parents=True)
+    with socket.create_server(("127.0.0.1", 0)) as reserved:
+        host, port = reserved.getsockname()
+    lab.environment |= {
+        "AWS_ENDPOINT_URL": f"http://{host}:{port}",
+        "AWS_ACCESS_KEY_ID": "researcher",
+        "AWS_SECRET_ACCESS_KEY": "secret",
+        "XDG_CACHE_HOME": os.fspath(lab.fresh("cache")),
+    }
+    options = ["--access=researcher", "--secret=secret", f"--port={host}:{port}"]
+    running = lab.spawn(server, *options, "posix", "--nometa", folder.parent)
+
+    def listens() -> bool:
+        with socket.socket() as probe:
+            return probe.connect_ex((host, port)) == 0
+
+    running.wait_for("the server", listens)
+    return folder
+
+
+def test_a_dataset_in_a_bucket_gives_the_same_bits(lab, bucket):
+    dataset = lab.dataset(graphs.huge_hub())
+    shutil.copytree(dataset, bucket / "imported/hub")
+    job = lab.job("s3://graphs/imported/hub", **grid(2, 2, machines=4))
+    assert lab.train(job).history() == lab.reference(lab.job(dataset)).history()
+    assert lab.reference(job).history() == job.run.history()
+    lab.stratum("predict", job.run, lab.fresh("logits", ".npy"))
+
+    wrong_key = lab.stratum("plan", job, code=2, env={"AWS_SECRET_ACCESS_KEY": "guess"})
+    assert "AWS_SECRET_ACCESS_KEY" in wrong_key.stderr
+    absent = lab.stratum("plan", job.update(dataset="s3://graphs/other"), code=2)
+    assert "no readable dataset at s3://graphs/other" in absent.stderr

@@ -67,8 +67,7 @@ impl Session<'_> {
     pub fn find_cluster(&mut self, job: &Job) -> Result<Found> {
         self.launch(job, &[])?;
         if job.cluster.launcher == Launcher::Manual {
-            let (credentials, address) =
-                (self.folder.path(CREDENTIALS), job.cluster.listen.clone().unwrap_or(self.public_address()));
+            let (credentials, address) = (self.folder.path(CREDENTIALS), self.public_address());
             self.user.note(format!(
                 "on each machine, copy {} and run: stratum agent --join {address} --credentials COPY --dir FOLDER",
                 credentials.display()

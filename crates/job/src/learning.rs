@@ -116,6 +116,9 @@ pub struct OptimizerSpec {
     pub schedule: Option<LrSchedule>,
     /// Raises the rate in a straight line over this many first epochs.
     pub warmup_epochs: u64,
+    /// With staleness, a batch uses its version carried on along that version's last step, once for each
+    /// step that it is behind.
+    pub predict_weights: bool,
 }
 
 impl Default for OptimizerSpec {
@@ -132,6 +135,7 @@ impl Default for OptimizerSpec {
             clip_grad_norm: None,
             schedule: None,
             warmup_epochs: 0,
+            predict_weights: false,
         }
     }
 }

@@ -53,7 +53,7 @@ impl<'a> Reference<'a> {
         for _ in 0..self.training.batches_per_epoch {
             let (batch, model) = (self.state.version(), self.model);
             let epoch = self.optimizer.epoch_of(batch);
-            let weights = self.state.weights(self.training.version_used_by(batch))?;
+            let weights = self.state.training_weights(self.training.version_used_by(batch))?;
             let (outputs, gradient) = self.run(&self.tape.nodes, weights, Some(batch))?;
             let sums = self.sum_tiles(1, |tile, sums| {
                 self.objective.add_loss(self.part(&outputs, tile), &self.rows(tile), batch, sums)

@@ -21,6 +21,8 @@ pub struct State {
     version: u64,
     /// Newest first. Versions before 0 are copies of it.
     versions: VecDeque<Weights>,
+    /// With weight prediction, where each of `versions` is expected to be `staleness` steps later.
+    forecasts: VecDeque<Weights>,
     moments: Vec<Weights>,
     digest: u64,
 }
@@ -46,11 +48,17 @@ impl State {
         optimizer: &OptimizerSpec,
         staleness: u64,
     ) -> Self {
+        let forecasts = vec![weights.clone(); Self::forecasts(optimizer, staleness)].into();
         let versions = vec![weights; staleness as usize + 1].into();
         let moments = (0..Optimizer::moments(optimizer)).map(|_| Weights::zeros(model, layers.clone()));
-        let mut state = Self { version: 0, versions, moments: moments.collect(), digest: 0 };
+        let mut state = Self { version: 0, versions, forecasts, moments: moments.collect(), digest: 0 };
         state.seal(model, 0);
         state
+    }
+
+    /// How many sets of predicted weights a state holds beside its versions.
+    pub fn forecasts(optimizer: &OptimizerSpec, staleness: u64) -> usize {
+        if optimizer.predict_weights && staleness > 0 { staleness as usize + 1 } else { 0 }
     }
 
     /// How many steps have been applied.
@@ -72,6 +80,12 @@ impl State {
         })
     }
 
+    /// What a batch that uses `version` trains on: the version itself, or the prediction made from it.
+    pub fn training_weights(&self, version: u64) -> Result<&Weights> {
+        let weights = self.weights(version)?;
+        Ok(self.forecasts.get((self.version - version) as usize).unwrap_or(weights))
+    }
+
     /// Applies the step of `batch`, whose `gradient` is scaled by `clip`.
     pub fn step(
         &mut self,
@@ -91,6 +105,10 @@ impl State {
             optimizer.update(batch, param, &mut next[param], &mut self.moments, gradient, clip);
         }
         self.versions.push_front(next);
+        if let Some(mut forecast) = self.forecasts.pop_back() {
+            forecast.extrapolate(&self.versions[1], &self.versions[0], self.forecasts.len() as f32);
+            self.forecasts.push_front(forecast);
+        }
         self.seal(model, batch + 1);
         let mut stepped = self.moments.iter().chain(self.versions.front());
         stepped.try_for_each(|tensors| tensors.check_finite(model, "step", optimizer.epoch_of(batch)))
@@ -113,7 +131,11 @@ impl State {
 
     fn prefixes(&self) -> Vec<String> {
         let versions = (0..self.versions.len()).map(|age| format!("weights.{age}."));
-        versions.chain((1..=self.moments.len()).map(|order| format!("moment.{order}."))).collect()
+        let forecasts = (0..self.forecasts.len()).map(|age| format!("forecast.{age}."));
+        versions
+            .chain(forecasts)
+            .chain((1..=self.moments.len()).map(|order| format!("moment.{order}.")))
+            .collect()
     }
 
     /// Every tensor, with its name in a shard.
@@ -121,12 +143,13 @@ impl State {
         &'a self,
         model: &'a Model,
     ) -> impl Iterator<Item = (String, Param, &'a [f32])> {
-        self.prefixes().into_iter().zip(self.versions.iter().chain(&self.moments)).flat_map(
-            move |(prefix, tensors)| {
+        self.prefixes()
+            .into_iter()
+            .zip(self.versions.iter().chain(&self.forecasts).chain(&self.moments))
+            .flat_map(move |(prefix, tensors)| {
                 let name = move |param: Param| format!("{prefix}{}", model.parameters[param.0].name);
                 tensors.iter().map(move |(param, tensor)| (name(param), param, tensor))
-            },
-        )
+            })
     }
 
     /// Lets `fill` overwrite every tensor, given its name in a shard. The caller then seals the state.
@@ -136,8 +159,9 @@ impl State {
         mut fill: impl FnMut(&str, &mut [f32]) -> Result<()>,
     ) -> Result<()> {
         let held: Vec<Param> = self.versions[0].iter().map(|(param, _)| param).collect();
-        for (prefix, tensors) in self.prefixes().iter().zip(self.versions.iter_mut().chain(&mut self.moments))
-        {
+        let prefixes = self.prefixes();
+        let all = self.versions.iter_mut().chain(&mut self.forecasts).chain(&mut self.moments);
+        for (prefix, tensors) in prefixes.iter().zip(all) {
             for &param in &held {
                 fill(&format!("{prefix}{}", model.parameters[param.0].name), &mut tensors[param])?;
             }

@@ -50,6 +50,15 @@ impl Weights {
         }
     }
 
+    /// Goes on from `last` for `steps` more steps like the one that led there from `before`.
+    pub(crate) fn extrapolate(&mut self, before: &Weights, last: &Weights, steps: f32) {
+        for (param, last) in last.iter() {
+            for ((entry, before), last) in self[param].iter_mut().zip(&before[param]).zip(last) {
+                *entry = last + steps * (last - before);
+            }
+        }
+    }
+
     /// Rounds a parameter's summed gradient to float32.
     pub fn finish_gradient(&mut self, param: Param, sums: &[Block]) {
         for (index, entry) in self[param].iter_mut().enumerate() {

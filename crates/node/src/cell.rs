@@ -134,7 +134,10 @@ impl Cell {
         replicas: Replicas,
     ) -> Result<()> {
         let Memory { state, objective, sums, transposes, .. } = memory;
-        let weights = state.weights(run.version)?;
+        let weights = match run.batch {
+            Some(_) => state.training_weights(run.version)?,
+            None => state.weights(run.version)?,
+        };
         step.nodes().for_each(|node| transposes.prepare_transpose(&self.setup.model, weights, &node.op));
         let context =
             Context { weights, transposes, objective, seed: self.setup.training.seed, batch: run.batch };

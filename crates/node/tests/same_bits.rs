@@ -40,7 +40,7 @@ fn random_job(dice: &mut Dice) -> Result<Job> {
         1 + dice.below(7),
         dice.pick(&[1, 5, 16, 16, 33, 33, 70, 70, 100, 600]),
         dice.pick(&[0.0, 0.3]),
-        dice.pick(&["", "kind = 'sgd'\nmomentum = 0.9", "clip_grad_norm = 0.1"]),
+        dice.pick(&["", "kind = 'sgd'\nmomentum = 0.9", "clip_grad_norm = 0.1", "predict_weights = true"]),
         1 + dice.below(3),
         dice.pick(&[0, 0, 1, 3, 7]),
         dice.below(3),

@@ -8,7 +8,7 @@ use stratum_graph::{Meta, Vertex};
 use stratum_job::{OptimizerSpec, TrainingSpec};
 use stratum_kernels::Pages;
 use stratum_kernels::binned::{self, Block};
-use stratum_model::{Model, Objective, Optimizer};
+use stratum_model::{Model, Objective, Optimizer, State};
 
 use crate::grid::Counts;
 use crate::program::{Matrices, Program, Routine};
@@ -194,8 +194,10 @@ impl Demand<'_> {
 
     /// Versions, moments, gradients, transposes and binned sums, and one tensor read from a shard.
     fn parameter_bytes(&self, layout: &Layout) -> u64 {
-        let copies =
-            self.training.staleness + 2 + (Optimizer::moments(self.optimizer) + layout.gradients) as u64;
+        let (optimizer, staleness) = (self.optimizer, self.training.staleness);
+        let others =
+            State::forecasts(optimizer, staleness) + Optimizer::moments(optimizer) + layout.gradients;
+        let copies = staleness + 2 + others as u64;
         let each = self.model.parameters_of(self.layers.clone()).map(|(_, parameter)| {
             let entries = parameter.entries();
             copies * heap_bytes(4 * entries as u64)

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
-use stratum_base::NodeId;
+use stratum_base::{NodeId, Stage};
 use stratum_job::{OptimizerSpec, TrainingSpec};
 use stratum_model::Model;
 pub use stratum_model::Scores;
@@ -89,6 +89,8 @@ pub struct Span {
     pub name: String,
     /// The batch that it was for.
     pub batch: u64,
+    /// The stage that it waited for, received from or sent to.
+    pub neighbour: Option<Stage>,
     /// When it began, in microseconds of Unix time.
     pub start_us: u64,
     /// How long it took.

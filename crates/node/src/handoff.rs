@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use anyhow::Result;
+use stratum_base::Stage;
 use stratum_plan::STACK_BYTES;
 
 use crate::generation::Generation;
@@ -24,6 +25,12 @@ pub(crate) enum Flow {
 }
 
 impl Flow {
+    /// The stages that send to `stage` and that receive from it, where there are any.
+    pub fn around(self, stage: Stage, stages: u32) -> [Option<Stage>; 2] {
+        let [previous, next] = [stage.0.checked_sub(1), Some(stage.0 + 1).filter(|&next| next < stages)];
+        if self == Flow::Forward { [previous, next] } else { [next, previous] }.map(|stage| stage.map(Stage))
+    }
+
     fn sender(self, mesh: &Mesh) -> Option<&Peer> {
         if self == Flow::Forward { &mesh.previous } else { &mesh.next }.as_ref()
     }
@@ -70,7 +77,7 @@ impl Courier {
 
     /// Sends a note alone to the next stage, without waiting for gradients on their way to the previous one.
     pub fn send_note(&mut self, tag: u64, note: &[f64]) -> Result<()> {
-        if matches!(self.under_way, Some((Flow::Forward, _))) {
+        if self.under_way() == Some(Flow::Forward) {
             self.finish()?;
         }
         self.mesh.next.as_ref().map_or(Ok(()), |peer| peer.send(tag, bytemuck::cast_slice(note)))
@@ -86,6 +93,11 @@ impl Courier {
         let peer = flow.sender(&self.mesh).expect("only a stage with a neighbour has inbound matrices");
         let bytes: &mut [u8] = bytemuck::cast_slice_mut(&mut matrix.rows[..self.rows * matrix.width]);
         bytes.chunks_mut(FRAME_BYTES).try_for_each(|frame| peer.receive(tag, frame))
+    }
+
+    /// Which way the last hand-off went, unless it is known to have been sent.
+    pub fn under_way(&self) -> Option<Flow> {
+        self.under_way.as_ref().map(|(flow, _)| *flow)
     }
 
     /// Waits until the last hand-off has been sent.

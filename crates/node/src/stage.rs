@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use stratum_base::Stage;
 use stratum_kernels::binned;
 use stratum_model::{Scores, diverged, shard};
 use stratum_plan::{Action, schedule};
@@ -121,23 +122,41 @@ impl<'a> Trainer<'a> {
         let mut slots: Vec<Option<Matrix>> = routine.slots.iter().map(|_| None).collect();
         routine.from_stash.iter().zip(stash).for_each(|(&slot, matrix)| slots[slot] = Some(matrix));
 
-        let waiting = self.timeline.time("wait", tag);
         // Without staleness the budget has no room for two hand-offs at once, and they never cross.
         if self.cell.setup.training.staleness == 0 {
-            self.courier.finish()?;
+            self.finish_sending(tag)?;
         }
+        let [sender, _] = self.neighbours(flow);
+        let waiting = self.timeline.time_with("wait", tag, sender);
         self.courier.receive_note(flow, tag, note)?;
         drop(waiting);
-        let receiving = self.timeline.time("hand-off", tag);
+        let receiving = self.timeline.time_with("hand-off", tag, sender);
         for &slot in &routine.inbound {
             self.courier.receive(flow, tag, slots[slot].insert(self.cell.pool.take(routine.slots[slot])?))?;
         }
-        self.courier.finish()?;
         drop(receiving);
+        self.finish_sending(tag)?;
 
         self.cell.run(run, &mut slots, self.memory, self.replicas, self.timeline)?;
         Ok([&routine.outbound, &routine.to_stash]
             .map(|list| list.iter().filter_map(|&slot| slots[slot].take()).collect()))
+    }
+
+    fn neighbours(&self, flow: Flow) -> [Option<Stage>; 2] {
+        flow.around(self.cell.stage, self.cell.setup.plan.stages())
+    }
+
+    fn send(&mut self, flow: Flow, tag: u64, note: Vec<f64>, matrices: Vec<Matrix>) -> Result<()> {
+        let [_, receiver] = self.neighbours(flow);
+        let _timer = self.timeline.time_with("send", tag, receiver);
+        self.courier.send(flow, tag, note, matrices)
+    }
+
+    /// Waits for a neighbour to take the last hand-off.
+    fn finish_sending(&mut self, tag: u64) -> Result<()> {
+        let receiver = self.courier.under_way().and_then(|flow| self.neighbours(flow)[1]);
+        let _timer = self.timeline.time_with("wait", tag, receiver);
+        self.courier.finish()
     }
 
     /// A batch's run of a routine. Its passes look their version up, and fail if it is not the one held.
@@ -154,7 +173,7 @@ impl<'a> Trainer<'a> {
         let run = self.batch_run(&self.cell.program.forward, "forward", batch);
         let [outbound, stash] = self.perform(run, Flow::Forward, &mut [], Vec::new())?;
         self.stashes.push_back(stash);
-        self.courier.send(Flow::Forward, batch, Vec::new(), outbound)?;
+        self.send(Flow::Forward, batch, Vec::new(), outbound)?;
         if self.is_last() {
             let (model, tally) = (&self.cell.setup.model, &mut self.memory.sums.tally[..1]);
             self.replicas.all_reduce(tally)?;
@@ -177,7 +196,7 @@ impl<'a> Trainer<'a> {
             squares.iter_mut().zip(own).for_each(|(square, own)| *square += own);
             self.squares.push_back(squares.clone());
         }
-        self.courier.send(Flow::Backward, batch, squares, outbound)
+        self.send(Flow::Backward, batch, squares, outbound)
     }
 
     /// Adds up the replicas' sums, and returns which of the memory's gradients holds the result.
@@ -201,6 +220,7 @@ impl<'a> Trainer<'a> {
             // The first stage has every layer's squares, and its factor is passed down the line.
             Some(squares) => {
                 let mut clip = [f64::from(optimizer.clip_factor(&squares))];
+                let _timer = self.timeline.time_with("wait", batch, self.neighbours(Flow::Forward)[0]);
                 self.courier.receive_note(Flow::Forward, batch, &mut clip)?;
                 self.courier.send_note(batch, &clip)?;
                 ((batch % self.memory.gradients.len() as u64) as usize, clip[0] as f32)
@@ -229,7 +249,7 @@ impl<'a> Trainer<'a> {
         let run = Run { routine, name: "evaluate", version, batch: None, epoch, prediction };
         let [outbound, _] = self.perform(run, Flow::Forward, &mut [], Vec::new())?;
         self.memory.state.verify(&setup.model)?;
-        self.courier.send(Flow::Forward, version, Vec::new(), outbound)?;
+        self.send(Flow::Forward, version, Vec::new(), outbound)?;
         if !self.is_last() {
             return Ok(None);
         }

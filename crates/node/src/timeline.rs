@@ -4,6 +4,8 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::{Instant, SystemTime};
 
+use stratum_base::Stage;
+
 use crate::control::Span;
 
 /// The most spans in one report, so that a trace cannot outgrow the node's budget.
@@ -20,6 +22,7 @@ pub(crate) struct Timer<'a> {
     timeline: &'a Timeline,
     name: &'static str,
     batch: u64,
+    neighbour: Option<Stage>,
     began: Instant,
 }
 
@@ -29,7 +32,12 @@ impl Timeline {
     }
 
     pub fn time(&self, name: &'static str, batch: u64) -> Timer<'_> {
-        Timer { timeline: self, name, batch, began: Instant::now() }
+        Timer { timeline: self, name, batch, neighbour: None, began: Instant::now() }
+    }
+
+    /// Times something that is done with another stage, if there is one.
+    pub fn time_with(&self, name: &'static str, batch: u64, neighbour: Option<Stage>) -> Option<Timer<'_>> {
+        neighbour.map(|_| Timer { timeline: self, name, batch, neighbour, began: Instant::now() })
     }
 
     pub fn take(&self) -> (BTreeMap<String, f64>, Vec<Span>) {
@@ -44,7 +52,8 @@ impl Drop for Timer<'_> {
         if self.timeline.traced && spans.len() < MOST_SPANS {
             let start = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(duration);
             let [start_us, duration_us] = [start, duration].map(|time| time.as_micros() as u64);
-            spans.push(Span { name: self.name.into(), batch: self.batch, start_us, duration_us });
+            let Self { name, batch, neighbour, .. } = *self;
+            spans.push(Span { name: name.into(), batch, neighbour, start_us, duration_us });
         }
     }
 }

@@ -5,8 +5,8 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use serde_json::json;
-use stratum_base::{Corrupt, NodeId};
+use serde_json::{Value, json};
+use stratum_base::{Corrupt, NodeId, Stage};
 use stratum_model::shard;
 use stratum_node::control::{EpochDone, Span};
 use stratum_protocol::store::Checksum;
@@ -84,14 +84,9 @@ impl Outbox {
         Ok(())
     }
 
-    /// Adds a node's spans to the machine's timeline, with a partition as a process and a stage as a thread.
+    /// Adds a node's spans to the machine's timeline.
     pub fn trace(&self, node: NodeId, stages: u32, spans: &[Span]) -> io::Result<()> {
-        let event = |span: &Span| {
-            let (partition, stage, args) =
-                (node.0 / stages, node.0 % stages, json!({ "batch": span.batch, "node": node }));
-            let event = json!({ "name": span.name, "ph": "X", "ts": span.start_us, "dur": span.duration_us, "pid": partition, "tid": stage, "args": args });
-            format!("{event}\n")
-        };
+        let event = |span| format!("{}\n", trace_event(node, stages, span));
         if !spans.is_empty() {
             let mut file = OpenOptions::new().create(true).append(true).open(self.trace_path())?;
             if file.metadata()?.len() < MOST_TRACE_BYTES {
@@ -100,4 +95,27 @@ impl Outbox {
         }
         Ok(())
     }
+}
+
+/// A span in the Chrome trace format, with a partition as a process and a stage as a thread. A wait names the
+/// stage that it waited for, and an arrow joins the two ends of a hand-off.
+fn trace_event(node: NodeId, stages: u32, span: &Span) -> Value {
+    let (partition, stage, Span { name, batch, .. }) = (node.0 / stages, node.0 % stages, span);
+    let mut event = json!({
+        "name": name, "cat": name, "ph": "X", "ts": span.start_us, "dur": span.duration_us,
+        "pid": partition, "tid": stage, "args": { "batch": batch, "node": node },
+    });
+    let Some(Stage(neighbour)) = span.neighbour else { return event };
+    event["args"]["neighbour"] = neighbour.into();
+    let (end, from, to) = match name.as_str() {
+        "send" => ("flow_out", stage, neighbour),
+        "hand-off" => ("flow_in", neighbour, stage),
+        _ => {
+            event["name"] = format!("{name} for stage {neighbour}").into();
+            return event;
+        }
+    };
+    let id = crc32fast::hash(format!("{partition} {from} {to} {batch}").as_bytes());
+    (event["bind_id"], event[end]) = (format!("{id:#x}").into(), true.into());
+    event
 }

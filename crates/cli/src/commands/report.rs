@@ -1,12 +1,38 @@
 //! `stratum report`.
 
-use anyhow::{Result, bail};
+use std::net::SocketAddr;
+use std::path::PathBuf;
 
-/// Writes one page that shows a run.
+use anyhow::Result;
+use stratum_report::{Observer, Server};
+
+/// Writes RUN/report.html: one page with the curves, the nodes, the traffic, the timeline and the stalls.
 #[derive(clap::Args)]
-pub struct Args {}
+pub struct Args {
+    /// The run's folder.
+    run: PathBuf,
+    /// Serve the page live, and /metrics for Prometheus, to those who have the token in the printed URL.
+    #[arg(long)]
+    serve: bool,
+    /// Where to serve.
+    #[arg(long, requires = "serve", value_name = "IP:PORT", default_value = "127.0.0.1:0")]
+    listen: SocketAddr,
+    /// Only print the metrics, in Prometheus's text format.
+    #[arg(long, conflicts_with = "serve")]
+    metrics: bool,
+}
 
 /// Runs the command.
-pub fn run(_args: Args) -> Result<()> {
-    bail!("`stratum report` is not built yet")
+pub fn run(args: Args) -> Result<()> {
+    let mut observer = Observer::new(&args.run)?;
+    if args.serve {
+        let server = Server::bind(observer, args.listen)?;
+        println!("{}", server.url()?);
+        server.run()?;
+    } else if args.metrics {
+        print!("{}", observer.look()?.metrics()?);
+    } else {
+        println!("{}", observer.look()?.write_page()?.display());
+    }
+    Ok(())
 }

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use stratum_job::Job;
+use stratum_report::tensorboard;
 
 use crate::progress::Progress;
 
@@ -21,7 +22,8 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let job = Job::load(&args.job)?;
     let progress = Progress::new(job.training.epochs)?;
-    let ledger = progress.show(|user| stratum_cluster::submit::train(&job, args.redo_lost_epochs, user))?;
+    let train = || progress.show(|user| stratum_cluster::submit::train(&job, args.redo_lost_epochs, user));
+    let ledger = tensorboard::record_during(&job.run, train)?;
     progress.finish(&ledger);
     Ok(())
 }

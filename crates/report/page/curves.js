@@ -1,0 +1,98 @@
+// The charts, drawn by uPlot. Dragging zooms in, and a double click zooms out.
+
+/** A line is a label, a colour and its values. A single number is a limit or a prediction, and is dashed. */
+const CURVES = [
+  {
+    title: "Loss",
+    format: number,
+    lines: ({ curves }) => [["training", "blue", curves.loss], ["validation", "amber", curves.val_loss]],
+  },
+  {
+    title: "Score",
+    format: number,
+    lines: ({ curves }) => [["validation", "amber", curves.val_score], ["test", "teal", curves.test_score]],
+  },
+  {
+    title: "Time of an epoch",
+    format: duration,
+    fromZero: true,
+    lines: ({ curves, plan }) => [["measured", "blue", curves.seconds], ["planned", "faint", plan?.epoch_seconds]],
+  },
+  {
+    title: "Fullest node's memory",
+    format: bytes,
+    fromZero: true,
+    lines: ({ curves, plan }) => [
+      ["peak", "blue", curves.peak_node_bytes],
+      ["planned", "faint", plan?.peak_node_bytes],
+      ["cap", "red", plan?.cap_bytes],
+    ],
+  },
+];
+
+/** By the element that holds them. */
+const charts = new Map();
+
+function newChart(holder, { format, fromZero, options }, lines) {
+  const faint = { stroke: colour("line"), width: 1 };
+  const axis = { stroke: colour("faint"), font: canvasFont(11), grid: faint, ticks: { show: false }, gap: 4 };
+  const series = lines.map(([label, tone, values]) => ({
+    label,
+    stroke: colour(tone),
+    spanGaps: true,
+    ...(Array.isArray(values) ? { width: 1.75 } : { width: 1, dash: [5, 4] }),
+    // A lone point has no line to show it.
+    points: { show: (chart, index) => chart.data[index].filter((value) => value != null).length === 1 },
+    value: (chart, value, index, at) => format(at == null ? chart.data[index]?.findLast((last) => last != null) : value),
+  }));
+  const y = fromZero ? { range: (_chart, _least, most) => [0, 1.08 * most || 1] } : {};
+  const settings = {
+    width: holder.clientWidth,
+    height: 170,
+    series: [{}, ...series],
+    scales: { x: { time: false }, y },
+    axes: [{ ...axis, size: options ? 42 : 26 }, { ...axis, size: 56, values: (_chart, ticks) => ticks.map(format) }],
+    padding: [8, 12, 0, 0],
+    cursor: { y: false },
+  };
+  return new uPlot(uPlot.assign(settings, options ?? {}), [[]], holder);
+}
+
+function drawChart(holder, spec, x, lines) {
+  if (!charts.has(holder)) charts.set(holder, newChart(holder, spec, lines));
+  const chart = charts.get(holder);
+  const zoomed = chart.data[0].length > 1 && (chart.scales.x.min > chart.data[0][0] || chart.scales.x.max < chart.data[0].at(-1));
+  chart.setSize({ width: holder.clientWidth, height: chart.height });
+  chart.setData([x, ...lines.map(([, , values]) => (Array.isArray(values) ? values : x.map(() => values ?? null)))], !zoomed);
+  chart.setLegend({ idx: null });
+}
+
+function drawCurves(data) {
+  const card = ({ title }) => element("section", {}, element("h2", {}, title, element("small", {}, "by epoch")), element("div", {}));
+  if (!byId("curves").firstChild) byId("curves").append(...CURVES.map(card));
+  CURVES.forEach((spec, at) => drawChart(byId("curves").children[at].lastChild, spec, data.curves.epoch, spec.lines(data)));
+}
+
+/** Saved epochs by the clock, over a red band for each stall. */
+function drawProgress({ curves, status, time }) {
+  const running = ["training", "stalled"].includes(status.state);
+  const [times, epochs] = running ? [[...curves.time, time], [...curves.epoch, status.epoch]] : [curves.time, curves.epoch];
+  const options = {
+    height: 160,
+    scales: { x: { time: true } },
+    legend: { show: false },
+    hooks: { drawClear: [shadeStalls] },
+  };
+  drawChart(byId("progress"), { format: number, fromZero: true, options }, times, [["saved", "blue", epochs]]);
+}
+
+function shadeStalls(chart) {
+  const { ctx, bbox, scales } = chart;
+  const x = (time) => chart.valToPos(Math.min(Math.max(time, scales.x.min), scales.x.max), "x", true);
+  ctx.save();
+  Object.assign(ctx, { fillStyle: colour("red"), globalAlpha: 0.25 });
+  for (const { began, ended } of shown.outages) {
+    ctx.fillRect(x(began), bbox.top, Math.max(2, x(ended ?? shown.time) - x(began)), bbox.height);
+  }
+  ctx.restore();
+}

@@ -1,0 +1,167 @@
+//! The saved epochs and the stalls of `events.jsonl`, read a little further each time.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{BufRead, BufReader, Seek, SeekFrom};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use stratum_base::NodeId;
+use stratum_protocol::{Cause, Epoch, Facts, Stall};
+
+/// An `epoch_saved` event.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Saved {
+    pub time: f64,
+    pub epoch: Epoch,
+    #[serde(flatten)]
+    pub facts: Facts,
+    pub weights_sha256: String,
+    pub machines: Vec<String>,
+}
+
+/// One number that an epoch may have.
+pub(crate) struct Scalar {
+    /// Its field in the log, and its name on the page and in Prometheus.
+    pub name: &'static str,
+    /// Its tag in TensorBoard.
+    pub tag: &'static str,
+    pub meaning: &'static str,
+    pub of: fn(&Facts) -> Option<f64>,
+}
+
+const fn scalar(
+    name: &'static str,
+    tag: &'static str,
+    meaning: &'static str,
+    of: fn(&Facts) -> Option<f64>,
+) -> Scalar {
+    Scalar { name, tag, meaning, of }
+}
+
+/// All that is drawn as a curve.
+#[rustfmt::skip]
+pub(crate) const SCALARS: [Scalar; 8] = [
+    scalar("loss", "loss/train", "Training loss", |f| f.loss),
+    scalar("val_loss", "loss/val", "Validation loss", |f| f.scores.val_loss),
+    scalar("val_score", "score/val", "Validation score", |f| f.scores.val_score),
+    scalar("test_score", "score/test", "Test score", |f| f.scores.test_score),
+    scalar("seconds", "cluster/epoch_seconds", "Wall time", |f| Some(f.seconds)),
+    scalar("traffic_bytes", "cluster/traffic_bytes", "Bytes between nodes", |f| Some(f.bytes_between_nodes as f64)),
+    scalar("peak_node_bytes", "cluster/peak_node_bytes", "Fullest node's peak", |f| Some(f.peak_node_bytes as f64)),
+    scalar("staleness_seen", "cluster/staleness_seen", "Age of the oldest weights used", |f| Some(f.staleness_seen as f64)),
+];
+
+/// The time from a `stalled` event to whatever ends it. Further `stalled` events add to it.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub(crate) struct Outage {
+    pub began: f64,
+    /// None while it lasts.
+    pub ended: Option<f64>,
+    /// The last epoch saved before it.
+    pub epoch: Epoch,
+    pub cause: Cause,
+    pub reasons: Vec<String>,
+    pub unreachable: BTreeSet<NodeId>,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+enum Line {
+    EpochSaved(Saved),
+    Stalled {
+        time: f64,
+        #[serde(flatten)]
+        stall: Stall,
+    },
+    #[serde(alias = "stopped", alias = "failed")]
+    Resumed {
+        time: f64,
+    },
+}
+
+/// What the log has told so far.
+#[derive(Debug)]
+pub(crate) struct History {
+    log: PathBuf,
+    read_bytes: u64,
+    pub epochs: Vec<Saved>,
+    pub outages: Vec<Outage>,
+}
+
+impl History {
+    pub fn new(run: &Path) -> Self {
+        Self { log: run.join("events.jsonl"), read_bytes: 0, epochs: Vec::new(), outages: Vec::new() }
+    }
+
+    pub fn has_log(&self) -> bool {
+        self.log.is_file()
+    }
+
+    /// Reads the lines that have been finished since the last call.
+    pub fn catch_up(&mut self) -> Result<()> {
+        let mut file =
+            File::open(&self.log).with_context(|| format!("cannot read {}", self.log.display()))?;
+        // The run has been removed and begun again.
+        if file.metadata()?.len() < self.read_bytes {
+            (self.read_bytes, self.epochs, self.outages) = Default::default();
+        }
+        file.seek(SeekFrom::Start(self.read_bytes))?;
+        let (mut log, mut line) = (BufReader::new(file), Vec::new());
+        while log.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {
+            // Events of other kinds do not parse.
+            serde_json::from_slice(&line).into_iter().for_each(|line| self.take(line));
+            self.read_bytes += line.len() as u64;
+            line.clear();
+        }
+        Ok(())
+    }
+
+    fn take(&mut self, line: Line) {
+        let open = self.outages.last_mut().filter(|outage| outage.ended.is_none());
+        match (line, open) {
+            (Line::EpochSaved(saved), _) => self.epochs.push(saved),
+            (Line::Stalled { stall, .. }, Some(outage)) => {
+                outage.reasons.push(stall.reason);
+                outage.unreachable.extend(stall.unreachable);
+            }
+            (Line::Stalled { time, stall }, None) => self.outages.push(Outage {
+                began: time,
+                ended: None,
+                epoch: self.epochs.last().map_or(0, |saved| saved.epoch),
+                cause: stall.cause,
+                reasons: vec![stall.reason],
+                unreachable: stall.unreachable.into_iter().collect(),
+            }),
+            (Line::Resumed { time }, open) => open.into_iter().for_each(|outage| outage.ended = Some(time)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn stalls_in_a_row_are_one_outage_and_half_a_line_waits() -> Result<()> {
+        let run = tempfile::tempdir()?;
+        let stalled = |time: f64, node: u32| json!({ "time": time, "event": "stalled", "cause": "node", "unreachable": [node], "machines": [], "reason": "gone" });
+        let log = format!(
+            "{}\n{}\n{}\n",
+            stalled(1.0, 4),
+            stalled(2.0, 2),
+            json!({ "time": 5.0, "event": "resumed" })
+        );
+        let mut history = History::new(run.path());
+        for (length, ended) in [(log.len() - 1, None), (log.len(), Some(5.0))] {
+            std::fs::write(&history.log, &log[..length])?;
+            history.catch_up()?;
+            let [outage] = &history.outages[..] else { panic!("{:?}", history.outages) };
+            assert_eq!((outage.began, outage.ended, outage.unreachable.len()), (1.0, ended, 2));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,73 @@
+//! The page: the files of `page/` and the run's numbers, in one HTML file that fetches nothing.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use serde_json::{Value, json};
+
+use crate::history::{SCALARS, Saved};
+use crate::snapshot::{Snapshot, read};
+use crate::timeline::latest_spans;
+
+const TEMPLATE: &str = include_str!("../page/index.html");
+const STYLES: [&str; 2] = [include_str!("../page/vendor/uPlot.min.css"), include_str!("../page/style.css")];
+const SCRIPTS: [&str; 8] = [
+    concat!("/*\n", include_str!("../page/vendor/LICENSE"), "*/"),
+    include_str!("../page/vendor/uPlot.iife.min.js"),
+    include_str!("../page/common.js"),
+    include_str!("../page/summary.js"),
+    include_str!("../page/curves.js"),
+    include_str!("../page/cluster.js"),
+    include_str!("../page/timeline.js"),
+    include_str!("../page/main.js"),
+];
+
+/// How many of the latest saved epochs are listed with their hashes.
+const LISTED_EPOCHS: usize = 8;
+
+impl Snapshot<'_> {
+    /// Writes `report.html` in the run's folder, and returns its path.
+    pub fn write_page(&self) -> Result<PathBuf> {
+        let path = self.run.join("report.html");
+        std::fs::write(&path, self.page(false))
+            .with_context(|| format!("cannot write {}", path.display()))?;
+        Ok(path)
+    }
+
+    /// A `live` page keeps asking its server for [`Self::data`].
+    pub(crate) fn page(&self, live: bool) -> String {
+        // Names and reasons come from other machines, and must not be able to close the script element.
+        let data = self.data(live).to_string().replace('<', "\\u003c");
+        let frame =
+            TEMPLATE.replace("/*styles*/", &STYLES.join("\n")).replace("/*scripts*/", &SCRIPTS.join("\n"));
+        frame.replacen("/*data*/", &data, 1)
+    }
+
+    /// What the page's scripts draw.
+    pub(crate) fn data(&self, live: bool) -> Value {
+        let epochs = &self.history.epochs;
+        let column = |of: &dyn Fn(&Saved) -> Option<f64>| Vec::from_iter(epochs.iter().map(of));
+        let mut curves: BTreeMap<_, _> =
+            SCALARS.iter().map(|scalar| (scalar.name, column(&|saved| (scalar.of)(&saved.facts)))).collect();
+        curves.insert("epoch", column(&|saved| Some(saved.epoch as f64)));
+        curves.insert("time", column(&|saved| Some(saved.time)));
+        // Only these tables: the rest of a job may name buckets and hosts, and pages get passed around.
+        let job: Value = read(self.run, "job.json").unwrap_or_default();
+        json!({
+            "live": live,
+            "name": self.name(),
+            "time": self.time,
+            "status": self.status,
+            "job": { "model": job["model"], "optimizer": job["optimizer"], "training": job["training"] },
+            "plan": read::<Value>(self.run, "plan.json"),
+            "curves": curves,
+            "latest": epochs[epochs.len().saturating_sub(LISTED_EPOCHS)..],
+            "outages": self.history.outages,
+            "stalled_seconds": self.stalled_seconds(),
+            "nodes": self.nodes,
+            "traffic": self.traffic(),
+            "spans": latest_spans(self.run),
+        })
+    }
+}

@@ -1,0 +1,112 @@
+//! The live page and the metrics, for those who have the run's token.
+//!
+//! The token is not the run's credentials, so it can be given to Prometheus without giving away the cluster.
+
+use std::io::Write;
+use std::net::{SocketAddr, TcpListener};
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use axum::Router;
+use axum::extract::{Query, Request, State};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use serde::Deserialize;
+use subtle::ConstantTimeEq;
+
+use crate::snapshot::{Observer, Snapshot};
+
+const TOKEN_BYTES: usize = 16;
+
+/// Listens for browsers and for Prometheus.
+#[derive(Debug)]
+pub struct Server {
+    observer: Observer,
+    listener: TcpListener,
+    token: String,
+}
+
+impl Server {
+    /// Starts to listen. The token is made once, and kept in the run's `report.token` for its owner alone.
+    pub fn bind(observer: Observer, address: SocketAddr) -> Result<Self> {
+        let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+        listener.set_nonblocking(true)?;
+        let path = observer.run.join("report.token");
+        let token = token(&observer.run, &path).with_context(|| format!("cannot use {}", path.display()))?;
+        Ok(Self { observer, listener, token })
+    }
+
+    /// What to open in a browser.
+    pub fn url(&self) -> Result<String> {
+        Ok(format!("http://{}/?token={}", self.listener.local_addr()?, self.token))
+    }
+
+    /// Answers until the process ends.
+    pub fn run(self) -> Result<()> {
+        let observer = Arc::new(Mutex::new(self.observer));
+        let view = |media_type: &'static str, render: fn(&Snapshot) -> Result<String>| {
+            let observer = observer.clone();
+            get(move || async move {
+                let mut observer = observer.lock().expect("a panic ends the process");
+                respond(media_type, observer.look().and_then(|snapshot| render(&snapshot)))
+            })
+        };
+        let router = Router::new()
+            .route("/", view("text/html; charset=utf-8", |snapshot| Ok(snapshot.page(true))))
+            .route("/data", view("application/json", |snapshot| Ok(snapshot.data(true).to_string())))
+            .route("/metrics", view(prometheus::TEXT_FORMAT, |snapshot| snapshot.metrics()))
+            .layer(from_fn_with_state(self.token, admit));
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        Ok(runtime.block_on(async {
+            axum::serve(tokio::net::TcpListener::from_std(self.listener)?, router).await
+        })?)
+    }
+}
+
+fn respond(media_type: &'static str, body: Result<String>) -> Response {
+    match body {
+        Ok(body) => {
+            ([(header::CONTENT_TYPE, media_type), (header::CACHE_CONTROL, "no-store")], body).into_response()
+        }
+        Err(error) => (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}\n")).into_response(),
+    }
+}
+
+#[derive(Deserialize)]
+struct Ticket {
+    token: Option<String>,
+}
+
+/// A browser shows the token in the URL, and Prometheus in a header.
+async fn admit(
+    State(token): State<String>,
+    Query(ticket): Query<Ticket>,
+    headers: HeaderMap,
+    request: Request,
+    next: Next,
+) -> Response {
+    let bearer =
+        headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.strip_prefix("Bearer "));
+    let shown = ticket.token.as_deref().or(bearer).unwrap_or_default();
+    if shown.as_bytes().ct_eq(token.as_bytes()).into() {
+        return next.run(request).await;
+    }
+    (StatusCode::UNAUTHORIZED, "open the URL that `stratum report --serve` printed\n").into_response()
+}
+
+fn token(run: &Path, path: &Path) -> Result<String> {
+    if !path.exists() {
+        let mut secret = [0; TOKEN_BYTES];
+        getrandom::getrandom(&mut secret).map_err(|error| anyhow!("no random numbers: {error}"))?;
+        // A temporary file is readable by its owner alone.
+        let mut draft = tempfile::NamedTempFile::new_in(run)?;
+        write!(draft, "{:032x}", u128::from_le_bytes(secret))?;
+        draft.persist(path)?;
+    }
+    let token = std::fs::read_to_string(path)?.trim().to_owned();
+    ensure!(token.len() >= 2 * TOKEN_BYTES, "the token is too short; remove the file to get a new one");
+    Ok(token)
+}

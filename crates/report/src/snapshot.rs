@@ -1,0 +1,101 @@
+//! All that a run's folder says at one moment.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use anyhow::Result;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use stratum_base::{NodeId, Partition, Stage, bad_input};
+use stratum_cluster::archive::Place;
+use stratum_cluster::status::{State, Status, status};
+
+use crate::history::History;
+
+/// An entry of `nodes.json`: what a node used in its latest epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Node {
+    pub node: NodeId,
+    pub machine: String,
+    pub partition: Partition,
+    pub stage: Stage,
+    pub cap_bytes: u64,
+    pub peak_bytes: u64,
+    /// By the machine that they went to.
+    pub bytes_sent: BTreeMap<String, u64>,
+    /// By what they were spent on.
+    pub seconds: BTreeMap<String, f64>,
+}
+
+/// Watches one run.
+#[derive(Debug)]
+pub struct Observer {
+    pub(crate) run: PathBuf,
+    history: History,
+}
+
+/// A run at one moment.
+#[derive(Debug)]
+pub struct Snapshot<'a> {
+    pub(crate) run: &'a Path,
+    /// In Unix seconds.
+    pub(crate) time: f64,
+    pub(crate) status: Status,
+    pub(crate) history: &'a History,
+    /// Empty for a reference, and before the first epoch.
+    pub(crate) nodes: Vec<Node>,
+}
+
+impl Observer {
+    /// Refuses a folder that holds no run.
+    pub fn new(run: &Path) -> Result<Self> {
+        if !History::new(run).has_log() {
+            bad_input!(
+                "{} holds no run, as it has no events.jsonl: name the `run` folder of a job",
+                run.display()
+            );
+        }
+        let run = run.canonicalize()?;
+        Ok(Self { history: History::new(&run), run })
+    }
+
+    /// Looks at the run again.
+    pub fn look(&mut self) -> Result<Snapshot<'_>> {
+        let status = status(&Place { run: self.run.clone(), join: None })?;
+        self.history.catch_up()?;
+        let (run, history, time) =
+            (&self.run, &self.history, SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64());
+        Ok(Snapshot { run, time, status, history, nodes: read(run, "nodes.json").unwrap_or_default() })
+    }
+}
+
+impl Snapshot<'_> {
+    /// The name of the run's folder.
+    pub(crate) fn name(&self) -> String {
+        self.run.file_name().unwrap_or_default().to_string_lossy().into_owned()
+    }
+
+    /// Time in all stalls so far. One that was never seen to end counts only while the run is stalled.
+    pub(crate) fn stalled_seconds(&self) -> f64 {
+        let now = (self.status.state == State::Stalled).then_some(self.time);
+        let lengths =
+            self.history.outages.iter().filter_map(|outage| Some(outage.ended.or(now)? - outage.began));
+        lengths.fold(0.0, |total, seconds| total + seconds)
+    }
+
+    /// Bytes of the latest epoch, by the machines that they left and reached.
+    pub(crate) fn traffic(&self) -> BTreeMap<&str, BTreeMap<&str, u64>> {
+        let mut traffic = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for node in &self.nodes {
+            let row = traffic.entry(node.machine.as_str()).or_default();
+            node.bytes_sent.iter().for_each(|(to, bytes)| *row.entry(to.as_str()).or_default() += bytes);
+        }
+        traffic
+    }
+}
+
+/// One of the run's JSON files, if it is there.
+pub(crate) fn read<T: DeserializeOwned>(run: &Path, name: &str) -> Option<T> {
+    serde_json::from_slice(&std::fs::read(run.join(name)).ok()?).ok()
+}

@@ -8,9 +8,9 @@ use stratum_base::Partition;
 use super::{Load, ROWS, TileGraph, plus};
 
 /// With weight `w`, a gap of `1 / 2w` of the mean is worth tearing a tile from all its ties.
-const GENTLE: Load = [2.0, 1.0, 1.0];
+const GENTLE: Load = [2.0, 0.5, 0.5];
 /// Rows must end up even to a tile, so their weight rises while the other loads can still follow.
-const FIRMER: [Load; 3] = [[4.0, 2.0, 2.0], [16.0, 2.0, 2.0], [64.0, 2.0, 2.0]];
+const FIRMER: [Load; 3] = [[4.0, 1.0, 1.0], [16.0, 1.0, 1.0], [64.0, 1.0, 1.0]];
 
 const MOST_SWEEPS: usize = 8;
 

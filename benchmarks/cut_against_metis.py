@@ -16,7 +16,7 @@ from pathlib import Path
 import numpy as np
 import pymetis
 
-from jobs import stratum, write_job
+from runs import stratum, write_job
 
 WIDTH = 256
 NARROW_TERMS = 63
@@ -57,13 +57,13 @@ def main() -> None:
         dataset = Path(name, "dataset")
         stratum("import", options.source, dataset)
         for partitions in options.partitions:
-            job = write_job(
-                Path(name),
-                dataset,
-                model={"kind": "gcn", "num_layers": 1, "hidden_channels": WIDTH},
-                cluster={"nodes": partitions, "machines": partitions},
-                plan={"partitions": partitions, "stages": 1, "hub_degree": hub_degree},
-            )
+            tables = {
+                "dataset": str(dataset),
+                "model": {"kind": "gcn", "num_layers": 1, "hidden_channels": WIDTH},
+                "cluster": {"nodes": partitions, "machines": partitions},
+                "plan": {"partitions": partitions, "stages": 1, "hub_degree": hub_degree},
+            }
+            job = write_job(Path(name), "run", tables)
             began = time.monotonic()
             plan = json.loads(stratum("plan", job, "--json"))
             middle = time.monotonic()

@@ -14,6 +14,9 @@ use crate::stashing::Family;
 /// Only this many of the worst stages are tried as givers of a layer.
 const GIVERS: usize = 3;
 
+/// If every stage is too big by this share, no other cut will fit.
+const HOPELESS_EXCESS: f64 = 0.05;
+
 /// Among cuts that take equally long, the more even one leaves room for the next move to gain.
 const UNEVENNESS_WEIGHT: f64 = 1e-3;
 
@@ -85,7 +88,7 @@ impl<'a> Cutter<'a> {
 
     /// Moves one layer at a time from the worst stages, while that helps.
     pub fn improve(&mut self, mut cut: Cut) -> Cut {
-        let hopeless = cut.stages.iter().all(|stage| stage.excess > 0.0);
+        let hopeless = cut.stages.iter().all(|stage| stage.excess > HOPELESS_EXCESS);
         if hopeless || self.layout.job.plan.layers_per_stage.is_some() {
             return cut;
         }

@@ -34,6 +34,8 @@ const BATCH: usize = 16;
 const LASTING_STRAIN: [f64; 2] = [0.7, 0.3];
 /// A counted plan wins unless an estimate is better by this factor.
 const ESTIMATE_ERROR: f64 = 1.02;
+/// A plan that is too big by less than this share, by estimate, may yet fit.
+const NEAR_MISS: f64 = 0.02;
 /// The most splits that are counted once one fits, and before one does.
 const MOST_COUNTS: [usize; 2] = [4, 12];
 
@@ -107,35 +109,56 @@ impl<'a> Search<'a> {
     /// The best of each grid that was fitted. If any plan fits, the first is the winner, counted exactly.
     /// Otherwise the first is the one that comes closest, and does not fit.
     pub fn run(&self) -> Result<Vec<Candidate<'a>>> {
-        let (mut counted, mut fitted) = (Counted::new(), Vec::<Candidate>::new());
+        let (mut counted, mut fitted) = (Counted::new(), Vec::new());
         let mut waiting = self.bounded_grids()?;
-        let (mut winner, mut closest) = (None::<Candidate>, None::<Candidate>);
+        let mut winner: Option<Candidate> = None;
         loop {
             self.fit_promising(&mut waiting, &mut fitted, &counted)?;
-            let leader = fitted[0].clone();
-            let beaten = |winner: &Candidate| leader.score * ESTIMATE_ERROR < winner.score;
-            let patience = MOST_COUNTS[usize::from(winner.is_none())];
-            if !leader.fits() || counted.len() >= patience || !winner.as_ref().is_none_or(beaten) {
-                let first = winner.or((!leader.fits()).then_some(leader)).or(closest);
-                fitted.retain(|other| first.as_ref().is_none_or(|first| other.grid() != first.grid()));
-                return Ok(first.into_iter().chain(fitted).collect());
+            let beaten = |winner: &Candidate| fitted[0].score * ESTIMATE_ERROR < winner.score;
+            let patient = counted.len() < MOST_COUNTS[usize::from(winner.is_none())];
+            if !(fitted[0].fits() && patient && winner.as_ref().is_none_or(beaten)) {
+                break;
             }
-            let (partitions, hub_degree) = leader.key();
-            counted.insert(leader.key());
-            self.graph.split(partitions, hub_degree, Care::Counted)?;
-            let alike: Vec<_> =
-                fitted.par_iter_mut().filter(|it| it.grid().partitions == partitions).collect();
-            let exact = alike.into_par_iter().map(|candidate| {
-                *candidate = self.best_of(candidate.grid(), &self.hub_degrees(partitions), &counted)?;
-                self.best_of(candidate.grid(), &[hub_degree], &counted)
-            });
-            for exact in exact.collect::<Result<Vec<_>>>()? {
-                let best = if exact.fits() { &mut winner } else { &mut closest };
-                if best.as_ref().is_none_or(|best| exact.compare(best).is_lt()) {
-                    *best = Some(exact);
-                }
+            let exact = self.count_leader(&mut fitted, &mut counted)?;
+            winner = winner.into_iter().chain(exact).filter(Candidate::fits).min_by(Candidate::compare);
+        }
+        let first = winner.map_or_else(|| self.last_resort(&fitted, counted), Ok)?;
+        fitted.retain(|other| other.grid() != first.grid());
+        Ok([first].into_iter().chain(fitted).collect())
+    }
+
+    /// Counts the leader's split, revises the grids that could use it, and returns their plans that do.
+    fn count_leader(
+        &self,
+        fitted: &mut [Candidate<'a>],
+        counted: &mut Counted,
+    ) -> Result<Vec<Candidate<'a>>> {
+        let (partitions, hub_degree) = fitted[0].key();
+        counted.insert((partitions, hub_degree));
+        self.graph.split(partitions, hub_degree, Care::Counted)?;
+        let revise = |candidate: &mut Candidate<'a>| {
+            *candidate = self.best_of(candidate.grid(), &self.hub_degrees(partitions), counted)?;
+            self.best_of(candidate.grid(), &[hub_degree], counted)
+        };
+        fitted.par_iter_mut().filter(|it| it.grid().partitions == partitions).map(revise).collect()
+    }
+
+    /// Before a job is refused, the splits that miss by less than an estimate's error are counted too.
+    fn last_resort(&self, fitted: &[Candidate<'a>], mut counted: Counted) -> Result<Candidate<'a>> {
+        let mut near = Vec::new();
+        for grid in fitted.iter().take(FINALISTS).map(Candidate::grid) {
+            for hub_degree in self.hub_degrees(grid.partitions) {
+                near.push(Candidate::best_cut(leanest(&self.layouts(grid, &[hub_degree], &counted)?)));
             }
         }
+        near.sort_by(|a, b| a.cut.excess().total_cmp(&b.cut.excess()));
+        let worth_counting = near.iter().filter(|it| it.cut.excess() < NEAR_MISS).take(MOST_COUNTS[1]);
+        let mut exact = Vec::new();
+        for candidate in worth_counting {
+            counted.insert(candidate.key());
+            exact.push(self.best_of(candidate.grid(), &[candidate.key().1], &counted)?);
+        }
+        Ok(exact.into_iter().min_by(Candidate::compare).unwrap_or_else(|| near.swap_remove(0)))
     }
 
     /// Whether some plan fits by estimate, which is far quicker to tell.

@@ -1,0 +1,174 @@
+"""Plans against real runs: memory, disk and bytes at the tightest limits that the planner accepts.
+
+`STRATUM_RANDOM_JOBS=300 pytest tests/test_plans.py -n 4 -rP` runs more, and prints each one's figures.
+"""
+
+import contextlib
+import json
+import os
+import random
+import re
+import subprocess
+from pathlib import Path
+
+import psutil
+import pytest
+
+import graphs
+from harness import Job, Lab, grid, wait_until
+
+RANDOM_JOBS = int(os.environ.get("STRATUM_RANDOM_JOBS", "20"))
+
+
+def plan_of(lab: Lab, job: Job) -> dict | None:
+    """The plan, or None if it is refused."""
+    done = subprocess.run([lab.binary, "plan", job, "--json"], capture_output=True, text=True)
+    assert done.returncode in (0, 3), done.stderr
+    return json.loads(done.stdout) if done.returncode == 0 else None
+
+
+def random_dataset(lab: Lab, draw: random.Random) -> Path:
+    if draw.random() < 0.3:
+        return lab.dataset(draw.choice(list(graphs.MAKERS.values()))())
+    folder, vertices = lab.fresh("dataset"), int(10 ** draw.uniform(3, 4.9))
+    recipe = {
+        "vertices": vertices,
+        "edges": int(vertices * draw.uniform(2, 30)),
+        "features": draw.choice([3, 50, 300]),
+        "classes": draw.choice([2, 7, 100]),
+        "mixing": draw.random(),
+        "hubs": draw.randrange(4),
+    }
+    lab.stratum("generate", folder, *(f"--{key}={value}" for key, value in recipe.items()))
+    return folder
+
+
+def random_job(lab: Lab, draw: random.Random) -> Job:
+    partitions, stages = draw.randint(1, 5), draw.randint(1, 3)
+    pins = {
+        "partitions": partitions,
+        "stages": stages,
+        "stash": draw.choice(["keep", "keep", "recompute", "spill"]),
+        "threads": draw.randint(1, 5),
+        "hub_degree": draw.choice([0, 30, 300]),
+        "random_tiles": 1,
+    }
+    return lab.job(
+        random_dataset(lab, draw),
+        model={
+            "kind": draw.choice(["gcn", "sage", "gcnii"]),
+            "num_layers": draw.randint(1, 10),
+            "hidden_channels": draw.choice([5, 24, 100, 256]),
+            "dropout": draw.choice([0.0, 0.5]),
+        },
+        optimizer={"kind": draw.choice(["sgd", "adam"]), "clip_grad_norm": draw.choice([None, 1.0])},
+        training={
+            "epochs": 5,
+            "batches_per_epoch": draw.choice([1, 1, 2]),
+            "staleness": draw.choice([0, 0, 1, 4]),
+            "eval_every": draw.choice([1, 2]),
+        },
+        cluster={
+            "nodes": partitions * stages,
+            "machines": draw.randint(2, 3),
+            "memory": "8GB",
+            "disk": draw.choice(["0GB", "2GB"]) if pins["stash"] != "spill" else "4GB",
+            "tls": draw.random() < 0.2,
+            # Stated rates make the plan the same from one command to the next.
+            "core_gflops": 100,
+            "disk_rate": "1GB/s",
+        },
+        plan={key: value for key, value in pins.items() if draw.random() < 0.6},
+    )
+
+
+def tighten(lab: Lab, job: Job) -> dict:
+    """Lowers the cap until a byte less is refused, and then the disk to what the plan spills."""
+    refused, accepted = 0, plan_of(lab, job)["peak_node_bytes"]
+    while refused + 1 < accepted:
+        close = accepted - refused < accepted // 50
+        cap = accepted - 1 if close else (refused + accepted) // 2
+        if plan := plan_of(lab, job.update(cluster={"memory": cap})):
+            accepted = plan["peak_node_bytes"]
+        else:
+            refused = cap
+    return plan_of(lab, job.update(cluster={"memory": accepted}))
+
+
+def spilled_bytes(pid: int) -> int:
+    """The size of a node's open files that have no name."""
+    with contextlib.suppress(OSError):
+        files = [link.stat() for link in Path(f"/proc/{pid}/fd").iterdir()]
+        return sum(file.st_size for file in files if file.st_nlink == 0)
+    return 0
+
+
+def address_space_bytes(pid: int) -> int:
+    """The most that a node has had."""
+    with contextlib.suppress(OSError):
+        if found := re.search(r"VmPeak:\s+(\d+)", Path(f"/proc/{pid}/status").read_text()):
+            return 1024 * int(found[1])
+    return 0
+
+
+def train_watched(lab: Lab, job: Job, kill_a_node: bool) -> dict:
+    """Trains, and returns the most that any node was seen to take."""
+    training, most = lab.start("train", job), {spilled_bytes: 0, address_space_bytes: 0}
+    killed = []
+
+    def watch() -> bool:
+        pids = [event["pid"] for event in job.run.events("node_started")]
+        for measure in most:
+            most[measure] = max([most[measure], *map(measure, pids)])
+        if kill_a_node and not killed and job.run.latest_epoch() > 0:
+            killed.append(pids[-1])
+            with contextlib.suppress(psutil.NoSuchProcess):
+                psutil.Process(pids[-1]).kill()
+        return training.poll() is not None
+
+    wait_until("the run's end", watch)
+    training.finish()
+    # A node that met its cap would have died, and been started again.
+    starts = [event["node"] for event in job.run.events("node_started")]
+    assert len(starts) <= len(set(starts)) + len(killed)
+    assert killed or not job.run.events("stalled")
+    return {measure.__name__: value for measure, value in most.items()}
+
+
+@pytest.mark.parametrize("seed", range(RANDOM_JOBS))
+def test_a_random_job_runs_at_the_tightest_cap_as_predicted(lab, seed):
+    draw = random.Random(seed)
+    job = random_job(lab, draw)
+    plan = tighten(lab, job)
+    job.update(cluster={"disk": plan["peak_spill_bytes"]})
+    seen = train_watched(lab, job, kill_a_node=seed % 3 == 0)
+    lab.stratum("predict", job.run, lab.fresh("logits", ".npy"))
+    epochs = job.run.events("epoch_saved")
+    seen["peak_node_bytes"] = max(epoch["peak_node_bytes"] for epoch in epochs)
+    seen["bytes_between_nodes"] = [epoch["bytes_between_nodes"] for epoch in epochs]
+    print(json.dumps({"seed": seed, "seen": seen, "plan": plan, "job": job.tables}))
+
+    assert seen["peak_node_bytes"] <= plan["peak_node_bytes"]
+    assert seen["spilled_bytes"] <= plan["peak_spill_bytes"]
+    if job.tables["training"]["staleness"] == 0:
+        assert seen["bytes_between_nodes"][2] == pytest.approx(plan["bytes_between_nodes"], rel=0.03)
+
+
+def test_a_refusal_starts_nothing_and_its_suggestions_train(lab):
+    model = {"num_layers": 12, "hidden_channels": 512}
+    job = lab.job(lab.dataset(graphs.huge_hub()), model=model, training={"epochs": 1})
+    job.update(cluster={"nodes": 2, "memory": "150MB", "disk": "0GB"})
+    refusal = lab.stratum("train", job, code=3).stderr
+    assert not job.run.events("node_started")
+    suggestions = re.findall(r"^  \[(\w+)\] (\w+) = (.+)$", refusal, re.MULTILINE)
+    assert {key for _, key, _ in suggestions} >= {"nodes", "memory", "hidden_channels"}
+    for table, key, value in suggestions:
+        changed = Job(lab.fresh("job", ".toml"), job.tables | {"run": key})
+        assert lab.train(changed.update(**{table: {key: json.loads(value)}})).latest_epoch() == 1
+
+
+def test_a_plan_can_be_had_without_data(lab):
+    job = lab.job("nowhere", **grid(8, 2, machines=8, memory="64GB", link_rate="10Gbit/s"))
+    plan = json.loads(lab.stratum("plan", job, "--vertices=1e8", "--edges=5e9", "--json").stdout)
+    assert 0 < plan["bytes_between_nodes"] < plan["naive_bytes"]
+    assert not Path(job.run).exists()

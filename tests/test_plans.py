@@ -61,7 +61,10 @@ def random_job(lab: Lab, draw: random.Random) -> Job:
             "hidden_channels": draw.choice([5, 24, 100, 256]),
             "dropout": draw.choice([0.0, 0.5]),
         },
-        optimizer={"kind": draw.choice(["sgd", "adam"]), "clip_grad_norm": draw.choice([None, 1.0])},
+        optimizer={
+            "kind": draw.choice(["sgd", "adam"]),
+            "clip_grad_norm": draw.choice([None, 1.0]),
+        },
         training={
             "epochs": 5,
             "batches_per_epoch": draw.choice([1, 1, 2]),
@@ -151,7 +154,9 @@ def test_a_random_job_runs_at_the_tightest_cap_as_predicted(lab, seed):
     assert seen["peak_node_bytes"] <= plan["peak_node_bytes"]
     assert seen["spilled_bytes"] <= plan["peak_spill_bytes"]
     if job.tables["training"]["staleness"] == 0:
-        assert seen["bytes_between_nodes"][2] == pytest.approx(plan["bytes_between_nodes"], rel=0.03)
+        assert seen["bytes_between_nodes"][2] == pytest.approx(
+            plan["bytes_between_nodes"], rel=0.03
+        )
 
 
 def test_a_refusal_starts_nothing_and_its_suggestions_train(lab):

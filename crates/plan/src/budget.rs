@@ -21,7 +21,8 @@ pub const STACK_BYTES: usize = 256 << 10;
 pub const DISK_BLOCK_BYTES: usize = 4096;
 
 /// The program and its libraries as mapped, the main stack, a few small threads and the allocator's slack.
-const PROCESS_BYTES: u64 = 56 << 20;
+/// Measured: 19 MB in a release build and 25 MB in a debug build.
+const PROCESS_BYTES: u64 = 36 << 20;
 
 /// What a link may hold in user space, which is nothing much unless it is encrypted.
 const LINK_BYTES: u64 = 96 << 10;

@@ -14,8 +14,8 @@ use crate::stashing::Family;
 /// Only this many of the worst stages are tried as givers of a layer.
 const GIVERS: usize = 3;
 
-/// If every stage is too big by this share, no other cut will fit.
-const HOPELESS_EXCESS: f64 = 0.05;
+/// What is too big by less than this share is worth a closer look.
+pub(crate) const NEAR_MISS: f64 = 0.02;
 
 /// Among cuts that take equally long, the more even one leaves room for the next move to gain.
 const UNEVENNESS_WEIGHT: f64 = 1e-3;
@@ -88,7 +88,7 @@ impl<'a> Cutter<'a> {
 
     /// Moves one layer at a time from the worst stages, while that helps.
     pub fn improve(&mut self, mut cut: Cut) -> Cut {
-        let hopeless = cut.stages.iter().all(|stage| stage.excess > HOPELESS_EXCESS);
+        let hopeless = cut.stages.iter().all(|stage| stage.excess > NEAR_MISS);
         if hopeless || self.layout.job.plan.layers_per_stage.is_some() {
             return cut;
         }
@@ -164,15 +164,21 @@ fn fit(layout: &Layout, stage: usize, layers: Range<usize>) -> Fitted {
     if pinned.is_some() || plain.excess == 0.0 {
         return plain;
     }
-    let too_big =
-        |way: &Vec<Stash>| layout.budget(stage, &layers, way).memory_bytes() > layout.placement.memory_bytes;
+    let fill = |way: &Vec<Stash>| {
+        layout.budget(stage, &layers, way).memory_bytes() as f64 / layout.placement.memory_bytes as f64
+    };
     let in_flight = in_flight(Stage(stage as u32), layout.stages, layout.job.training.staleness);
     let families =
         Family::ALL.into_iter().filter(|family| layout.placement.disk_bytes > 0 || !family.spills());
     let first_to_fit = families.filter_map(|family| {
         let ways = family.ways(layers.len(), in_flight);
-        let (leanest, others) = ways.split_last()?;
-        Some(with(if too_big(leanest) { leanest } else { &ways[others.partition_point(too_big)] }))
+        let (last, others) = ways.split_last()?;
+        Some(with(match fill(last) {
+            ..=1.0 => &ways[others.partition_point(|way| fill(way) > 1.0)],
+            // Narrow matrices can make an earlier way a little smaller than the last.
+            near if near < 1.0 + NEAR_MISS => ways.iter().find(|way| fill(way) <= 1.0).unwrap_or(last),
+            _ => last,
+        }))
     });
     let rank = |fitted: &Fitted| (fitted.excess, fitted.time.alone.seconds);
     first_to_fit.fold(plain, |best, tried| if rank(&tried) < rank(&best) { tried } else { best })

@@ -160,13 +160,17 @@ fn rung_below(bytes: u64) -> u64 {
 pub(crate) fn explain(search: &Search, closest: &Candidate) -> Result<Refused> {
     let (resources, placement, grid) = (search.resources, &closest.layout.placement, closest.grid());
     let memory = closest.fullest_node();
+    let needed: u64 = memory.iter().map(|item| item.bytes).sum();
+    let beyond =
+        needed.checked_sub(placement.memory_bytes).map(|bytes| format!(", {} too much", ByteSize(bytes)));
     let mut text = format!(
-        "this job does not fit {} of {}.\nThe closest plan has {} x {}, and its fullest node needs {}:\n",
+        "this job does not fit {} of {}.\nThe closest plan has {} x {}, and its fullest node needs {}{}:\n",
         counted(resources.nodes().into(), "node"),
         ByteSize(resources.cap_bytes),
         counted(grid.partitions.into(), "partition"),
         counted(grid.stages.into(), "stage"),
-        ByteSize(memory.iter().map(|item| item.bytes).sum()),
+        ByteSize(needed),
+        beyond.unwrap_or_default()
     );
     memory.iter().try_for_each(|item| writeln!(text, "{item}"))?;
     if placement.memory_bytes < resources.cap_bytes {

@@ -8,7 +8,7 @@ use anyhow::Result;
 use rayon::prelude::*;
 use stratum_job::{Job, Stash};
 
-use crate::cuts::{Cut, Cutter};
+use crate::cuts::{Cut, Cutter, NEAR_MISS};
 use crate::grids::{self, Grid};
 use crate::layout::Layout;
 use crate::placement::Placement;
@@ -34,8 +34,6 @@ const BATCH: usize = 16;
 const LASTING_STRAIN: [f64; 2] = [0.7, 0.3];
 /// A counted plan wins unless an estimate is better by this factor.
 const ESTIMATE_ERROR: f64 = 1.02;
-/// A plan that is too big by less than this share, by estimate, may yet fit.
-const NEAR_MISS: f64 = 0.02;
 /// The most splits that are counted once one fits, and before one does.
 const MOST_COUNTS: [usize; 2] = [4, 12];
 

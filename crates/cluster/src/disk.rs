@@ -79,6 +79,7 @@ pub fn remove(path: &Path) -> io::Result<()> {
 
 /// Creates a folder and its parents so that their names survive a loss of power.
 pub fn create_durably(path: &Path) -> io::Result<()> {
+    let path = &std::path::absolute(path)?;
     let missing: Vec<_> = path.ancestors().take_while(|ancestor| !ancestor.exists()).collect();
     fs::create_dir_all(path)?;
     missing.iter().filter_map(|made| made.parent()).try_for_each(|parent| File::open(parent)?.sync_all())

@@ -1,7 +1,7 @@
 """Follows a training command: its progress bar, and the user's callbacks."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from tqdm.auto import tqdm
@@ -19,8 +19,9 @@ class Watcher:
 
     epochs: int
     progress: bool
-    on_epoch: Callable[[Epoch], object] | None = None
-    on_stall: Callable[[Stall], object] | None = None
+    on_epoch: Callable[[Epoch], object] | None
+    on_stall: Callable[[Stall], object] | None
+    _shown: dict[str, float] = field(default_factory=dict)
 
     def follow(self, run: Path, *arguments: PathLike) -> None:
         """Runs a command that writes to `run`, until it ends or a callback stops it."""
@@ -32,7 +33,6 @@ class Watcher:
             unit="epoch",
             disable=not self.progress,
         )
-        self._shown: dict[str, float] = {}
         with bar, Command(*arguments) as command:
             try:
                 ended = False

@@ -24,6 +24,8 @@ class ImportOptions(TypedDict, total=False):
     """Divides each row of `x` by its sum, as published results on Cora and Pubmed do."""
     task: Literal["classes", "multi-label", "regression"]
     """By default integers are classes, 0/1 floats are multi-label and others are regression."""
+    undirected: bool
+    """Adds the reverse of every edge, for a source that lists each undirected edge once."""
     memory: str
     """The cap on the import, such as `"2GB"`."""
 
@@ -103,13 +105,10 @@ class Dataset:
         path: PathLike,
         *,
         split: str | None = None,
-        undirected: bool = False,
         **options: Unpack[ImportOptions],
     ) -> Self:
-        """Imports a downloaded `ogbn-*` folder, streaming it. `undirected` adds reverse edges."""
-        execute(
-            "import", folder, path, *flags({"split": split, "undirected": undirected, **options})
-        )
+        """Imports a downloaded `ogbn-*` folder, streaming it."""
+        execute("import", folder, path, *flags({"split": split, **options}))
         return cls(path)
 
     @classmethod
@@ -127,7 +126,6 @@ class Dataset:
         target_column: str = "target",
         weight_column: str | None = None,
         type_column: str | None = None,
-        undirected: bool = False,
         **options: Unpack[ImportOptions],
     ) -> Self:
         """Imports two Parquet or CSV tables, streaming them. Ids may be strings.
@@ -136,7 +134,7 @@ class Dataset:
         multi-label. The features are all the vertices' other columns, unless some are named.
         """
         columns = {name: value for name, value in locals().items() if name.endswith("_column")}
-        given = {"edges": os.fspath(edges), "undirected": undirected, **columns, **options}
+        given = {"edges": os.fspath(edges), **columns, **options}
         execute("import", vertices, path, *flags(given))
         return cls(path)
 
@@ -163,11 +161,20 @@ class Dataset:
 
     def ids(self) -> NDArray[Any]:
         """The user's id of each vertex: the tables' strings, or else 0, 1, 2 and so on."""
-        names = self.path / "ids.txt"
-        if not names.exists():
-            return np.arange(self.num_nodes)
-        with names.open(encoding="utf-8", newline="\n") as lines:
-            return np.fromiter((line[:-1] for line in lines), object)
+        names = self._names("ids.txt")
+        return np.array(names, object) if names else np.arange(self.num_nodes)
+
+    def classes(self) -> list[str]:
+        """The class of each column of the logits, if a table named its classes."""
+        return self._names("classes.txt")
+
+    def edge_types(self) -> list[str]:
+        """The name of each `edge_type`, from 0, if a table named them."""
+        return self._names("edge_types.txt")
+
+    def _names(self, file: str) -> list[str]:
+        path = self.path / file
+        return path.read_bytes().decode().split("\n")[:-1] if path.exists() else []
 
     def __fspath__(self) -> str:
         return os.fspath(self.path)

@@ -26,4 +26,7 @@ class CorruptError(StratumError):
 
 
 class StopTraining(Exception):
-    """Raised by a callback to stop a run cleanly. The run can be resumed."""
+    """Raised by a callback to stop a run cleanly, so that it can be resumed.
+
+    Training does not wait for callbacks, so a few more epochs may be saved by then.
+    """

@@ -11,7 +11,7 @@ from typing import Any, Literal
 
 import tomli_w
 
-from stratum._command import PathLike, execute
+from stratum._command import PathLike, execute, flags
 from stratum._progress import Watcher
 from stratum.events import Epoch, Stall
 from stratum.models import Model
@@ -101,20 +101,22 @@ class Job:
         progress: bool = True,
         on_epoch: Callable[[Epoch], object] | None = None,
         on_stall: Callable[[Stall], object] | None = None,
+        redo_lost_epochs: bool = False,
     ) -> Run:
         """Trains on the cluster, or resumes the run if it exists.
 
         `on_epoch` is called for each epoch once it is saved, while training goes on, and may raise
-        `StopTraining`. The job file is left beside the run, as `<run>.toml`.
+        `StopTraining`. If every copy of the latest epoch is bad, this raises unless
+        `redo_lost_epochs` allows going back. The job file is left beside the run, as `<run>.toml`.
         """
         watcher = Watcher(self.training.epochs, progress, on_epoch, on_stall)
-        watcher.follow(Path(self.run), "train", self._save_beside(self.run))
+        options = flags({"redo_lost_epochs": redo_lost_epochs})
+        watcher.follow(Path(self.run), "train", self._save_beside(self.run), *options)
         return self.open()
 
-    def reference(self, run: PathLike, *, progress: bool = False) -> Run:
+    def reference(self, run: PathLike) -> Run:
         """Trains in one plain process, into `run`. A cluster gives exactly the same weights."""
-        watcher = Watcher(self.training.epochs, progress)
-        watcher.follow(Path(run), "reference", self._save_beside(run), "--run", run)
+        execute("reference", self._save_beside(run), "--run", run)
         return Run(Path(run).absolute(), self.dataset, self.model)
 
     def open(self) -> Run:

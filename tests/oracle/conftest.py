@@ -1,0 +1,41 @@
+"""Fixtures that pair a Stratum run with its twin in PyTorch."""
+
+import functools
+import itertools
+
+import pytest
+import torch
+
+import graphs
+import stratum
+from oracle.loop import TorchLoop
+
+# The graphs are tiny, and tests run side by side.
+torch.set_num_threads(1)
+
+
+@pytest.fixture(scope="session")
+def imported(tmp_path_factory):
+    """Gives a graph of `graphs.py` by name, as arrays and as a dataset."""
+
+    @functools.cache
+    def by_name(name: str) -> tuple[graphs.Graph, stratum.Dataset]:
+        graph = graphs.MAKERS[name]()
+        return graph, stratum.Dataset.from_arrays(tmp_path_factory.mktemp(name) / "data", **graph)
+
+    return by_name
+
+
+@pytest.fixture
+def twins(imported, tmp_path):
+    """Trains a job with `stratum reference`, and starts a torch loop from its initial weights."""
+    numbers = itertools.count()
+
+    def start(graph_name, model, optimizer, module=None, **training):
+        graph, dataset = imported(graph_name)
+        training = stratum.Training(**{"epochs": 5, "eval_every": 0} | training)
+        job = stratum.Job(dataset, tmp_path / f"run-{next(numbers)}", model, optimizer, training)
+        run = job.reference(job.run)
+        return run, TorchLoop(run.to_pyg(module, epoch=0), graph, job)
+
+    return start

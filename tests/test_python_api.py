@@ -1,0 +1,146 @@
+"""The Python package, used as a researcher would use it."""
+
+import gzip
+import os
+import subprocess
+import sys
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+import pyarrow
+import pyarrow.parquet
+import pytest
+
+import graphs
+import stratum
+from stratum.events import EventLog
+
+
+@pytest.fixture
+def job(lab, monkeypatch):
+    """A small job with relative paths, whose processes the lab knows."""
+    monkeypatch.chdir(lab.folder)
+    for name, value in lab.environment.items():
+        monkeypatch.setenv(name, value)
+    return stratum.Job(
+        stratum.Dataset.from_arrays("data/messy", **graphs.messy()),
+        "runs/first",
+        stratum.GCNII(3, 20, dropout=0.2),
+        stratum.Adam(lr=np.float64(0.01)),
+        stratum.Training(epochs=6, eval_every=2),
+        cluster={"nodes": 4, "machines": 2},
+        pin={"partitions": 2, "stages": 2},
+    )
+
+
+def hashes(run: stratum.Run) -> list[str]:
+    return [epoch.weights_sha256 for epoch in run.history]
+
+
+def test_callbacks_see_each_saved_epoch_once_across_a_resume(job, capsys):
+    assert (job.plan().partitions, job.plan().stages) == (2, 2)
+    seen = []
+    job.train(on_epoch=seen.append)
+    longer = replace(job, training=replace(job.training, epochs=10))
+    run = longer.train(on_epoch=seen.append)
+    assert seen == run.history and hashes(run) == hashes(longer.reference("alone"))
+    assert "10/10" in capsys.readouterr().err
+    assert run.status()["state"] == "finished"
+    run.verify()
+
+
+@pytest.mark.parametrize("raised", [stratum.StopTraining, KeyboardInterrupt])
+def test_stopping_leaves_no_process_and_a_run_that_resumes(job, lab, raised):
+    def stop(epoch):
+        raise raised
+
+    def until(epochs):
+        return replace(job, training=stratum.Training(epochs=epochs, eval_every=0))
+
+    try:
+        until(10**7).train(progress=False, on_epoch=stop)
+    except KeyboardInterrupt:
+        assert raised is KeyboardInterrupt
+    assert [process for process in lab.processes() if process.pid != os.getpid()] == []
+    # The log may lag what was saved at the stop, and catches up when the run is started again.
+    saved = len(hashes(until(len(hashes(job.open()))).train(progress=False)))
+    further = until(saved + 2)
+    assert hashes(further.train(progress=False)) == hashes(further.reference("alone"))
+
+
+def test_predictions_are_the_pyg_modules(job):
+    import torch
+
+    run, graph = job.train(progress=False), graphs.messy()
+    inputs = torch.from_numpy(graph["x"]), torch.from_numpy(graph["edge_index"])
+    with torch.no_grad():
+        logits, embeddings = run.to_pyg(epoch=4)(*inputs), run.to_pyg().embed(*inputs)
+    np.testing.assert_allclose(run.predict(epoch=4).values, logits, atol=1e-5)
+    np.testing.assert_allclose(run.predict("e.npy", embeddings=True)[7], embeddings[7], atol=1e-5)
+
+
+def test_each_kind_of_failure_has_its_class(job):
+    with pytest.raises(stratum.BadInputError, match="edge_index"):
+        stratum.Dataset.from_arrays("bad", **graphs.messy() | {"edge_index": [[0], [400]]})
+    with pytest.raises(stratum.BadInputError, match="memroy"):
+        replace(job, cluster={"memroy": "2GB"}).plan()
+    with pytest.raises(stratum.PlanRefusedError):
+        replace(job, cluster={"nodes": 4, "machines": 2, "memory": "20MB"}).train(progress=False)
+    with pytest.raises(stratum.DivergedError, match="epoch 2"):
+        replace(job, optimizer=stratum.SGD(lr=1e30)).train(progress=False)
+
+    features = max(job.dataset.path.iterdir(), key=lambda path: path.stat().st_size)
+    features.write_bytes(bytes(features.stat().st_size))
+    with pytest.raises(stratum.CorruptError):
+        job.reference("alone")
+
+
+def first_loss(job: stratum.Job, dataset: stratum.Dataset) -> float:
+    return replace(job, dataset=dataset).reference(f"{dataset.path}-run").history[0].loss
+
+
+def test_every_source_gives_the_same_graph(job):
+    import torch
+    from torch_geometric.data import Data
+
+    graph = graphs.messy()
+    data = Data(**{name: torch.from_numpy(array) for name, array in graph.items()})
+
+    names = np.array([f"P{vertex:05}é" for vertex in range(400)])
+    split = np.select([graph["train_mask"], graph["val_mask"]], ["train", "val"], "test")
+    vertices = {"accession": names, "x": list(graph["x"]), "label": graph["y"], "split": split}
+    pyarrow.parquet.write_table(pyarrow.table(vertices), "vertices.parquet")
+    pairs = (f"{source},{target}\n" for source, target in names[graph["edge_index"].T])
+    Path("edges.csv").write_text("source,target\n" + "".join(pairs))
+
+    ogb = {"raw/edge": graph["edge_index"].T, "raw/node-feat": graph["x"]}
+    ogb |= {"raw/node-label": graph["y"], "raw/num-node-list": [400]}
+    ogb |= {f"split/time/{part}": np.flatnonzero(split == part) for part in ("train", "test")}
+    ogb |= {"split/time/valid": np.flatnonzero(split == "val")}
+    for name, rows in ogb.items():
+        Path("ogb", name).parent.mkdir(parents=True, exist_ok=True)
+        with gzip.open(f"ogb/{name}.csv.gz", "wt") as file:
+            np.savetxt(file, rows, fmt="%.9g", delimiter=",")
+
+    datasets = [
+        stratum.Dataset.from_pyg(data, "from-pyg"),
+        stratum.Dataset.from_ogb("ogb", "from-ogb"),
+        stratum.Dataset.from_tables("vertices.parquet", "edges.csv", "t", id_column="accession"),
+    ]
+    assert {first_loss(job, dataset) for dataset in datasets} == {first_loss(job, job.dataset)}
+    assert list(datasets[-1].ids()) == list(names)
+
+
+def test_torch_is_optional():
+    check = "import sys, stratum.nn.conv; sys.exit('torch' in sys.modules)"
+    subprocess.run([sys.executable, "-c", check], cwd=Path(stratum.__file__).parents[1], check=True)
+
+
+def test_a_half_written_event_waits_for_its_end(tmp_path):
+    log, file = EventLog(tmp_path), tmp_path / "events.jsonl"
+    assert list(log.new_events()) == []
+    file.write_text('{"epoch": 1}\n{"epo')
+    assert list(log.new_events()) == [{"epoch": 1}]
+    file.write_text('{"epoch": 1}\n{"epoch": 2}\n')
+    assert list(log.new_events()) == [{"epoch": 2}]

@@ -15,7 +15,6 @@ from pathlib import Path
 
 import numpy as np
 import pymetis
-
 from runs import stratum, write_job
 
 WIDTH = 256
@@ -29,7 +28,7 @@ def metis(source, target, vertices: int, partitions: int) -> np.ndarray:
 
 
 def rows_moved(source, target, degree, owner, hub_degree: int) -> np.ndarray:
-    """The rows that each partition sends and receives in one aggregation, wide ones counted twice."""
+    """The rows that each partition sends and receives in an aggregation; wide ones count twice."""
     partitions = owner.max() + 1
     rank = degree * len(degree) + np.arange(len(degree))
     to_hub = (degree[target] > hub_degree) & (rank[target] > rank[source])

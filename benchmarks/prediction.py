@@ -82,9 +82,7 @@ def main() -> None:
     best = [min(rounds, key=lambda result: result["seconds"]) for rounds in results.values()]
     print(*map(row, best), sep="\n")
     fastest = min(result["seconds"] for result in best)
-    print(
-        f"the chosen plan, first above, is {best[0]['seconds'] / fastest - 1:.0%} behind the fastest"
-    )
+    print(f"the choice, first above, is {best[0]['seconds'] / fastest - 1:.0%} behind the fastest")
 
 
 if __name__ == "__main__":

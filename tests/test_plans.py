@@ -1,6 +1,6 @@
 """Plans against real runs: memory, disk and bytes at the tightest limits that the planner accepts.
 
-`STRATUM_RANDOM_JOBS=300 pytest tests/test_plans.py -n 4 -rP` runs more, and prints each one's figures.
+`STRATUM_RANDOM_JOBS=300 pytest tests/test_plans.py -n 4 -rP` runs more, and prints their figures.
 """
 
 import contextlib

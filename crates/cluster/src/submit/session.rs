@@ -10,9 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use stratum_base::BadInput;
 use stratum_graph::Dataset;
 use stratum_job::{ClusterSpec, Job, Launcher};
-use stratum_protocol::agent::Wanted;
 use stratum_protocol::narrator::{Event, Narrator, Told};
-use stratum_protocol::store::{Checksum, Manifest};
 use stratum_protocol::{Ballot, Lineup, Machine, Presence};
 use stratum_wire::{Credentials, Listener, Security};
 
@@ -30,7 +28,7 @@ use crate::run_folder::{CREDENTIALS, ROSTER, RunFolder};
 #[derive(Default)]
 struct Offer {
     assignment: Option<Arc<Assignment>>,
-    initial: Arc<[u8]>,
+    initial: Vec<u8>,
     roster: Roster,
 }
 
@@ -60,7 +58,7 @@ impl<'a> Session<'a> {
         let (listener, emulated) =
             (listen(&job.cluster, &security)?, job.cluster.launcher == Launcher::Local);
         let roster = folder.read(ROSTER).filter(|_| !emulated).unwrap_or_default();
-        let offer = Arc::new(Mutex::new(Offer { assignment: None, initial: initial.into(), roster }));
+        let offer = Arc::new(Mutex::new(Offer { assignment: None, initial, roster }));
         let (address, (sender, mail), offered) = (listener.local_addr(), mpsc::channel(), offer.clone());
         let contact = Contact::new(address);
         // Machines read a bucket for themselves.
@@ -245,13 +243,7 @@ fn answer(offer: &Mutex<Offer>, dataset: Option<&Dataset>, query: Query) -> io::
     match query {
         Query::Assignment => json_answer(&offer.assignment),
         Query::Roster => json_answer(&offer.roster),
-        // Whoever fetches an epoch hashes its weights for itself.
-        Query::Epoch(Wanted::Manifest(0)) => json_answer(&Manifest {
-            epoch: 0,
-            weights_sha256: String::new(),
-            shards: vec![Checksum::of(&offer.initial)],
-        }),
-        Query::Epoch(Wanted::StoredShard(0, 0)) => Ok(Box::new(Cursor::new(offer.initial.clone()))),
+        Query::Epoch(wanted) => Ok(Box::new(Cursor::new(wanted.read_initial(&offer.initial)?))),
         _ => Err(ErrorKind::Unsupported.into()),
     }
 }

@@ -20,6 +20,17 @@ pub enum Wanted {
 }
 
 impl Wanted {
+    /// The submitter's answer, from the one shard of epoch 0. Whoever fetches it hashes the weights for itself.
+    pub fn read_initial(self, shard: &[u8]) -> io::Result<Vec<u8>> {
+        let manifest =
+            || Manifest { epoch: 0, weights_sha256: String::new(), shards: vec![Checksum::of(shard)] };
+        match self {
+            Self::Manifest(0) => Ok(serde_json::to_vec(&manifest())?),
+            Self::StoredShard(0, 0) => Ok(shard.to_vec()),
+            _ => Err(io::ErrorKind::NotFound.into()),
+        }
+    }
+
     /// The answer from a store, which is checked before it is given.
     pub fn read<D: Disk>(self, store: &Store<D>) -> io::Result<Vec<u8>> {
         match self {

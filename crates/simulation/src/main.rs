@@ -1,0 +1,38 @@
+//! Runs many schedules, or replays one.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use rayon::prelude::*;
+use stratum_simulation::{Bug, Tally, simulate};
+
+/// Runs Stratum's saving and recovery through seeded schedules of faults.
+#[derive(Parser)]
+struct Args {
+    /// How many schedules to run.
+    #[arg(long, default_value_t = 100_000)]
+    schedules: u64,
+    /// The first one's seed.
+    #[arg(long, default_value_t = 0)]
+    first_seed: u64,
+    /// Run only this seed, and print all that happens.
+    #[arg(long)]
+    replay: Option<u64>,
+    /// Plant a bug.
+    #[arg(long)]
+    bug: Option<Bug>,
+}
+
+fn main() -> ExitCode {
+    let args = Args::parse();
+    let seeds = args.replay.map_or(args.first_seed..args.first_seed + args.schedules, |seed| seed..seed + 1);
+    let outcomes: Vec<_> =
+        seeds.into_par_iter().map(|seed| (seed, simulate(seed, args.bug, args.replay.is_some()))).collect();
+    let failures: Vec<_> =
+        outcomes.iter().filter_map(|(seed, outcome)| Some((seed, outcome.as_ref().err()?))).collect();
+    failures.iter().take(20).for_each(|(seed, broken)| println!("seed {seed}: {broken}"));
+    let passed = outcomes.iter().filter_map(|(_, outcome)| outcome.as_ref().ok());
+    println!("{:#?}", passed.fold(Tally::default(), Tally::add));
+    println!("{} of {} schedules broke a promise", failures.len(), outcomes.len());
+    if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

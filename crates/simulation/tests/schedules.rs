@@ -1,0 +1,29 @@
+//! A slice of the 100,000 schedules, and proof that the checks can fail.
+
+use rayon::prelude::*;
+use stratum_simulation::{Bug, simulate};
+
+#[test]
+fn no_schedule_breaks_a_promise() {
+    (0..1000).into_par_iter().for_each(|seed| {
+        simulate(seed, None, false).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+    });
+}
+
+#[test]
+fn a_schedule_replays_from_its_seed() {
+    (0..10).for_each(|seed| assert_eq!(simulate(seed, None, false), simulate(seed, None, false)));
+}
+
+#[test]
+fn planted_bugs_are_caught() {
+    let bugs = [
+        (Bug::SkippedSync, "committed when synced on 0 machines"),
+        (Bug::OneCopy, "committed when synced on 1 machines"),
+        (Bug::MissingFence, "a generation committed after the next had begun"),
+    ];
+    for (bug, complaint) in bugs {
+        let broken = (0..100).find_map(|seed| simulate(seed, Some(bug), false).err());
+        assert!(broken.as_ref().is_some_and(|broken| broken.contains(complaint)), "{bug:?} gave {broken:?}");
+    }
+}

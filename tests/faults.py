@@ -1,0 +1,87 @@
+"""What the tests of faults share: a run that is under way, and the check of how it ends."""
+
+import json
+import os
+import signal
+
+from harness import Job, Lab, Run
+
+# Far more than any test waits for. `Underway.conclude` lowers it to a few epochs more than are saved.
+ENDLESS = 1_000_000
+
+
+class Underway:
+    """A `stratum train` in the background, with more epochs to do than it will be given time for."""
+
+    def __init__(self, lab: Lab, job: Job):
+        self.lab, self.job, self.run = lab, job.update(training={"epochs": ENDLESS}), job.run
+        self.train = lab.start("train", job)
+
+    def wait_for(self, what: str, probe):
+        return self.train.wait_for(what, probe)
+
+    def save_more(self, epochs: int = 3) -> None:
+        goal = self.run.latest_epoch() + epochs
+        self.wait_for(f"epoch {goal}", lambda: self.run.latest_epoch() >= goal)
+
+    def pids(self, role: str | None = None, **fields) -> list[int]:
+        """The latest process in each place that matches. The role `node` stands for any node."""
+        places = {}
+        for event in self.run.events():
+            if "pid" in event and fields.items() <= event.items():
+                part = event.get("role", "node")
+                machine = None if part == "coordinator" else event["machine"]
+                places[part, event.get("node", machine)] = event["pid"]
+        return [pid for (part, _), pid in places.items() if role in (None, part)]
+
+    def stall_after(self, pids: list[int], number: signal.Signals = signal.SIGKILL) -> list[dict]:
+        """Signals the processes, waits until training has resumed, and returns the stall's events."""
+        before = len(self.run.events())
+        send(pids, number)
+        return self.await_recovery(before)
+
+    def await_recovery(self, since: int) -> list[dict]:
+        def later(kind: str) -> list[dict]:
+            return [event for event in self.run.events()[since:] if event["event"] == kind]
+
+        self.wait_for("the end of the stall", lambda: later("resumed"))
+        self.save_more()
+        return later("stalled")
+
+    def interrupt(self) -> None:
+        self.train.send_signal(signal.SIGINT)
+        self.train.finish(code=1)
+
+    def conclude(self) -> None:
+        """Lets the run finish, and holds all of it to the reference."""
+        if self.train.poll() is None:
+            self.interrupt()
+        # The log may be a few epochs behind the machines. The last epoch is evaluated, so it is an even one.
+        self.job.update(training={"epochs": self.run.latest_epoch() // 2 * 2 + 20})
+        assert self.lab.train(self.job).history() == self.lab.reference(self.job).history()
+        assert_no_epoch_inside_a_stall(self.run)
+        self.lab.stratum("verify", self.run)
+
+
+def send(pids: list[int], number: signal.Signals) -> None:
+    assert pids
+    for pid in pids:
+        try:
+            os.kill(pid, number)
+        except ProcessLookupError:
+            pass  # It went with its agent.
+
+
+def named(stalls: list[dict]) -> set[int]:
+    return {node for stall in stalls for node in stall["unreachable"]}
+
+
+def status(lab: Lab, *place) -> dict:
+    return json.loads(lab.stratum("status", *place, "--json").stdout)
+
+
+def assert_no_epoch_inside_a_stall(run: Run) -> None:
+    stalled = False
+    for event in run.events():
+        stalled = {"stalled": True, "resumed": False}.get(event["event"], stalled)
+        assert not (stalled and event["event"] in ("epoch_saved", "finished")), event

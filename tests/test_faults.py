@@ -1,0 +1,156 @@
+"""Faults on emulated machines: each is reported, recovered from, and changes no bit."""
+
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+
+import graphs
+from faults import Underway, named, send, status
+from harness import Lab, grid, wait_until
+
+
+@pytest.fixture
+def job(lab: Lab):
+    return lab.job(lab.dataset(graphs.messy()), **grid(3, 2, machines=3))
+
+
+@pytest.fixture
+def underway(lab: Lab, job):
+    underway = Underway(lab, job)
+    underway.save_more()
+    return underway
+
+
+def nodes_on(underway: Underway, machine: str) -> set[int]:
+    started = underway.run.events("node_started")
+    return {event["node"] for event in started if event["machine"] == machine}
+
+
+def copies(run, epoch: int) -> list[Path]:
+    return sorted(run.folder.glob(f"machines/*/epochs/{epoch:06}/stage-0.safetensors"))
+
+
+def flip_a_bit(path: Path) -> None:
+    content = bytearray(path.read_bytes())
+    content[len(content) // 2] ^= 1
+    path.write_bytes(content)
+
+
+def test_a_killed_node_is_named_and_only_it_starts_again(underway):
+    others = set(underway.pids()) - set(underway.pids(node=4))
+    assert named(underway.stall_after(underway.pids(node=4))) == {4}
+    assert others < set(underway.pids())
+    underway.conclude()
+
+
+@pytest.mark.parametrize("role", ["coordinator", "etcd", "agent"])
+def test_killing_every_process_of_a_kind_costs_only_time(underway, role):
+    assert underway.stall_after(underway.pids(role))
+    underway.conclude()
+
+
+@pytest.mark.parametrize("fields", [{"node": 1}, {"role": "coordinator"}, {"machine": "m0"}])
+def test_what_is_frozen_is_reported_and_replaced(underway, fields):
+    frozen = underway.pids(**fields)
+    stalls = underway.stall_after(frozen, signal.SIGSTOP)
+    send(frozen, signal.SIGCONT)
+    expected = {"node": {1}, "role": set(), "machine": nodes_on(underway, "m0")}
+    assert stalls and named(stalls) == expected[next(iter(fields))]
+    underway.conclude()
+
+
+def test_an_etcd_member_rejoins_without_a_stall(underway):
+    for machine in ["m0", "m1", "m2"]:
+        killed = underway.pids("etcd", machine=machine)
+        send(killed, signal.SIGKILL)
+        underway.wait_for("a new member", lambda: killed[0] not in underway.pids())  # noqa: B023
+        underway.save_more(100)
+    assert not underway.run.events("stalled")
+    underway.conclude()
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_a_machine_that_comes_back_with_another_disk_catches_up(lab, underway, disk):
+    folder, spare_disk = underway.run.folder / "machines" / "m1", lab.fresh("disk")
+    if disk == "old":
+        send(underway.pids(machine="m1"), signal.SIGSTOP)
+        shutil.copytree(folder, spare_disk)
+        send(underway.pids(machine="m1"), signal.SIGCONT)
+        underway.save_more(20)
+    before, processes = len(underway.run.events()), underway.pids(machine="m1")
+    send(processes, signal.SIGSTOP)
+    shutil.rmtree(folder)
+    if disk == "old":
+        spare_disk.rename(folder)
+    send(processes, signal.SIGKILL)
+    assert named(underway.await_recovery(before)) >= nodes_on(underway, "m1")
+    underway.conclude()
+
+
+def test_killing_train_takes_every_process_with_it(lab, underway):
+    underway.train.kill()
+    wait_until("the processes to go", lambda: not lab.processes())
+    assert status(lab, underway.run)["state"] == "stopped"
+    underway.conclude()
+
+
+def test_a_spare_takes_the_place_of_a_machine_that_cannot_come_back(lab, job):
+    underway = Underway(lab, job.update(cluster={"spares": 1, "replace_after_seconds": 2}))
+    underway.save_more()
+    before, folder = len(underway.run.events()), underway.run.folder / "machines" / "m2"
+    send(underway.pids(machine="m2"), signal.SIGSTOP)
+    shutil.rmtree(folder)
+    folder.symlink_to("/dev/null")
+    send(underway.pids(machine="m2"), signal.SIGKILL)
+    underway.await_recovery(before)
+    assert nodes_on(underway, "m3") == nodes_on(underway, "m2")
+    underway.interrupt()
+    folder.unlink()
+    underway.conclude()
+
+
+def test_a_copy_that_rots_during_training_is_restored(underway):
+    wait_until("surplus copies to go", lambda: len(copies(underway.run, 0)) == 2)
+    rotten, good = copies(underway.run, 0)
+    flip_a_bit(rotten)
+
+    def restored() -> bool:
+        try:
+            return [path.read_bytes() for path in copies(underway.run, 0)] == [good.read_bytes()] * 2
+        except FileNotFoundError:
+            return False
+
+    underway.wait_for("the repair", restored)
+    assert not underway.run.events("stalled")
+    underway.conclude()
+
+
+def test_verify_finds_a_bad_copy_and_train_restores_it(lab, job):
+    run = lab.train(job)
+    flip_a_bit(copies(run, 6)[0])
+    assert "epoch 6 is corrupt on m" in lab.stratum("verify", run, code=1).stderr
+    lab.stratum("export", run, lab.fresh("weights"))
+    lab.stratum("verify", lab.train(job))
+
+
+def test_losing_every_copy_of_the_latest_epoch_stops_the_run_until_the_user_decides(lab, job):
+    run = lab.train(job)
+    for copy in copies(run, 6):
+        flip_a_bit(copy)
+    job.update(training={"epochs": 10})
+    assert "every copy of saved epoch 6" in lab.stratum("train", job, code=1).stderr
+    assert "epoch 6" in lab.stratum("export", run, lab.fresh("weights"), code=1).stderr
+    assert run.latest_epoch() == 6
+
+    lab.stratum("train", job, "--redo-lost-epochs")
+    assert run.events("resumed")[-1]["epoch"] == 5
+    assert run.history() == lab.reference(job).history()
+
+
+def test_losing_every_machine_is_not_taken_for_a_new_run(lab, job):
+    run = lab.train(job)
+    shutil.rmtree(run.folder / "machines")
+    job.update(training={"epochs": 10})
+    assert "saved epoch 6" in lab.stratum("train", job, code=1).stderr

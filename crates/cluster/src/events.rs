@@ -5,6 +5,7 @@ use std::io::{self, BufRead, BufReader};
 use std::net::SocketAddr;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::mpsc::{self, SyncSender};
 
 use serde::{Deserialize, Serialize};
 use stratum_base::NodeId;
@@ -12,7 +13,7 @@ use stratum_protocol::narrator::Told;
 use stratum_protocol::{Epoch, Facts, Machine, Record, Scores, Stall};
 
 use crate::net::{Part, Service, Started};
-use crate::process::unix_time;
+use crate::process::{background, unix_time};
 
 /// A line of the log, without its time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -147,6 +148,8 @@ pub struct Log {
     file: File,
     story: Story,
     unwritten: Vec<u8>,
+    /// Wakes the thread that syncs, so that a slow disk holds up no report.
+    syncs: SyncSender<()>,
 }
 
 impl Log {
@@ -155,7 +158,12 @@ impl Log {
         let story = Story::read(path)?;
         let file = OpenOptions::new().write(true).create(true).truncate(false).open(path)?;
         file.set_len(story.bytes)?;
-        Ok(Self { file, story, unwritten: Vec::new() })
+        let ((syncs, due), synced, folder) =
+            (mpsc::sync_channel(1), file.try_clone()?, File::open(path.with_file_name("."))?);
+        background("sync", move || {
+            folder.sync_all().map(|()| due.iter().for_each(|()| drop(synced.sync_data())))
+        });
+        Ok(Self { file, story, unwritten: Vec::new(), syncs })
     }
 
     pub fn story(&self) -> &Story {
@@ -180,11 +188,21 @@ impl Log {
 
     /// Writes what has been added.
     pub fn flush(&mut self) -> io::Result<()> {
+        if self.unwritten.is_empty() {
+            return Ok(());
+        }
         self.file
             .write_all_at(&self.unwritten, self.story.bytes)
             .inspect_err(|_| drop(self.file.set_len(self.story.bytes)))?;
         self.story.bytes += std::mem::take(&mut self.unwritten).len() as u64;
+        let _ = self.syncs.try_send(());
         Ok(())
+    }
+}
+
+impl Drop for Log {
+    fn drop(&mut self) {
+        let _ = self.file.sync_data();
     }
 }
 

@@ -4,10 +4,11 @@ use anyhow::Result;
 use serde::Serialize;
 use stratum_base::NodeId;
 use stratum_job::Job;
-use stratum_protocol::narrator::{self, Narrator, Told};
-use stratum_protocol::{Epoch, Goal, Stall, Time, View};
+use stratum_protocol::narrator::Narrator;
+use stratum_protocol::{Epoch, Goal, Phase, Stall, View};
 
 use crate::archive::{Archive, PROMPT, Place};
+use crate::assignment::Assignment;
 use crate::events::{Event, Story};
 use crate::net::Query;
 use crate::run_folder::{EVENTS, JOB, RunFolder};
@@ -79,36 +80,30 @@ fn from_log(folder: &RunFolder, followed: bool) -> Result<Status> {
     })
 }
 
-/// Asks a narrator who has just heard every agent that answers, and has waited long enough for the rest.
 fn from_agents(archive: &Archive, logged: &Status) -> Option<Status> {
     let views = archive.ask_all::<View>(Query::View, PROMPT);
     let (newest, _) = views.iter().max_by_key(|(_, view)| view.order)?;
-    let assignment = archive.assignment_of(newest)?;
-    let epoch = views.values().filter_map(|view| view.saved).fold(logged.epoch, Epoch::max);
-    let (goal, epochs) = (assignment.order.goal, assignment.subject.job.training.epochs);
-    let status = Status {
-        state: State::Training,
+    let Assignment { order, subject, .. } = archive.assignment_of(newest)?;
+    // After a loss of power no agent remembers what was declared, but a record is only ever of a committed epoch.
+    let recorded = || views.values().filter_map(|view| view.synced.checked_sub(1)).max();
+    let epoch =
+        views.values().filter_map(|view| view.saved).max().or_else(recorded).unwrap_or(0).max(logged.epoch);
+    let (trains, epochs) = (matches!(order.goal, Goal::Train(_)), subject.job.training.epochs);
+    let status = |state, reason| Status {
+        state,
         epoch,
         epochs: Some(epochs),
         unreachable: Vec::new(),
-        reason: None,
+        reason,
         emulated: false,
     };
-    let mut narrator = Narrator::new(Time::ZERO, assignment.order, Told { epoch, ..Told::default() });
-    let long_after = Time::from_secs(3600);
-    views.into_iter().for_each(|(machine, view)| narrator.hear(long_after, &machine, view));
-    let finished = narrator.is_finished();
-    Some(match (narrator.narrate(long_after).pop(), goal) {
-        (Some(narrator::Event::Failed(stall)), _) => {
-            Status { state: State::Stopped, reason: Some(stall.reason), ..status }
-        }
-        (_, Goal::Train(_)) if finished => Status { state: State::Finished, ..status },
-        (Some(narrator::Event::Stalled(stall)), Goal::Train(_)) => status.stalled(stall),
-        (_, Goal::Train(_)) => status,
-        _ if epoch >= epochs || logged.state == State::Finished => {
-            Status { state: State::Finished, ..status }
-        }
-        _ => Status { state: State::Stopped, ..status },
+    Some(match Narrator::glance(order, views) {
+        _ if !trains && (epoch >= epochs || logged.state == State::Finished) => status(State::Finished, None),
+        _ if !trains => status(State::Stopped, None),
+        (Phase::Finished, _) => status(State::Finished, None),
+        (Phase::Failed, stall) => status(State::Stopped, stall.map(|stall| stall.reason)),
+        (_, Some(stall)) => status(State::Stalled, None).stalled(stall),
+        (_, None) => status(State::Training, None),
     })
 }
 

@@ -85,6 +85,8 @@ pub struct Report {
     pub records: Vec<Record>,
     /// The latest epoch that any coordinator has declared saved.
     pub saved: Option<Epoch>,
+    /// The highest generation that an onlooker has seen. Its machines may all be gone.
+    pub witnessed: Ballot,
 }
 
 /// Where a generation stands.
@@ -161,6 +163,26 @@ pub struct Directive {
     pub records: Vec<Record>,
 }
 
+/// How etcd looks from one machine.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct EtcdHealth {
+    /// Whether it answered the last call.
+    pub answers: bool,
+    /// Whether the machine should have a member, and that is dead or silent.
+    pub member_down: bool,
+}
+
+/// How far an onlooker has followed the run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Seen {
+    /// How many records it has.
+    pub known: u64,
+    /// The last epoch that it has told the user is saved.
+    pub saved: Option<Epoch>,
+    /// The highest generation that it has heard from.
+    pub generation: Ballot,
+}
+
 /// What an agent tells onlookers, who must learn of a stall even when it is the coordinator that is lost.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct View {
@@ -170,8 +192,12 @@ pub struct View {
     pub standing: Option<Standing>,
     /// The lineup's machines that it does not hear.
     pub deaf_to: Vec<Machine>,
-    /// Whether etcd answered its last call.
-    pub etcd_answers: bool,
+    /// Whether one of those machines, or of its own nodes, has missed some heartbeats.
+    pub uneasy: bool,
+    /// How etcd looks from there.
+    pub etcd: EtcdHealth,
+    /// How many records it has synced.
+    pub synced: u64,
     /// The latest epoch that any coordinator has declared saved.
     pub saved: Option<Epoch>,
     /// Records that the onlooker lacks.

@@ -1,10 +1,11 @@
 //! Turns the agents' views into the run's story: each epoch once and in order, and none inside a stall.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::{
-    Ballot, Cause, Epoch, Goal, Ledger, Lineup, Machine, Order, Phase, Presence, Record, SILENCE, Stall,
-    Standing, Time, View,
+    Ballot, Cause, Epoch, Goal, Ledger, Lineup, Machine, Order, Phase, Presence, Record, SILENCE, Seen,
+    Stall, Standing, Time, View, listed,
 };
 
 /// When the coordinator goes, its machine may be going too. This is time for that to show.
@@ -45,6 +46,8 @@ pub struct Narrator {
     order: Order,
     born: Time,
     views: Presence<View>,
+    /// The machines whose etcd member has been down lately.
+    members_down: Presence<()>,
     ledger: Ledger,
     /// The newest word of any coordinator, and when it came.
     standing: Option<(Time, Standing)>,
@@ -66,6 +69,7 @@ impl Narrator {
             order,
             born: now,
             views: Presence::new(now),
+            members_down: Presence::new(now),
             ledger: Ledger::default(),
             standing: None,
             leaderless_since: None,
@@ -74,6 +78,21 @@ impl Narrator {
             running: None,
             stalls: Vec::new(),
             ended: false,
+        }
+    }
+
+    /// How things stand by one view from each agent that answers: the phase, and what holds the run up.
+    pub fn glance(order: Order, views: BTreeMap<Machine, View>) -> (Phase, Option<Stall>) {
+        let (mut narrator, now) = (Self::new(Time::ZERO, order, Told::default()), FIRST_ELECTION);
+        views.iter().for_each(|(machine, view)| narrator.hear(now, machine, view.clone()));
+        narrator.views = Presence::settled(now, views);
+        match narrator.standing.as_ref().map(|(_, standing)| (standing.phase, standing.stall.clone())) {
+            None => {
+                (Phase::Waiting, narrator.without_coordinator(now).map(|stall| narrator.blame_members(stall)))
+            }
+            Some((phase @ Phase::Running { .. }, _)) => (phase, narrator.deafness(now)),
+            Some((Phase::Finished, _)) => (Phase::Finished, None),
+            Some((phase, stall)) => (phase, stall.or_else(|| narrator.deafness(now))),
         }
     }
 
@@ -95,6 +114,9 @@ impl Narrator {
         {
             self.standing = Some((now, standing.clone()));
         }
+        if view.etcd.member_down {
+            self.members_down.hear(now, machine, ());
+        }
         self.views.hear(now, machine, view);
     }
 
@@ -106,10 +128,11 @@ impl Narrator {
     /// What there is to tell now.
     pub fn narrate(&mut self, now: Time) -> Vec<Event> {
         self.views.expire(now);
+        self.members_down.expire(now);
         let mut events = Vec::new();
         match self.live_standing(now) {
             _ if self.ended => {}
-            Some(standing) => self.tell(&standing, &mut events),
+            Some(standing) => self.tell(now, &standing, &mut events),
             None => self.tell_stall(self.without_coordinator(now), &mut events),
         }
         events
@@ -126,30 +149,28 @@ impl Narrator {
         (self.given_up_at < Some(position(standing))).then(|| standing.clone())
     }
 
-    fn tell(&mut self, standing: &Standing, events: &mut Vec<Event>) {
+    fn tell(&mut self, now: Time, standing: &Standing, events: &mut Vec<Event>) {
         let (generation, saved) = (standing.promise.generation, standing.saved.unwrap_or(0));
-        let is_new = self.running != Some(generation);
         // After a restart the log catches up first, so that it resumes from where the run does.
         if !self.told.stalled && !self.tell_epochs(saved, events) {
             return;
         }
         match standing.phase {
-            Phase::Waiting | Phase::Preparing { .. } => self.tell_stall(standing.stall.clone(), events),
+            Phase::Waiting | Phase::Preparing { .. } => {
+                let stalls = standing.stall.iter().cloned().chain(self.deafness(now));
+                stalls.for_each(|stall| self.tell_stall(Some(stall), events));
+            }
+            Phase::Running { .. } if self.deafness(now).is_some() => {
+                self.tell_stall(self.deafness(now), events)
+            }
             Phase::Running { base, .. } => {
-                if is_new && self.running.is_some() && !self.told.stalled {
-                    self.tell_stall(standing.stall.clone(), events);
+                // What held this generation up may have been over before it was seen.
+                let missed = standing.stall.clone().filter(|_| self.running != Some(generation));
+                let redone = missed.as_ref().is_some_and(|stall| stall.cause == Cause::EpochMissing);
+                if redone || self.running.is_some() && !self.told.stalled {
+                    self.tell_stall(missed, events);
                 }
-                // An older base means that lost epochs are being redone.
-                let redone =
-                    is_new && standing.stall.as_ref().is_some_and(|stall| stall.cause == Cause::EpochMissing);
-                if redone {
-                    self.tell_stall(standing.stall.clone(), events);
-                }
-                self.tell_resumed(
-                    if redone { base.min(self.told.epoch) } else { self.told.epoch },
-                    generation,
-                    events,
-                );
+                self.tell_resumed(if redone { base.min(self.told.epoch) } else { self.told.epoch }, generation, events);
                 self.tell_epochs(saved, events);
             }
             Phase::Finished => {
@@ -187,49 +208,72 @@ impl Narrator {
 
     /// Tells of a stall, unless all that it says has been told.
     fn tell_stall(&mut self, stall: Option<Stall>, events: &mut Vec<Event>) {
-        let Some(stall) = stall else { return };
+        let Some(stall) = stall.map(|stall| self.blame_members(stall)) else { return };
         let named = |node| self.stalls.iter().any(|told| told.unreachable.contains(node));
         let is_echo = stall.cause >= Cause::Coordinator;
         let explained =
-            self.stalls.iter().any(|told| told.cause == stall.cause || is_echo && told.cause < stall.cause);
-        if !explained || !stall.unreachable.iter().all(named) {
+            self.stalls.iter().any(|told| told.cause == stall.cause || is_echo && told.cause != Cause::Link);
+        // As a machine's links fail or heal one by one, those at their other ends are not to blame.
+        let blamed = |machine| self.stalls.iter().any(|told| told.cause <= Cause::Cut && told.machines.contains(machine));
+        let is_aspect = stall.cause == Cause::Cut && stall.machines.iter().any(blamed);
+        if !is_aspect && (!explained || !stall.unreachable.iter().all(named)) {
             self.told.stalled = true;
             self.stalls.push(stall.clone());
             events.push(Event::Stalled(stall));
         }
     }
 
+    /// What the agents' own deafness shows. After a cut there may be a coordinator that has not noticed yet.
+    fn deafness(&self, now: Time) -> Option<Stall> {
+        let lineup = self.lineup();
+        // An agent that falls silent just before it would have accused another must not restart the clock.
+        let fell_silent = |machine: &&Machine| {
+            self.views.get(machine).is_some_and(|view| view.uneasy) && !self.views.heard_within(now, machine, SILENCE / 2)
+        };
+        let silence = Stall::of_silence(lineup.machines.iter().filter(fell_silent).cloned().collect(), &self.order, &lineup);
+        self.views.deafness(now, |view| &view.deaf_to, &self.order, &lineup).or(silence)
+    }
+
     /// Why no coordinator is heard: machines that are gone or cut off, etcd, or the coordinator itself.
     fn without_coordinator(&self, now: Time) -> Option<Stall> {
-        let lineup = &self.lineup();
-        let mut silent = self.views.missing(now, &lineup.machines, Duration::ZERO);
-        let starting = self.standing.is_none() && now < self.born + FIRST_ELECTION;
-        silent.retain(|_| !starting || now >= self.born + SILENCE);
-        let views = self.views.iter();
-        let cuts: Vec<_> = views
-            .flat_map(|(listener, view)| view.deaf_to.iter().map(move |speaker| (listener, speaker)))
-            .collect();
-        let network = Stall::of_silence(silent, &self.order, lineup)
-            .or_else(|| Stall::of_cuts(&cuts, &self.order, lineup));
-        network.or_else(|| match self.views.iter().any(|(_, view)| view.etcd_answers) {
-            _ if starting => None,
-            true => Some(Stall::new(Cause::Coordinator, "the coordinator is unreachable")),
-            false => Some(Stall::new(
-                Cause::Etcd,
-                "etcd is unreachable or has no quorum, so there is no coordinator",
-            )),
+        let waited = |patience| self.standing.is_some() || now >= self.born + patience;
+        let silence = self.views.silence(now, &self.order, &self.lineup()).filter(|_| waited(SILENCE));
+        silence.or_else(|| self.deafness(now)).or_else(|| {
+            match self.views.iter().any(|(_, view)| view.etcd.answers) {
+                _ if !waited(FIRST_ELECTION) => None,
+                true => Some(Stall::new(Cause::Coordinator, "the coordinator is unreachable")),
+                false => Some(Stall::new(
+                    Cause::Etcd,
+                    "etcd is unreachable or has no quorum, so there is no coordinator",
+                )),
+            }
         })
+    }
+
+    /// Adds to a stall of etcd which of its members are to blame.
+    fn blame_members(&self, mut stall: Stall) -> Stall {
+        if stall.cause == Cause::Etcd && self.members_down.iter().next().is_some() {
+            stall.machines = self.members_down.iter().map(|(machine, ())| machine.clone()).collect();
+            stall.reason = format!("{}; it lost its members on {}", stall.reason, listed(&stall.machines));
+        }
+        stall
+    }
+
+    /// What to tell the agents.
+    pub fn seen(&self) -> Seen {
+        let generation =
+            self.standing.as_ref().map_or(Ballot::default(), |(_, standing)| standing.promise.generation);
+        Seen {
+            known: self.ledger.next_epoch(),
+            saved: Some(self.told.epoch).filter(|&epoch| epoch > 0),
+            generation,
+        }
     }
 
     /// What the coordinator last said holds the run up.
     pub fn stall(&self) -> Option<&Stall> {
         let (_, standing) = self.standing.as_ref()?;
         standing.stall.as_ref().filter(|_| matches!(standing.phase, Phase::Waiting | Phase::Preparing { .. }))
-    }
-
-    /// Whether the coordinator has said that the goal is reached.
-    pub fn is_finished(&self) -> bool {
-        self.standing.as_ref().is_some_and(|(_, standing)| standing.phase == Phase::Finished)
     }
 
     /// The machines that were last said to fill the slots.

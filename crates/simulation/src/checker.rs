@@ -109,18 +109,28 @@ impl Checker {
         Tally { time, ..self.tally }
     }
 
+    /// Writes that a loss of power cut short may have reached the disk all the same.
+    pub fn booted(&mut self, machine: usize, store: &Store<SimulatedDisk>) {
+        for epoch in store.epochs().into_iter().filter(|&epoch| holds_durably(store, epoch)) {
+            self.synced_on.entry(epoch).or_default().insert(machine);
+        }
+        self.note_records(machine, store);
+    }
+
     pub fn wrote(&mut self, machine: usize, store: &Store<SimulatedDisk>, event: &DiskEvent) {
         match event {
             &DiskEvent::Fetched(epoch, _) if holds_durably(store, epoch) => {
                 self.synced_on.entry(epoch).or_default().insert(machine);
             }
-            DiskEvent::Done(DiskWork::Write(_, records)) if !records.is_empty() => {
-                let ledger = store.0.at_worst(|| store.0.read("ledger")).unwrap_or_default();
-                let lines = ledger.iter().filter(|&&byte| byte == b'\n').count() as u64;
-                self.records_on.entry(machine).and_modify(|most| *most = lines.max(*most)).or_insert(lines);
-            }
+            DiskEvent::Done(DiskWork::Write(..)) => self.note_records(machine, store),
             _ => {}
         }
+    }
+
+    fn note_records(&mut self, machine: usize, store: &Store<SimulatedDisk>) {
+        let ledger = store.0.at_worst(|| store.0.read("ledger")).unwrap_or_default();
+        let most = self.records_on.entry(machine).or_default();
+        *most = (ledger.iter().filter(|&&byte| byte == b'\n').count() as u64).max(*most);
     }
 
     pub fn finished_epoch(&mut self, generation: Ballot, epoch: Epoch, nodes: usize) {
@@ -192,7 +202,7 @@ impl Checker {
                 );
                 self.tally.epochs += 1;
             }
-            Event::Stalled(_) => self.stalled = true,
+            Event::Stalled(_) => (self.stalled, self.untold_since) = (true, BTreeMap::new()),
             Event::Resumed(epoch) => {
                 self.require(*epoch == last, || {
                     format!("the log resumed from epoch {epoch} after epoch {last}")

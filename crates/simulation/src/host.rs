@@ -8,7 +8,7 @@ use stratum_base::NodeId;
 use stratum_protocol::agent::{DiskEvent, DiskWork, NodeEvent, Supply, Wanted, Work};
 use stratum_protocol::charter::{Founder, Outlook, Seat};
 use stratum_protocol::store::Store;
-use stratum_protocol::{Agent, Ballot, Coordinator, Epoch, Machine, Presence, SILENCE, Time};
+use stratum_protocol::{Agent, Ballot, Coordinator, Epoch, EtcdHealth, Machine, Presence, SILENCE, Time};
 
 use crate::disk::SimulatedDisk;
 use crate::etcd::Mandate;
@@ -80,6 +80,7 @@ impl World {
     pub fn boot(&mut self, machine: usize) {
         let (life, host) = (self.next_life(), &mut self.hosts[machine]);
         let mut agent = Agent::new(Time::ZERO, host.name.clone(), host.store.recover());
+        self.checker.booted(machine, &host.store);
         self.orders
             .get(&host.stored_order)
             .into_iter()
@@ -116,9 +117,9 @@ impl World {
                 running.coordinators.insert(from, now);
                 running.agent.obey(now, directive);
             }
-            Input::Letter(_, Letter::Follow { order: theirs, known, told }) => {
-                (order, running.submitter_knows) = (theirs, known);
-                running.agent.remember_saved(told);
+            Input::Letter(_, Letter::Follow(theirs, seen)) => {
+                (order, running.submitter_knows) = (theirs, seen.known);
+                running.agent.remember(seen);
             }
             Input::Closed(Party::Agent(from)) => {
                 running.beats.lose(now, &self.names[from]);
@@ -158,7 +159,11 @@ impl World {
             .collect();
         letters.push((
             Party::Submitter,
-            Letter::View(running.agent.view(now, running.submitter_knows, running.etcd_answers)),
+            Letter::View(running.agent.view(
+                now,
+                running.submitter_knows,
+                EtcdHealth { answers: running.etcd_answers, member_down: false },
+            )),
         ));
         letters.into_iter().for_each(|(to, letter)| self.publish(Party::Agent(machine), to, letter));
     }

@@ -9,7 +9,7 @@ use stratum_base::NodeId;
 use stratum_protocol::agent::{DiskEvent, DiskWork};
 use stratum_protocol::charter::Charter;
 use stratum_protocol::coordinator::{Answer, Request};
-use stratum_protocol::{Ballot, Directive, Epoch, HEARTBEAT, Report, Time, View};
+use stratum_protocol::{Ballot, Directive, HEARTBEAT, Report, Seen, Time, View};
 
 use crate::etcd::Mandate;
 
@@ -35,12 +35,13 @@ pub enum Letter {
     Beat(Beat),
     Report(Report),
     Directive(Directive),
-    Follow { order: Ballot, known: u64, told: Option<Epoch> },
+    Follow(Ballot, Seen),
     View(View),
 }
 
 /// Something that happens to a process.
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "it is boxed whole")]
 pub enum Input {
     Tick,
     Letter(Party, Letter),

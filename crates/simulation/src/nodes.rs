@@ -60,6 +60,7 @@ impl World {
                 self.hosts[machine]
                     .nodes
                     .insert(id, Node { serial, frozen: false, loaded: false, task: None });
+                self.tell_agent(machine, id, NodeEvent::Alive);
                 self.schedule_step(machine, id, serial);
             }
             Work::Kill(id) => drop(self.hosts[machine].nodes.remove(&id)),
@@ -90,7 +91,9 @@ impl World {
         shards: usize,
         peers: Vec<SocketAddr>,
     ) {
-        self.checker.started(machine, generation, base);
+        if !self.hosts[machine].nodes.is_empty() {
+            self.checker.started(machine, generation, base);
+        }
         let (host, paths) =
             (&mut self.hosts[machine], (0..shards).map(|stage| shard_path(base, stage)).collect::<Vec<_>>());
         // A real shard carries its own digest, so a node never loads one that has rotted since it was checked.

@@ -248,7 +248,7 @@ impl World {
             Input::Closed(Party::Agent(from)) => narrator.lose(now, &self.names[from]),
             _ => {}
         }
-        let (story, known) = (narrator.narrate(now), narrator.ledger().next_epoch());
+        let (story, seen) = (narrator.narrate(now), narrator.seen());
         self.told = narrator.told();
         for event in story {
             self.log(|| format!("{event:?}"));
@@ -259,8 +259,7 @@ impl World {
         }
         if ticks {
             self.check_stalls_are_told();
-            let follow =
-                Letter::Follow { order, known, told: Some(self.told.epoch).filter(|&epoch| epoch > 0) };
+            let follow = Letter::Follow(order, seen);
             (0..self.hosts.len())
                 .for_each(|to| self.publish(Party::Submitter, Party::Agent(to), follow.clone()));
         }

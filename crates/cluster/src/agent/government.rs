@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use stratum_protocol::charter::{Founder, Outlook, Seat};
-use stratum_protocol::{Agent, Ballot, HEARTBEAT, Presence, SILENCE, Time};
+use stratum_protocol::{Agent, Ballot, EtcdHealth, HEARTBEAT, Presence, SILENCE, Time};
 
 use super::LEAST_CAP_BYTES;
 use super::home::Home;
@@ -145,7 +145,7 @@ impl Government {
         self.founder.decide(now, outlook, fastrand::u32(..));
         let charter = self.founder.charter();
         let client_address = |beat: &&Beat| match beat.member {
-            Membership::Running(_, address) if beat.charter.id == charter.id => Some(address),
+            Membership::Running { address, .. } if beat.charter.id == charter.id => Some(address),
             _ => None,
         };
         self.member.follow(charter, &everyone.iter().skip(1).filter_map(client_address).collect::<Vec<_>>());
@@ -203,8 +203,10 @@ impl Government {
         self.election.charter == self.founder.charter().id
     }
 
-    pub fn etcd_answers(&self) -> bool {
-        self.election.answers && self.election_is_current()
+    pub fn etcd_health(&self) -> EtcdHealth {
+        let member_down =
+            matches!(self.member(), Membership::Lost | Membership::Running { silent: true, .. });
+        EtcdHealth { answers: self.election.answers && self.election_is_current(), member_down }
     }
 
     fn member(&self) -> Membership {
@@ -214,14 +216,14 @@ impl Government {
     /// What to tell other agents.
     pub fn beat(&self, order: Ballot, gossip: Gossip) -> Beat {
         let (charter, seat) = (self.founder.charter().clone(), self.seat.clone());
-        Beat { order, gossip, charter, seat, member: self.member(), etcd_answers: self.etcd_answers() }
+        Beat { order, gossip, charter, seat, member: self.member(), etcd_answers: self.etcd_health().answers }
     }
 
     /// The etcd member and the coordinator, if they run here.
     pub fn processes(&self) -> impl Iterator<Item = Started> {
         let started = |service, pid, address| Started { part: Part::Service(service), pid, address };
         let member = match self.member() {
-            Membership::Running(pid, address) => Some(started(Service::Etcd, pid, address)),
+            Membership::Running { pid, address, .. } => Some(started(Service::Etcd, pid, address)),
             _ => None,
         };
         let coordinator = self.coordinator.as_ref().map(|running| {

@@ -117,7 +117,7 @@ impl Loop {
             Letter::Follow(follow) => {
                 self.overhear(from, follow.order, &follow.gossip);
                 if follow.order >= self.agent.order_id() {
-                    self.agent.remember_saved(follow.told);
+                    self.agent.remember(follow.seen.unwrap_or_default());
                     *lock(&self.home.submitter) = Some(from.contact.address);
                 }
                 self.submitters.hear(now, &from.name, (from.contact, follow));
@@ -144,7 +144,6 @@ impl Loop {
         if assignment.order.id > self.agent.order_id() {
             let _ = limit_self(Resource::As, Some(assignment.resources.cap_bytes.max(LEAST_CAP_BYTES)));
             self.agent.follow(now, assignment.order.clone());
-            self.beats.iter().for_each(|(machine, _)| self.agent.peers().hear(now, machine, ()));
             *lock(&self.home.assignment) = Some(assignment);
             self.home.save_assignment();
             self.beats_due = now;
@@ -185,8 +184,8 @@ impl Loop {
             self.post.publish(now, *contact, Letter::Report(self.agent.report(now)));
         }
         let roster = lock(&self.home.roster);
-        let etcd_answers = self.government.etcd_answers();
-        *lock(&self.home.view) = self.agent.view(now, u64::MAX, etcd_answers);
+        let etcd = self.government.etcd_health();
+        *lock(&self.home.view) = self.agent.view(now, u64::MAX, etcd);
         for (_, (contact, follow)) in self.submitters.iter() {
             let itself = Started {
                 part: Part::Service(Service::Agent),
@@ -198,8 +197,10 @@ impl Loop {
                 .chain(self.government.processes())
                 .chain(self.nodes.processes())
                 .collect();
-            let (view, gossip) =
-                (self.agent.view(now, follow.known, etcd_answers), roster.gossip(Some(&follow.gossip)));
+            let (view, gossip) = (
+                self.agent.view(now, follow.seen.map_or(u64::MAX, |seen| seen.known), etcd),
+                roster.gossip(Some(&follow.gossip)),
+            );
             self.post.publish(
                 now,
                 *contact,

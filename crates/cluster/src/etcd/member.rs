@@ -106,8 +106,16 @@ struct Keeper {
     /// The last charter under which a founding member was started. That can be done only once.
     founded: Ballot,
     starts: u64,
-    /// The process, a client of it alone, and by when it must answer.
-    running: Option<(Process, Etcd, Time)>,
+    running: Option<Running>,
+}
+
+struct Running {
+    process: Process,
+    /// A client of this member alone.
+    itself: Etcd,
+    /// By when it must answer.
+    deadline: Time,
+    silent: bool,
 }
 
 impl Keeper {
@@ -139,7 +147,11 @@ impl Keeper {
                 }
             }
             let membership = match &self.running {
-                Some((process, ..)) => Membership::Running(process.pid(), self.ports[1].address),
+                Some(Running { process, silent, .. }) => Membership::Running {
+                    pid: process.pid(),
+                    address: self.ports[1].address,
+                    silent: *silent,
+                },
                 None if seated => Membership::Lost,
                 None => Membership::None,
             };
@@ -148,14 +160,15 @@ impl Keeper {
     }
 
     fn stop(&mut self) {
-        if let Some((process, ..)) = self.running.take() {
-            process.end();
+        if let Some(running) = self.running.take() {
+            running.process.end();
         }
     }
 
     fn check_pulse(&mut self, clock: &mut Clock) {
-        let Some((_, itself, deadline)) = &mut self.running else { return };
-        if itself.call("cluster/member/list", &json!({})).is_ok() {
+        let Some(Running { itself, deadline, silent, .. }) = &mut self.running else { return };
+        *silent = itself.call("cluster/member/list", &json!({})).is_err();
+        if !*silent {
             *deadline = clock.now() + FROZEN_AFTER;
         } else if clock.now() >= *deadline {
             self.stop();
@@ -186,7 +199,12 @@ impl Keeper {
         };
         // etcd maps gigabytes that it never touches, so it runs under no cap.
         let process = Process::spawn(command, None, on_output).context("cannot start etcd")?;
-        self.running = Some((process, self.client(&[self.ports[1].address])?, now + START_UP));
+        self.running = Some(Running {
+            process,
+            itself: self.client(&[self.ports[1].address])?,
+            deadline: now + START_UP,
+            silent: false,
+        });
         Ok(())
     }
 

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use stratum_base::NodeId;
 use stratum_protocol::charter::{Charter, Seat};
-use stratum_protocol::{Ballot, Directive, Epoch, Machine, Report, View};
+use stratum_protocol::{Ballot, Directive, Epoch, Machine, Report, Seen, View};
 
 use super::{Contact, Gossip};
 
@@ -70,8 +70,15 @@ pub enum Membership {
     /// It has no seat, or has yet to take it.
     #[default]
     None,
-    /// Its member has this process id, and listens for clients here.
-    Running(u32, SocketAddr),
+    /// Its member's process is there.
+    Running {
+        /// Its id.
+        pid: u32,
+        /// Where it listens for clients.
+        address: SocketAddr,
+        /// Whether it has stopped answering.
+        silent: bool,
+    },
     /// It has a seat but has lost its member, and can only get one by joining the others.
     Lost,
 }
@@ -83,10 +90,8 @@ pub struct Follow {
     pub order: Ballot,
     /// The machines that it knows.
     pub gossip: Gossip,
-    /// How many records it has.
-    pub known: u64,
-    /// The last epoch that it has told the user is saved.
-    pub told: Option<Epoch>,
+    /// How far it has followed that order.
+    pub seen: Option<Seen>,
     /// Whether it has all that it wants of the agents.
     pub done: bool,
 }

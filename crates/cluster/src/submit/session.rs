@@ -177,12 +177,11 @@ impl<'a> Session<'a> {
 
     fn write_letters(&mut self) {
         let (now, order, done) = (self.clock.now(), self.order_id(), self.done);
-        let known = self.narrator.as_ref().map_or(u64::MAX, |narrator| narrator.ledger().next_epoch());
-        let told = self.narrator.as_ref().map(|narrator| narrator.told().epoch).filter(|&epoch| epoch > 0);
+        let seen = self.narrator.as_ref().map(Narrator::seen);
         let roster = &lock(&self.offer).roster;
         for (machine, &contact) in roster.contacts() {
             let gossip = roster.gossip(self.sights.get(machine).map(|sight| &sight.gossip));
-            self.post.publish(now, contact, Letter::Follow(Follow { order, gossip, known, told, done }));
+            self.post.publish(now, contact, Letter::Follow(Follow { order, gossip, seen, done }));
         }
         self.post.sweep(now);
     }

@@ -209,6 +209,10 @@ impl Nodes {
         !self.started && self.faults.is_empty()
     }
 
+    pub fn any_quiet(&self, now: Time, span: Duration) -> bool {
+        self.nodes.values().any(|node| node.heard.is_some_and(|heard| now >= heard + span))
+    }
+
     pub fn has_run(&self) -> bool {
         self.has_run
     }

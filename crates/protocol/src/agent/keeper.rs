@@ -91,6 +91,10 @@ impl Keeper {
         &self.held.ledger
     }
 
+    pub fn synced_records(&self) -> u64 {
+        self.synced_records
+    }
+
     pub fn promise(&mut self, promise: Promise) {
         self.held.promise = promise;
         self.retry_at.clear();

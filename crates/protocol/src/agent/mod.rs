@@ -5,7 +5,6 @@ mod errand;
 mod keeper;
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use stratum_base::NodeId;
 
@@ -14,14 +13,12 @@ use self::crew::Nodes;
 pub use self::errand::{Supply, Wanted};
 use self::keeper::Keeper;
 pub use self::keeper::{DiskEvent, DiskWork};
+use crate::presence::REDIAL;
 use crate::store::Contents;
 use crate::{
-    Ballot, Cause, Crew, Directive, Epoch, Goal, Ledger, Lineup, Machine, Order, Phase, Presence, Promise,
-    Report, SILENCE, Stall, Time, View,
+    Ballot, Cause, Crew, Directive, Epoch, EtcdHealth, Goal, Ledger, Lineup, Machine, Order, Phase, Presence,
+    Promise, Report, SILENCE, Seen, Stall, Time, View,
 };
-
-/// A closed connection is dialled again well within this, unless its machine is really gone.
-const REDIAL: Duration = Duration::from_secs(2);
 
 /// Something for the agent's process to do.
 #[derive(Clone, Debug, PartialEq)]
@@ -58,6 +55,7 @@ pub struct Agent {
     directive: Option<(Time, Directive)>,
     coordinator_knows: u64,
     saved: Option<Epoch>,
+    witnessed: Ballot,
     peers: Presence<()>,
     nodes: Nodes,
     keeper: Keeper,
@@ -74,6 +72,7 @@ impl Agent {
             directive: None,
             coordinator_knows: 0,
             saved: None,
+            witnessed: Ballot::default(),
             peers: Presence::new(now),
             keeper: Keeper::new(contents),
             work: Vec::new(),
@@ -85,16 +84,17 @@ impl Agent {
         if order.id > self.order_id() {
             self.nodes.dismiss(&mut self.work);
             self.nodes = Nodes::new(self.name.clone());
-            (self.order, self.directive, self.peers) = (Some(order), None, Presence::new(now));
+            (self.order, self.directive) = (Some(order), None);
+            self.peers.expect_anew(now);
             if self.promise().lineup.order == self.order_id() {
                 self.confess_restart();
             }
         }
     }
 
-    /// The user has been told that `epoch` is saved. No coordinator may then go on from an older one in silence.
-    pub fn remember_saved(&mut self, epoch: Option<Epoch>) {
-        self.saved = self.saved.max(epoch);
+    /// Takes in what an onlooker has seen, so that no coordinator goes back behind either in silence.
+    pub fn remember(&mut self, seen: Seen) {
+        (self.saved, self.witnessed) = (self.saved.max(seen.saved), self.witnessed.max(seen.generation));
     }
 
     /// Takes in a directive, unless it is fenced off. The sender should get a report either way.
@@ -114,7 +114,7 @@ impl Agent {
         if self.keeper.learn(&directive.records) {
             self.nodes.forgive();
         }
-        self.remember_saved(directive.standing.saved);
+        self.saved = self.saved.max(directive.standing.saved);
         self.directive = Some((now, directive));
     }
 
@@ -163,7 +163,7 @@ impl Agent {
         self.nodes.muster(now, &wanted, needed, &mut self.work);
         match (phase, &self.directive) {
             (Some(Phase::Running { base, released }), Some((_, directive))) => {
-                if matches!(self.crew(), Crew::Ready { .. }) && !directive.peers.is_empty() {
+                if matches!(self.crew(now), Crew::Ready { .. }) && !directive.peers.is_empty() {
                     let (generation, peers) = (self.promise().generation, directive.peers.clone());
                     self.nodes.start(generation, base);
                     self.work.push(Work::Start {
@@ -203,17 +203,22 @@ impl Agent {
         self.order.as_ref().map_or(Vec::new(), |order| order.nodes_on(&self.lineup(), &self.name).to_vec())
     }
 
-    fn crew(&self) -> Crew {
+    fn crew(&self, now: Time) -> Crew {
         let asked = self.directive.as_ref().and_then(|(_, directive)| match directive.standing.phase {
             Phase::Preparing { base } | Phase::Running { base, .. } => Some(base),
             _ => None,
         });
-        self.nodes.crew(asked.filter(|&base| self.keeper.can_start_from(base)))
+        self.nodes.crew(asked.filter(|&base| self.keeper.can_start_from(base) && !self.is_uneasy(now)))
+    }
+
+    fn is_uneasy(&self, now: Time) -> bool {
+        let hears = |machine: &Machine| *machine == self.name || self.peers.heard_within(now, machine, REDIAL);
+        !self.promise().lineup.machines.iter().all(hears) || self.nodes.any_quiet(now, REDIAL)
     }
 
     fn deaf_to(&self, now: Time) -> Vec<Machine> {
-        let mut missing = self.peers.missing(now, &self.lineup().machines, REDIAL);
-        missing.retain(|machine| *machine != self.name);
+        let mut missing = self.lineup().machines;
+        missing.retain(|machine| *machine != self.name && self.peers.misses(now, machine, REDIAL));
         missing
     }
 
@@ -245,23 +250,26 @@ impl Agent {
         Report {
             order: self.order_id(),
             has_run: self.nodes.has_run(),
-            crew: self.crew(),
+            crew: self.crew(now),
             faults: self.nodes.faults().to_vec(),
             deaf_to: self.deaf_to(now),
             vouches: self.nodes.vouches().to_vec(),
             records: self.ledger().page(self.coordinator_knows),
             saved: self.saved,
+            witnessed: self.witnessed,
             ..self.keeper.report()
         }
     }
 
     /// What to tell an onlooker who has `known` records.
-    pub fn view(&self, now: Time, known: u64, etcd_answers: bool) -> View {
+    pub fn view(&self, now: Time, known: u64, etcd: EtcdHealth) -> View {
         View {
             order: self.order_id(),
             standing: self.directive.as_ref().map(|(_, directive)| directive.standing.clone()),
             deaf_to: self.deaf_to(now),
-            etcd_answers,
+            uneasy: self.is_uneasy(now),
+            etcd,
+            synced: self.keeper.synced_records(),
             saved: self.saved,
             records: self.ledger().page(known),
         }

@@ -21,11 +21,11 @@ const MOST_FAULTS: usize = 256;
 impl Coordinator {
     /// Ends the generation if anything has gone wrong in it.
     pub(super) fn watch(&mut self) {
+        if self.highest > self.promise.generation {
+            self.end_generation();
+        }
         if !matches!(self.state, State::Preparing(_) | State::Running(_)) {
             return;
-        }
-        if self.highest > self.promise.generation {
-            return self.end_generation();
         }
         let mut faults: Vec<_> = self.current_faults().cloned().collect();
         if matches!(self.state, State::Running(_)) {
@@ -68,12 +68,8 @@ impl Coordinator {
     /// Machines of the lineup that are silent, or else that cannot hear each other.
     pub(super) fn network_faults(&self) -> Option<Stall> {
         let (order, lineup) = (&self.order, &self.promise.lineup);
-        let silent = self.reports.missing(self.now, self.lineup(), Duration::ZERO);
-        Stall::of_silence(silent, order, lineup).or_else(|| {
-            let deaf_to = |machine| self.current(machine).into_iter().flat_map(|report| &report.deaf_to);
-            let pairs = |listener| deaf_to(listener).map(move |speaker| (listener, speaker));
-            Stall::of_cuts(&self.lineup().iter().flat_map(pairs).collect::<Vec<_>>(), order, lineup)
-        })
+        let silence = self.reports.silence(self.now, order, lineup);
+        silence.or_else(|| self.reports.deafness(self.now, |report| &report.deaf_to, order, lineup))
     }
 
     /// Those of `machines` whose disks refuse writes.

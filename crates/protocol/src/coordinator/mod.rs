@@ -137,7 +137,7 @@ impl Coordinator {
         self.ledger.extend(&report.records);
         self.ledger.extend(&self.recovered);
         self.saved = self.saved.max(report.saved);
-        self.highest = self.highest.max(report.promise.generation);
+        self.highest = self.highest.max(report.promise.generation).max(report.witnessed);
         self.note_history(&report);
         self.reports.hear(now, machine, report);
     }

@@ -8,6 +8,9 @@ use crate::{Ballot, Cause, Crew, Epoch, Goal, Machine, Record, SILENCE, Stall, T
 /// How long a new coordinator waits for every machine's first report before it claims a generation anyway.
 const CANVASS: Duration = Duration::from_secs(1);
 
+/// Fewer than half of the machines wait this many times as long as one is waited for, before they go on alone.
+const MINORITY_PATIENCE: u32 = 3;
+
 /// Why a generation cannot start yet: a stall, or nothing if it is only a matter of moments.
 type Wait = Option<Stall>;
 
@@ -30,6 +33,7 @@ impl Coordinator {
 
     pub(super) fn prepare(&mut self) -> Option<Request> {
         self.state = State::Preparing(None);
+        self.recall_saved();
         let wait = match self.learn_ledger() {
             Ok(()) if self.ledger.latest().is_none() && self.order.goal != Goal::Rest => {
                 return self.commit_initial();
@@ -53,18 +57,29 @@ impl Coordinator {
         None
     }
 
+    /// After a loss of power nobody remembers what was declared saved, and it must not be taken for nothing.
+    fn recall_saved(&mut self) {
+        if self.saved.is_none() {
+            self.saved = (1..self.ledger.next_epoch()).rev().find(|&epoch| self.is_secure(epoch));
+        }
+    }
+
     /// Waits until the ledger must hold every epoch that was ever declared saved.
     ///
     /// Such an epoch's record is synced on a majority of the lineup, so any half of it has one that knows. A
-    /// disk may have been wiped or rolled back, though, so all are waited for as long as a machine is.
+    /// disk may have been wiped or rolled back, though, so all are waited for as long as a machine is. With
+    /// less than half nobody can be sure, and in the end the run says so and goes on.
     fn learn_ledger(&mut self) -> Result<(), Wait> {
         let heard = self.lineup().iter().filter(|machine| self.reports.get(machine).is_some()).count();
-        let out_of_patience = self.now >= self.born + self.order.replace_after
-            && (2 * heard >= self.lineup().len() || self.may_redo());
-        let known = self.ledger.next_epoch();
+        let (waited, slots, known) = (self.now - self.born, self.lineup().len(), self.ledger.next_epoch());
         self.informed |= self.everyone_is_present()
-            || (heard == self.lineup().len() && self.now >= self.born + SILENCE)
-            || out_of_patience;
+            || (heard == slots && waited >= SILENCE)
+            || (2 * heard >= slots && waited >= self.order.replace_after);
+        if !self.informed && waited >= SILENCE + MINORITY_PATIENCE * self.order.replace_after {
+            self.informed = true;
+            let reason = format!("most machines are gone; epochs from {known} on, if they saved any, are computed again");
+            self.note(Stall::new(Cause::EpochMissing, reason));
+        }
         if !self.informed {
             return Err(self.unfitness_or_need());
         }

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use stratum_base::{NodeId, bad_input};
 use stratum_graph::Meta;
 use stratum_job::{ClusterSpec, Job, KeepEpochs, ModelSpec};
-use stratum_model::Model;
+use stratum_model::{Model, shard};
 use stratum_plan::Plan;
 use stratum_planner::Resources;
 use stratum_protocol::store::Checksum;
@@ -26,8 +26,8 @@ pub struct Subject {
     pub model: Model,
     /// Its dataset.
     pub dataset: Meta,
-    /// Of epoch 0, which is how a change to the file of initial weights shows.
-    pub initial: Checksum,
+    /// Of the file of initial weights, if the job names one.
+    pub initial: Option<Checksum>,
 }
 
 /// A job, planned and addressed to machines. Agents pass on the one with the highest order.
@@ -55,6 +55,21 @@ pub fn training(job: &Job, redo_lost: bool) -> Training {
 }
 
 impl Subject {
+    /// Holds no weights yet, since a model that is too large must be refused before any are made.
+    pub fn new(job: &Job, dataset: &Meta) -> Result<Self> {
+        let given = job.model.initial_weights.as_ref().and_then(|path| std::fs::read(path).ok());
+        let (model, initial) = (Model::for_job(job, dataset)?, given.map(|bytes| Checksum::of(&bytes)));
+        Ok(Self { job: job.clone(), model, dataset: dataset.clone(), initial })
+    }
+
+    /// Epoch 0, as one shard.
+    pub fn initial_shard(&self) -> Result<Vec<u8>> {
+        let scratch = tempfile::tempdir()?;
+        let path = scratch.path().join("initial");
+        shard::write_initial(&path, &self.model, &self.job)?;
+        Ok(std::fs::read(path)?)
+    }
+
     /// Whether a plan for one serves the other, wherever each was submitted from.
     pub fn runs_like(&self, other: &Self) -> bool {
         let cluster = |job: &Job| ClusterSpec { listen: None, ..job.cluster.clone() };

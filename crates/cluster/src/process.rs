@@ -69,6 +69,19 @@ pub fn limit_self(resource: Resource, soft: Option<u64>) -> io::Result<()> {
     Ok(unix::setrlimit(resource, Rlimit { current: soft.into_iter().chain(maximum).min(), maximum })?)
 }
 
+/// Asks for this process to run before others on a saturated machine, which takes privileges. Its later
+/// threads and its children inherit that. Returns the niceness for nodes, which in any case come after it.
+pub fn take_precedence() -> i32 {
+    let usual = unix::getpriority_process(None).unwrap_or(0);
+    if unix::setpriority_process(None, usual - 10).is_ok() { usual } else { usual + 5 }
+}
+
+/// Makes a command start with this niceness.
+pub fn be_nice(command: &mut Command, niceness: i32) {
+    // SAFETY: between fork and exec the closure makes one system call.
+    unsafe { command.pre_exec(move || Ok(unix::setpriority_process(None, niceness)?)) };
+}
+
 /// Time as a loop lives it. After being frozen, a process would otherwise accuse everyone else of silence.
 #[derive(Debug)]
 pub struct Clock {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::presence::REDIAL;
 use crate::{
     Ballot, Cause, Epoch, Goal, Ledger, Lineup, Machine, Order, Phase, Presence, Record, SILENCE, Seen,
     Stall, Standing, Time, View, listed,
@@ -132,6 +133,11 @@ impl Narrator {
         let mut events = Vec::new();
         match self.live_standing(now) {
             _ if self.ended => {}
+            // A run that is being stopped only catches up.
+            Some(standing) if self.order.goal == Goal::Rest && !self.told.stalled => {
+                self.tell_epochs(standing.saved.unwrap_or(0), &mut events);
+            }
+            _ if self.order.goal == Goal::Rest => {}
             Some(standing) => self.tell(now, &standing, &mut events),
             None => self.tell_stall(self.without_coordinator(now), &mut events),
         }
@@ -170,14 +176,18 @@ impl Narrator {
                 if redone || self.running.is_some() && !self.told.stalled {
                     self.tell_stall(missed, events);
                 }
-                self.tell_resumed(if redone { base.min(self.told.epoch) } else { self.told.epoch }, generation, events);
+                self.tell_resumed(
+                    if redone { base.min(self.told.epoch) } else { self.told.epoch },
+                    generation,
+                    events,
+                );
                 self.tell_epochs(saved, events);
             }
             Phase::Finished => {
                 self.tell_resumed(self.told.epoch, self.running.unwrap_or(generation), events);
                 if self.tell_epochs(saved, events) {
                     let last = self.ledger.get(saved).cloned();
-                    self.ended = last.is_some() || self.order.goal == Goal::Rest;
+                    self.ended = last.is_some();
                     events.extend(last.map(Event::Finished));
                 }
             }
@@ -214,7 +224,9 @@ impl Narrator {
         let explained =
             self.stalls.iter().any(|told| told.cause == stall.cause || is_echo && told.cause != Cause::Link);
         // As a machine's links fail or heal one by one, those at their other ends are not to blame.
-        let blamed = |machine| self.stalls.iter().any(|told| told.cause <= Cause::Cut && told.machines.contains(machine));
+        let blamed = |machine| {
+            self.stalls.iter().any(|told| told.cause <= Cause::Cut && told.machines.contains(machine))
+        };
         let is_aspect = stall.cause == Cause::Cut && stall.machines.iter().any(blamed);
         if !is_aspect && (!explained || !stall.unreachable.iter().all(named)) {
             self.told.stalled = true;
@@ -228,16 +240,23 @@ impl Narrator {
         let lineup = self.lineup();
         // An agent that falls silent just before it would have accused another must not restart the clock.
         let fell_silent = |machine: &&Machine| {
-            self.views.get(machine).is_some_and(|view| view.uneasy) && !self.views.heard_within(now, machine, SILENCE / 2)
+            self.views.get(machine).is_some_and(|view| view.uneasy)
+                && !self.views.heard_within(now, machine, SILENCE / 2)
         };
-        let silence = Stall::of_silence(lineup.machines.iter().filter(fell_silent).cloned().collect(), &self.order, &lineup);
+        let silence = Stall::of_silence(
+            lineup.machines.iter().filter(fell_silent).cloned().collect(),
+            &self.order,
+            &lineup,
+        );
         self.views.deafness(now, |view| &view.deaf_to, &self.order, &lineup).or(silence)
     }
 
     /// Why no coordinator is heard: machines that are gone or cut off, etcd, or the coordinator itself.
     fn without_coordinator(&self, now: Time) -> Option<Stall> {
         let waited = |patience| self.standing.is_some() || now >= self.born + patience;
-        let silence = self.views.silence(now, &self.order, &self.lineup()).filter(|_| waited(SILENCE));
+        let mut quiet = self.lineup().machines;
+        quiet.retain(|machine| waited(SILENCE) && !self.views.heard_within(now, machine, REDIAL));
+        let silence = Stall::of_silence(quiet, &self.order, &self.lineup());
         silence.or_else(|| self.deafness(now)).or_else(|| {
             match self.views.iter().any(|(_, view)| view.etcd.answers) {
                 _ if !waited(FIRST_ELECTION) => None,
@@ -274,6 +293,11 @@ impl Narrator {
     pub fn stall(&self) -> Option<&Stall> {
         let (_, standing) = self.standing.as_ref()?;
         standing.stall.as_ref().filter(|_| matches!(standing.phase, Phase::Waiting | Phase::Preparing { .. }))
+    }
+
+    /// Whether the coordinator has said that the goal is reached.
+    pub fn is_finished(&self) -> bool {
+        self.standing.as_ref().is_some_and(|(_, standing)| standing.phase == Phase::Finished)
     }
 
     /// The machines that were last said to fill the slots.

@@ -231,7 +231,11 @@ impl World {
         match fault {
             RotFile => self.hosts[machine].store.0.rot(&mut self.rng),
             OldDisk => {
-                let (machine, store) = self.weather.old_disk.take()?;
+                let (machine, store) = self
+                    .weather
+                    .old_disk
+                    .take()
+                    .filter(|(machine, _)| !self.weather.destroyed.contains(machine))?;
                 self.swap_disk(machine, store, lasting);
             }
             _ => self.swap_disk(machine, self.new_disk(), lasting),

@@ -96,6 +96,7 @@ impl Government {
             }
             Input::Coordinator(_, Output::Exit(exit)) => {
                 if self.coordinator.take().is_some() && !exit.killed {
+                    self.coordinators.1 = now + HEARTBEAT;
                     self.complain(format!("the coordinator {}", exit.how));
                 }
             }
@@ -165,7 +166,7 @@ impl Government {
         self.coordinator
             .take_if(|running| Some(&running.term) != term.as_ref() || now >= running.heard + SILENCE);
         if let Some(term) = term.filter(|_| self.coordinator.is_none() && now >= self.coordinators.1) {
-            self.coordinators = (self.coordinators.0 + 1, now + HEARTBEAT);
+            self.coordinators.0 += 1;
             match self.start_coordinator(assignment, &term.0) {
                 Ok(process) => {
                     self.coordinator = Some(Coordinator { process, term, directions: None, heard: now })

@@ -18,7 +18,7 @@ use stratum_protocol::{Ballot, Cause, Epoch, Facts, Goal, HEARTBEAT, Scores, Tim
 use super::home::Home;
 use crate::assignment::Assignment;
 use crate::net::{Part, Started, Usage};
-use crate::process::{Output, Process, background, executable};
+use crate::process::{Output, Process, background, be_nice, executable};
 
 /// News about the process that was started for a node with this serial number.
 pub struct Input(NodeId, u64, News);
@@ -43,6 +43,7 @@ pub struct Nodes {
     inputs: Sender<super::Input>,
     errands: Sender<Errand>,
     nodes: BTreeMap<NodeId, Node>,
+    niceness: i32,
     spawned: u64,
     running: Ballot,
     usage: BTreeMap<NodeId, Usage>,
@@ -51,11 +52,11 @@ pub struct Nodes {
 }
 
 impl Nodes {
-    pub fn new(home: Arc<Home>, inputs: Sender<super::Input>) -> Self {
+    pub fn new(home: Arc<Home>, inputs: Sender<super::Input>, niceness: i32) -> Self {
         let ((errands, queue), shared) = (mpsc::channel::<Errand>(), home.clone());
         background("outbox", move || queue.iter().for_each(|errand| errand(&shared)));
         let (nodes, running, usage, shown) = Default::default();
-        Self { home, inputs, errands, nodes, spawned: 0, running, usage, shown }
+        Self { home, inputs, errands, nodes, niceness, spawned: 0, running, usage, shown }
     }
 
     pub fn carry_out(&mut self, work: Work) {
@@ -134,7 +135,7 @@ impl Nodes {
 
     fn spawn(&mut self, setup: &Setup, serial: u64) -> Result<()> {
         let mut command = Command::new(executable());
-        command.arg("node");
+        be_nice(command.arg("node"), self.niceness);
         let mut listener = Listener {
             reporter: self.reporter(setup.node, serial),
             errands: self.errands.clone(),

@@ -22,7 +22,7 @@ use super::outbox::Outbox;
 use super::{Input, LEAST_CAP_BYTES, Loop, serve};
 use crate::disk::{self, Folder, store_at};
 use crate::net::{Caller, Client, Contact, Interface, Post, Role, Roster, open_office, resolve, secured};
-use crate::process::{Clock, Pulse, exit_on_panic, gather, limit_self};
+use crate::process::{Clock, Pulse, exit_on_panic, gather, limit_self, take_precedence};
 
 const NAME_FILE: &str = "name";
 
@@ -54,6 +54,7 @@ pub fn run(options: Options) -> Result<()> {
     exit_on_panic();
     limit_self(Resource::Nofile, None)?;
     limit_self(Resource::As, Some(LEAST_CAP_BYTES))?;
+    let node_niceness = take_precedence();
     let (home, listener) = settle(options)?;
     let (home, now) = (Arc::new(home), Time::ZERO);
     let (sender, inputs) = mpsc::channel();
@@ -61,7 +62,7 @@ pub fn run(options: Options) -> Result<()> {
     let mut state = Loop {
         post: Post::new(secured(&home.credentials), &caller),
         agent: Agent::new(now, home.name.clone(), home.store.recover()),
-        nodes: Nodes::new(home.clone(), sender.clone()),
+        nodes: Nodes::new(home.clone(), sender.clone(), node_niceness),
         government: Government::new(home.clone(), sender.clone())?,
         beats: Presence::new(now),
         submitters: Presence::new(now),

@@ -44,7 +44,7 @@ pub fn predict(run: &Path, out: &Path, epoch: Option<Epoch>, embeddings: bool, u
     disk::replace(out, |draft| {
         let file = File::create(draft)
             .map_err(|error| BadInput(format!("cannot write {}: {error}", out.display())))?;
-        let mut session = Session::open(&job, folder, Vec::new(), user)?;
+        let mut session = Session::open(&job, folder, user)?;
         if job.cluster.launcher == Launcher::Local {
             let machines = emulated_machines(&mut assignment, &session.folder);
             session.launch(&job, &machines)?;

@@ -52,13 +52,13 @@ pub struct Session<'a> {
 }
 
 impl<'a> Session<'a> {
-    /// Makes the run's credentials if it has none, and listens. `initial` is the shard of epoch 0.
-    pub fn open(job: &Job, folder: RunFolder, initial: Vec<u8>, user: &'a User<'a>) -> Result<Self> {
+    /// Makes the run's credentials if it has none, and listens.
+    pub fn open(job: &Job, folder: RunFolder, user: &'a User<'a>) -> Result<Self> {
         let security = secured(&Credentials::create(&folder.path(CREDENTIALS))?);
         let (listener, emulated) =
             (listen(&job.cluster, &security)?, job.cluster.launcher == Launcher::Local);
         let roster = folder.read(ROSTER).filter(|_| !emulated).unwrap_or_default();
-        let offer = Arc::new(Mutex::new(Offer { assignment: None, initial, roster }));
+        let offer = Arc::new(Mutex::new(Offer { assignment: None, initial: Vec::new(), roster }));
         let (address, (sender, mail), offered) = (listener.local_addr(), mpsc::channel(), offer.clone());
         let contact = Contact::new(address);
         // Machines read a bucket for themselves.
@@ -85,6 +85,11 @@ impl<'a> Session<'a> {
             offer,
             mail,
         })
+    }
+
+    /// Offers the shard of epoch 0.
+    pub fn offer_initial(&self, shard: Vec<u8>) {
+        lock(&self.offer).initial = shard;
     }
 
     /// Has the job's launcher start agents.

@@ -6,10 +6,8 @@ use anyhow::{Context, Result, anyhow};
 use stratum_base::{Corrupt, Diverged, bad_input};
 use stratum_graph::Dataset;
 use stratum_job::{Job, Launcher};
-use stratum_model::{Model, shard};
 use stratum_planner::{Prediction, Resources};
 use stratum_protocol::narrator::{Event, Narrator};
-use stratum_protocol::store::Checksum;
 use stratum_protocol::{Cause, Goal, Ledger, SILENCE, Stall, Time};
 use stratum_supply::Need;
 
@@ -27,23 +25,23 @@ const REPLAN_PATIENCE: u32 = 2;
 /// Trains `job` to its end, and returns all its records. `redo_lost` lets it go back past lost epochs.
 pub fn train(job: &Job, redo_lost: bool, user: &User) -> Result<Ledger> {
     let dataset = stratum_supply::open(&job.dataset, Need::Structure)?;
-    let (subject, initial) = describe(job, &dataset)?;
+    let subject = Subject::new(job, dataset.meta())?;
     let (folder, goal) = (RunFolder(job.run.clone()), Goal::Train(training(job, redo_lost)));
     job.cluster.machines.map_or(Ok(()), |machines| check_machines(job, machines as usize))?;
     // A job that is refused leaves no folder behind, and one that cannot resume is not planned in vain.
     let early_lock = folder.path(EVENTS).exists().then(|| claim(&folder, &subject)).transpose()?;
     let planned = (job.cluster.launcher == Launcher::Local).then(|| -> Result<_> {
         job.cluster.etcd.as_ref().map_or_else(|| crate::etcd::binary().map(drop), |_| Ok(()))?;
-        plan(job, &subject, &dataset, Resources::local(job)?, goal)
+        Ok((plan(job, &subject, &dataset, Resources::local(job)?, goal)?, subject.initial_shard()?))
     });
     let planned = planned.transpose()?;
     let _lock = early_lock.map_or_else(|| claim(&folder, &subject), Ok)?;
     folder.write(JOB, job)?;
     let log = Log::open(&folder.path(EVENTS))?;
-    let mut run =
-        Run { session: Session::open(job, folder, initial, user)?, log, dataset, needs_machine: None };
+    let mut run = Run { session: Session::open(job, folder, user)?, log, dataset, needs_machine: None };
     match planned {
-        Some((mut assignment, prediction)) => {
+        Some(((mut assignment, prediction), initial)) => {
+            run.session.offer_initial(initial);
             let machines = emulated_machines(&mut assignment, &run.session.folder);
             user.note(format!(
                 "{} machines are emulated on this host, so the copies of each epoch share one physical disk",
@@ -55,18 +53,6 @@ pub fn train(job: &Job, redo_lost: bool, user: &User) -> Result<Ledger> {
         None => run.join_real_machines(&subject, goal)?,
     }
     run.follow()
-}
-
-/// What the job trains, and its epoch 0.
-fn describe(job: &Job, dataset: &Dataset) -> Result<(Subject, Vec<u8>)> {
-    let (model, scratch) = (Model::for_job(job, dataset.meta())?, tempfile::tempdir()?);
-    let path = scratch.path().join("initial");
-    shard::write_initial(&path, &model, job)?;
-    let initial = std::fs::read(path)?;
-    Ok((
-        Subject { job: job.clone(), model, dataset: dataset.meta().clone(), initial: Checksum::of(&initial) },
-        initial,
-    ))
 }
 
 /// Locks the folder, if the run in it is this job's.
@@ -108,6 +94,7 @@ impl Run<'_> {
                         .user
                         .note("the machines are already training this job, and are followed from here");
                     self.session.folder.write(ASSIGNMENT, &theirs)?;
+                    self.session.offer_initial(subject.initial_shard()?);
                     self.session.follow(theirs, self.log.story().told);
                     return Ok(());
                 }
@@ -119,6 +106,7 @@ impl Run<'_> {
                 }
             };
         assignment.order.goal = goal;
+        self.session.offer_initial(subject.initial_shard()?);
         self.session.name_others(&mut assignment);
         self.issue(assignment, prediction)
     }

@@ -212,7 +212,8 @@ impl Agent {
     }
 
     fn is_uneasy(&self, now: Time) -> bool {
-        let hears = |machine: &Machine| *machine == self.name || self.peers.heard_within(now, machine, REDIAL);
+        let hears =
+            |machine: &Machine| *machine == self.name || self.peers.heard_within(now, machine, REDIAL);
         !self.promise().lineup.machines.iter().all(hears) || self.nodes.any_quiet(now, REDIAL)
     }
 

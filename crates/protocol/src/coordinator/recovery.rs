@@ -77,7 +77,9 @@ impl Coordinator {
             || (2 * heard >= slots && waited >= self.order.replace_after);
         if !self.informed && waited >= SILENCE + MINORITY_PATIENCE * self.order.replace_after {
             self.informed = true;
-            let reason = format!("most machines are gone; epochs from {known} on, if they saved any, are computed again");
+            let reason = format!(
+                "most machines are gone; epochs from {known} on, if they saved any, are computed again"
+            );
             self.note(Stall::new(Cause::EpochMissing, reason));
         }
         if !self.informed {
@@ -102,6 +104,11 @@ impl Coordinator {
     /// Finishes the run, or starts its nodes.
     fn proceed(&mut self) -> Result<(), Wait> {
         if self.order.goal == Goal::Rest {
+            let latest = self.ledger.latest().map(|latest| latest.epoch);
+            if latest.is_some_and(|epoch| !self.is_secure(epoch)) {
+                return Err(None);
+            }
+            self.saved = self.saved.max(latest);
             self.enter(State::Finished);
             return Ok(());
         }

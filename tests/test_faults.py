@@ -118,7 +118,9 @@ def test_a_copy_that_rots_during_training_is_restored(underway):
 
     def restored() -> bool:
         try:
-            return [path.read_bytes() for path in copies(underway.run, 0)] == [good.read_bytes()] * 2
+            return [path.read_bytes() for path in copies(underway.run, 0)] == [
+                good.read_bytes()
+            ] * 2
         except FileNotFoundError:
             return False
 

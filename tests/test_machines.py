@@ -16,7 +16,7 @@ class Site:
 
     def __init__(self, lab: Lab, **cluster):
         manual = {"launcher": "manual", "listen": "127.0.0.1:0", "replace_after_seconds": 2}
-        job = lab.job(lab.dataset(graphs.messy()), **grid(3, 2, machines=3, **manual, **cluster))
+        job = lab.job(lab.dataset(graphs.messy()), **grid(3, 2, machines=3, **manual | cluster))
         self.lab, self.underway, self.run = lab, Underway(lab, job), job.run
         self.address = self.underway.wait_for("its address", self._announced)[1]
         self.credentials = shutil.copytree(job.run.folder / "credentials", lab.fresh("credentials"))
@@ -74,7 +74,7 @@ def test_the_run_goes_on_without_its_submitter_and_through_a_loss_of_power(lab):
 
 
 def test_a_newcomer_takes_the_place_of_a_lost_machine(lab):
-    site = Site(lab)
+    site = Site(lab, replace_after_seconds=5)
     before = len(site.run.events())
     site.destroy("a")
     site.await_need()
@@ -97,7 +97,6 @@ def test_with_no_newcomer_the_run_shrinks_onto_the_survivors(lab):
     site.destroy("c")
     site.underway.await_recovery(before)
     assert site.run.events("epoch_saved")[-1]["machines"] == ["a", "b"]
-    site.underway.interrupt()
     site.underway.conclude()
 
 

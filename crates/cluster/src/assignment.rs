@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use stratum_base::{NodeId, bad_input};
 use stratum_graph::Meta;
-use stratum_job::{ClusterSpec, Job, KeepEpochs, ModelSpec};
+use stratum_job::{ClusterSpec, Job, KeepEpochs, ModelSpec, TrainingSpec};
 use stratum_model::{Model, shard};
 use stratum_plan::Plan;
 use stratum_planner::Resources;
@@ -70,12 +70,23 @@ impl Subject {
         Ok(std::fs::read(path)?)
     }
 
-    /// Whether a plan for one serves the other, wherever each was submitted from.
+    /// Whether a plan for one serves the other, wherever each was submitted from and however long it trains.
     pub fn runs_like(&self, other: &Self) -> bool {
-        let cluster = |job: &Job| ClusterSpec { listen: None, ..job.cluster.clone() };
-        let (ours, theirs) = (&self.job, &other.job);
-        (&ours.dataset, &ours.training, &ours.plan, cluster(ours))
-            == (&theirs.dataset, &theirs.training, &theirs.plan, cluster(theirs))
+        let essence = |job: &Job| {
+            let training = TrainingSpec {
+                epochs: 0,
+                patience: None,
+                keep_epochs: KeepEpochs::All,
+                ..job.training.clone()
+            };
+            (
+                job.dataset.clone(),
+                training,
+                job.plan.clone(),
+                ClusterSpec { listen: None, ..job.cluster.clone() },
+            )
+        };
+        essence(&self.job) == essence(&other.job)
     }
 
     /// Refuses to go on from `earlier`'s epochs if any of them would have come out differently.

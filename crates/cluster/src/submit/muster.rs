@@ -43,6 +43,10 @@ pub fn check_machines(job: &Job, machines: usize) -> Result<()> {
     Ok(())
 }
 
+fn machine_count(job: &Job) -> usize {
+    job.cluster.machines.unwrap_or(job.cluster.copies().max(2)) as usize
+}
+
 /// The emulated machines to start: the plan's, the spares, and any whose folder may hold epochs of an earlier plan.
 pub fn emulated_machines(assignment: &mut Assignment, folder: &RunFolder) -> Vec<Machine> {
     let (order, planned) = (&mut assignment.order, assignment.resources.machines.len());
@@ -126,9 +130,15 @@ impl Session<'_> {
         }
     }
 
+    /// Whether a run that once shrank onto its survivors has its number of machines again.
+    pub fn can_grow(&self, assignment: &Assignment) -> bool {
+        let count = machine_count(&assignment.subject.job);
+        assignment.resources.machines.len() < count && self.sights.iter().count() >= count
+    }
+
     /// Waits for the job's number of machines and measures them. Any more are spares.
     pub fn measure_machines(&mut self, job: &Job) -> Result<Resources> {
-        let count = job.cluster.machines.unwrap_or(job.cluster.copies().max(2)) as usize;
+        let count = machine_count(job);
         self.await_machines(count)?;
         let machines: Vec<_> = self.sights.iter().map(|(machine, _)| machine).take(count).collect();
         let addresses =

@@ -98,8 +98,10 @@ impl Run<'_> {
                     self.session.follow(theirs, self.log.story().told);
                     return Ok(());
                 }
-                Some(theirs) => (Assignment { subject: subject.clone(), ..theirs }, None),
-                None => {
+                Some(theirs) if !self.session.can_grow(&theirs) => {
+                    (Assignment { subject: subject.clone(), ..theirs }, None)
+                }
+                _ => {
                     let resources = self.session.measure_machines(&subject.job)?;
                     plan(&subject.job, subject, &self.dataset, resources, goal)
                         .map(|(new, prediction)| (new, Some(prediction)))?
@@ -168,23 +170,29 @@ impl Run<'_> {
     }
 
     fn stop(&mut self) -> Result<Ledger> {
-        let (assignment, epoch) = (self.session.assignment(), self.log.story().told.epoch);
+        let assignment = self.session.assignment();
         let launcher = assignment.subject.job.cluster.launcher;
         if launcher == Launcher::Manual && !self.session.user.stop.load(Ordering::Relaxed) {
             return Err(anyhow!(
                 "interrupted; the machines go on training, and the same command follows them again"
             ));
         }
+        let mut rest = Assignment::clone(&assignment);
+        rest.readdress(&self.session.lineup().machines);
+        rest.order.goal = Goal::Rest;
+        self.issue(rest, None)?;
+        // Epochs that were saved in the last instant are still told.
+        let deadline =
+            self.session.clock.now() + if launcher == Launcher::Local { SILENCE / 3 } else { SILENCE };
+        while self.session.clock.now() < deadline
+            && !self.session.narrator.as_ref().is_some_and(Narrator::is_finished)
+        {
+            self.session.pump()?.iter().for_each(|event| self.log.add(&logged(event)));
+        }
+        let epoch = self.log.story().told.epoch;
         self.log.add(&events::Event::Stopped { epoch });
         self.log.flush()?;
         if launcher != Launcher::Local {
-            let mut rest = Assignment::clone(&assignment);
-            rest.readdress(&self.session.lineup().machines);
-            rest.order.goal = Goal::Rest;
-            self.issue(rest, None)?;
-            let id = self.session.assignment().order.id;
-            self.session
-                .linger(SILENCE, |session| session.sights.iter().all(|(_, sight)| sight.view.order == id))?;
             self.session.dismiss_agents()?;
         }
         Err(anyhow!("interrupted after epoch {epoch}; the same command resumes the run"))

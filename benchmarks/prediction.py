@@ -11,13 +11,14 @@ import json
 import shutil
 import statistics
 import tempfile
+from collections import Counter
 from itertools import pairwise
 from pathlib import Path
 
 from runs import imported, saved_epochs, setting, stratum, write_job
 
 # Each run is given about this long to train, and this many epochs at least.
-SECONDS, LEAST_EPOCHS = 2.0, 4
+SECONDS, LEAST_EPOCHS = 2.0, 3
 
 
 def trial(folder: Path, job: dict) -> dict:
@@ -30,11 +31,16 @@ def trial(folder: Path, job: dict) -> dict:
     stratum("train", path)
     plan = json.loads((run / "plan.json").read_text())
     steady = saved_epochs(run)[filling : epochs - filling]
+    work = Counter()
+    for node in json.loads((run / "nodes.json").read_text()):
+        work.update({kind: spent / plan["partitions"] for kind, spent in node["seconds"].items()})
     shutil.rmtree(run)
     return {
         "plan": plan,
         "seconds": statistics.mean(b["time"] - a["time"] for a, b in pairwise(steady)),
         "bytes": statistics.median(epoch["bytes_between_nodes"] for epoch in steady),
+        "work": work,
+        "weights": steady[-1]["weights_sha256"],
         "peak": steady[-1]["peak_node_bytes"],
     }
 

@@ -124,6 +124,10 @@ impl Job {
         at_least_one("cluster.copies", self.cluster.copies)?;
         at_least_one("plan.partitions", self.plan.partitions)?;
         at_least_one("plan.stages", self.plan.stages)?;
+        at_least_one("plan.threads", self.plan.threads)?;
+        at_least_one("cluster.cores", self.cluster.cores)?;
+        let speed = self.cluster.core_gflops;
+        require(speed.is_none_or(|it| it.is_normal() && it > 0.0), "cluster.core_gflops", "must be above 0")?;
         let (partitions, stages) = (self.plan.partitions.unwrap_or(1), self.plan.stages.unwrap_or(1));
         let layers = self.model.num_layers + 2;
         require(

@@ -1,7 +1,4 @@
 //! How long a batch takes, and how many bytes it moves.
-//!
-//! All processor work is priced in the operations that a dense product would do in the same time, so
-//! that one measured speed scales it. `benchmarks/prediction.py` shows how well the prices hold.
 
 use std::ops::Range;
 
@@ -10,22 +7,14 @@ use stratum_plan::{Counts, Stash};
 
 use crate::layout::Layout;
 use crate::placement::Slowness;
+use crate::prices::PRICES;
 use crate::stage::Work;
 
 /// A frame's header.
 const FRAME_BYTES: u64 = 20;
 
-const PRODUCT_FLOP: f64 = 1.4;
-const ENTRY_WORD: f64 = 10.0;
-const DROPOUT_WORD: f64 = 30.0;
-const STREAMED_WORD: f64 = 30.0;
-const FEATURE_WORD: f64 = 100.0;
-const EDGE_WORD: f64 = 20.0;
-const EDGE: f64 = 600.0;
-const SOCKET_BYTE: f64 = 40.0;
-const PARAMETER: f64 = 2000.0;
-const STEP_SECONDS: f64 = 20e-6;
-const PEER_SECONDS: f64 = 100e-6;
+/// An exchange has work for one thread in every so many words of a node's sums.
+const ROUND_WORDS: f64 = (128 << 10) as f64;
 
 /// A batch's seconds, and what they go on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
@@ -66,6 +55,8 @@ pub(crate) struct Effort {
     /// Work on rows and on edges, as priced. Only the latter overlaps the links' work.
     row_flops: f64,
     edge_flops: f64,
+    /// Work that only one thread can do.
+    serial_flops: f64,
     /// Bytes sent.
     pub exchanged_bytes: f64,
     pub handed_bytes: f64,
@@ -110,40 +101,58 @@ impl Layout<'_> {
     fn effort(&self, work: &Work, counts: &Counts) -> Effort {
         let rows = self.rows(counts) as f64;
         let [sent, received] = self.exchanged_bytes(work, counts);
-        let handed_bytes = 4.0 * work.handed_words[0] * rows;
-        let gathering = [counts.forward, counts.backward].into_iter().enumerate().map(|(way, flow)| {
-            let each = EDGE_WORD * work.exchanged_words[way] + EDGE * work.exchanges[way];
-            each * (flow.local_edges + flow.remote_edges) as f64
+        let row = PRICES.product_flop * work.product_flops
+            + PRICES.entry_word * work.entry_words
+            + PRICES.dropout_word * work.dropout_words
+            + PRICES.streamed_word * work.streamed_words
+            + PRICES.feature_word * work.feature_words;
+        let edge_word = PRICES.edge_word + PRICES.far_edge_word * self.graph.far_share;
+        let summing = [counts.forward, counts.backward].into_iter().enumerate().map(|(way, flow)| {
+            let edge = edge_word * work.exchanged_words[way] + PRICES.edge * work.exchanges[way];
+            edge * (flow.local_edges + flow.remote_edges) as f64
+                + PRICES.summed_word * work.exchanged_words[way] * rows
         });
+        let handed_bytes = 4.0 * work.handed_words[0] * rows;
         Effort {
-            row_flops: rows
-                * (PRODUCT_FLOP * work.product_flops
-                    + ENTRY_WORD * work.entry_words
-                    + DROPOUT_WORD * work.dropout_words
-                    + STREAMED_WORD * work.streamed_words
-                    + FEATURE_WORD * work.feature_words)
-                + PARAMETER * work.parameters
-                + SOCKET_BYTE * 2.0 * handed_bytes,
-            edge_flops: gathering.sum::<f64>() + SOCKET_BYTE * (sent + received),
+            row_flops: rows * row + PRICES.tile_parameter * work.parameters * counts.tiles as f64,
+            edge_flops: summing.sum::<f64>() + PRICES.socket_byte * (sent + received),
+            serial_flops: PRICES.handed_byte * handed_bytes + PRICES.parameter * work.parameters,
             exchanged_bytes: sent.max(received),
             handed_bytes,
             disk_bytes: 8.0 * work.spilled_words * rows,
         }
     }
 
+    /// How many of a node's threads have work on average, in passes and in exchanges.
+    fn busy_threads(&self, work: &Work) -> [f64; 2] {
+        let rows = self.rows(&self.split.worst) as f64;
+        let width = work.exchanged_words.iter().sum::<f64>() / work.exchanges.iter().sum::<f64>().max(1.0);
+        let tiles = rows / self.graph.meta.tile_rows as f64;
+        let tasks = [tiles, tiles.min(rows * width / ROUND_WORDS)].map(|tasks| tasks.ceil().max(1.0));
+        tasks.map(|tasks| tasks / (tasks / f64::from(self.threads)).ceil())
+    }
+
     pub fn stage_time(&self, layers: &Range<usize>, stash: &[Stash]) -> StageTime {
         let work = self.programs.work(layers, stash);
         let (mean, worst) = (self.effort(&work, &self.split.mean), self.effort(&work, &self.split.worst));
-        let shared = self.placement.alone;
-        let own_flop = 1.0 / (self.placement.core_flops * f64::from(self.threads));
-        let computing = |of: fn(&Effort) -> f64| (of(&mean) * shared.flop).max(of(&worst) * own_flop);
-        let (rows, edges) = (computing(|effort| effort.row_flops), computing(|effort| effort.edge_flops));
+        let (shared, core_flops) = (self.placement.alone, self.placement.core_flops);
+        // Either the machine's cores are the limit, or the slowest node's threads are.
+        let computing = |of: fn(&Effort) -> f64, threads: f64| {
+            (of(&mean) * shared.flop).max(of(&worst) / threads / core_flops)
+        };
+        let [pass_threads, exchange_threads] = self.busy_threads(&work);
+        let rows = computing(|effort| effort.row_flops, pass_threads);
+        let edges = computing(|effort| effort.edge_flops, exchange_threads);
+        let serial = computing(|effort| effort.serial_flops, 1.0);
+
         let link_seconds = (worst.exchanged_bytes * shared.exchanged_byte - edges).max(0.0)
             + worst.handed_bytes * shared.handed_byte;
         let disk_seconds = mean.disk_bytes * shared.disk_byte;
-        let waiting = STEP_SECONDS * work.steps * f64::from(self.threads).log2()
-            + PEER_SECONDS * work.exchanges.iter().sum::<f64>() * f64::from(self.split.partitions - 1);
-        let seconds = rows + edges + link_seconds + disk_seconds + waiting;
+        let for_threads = PRICES.thread_step * work.steps + PRICES.thread_parameter * work.parameters;
+        let for_peers = PRICES.peer_exchange * work.exchanges.iter().sum::<f64>();
+        let waiting =
+            for_threads * f64::from(self.threads - 1) + for_peers * f64::from(self.split.partitions - 1);
+        let seconds = rows + edges + serial + link_seconds + disk_seconds + waiting / core_flops;
         StageTime { alone: Time { seconds, link_seconds, disk_seconds }, effort: mean }
     }
 
@@ -159,7 +168,7 @@ impl Layout<'_> {
         let mean = |of: &dyn Fn(&Effort) -> f64| {
             stages.iter().map(|stage| of(&stage.effort)).sum::<f64>() / stages.len() as f64
         };
-        let computing = mean(&|effort| (effort.row_flops + effort.edge_flops) * flop);
+        let computing = mean(&|effort| (effort.row_flops + effort.edge_flops + effort.serial_flops) * flop);
         let link =
             mean(&|effort| effort.exchanged_bytes * exchanged_byte + effort.handed_bytes * handed_byte);
         let disk = mean(&|effort| effort.disk_bytes * disk_byte);

@@ -16,6 +16,7 @@ mod partition;
 mod placement;
 mod pool;
 mod prediction;
+mod prices;
 mod probe;
 mod refusal;
 mod resources;

@@ -49,6 +49,10 @@ pub struct Prediction {
     pub link_seconds: f64,
     /// The part of it spent waiting for disks.
     pub disk_seconds: f64,
+    /// The speed of the slowest core, as measured or stated.
+    pub core_gflops: f64,
+    /// The same for the slowest disk.
+    pub disk_bytes_per_second: f64,
     /// Bytes that all nodes send.
     pub bytes_between_nodes: u64,
     /// The part of them that adds up the parameters' gradients, which `naive_bytes` leaves out.
@@ -124,6 +128,7 @@ impl Prediction {
         let moved = winner.bytes_moved_by_machine();
         let (total, busiest) = (moved.iter().sum::<f64>(), moved.iter().copied().fold(0.0, f64::max));
         let (by_stage, memory) = (winner.stage_summaries(), winner.fullest_node());
+        let disks = resources.machines.iter().map(|machine| machine.hardware.disk_bytes_per_second);
         let mut prediction = Self {
             partitions: split.partitions,
             stages: layout.stages,
@@ -137,6 +142,8 @@ impl Prediction {
             epoch_seconds: time.seconds,
             link_seconds: time.link_seconds,
             disk_seconds: time.disk_seconds,
+            core_gflops: layout.placement.core_flops / 1e9,
+            disk_bytes_per_second: disks.fold(f64::MAX, f64::min),
             bytes_between_nodes: (total / 2.0 * batches) as u64,
             gradient_bytes: (winner.gradient_bytes() * batches) as u64,
             naive_bytes: (layout.naive_batch_bytes() * batches) as u64,

@@ -12,6 +12,9 @@ pub(crate) const VERTICES_DRAWN: f64 = 6000.0;
 /// Longer lists are thinned evenly. They reach nearly every partition all the same.
 pub(crate) const NEIGHBOURS_KEPT: usize = 2048;
 
+/// About how many rows a core's own cache holds.
+const CACHED_ROWS: u32 = 2048;
+
 /// Weights are counted in whole numbers of this part of a vertex.
 const WEIGHT_PARTS: u64 = 64;
 
@@ -74,6 +77,18 @@ impl Sample {
             flow.local_edges = (self.graph_edges / u64::from(partitions)).saturating_sub(flow.remote_edges);
         }
         (mean, tally.hubs.div_ceil(WEIGHT_PARTS))
+    }
+
+    /// The share of edges whose source is far from their destination, and too minor to stay in cache.
+    pub fn far_share(&self) -> f64 {
+        let popular = self.graph_vertices as f64 * self.mean_degree() / f64::from(CACHED_ROWS);
+        let far_edges = |drawn: &Sampled| {
+            let is_far = |end: &&End| {
+                end.id.abs_diff(drawn.vertex.id) > CACHED_ROWS && f64::from(end.degree) < popular
+            };
+            drawn.weight * drawn.neighbours[0].iter().filter(is_far).count() as f64
+        };
+        self.vertices.iter().map(far_edges).sum::<f64>() / self.graph_edges.max(1) as f64
     }
 
     /// The rows that one layer moves, forward and backward, if vertices are hashed over `nodes`.

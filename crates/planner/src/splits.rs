@@ -50,10 +50,21 @@ enum Source<'a> {
     Description(Sample),
 }
 
+impl Source<'_> {
+    fn sample(&self) -> &Sample {
+        match self {
+            Source::Data(survey) => &survey.sample,
+            Source::Description(sample) => sample,
+        }
+    }
+}
+
 /// A graph, as far as planning goes.
 pub(crate) struct Splits<'a> {
     pub meta: Meta,
     pub largest_tile_edges: u64,
+    /// The share of edges along which a row is unlikely to be in cache.
+    pub far_share: f64,
     source: Source<'a>,
     random_seed: Option<u64>,
     known: Memo<(u32, u64, Care), Split>,
@@ -78,24 +89,18 @@ impl<'a> Splits<'a> {
 
     fn new(meta: Meta, largest_tile_edges: u64, source: Source<'a>) -> Self {
         let (known, placed, naive) = Default::default();
-        Self { meta, largest_tile_edges, source, random_seed: None, known, placed, naive }
+        let far_share = source.sample().far_share();
+        Self { meta, largest_tile_edges, far_share, source, random_seed: None, known, placed, naive }
     }
 
     /// The rows that one layer moves, forward and backward, if vertices are hashed over `nodes`.
     pub fn naive_rows(&self, nodes: u32) -> f64 {
-        *self.naive.get(nodes, |_| self.sample().naive_rows(nodes))
-    }
-
-    fn sample(&self) -> &Sample {
-        match &self.source {
-            Source::Data(survey) => &survey.sample,
-            Source::Description(sample) => sample,
-        }
+        *self.naive.get(nodes, |_| self.source.sample().naive_rows(nodes))
     }
 
     /// The thresholds worth trying. The last splits no vertex.
     pub fn hub_degrees(&self) -> Vec<u64> {
-        let sample = self.sample();
+        let sample = self.source.sample();
         let largest = sample.vertices.iter().map(|drawn| u64::from(drawn.vertex.degree)).max().unwrap_or(0);
         let degrees = HUB_FACTORS.iter().map(|factor| (factor * sample.mean_degree()) as u64);
         degrees.filter(|&degree| degree < largest).chain([2 * self.meta.edges]).collect()
@@ -116,7 +121,7 @@ impl<'a> Splits<'a> {
     }
 
     fn estimate(&self, partitions: u32, hub_degree: u64, owner: impl Fn(u32) -> usize) -> Split {
-        let (mean, hubs) = self.sample().estimate(partitions, hub_degree, owner);
+        let (mean, hubs) = self.source.sample().estimate(partitions, hub_degree, owner);
         let mean = Counts { tiles: self.meta.tiles().div_ceil(partitions).into(), ..mean };
         let counts = vec![mean; partitions as usize];
         Split { partitions, hub_degree, hubs, mean, worst: mean, counts, owners: Vec::new() }

@@ -1,0 +1,58 @@
+//! What each kind of work costs a core, in the operations that a dense product does in the same time.
+//!
+//! One measured speed then scales them all. They are fitted to `benchmarks/calibration.py`.
+
+/// The price list.
+pub(crate) struct Prices {
+    /// An operation of a product within a pass.
+    pub product_flop: f64,
+    /// A word computed entry by entry, in cache.
+    pub entry_word: f64,
+    /// What dropout adds to that.
+    pub dropout_word: f64,
+    /// A word read from main memory or written to it.
+    pub streamed_word: f64,
+    /// A word of features read and checked.
+    pub feature_word: f64,
+    /// Adding one entry of a tile's gradient to the exact sums.
+    pub tile_parameter: f64,
+    /// An edge, whatever the width.
+    pub edge: f64,
+    /// A word added along an edge.
+    pub edge_word: f64,
+    /// What it adds if the word is not in cache.
+    pub far_edge_word: f64,
+    /// A word of a finished sum.
+    pub summed_word: f64,
+    /// A byte of an exchange sent, or one received.
+    pub socket_byte: f64,
+    /// A byte of a hand-off, which one thread sends and one receives.
+    pub handed_byte: f64,
+    /// Stepping, checking and saving one parameter, on one thread.
+    pub parameter: f64,
+    /// Merging one thread's sum for one parameter, while the others wait.
+    pub thread_parameter: f64,
+    /// Waking one thread for a step, and waiting for it.
+    pub thread_step: f64,
+    /// Waiting for one peer in one exchange.
+    pub peer_exchange: f64,
+}
+
+pub(crate) const PRICES: Prices = Prices {
+    product_flop: 1.2,
+    entry_word: 10.0,
+    dropout_word: 30.0,
+    streamed_word: 30.0,
+    feature_word: 100.0,
+    tile_parameter: 100.0,
+    edge: 600.0,
+    edge_word: 10.0,
+    far_edge_word: 20.0,
+    summed_word: 50.0,
+    socket_byte: 40.0,
+    handed_byte: 60.0,
+    parameter: 2000.0,
+    thread_parameter: 100.0,
+    thread_step: 1e6,
+    peer_exchange: 1e7,
+};

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import shapes
 from prediction import trial
-from runs import imported, stratum
+from runs import stratum
 
 GENERATED = {
     "tiny": ["--vertices=2700", "--edges=11000", "--features=1400", "--hubs=0"],
@@ -66,8 +66,7 @@ def dataset(folder: Path, graph: str) -> Path:
     if not made.exists() and graph in GENERATED:
         stratum("generate", made, *GENERATED[graph])
     elif not made.exists():
-        shapes.write(graph, folder / graph / "source", 200_000)
-        imported(folder / graph / "source", folder / graph)
+        shapes.dataset(Path(graph), folder / graph)
     return made
 
 

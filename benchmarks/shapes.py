@@ -7,6 +7,9 @@ import argparse
 from pathlib import Path
 
 import numpy as np
+from runs import imported
+
+VERTICES = 200_000
 
 
 def both_ways(a, b):
@@ -65,9 +68,17 @@ def write(shape: str, out: Path, vertices: int, features: int = 64, classes: int
         np.save(out / f"{name}.npy", array)
 
 
+def dataset(graph: Path, folder: Path) -> Path:
+    """Like `imported`, but `graph` may also be the name of a shape."""
+    if str(graph) in SHAPES:
+        write(str(graph), folder / "source", VERTICES)
+        graph = folder / "source"
+    return imported(graph, folder)
+
+
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("shape", choices=SHAPES)
     parser.add_argument("out", type=Path)
-    parser.add_argument("--vertices", type=int, default=200_000)
+    parser.add_argument("--vertices", type=int, default=VERTICES)
     write(**vars(parser.parse_args()))

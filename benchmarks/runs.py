@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import tomli_w
@@ -34,9 +35,44 @@ def write_job(folder: Path, name: str, job: dict) -> Path:
     return path
 
 
+def events(run: Path, kind: str) -> list[dict]:
+    """The events of one kind so far."""
+    log = run / "events.jsonl"
+    lines = log.read_text().split("\n")[:-1] if log.exists() else []
+    return [event for event in map(json.loads, lines) if event["event"] == kind]
+
+
 def saved_epochs(run: Path) -> list[dict]:
-    events = map(json.loads, (run / "events.jsonl").read_text().splitlines())
-    return [event for event in events if event["event"] == "epoch_saved"]
+    return events(run, "epoch_saved")
+
+
+class Training:
+    """`stratum train` beside the body of a `with`, whose end waits for it."""
+
+    def __init__(self, job: Path):
+        self.run, self.log = job.with_suffix(""), job.with_suffix(".log")
+        with self.log.open("w") as log:
+            self.process = subprocess.Popen([BINARY, "train", job], stdout=log, stderr=log)
+
+    def __enter__(self) -> "Training":
+        return self
+
+    def __exit__(self, error, *_) -> None:
+        if error:
+            self.process.terminate()
+        if self.process.wait() != 0:
+            sys.exit(self.log.read_text())
+
+    def wait_for(self, kind: str, count: int) -> list[dict]:
+        """Returns the events of one kind, once there are `count` of them."""
+        while len(found := events(self.run, kind)) < count:
+            if self.process.poll() is not None and len(events(self.run, kind)) < count:
+                sys.exit(self.log.read_text())
+            time.sleep(0.1)
+        return found
+
+    def node_pids(self, nodes: int) -> dict[int, int]:
+        return {event["node"]: event["pid"] for event in self.wait_for("node_started", nodes)}
 
 
 def hashes(run: Path) -> list[str]:

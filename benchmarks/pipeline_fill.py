@@ -67,7 +67,12 @@ def main() -> None:
                 "dataset": str(imported(options.graph, folder)),
                 "model": {"num_layers": sum(layers), "hidden_channels": options.width},
                 "cluster": {"nodes": STAGES, "machines": 2, "memory": "8GB"},
-                "plan": {"partitions": 1, "layers_per_stage": layers, "threads": 1, "stash": "keep"},
+                "plan": {
+                    "partitions": 1,
+                    "layers_per_stage": layers,
+                    "threads": 1,
+                    "stash": "keep",
+                },
             }
             alone = batch_seconds(folder, job, 0, options.batches // STAGES)
             ratios.append(alone / batch_seconds(folder, job, STAGES - 1, options.batches))

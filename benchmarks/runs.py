@@ -51,6 +51,7 @@ class Training:
 
     def __init__(self, job: Path):
         self.run, self.log = job.with_suffix(""), job.with_suffix(".log")
+        self.interrupted = False
         with self.log.open("w") as log:
             self.process = subprocess.Popen([BINARY, "train", job], stdout=log, stderr=log)
 
@@ -59,9 +60,13 @@ class Training:
 
     def __exit__(self, error, *_) -> None:
         if error:
-            self.process.terminate()
-        if self.process.wait() != 0:
+            self.interrupt()
+        if self.process.wait() != 0 and not self.interrupted:
             sys.exit(self.log.read_text())
+
+    def interrupt(self) -> None:
+        self.interrupted = True
+        self.process.terminate()
 
     def wait_for(self, kind: str, count: int) -> list[dict]:
         """Returns the events of one kind, once there are `count` of them."""

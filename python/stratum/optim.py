@@ -36,7 +36,8 @@ class Optimizer:
 
     `weight_decay` is one number, or one for each group such as `{"encoder": 5e-4, "convs": 0.01}`.
     `clip_grad_norm` works like torch's `clip_grad_norm_`. The rate rises in a straight line over
-    the first `warmup_epochs`, and the `schedule` begins after them.
+    the first `warmup_epochs`, and the `schedule` begins after them. With staleness,
+    `predict_weights` trains each batch on a forecast of the weights that it is missing.
     """
 
     kind: str = field(init=False, repr=False)
@@ -45,6 +46,7 @@ class Optimizer:
     clip_grad_norm: float | None = None
     schedule: StepLR | ExponentialLR | CosineAnnealingLR | None = None
     warmup_epochs: int = 0
+    predict_weights: bool = False
 
 
 @dataclass(frozen=True, kw_only=True)

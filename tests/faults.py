@@ -1,17 +1,18 @@
 """What the tests of faults share: a run that is under way, and the check of how it ends."""
 
+import contextlib
 import json
 import os
 import signal
 
 from harness import Job, Lab, Run
 
-# Far more than any test waits for. `Underway.conclude` lowers it to a few epochs more than are saved.
+# Far more than any test waits for. `Underway.conclude` lowers it.
 ENDLESS = 1_000_000
 
 
 class Underway:
-    """A `stratum train` in the background, with more epochs to do than it will be given time for."""
+    """A `stratum train` in the background, with more epochs than it will be given time for."""
 
     def __init__(self, lab: Lab, job: Job):
         self.lab, self.job, self.run = lab, job.update(training={"epochs": ENDLESS}), job.run
@@ -35,7 +36,7 @@ class Underway:
         return [pid for (part, _), pid in places.items() if role in (None, part)]
 
     def stall_after(self, pids: list[int], number: signal.Signals = signal.SIGKILL) -> list[dict]:
-        """Signals the processes, waits until training has resumed, and returns the stall's events."""
+        """Signals the processes, waits until training resumes, and returns the stall's events."""
         before = len(self.run.events())
         send(pids, number)
         return self.await_recovery(before)
@@ -56,8 +57,8 @@ class Underway:
         """Lets the run finish, and holds all of it to the reference."""
         if self.train.poll() is None:
             self.interrupt()
-        # The log may be a few epochs behind the machines. The last epoch is evaluated, so it is an even one.
-        self.job.update(training={"epochs": self.run.latest_epoch() // 2 * 2 + 20})
+        # The log of a killed `train` may be a few epochs behind the machines.
+        self.job.update(training={"epochs": self.run.latest_epoch() + 20})
         assert self.lab.train(self.job).history() == self.lab.reference(self.job).history()
         assert_no_epoch_inside_a_stall(self.run)
         self.lab.stratum("verify", self.run)
@@ -66,10 +67,8 @@ class Underway:
 def send(pids: list[int], number: signal.Signals) -> None:
     assert pids
     for pid in pids:
-        try:
+        with contextlib.suppress(ProcessLookupError):  # It went with its agent.
             os.kill(pid, number)
-        except ProcessLookupError:
-            pass  # It went with its agent.
 
 
 def named(stalls: list[dict]) -> set[int]:

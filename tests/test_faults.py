@@ -129,6 +129,14 @@ def test_a_copy_that_rots_during_training_is_restored(underway):
     underway.conclude()
 
 
+def test_export_and_verify_keep_up_with_a_run_that_removes_epochs_at_once(lab, job):
+    underway = Underway(lab, job.update(training={"keep_epochs": 1}))
+    underway.save_more(100)
+    for _ in range(5):
+        lab.stratum("export", underway.run, lab.fresh("weights"))
+        lab.stratum("verify", underway.run)
+
+
 def test_verify_finds_a_bad_copy_and_train_restores_it(lab, job):
     run = lab.train(job)
     flip_a_bit(copies(run, 6)[0])

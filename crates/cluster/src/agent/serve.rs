@@ -39,6 +39,7 @@ pub fn answer(home: &Home, query: Query) -> io::Result<Answer> {
 pub fn answer_from_store(store: &Store<Folder>, query: Query) -> io::Result<Answer> {
     match query {
         Query::Contents(checked) => json_answer(&store.survey(checked)),
+        Query::Epochs => json_answer(&store.epochs()),
         Query::Epoch(wanted) => Ok(Box::new(Cursor::new(wanted.read(store)?))),
         _ => Err(ErrorKind::Unsupported.into()),
     }

@@ -1,6 +1,6 @@
 //! Getting one saved epoch out of a run.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 
@@ -15,6 +15,7 @@ use super::{Archive, PROMPT, Place};
 use crate::disk::{self, Folder, store_at};
 use crate::events::Story;
 use crate::net::Query;
+use crate::process::TICK;
 use crate::run_folder::{EVENTS, KEPT};
 
 /// A run with short epochs may remove the latest one while it is being read.
@@ -28,24 +29,32 @@ pub fn export(place: &Place, out: &Path, epoch: Option<Epoch>) -> Result<Epoch> 
         bad_input!("cannot write {}: its folder is missing or read-only", out.display());
     };
     let store = store_at(scratch.path());
-    let (mut tried, mut failure) = (None, None);
-    for _ in 0..ATTEMPTS {
-        let (record, holders) = choose(&archive, epoch)?;
-        if tried.replace(record.epoch) == Some(record.epoch) {
-            break;
-        }
-        match download(&archive, &record, &holders, &store) {
-            Ok(manifest) => {
-                let paths: Vec<_> = (0..manifest.shards.len())
-                    .map(|stage| store.0.path(shard_path(record.epoch, stage)))
-                    .collect();
-                disk::replace(out, |draft| Snapshot::read(&paths)?.export(draft))?;
-                return Ok(record.epoch);
-            }
-            Err(error) => failure = Some(error),
-        }
-    }
-    Err(failure.expect("only a failure ends the loop"))
+    let (record, holders) = choose(&archive, epoch)?;
+    let manifest = download(&archive, &record, &holders, &store).or_else(|error| {
+        let moved_on = epoch.is_none() && declared(&archive)? > Some(record.epoch);
+        (0..ATTEMPTS).take_while(|_| moved_on).find_map(|_| download_newest(&archive, &store)).ok_or(error)
+    })?;
+    let paths: Vec<_> =
+        (0..manifest.shards.len()).map(|stage| store.0.path(shard_path(manifest.epoch, stage))).collect();
+    disk::replace(out, |draft| Snapshot::read(&paths)?.export(draft))?;
+    Ok(manifest.epoch)
+}
+
+/// Short epochs are removed sooner than the ledger is read. So this takes the newest copy first, and then
+/// waits for it to be saved.
+fn download_newest(archive: &Archive, store: &Store<Folder>) -> Option<Manifest> {
+    let stored = archive.ask_all::<BTreeSet<Epoch>>(Query::Epochs, PROMPT);
+    let (&epoch, holder) =
+        stored.iter().filter_map(|(holder, epochs)| Some((epochs.last()?, holder))).max()?;
+    let fetch = DiskWork::Fetch(epoch, Source::Copies(vec![holder.clone()]), Ballot::default());
+    let DiskEvent::Fetched(_, sum) = fetch.run(store, &Download { archive, into: &store.0 }) else {
+        return None;
+    };
+    std::thread::sleep(TICK);
+    let contents = archive.ask_all(Query::Contents(0), PROMPT);
+    let is_saved =
+        declared(archive).ok()? >= Some(epoch) && longest(&contents)?.get(epoch)?.weights_sha256 == sum;
+    store.manifest(epoch).ok().filter(|_| is_saved)
 }
 
 /// Copies epoch 0, the best and the last into the run's folder, so that they outlast the machines.

@@ -11,7 +11,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use stratum_base::{BadInput, bad_input};
 use stratum_protocol::Machine;
 use stratum_wire::Credentials;
@@ -66,6 +66,8 @@ impl Holder {
 pub(crate) struct Archive {
     pub folder: RunFolder,
     pub holders: BTreeMap<Machine, Holder>,
+    /// Machines that did not answer at first. They are not waited for again.
+    pub silent: Vec<Machine>,
 }
 
 impl Archive {
@@ -88,7 +90,13 @@ impl Archive {
                 place.run.display()
             );
         }
-        Ok(Self { folder, holders })
+        let mut agents = holders.clone();
+        agents.retain(|_, holder| matches!(holder, Holder::Agent(..)));
+        let mut silent: Vec<_> = agents.keys().cloned().collect();
+        ask_at_once::<_, IgnoredAny>(agents, Query::Roster, PROMPT)
+            .for_each(|(name, _)| silent.retain(|other| *other != name));
+        holders.retain(|name, _| !silent.contains(name));
+        Ok(Self { folder, holders, silent })
     }
 
     /// Whether any holder is a real machine.

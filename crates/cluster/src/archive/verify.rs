@@ -44,7 +44,13 @@ pub fn verify(place: &Place) -> Result<Verification> {
     // Epochs that were removed while the copies were being read are no loss.
     let afterwards = archive.ask_all::<Contents>(Query::Contents(0), PROMPT);
     let ledger = longest(&afterwards).or(longest(&contents)).context("no machine of the run answers")?;
-    let silent = archive.holders.keys().filter(|machine| !contents.contains_key(machine)).cloned().collect();
+    let silent = archive
+        .holders
+        .keys()
+        .filter(|machine| !contents.contains_key(machine))
+        .chain(&archive.silent)
+        .cloned()
+        .collect();
     let asked_of_agents = || {
         contents
             .keys()

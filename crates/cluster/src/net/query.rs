@@ -39,6 +39,8 @@ pub enum Query {
     View,
     /// The store's contents, with this many of the newest copies read through.
     Contents(usize),
+    /// The epochs that have a folder in the store.
+    Epochs,
     /// A piece of an epoch.
     Epoch(Wanted),
     /// A piece of the dataset.

@@ -73,7 +73,7 @@ pub struct Prediction {
     pub by_stage: Vec<StageSummary>,
     /// The best plans on other grids, always with the best that has one stage.
     pub runners_up: Vec<RunnerUp>,
-    /// Aims that the plan misses.
+    /// Aims that the plan misses, and memory that it lacks.
     pub warnings: Vec<String>,
 }
 
@@ -156,7 +156,7 @@ impl Prediction {
             runners_up: runners_up(winner, others),
             warnings: Vec::new(),
         };
-        prediction.warnings = prediction.missed_aims();
+        prediction.warnings = prediction.missed_aims().into_iter().chain(winner.cramped(resources)).collect();
         prediction
     }
 
@@ -241,6 +241,22 @@ impl Candidate<'_> {
 
     fn layers_that(&self, way: Stash) -> usize {
         self.cut.stages.iter().flat_map(|stage| &stage.stash).filter(|&&stash| stash == way).count()
+    }
+
+    /// Says so if it is not the cap that makes layers recompute or spill.
+    fn cramped(&self, resources: &Resources) -> Option<String> {
+        let strained = self.layers_that(Stash::Recompute) + self.layers_that(Stash::Spill) > 0;
+        self.short_of_memory(resources)
+            .filter(|_| strained)
+            .map(|short| format!("{short}, which slows this plan"))
+    }
+
+    /// Says so if nodes cannot have their caps.
+    pub(crate) fn short_of_memory(&self, resources: &Resources) -> Option<String> {
+        let whose = if resources.host.is_some() { "the host" } else { "a machine" };
+        let each = ByteSize(self.layout.placement.memory_bytes);
+        (each.0 < resources.cap_bytes)
+            .then(|| format!("{whose} has only {each} of free memory for each of its nodes"))
     }
 
     /// Cores that are at work at once.

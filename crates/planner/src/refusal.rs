@@ -173,14 +173,10 @@ pub(crate) fn explain(search: &Search, closest: &Candidate) -> Result<Refused> {
         beyond.unwrap_or_default()
     );
     memory.iter().try_for_each(|item| writeln!(text, "{item}"))?;
-    if placement.memory_bytes < resources.cap_bytes {
-        let whose = if resources.host.is_some() { "host" } else { "machine" };
-        writeln!(
-            text,
-            "The {whose} has only {} of memory for each of its nodes.",
-            ByteSize(placement.memory_bytes)
-        )?;
-    }
+    closest
+        .short_of_memory(resources)
+        .iter()
+        .try_for_each(|short| writeln!(text, "Whatever the cap, {short}."))?;
     let spilled = closest.cut.stages.iter().map(|stage| stage.budget.disk_bytes).max().unwrap_or(0);
     if spilled > 0 {
         writeln!(

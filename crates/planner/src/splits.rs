@@ -141,7 +141,7 @@ impl<'a> Splits<'a> {
             Ok(Split { partitions, hub_degree, hubs: tally.hubs, mean, worst, counts: tally.counts, owners })
         };
         let first = counted(self.place(survey, partitions).to_vec())?;
-        if self.random_seed.is_some() || *partition::EVENNESS <= 0.0 || self.unevenness(&first) <= 1.0 {
+        if self.random_seed.is_some() || self.unevenness(&first) <= 1.0 {
             return Ok(first);
         }
         let unexplained = self.unexplained(survey, &first);

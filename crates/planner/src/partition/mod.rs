@@ -61,21 +61,12 @@ impl TileGraph {
     }
 }
 
-/// For an experiment: scales the weights of edges and traffic. Below zero, the order is cut into runs.
-pub(crate) static EVENNESS: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
-    std::env::var("STRATUM_EVENNESS").ok().and_then(|text| text.parse().ok()).unwrap_or(1.0)
-});
-
 fn plus(a: Load, b: Load) -> Load {
     std::array::from_fn(|kind| a[kind] + b[kind])
 }
 
 /// The owner of each tile. There must be at least as many tiles as partitions; none is left empty.
 pub(crate) fn split(tiles: &TileGraph, partitions: u32) -> Vec<Partition> {
-    if *EVENNESS < 0.0 {
-        let count = tiles.loads.len();
-        return (0..count).map(|tile| Partition((tile * partitions as usize / count) as u32)).collect();
-    }
     let levels = coarsen::levels(tiles, partitions);
     let coarsest = levels.last().map_or(tiles, |level| &level.graph);
     let mut owners = Placement::start(coarsest, partitions);

@@ -152,10 +152,7 @@ impl<'a> Placement<'a> {
     /// What adding `load` to `held` adds to the cost, up to a term that is the same everywhere.
     fn crowding(&self, held: Load, load: Load) -> f64 {
         let term = |kind: usize| {
-            self.weights[kind]
-                * (if kind == ROWS { 1.0 } else { super::EVENNESS.max(0.0) })
-                * (held[kind] / self.mean[kind])
-                * (load[kind] / self.mean[kind])
+            self.weights[kind] * (held[kind] / self.mean[kind]) * (load[kind] / self.mean[kind])
         };
         2.0 * self.mean[ROWS] * (0..3).map(term).sum::<f64>()
     }

@@ -1,4 +1,4 @@
-"""`stratum import` and `stratum generate`: every way to say a graph, and every way to get it wrong."""
+"""`stratum import` and `generate`: every way to say a graph, and every way to get it wrong."""
 
 import gzip
 import json

@@ -54,11 +54,12 @@ impl<const N: usize> Sorter<N> {
     }
 
     /// Adds records. Any thread may call this.
-    pub fn push(&self, mut records: Vec<[u32; N]>) -> Result<()> {
-        let bucket_of = |record: &[u32; N]| self.bucket_of_tile[(record[0] >> self.tile_shift) as usize];
-        records.sort_unstable_by_key(bucket_of);
-        for group in records.chunk_by(|a, b| bucket_of(a) == bucket_of(b)) {
-            let bucket = &self.buckets[bucket_of(&group[0]) as usize];
+    pub fn push(&self, records: impl IntoIterator<Item = [u32; N]>) -> Result<()> {
+        let mut groups = vec![Vec::new(); self.buckets.len()];
+        records.into_iter().for_each(|record| {
+            groups[self.bucket_of_tile[(record[0] >> self.tile_shift) as usize] as usize].push(record)
+        });
+        for (bucket, group) in self.buckets.iter().zip(&groups) {
             let start = bucket.next_free.fetch_add(group.len() as u64, Ordering::Relaxed);
             ensure!(
                 start + group.len() as u64 <= bucket.space.end,
@@ -75,7 +76,7 @@ impl<const N: usize> Sorter<N> {
         workspace: &Workspace,
         step: &str,
         map: impl Fn(Range<u32>, Vec<[u32; N]>) -> Result<R> + Sync,
-        consume: impl FnMut(R) -> Result<()>,
+        consume: impl FnMut(R) -> Result<()> + Send,
     ) -> Result<()> {
         let sort = |bucket: &Bucket| {
             let count = bucket.next_free.load(Ordering::Relaxed) - bucket.space.start;

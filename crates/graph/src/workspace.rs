@@ -13,7 +13,7 @@ use crate::Options;
 use crate::adjacency::INDEX_FILE;
 use crate::meta::MANIFEST_FILE;
 
-/// The memory that justifies one more thread. A thread uses about a quarter of it; the rest is left for the
+/// The memory that justifies one more thread. A thread uses up to a third of it; the rest is left for the
 /// arrays that have an entry for each vertex.
 const BYTES_PER_THREAD: u64 = 120_000_000;
 const MAX_TASK_BYTES: u64 = 256 << 20;
@@ -77,20 +77,24 @@ impl<'a> Workspace<'a> {
         self.options.progress.map_or(Ok(()), |report| report(progress))
     }
 
-    /// Maps tasks in parallel and consumes their results in order, holding one result a thread at most.
+    /// Maps tasks in parallel and consumes their results in order, holding two results a thread at most.
     /// The first task's error is the one reported.
     pub fn map_in_order<T: Sync, R: Send>(
         &self,
         step: &str,
         tasks: &[T],
         map: impl Fn(&T) -> Result<R> + Sync + Send,
-        mut consume: impl FnMut(R) -> Result<()>,
+        mut consume: impl FnMut(R) -> Result<()> + Send,
     ) -> Result<()> {
-        let threads = rayon::current_num_threads();
-        for (number, wave) in tasks.chunks(threads).enumerate() {
-            self.report(step, (number * threads) as u64, tasks.len() as u64)?;
-            let results: Vec<_> = wave.par_iter().map(&map).collect();
-            results.into_iter().try_for_each(|result| consume(result?))?;
+        let (threads, mut mapped) = (rayon::current_num_threads(), Vec::<Result<R>>::new());
+        for (number, wave) in tasks.chunks(threads).chain([&[][..]]).enumerate() {
+            self.report(step, (number * threads).min(tasks.len()) as u64, tasks.len() as u64)?;
+            let consumed;
+            (consumed, mapped) = rayon::join(
+                || mapped.into_iter().try_for_each(|result| consume(result?)),
+                || wave.par_iter().map(&map).collect(),
+            );
+            consumed?;
         }
         Ok(())
     }

@@ -1,7 +1,6 @@
 //! The first pass over the edges: it checks them, counts degrees and finds out whether the graph is symmetric.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicU32, Ordering};
 
 use anyhow::Result;
 use stratum_base::bad_input;
@@ -20,35 +19,49 @@ pub(crate) struct Census {
     pub edge_types: u32,
 }
 
+/// What one task has read.
+#[derive(Default)]
+struct Tally {
+    ends: Vec<(u32, u32)>,
+    /// Each edge adds its hash and takes away its reverse's. The total is 0 for a symmetric graph, and for any
+    /// other with a chance near 2^-128.
+    imbalance: u128,
+    last_kind: u32,
+}
+
+impl Tally {
+    fn of(source: &Source, range: &Range<u64>) -> Result<Self> {
+        let mut tally = Self::default();
+        source.read_edges(range)?.for_each(|Edge { from, to, kind, weight_bits }| {
+            let hash = |a: u32, b: u32| xxh3_128(bytemuck::bytes_of(&[a, b, kind, weight_bits]));
+            tally.imbalance = tally.imbalance.wrapping_add(hash(from, to)).wrapping_sub(hash(to, from));
+            tally.last_kind = tally.last_kind.max(kind);
+            tally.ends.push((from, to));
+        });
+        Ok(tally)
+    }
+}
+
 impl Census {
     pub fn take(workspace: &Workspace, source: &Source) -> Result<Self> {
-        let degrees: Vec<[AtomicU32; 2]> = (0..source.vertices()).map(|_| Default::default()).collect();
-        let count = |range: &Range<u64>| {
-            let (mut edges, mut imbalance, mut last_kind) = (0u64, 0u128, 0);
-            for Edge { from, to, kind, weight_bits } in source.read_edges(range)? {
-                degrees[to as usize][Direction::In as usize].fetch_add(1, Ordering::Relaxed);
-                degrees[from as usize][Direction::Out as usize].fetch_add(1, Ordering::Relaxed);
-                // Each edge adds its hash and takes away its reverse's. The total is 0 for a symmetric graph,
-                // and for any other with a chance near 2^-128.
-                let hash = |a: u32, b: u32| xxh3_128(bytemuck::bytes_of(&[a, b, kind, weight_bits]));
-                imbalance = imbalance.wrapping_add(hash(from, to)).wrapping_sub(hash(to, from));
-                (edges, last_kind) = (edges + 1, last_kind.max(kind));
+        let mut degrees = vec![[0u32; 2]; source.vertices() as usize];
+        let (mut edges, mut imbalance, mut last_kind) = (0, 0u128, 0);
+        // One thread counts: with atomic counters, all threads fight over the hubs'.
+        let count = |tally: Tally| {
+            for &(from, to) in &tally.ends {
+                for (vertex, direction) in [(to, Direction::In), (from, Direction::Out)] {
+                    let degree = &mut degrees[vertex as usize][direction as usize];
+                    *degree = degree.wrapping_add(1);
+                }
             }
-            Ok((edges, imbalance, last_kind))
+            edges += tally.ends.len() as u64;
+            (imbalance, last_kind) =
+                (imbalance.wrapping_add(tally.imbalance), last_kind.max(tally.last_kind));
+            Ok(())
         };
-        let (mut edges, mut imbalance, mut last_kind) = (0u64, 0u128, 0);
-        workspace.map_in_order(
-            "checking edges",
-            &source.edge_tasks(workspace, 16),
-            count,
-            |(count, part, kind)| {
-                (edges, imbalance, last_kind) =
-                    (edges + count, imbalance.wrapping_add(part), last_kind.max(kind));
-                Ok(())
-            },
-        )?;
+        let tasks = source.edge_tasks(workspace, 16);
+        workspace.map_in_order("checking edges", &tasks, |range| Tally::of(source, range), count)?;
 
-        let degrees: Vec<_> = degrees.into_iter().map(|both| both.map(AtomicU32::into_inner)).collect();
         if degrees.iter().flatten().map(|&degree| u64::from(degree)).sum::<u64>() != 2 * edges {
             bad_input!("a vertex has over {} edges in one direction; remove repeated edges", u32::MAX);
         }

@@ -77,7 +77,7 @@ impl Writer<'_> {
             let words = [new_id[row as usize], new_id[neighbour as usize], kind, weight_bits];
             std::array::from_fn(|word| words[word])
         };
-        let push = |range: &Range<u64>| sorter.push(self.source.read_edges(range)?.map(record).collect());
+        let push = |range: &Range<u64>| sorter.push(self.source.read_edges(range)?.map(record));
         let tasks = self.source.edge_tasks(self.workspace, Sorter::<N>::RECORD_BYTES);
         self.workspace.map_in_order("sorting edges", &tasks, push, Ok)?;
         Ok(sorter)

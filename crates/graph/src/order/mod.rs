@@ -89,15 +89,12 @@ fn weigh_edges(workspace: &Workspace, source: &Source, census: &Census, shuffled
         let ends = source
             .read_edges(range)?
             .map(|Edge { from, to, .. }| [from, to].map(|end| position[end as usize]));
-        let mut records: Vec<_> =
-            ends.filter(|&[from, to]| from != to && counts(from) && counts(to)).collect();
-        if !census.symmetric {
-            sorter.push(records.clone())?;
-            records.iter_mut().for_each(|record| record.reverse());
-        }
-        sorter.push(records)
+        let kept = ends.filter(|&[from, to]| from != to && counts(from) && counts(to));
+        sorter.push(kept.flat_map(|[from, to]| {
+            [[from, to], [to, from]].into_iter().take(if census.symmetric { 1 } else { 2 })
+        }))
     };
-    workspace.map_in_order("reading the graph", &source.edge_tasks(workspace, 8), push, Ok)?;
+    workspace.map_in_order("reading the graph", &source.edge_tasks(workspace, 16), push, Ok)?;
 
     let into_lists = |rows: Range<u32>, records: Vec<[u32; 2]>| {
         let (mut lists, mut list, mut records) = (Lists::default(), Vec::new(), &records[..]);

@@ -1,0 +1,425 @@
+"""The faults. Each is a context manager: it strikes on entry, and is healed on exit.
+
+A fault announces itself just before it strikes, with what the promises then demand: that a stall
+`must` be reported, `may` be, or must `never` be.
+"""
+
+import contextlib
+import os
+import random
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import psutil
+
+from . import copies
+from .machines import Machine, send
+from .testbed import Testbed
+
+
+class NoTarget(Exception):
+    """There is nothing that this fault could strike just now."""
+
+
+@dataclass
+class Strike:
+    """What one fault has to work with."""
+
+    bed: Testbed
+    random: random.Random
+    id: int
+    kind: str
+    #: Machines that another fault is holding.
+    taken: list[Machine]
+
+    @property
+    def table(self) -> str:
+        return f"fault{self.id}"
+
+    def choose(self, candidates: list):
+        if not candidates:
+            raise NoTarget
+        return self.random.choice(candidates)
+
+    def free(self, to_kill: bool = False) -> list[Machine]:
+        spared = self.bed.machines[:1] if to_kill and self.bed.scenario.keeps_elders else []
+        return [machine for machine in self.bed.machines if machine not in self.taken + spared]
+
+    def worker(self, to_kill: bool = False) -> Machine:
+        return self.choose([machine for machine in self.free(to_kill) if self.bed.nodes(machine)])
+
+    def announce(self, stall: str, *machines: Machine, nodes=None, slows=False) -> None:
+        self.taken.extend(machines)
+        everyone = [node for machine in machines for node in self.bed.nodes(machine)]
+        self.bed.notebook.write(
+            "fault",
+            id=self.id,
+            kind=self.kind,
+            machines=[machine.name for machine in machines],
+            nodes=everyone if nodes is None else nodes,
+            stall=stall,
+            slows=slows,
+        )
+
+
+@dataclass
+class Kind:
+    strike: Callable[[Strike], contextlib.AbstractContextManager]
+    #: It destroys stored data. Two such at once could destroy both copies, where the promise ends.
+    destroys: bool = False
+    #: It needs the whole cluster, or must be seen to raise no stall.
+    alone: bool = False
+    #: It ends every process of some role, which would hide a leak.
+    kills_elders: bool = False
+
+
+KINDS: dict[str, Kind] = {}
+
+
+def fault(**traits):
+    def register(function):
+        KINDS[function.__name__] = Kind(contextlib.contextmanager(function), **traits)
+
+    return register
+
+
+@contextlib.contextmanager
+def frozen(processes: list[psutil.Process]) -> Iterator[None]:
+    send(processes, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        send(processes, signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def pulsing(hindrance: Callable, on_seconds: float, off_seconds: float) -> Iterator[None]:
+    """Applies and lifts a hindrance, over and over."""
+    done = threading.Event()
+
+    def pulse():
+        while not done.wait(off_seconds):
+            with hindrance():
+                time.sleep(on_seconds)
+
+    thread = threading.Thread(target=pulse)
+    thread.start()
+    try:
+        yield
+    finally:
+        done.set()
+        thread.join()
+
+
+@contextlib.contextmanager
+def powered_off(strike: Strike, *machines: Machine) -> Iterator[None]:
+    """No goodbye on the network, no unsynced write on the disk, which is left unmounted."""
+    with contextlib.ExitStack() as cables:
+        send([process for m in machines for process in m.processes()], signal.SIGSTOP)
+        for machine in machines:
+            machine.disk.lose_power()
+            cables.enter_context(machine.unplugged(strike.table))
+        for machine in machines:
+            strike.bed.crash(machine)
+            machine.disk.unmount()
+        yield
+    for machine in machines:
+        if machine in (strike.bed.desk, *strike.bed.machines):
+            machine.disk.mount()
+            strike.bed.start(machine)
+
+
+def flip_a_bit(path: Path, chance: random.Random) -> None:
+    with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+        offset = chance.randrange(max(1, os.fstat(file.fileno()).st_size))
+        byte = os.pread(file.fileno(), 1, offset) or b"\0"
+        os.pwrite(file.fileno(), bytes([byte[0] ^ 1 << chance.randrange(8)]), offset)
+
+
+def _node(strike: Strike, to_kill: bool) -> psutil.Process:
+    machine = strike.worker(to_kill)
+    node, process = strike.choose(sorted(strike.bed.nodes(machine).items()))
+    strike.announce("must", machine, nodes=[node])
+    return process
+
+
+def _coordinator(strike: Strike, to_kill: bool) -> tuple[Machine, psutil.Process]:
+    found = strike.bed.coordinator()
+    if not found or found[0] not in strike.free(to_kill):
+        raise NoTarget
+    strike.announce("may", found[0])
+    return found
+
+
+def _etcd(strike: Strike, count: int, to_kill: bool = False) -> list[psutil.Process]:
+    hosts = [machine for machine in strike.free(to_kill) if machine.processes("etcd")]
+    if not hosts:
+        raise NoTarget
+    hosts = strike.random.sample(hosts, min(count, len(hosts)))
+    strike.announce("may", *hosts)
+    return [process for host in hosts for process in host.processes("etcd")]
+
+
+def _kill_and_restart(strike: Strike, machine: Machine, process: psutil.Process) -> Iterator[None]:
+    """Kills one process. If the user had started it, the user starts it again."""
+    started_by_hand = machine.main and machine.main.pid == process.pid
+    if started_by_hand:
+        machine.main = None
+    send([process], signal.SIGKILL)
+    yield
+    if started_by_hand:
+        strike.bed.start(machine)
+
+
+@fault()
+def kill_node(strike):
+    send([_node(strike, to_kill=True)], signal.SIGKILL)
+    yield
+
+
+@fault()
+def freeze_node(strike):
+    with frozen([_node(strike, to_kill=False)]):
+        yield
+
+
+@fault()
+def kill_agent(strike):
+    machine = strike.worker(to_kill=True)
+    strike.announce("must", machine)
+    yield from _kill_and_restart(strike, machine, psutil.Process(machine.main.pid))
+
+
+@fault()
+def freeze_agent(strike):
+    machine = strike.worker()
+    strike.announce("must", machine)
+    with frozen(machine.processes("agent")):
+        yield
+
+
+@fault()
+def kill_coordinator(strike):
+    yield from _kill_and_restart(strike, *_coordinator(strike, to_kill=True))
+
+
+@fault()
+def freeze_coordinator(strike):
+    with frozen([_coordinator(strike, to_kill=False)[1]]):
+        yield
+
+
+@fault()
+def kill_etcd_member(strike):
+    send(_etcd(strike, 1, to_kill=True), signal.SIGKILL)
+    yield
+
+
+@fault()
+def freeze_etcd_quorum(strike):
+    with frozen(_etcd(strike, 2)):
+        yield
+
+
+@fault(alone=True, kills_elders=True)
+def erase_etcd(strike):
+    members = _etcd(strike, len(strike.bed.machines))
+    with frozen(members):
+        for machine in strike.bed.machines:
+            for wal in machine.disk.files("member/wal/*.wal"):
+                shutil.rmtree(wal.parents[2], ignore_errors=True)
+        send(members, signal.SIGKILL)
+    yield
+
+
+@fault()
+def kill_machine(strike):
+    machine = strike.worker(to_kill=True)
+    strike.announce("must", machine)
+    machine.crash()
+    yield
+    strike.bed.start(machine)
+
+
+@fault()
+def freeze_machine(strike):
+    machine = strike.worker()
+    strike.announce("must", machine)
+    with frozen(machine.processes()):
+        yield
+
+
+@fault()
+def cut_machine(strike):
+    machine = strike.worker()
+    strike.announce("must", machine)
+    with machine.unplugged(strike.table):
+        yield
+
+
+@fault()
+def cut_one_way(strike):
+    machine = strike.worker()
+    rule = strike.choose([{"incoming": 'iifname "eth0" drop'}, {"outgoing": 'oifname "eth0" drop'}])
+    strike.announce("must", machine)
+    with machine.firewall(strike.table, **rule):
+        yield
+
+
+@fault()
+def cut_link(strike):
+    one = strike.worker()
+    other = strike.choose([m for m in strike.free() if m is not one and strike.bed.nodes(m)])
+    strike.announce("may", one, other)
+    rules = (f"ip {end} {other.address} drop" for end in ("saddr", "daddr"))
+    with one.firewall(strike.table, *rules):
+        yield
+
+
+@fault()
+def corrupt_frames(strike):
+    machine = strike.worker()
+    strike.announce("may", machine)
+    # A virtual link never verifies TCP's checksum, so the damage reaches the program.
+    bit = 8 * strike.random.randrange(32, 200)
+    rule = f'oifname "eth0" meta length > 250 numgen random mod 100 0 @th,{bit},8 set 0xa5'
+    with machine.firewall(strike.table, outgoing=rule):
+        yield
+
+
+@fault()
+def power_loss(strike):
+    machine = strike.worker(to_kill=True)
+    strike.announce("must", machine)
+    with powered_off(strike, machine):
+        yield
+
+
+@fault(alone=True, kills_elders=True)
+def blackout(strike):
+    bed = strike.bed
+    strike.announce("may", bed.desk, *bed.machines)
+    with powered_off(strike, bed.desk, *bed.machines):
+        copies.inspect(bed)
+        yield
+
+
+@fault(destroys=True)
+def empty_disk(strike):
+    machine = strike.worker(to_kill=True)
+    strike.announce("must", machine)
+    with powered_off(strike, machine):
+        machine.disk.format()
+        yield
+
+
+@fault(destroys=True)
+def old_disk(strike):
+    machine = strike.choose([m for m in strike.free(to_kill=True) if m.disk.old_image.exists()])
+    strike.announce("must" if strike.bed.nodes(machine) else "may", machine)
+    with powered_off(strike, machine):
+        machine.disk.swap_with_backup()
+        yield
+
+
+@fault(destroys=True)
+def lose_machine(strike):
+    machine = strike.worker(to_kill=True)
+    strike.announce("must", machine)
+    with powered_off(strike, machine):
+        strike.bed.machines.remove(machine)
+        machine.disk.image.unlink()
+        machine.disk.old_image.unlink(missing_ok=True)
+        yield
+    machine.remove()
+    newcomer = strike.bed.buy_machine()
+    newcomer.disk.back_up()
+    strike.bed.start(newcomer)
+
+
+@fault(destroys=True)
+def corrupt_copies(strike):
+    """Damages all that one machine stores, and kills a node there so that it is needed."""
+    holders = strike.bed.latest("epoch_saved")["machines"]
+    machine = strike.choose([m for m in strike.free(to_kill=True) if m.name in holders])
+    victims = sorted(strike.bed.nodes(machine).items())[:1]
+    strike.announce("must" if victims else "may", machine)
+    with frozen(machine.processes()):
+        for path in copies.shards(machine):
+            flip_a_bit(path, strike.random)
+        send([process for _, process in victims], signal.SIGKILL)
+    yield
+
+
+@fault()
+def full_disk(strike):
+    machine = strike.worker()
+    strike.announce("may", machine)
+    path = machine.disk.folder / "filler"
+    with path.open("wb") as filler:
+        for step_bytes in (1 << 26, 1 << 20, 1 << 12):
+            with contextlib.suppress(OSError):
+                while True:
+                    os.posix_fallocate(filler.fileno(), path.stat().st_size, step_bytes)
+    yield
+    path.unlink()
+
+
+@fault(alone=True)
+def slow_disk(strike):
+    machine = strike.worker()
+    strike.announce("never", machine, slows=True)
+    with pulsing(machine.disk.blocked, 0.3, 0.05):
+        yield
+
+
+@fault(alone=True)
+def slow_machine(strike):
+    """Everything on one machine runs a tenth of the time."""
+    machine = strike.worker()
+    processes = machine.processes()
+    strike.announce("never", machine, slows=True)
+    with pulsing(lambda: frozen(processes), 0.18, 0.02):
+        yield
+
+
+@fault(alone=True)
+def saturate_cpu(strike):
+    """Crowds one machine onto a single core, with eight busy loops."""
+    machine, cores = strike.worker(), sorted(os.sched_getaffinity(0))
+    core = str(strike.choose(cores))
+
+    def pin(allowed: str) -> None:
+        for process in machine.processes():
+            subprocess.run(["taskset", "-apc", allowed, str(process.pid)], capture_output=True)
+
+    strike.announce("never", machine, slows=True)
+    spin = ["taskset", "-c", core, "sh", "-c", "while :; do :; done"]
+    loops = [subprocess.Popen(spin, start_new_session=True) for _ in range(8)]
+    pin(core)
+    yield
+    for loop in loops:
+        loop.kill()
+        loop.wait()
+    pin(",".join(map(str, cores)))
+
+
+@fault(alone=True)
+def second_train(strike):
+    strike.announce("never")
+    strike.bed.expect("second train", False, "train", strike.bed.job)
+    yield
+
+
+@fault(alone=True, kills_elders=True)
+def lose_desk(strike):
+    """The run goes on without the machine that submitted it."""
+    strike.announce("never", strike.bed.desk)
+    with powered_off(strike, strike.bed.desk):
+        yield

@@ -1,0 +1,48 @@
+"""The promise that a long run does not grow in memory, descriptors, threads or disk.
+
+The median over the last quarter of a life is compared with that over the second, which leaves the
+first for warming up.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from statistics import median
+
+from .record import Record
+
+SHORTEST_LIFE_SECONDS = 900
+TOLERANCE = 1.1
+#: Noise that no ratio covers. On disk, etcd's log comes and goes in files of 64 MB.
+SLACK = {"resident_bytes": 4e6, "descriptors": 4, "threads": 4, "disk_bytes": 70e6}
+
+
+def none(record: Record) -> Iterator[str]:
+    for who, what, early, late in _trends(record):
+        if late > early * TOLERANCE + SLACK[what]:
+            yield f"{who}: {what} went from {early:.0f} to {late:.0f}"
+
+
+def summary(record: Record) -> Iterator[str]:
+    changes = defaultdict(list)
+    for who, what, early, late in _trends(record):
+        changes[who].append(f"{what} {early:.0f} -> {late:.0f}")
+    for who, parts in changes.items():
+        yield f"{who}: {', '.join(parts)}"
+
+
+def _trends(record: Record) -> Iterator[tuple[str, str, float, float]]:
+    series = defaultdict(list)
+    for note in record.notes["processes"]:
+        for row in note["all"]:
+            for what in ("resident_bytes", "descriptors", "threads"):
+                who = f"{row['role']} {row['pid']} on {row['machine']}"
+                series[who, what].append((note["time"], row[what]))
+    for note in record.notes["disks"]:
+        for machine, used_bytes in note["used_bytes"].items():
+            series[machine, "disk_bytes"].append((note["time"], used_bytes))
+    for (who, what), points in series.items():
+        life_seconds, quarter = points[-1][0] - points[0][0], len(points) // 4
+        if life_seconds >= SHORTEST_LIFE_SECONDS:
+            values = [value for _, value in points]
+            early, late = median(values[quarter : 2 * quarter]), median(values[-quarter:])
+            yield f"{who} ({life_seconds / 60:.0f} min)", what, early, late

@@ -1,0 +1,124 @@
+"""Watches a run as its user and the kernel see it, and notes everything without judging it."""
+
+import contextlib
+import json
+import re
+import signal
+import subprocess
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import psutil
+
+from .machines import Machine, role_of
+from .testbed import Testbed
+
+#: How far the reference may run ahead of the cluster.
+REFERENCE_LEAD_EPOCHS = 20
+
+
+class Tail:
+    """Follows a file that may vanish, or lose its end with the power."""
+
+    def __init__(self, path: Path):
+        self.path, self.offset = path, 0
+
+    def new_lines(self) -> list[str]:
+        try:
+            with self.path.open("rb") as file:
+                file.seek(self.offset)
+                text = file.read()
+        except OSError:
+            return []
+        whole = text[: text.rfind(b"\n") + 1]
+        self.offset += len(whole)
+        return whole.decode(errors="replace").split("\n")[:-1]
+
+
+class Reference:
+    """`stratum reference` on the same job, kept just ahead of the run."""
+
+    def __init__(self, binary: Path, job: Path, run: Path):
+        self.log = run / "events.jsonl"
+        self.epoch = 0
+        self._tail = Tail(self.log)
+        command = ["env", "RAYON_NUM_THREADS=2", binary, "reference", job, "--run", run]
+        self.process = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+
+    def keep_ahead_of(self, epoch: int) -> None:
+        for event in map(json.loads, self._tail.new_lines()):
+            self.epoch = event["epoch"] if event["event"] == "epoch_saved" else self.epoch
+        far_ahead = self.epoch > epoch + REFERENCE_LEAD_EPOCHS
+        self.process.send_signal(signal.SIGSTOP if far_ahead else signal.SIGCONT)
+
+
+class Observer:
+    def __init__(self, bed: Testbed):
+        self.bed, self.note = bed, bed.notebook.write
+        self.reference = Reference(bed.binary, bed.job, bed.folder / "reference")
+        self._log, self._terminal = Tail(bed.run / "events.jsonl"), Tail(bed.desk.log)
+        self._lines_seen: set[str] = set()
+        self._train: subprocess.Popen | None = None
+        self._every(0.05, self._read_logs)
+        self._every(0.5, lambda: self.reference.keep_ahead_of(bed.saved_epoch()))
+        self._every(0.5, self._ask_status)
+        self._every(3, self._ask_kernel)
+
+    def _every(self, seconds: float, look: Callable[[], None]) -> None:
+        def loop():
+            while True:
+                look()
+                time.sleep(seconds)
+
+        threading.Thread(target=loop, daemon=True).start()
+
+    def _read_logs(self) -> None:
+        if self._train is not self.bed.desk.main:
+            self._train, self._log.offset = self.bed.desk.main, 0
+        for line in self._log.new_lines():
+            if line not in self._lines_seen:
+                self._lines_seen.add(line)
+                # A torn line is for the checker to find, in the final log.
+                with contextlib.suppress(json.JSONDecodeError):
+                    self.note("seen", event=json.loads(line))
+                    self.bed.told.append(json.loads(line))
+        for line in self._terminal.new_lines():
+            if "stall" in line.lower():
+                self.note("terminal", line=line)
+
+    def _ask_status(self) -> None:
+        asked, done = time.time(), self.bed.stratum("status", self.bed.run, "--json")
+        reply = json.loads(done.stdout) if done.returncode == 0 else {"error": done.stderr[-300:]}
+        kept = {key: reply.get(key) for key in ("state", "epoch", "unreachable", "error")}
+        self.note("status", asked=asked, reply=kept)
+
+    def _ask_kernel(self) -> None:
+        machines = [self.bed.desk, *self.bed.machines]
+        self.note("processes", all=[row for machine in machines for row in _describe(machine)])
+        with contextlib.suppress(OSError):
+            used = {m.name: m.disk.used_bytes() for m in machines if m.disk.folder.is_mount()}
+            self.note("disks", used_bytes=used)
+
+
+def _describe(machine: Machine) -> list[dict]:
+    rows = []
+    for process in machine.processes():
+        # A process that is ending has no memory to speak of.
+        with contextlib.suppress(psutil.Error, OSError, KeyError):
+            status = Path(f"/proc/{process.pid}/status").read_text()
+            kib = dict(re.findall(r"(\w+):\s+(\d+) kB", status))
+            rows.append(
+                {
+                    "pid": process.pid,
+                    "role": role_of(process),
+                    "machine": machine.name,
+                    "resident_bytes": int(kib["VmRSS"]) * 1024,
+                    "peak_bytes": int(kib["VmHWM"]) * 1024,
+                    "limit_bytes": process.rlimit(psutil.RLIMIT_AS)[1],
+                    "descriptors": process.num_fds(),
+                    "threads": process.num_threads(),
+                }
+            )
+    return rows

@@ -1,0 +1,115 @@
+"""The record of an audit: all that the checker ever sees.
+
+A record is a folder. Only the first two files are needed, so that a run on real machines can be
+checked too:
+
+    events.jsonl      the run's own log, as it was at the end
+    reference.jsonl   the log of `stratum reference` on the same job
+    notes.jsonl       what was done and seen from outside, each line with `time` and `note`
+
+| note | fields |
+|---|---|
+| `setup` | `scenario`, `seed`, `cap_bytes`, `spill_bytes` |
+| `fault` | `id`, `kind`, `machines`, `nodes`, `stall` (must, may, never), `slows` |
+| `healed` | `id` |
+| `recovered` | `ok`: whether new epochs came in time, once all faults were healed |
+| `train` | `running` |
+| `seen` | `event`: a line of the log, when it first could be read |
+| `terminal` | `line` that `stratum train` printed |
+| `status` | `asked`, and the `reply` |
+| `processes` | `all`: each one's `pid`, `role`, `machine` and what the kernel says of it |
+| `disks` | `used_bytes` by machine |
+| `copies` | `epoch` last announced; `hashes`: by machine, what its disk held after power loss |
+| `command` | `name`, `code`, `expected`, `output` |
+| `export` | `epoch`, `weights_sha256` |
+| `breach` | `promise`, `what`: seen directly, such as a process that ended by itself |
+"""
+
+import json
+import threading
+import time
+from collections import defaultdict
+from dataclasses import dataclass
+from pathlib import Path
+
+
+def read_lines(path: Path) -> list[dict]:
+    """The whole lines of a JSON-lines file, or none if there is no such file."""
+    lines = path.read_text().split("\n")[:-1] if path.exists() else []
+    return [json.loads(line) for line in lines]
+
+
+class Notebook:
+    """Writes `notes.jsonl`, from any thread."""
+
+    def __init__(self, folder: Path):
+        self._file = (folder / "notes.jsonl").open("w", buffering=1)
+        self._lock = threading.Lock()
+
+    def write(self, note: str, **fields) -> None:
+        with self._lock:
+            self._file.write(json.dumps({"time": time.time(), "note": note} | fields) + "\n")
+
+
+@dataclass
+class Fault:
+    """One fault, with the times that bound it."""
+
+    id: int
+    kind: str
+    machines: list[str]
+    nodes: list[int]
+    stall: str
+    slows: bool
+    began: float
+    healed: float
+    #: When the run was next seen to be healthy.
+    over: float
+
+    def __str__(self) -> str:
+        return f"fault {self.id} ({self.kind} {' '.join(self.machines)} at {self.began:.1f})"
+
+
+class Record:
+    """A record, read back."""
+
+    def __init__(self, folder: Path):
+        self.log = read_lines(folder / "events.jsonl")
+        self.reference = {
+            event["epoch"]: event
+            for event in read_lines(folder / "reference.jsonl")
+            if event["event"] == "epoch_saved"
+        }
+        self.notes: dict[str, list[dict]] = defaultdict(list)
+        for note in read_lines(folder / "notes.jsonl"):
+            self.notes[note["note"]].append(note)
+        self.setup = (self.notes["setup"] or [{}])[0]
+        self.faults = [self._fault(note) for note in self.notes["fault"]]
+
+    def events(self, *kinds: str) -> list[dict]:
+        """The final log's events of these kinds."""
+        return [event for event in self.log if event["event"] in kinds]
+
+    def seen(self, *kinds: str) -> list[dict]:
+        """Like `events`, but timed by when a reader got them, if anyone was reading."""
+        if not self.notes["seen"]:
+            return self.events(*kinds)
+        told = (note["event"] | {"time": note["time"]} for note in self.notes["seen"])
+        return [event for event in told if event["event"] in kinds]
+
+    def _fault(self, note: dict) -> Fault:
+        never = float("inf")
+        heals = (heal["time"] for heal in self.notes["healed"] if heal["id"] == note["id"])
+        healed = next(heals, never)
+        ends = (end["time"] for end in self.notes["recovered"] if end["time"] >= healed)
+        return Fault(
+            id=note["id"],
+            kind=note["kind"],
+            machines=note["machines"],
+            nodes=note.get("nodes", []),
+            stall=note["stall"],
+            slows=note.get("slows", False),
+            began=note["time"],
+            healed=healed,
+            over=next(ends, never),
+        )

@@ -1,0 +1,95 @@
+"""The promises about what is saved and what commands answer. Each check yields its breaches."""
+
+from bisect import bisect_right
+from collections.abc import Iterator
+
+from .record import Record
+
+EXACT_FIELDS = ("weights_sha256", "loss", "val_loss", "val_score", "test_score")
+
+
+def once_and_in_order(record: Record) -> Iterator[str]:
+    epochs = [event["epoch"] for event in record.events("epoch_saved")]
+    if not epochs:
+        yield "no epoch was saved"
+    for before, after in zip([0, *epochs], epochs, strict=False):
+        if after != before + 1:
+            yield f"epoch {after} follows epoch {before}"
+
+
+def same_bits(record: Record) -> Iterator[str]:
+    """Holds for all that was ever told, even if the log has lost it since."""
+    for event in record.events("epoch_saved") + record.seen("epoch_saved"):
+        expected = record.reference.get(event["epoch"], {})
+        if wrong := [name for name in EXACT_FIELDS if event.get(name) != expected.get(name)]:
+            yield f"epoch {event['epoch']} differs from the reference in {', '.join(wrong)}"
+    epochs = {event["weights_sha256"]: epoch for epoch, event in record.reference.items()}
+    for export in record.notes["export"]:
+        found = epochs.get(export["weights_sha256"])
+        if found is None or found < export["epoch"]:
+            yield f"an export after epoch {export['epoch']} held the weights of epoch {found}"
+
+
+def two_copies(record: Record) -> Iterator[str]:
+    for event in record.events("epoch_saved"):
+        if len(set(event["machines"])) < 2:
+            yield f"epoch {event['epoch']} is held by {event['machines']} alone"
+    for note in record.notes["copies"]:
+        expected = record.reference.get(note["epoch"], {}).get("weights_sha256")
+        if len(note["holders"]) < 2 or note["weights_sha256"] != expected:
+            yield f"after power loss, epoch {note['epoch']} was whole on {note['holders']} only"
+
+
+def nothing_lost(record: Record) -> Iterator[str]:
+    saved = 0
+    for event in record.seen("epoch_saved", "resumed"):
+        if event["event"] == "epoch_saved":
+            saved = max(saved, event["epoch"])
+        elif event["epoch"] < saved:
+            yield f"resumed from epoch {event['epoch']} after epoch {saved} was saved"
+    final = max((event["epoch"] for event in record.events("epoch_saved")), default=0)
+    if final < saved:
+        yield f"the log ends at epoch {final}, but epoch {saved} was announced"
+
+
+def within_caps(record: Record) -> Iterator[str]:
+    cap = record.setup.get("cap_bytes")
+    if cap is None:
+        return
+    for event in record.events("epoch_saved"):
+        if event["peak_node_bytes"] > cap:
+            yield f"epoch {event['epoch']} reports a peak of {event['peak_node_bytes']} bytes"
+    last = {row["pid"]: row for note in record.notes["processes"] for row in note["all"]}
+    for row in last.values():
+        if row["role"] == "node" and not 0 < row["limit_bytes"] <= cap:
+            yield f"node process {row['pid']} ran under a limit of {row['limit_bytes']}"
+        if row["role"] == "node" and row["peak_bytes"] > cap:
+            yield f"node process {row['pid']} reached {row['peak_bytes']} bytes"
+        if row["role"] in ("agent", "coordinator") and row["limit_bytes"] < 0:
+            yield f"{row['role']} process {row['pid']} ran under no limit"
+
+
+def commands_answer(record: Record) -> Iterator[str]:
+    for note in record.notes["command"]:
+        if note["code"] not in note["expected"]:
+            at = f"{note['name']} at {note['time']:.1f}"
+            yield f"{at} ended with {note['code']}: {note['output'][-300:]!r}"
+    saves = record.seen("epoch_saved")
+    times = [event["time"] for event in saves]
+    for note in record.notes["status"]:
+        told, epoch = bisect_right(times, note["asked"]), note["reply"].get("epoch")
+        stopped = note["reply"].get("state") == "stopped"
+        if told and epoch is not None and not stopped and epoch < saves[told - 1]["epoch"]:
+            yield f"status at {note['asked']:.1f}: epoch {epoch}, not {saves[told - 1]['epoch']}"
+
+
+def carries_on(record: Record) -> Iterator[str]:
+    for note in record.notes["breach"]:
+        yield f"at {note['time']:.1f}, {note['what']}"
+    for note in record.notes["recovered"]:
+        if not note["ok"]:
+            yield f"never recovered from {record.faults[-1] if record.faults else 'starting'}"
+    for event in record.events("failed"):
+        yield f"the run failed: {event.get('reason')}"
+    if not record.events("finished"):
+        yield "the run did not finish"

@@ -1,0 +1,55 @@
+"""The jobs that are audited, and how each is treated."""
+
+from dataclasses import dataclass, field
+
+CAP_BYTES = 400_000_000
+SPILL_BYTES = 100_000_000
+
+
+@dataclass(frozen=True)
+class Scenario:
+    partitions: int
+    stages: int
+    machines: int
+    spares: int = 0
+    kind: str = "gcnii"
+    staleness: int = 0
+    batches_per_epoch: int = 1
+    vertices: int = 20_000
+    tls: bool = False
+    plan: dict = field(default_factory=dict)
+    #: Whether the first machine and `stratum train` are never killed, so that a leak can show.
+    keeps_elders: bool = False
+
+    def tables(self, epochs: int) -> dict:
+        """The job file, but for its places."""
+        return {
+            "model": {"kind": self.kind, "num_layers": 8, "hidden_channels": 64, "dropout": 0.2},
+            "optimizer": {"kind": "adam", "lr": 0.002, "weight_decay": 1e-4},
+            "training": {
+                "epochs": epochs,
+                "staleness": self.staleness,
+                "batches_per_epoch": self.batches_per_epoch,
+                "eval_every": 5,
+            },
+            "cluster": {
+                "nodes": self.partitions * self.stages,
+                "machines": self.machines,
+                "memory": f"{CAP_BYTES // 10**6}MB",
+                "disk": f"{SPILL_BYTES // 10**6}MB",
+                "tls": self.tls,
+            },
+            "plan": {"partitions": self.partitions, "stages": self.stages, "threads": 1}
+            | self.plan,
+        }
+
+
+SCENARIOS = {
+    "grid": Scenario(3, 2, machines=3),
+    "pipeline": Scenario(2, 4, machines=4, spares=1, staleness=7, batches_per_epoch=3),
+    "spill": Scenario(2, 3, machines=3, spares=1, kind="sage", plan={"stash": "spill"}),
+    "flat": Scenario(5, 1, machines=5, kind="gcn", tls=True),
+    "pair": Scenario(1, 4, machines=2, staleness=7),
+    "soak": Scenario(3, 2, machines=3, spares=1, keeps_elders=True),
+    "small": Scenario(3, 2, machines=3, vertices=2_000),
+}

@@ -1,0 +1,148 @@
+"""Runs one audit: starts the run, deals it seeded faults, lets it finish, and keeps the record."""
+
+import contextlib
+import itertools
+import random
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Iterator
+
+from .faults import KINDS, NoTarget, Strike
+from .observer import Observer
+from .scenarios import CAP_BYTES, SPILL_BYTES
+from .testbed import ENDLESS_EPOCHS, Testbed, generate, wait_for
+
+#: How long a healed cluster may take to save again. Only a hang reaches it.
+RECOVERY_SECONDS = 120
+#: More than the nodes can have had in hand when a fault struck.
+EPOCHS_THAT_PROVE_RECOVERY = 6
+#: Blips, outages that outlast the ten seconds, and those long enough to lose a machine its place.
+HOLD_SECONDS = [(0.1, 4)] * 4 + [(11, 14)] * 5 + [(25, 35)]
+SECOND_FAULT_CHANCE = 0.3
+
+
+class Audit:
+    def __init__(self, bed: Testbed, seed: int, kinds: list[str]):
+        self.bed, self.seed, self.note = bed, seed, bed.notebook.write
+        spared = bed.scenario.keeps_elders
+        self.kinds = [kind for kind in kinds if not (spared and KINDS[kind].kills_elders)]
+        self._ids = itertools.count(1)
+
+    def run(self, seconds: float, rounds: int | None, **cluster) -> None:
+        """Deals faults for that long, or for that many rounds."""
+        bed = self.bed
+        self.note("setup", seed=self.seed, cap_bytes=CAP_BYTES, spill_bytes=SPILL_BYTES)
+        generate(bed.binary, bed.folder / "dataset", bed.scenario.vertices, self.seed)
+        bed.write_job(ENDLESS_EPOCHS, **cluster)
+        observer = Observer(bed)
+        try:
+            bed.launch()
+            if self._recovers() and self._survives(time.time() + seconds, rounds):
+                self._finish(cluster)
+        finally:
+            self._keep_record(observer)
+
+    def _survives(self, deadline: float, rounds: int | None) -> bool:
+        for machine in self.bed.machines:
+            machine.disk.back_up()
+        for number, kind in enumerate(itertools.islice(self._deck(), rounds)):
+            if time.time() > deadline:
+                break
+            self._round(kind, random.Random(f"{self.seed} {number}"))
+            if not self._recovers():
+                return False
+            self.bed.export()
+        return True
+
+    def _deck(self) -> Iterator[str]:
+        """Every kind once, in a shuffled order, and then again."""
+        chance = random.Random(self.seed)
+        while True:
+            yield from chance.sample(self.kinds, len(self.kinds))
+
+    def _round(self, kind: str, chance: random.Random) -> None:
+        """One fault, and at times a second: during it, or during the recovery from it."""
+        pause, hold = chance.uniform(0, 1), chance.uniform(*chance.choice(HOLD_SECONDS))
+        mates = [k for k in self.kinds if not KINDS[k].alone and not KINDS[k].destroys]
+        paired = mates and not KINDS[kind].alone and chance.random() < SECOND_FAULT_CHANCE
+        mate = chance.choice(mates) if paired else None
+        mate_hold, at_once = chance.uniform(0.1, 8), chance.random() < 0.5
+        taken: list = []
+        time.sleep(pause)
+        with self._strike(kind, chance, taken):
+            time.sleep(hold)
+            if mate and at_once:
+                with self._strike(mate, chance, taken):
+                    time.sleep(mate_hold)
+        if mate and not at_once:
+            time.sleep(pause)
+            with self._strike(mate, chance, []):
+                time.sleep(mate_hold)
+
+    @contextlib.contextmanager
+    def _strike(self, kind: str, chance: random.Random, taken: list) -> Iterator[None]:
+        strike = Strike(self.bed, chance, next(self._ids), kind, taken)
+        with contextlib.ExitStack() as stack:
+            with contextlib.suppress(NoTarget):
+                stack.enter_context(KINDS[kind].strike(strike))
+            yield
+            self.note("healed", id=strike.id)
+
+    def _recovers(self) -> bool:
+        """Waits until the run is plainly training again."""
+        since = time.time()
+
+        def training() -> bool:
+            self._restart_the_fallen()
+            kinds = ("epoch_saved", "stalled", "resumed")
+            last = [event for event in self.bed.told[-500:] if event["event"] in kinds]
+            last = last[-EPOCHS_THAT_PROVE_RECOVERY:]
+            fresh = [e for e in last if e["event"] == "epoch_saved" and e["time"] > since]
+            return len(fresh) == EPOCHS_THAT_PROVE_RECOVERY
+
+        ok = wait_for(training, RECOVERY_SECONDS)
+        self.note("recovered", ok=ok)
+        return ok
+
+    def _restart_the_fallen(self) -> None:
+        """Nobody watches a real run, so this is a breach. The audit goes on all the same."""
+        for machine in (self.bed.desk, *self.bed.machines):
+            if machine.main and machine.main.poll() is not None:
+                what = f"{machine.name}'s command ended by itself with {machine.main.returncode}"
+                self.note("breach", promise="carries on", what=what)
+                time.sleep(2)
+                self.bed.start(machine)
+
+    def _finish(self, cluster: dict) -> None:
+        """Stops the endless run with Ctrl-C, gives it a last epoch, and lets it get there."""
+        bed = self.bed
+        bed.expect("verify", True, "verify", bed.run)
+        self.note("train", running=False)
+        bed.desk.main.send_signal(signal.SIGINT)
+        self._await_train("Ctrl-C", expected=[0, 1, 130])
+        bed.write_job(bed.saved_epoch() + 20, **cluster)
+        bed.start(bed.desk)
+        for machine in bed.machines:
+            if machine.main.poll() is not None:
+                bed.start(machine)
+        self._await_train("last train", expected=[0])
+        self.note("train", running=False)
+        bed.export()
+        bed.expect("verify", True, "verify", bed.run)
+
+    def _await_train(self, name: str, expected: list[int]) -> None:
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            self.bed.desk.main.wait(RECOVERY_SECONDS)
+        code, output = self.bed.desk.main.returncode, self.bed.desk.log.read_text()[-2000:]
+        self.note("command", name=name, code=code, expected=expected, output=output)
+        time.sleep(0.5)
+
+    def _keep_record(self, observer: Observer) -> None:
+        bed = self.bed
+        for machine in (bed.desk, *bed.machines):
+            bed.crash(machine)
+        wait_for(lambda: observer.reference.epoch > bed.saved_epoch() + 5, 10 * RECOVERY_SECONDS)
+        shutil.copy(observer.reference.log, bed.folder / "reference.jsonl")
+        shutil.copy(bed.run / "events.jsonl", bed.folder / "events.jsonl")

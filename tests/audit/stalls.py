@@ -1,0 +1,105 @@
+"""The promises about stalls. Times are those at which a reader had the news, where known."""
+
+from collections.abc import Iterator
+from itertools import pairwise
+
+from .record import Fault, Record
+
+REPORT_SECONDS = 10
+#: Faults after which nobody is there to name, or to tell.
+NAMELESS = ("blackout", "lose_desk")
+#: Faults that do their harm at once, however soon they are healed.
+LASTING = ("kill_", "power_loss", "empty_disk", "old_disk", "lose_machine", "corrupt_copies")
+
+
+def nothing_saved(record: Record) -> Iterator[str]:
+    stalled = False
+    for event in record.events("stalled", "resumed", "epoch_saved"):
+        if event["event"] != "epoch_saved":
+            stalled = event["event"] == "stalled"
+        elif stalled:
+            yield f"epoch {event['epoch']} was saved between `stalled` and `resumed`"
+
+
+def reported(record: Record) -> Iterator[str]:
+    """Each stall is in the log, on the terminal and in `status` in time, and names the victim."""
+    news = record.seen("stalled", "resumed")
+    for fault in _first_blows(record):
+        deadline = fault.began + REPORT_SECONDS
+        timely = [event for event in news if fault.began <= event["time"] <= deadline]
+        stalls = [event for event in timely if event["event"] == "stalled"]
+        lasted = fault.healed > deadline or fault.kind.startswith(LASTING)
+        if not stalls:
+            if fault.stall == "must" and lasted:
+                yield f"{fault}: no `stalled` within {REPORT_SECONDS} s"
+            continue
+        if lasted and not any(_names(stall, fault) for stall in stalls):
+            yield f"{fault}: the victim is not named by {[stall['reason'] for stall in stalls]}"
+        printed = [n for n in record.notes["terminal"] if fault.began <= n["time"] <= deadline]
+        if record.notes["seen"] and not printed:
+            yield f"{fault}: nothing on the terminal"
+        answers = [n for n in record.notes["status"] if fault.began <= n["time"] <= deadline]
+        stood = timely[-1]["event"] == "stalled" and all(e["event"] != "resumed" for e in timely)
+        agreed = any(note["reply"]["state"] == "stalled" for note in answers)
+        if record.notes["status"] and stood and not agreed:
+            yield f"{fault}: `status` did not say so within {REPORT_SECONDS} s"
+
+
+def never_silent(record: Record) -> Iterator[str]:
+    """Whatever the fault, ten seconds never pass without either a saved epoch or a stall."""
+    marks = record.seen("epoch_saved", "stalled", "resumed") + record.notes["train"]
+    marks.sort(key=lambda mark: mark["time"])
+    for before, after in pairwise(marks):
+        if before.get("event") not in ("epoch_saved", "resumed"):
+            continue
+        faults = [f for f in record.faults if f.began < after["time"] and f.healed > before["time"]]
+        if not faults or any(fault.slows for fault in faults):
+            continue
+        since = max(before["time"], faults[0].began)
+        if min(after["time"], max(f.healed for f in faults)) - since > REPORT_SECONDS:
+            yield f"{faults[0]}: {after['time'] - since:.1f} s with no epoch and no stall"
+
+
+def never_false(record: Record) -> Iterator[str]:
+    excuses = [fault for fault in record.faults if fault.stall != "never"]
+    if not record.notes:
+        return
+    for stall in record.events("stalled"):
+        if not any(fault.began <= stall["time"] <= fault.over for fault in excuses):
+            last = [fault for fault in record.faults if fault.began <= stall["time"]][-1:]
+            yield f"at {stall['time']:.1f}, after {', '.join(map(str, last))}: {stall['reason']}"
+
+
+def report_seconds(record: Record) -> Iterator[tuple[Fault, float]]:
+    stalls = record.seen("stalled")
+    for fault in _first_blows(record):
+        until = min([fault.over] + [f.began for f in record.faults if f.began > fault.began])
+        if times := [stall["time"] for stall in stalls if fault.began <= stall["time"] <= until]:
+            yield fault, times[0] - fault.began
+
+
+def recovery_seconds(record: Record) -> Iterator[tuple[Fault, float]]:
+    """From the end of a round's last fault to the next saved epoch."""
+    saves = [event["time"] for event in record.seen("epoch_saved")]
+    for fault in record.faults:
+        if all(other.healed <= fault.healed for other in record.faults if other.over == fault.over):
+            later = next((time for time in saves if time > fault.healed), None)
+            if later:
+                yield fault, later - fault.healed
+
+
+def _first_blows(record: Record) -> Iterator[Fault]:
+    """The faults that struck a healthy run. The others are covered by `never_silent`."""
+    news = record.seen("stalled", "resumed")
+    for fault in record.faults:
+        earlier = [event["event"] for event in news if event["time"] < fault.began]
+        troubled = any(f.began < fault.began < f.over < float("inf") for f in record.faults)
+        if earlier[-1:] != ["stalled"] and not troubled and fault.kind not in NAMELESS:
+            yield fault
+
+
+def _names(stall: dict, fault: Fault) -> bool:
+    if fault.stall == "must" and fault.nodes:
+        return bool(set(fault.nodes) & set(stall["unreachable"]))
+    culprits = [*fault.machines, *(word for word in ("etcd", "coordinator") if word in fault.kind)]
+    return any(name in stall.get("machines", []) or name in stall["reason"] for name in culprits)

@@ -1,0 +1,135 @@
+"""One run as its user has it: `stratum train` at a desk, and an agent on each machine."""
+
+import hashlib
+import os
+import shutil
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import psutil
+import tomli_w
+from safetensors.numpy import load_file
+
+from .machines import Machine, lay_network, sh
+from .record import Notebook
+from .scenarios import Scenario
+
+ENDLESS_EPOCHS = 1_000_000
+PORT = 7400
+COMMAND_SECONDS = 120
+
+
+def wait_for(probe: Callable[[], object], seconds: float) -> bool:
+    """Whether `probe` came true in time."""
+    deadline = time.monotonic() + seconds
+    while not probe():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.05)
+    return True
+
+
+def weights_sha256(tensors: dict) -> str:
+    """The hash that INTERFACE.md defines, computed without Stratum."""
+    in_order = (tensors[name].astype("<f4").tobytes() for name in sorted(tensors))
+    return hashlib.sha256(b"".join(in_order)).hexdigest()
+
+
+def generate(binary: Path, dataset: Path, vertices: int, seed: int) -> None:
+    sizes = ("--vertices", vertices, "--edges", 12 * vertices, "--features", 32, "--classes", 8)
+    sh(binary, "generate", dataset, *sizes, "--seed", seed)
+
+
+class Testbed:
+    def __init__(self, binary: Path, folder: Path, scenario: Scenario, environment: dict):
+        self.binary, self.folder, self.scenario = binary, folder, scenario
+        self.environment = os.environ | environment
+        self.notebook = Notebook(folder)
+        lay_network()
+        self.desk = Machine("desk", 1, folder)
+        self.run = self.desk.disk.folder / "run"
+        self.job = folder / "job.toml"
+        self.credentials = folder / "credentials"
+        self.machines: list[Machine] = []
+        self._bought = 0
+        #: What the user has been told so far, kept up by the observer.
+        self.told: list[dict] = []
+
+    def write_job(self, epochs: int = ENDLESS_EPOCHS, **cluster) -> None:
+        tables = self.scenario.tables(epochs)
+        tables["cluster"] |= {"launcher": "manual", "listen": f"{self.desk.address}:{PORT}"}
+        tables["cluster"] |= cluster
+        self.job.write_text(tomli_w.dumps({"dataset": "dataset", "run": str(self.run)} | tables))
+
+    def launch(self) -> None:
+        """Starts the run, hands out its credentials and starts the agents."""
+        self.start(self.desk)
+        assert wait_for((self.run / "credentials").exists, COMMAND_SECONDS), "no credentials"
+        time.sleep(0.5)
+        shutil.copytree(self.run / "credentials", self.credentials)
+        for _ in range(self.scenario.machines + self.scenario.spares):
+            self.start(self.buy_machine())
+
+    def buy_machine(self) -> Machine:
+        self._bought += 1
+        self.machines.append(Machine(f"m{self._bought - 1}", self._bought + 1, self.folder))
+        return self.machines[-1]
+
+    def start(self, machine: Machine) -> None:
+        """Types the one command that this machine is there for."""
+        if machine is self.desk:
+            self.notebook.write("train", running=True)
+            arguments = ["train", self.job]
+        else:
+            arguments = ["agent", "--join", f"{self.desk.address}:{PORT}", "--name", machine.name]
+            arguments += ["--credentials", self.credentials, "--dir", machine.disk.folder / "agent"]
+        machine.start(self.binary, *arguments, environment=self.environment)
+
+    def crash(self, machine: Machine) -> None:
+        if machine is self.desk:
+            self.notebook.write("train", running=False)
+        machine.crash()
+
+    def stratum(self, *arguments) -> subprocess.CompletedProcess:
+        """Runs a command at the desk."""
+        command = self.desk.inside("timeout", "-sKILL", COMMAND_SECONDS, self.binary, *arguments)
+        return subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True)
+
+    def expect(self, name: str, succeeds: bool, *arguments) -> bool:
+        """Runs a command, notes how it ended, and returns whether it succeeded."""
+        done = self.stratum(*arguments)
+        output = (done.stdout + done.stderr)[-2000:]
+        expected = [0] if succeeds else [1, 2]
+        self.notebook.write(
+            "command", name=name, code=done.returncode, expected=expected, output=output
+        )
+        return done.returncode == 0
+
+    def export(self) -> None:
+        """Exports the latest epoch, and notes which epochs that could have been."""
+        path, at_least = self.folder / "export.safetensors", self.saved_epoch()
+        if self.expect("export", True, "export", self.run, path):
+            found = weights_sha256(load_file(path))
+            self.notebook.write("export", epoch=at_least, weights_sha256=found)
+
+    def latest(self, *kinds: str) -> dict:
+        return next((event for event in reversed(self.told) if event["event"] in kinds), {})
+
+    def saved_epoch(self) -> int:
+        return self.latest("epoch_saved").get("epoch", 0)
+
+    def nodes(self, machine: Machine) -> dict[int, psutil.Process]:
+        """The machine's live processes that the log last named as nodes, by node."""
+        pids = {e["node"]: e["pid"] for e in self.told if e["event"] == "node_started"}
+        alive = {process.pid: process for process in machine.processes("node")}
+        return {node: alive[pid] for node, pid in pids.items() if pid in alive}
+
+    def coordinator(self) -> tuple[Machine, psutil.Process] | None:
+        pids = [event["pid"] for event in self.told if event.get("role") == "coordinator"]
+        for machine in self.machines:
+            for process in machine.processes():
+                if process.pid in pids[-1:]:
+                    return machine, process
+        return None

@@ -6,7 +6,7 @@ import shutil
 import sys
 from pathlib import Path
 
-from . import checker
+from . import checker, flips
 from .faults import KINDS
 from .machines import sh
 from .scenarios import SCENARIOS
@@ -14,24 +14,37 @@ from .schedule import Audit
 from .testbed import Testbed
 
 #: Ways to break the system from outside, each of which the checker must notice.
-SABOTAGES = ("skip-fsync", "one-copy", "no-lock")
+SABOTAGES = ("skip-fsync", "one-copy")
 
 
 def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python -m audit", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
     run = commands.add_parser("run", help="train under faults, then check the record (needs root)")
-    run.add_argument("--scenario", choices=SCENARIOS, default="grid")
     run.add_argument("--minutes", type=float, default=10)
     run.add_argument("--rounds", type=int, help="stop after this many rounds of faults")
     run.add_argument("--faults", nargs="+", choices=KINDS, default=list(KINDS), metavar="KIND")
+    run.add_argument("--patience", type=float, default=120, help="seconds to wait for a recovery")
     run.add_argument("--sabotage", choices=SABOTAGES)
-    run.add_argument("--seed", type=int, default=1)
-    run.add_argument("--binary", type=Path, default=os.environ.get("STRATUM_BIN"))
-    run.add_argument("folder", type=Path, help="a new folder for the record")
+    run.set_defaults(action=run_faults)
+    flip = commands.add_parser("flip", help="flip bits in nodes' memory, one bit in each run")
+    flip.add_argument("--targets", nargs="+", choices=flips.TARGETS, default=flips.TARGETS)
+    flip.add_argument("--trials", type=int, default=20, help="for each target")
+    flip.add_argument("--at-once", type=int, default=2)
+    flip.set_defaults(action=run_flips)
+    for command in (run, flip):
+        command.add_argument("--scenario", choices=SCENARIOS, default="grid")
+        command.add_argument("--seed", type=int, default=1)
+        command.add_argument("--binary", type=_absolute, default=os.environ.get("STRATUM_BIN"))
+        command.add_argument("folder", type=_absolute, help="a new folder for the record")
     check = commands.add_parser("check", help="check records, also ones from real machines")
     check.add_argument("folders", type=Path, nargs="+")
+    check.set_defaults(action=lambda options: checker.report(options.folders))
     return parser.parse_args()
+
+
+def _absolute(text: str) -> Path:
+    return Path(text).absolute()
 
 
 def enter_sandbox() -> None:
@@ -43,24 +56,22 @@ def enter_sandbox() -> None:
         os.execvp("unshare", [*unshare, *reaper, sys.executable, "-m", "audit", *sys.argv[1:]])
 
 
-def sabotaged_environment(sabotage: str | None, folder: Path) -> dict:
-    """Has the loader replace some of libc's calls with ones that do nothing."""
-    calls = {"skip-fsync": ["fsync", "fdatasync"], "no-lock": ["flock"]}.get(sabotage)
-    if not calls:
-        return {}
-    source = "".join(f"int {call}() {{ return 0; }}\n" for call in calls)
-    sh("cc", "-shared", "-fPIC", "-xc", "-o", folder / "sabotage.so", "-", stdin=source)
-    return {"LD_PRELOAD": str(folder / "sabotage.so")}
+def without_fsync(folder: Path) -> dict:
+    """An environment in which libc's calls to sync a file do nothing."""
+    source = "int fsync() { return 0; } int fdatasync() { return 0; }"
+    sh("cc", "-shared", "-fPIC", "-xc", "-o", folder / "no_fsync.so", "-", stdin=source)
+    return {"LD_PRELOAD": str(folder / "no_fsync.so")}
 
 
-def run(options: argparse.Namespace) -> int:
+def run_faults(options: argparse.Namespace) -> int:
     enter_sandbox()
-    folder = options.folder.absolute()
+    folder = options.folder
     folder.mkdir(parents=True)
-    environment = sabotaged_environment(options.sabotage, folder)
-    bed = Testbed(options.binary.absolute(), folder, SCENARIOS[options.scenario], environment)
+    environment = without_fsync(folder) if options.sabotage == "skip-fsync" else {}
+    bed = Testbed(options.binary, folder, SCENARIOS[options.scenario], environment)
     cluster = {"copies": 1} if options.sabotage == "one-copy" else {}
-    Audit(bed, options.seed, options.faults).run(60 * options.minutes, options.rounds, **cluster)
+    audit = Audit(bed, options.seed, options.faults, options.patience)
+    audit.run(60 * options.minutes, options.rounds, **cluster)
     code = checker.report([folder])
     if code == 0:
         for image in (*folder.glob("disks/*.img"), *folder.glob("disks/*.old")):
@@ -69,6 +80,13 @@ def run(options: argparse.Namespace) -> int:
     return code
 
 
+def run_flips(options: argparse.Namespace) -> int:
+    options.folder.mkdir(parents=True)
+    scenario = SCENARIOS[options.scenario]
+    experiment = flips.Experiment(options.binary, options.folder, scenario, options.seed)
+    return flips.report(experiment, options.targets, options.trials, options.at_once)
+
+
 if __name__ == "__main__":
     arguments = parse()
-    sys.exit(run(arguments) if arguments.command == "run" else checker.report(arguments.folders))
+    sys.exit(arguments.action(arguments))

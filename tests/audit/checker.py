@@ -18,6 +18,7 @@ PROMISES: dict[str, Callable[[Record], Iterator[str]]] = {
     "carries on by itself": results.carries_on,
     "nothing saved in a stall": stalls.nothing_saved,
     "stalls reported in 10 s": stalls.reported,
+    "no healthy node blamed": stalls.blames_rightly,
     "no silent stall": stalls.never_silent,
     "no false stall": stalls.never_false,
     "no growth": growth.none,
@@ -27,6 +28,8 @@ PROMISES: dict[str, Callable[[Record], Iterator[str]]] = {
 def breaches(record: Record) -> dict[str, list[str]]:
     """What went against each promise that was broken."""
     found = {promise: list(check(record)) for promise, check in PROMISES.items()}
+    for note in record.notes["breach"]:
+        found.setdefault(note["promise"], []).append(f"at {note['time']:.1f}, {note['what']}")
     return {promise: lines for promise, lines in found.items() if lines}
 
 

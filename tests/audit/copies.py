@@ -1,14 +1,39 @@
 """Reads saved epochs straight from the machines' disks, without Stratum's help."""
 
+import contextlib
+from collections import defaultdict
 from pathlib import Path
 
+from safetensors import SafetensorError
+from safetensors.numpy import load_file
+
 from .machines import Machine
-from .testbed import Testbed
+from .testbed import Testbed, weights_sha256
+
+#: What a shard calls the newest version of a parameter.
+NEWEST = "weights.0."
 
 
 def shards(machine: Machine) -> list[Path]:
-    return machine.disk.files("*.safetensors")
+    return machine.disk.files("epochs/*/*.safetensors")
 
 
 def inspect(bed: Testbed) -> None:
-    pass
+    """Notes what really is on the disks, which have lost power and are not mounted."""
+    held = {}
+    for machine in bed.machines:
+        machine.disk.mount()
+        held[machine.name] = _hashes(machine)
+        machine.disk.unmount()
+    bed.notebook.write("copies", epoch=bed.saved_epoch(), hashes=held)
+
+
+def _hashes(machine: Machine) -> list[str]:
+    """The hash of the weights in each epoch's folder."""
+    epochs = defaultdict(dict)
+    for path in shards(machine):
+        with contextlib.suppress(SafetensorError):
+            for name, tensor in load_file(path).items():
+                if name.startswith(NEWEST):
+                    epochs[path.parent][name.removeprefix(NEWEST)] = tensor
+    return [weights_sha256(tensors) for tensors in epochs.values()]

@@ -18,7 +18,7 @@ from pathlib import Path
 
 import psutil
 
-from . import copies
+from . import copies, intruder
 from .machines import Machine, send
 from .testbed import Testbed
 
@@ -149,12 +149,12 @@ def _node(strike: Strike, to_kill: bool) -> psutil.Process:
     return process
 
 
-def _coordinator(strike: Strike, to_kill: bool) -> tuple[Machine, psutil.Process]:
+def _coordinator(strike: Strike, to_kill: bool) -> psutil.Process:
     found = strike.bed.coordinator()
     if not found or found[0] not in strike.free(to_kill):
         raise NoTarget
     strike.announce("may", found[0])
-    return found
+    return found[1]
 
 
 def _etcd(strike: Strike, count: int, to_kill: bool = False) -> list[psutil.Process]:
@@ -164,17 +164,6 @@ def _etcd(strike: Strike, count: int, to_kill: bool = False) -> list[psutil.Proc
     hosts = strike.random.sample(hosts, min(count, len(hosts)))
     strike.announce("may", *hosts)
     return [process for host in hosts for process in host.processes("etcd")]
-
-
-def _kill_and_restart(strike: Strike, machine: Machine, process: psutil.Process) -> Iterator[None]:
-    """Kills one process. If the user had started it, the user starts it again."""
-    started_by_hand = machine.main and machine.main.pid == process.pid
-    if started_by_hand:
-        machine.main = None
-    send([process], signal.SIGKILL)
-    yield
-    if started_by_hand:
-        strike.bed.start(machine)
 
 
 @fault()
@@ -193,7 +182,8 @@ def freeze_node(strike):
 def kill_agent(strike):
     machine = strike.worker(to_kill=True)
     strike.announce("must", machine)
-    yield from _kill_and_restart(strike, machine, psutil.Process(machine.main.pid))
+    send(machine.processes("agent"), signal.SIGKILL)
+    yield
 
 
 @fault()
@@ -206,12 +196,13 @@ def freeze_agent(strike):
 
 @fault()
 def kill_coordinator(strike):
-    yield from _kill_and_restart(strike, *_coordinator(strike, to_kill=True))
+    send([_coordinator(strike, to_kill=True)], signal.SIGKILL)
+    yield
 
 
 @fault()
 def freeze_coordinator(strike):
-    with frozen([_coordinator(strike, to_kill=False)[1]]):
+    with frozen([_coordinator(strike, to_kill=False)]):
         yield
 
 
@@ -414,6 +405,15 @@ def saturate_cpu(strike):
 def second_train(strike):
     strike.announce("never")
     strike.bed.expect("second train", False, "train", strike.bed.job)
+    yield
+
+
+@fault(alone=True)
+def strangers(strike):
+    strike.announce("never")
+    for machine in (strike.bed.desk, *strike.bed.machines):
+        for what in intruder.ways_in(machine, strike.random):
+            strike.bed.notebook.write("breach", promise="no stranger gets in", what=what)
     yield
 
 

@@ -13,12 +13,21 @@ from .record import Record
 SHORTEST_LIFE_SECONDS = 900
 TOLERANCE = 1.1
 #: Noise that no ratio covers. On disk, etcd's log comes and goes in files of 64 MB.
-SLACK = {"resident_bytes": 4e6, "descriptors": 4, "threads": 4, "disk_bytes": 70e6}
+SLACK = {
+    "resident_bytes": 4e6,
+    "descriptors": 4,
+    "threads": 4,
+    "disk_bytes": 2e6,
+    "etcd_bytes": 7e7,
+}
+#: A run's history is part of its result, so each epoch may leave this much on a disk.
+HISTORY_BYTES_PER_EPOCH = 1000
 
 
 def none(record: Record) -> Iterator[str]:
+    history_bytes = HISTORY_BYTES_PER_EPOCH * len(record.events("epoch_saved")) / 2
     for who, what, early, late in _trends(record):
-        if late > early * TOLERANCE + SLACK[what]:
+        if late > early * TOLERANCE + SLACK[what] + history_bytes * (what == "disk_bytes"):
             yield f"{who}: {what} went from {early:.0f} to {late:.0f}"
 
 
@@ -39,7 +48,9 @@ def _trends(record: Record) -> Iterator[tuple[str, str, float, float]]:
                 series[who, what].append((note["time"], row[what]))
     for note in record.notes["disks"]:
         for machine, used_bytes in note["used_bytes"].items():
-            series[machine, "disk_bytes"].append((note["time"], used_bytes))
+            etcd_bytes = note["etcd_bytes"][machine]
+            series[machine, "disk_bytes"].append((note["time"], used_bytes - etcd_bytes))
+            series[machine, "etcd_bytes"].append((note["time"], etcd_bytes))
     for (who, what), points in series.items():
         life_seconds, quarter = points[-1][0] - points[0][0], len(points) // 4
         if life_seconds >= SHORTEST_LIFE_SECONDS:

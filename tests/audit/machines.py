@@ -37,7 +37,8 @@ def send(processes: list[psutil.Process], number: signal.Signals) -> None:
 def lay_network() -> None:
     """Makes the switch that all machines plug into."""
     sh("mount", "-t", "tmpfs", "tmpfs", "/run")
-    sh("ip", "-batch", "-", stdin="link add switch type bridge\nlink set switch up\nlink set lo up")
+    sh("ip", "link", "add", "switch", "up", "type", "bridge")
+    sh("ip", "address", "add", "10.77.0.254/24", "dev", "switch")
 
 
 class Disk:
@@ -167,8 +168,10 @@ class Machine:
 
 
 def role_of(process: psutil.Process) -> str | None:
-    """`etcd`, `train`, `agent`, `coordinator` or `node`; None for the audit's own tools."""
-    program, command = (process.cmdline() + ["", ""])[:2]
+    """What a process is to the run, or None for the audit's own tools."""
+    program, command, option = (process.cmdline() + ["", "", ""])[:3]
+    if command == "agent" and option != "--supervised":
+        return "supervisor"
     if program.endswith("etcd"):
         return "etcd"
     return command if command in ("train", "agent", "coordinator", "node") else None

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import re
 import signal
 import subprocess
@@ -44,8 +45,8 @@ class Reference:
         self.log = run / "events.jsonl"
         self.epoch = 0
         self._tail = Tail(self.log)
-        command = ["env", "RAYON_NUM_THREADS=2", binary, "reference", job, "--run", run]
-        self.process = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+        command = ["env", "RAYON_NUM_THREADS=3", binary, "reference", job, "--run", run]
+        self.process = subprocess.Popen(command, stderr=subprocess.DEVNULL, start_new_session=True)
 
     def keep_ahead_of(self, epoch: int) -> None:
         for event in map(json.loads, self._tail.new_lines()):
@@ -96,10 +97,17 @@ class Observer:
 
     def _ask_kernel(self) -> None:
         machines = [self.bed.desk, *self.bed.machines]
-        self.note("processes", all=[row for machine in machines for row in _describe(machine)])
+        rows = [row for machine in machines for row in _describe(machine)]
+        free_bytes = psutil.virtual_memory().available
+        self.note("processes", all=rows, host_load=os.getloadavg()[0], host_free_bytes=free_bytes)
         with contextlib.suppress(OSError):
-            used = {m.name: m.disk.used_bytes() for m in machines if m.disk.folder.is_mount()}
-            self.note("disks", used_bytes=used)
+            disks = {m.name: m.disk for m in machines if m.disk.folder.is_mount()}
+            etcd = {
+                name: sum(512 * path.stat().st_blocks for path in disk.files("member/*/*"))
+                for name, disk in disks.items()
+            }
+            used = {name: disk.used_bytes() for name, disk in disks.items()}
+            self.note("disks", used_bytes=used, etcd_bytes=etcd)
 
 
 def _describe(machine: Machine) -> list[dict]:
@@ -116,7 +124,7 @@ def _describe(machine: Machine) -> list[dict]:
                     "machine": machine.name,
                     "resident_bytes": int(kib["VmRSS"]) * 1024,
                     "peak_bytes": int(kib["VmHWM"]) * 1024,
-                    "limit_bytes": process.rlimit(psutil.RLIMIT_AS)[1],
+                    "limit_bytes": process.rlimit(psutil.RLIMIT_AS)[0],
                     "descriptors": process.num_fds(),
                     "threads": process.num_threads(),
                 }

@@ -17,8 +17,8 @@ checked too:
 | `seen` | `event`: a line of the log, when it first could be read |
 | `terminal` | `line` that `stratum train` printed |
 | `status` | `asked`, and the `reply` |
-| `processes` | `all`: each one's `pid`, `role`, `machine` and what the kernel says of it |
-| `disks` | `used_bytes` by machine |
+| `processes` | `all`: `pid`, `role`, `machine` and the kernel's figures; the host's load |
+| `disks` | `used_bytes` by machine, and `etcd_bytes` of them |
 | `copies` | `epoch` last announced; `hashes`: by machine, what its disk held after power loss |
 | `command` | `name`, `code`, `expected`, `output` |
 | `export` | `epoch`, `weights_sha256` |
@@ -80,11 +80,16 @@ class Record:
             for event in read_lines(folder / "reference.jsonl")
             if event["event"] == "epoch_saved"
         }
+        self._epochs = {event["weights_sha256"]: epoch for epoch, event in self.reference.items()}
         self.notes: dict[str, list[dict]] = defaultdict(list)
         for note in read_lines(folder / "notes.jsonl"):
             self.notes[note["note"]].append(note)
         self.setup = (self.notes["setup"] or [{}])[0]
         self.faults = [self._fault(note) for note in self.notes["fault"]]
+
+    def epoch_of(self, weights_sha256: str) -> int | None:
+        """The epoch at which the reference had these weights."""
+        return self._epochs.get(weights_sha256)
 
     def events(self, *kinds: str) -> list[dict]:
         """The final log's events of these kinds."""

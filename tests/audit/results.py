@@ -1,7 +1,9 @@
 """The promises about what is saved and what commands answer. Each check yields its breaches."""
 
 from bisect import bisect_right
+from collections import Counter
 from collections.abc import Iterator
+from itertools import accumulate
 
 from .record import Record
 
@@ -20,12 +22,13 @@ def once_and_in_order(record: Record) -> Iterator[str]:
 def same_bits(record: Record) -> Iterator[str]:
     """Holds for all that was ever told, even if the log has lost it since."""
     for event in record.events("epoch_saved") + record.seen("epoch_saved"):
-        expected = record.reference.get(event["epoch"], {})
-        if wrong := [name for name in EXACT_FIELDS if event.get(name) != expected.get(name)]:
+        expected = record.reference.get(event["epoch"], {"weights_sha256": "not computed"})
+        # A run also evaluates its last epoch, which to the reference may be one like any other.
+        names = [name for name in EXACT_FIELDS if name in expected]
+        if wrong := [name for name in names if event.get(name) != expected[name]]:
             yield f"epoch {event['epoch']} differs from the reference in {', '.join(wrong)}"
-    epochs = {event["weights_sha256"]: epoch for epoch, event in record.reference.items()}
     for export in record.notes["export"]:
-        found = epochs.get(export["weights_sha256"])
+        found = record.epoch_of(export["weights_sha256"])
         if found is None or found < export["epoch"]:
             yield f"an export after epoch {export['epoch']} held the weights of epoch {found}"
 
@@ -35,9 +38,9 @@ def two_copies(record: Record) -> Iterator[str]:
         if len(set(event["machines"])) < 2:
             yield f"epoch {event['epoch']} is held by {event['machines']} alone"
     for note in record.notes["copies"]:
-        expected = record.reference.get(note["epoch"], {}).get("weights_sha256")
-        if len(note["holders"]) < 2 or note["weights_sha256"] != expected:
-            yield f"after power loss, epoch {note['epoch']} was whole on {note['holders']} only"
+        held = Counter(record.epoch_of(h) for hashes in note["hashes"].values() for h in hashes)
+        if not any(epoch and epoch >= note["epoch"] and count > 1 for epoch, count in held.items()):
+            yield f"epoch {note['epoch']} was announced, but power loss left {dict(held)}"
 
 
 def nothing_lost(record: Record) -> Iterator[str]:
@@ -76,16 +79,14 @@ def commands_answer(record: Record) -> Iterator[str]:
             yield f"{at} ended with {note['code']}: {note['output'][-300:]!r}"
     saves = record.seen("epoch_saved")
     times = [event["time"] for event in saves]
+    highest = list(accumulate((event["epoch"] for event in saves), max))
     for note in record.notes["status"]:
         told, epoch = bisect_right(times, note["asked"]), note["reply"].get("epoch")
-        stopped = note["reply"].get("state") == "stopped"
-        if told and epoch is not None and not stopped and epoch < saves[told - 1]["epoch"]:
-            yield f"status at {note['asked']:.1f}: epoch {epoch}, not {saves[told - 1]['epoch']}"
+        if told and epoch is not None and epoch < highest[told - 1]:
+            yield f"status at {note['asked']:.1f}: epoch {epoch}, after {highest[told - 1]}"
 
 
 def carries_on(record: Record) -> Iterator[str]:
-    for note in record.notes["breach"]:
-        yield f"at {note['time']:.1f}, {note['what']}"
     for note in record.notes["recovered"]:
         if not note["ok"]:
             yield f"never recovered from {record.faults[-1] if record.faults else 'starting'}"

@@ -1,6 +1,7 @@
 """Runs one audit: starts the run, deals it seeded faults, lets it finish, and keeps the record."""
 
 import contextlib
+import dataclasses
 import itertools
 import random
 import shutil
@@ -14,8 +15,6 @@ from .observer import Observer
 from .scenarios import CAP_BYTES, SPILL_BYTES
 from .testbed import ENDLESS_EPOCHS, Testbed, generate, wait_for
 
-#: How long a healed cluster may take to save again. Only a hang reaches it.
-RECOVERY_SECONDS = 120
 #: More than the nodes can have had in hand when a fault struck.
 EPOCHS_THAT_PROVE_RECOVERY = 6
 #: Blips, outages that outlast the ten seconds, and those long enough to lose a machine its place.
@@ -24,8 +23,9 @@ SECOND_FAULT_CHANCE = 0.3
 
 
 class Audit:
-    def __init__(self, bed: Testbed, seed: int, kinds: list[str]):
+    def __init__(self, bed: Testbed, seed: int, kinds: list[str], patience_seconds: float):
         self.bed, self.seed, self.note = bed, seed, bed.notebook.write
+        self.patience_seconds = patience_seconds
         spared = bed.scenario.keeps_elders
         self.kinds = [kind for kind in kinds if not (spared and KINDS[kind].kills_elders)]
         self._ids = itertools.count(1)
@@ -92,17 +92,17 @@ class Audit:
 
     def _recovers(self) -> bool:
         """Waits until the run is plainly training again."""
-        since = time.time()
+        before = self.bed.saved_epoch()
 
         def training() -> bool:
             self._restart_the_fallen()
             kinds = ("epoch_saved", "stalled", "resumed")
             last = [event for event in self.bed.told[-500:] if event["event"] in kinds]
             last = last[-EPOCHS_THAT_PROVE_RECOVERY:]
-            fresh = [e for e in last if e["event"] == "epoch_saved" and e["time"] > since]
+            fresh = [e for e in last if e["event"] == "epoch_saved" and e["epoch"] > before]
             return len(fresh) == EPOCHS_THAT_PROVE_RECOVERY
 
-        ok = wait_for(training, RECOVERY_SECONDS)
+        ok = wait_for(training, self.patience_seconds)
         self.note("recovered", ok=ok)
         return ok
 
@@ -111,17 +111,19 @@ class Audit:
         for machine in (self.bed.desk, *self.bed.machines):
             if machine.main and machine.main.poll() is not None:
                 what = f"{machine.name}'s command ended by itself with {machine.main.returncode}"
-                self.note("breach", promise="carries on", what=what)
+                self.note("breach", promise="carries on by itself", what=what)
                 time.sleep(2)
                 self.bed.start(machine)
 
     def _finish(self, cluster: dict) -> None:
-        """Stops the endless run with Ctrl-C, gives it a last epoch, and lets it get there."""
+        """Stops the endless run with Ctrl-C, and takes it to a last epoch on another grid."""
         bed = self.bed
         bed.expect("verify", True, "verify", bed.run)
         self.note("train", running=False)
         bed.desk.main.send_signal(signal.SIGINT)
         self._await_train("Ctrl-C", expected=[0, 1, 130])
+        grid = bed.scenario
+        bed.scenario = dataclasses.replace(grid, partitions=grid.stages, stages=grid.partitions)
         bed.write_job(bed.saved_epoch() + 20, **cluster)
         bed.start(bed.desk)
         for machine in bed.machines:
@@ -134,7 +136,7 @@ class Audit:
 
     def _await_train(self, name: str, expected: list[int]) -> None:
         with contextlib.suppress(subprocess.TimeoutExpired):
-            self.bed.desk.main.wait(RECOVERY_SECONDS)
+            self.bed.desk.main.wait(self.patience_seconds)
         code, output = self.bed.desk.main.returncode, self.bed.desk.log.read_text()[-2000:]
         self.note("command", name=name, code=code, expected=expected, output=output)
         time.sleep(0.5)
@@ -143,6 +145,8 @@ class Audit:
         bed = self.bed
         for machine in (bed.desk, *bed.machines):
             bed.crash(machine)
-        wait_for(lambda: observer.reference.epoch > bed.saved_epoch() + 5, 10 * RECOVERY_SECONDS)
-        shutil.copy(observer.reference.log, bed.folder / "reference.jsonl")
+        reference = observer.reference
+        while reference.epoch < bed.saved_epoch() + 10 and reference.process.poll() is None:
+            time.sleep(0.1)
+        shutil.copy(reference.log, bed.folder / "reference.jsonl")
         shutil.copy(bed.run / "events.jsonl", bed.folder / "events.jsonl")

@@ -45,6 +45,18 @@ def reported(record: Record) -> Iterator[str]:
             yield f"{fault}: `status` did not say so within {REPORT_SECONDS} s"
 
 
+def blames_rightly(record: Record) -> Iterator[str]:
+    """Ten seconds after one machine or node is lost, the latest word names it and no other."""
+    news = record.seen("stalled", "resumed")
+    for fault in _first_blows(record):
+        deadline = fault.began + REPORT_SECONDS
+        timely = [event for event in news if fault.began <= event["time"] <= deadline]
+        if fault.stall == "must" and fault.healed > deadline and timely:
+            innocent = set(timely[-1].get("unreachable", [])) - set(fault.nodes)
+            if innocent:
+                yield f"{fault}: nodes {sorted(innocent)} are blamed too: {timely[-1]['reason']}"
+
+
 def never_silent(record: Record) -> Iterator[str]:
     """Whatever the fault, ten seconds never pass without either a saved epoch or a stall."""
     marks = record.seen("epoch_saved", "stalled", "resumed") + record.notes["train"]

@@ -118,7 +118,8 @@ class Testbed:
         return next((event for event in reversed(self.told) if event["event"] in kinds), {})
 
     def saved_epoch(self) -> int:
-        return self.latest("epoch_saved").get("epoch", 0)
+        """The highest epoch ever announced."""
+        return max((e["epoch"] for e in self.told if e["event"] == "epoch_saved"), default=0)
 
     def nodes(self, machine: Machine) -> dict[int, psutil.Process]:
         """The machine's live processes that the log last named as nodes, by node."""

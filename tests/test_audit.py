@@ -1,0 +1,109 @@
+"""A short audit, and proof that its checker can fail. `make audit` runs the long one."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from audit.checker import breaches
+from audit.record import Record
+
+TOOLS = ("unshare", "nsenter", "ip", "nft", "mkfs.ext4", "fsfreeze", "cc")
+
+
+def can_make_machines() -> bool:
+    if not (all(map(shutil.which, TOOLS)) and os.access("/dev/loop-control", os.W_OK)):
+        return False
+    return subprocess.run(["unshare", "--mount", "--net", "true"]).returncode == 0
+
+
+needs_machines = pytest.mark.skipif(
+    not can_make_machines(), reason=f"needs root, loop devices and {', '.join(TOOLS)}"
+)
+
+
+def audit(lab, *arguments, code: int) -> Path:
+    folder, tests = lab.fresh("record"), {"PYTHONPATH": str(Path(__file__).parent)}
+    common = ("--scenario", "small", "--binary", lab.binary, folder)
+    lab.spawn(sys.executable, "-m", "audit", *arguments, *common, env=tests).finish(code)
+    return folder
+
+
+@needs_machines
+@pytest.mark.parametrize(
+    "kinds",
+    [("blackout", "corrupt_copies", "strangers"), ("cut_one_way", "old_disk", "freeze_machine")],
+    ids="+".join,
+)
+def test_the_promises_hold_under_faults(lab, kinds):
+    audit(lab, "run", "--seed", 1, "--rounds", len(kinds), "--faults", *kinds, code=0)
+
+
+@needs_machines
+@pytest.mark.parametrize(
+    ("sabotage", "promise"),
+    [("skip-fsync", "two durable copies"), ("one-copy", "two durable copies")],
+)
+def test_a_sabotaged_system_is_caught(lab, sabotage, promise):
+    options = ("--sabotage", sabotage, "--rounds", 1, "--faults", "blackout", "--patience", 20)
+    assert promise in breaches(Record(audit(lab, "run", *options, code=1)))
+
+
+def test_a_flipped_weight_is_never_saved(lab):
+    audit(lab, "flip", "--targets", "weights", "--trials", 2, code=0)
+
+
+def saved(epoch: int, time: float, **changes) -> dict:
+    fields = {"epoch": epoch, "weights_sha256": f"hash {epoch}", "machines": ["m0", "m1"]}
+    return {"time": time, "event": "epoch_saved"} | fields | changes
+
+
+def stalled(time: float, *nodes: int) -> dict:
+    return {"time": time, "event": "stalled", "unreachable": nodes, "reason": "a machine is lost"}
+
+
+def resumed(epoch: int, time: float) -> dict:
+    return {"time": time, "event": "resumed", "epoch": epoch}
+
+
+FREEZE = [
+    {"time": 2, "note": "fault", "id": 1, "kind": "freeze_machine", "stall": "must"}
+    | {"machines": ["m1"], "nodes": [2, 3]},
+    {"time": 20, "note": "healed", "id": 1},
+    {"time": 30, "note": "recovered", "ok": True},
+]
+STALL, RESUME = stalled(8, 2, 3), resumed(1, 21)
+#: What may follow the first epoch when machine m1 is frozen, and the promise that it breaks.
+HISTORIES = {
+    "as promised": ([STALL, RESUME, saved(2, 22)], None),
+    "an unfenced commit": ([STALL, saved(2, 20), resumed(2, 21)], "nothing saved in a stall"),
+    "an unfenced repeat": (
+        [STALL, RESUME, saved(2, 22), saved(2, 23)],
+        "each epoch once, in order",
+    ),
+    "a torn epoch": ([STALL, RESUME, saved(2, 22, weights_sha256="")], "the reference's bits"),
+    "one copy": ([STALL, RESUME, saved(2, 22, machines=["m0", "m0"])], "two durable copies"),
+    "a lost epoch": ([STALL, resumed(0, 21), saved(2, 22)], "nothing saved is lost"),
+    "a late report": ([stalled(12.5, 2, 3), RESUME], "stalls reported in 10 s"),
+    "the wrong name": ([stalled(8, 0), RESUME], "stalls reported in 10 s"),
+    "too many names": ([stalled(8, 0, 2, 3), RESUME], "no healthy node blamed"),
+    "no report": ([saved(2, 22)], "no silent stall"),
+    "a stall with no fault": ([STALL, RESUME, stalled(35, 0), resumed(1, 36)], "no false stall"),
+}
+
+
+@pytest.mark.parametrize(("history", "promise"), HISTORIES.values(), ids=HISTORIES)
+def test_the_checker_tells_histories_apart(tmp_path, history, promise):
+    files = {
+        "events": [saved(1, 1), *history, {"time": 40, "event": "finished"}],
+        "reference": [saved(1, 0), saved(2, 0)],
+        "notes": FREEZE,
+    }
+    for name, lines in files.items():
+        (tmp_path / f"{name}.jsonl").write_text("".join(f"{json.dumps(line)}\n" for line in lines))
+    found = breaches(Record(tmp_path))
+    assert promise in found if promise else not found

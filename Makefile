@@ -7,7 +7,7 @@ export PATH := $(BIN):$(PATH)
 
 SOURCES := $(shell find crates etcd -type f -not -name '*.pyc') Cargo.toml Cargo.lock pyproject.toml
 
-.PHONY: all demo test lint clean
+.PHONY: all demo test audit lint clean
 .NOTPARALLEL:
 
 all: $(BIN)/stratum
@@ -18,6 +18,12 @@ demo: $(BIN)/stratum
 test: lint $(BIN)/stratum
 	cargo test --workspace --quiet
 	STRATUM_BIN=$(BIN)/stratum $(BIN)/pytest -n auto --dist worksteal --durations 10
+
+# Needs root. docs/promises.md says what it checks.
+audit: $(VENV)/test.installed $(BIN)/stratum
+	rm -rf build/audit
+	STRATUM_BIN=$(BIN)/stratum PYTHONPATH=tests $(BIN)/python -m audit run build/audit \
+		--seed $(or $(SEED),1) --scenario $(or $(SCENARIO),grid) --minutes $(or $(MINUTES),10)
 
 lint: $(VENV)/test.installed
 	cargo fmt --all --check

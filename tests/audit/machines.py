@@ -18,6 +18,8 @@ import psutil
 DISK_BYTES = 1 << 30
 # Nothing reaches the device unless a program asks for it, for as long as the kernel allows.
 MOUNT_OPTIONS = "loop,data=writeback,noauto_da_alloc,commit=600"
+# Slow links stay full, so faults land mid-exchange, and the reference can keep up with the run.
+LINK = ("rate", "150mbit", "burst", "128kb", "latency", "50ms")
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, struct.pack("I", 2)
 
 
@@ -115,6 +117,7 @@ class Machine:
         sh("ip", "link", "set", name, "master", "switch", "up")
         inside = f"addr add {self.address}/24 dev eth0\nlink set eth0 up\nlink set lo up"
         sh("ip", "-n", name, "-batch", "-", stdin=inside)
+        sh("tc", "-n", name, "qdisc", "add", "dev", "eth0", "root", "tbf", *LINK)
         self._namespace = os.stat(f"/run/netns/{name}").st_ino
 
     def remove(self) -> None:

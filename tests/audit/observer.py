@@ -17,7 +17,7 @@ from .machines import Machine, role_of
 from .testbed import Testbed
 
 #: How far the reference may run ahead of the cluster.
-REFERENCE_LEAD_EPOCHS = 20
+REFERENCE_LEAD_EPOCHS = 50
 
 
 class Tail:

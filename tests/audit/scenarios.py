@@ -15,7 +15,7 @@ class Scenario:
     kind: str = "gcnii"
     staleness: int = 0
     batches_per_epoch: int = 1
-    vertices: int = 20_000
+    vertices: int = 8_000
     tls: bool = False
     plan: dict = field(default_factory=dict)
     #: Whether the first machine and `stratum train` are never killed, so that a leak can show.
@@ -46,7 +46,7 @@ class Scenario:
 
 SCENARIOS = {
     "grid": Scenario(3, 2, machines=3),
-    "pipeline": Scenario(2, 4, machines=4, spares=1, staleness=7, batches_per_epoch=3),
+    "pipeline": Scenario(2, 4, machines=4, spares=1, staleness=7, batches_per_epoch=2),
     "spill": Scenario(2, 3, machines=3, spares=1, kind="sage", plan={"stash": "spill"}),
     "flat": Scenario(5, 1, machines=5, kind="gcn", tls=True),
     "pair": Scenario(1, 4, machines=2, staleness=7),

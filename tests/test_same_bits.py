@@ -1,5 +1,7 @@
 """Every saved epoch has the reference's bits, whatever the plan, the threads or the processor."""
 
+import re
+
 import pytest
 
 import graphs
@@ -11,8 +13,8 @@ MODELS = ["gcn", "sage", "gcnii"]
 HUBS = {"hub_degree": 40}
 
 
-def assert_same_bits(lab, job, env=None):
-    history = lab.train(job, env).history()
+def assert_same_bits(lab, job):
+    history = lab.train(job).history()
     assert [row[0] for row in history] == list(range(1, job.tables["training"]["epochs"] + 1))
     assert len({row[1] for row in history}) == len(history), "the weights did not move"
     assert history == lab.reference(job).history()
@@ -68,3 +70,18 @@ def test_the_default_cluster(lab):
 
 def test_encrypted_links(lab):
     assert_same_bits(lab, lab.job(lab.dataset(graphs.messy()), **grid(3, 2, HUBS, tls=True)))
+
+
+@pytest.mark.parametrize("kind", MODELS)
+def test_machines_with_different_instructions(lab, kind):
+    tables = grid(3, 2, HUBS, machines=3, launcher="manual", listen="127.0.0.1:0")
+    model = {"kind": kind, "hidden_channels": 70}
+    job = lab.job(lab.dataset(graphs.messy()), model=model, **tables)
+    training = lab.start("train", job)
+    join = training.wait_for("its port", lambda: re.search(r"--join \S+", training.log.read_text()))
+    for isa in ("best", "avx2", "portable"):
+        place = ["--credentials", job.run.folder / "credentials", "--dir", isa, "--name", isa]
+        lab.start("agent", *join[0].split(), *place, env={"STRATUM_ISA": isa})
+    training.finish()
+    assert len({event["machine"] for event in job.run.events("node_started")}) == 3
+    assert job.run.history() == lab.reference(job).history()

@@ -9,6 +9,7 @@ import re
 import shutil
 import signal
 import subprocess
+import sys
 import sysconfig
 import tempfile
 from collections.abc import Mapping
@@ -61,6 +62,7 @@ class Command:
         self._stderr = tempfile.TemporaryFile("w+", errors="replace")  # noqa: SIM115
         self._process = subprocess.Popen(
             [binary(), *arguments],
+            env={"STRATUM_PYTHON": sys.executable, **os.environ},
             stdin=subprocess.DEVNULL,
             stdout=self._stdout,
             stderr=self._stderr,

@@ -10,7 +10,7 @@
 //! credentials/      what every port of the run asks for
 //! machines/NAME/    an emulated machine's own folder
 //! roster.json       real machines' addresses
-//! kept/             the last and the best epoch, fetched from real machines before they go
+//! kept/             the epochs that the run keeps, fetched from real machines before they go
 //! ```
 
 use std::fs::{self, File, TryLockError};

@@ -31,6 +31,10 @@ pub struct ClusterSpec {
     pub link_rate: Option<ByteRate>,
     /// Who starts the agents.
     pub launcher: Launcher,
+    /// For Ray and Slurm: a folder on each machine's own disk. Left out: one under `/var/tmp`.
+    pub scratch: Option<PathBuf>,
+    /// For Slurm: further options of `sbatch`, such as `--partition=long`.
+    pub sbatch: Vec<String>,
     /// How many machines hold each saved epoch. Left out: two.
     pub copies: Option<u32>,
     /// Further machines that the launcher starts, which wait to take a lost one's place.
@@ -66,6 +70,17 @@ pub enum Launcher {
     Local,
     /// The user or a scheduler does, with `stratum agent` on each machine.
     Manual,
+    /// Ray does, on machines that `stratum train` reserves in the cluster at `RAY_ADDRESS`.
+    Ray,
+    /// Slurm does, in a batch job that `stratum train` submits unless it is already in one.
+    Slurm,
+}
+
+impl Launcher {
+    /// Whether its agents go on when `stratum train` is gone.
+    pub fn outlives_the_command(self) -> bool {
+        matches!(self, Self::Manual | Self::Ray)
+    }
 }
 
 /// The `[cluster.etcd]` table. Its paths must be good on every machine.

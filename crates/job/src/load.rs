@@ -38,7 +38,10 @@ impl Job {
             self.dataset = resolve(Path::new(&self.dataset)).to_string_lossy().into_owned();
         }
         self.run = resolve(&self.run);
-        for path in [&mut self.model.graph, &mut self.model.initial_weights].into_iter().flatten() {
+        for path in [&mut self.model.graph, &mut self.model.initial_weights, &mut self.cluster.scratch]
+            .into_iter()
+            .flatten()
+        {
             *path = resolve(path);
         }
     }

@@ -23,6 +23,9 @@ pub struct Args {
     /// A folder on this machine's own disk, for its saved epochs, tiles and spills.
     #[arg(long, required_unless_present = "supervised")]
     dir: Option<PathBuf>,
+    /// Keep saved epochs in this folder instead, which must serve this run and this machine name alone.
+    #[arg(long, value_name = "DIR")]
+    store: Option<PathBuf>,
     /// The machine's name [default: the one last used with this folder, or the host's]
     #[arg(long)]
     name: Option<String>,
@@ -38,6 +41,9 @@ pub struct Args {
     /// Exit once `stratum train` has finished or is stopped, instead of staying to serve the saved epochs.
     #[arg(long)]
     exit_when_done: bool,
+    /// Begin with the epochs that `stratum train` kept, for a stopped run whose machines are gone.
+    #[arg(long)]
+    inherit: bool,
     /// Be the agent itself, with these options as JSON, and not its supervisor.
     #[arg(long, hide = true)]
     supervised: Option<String>,
@@ -45,13 +51,25 @@ pub struct Args {
 
 /// Runs the command.
 pub fn run(args: Args) -> Result<()> {
-    let Args { name, advertise, port, ports, exit_when_done, .. } = args;
+    let Args { name, advertise, port, ports, exit_when_done, inherit, .. } = args;
     let (Some(join), Some(credentials), Some(dir)) = (args.join, args.credentials, args.dir) else {
         return agent::run(serde_json::from_str(&args.supervised.unwrap_or_default())?);
     };
     let (credentials, dir) = (absolute(credentials)?, absolute(dir)?);
-    let options =
-        Options { join, credentials, dir, name, advertise, port, ports, exit_when_done, emulated: false };
+    let store = args.store.map(absolute).transpose()?;
+    let options = Options {
+        join,
+        credentials,
+        dir,
+        store,
+        name,
+        advertise,
+        port,
+        ports,
+        exit_when_done,
+        inherit,
+        emulated: false,
+    };
     let stop = Arc::new(AtomicBool::new(false));
     for signal in [SIGINT, SIGTERM] {
         signal_hook::flag::register(signal, stop.clone())?;

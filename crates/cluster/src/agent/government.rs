@@ -62,13 +62,7 @@ impl Government {
             move |election| drop(from_elector.send(super::Input::Government(Input::Election(election))));
         Ok(Self {
             founder: Founder::new(Time::ZERO, home.name.clone()),
-            member: Member::start(
-                seat.clone(),
-                ports,
-                home.store.0.path("etcd"),
-                home.credentials.clone(),
-                tell,
-            ),
+            member: Member::start(seat.clone(), ports, home.dir.join("etcd"), home.credentials.clone(), tell),
             membership: Default::default(),
             elector: Elector::start(home.name.clone(), elected),
             election: Election::default(),

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Result, ensure};
@@ -35,6 +36,8 @@ pub struct Home {
     pub store: Store<Folder>,
     pub outbox: Outbox,
     pub depot: Depot,
+    /// The machine's folder for this run. The store may lie elsewhere.
+    pub dir: PathBuf,
     /// The folder itself, locked.
     pub folder_lock: File,
     /// Held while the roster or the assignment is written.
@@ -77,7 +80,7 @@ impl Home {
 
     /// Fails if the folder was wiped or swapped. The next agent then starts from what is really there.
     pub fn check_still_there(&self) -> Result<()> {
-        let (held, dir) = (self.folder_lock.metadata()?, &self.store.0.0);
+        let (held, dir) = (self.folder_lock.metadata()?, &self.dir);
         let same = fs::metadata(dir).is_ok_and(|found| found.ino() == held.ino());
         ensure!(same && self.outbox.exists(), "{} was wiped or replaced", dir.display());
         Ok(())

@@ -50,7 +50,7 @@ fn file(path: &Path) -> io::Result<Answer> {
 }
 
 fn measure(home: &Home, neighbour: Option<SocketAddr>) -> io::Result<Hardware> {
-    let mut hardware = Hardware::probe(&home.store.0.0).map_err(io::Error::other)?;
+    let mut hardware = Hardware::probe(&home.dir).map_err(io::Error::other)?;
     let seconds_for = |address, bytes| {
         let started = Instant::now();
         home.client

@@ -20,6 +20,7 @@ use super::home::{ASSIGNMENT_FILE, Home, ROSTER_FILE};
 use super::nodes::Nodes;
 use super::outbox::Outbox;
 use super::{Input, LEAST_CAP_BYTES, Loop, serve};
+use crate::archive::inherit;
 use crate::disk::{self, Folder, store_at};
 use crate::net::{Caller, Client, Contact, Interface, Post, Role, Roster, open_office, resolve, secured};
 use crate::process::{Clock, Pulse, exit_on_panic, gather, limit_self, take_precedence};
@@ -35,6 +36,8 @@ pub struct Options {
     pub credentials: PathBuf,
     /// The machine's own folder.
     pub dir: PathBuf,
+    /// Where saved epochs go, if not under `dir`.
+    pub store: Option<PathBuf>,
     /// Left out: the name that the folder was last used under, or else the host's.
     pub name: Option<String>,
     /// The host name or address by which others reach it. Left out: the address from which `join` is reached.
@@ -45,6 +48,8 @@ pub struct Options {
     pub ports: Option<Ports>,
     /// Whether to exit once the submitter is done, instead of staying to serve copies and later orders.
     pub exit_when_done: bool,
+    /// Whether to begin by copying the epochs that the submitter has kept from earlier machines.
+    pub inherit: bool,
     /// Whether the machine is emulated by the submitter, and so lives and dies with it.
     pub emulated: bool,
 }
@@ -56,6 +61,10 @@ pub fn run(options: Options) -> Result<()> {
     limit_self(Resource::As, Some(LEAST_CAP_BYTES))?;
     let node_niceness = take_precedence();
     let (home, listener) = settle(options)?;
+    if home.options.inherit {
+        // Should this fail, the run waits for a machine that has the epoch, and says so.
+        let _ = inherit(&home.credentials, home.join_address, &home.store);
+    }
     let (home, now) = (Arc::new(home), Time::ZERO);
     let (sender, inputs) = mpsc::channel();
     let caller = Caller { role: Role::Agent, name: home.name.clone(), contact: home.contact };
@@ -90,10 +99,12 @@ fn settle(options: Options) -> Result<(Home, Listener)> {
     let credentials = Credentials::load(&options.credentials)?;
     // A real machine's folder may serve one run after another, and their epochs must never mix.
     let dir = if options.emulated { options.dir.clone() } else { options.dir.join(credentials.id()) };
-    disk::create_durably(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    let store = store_at(options.store.as_ref().unwrap_or(&dir));
+    for folder in [&dir, &store.0.0] {
+        disk::create_durably(folder).with_context(|| format!("cannot create {}", folder.display()))?;
+    }
     let folder_lock = File::open(&dir)?;
     folder_lock.try_lock().with_context(|| format!("another agent is using {}", dir.display()))?;
-    let store = store_at(&dir);
     let name = choose_name(&options, &store)?;
     let mut roster: Roster = store.load(ROSTER_FILE).ok().filter(|_| !options.emulated).unwrap_or_default();
     let last_address = roster.contacts().get(&name).map(|contact| contact.address);
@@ -124,6 +135,7 @@ fn settle(options: Options) -> Result<(Home, Listener)> {
         credentials,
         store,
         folder_lock,
+        dir,
     };
     Ok((home, listener))
 }

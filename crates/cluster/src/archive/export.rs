@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::net::SocketAddr;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use stratum_base::{Corrupt, bad_input};
@@ -10,11 +12,12 @@ use stratum_model::shard::Snapshot;
 use stratum_protocol::agent::{DiskEvent, DiskWork, Supply, Wanted};
 use stratum_protocol::store::{Contents, Manifest, Store, shard_path};
 use stratum_protocol::{Ballot, Epoch, Ledger, Machine, Record, Source, View, listed};
+use stratum_wire::Credentials;
 
-use super::{Archive, PROMPT, Place};
+use super::{Archive, Holder, PROMPT, Place};
 use crate::disk::{self, Folder, store_at};
 use crate::events::Story;
-use crate::net::Query;
+use crate::net::{Client, Query, secured};
 use crate::process::TICK;
 use crate::run_folder::{EVENTS, KEPT};
 
@@ -30,7 +33,7 @@ pub fn export(place: &Place, out: &Path, epoch: Option<Epoch>) -> Result<Epoch> 
     };
     let store = store_at(scratch.path());
     let (record, holders) = choose(&archive, epoch)?;
-    let manifest = download(&archive, &record, &holders, &store).or_else(|error| {
+    let manifest = download(&archive.holders, &record, &holders, &store).or_else(|error| {
         let moved_on = epoch.is_none() && declared(&archive)? > Some(record.epoch);
         (0..ATTEMPTS).take_while(|_| moved_on).find_map(|_| download_newest(&archive, &store)).ok_or(error)
     })?;
@@ -47,7 +50,9 @@ fn download_newest(archive: &Archive, store: &Store<Folder>) -> Option<Manifest>
     let (&epoch, holder) =
         stored.iter().filter_map(|(holder, epochs)| Some((epochs.last()?, holder))).max()?;
     let fetch = DiskWork::Fetch(epoch, Source::Copies(vec![holder.clone()]), Ballot::default());
-    let DiskEvent::Fetched(_, sum) = fetch.run(store, &Download { archive, into: &store.0 }) else {
+    let DiskEvent::Fetched(_, sum) =
+        fetch.run(store, &Download { sources: &archive.holders, into: &store.0 })
+    else {
         return None;
     };
     std::thread::sleep(TICK);
@@ -57,24 +62,41 @@ fn download_newest(archive: &Archive, store: &Store<Folder>) -> Option<Manifest>
     store.manifest(epoch).ok().filter(|_| is_saved)
 }
 
-/// Copies epoch 0, the best and the last into the run's folder, so that they outlast the machines.
+/// Copies the epochs that the run keeps into the run's folder, so that they outlast the machines.
 pub fn keep_locally(place: &Place, ledger: &Ledger) -> Result<()> {
     let (archive, Some(last)) = (Archive::open(place)?, ledger.latest()) else { return Ok(()) };
     let store = store_at(archive.folder.path(KEPT));
     disk::create_durably(&store.0.0)?;
-    let wanted = [0, last.best_epoch().unwrap_or(0), last.epoch];
     let contents = archive.ask_all(Query::Contents(0), PROMPT);
-    for record in wanted.iter().rev().filter_map(|&epoch| ledger.get(epoch)) {
-        if store.check(record.epoch).is_err() {
-            download(&archive, record, &holders(&contents, record), &store)?;
+    for record in ledger.since(0).iter().rev().filter(|record| last.keeps(record.epoch)) {
+        let holders = holders(&contents, record);
+        // The run can go on without an older epoch that is lost.
+        if store.check(record.epoch).is_err() && (record.epoch == last.epoch || !holders.is_empty()) {
+            download(&archive.holders, record, &holders, &store)?;
         }
     }
     store.record(ledger.since(0))?;
     Ok(store
         .epochs()
         .into_iter()
-        .filter(|epoch| !wanted.contains(epoch))
+        .filter(|&epoch| !last.keeps(epoch))
         .try_for_each(|epoch| store.discard(epoch))?)
+}
+
+/// Copies back into a machine's store what the submitter has kept, if that is further on.
+///
+/// A scheduler may give a resumed run none of the machines that it had before.
+pub fn inherit(credentials: &Credentials, submitter: SocketAddr, store: &Store<Folder>) -> Result<()> {
+    let holder = Holder::Agent(Arc::new(Client::new(secured(credentials))), submitter);
+    let Contents { ledger, copies, .. } = holder.json(&Query::Kept)?;
+    if ledger.next_epoch() > store.survey(0).ledger.next_epoch() {
+        let holders = BTreeMap::from([(Machine::from(KEPT), holder)]);
+        for record in copies.keys().filter_map(|&epoch| ledger.get(epoch)) {
+            download(&holders, record, &[KEPT.into()], store)?;
+        }
+        store.record(ledger.since(0))?;
+    }
+    Ok(())
 }
 
 /// The record of `epoch`, or of the latest saved one, if the run still keeps it.
@@ -133,13 +155,13 @@ fn holders(contents: &BTreeMap<Machine, Contents>, record: &Record) -> Vec<Machi
 
 /// Fetches an epoch the way that an agent repairs one, and holds it to its record.
 fn download(
-    archive: &Archive,
+    sources: &BTreeMap<Machine, Holder>,
     record: &Record,
     holders: &[Machine],
     store: &Store<Folder>,
 ) -> Result<Manifest> {
     let fetch = DiskWork::Fetch(record.epoch, Source::Copies(holders.to_vec()), Ballot::default());
-    match fetch.run(store, &Download { archive, into: &store.0 }) {
+    match fetch.run(store, &Download { sources, into: &store.0 }) {
         DiskEvent::Fetched(epoch, sum) if sum == record.weights_sha256 => Ok(store.manifest(epoch)?),
         DiskEvent::Refused(_, why) => {
             Err(io::Error::other(why)).context(format!("cannot write to {}", store.0.0.display()))
@@ -152,13 +174,13 @@ fn download(
 }
 
 struct Download<'a> {
-    archive: &'a Archive,
+    sources: &'a BTreeMap<Machine, Holder>,
     into: &'a Folder,
 }
 
 impl Supply for Download<'_> {
     fn ask(&self, holder: Option<&Machine>, wanted: Wanted) -> io::Result<Vec<u8>> {
-        let holder = holder.and_then(|name| self.archive.holders.get(name)).ok_or(io::ErrorKind::NotFound)?;
+        let holder = holder.and_then(|name| self.sources.get(name)).ok_or(io::ErrorKind::NotFound)?;
         holder.bytes(&Query::Epoch(wanted))
     }
 

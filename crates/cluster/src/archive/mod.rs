@@ -17,7 +17,7 @@ use stratum_protocol::Machine;
 use stratum_wire::Credentials;
 
 pub use self::export::export;
-pub(crate) use self::export::{keep_locally, latest_saved};
+pub(crate) use self::export::{inherit, keep_locally, latest_saved};
 pub use self::verify::{Finding, Verification, verify};
 use crate::agent::answer_from_store;
 use crate::assignment::Assignment;

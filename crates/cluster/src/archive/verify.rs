@@ -69,7 +69,9 @@ pub fn verify(place: &Place) -> Result<Verification> {
     };
     let findings: Vec<_> =
         ledger.since(0).iter().filter(kept).map(|record| examine(record, &contents)).collect();
-    let mut problems: Vec<_> = findings.iter().filter_map(|finding| problem(finding, copies)).collect();
+    let given_back = archive.holders.keys().all(|holder| holder.as_str() == KEPT);
+    let needed = if given_back { 0 } else { copies };
+    let mut problems: Vec<_> = findings.iter().filter_map(|finding| problem(finding, needed)).collect();
     if ledger.next_epoch() <= declared {
         problems.push(format!("no machine has the record of saved epoch {declared}"));
     }
@@ -97,6 +99,7 @@ fn problem(Finding { epoch, good, bad }: &Finding, copies: usize) -> Option<Stri
     // The submitter's folder may be on one of the machines, so its copy is not counted as a further one.
     let on_machines = good.iter().filter(|holder| holder.as_str() != KEPT).count();
     match (bad.as_slice(), on_machines < copies) {
+        ([], _) if good.is_empty() && copies == 0 => Some(format!("epoch {epoch} has no copy")),
         ([], false) => None,
         ([], true) => Some(format!(
             "epoch {epoch} has a good copy on {on_machines} of the {copies} machines that it needs"

@@ -9,6 +9,7 @@ use stratum_job::{Job, Launcher, PlanSpec};
 use stratum_planner::{Hardware, Prediction, Resources};
 use stratum_protocol::{Goal, Machine, Phase, Standing, listed};
 
+use super::launcher::host_name;
 use super::session::Session;
 use crate::assignment::{Assignment, Subject};
 use crate::net::Query;
@@ -109,7 +110,7 @@ impl Session<'_> {
     pub fn public_address(&self) -> String {
         match self.address.ip().is_unspecified() {
             true => {
-                format!("{}:{}", rustix::system::uname().nodename().to_string_lossy(), self.address.port())
+                format!("{}:{}", host_name(), self.address.port())
             }
             false => self.address.to_string(),
         }

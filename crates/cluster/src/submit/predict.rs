@@ -12,6 +12,7 @@ use stratum_protocol::narrator::{Event, Told};
 use stratum_protocol::{Epoch, Goal};
 use stratum_supply::Need;
 
+use super::launcher::sbatch;
 use super::muster::emulated_machines;
 use super::session::Session;
 use super::train::failure;
@@ -34,13 +35,17 @@ pub fn predict(run: &Path, out: &Path, epoch: Option<Epoch>, embeddings: bool, u
             run.display()
         );
     };
-    let (_lock, job) = (folder.lock()?, assignment.subject.job.clone());
+    let job = assignment.subject.job.clone();
     if job.cluster.launcher == Launcher::Local
         && *stratum_supply::open(&job.dataset, Need::Structure)?.meta() != assignment.subject.dataset
     {
         bad_input!("the dataset in {} is no longer the one that the run was trained on", job.dataset);
     }
     let epoch = latest_saved(&Place { run: run.into(), join: None }, epoch)?.epoch;
+    if sbatch::is_needed(&job.cluster) {
+        return sbatch::submit("predict", &job.cluster, &folder, user).map(|()| epoch);
+    }
+    let _lock = folder.lock()?;
     disk::replace(out, |draft| {
         let file = File::create(draft)
             .map_err(|error| BadInput(format!("cannot write {}: {error}", out.display())))?;

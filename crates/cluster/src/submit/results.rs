@@ -14,7 +14,7 @@ use super::session::Session;
 use crate::archive::{Place, keep_locally};
 use crate::disk;
 use crate::net::{Query, Sight, Usage};
-use crate::run_folder::{NODES, TRACE};
+use crate::run_folder::{NODES, ROSTER, TRACE};
 
 /// Every agent that is well has heard the last word within this.
 const LAST_WORDS: Duration = Duration::from_secs(1);
@@ -31,8 +31,13 @@ impl Session<'_> {
         if job.training.trace {
             self.write_trace()?;
         }
+        self.release_machines()
+    }
+
+    /// Fetches the epochs that must outlast real machines, lets their agents go, and returns the records.
+    pub fn release_machines(&mut self) -> Result<Ledger> {
         let ledger = self.narrator.as_ref().map(|narrator| narrator.ledger().clone()).unwrap_or_default();
-        if job.cluster.launcher != Launcher::Local {
+        if self.assignment().subject.job.cluster.launcher != Launcher::Local {
             keep_locally(&Place { run: self.folder.0.clone(), join: None }, &ledger)?;
             self.dismiss_agents()?;
         }
@@ -42,7 +47,12 @@ impl Session<'_> {
     /// Tells real machines that the submitter is done. Agents that were asked to exit then do.
     pub fn dismiss_agents(&mut self) -> Result<()> {
         self.done = true;
-        self.linger(LAST_WORDS, |session| session.sights.iter().next().is_none())
+        self.linger(LAST_WORDS, |session| session.sights.iter().next().is_none())?;
+        if self.assignment().subject.job.cluster.launcher == Launcher::Ray {
+            // The machines go back to Ray, and nobody should look for the run there.
+            disk::remove(&self.folder.path(ROSTER))?;
+        }
+        Ok(())
     }
 
     /// Writes `nodes.json`, unless no node has finished an epoch.

@@ -11,18 +11,20 @@ use stratum_base::BadInput;
 use stratum_graph::Dataset;
 use stratum_job::{ClusterSpec, Job, Launcher};
 use stratum_protocol::narrator::{Event, Narrator, Told};
+use stratum_protocol::store::Store;
 use stratum_protocol::{Ballot, Lineup, Machine, Presence};
 use stratum_wire::{Credentials, Listener, Security};
 
 use super::User;
-use super::launcher::Launch;
+use super::launcher::{Farewell, Launch};
 use crate::assignment::Assignment;
+use crate::disk::{Folder, store_at};
 use crate::net::{
     Answer, Caller, Client, Contact, Follow, Interface, Letter, Mail, Open, Post, Query, Role, Roster, Sight,
     bytes_answer, json_answer, open_office, resolve, secured,
 };
 use crate::process::{Clock, gather, lock};
-use crate::run_folder::{CREDENTIALS, ROSTER, RunFolder};
+use crate::run_folder::{CREDENTIALS, KEPT, ROSTER, RunFolder};
 
 /// What agents may ask the submitter for.
 #[derive(Default)]
@@ -43,7 +45,8 @@ pub struct Session<'a> {
     pub narrator: Option<Narrator>,
     /// Set once the agents are no longer needed.
     pub done: bool,
-    emulated: bool,
+    /// Whether the agents may outlive this command, so that the next must know their addresses.
+    agents_last: bool,
     offer: Arc<Mutex<Offer>>,
     launch: Option<Launch>,
     post: Post,
@@ -55,9 +58,9 @@ impl<'a> Session<'a> {
     /// Makes the run's credentials if it has none, and listens.
     pub fn open(job: &Job, folder: RunFolder, user: &'a User<'a>) -> Result<Self> {
         let security = secured(&Credentials::create(&folder.path(CREDENTIALS))?);
-        let (listener, emulated) =
-            (listen(&job.cluster, &security)?, job.cluster.launcher == Launcher::Local);
-        let roster = folder.read(ROSTER).filter(|_| !emulated).unwrap_or_default();
+        let (listener, kept) = (listen(&job.cluster, &security)?, store_at(folder.path(KEPT)));
+        let agents_last = job.cluster.launcher.outlives_the_command();
+        let roster = folder.read(ROSTER).filter(|_| agents_last).unwrap_or_default();
         let offer = Arc::new(Mutex::new(Offer { assignment: None, initial: Vec::new(), roster }));
         let (address, (sender, mail), offered) = (listener.local_addr(), mpsc::channel(), offer.clone());
         let contact = Contact::new(address);
@@ -69,7 +72,7 @@ impl<'a> Session<'a> {
             _office: open_office(
                 listener,
                 move |mail| drop(sender.send(mail)),
-                move |query| answer(&offered, dataset.as_ref(), query),
+                move |query| answer(&offered, &kept, dataset.as_ref(), query),
             ),
             client: Client::new(security.clone()),
             post: Post::new(security, &caller),
@@ -81,7 +84,7 @@ impl<'a> Session<'a> {
             user,
             folder,
             address,
-            emulated,
+            agents_last,
             offer,
             mail,
         })
@@ -208,9 +211,20 @@ impl<'a> Session<'a> {
             self.narrator.iter_mut().for_each(|narrator| narrator.hear(now, &from.name, sight.view.clone()));
             self.sights.hear(now, &from.name, sight);
         }
-        if let (true, false) = (news, self.emulated) {
+        if news && self.agents_last {
             self.folder.write(ROSTER, roster).unwrap_or_else(|error| self.user.note(format!("{error:#}")));
         }
+    }
+}
+
+impl Drop for Session<'_> {
+    fn drop(&mut self) {
+        let farewell = match (self.done, &self.narrator) {
+            (true, _) => Farewell::Done,
+            (false, None) => Farewell::Unused,
+            (false, Some(_)) => Farewell::Leave,
+        };
+        self.launch.take().into_iter().for_each(|launch| launch.end(farewell));
     }
 }
 
@@ -239,7 +253,12 @@ fn listen(cluster: &ClusterSpec, security: &Security) -> Result<Listener> {
     }
 }
 
-fn answer(offer: &Mutex<Offer>, dataset: Option<&Dataset>, query: Query) -> io::Result<Answer> {
+fn answer(
+    offer: &Mutex<Offer>,
+    kept: &Store<Folder>,
+    dataset: Option<&Dataset>,
+    query: Query,
+) -> io::Result<Answer> {
     if let (Query::Tiles(request), Some(dataset)) = (&query, dataset) {
         return bytes_answer(request.answer_from(dataset));
     }
@@ -247,7 +266,11 @@ fn answer(offer: &Mutex<Offer>, dataset: Option<&Dataset>, query: Query) -> io::
     match query {
         Query::Assignment => json_answer(&offer.assignment),
         Query::Roster => json_answer(&offer.roster),
-        Query::Epoch(wanted) => Ok(Box::new(Cursor::new(wanted.read_initial(&offer.initial)?))),
+        Query::Kept => json_answer(&kept.survey(0)),
+        Query::Epoch(wanted) => {
+            let bytes = wanted.read(kept).or_else(|_| wanted.read_initial(&offer.initial))?;
+            Ok(Box::new(Cursor::new(bytes)))
+        }
         _ => Err(ErrorKind::Unsupported.into()),
     }
 }

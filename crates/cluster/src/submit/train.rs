@@ -11,12 +11,14 @@ use stratum_protocol::narrator::{Event, Narrator};
 use stratum_protocol::{Cause, Goal, Ledger, SILENCE, Stall, Time};
 use stratum_supply::Need;
 
+use super::launcher::sbatch;
 use super::muster::{check_machines, emulated_machines, plan};
 use super::session::Session;
 use super::{News, User};
 use crate::assignment::{Assignment, Subject, training};
+use crate::disk::store_at;
 use crate::events::{self, Log};
-use crate::run_folder::{ASSIGNMENT, EVENTS, JOB, PLAN, REFERENCE_MACHINE, RunFolder};
+use crate::run_folder::{ASSIGNMENT, EVENTS, JOB, KEPT, PLAN, REFERENCE_MACHINE, RunFolder};
 
 /// After a machine has been waited for and no spare has come, the run waits this many times as long again
 /// before it shrinks onto the survivors.
@@ -28,6 +30,10 @@ pub fn train(job: &Job, redo_lost: bool, user: &User) -> Result<Ledger> {
     let subject = Subject::new(job, dataset.meta())?;
     let (folder, goal) = (RunFolder(job.run.clone()), Goal::Train(training(job, redo_lost)));
     job.cluster.machines.map_or(Ok(()), |machines| check_machines(job, machines as usize))?;
+    if sbatch::is_needed(&job.cluster) {
+        sbatch::submit("train", &job.cluster, &folder, user)?;
+        return Ok(store_at(folder.path(KEPT)).survey(0).ledger);
+    }
     // A job that is refused leaves no folder behind, and one that cannot resume is not planned in vain.
     let early_lock = folder.path(EVENTS).exists().then(|| claim(&folder, &subject)).transpose()?;
     let planned = (job.cluster.launcher == Launcher::Local).then(|| -> Result<_> {
@@ -129,7 +135,10 @@ impl Run<'_> {
                 (self.session.user.tell)(News::Story(&event));
                 match event {
                     Event::Finished(_) => return written.and_then(|()| self.session.collect_results()),
-                    Event::Failed(stall) => return Err(failure(stall)),
+                    Event::Failed(stall) => {
+                        self.release_machines();
+                        return Err(failure(stall));
+                    }
                     _ => {}
                 }
             }
@@ -169,10 +178,24 @@ impl Run<'_> {
         Ok(())
     }
 
+    /// For a run that ends early, whose own reason must not be hidden by trouble here.
+    fn release_machines(&mut self) {
+        let known = self.session.narrator.as_ref().map_or(0, |narrator| narrator.ledger().next_epoch());
+        let released = match self.log.story().saved() {
+            Some(saved) if saved >= known => Err(anyhow!("none of them has told of epoch {saved}")),
+            _ => self.session.release_machines(),
+        };
+        if let Err(error) = released {
+            self.session
+                .user
+                .note(format!("the machines are left running, with the saved epochs: {error:#}"));
+        }
+    }
+
     fn stop(&mut self) -> Result<Ledger> {
         let assignment = self.session.assignment();
         let launcher = assignment.subject.job.cluster.launcher;
-        if launcher == Launcher::Manual && !self.session.user.stop.load(Ordering::Relaxed) {
+        if launcher.outlives_the_command() && !self.session.user.stop.load(Ordering::Relaxed) {
             return Err(anyhow!(
                 "interrupted; the machines go on training, and the same command follows them again"
             ));
@@ -192,8 +215,8 @@ impl Run<'_> {
         let epoch = self.log.story().told.epoch;
         self.log.add(&events::Event::Stopped { epoch });
         self.log.flush()?;
-        if launcher != Launcher::Local {
-            self.session.dismiss_agents()?;
+        if launcher.outlives_the_command() {
+            self.release_machines();
         }
         Err(anyhow!("interrupted after epoch {epoch}; the same command resumes the run"))
     }

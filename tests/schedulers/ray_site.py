@@ -1,0 +1,71 @@
+"""A Ray cluster whose machines are raylets on this host, each with an address of its own."""
+
+import contextlib
+import secrets
+import shutil
+import sys
+from pathlib import Path
+
+import psutil
+
+import stratum
+from harness import Lab
+
+ADDRESS = "10.0.0.1:6379"
+
+
+class RaySite:
+    """A head that takes no work, and the workers that are added to it."""
+
+    def __init__(self, lab: Lab, folder: Path):
+        self.lab, self.scratch = lab, lab.folder / "scratch"
+        lab.environment |= {
+            "RAY_ADDRESS": ADDRESS,
+            "RAY_health_check_initial_delay_ms": "0",
+            "RAY_health_check_period_ms": "500",
+            "STRATUM_PYTHON": sys.executable,
+            "PYTHONPATH": str(Path(stratum.__file__).parents[1]),
+            "RAY_USAGE_STATS_ENABLED": "0",
+            "RAY_AUTH_TOKEN": secrets.token_hex(),
+        }
+        self._start(
+            "10.0.0.1",
+            "--head",
+            "--num-cpus=0",
+            "--include-dashboard=false",
+            f"--temp-dir={folder}",
+        )
+
+    def add_worker(self, ip: str) -> None:
+        self._start(ip, f"--address={ADDRESS}", "--num-cpus=1", "--memory=4000000000")
+
+    def reserved_machines(self) -> int:
+        script = (
+            "import ray; ray.init(); groups = ray.util.placement_group_table().values();"
+            "print(sum(len(group['bundles']) for group in groups if group['state'] != 'REMOVED'))"
+        )
+        return int(self.lab.run(sys.executable, "-c", script).stdout.split()[-1])
+
+    def destroy(self, ip: str) -> None:
+        """Kills all that runs on a worker, and wipes its disk."""
+        for process in self.lab.processes():
+            if process.info["environ"].get("STRATUM_TEST_MACHINE") == ip:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    process.kill()
+        shutil.rmtree(self.scratch / ip, ignore_errors=True)
+
+    def _start(self, ip: str, *options: str) -> None:
+        ray = Path(sys.executable).with_name("ray")
+        first_port = 10_000 + 100 * int(ip.rpartition(".")[2])
+        ports = f"--min-worker-port={first_port}", f"--max-worker-port={first_port + 99}"
+        self.lab.spawn(
+            *(
+                ray,
+                "start",
+                f"--node-ip-address={ip}",
+                "--object-store-memory=80000000",
+                *ports,
+                *options,
+            ),
+            env={"STRATUM_TEST_MACHINE": ip},
+        ).finish()

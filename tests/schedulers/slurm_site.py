@@ -1,0 +1,64 @@
+"""A Slurm cluster whose machines are daemons on this host. It uses no cgroups."""
+
+import os
+import socket
+from pathlib import Path
+
+from harness import Lab, wait_until
+
+CONFIG = """
+ClusterName=test
+SlurmctldHost={host}(127.0.0.1)
+SlurmUser=root
+AuthInfo=socket={folder}/munge.socket,cred_expire=5
+StateSaveLocation={folder}/state
+SlurmctldPidFile={folder}/slurmctld.pid
+SlurmdSpoolDir={folder}/%n
+SlurmdPidFile={folder}/%n.pid
+SlurmdParameters=config_overrides
+ProctrackType=proctrack/linuxproc
+TaskPlugin=task/none
+JobAcctGatherType=jobacct_gather/none
+MpiDefault=none
+SelectType=select/linear
+SchedulerParameters=sched_interval=1,batch_sched_delay=0
+PreemptType=preempt/partition_prio
+PreemptMode=REQUEUE
+KillWait=10
+{machines}
+PartitionName=usual Nodes=ALL Default=YES PriorityTier=1
+PartitionName=urgent Nodes=ALL PriorityTier=2 PreemptMode=OFF
+"""
+
+
+class SlurmSite:
+    """Machines m1, m2, ..., on which jobs of the partition `urgent` preempt all others."""
+
+    def __init__(self, lab: Lab, folder: Path, machines: int):
+        self.lab = lab
+        numbers = range(1, machines + 1)
+        lines = [
+            f"NodeName=m{n} NodeHostname=m{n} NodeAddr=127.0.0.1 Port={7000 + n}" for n in numbers
+        ]
+        host = socket.gethostname().partition(".")[0]
+        config = CONFIG.format(host=host, folder=folder, machines="\n".join(lines))
+        (folder / "slurm.conf").write_text(config)
+        lab.environment["SLURM_CONF"] = str(folder / "slurm.conf")
+
+        (folder / "munge.key").write_bytes(os.urandom(128))
+        files = [f"--{kind}-file={folder}/munge.{kind}" for kind in ("key", "pid", "seed")]
+        munge = lab.spawn(
+            "munged", "--foreground", "--force", f"--socket={folder}/munge.socket", *files
+        )
+        munge.wait_for("it listened", (folder / "munge.socket").exists)
+        lab.spawn("slurmctld", "-D")
+        for number in numbers:
+            lab.spawn("slurmd", "-D", "-N", f"m{number}")
+        wait_until(
+            "idle machines",
+            lambda: self.ask("sinfo", "-hN", "-pusual", "-o%T").count("idle") == machines,
+        )
+
+    def ask(self, *command) -> str:
+        """Runs one of Slurm's commands."""
+        return self.lab.run(*command).stdout.strip()

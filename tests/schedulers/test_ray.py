@@ -1,0 +1,76 @@
+"""The Ray launcher, against a real Ray cluster."""
+
+import numpy as np
+import pytest
+
+import graphs
+from faults import Underway, status
+from harness import grid, wait_until
+from schedulers.ray_site import RaySite
+
+pytest.importorskip("ray")
+
+WORKERS = ["10.0.0.2", "10.0.0.3", "10.0.0.4"]
+
+
+@pytest.fixture
+def site(isolated, short_folder):
+    return RaySite(isolated, short_folder)
+
+
+def ray_job(site, machines: int, **cluster):
+    tables = grid(3, 2, machines=machines, launcher="ray", scratch=str(site.scratch), **cluster)
+    return site.lab.job(site.lab.dataset(graphs.messy()), **tables)
+
+
+def test_ray_replaces_a_lost_machine_with_or_without_the_submitter(lab, site):
+    for ip in WORKERS:
+        site.add_worker(ip)
+    job = ray_job(site, machines=3)
+    underway = Underway(lab, job)
+    underway.save_more()
+    assert {event["address"].partition(":")[0] for event in job.run.started()} == set(WORKERS)
+
+    before = len(job.run.events())
+    site.destroy(WORKERS[0])
+    site.add_worker("10.0.0.5")
+    assert underway.await_recovery(before)
+    assert any(event["address"].startswith("10.0.0.5:") for event in job.run.events("node_started"))
+
+    underway.train.kill()
+    site.destroy(WORKERS[1])
+    goal = status(lab, job.run)["epoch"] + 20
+    site.add_worker("10.0.0.6")
+    wait_until("more epochs", lambda: status(lab, job.run)["epoch"] >= goal)
+
+    underway = Underway(lab, job)
+    underway.wait_for("it caught up", lambda: job.run.latest_epoch() >= goal)
+    assert site.reserved_machines() == 3
+    underway.conclude()
+    assert site.reserved_machines() == 0
+
+
+def test_a_stopped_run_goes_on_when_all_its_machines_are_gone(lab, site):
+    underway = Underway(lab, ray_job(site, machines=2, ports="9000-9099"))
+    underway.wait_for("a complaint", lambda: "waiting for Ray" in underway.train.log.read_text())
+    for ip in WORKERS[:2]:
+        site.add_worker(ip)
+    underway.save_more()
+    ports = {int(event["address"].rpartition(":")[2]) for event in underway.run.started()}
+    assert ports <= set(range(9000, 9100))
+    underway.interrupt()
+    assert site.reserved_machines() == 0
+
+    for old, new in zip(WORKERS, ["10.0.0.5", "10.0.0.6"], strict=False):
+        site.destroy(old)
+        site.add_worker(new)
+    underway.conclude()
+    lab.stratum("predict", underway.run, "logits.npy")
+    assert np.load(lab.folder / "logits.npy").shape == (400, graphs.CLASSES)
+
+
+def test_a_refused_job_holds_no_machines(lab, site):
+    for ip in WORKERS[:2]:
+        site.add_worker(ip)
+    lab.stratum("train", ray_job(site, machines=2, memory="1MB"), code=3)
+    assert site.reserved_machines() == 0

@@ -1,0 +1,57 @@
+"""The Slurm launcher, against a real Slurm cluster."""
+
+import shutil
+
+import numpy as np
+import pytest
+
+import graphs
+from faults import Underway, status
+from harness import grid, wait_until
+from schedulers.slurm_site import SlurmSite
+
+pytestmark = pytest.mark.skipif(not shutil.which("slurmctld"), reason="needs slurm-wlm and munge")
+
+
+@pytest.fixture
+def site(isolated, short_folder):
+    return SlurmSite(isolated, short_folder, machines=5)
+
+
+@pytest.fixture
+def job(lab, site):
+    tables = grid(3, 2, machines=3, launcher="slurm", scratch="scratch")
+    return lab.job(lab.dataset(graphs.messy()), **tables)
+
+
+def test_a_preempted_job_goes_on_on_other_machines(lab, site, job):
+    underway = Underway(lab, job)
+    underway.save_more()
+    assert site.ask("squeue", "-h", "-o%N") == "m[1-3]"
+
+    before = len(job.run.events())
+    site.ask("sbatch", "--partition=urgent", "--nodelist=m[1-2]", "--wrap=sleep 3600")
+    wait_until("the preemption", lambda: site.ask("squeue", "-h", "-pusual", "-o%T") == "PENDING")
+    assert status(lab, job.run)["state"] == "stopped"
+    shutil.rmtree(lab.folder / "scratch")
+    underway.await_recovery(before)
+    assert site.ask("squeue", "-h", "-pusual", "-o%N") == "m[3-5]"
+
+    underway.train.kill()
+    underway = Underway(lab, job)
+    underway.save_more()
+    assert site.ask("squeue", "-h", "-pusual", "-o%i") == "1"
+    underway.conclude()
+    assert site.ask("squeue", "-h", "-pusual", "-tRUNNING,PENDING") == ""
+
+
+def test_the_users_own_batch_script_and_then_predictions(lab, site, job):
+    site.ask("sbatch", "--wait", "--nodes=3", f"--wrap={lab.binary} train {job.path}")
+    assert job.run.history() == lab.reference(job).history()
+    lab.stratum("predict", job.run, "logits.npy")
+    assert np.load(lab.folder / "logits.npy").shape == (400, graphs.CLASSES)
+
+
+def test_a_refusal_inside_the_job_reaches_the_user(lab, job):
+    message = lab.stratum("train", job.update(cluster={"memory": "1MB"}), code=3).stderr
+    assert "Slurm job 1 failed" in message

@@ -14,6 +14,7 @@ pub mod maximum;
 pub mod neighbours;
 mod pages;
 pub mod random;
+pub mod scaled;
 mod self_test;
 pub mod signs;
 

@@ -4,6 +4,8 @@
 //! values, the lowest name. Zero is below every key, and stands for no neighbour.
 
 use crate::isa::vectorized;
+use crate::neighbours::{Grid, round};
+use crate::scaled::Terms;
 
 const SIGN: u32 = 1 << 31;
 
@@ -49,11 +51,15 @@ pub fn finish(row: &mut [f32], keys: &[u64]) {
     }
 }
 
-/// `weight * row` in the columns that `name` won, and zero in the others.
-pub fn won_by(out: &mut [f32], row: &[f32], winners: &[f32], weight: f32, name: u32) {
+/// A maximum's gradient: adds `terms` of `rows` to `sum`, in the columns where `winners` holds `name`.
+pub fn add_won(sum: &mut [i32], terms: Terms, [rows, winners]: [&[f32]; 2], name: u32, grid: Grid) {
+    let (width, scale) = (sum.len(), grid.scale());
     vectorized! {
-        for ((out, x), winner) in out.iter_mut().zip(row).zip(winners) {
-            *out = if winner.to_bits() == name { x * weight } else { 0.0 };
+        for (&source, weight) in terms.sources.iter().zip(terms.factors) {
+            let [row, winners] = [rows, winners].map(|matrix| &matrix[source as usize * width..][..width]);
+            for ((sum, x), winner) in sum.iter_mut().zip(row).zip(winners) {
+                *sum = sum.wrapping_add(if winner.to_bits() == name { round(x * weight * scale) } else { 0 });
+            }
         }
     }
 }
@@ -66,12 +72,13 @@ mod tests {
     fn the_greatest_value_wins_and_the_lowest_name_breaks_ties_in_any_order() {
         let rows = [(7, [-3.0, 2.0, 1.0]), (1, [-1e-40, 2.0, -1.0]), (9, [f32::MIN, 2.0, f32::NAN])];
         for order in [[0, 1, 2], [2, 1, 0], [1, 2, 0]] {
-            let (mut keys, mut result, mut won) = ([0; 3], [0.0; 6], [0.0; 3]);
+            let (mut keys, mut result, mut won) = ([0; 3], [0.0; 6], [0; 3]);
             order.iter().for_each(|&i| raise(&mut keys, &rows[i].1, 1.0, rows[i].0));
             finish(&mut result, &keys);
             assert!(result[..2] == [-1e-40, 2.0] && result[2].is_nan());
-            won_by(&mut won, &[1.0, 2.0, 3.0], &result[3..], 2.0, 1);
-            assert_eq!(won, [2.0, 4.0, 0.0]);
+            let (terms, grid) = (Terms { sources: &[0], factors: &[2.0] }, Grid::holding(6.0));
+            add_won(&mut won, terms, [&[1.0, 2.0, 3.0], &result[3..]], 1, grid);
+            assert_eq!(won.map(|sum| sum as f32 * grid.unit()), [2.0, 4.0, 0.0]);
         }
     }
 

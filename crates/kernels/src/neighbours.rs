@@ -29,13 +29,6 @@ impl Grid {
         Self((peak.to_bits() >> 23) as u8)
     }
 
-    /// The grid for one term.
-    pub fn holding_row(row: &[f32]) -> Self {
-        let mut peak = [0.0];
-        crate::entries::peaks(&mut peak, row);
-        Self::holding(peak[0])
-    }
-
     fn exponent(self) -> u32 {
         u32::from(self.0).max(TERM_BITS)
     }
@@ -134,16 +127,6 @@ impl Kernel for Gather<'_> {
                     *sum = sum.wrapping_add(round(x * self.scale));
                 }
             }
-        }
-    }
-}
-
-/// Adds one term, `weight * row`, to `sum`. The grid must hold `weight` times the row's peak.
-pub fn add_weighted(sum: &mut [i32], row: &[f32], weight: f32, grid: Grid) {
-    let scale = grid.scale();
-    vectorized! {
-        for (sum, x) in sum.iter_mut().zip(row) {
-            *sum = sum.wrapping_add(round(x * weight * scale));
         }
     }
 }

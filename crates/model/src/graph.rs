@@ -6,6 +6,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use stratum_base::bad_input;
 
+use crate::messages::Attention;
 use crate::ops::{Node, Op, Param, Value};
 
 /// How a parameter's first values are drawn.
@@ -132,7 +133,11 @@ impl Model {
             (Op::Maximum(_), &[x, _]) => width == 2 * x && self.nodes[node.inputs[1].0].op == Op::Name,
             (Op::Attend(attention), &[x, heads, target]) => {
                 let plain = !attention.derivative && !attention.edges.weighted;
-                plain && x == width && x.is_multiple_of(heads) && target == 2 * heads
+                plain
+                    && heads <= Attention::MOST_HEADS
+                    && x == width
+                    && x.is_multiple_of(heads)
+                    && target == 2 * heads
             }
             (Op::GroupSum, &[x]) => x.is_multiple_of(width),
             (Op::Spread, &[x]) => width.is_multiple_of(x),

@@ -22,7 +22,7 @@ mod weights;
 
 pub use builder::Builder;
 pub use graph::{Init, Model, Parameter};
-pub use messages::{Attention, Ends};
+pub use messages::Attention;
 pub use objective::Objective;
 pub use ops::{Degree, Edges, Loops, Node, Op, Param, Unary, Value};
 pub use optimizer::Optimizer;

@@ -4,7 +4,7 @@
 //! attention's few scalars, so still no neighbour's features travel.
 
 use serde::{Deserialize, Serialize};
-use stratum_kernels::{entries, maximum};
+use stratum_kernels::scaled;
 
 use crate::ops::{Edges, Op};
 
@@ -29,55 +29,41 @@ pub struct Attention {
 }
 
 impl Attention {
-    fn weigh(&self, out: &mut [f32], ends: &Ends) {
+    /// The most heads that attention may have.
+    pub const MOST_HEADS: usize = 256;
+
+    /// Writes each head's weight for each of a destination's `sources` in turn. `beside` is the matrix of
+    /// the scalars at their end, and `own` is the destination's.
+    pub fn weigh(&self, weights: &mut [f32], sources: &[u32], beside: &[f32], own: &[f32]) {
+        let heads = weights.len() / sources.len();
         // The target scalars are the longer, whichever way the rows flow.
-        let (a, target) = if ends.beside.len() < ends.own.len() {
-            (ends.beside, ends.own)
-        } else {
-            (ends.own, ends.beside)
+        let scalars = |source: u32| match source as usize * heads {
+            at if own.len() > heads => (&beside[at..][..heads], own),
+            at => (own, &beside[2 * at..][..2 * heads]),
         };
-        let ((b, m), channels) = (target.split_at(a.len()), out.len() / a.len());
-        for (head, (out, x)) in
-            out.chunks_exact_mut(channels).zip(ends.row.chunks_exact(channels)).enumerate()
-        {
-            let score = a[head] + b[head];
-            let slope = if score > 0.0 { 1.0 } else { self.slope };
-            let weight = libm::expf(score * slope - m[head]) * if self.derivative { slope } else { 1.0 };
-            entries::map(out, x, |x| x * weight);
+        let slope_at = |score: f32| if score > 0.0 { 1.0 } else { self.slope };
+        for (weights, &source) in weights.chunks_exact_mut(heads).zip(sources) {
+            let (a, target) = scalars(source);
+            for (((weight, a), b), m) in weights.iter_mut().zip(a).zip(target).zip(&target[heads..]) {
+                *weight = (a + b) * slope_at(a + b) - m;
+            }
+        }
+        scaled::exp(weights);
+        for (weights, &source) in weights.chunks_exact_mut(heads).zip(sources).filter(|_| self.derivative) {
+            let (a, target) = scalars(source);
+            weights.iter_mut().zip(a).zip(target).for_each(|((weight, a), b)| *weight *= slope_at(a + b));
         }
     }
-}
-
-/// What is known at the two ends of an edge.
-pub struct Ends<'a> {
-    /// The source's row of the operation's first input.
-    pub row: &'a [f32],
-    /// The source's row of the second input.
-    pub beside: &'a [f32],
-    /// The destination's row of the third input.
-    pub own: &'a [f32],
-    /// The edge's weight, or 1.
-    pub weight: f32,
 }
 
 impl Op {
-    /// Writes an edge's term of an [`Op::Attend`] or an [`Op::Route`].
-    pub fn message(&self, out: &mut [f32], ends: &Ends) {
-        match self {
-            Op::Attend(attention) => attention.weigh(out, ends),
-            Op::Route { .. } => {
-                maximum::won_by(out, ends.row, ends.beside, ends.weight, ends.own[0].to_bits())
-            }
-            _ => unreachable!("{self:?} has no messages"),
-        }
-    }
-
-    /// Whether a run of repeated edges gives one term: a maximum is won only once.
-    pub fn counts_repeats_once(&self) -> bool {
-        matches!(self, Op::Route { .. })
+    /// How many groups of columns have a factor of their own in a sum, given its later inputs' widths.
+    pub fn groups(&self, beside_width: usize, own_width: usize) -> usize {
+        if matches!(self, Op::Attend(_)) { beside_width.min(own_width) } else { 1 }
     }
 
     /// The edges that count, among a destination's `(source, weight)` pairs with equal sources adjacent.
+    /// A maximum is won only once, so [`Op::Route`] takes one of each run of repeated edges.
     pub fn counted<S: Copy + PartialEq>(
         &self,
         terms: impl Iterator<Item = (S, f32)>,

@@ -135,7 +135,7 @@ pub enum Op {
     },
     /// The input, with no gradient flowing back.
     Detach,
-    /// One column holding the row's greatest magnitude.
+    /// The greatest magnitude in each equal group of columns.
     Peak,
     /// The sum of the input's rows over each vertex's neighbours.
     Aggregate(Edges),

@@ -14,7 +14,7 @@ use stratum_kernels::{entries, maximum};
 
 use crate::ops::{Edges, Loops, Node, Op};
 use crate::rows::{self, Context, Ids, Rows};
-use crate::{Ends, Model, Objective, Optimizer, Scores, State, Tape, Weights, diverged, shard};
+use crate::{Model, Objective, Optimizer, Scores, State, Tape, Weights, diverged, shard};
 
 /// A training run on one machine.
 pub struct Reference<'a> {
@@ -145,15 +145,20 @@ impl<'a> Reference<'a> {
     /// The same, for terms that depend on both ends of their edge.
     fn sum_messages(&self, out: &mut [f32], op: &Op, inputs: &[&[f32]], edges: Edges) -> Result<()> {
         self.fill_from_neighbours(out, edges, |destination, terms, out| {
-            let own = self.row(inputs[2], destination);
-            let messages = Vec::from_iter(op.counted(terms.iter().copied()).map(|(u, weight)| {
-                op.message(
-                    out,
-                    &Ends { row: self.row(inputs[0], u), beside: self.row(inputs[1], u), own, weight },
-                );
-                out.to_vec()
-            }));
-            let grid = messages.iter().map(|message| Grid::holding_row(message)).max().unwrap_or_default();
+            let (own, mut grid, mut messages) =
+                (self.row(inputs[2], destination), Grid::default(), Vec::new());
+            for (u, weight) in op.counted(terms.iter().copied()) {
+                let beside = self.row(inputs[1], u);
+                let mut factors = vec![weight; op.groups(beside.len(), own.len())];
+                if let Op::Attend(attention) = op {
+                    attention.weigh(&mut factors, &[u], inputs[1], own);
+                }
+                entries::scale_groups(out, self.row(inputs[0], u), &factors);
+                grid = out.iter().map(|&x| Grid::holding(x)).fold(grid, Grid::max);
+                let counts =
+                    |c: usize| matches!(op, Op::Attend(_)) || beside[c].to_bits() == own[0].to_bits();
+                messages.push(Vec::from_iter((0..out.len()).map(|c| if counts(c) { out[c] } else { 0.0 })));
+            }
             let mut sums = vec![0; out.len()];
             messages.iter().for_each(|message| add_rounded(&mut sums, message, 1.0, grid));
             out.iter_mut().zip(sums).for_each(|(out, sum)| *out = sum as f32 * grid.unit());

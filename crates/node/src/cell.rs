@@ -169,7 +169,9 @@ impl Cell {
                 Exchange { peaks, ..exchange }.run(&mut out.rows, grids)?
             }
             (Op::Maximum(_), &[Columns(names, _)]) => exchange.maximum(&mut out.rows, names)?,
-            (op, &[beside, own]) => exchange.sum_messages(&mut out.rows, op, [beside, own], told, grids)?,
+            (op, &[beside, own, Columns(peaks, _)]) => {
+                Exchange { peaks, ..exchange }.sum_messages(&mut out.rows, op, [beside, own], told, grids)?
+            }
             (other, _) => unreachable!("{other:?} is no exchange"),
         }
         let what = if run.name == "backward" { "a gradient" } else { "an activation" };

@@ -13,7 +13,7 @@ use crate::collective::{Replicas, Turn, split};
 use crate::crew::Post;
 use crate::messages::Messages;
 use crate::part::Part;
-use crate::routes::{EVERY_TYPE, Lists, Routes};
+use crate::routes::{Lists, Routes};
 
 /// A grid is one byte, so a frame holds those of this many rounds of sums.
 const ROUNDS_OF_GRIDS: usize = 8;
@@ -44,7 +44,7 @@ pub(crate) struct Exchange<'a> {
     pub edges: Edges,
     pub width: usize,
     pub x: &'a [f32],
-    /// The greatest magnitude in each row of `x`.
+    /// The greatest magnitude in each row of `x`, or with attention in each head's part of it.
     pub peaks: &'a [f32],
     /// What makes the terms, unless they are rows of `x`.
     pub messages: Option<Messages<'a>>,
@@ -203,13 +203,7 @@ impl Exchange<'_> {
         if self.is_plain() {
             return Sources { rows: self.x, list: &lists.sources }.sum(sum, terms, grid);
         }
-        sum.fill(0);
-        match &self.messages {
-            Some(messages) => messages.add(self, sum, lists, terms, grid),
-            None => self.weighted(lists, terms).for_each(|(source, weight)| {
-                sums::add_weighted(sum, &self.x[source * self.width..][..self.width], weight, grid);
-            }),
-        }
+        self.scaled_sum(sum, lists, terms, grid);
         checksum::words(sum)
     }
 
@@ -231,32 +225,16 @@ impl Exchange<'_> {
     }
 
     fn grid(&self, lists: &Lists, terms: Range<usize>) -> Grid {
-        let coarsest = if self.is_plain() {
-            lists.sources[terms].iter().map(|&source| Grid::holding(self.peaks[source as usize])).max()
-        } else if let Some(messages) = &self.messages {
-            Some(messages.grid(self, lists, terms))
-        } else {
-            self.weighted(lists, terms)
-                .map(|(source, weight)| Grid::holding(self.peaks[source] * weight))
-                .max()
-        };
-        coarsest.unwrap_or_default()
+        if !self.is_plain() {
+            return self.scaled_grid(lists, terms);
+        }
+        let grids = lists.sources[terms].iter().map(|&source| Grid::holding(self.peaks[source as usize]));
+        grids.max().unwrap_or_default()
     }
 
     /// Whether every edge counts, with a weight of one.
     fn is_plain(&self) -> bool {
         !self.edges.weighted && self.edges.edge_type.is_none() && self.messages.is_none()
-    }
-
-    /// The rows and weights of the terms that count.
-    pub fn weighted(&self, lists: &Lists, terms: Range<usize>) -> impl Iterator<Item = (usize, f32)> {
-        let filter = self.edges.edge_type.zip(lists.types.as_ref());
-        let weights = lists.weights.as_ref().filter(|_| self.edges.weighted);
-        terms
-            .filter(move |&term| {
-                filter.is_none_or(|(wanted, types)| [wanted, EVERY_TYPE].contains(&types[term]))
-            })
-            .map(move |term| (lists.sources[term] as usize, weights.map_or(1.0, |weights| weights[term])))
     }
 
     pub fn routes(&self) -> &Routes {

@@ -3,11 +3,14 @@
 use std::ops::Range;
 
 use anyhow::Result;
-use stratum_kernels::maximum;
+use stratum_kernels::{maximum, scaled};
 
 use crate::crew::Post;
 use crate::exchange::Exchange;
 use crate::routes::Lists;
+
+/// How many edges ahead a row is asked for.
+const LOOK_AHEAD: usize = 4;
 
 impl Exchange<'_> {
     /// Fills `out` with the maxima of `x` and their winners' `names`. No row of `x` leaves this node.
@@ -18,7 +21,11 @@ impl Exchange<'_> {
         let owned = &mut owned[..self.part.owned_rows() * self.width];
         let find = |keys: &mut [u64], lists: &Lists, terms: Range<usize>| {
             keys.fill(0);
+            let mut ahead = self
+                .weighted(lists, terms.start..lists.sources.len().min(terms.end + LOOK_AHEAD))
+                .skip(LOOK_AHEAD);
             for (source, weight) in self.weighted(lists, terms) {
+                ahead.next().inspect(|&(later, _)| scaled::fetch(self.x, later, columns));
                 maximum::raise(keys, &self.x[source * columns..][..columns], weight, names[source].to_bits());
             }
         };

@@ -1,22 +1,29 @@
-//! Sums whose terms depend on both ends of an edge: attention, and a maximum's gradient.
+//! Sums whose terms are not simply rows: weighted or typed edges, attention, and a maximum's gradient.
 //!
-//! First each vertex's few scalars go to the partitions that sum for it. The rest is an ordinary exchange,
-//! which asks here for each list's grid and sum.
+//! The last two depend on both ends of an edge, so first each vertex's few scalars go to the partitions that
+//! sum for it. The rest is an ordinary exchange, which asks here for each list's grid and sum.
 
 use std::ops::Range;
 
 use anyhow::Result;
-use stratum_kernels::neighbours::{self as sums, Grid};
-use stratum_model::{Ends, Op};
+use stratum_kernels::maximum;
+use stratum_kernels::neighbours::Grid;
+use stratum_kernels::scaled::{self, Terms};
+use stratum_model::{Attention, Op};
 
 use crate::exchange::{Exchange, Grids};
-use crate::routes::Lists;
+use crate::routes::{EVERY_TYPE, Lists};
 
-/// What such a sum reads besides the rows.
+/// The most terms that are worked on at once.
+const BATCH_TERMS: usize = 32;
+
+/// What a sum that depends on both ends reads besides the rows.
 #[derive(Clone, Copy)]
 pub(crate) struct Messages<'a> {
     op: &'a Op,
+    /// The operation's input that is read at the source.
     beside: Columns<'a>,
+    /// The one that is read at the destination.
     own: Columns<'a>,
     /// The rows of `own` for the destinations of the remote lists.
     told: Columns<'a>,
@@ -46,42 +53,106 @@ impl Exchange<'_> {
         let messages = Messages { op, beside, own, told: Columns(told, own.1) };
         Exchange { messages: Some(messages), ..self }.run(out, grids)
     }
-}
 
-impl Messages<'_> {
-    pub fn grid(&self, exchange: &Exchange, lists: &Lists, terms: Range<usize>) -> Grid {
+    /// The grid that holds a list's terms.
+    pub fn scaled_grid(&self, lists: &Lists, terms: Range<usize>) -> Grid {
         let mut grid = Grid::default();
-        self.each(exchange, lists, terms, |message| grid = grid.max(Grid::holding_row(message)));
+        self.each_batch(lists, terms, |_| (), |terms, _| grid = grid.max(terms.grid(self.peaks)));
         grid
     }
 
-    pub fn add(&self, exchange: &Exchange, sum: &mut [i32], lists: &Lists, terms: Range<usize>, grid: Grid) {
-        self.each(exchange, lists, terms, |message| sums::add_weighted(sum, message, 1.0, grid));
+    /// Sets `sum` to that of all or part of a list.
+    pub fn scaled_sum(&self, sum: &mut [i32], lists: &Lists, terms: Range<usize>, grid: Grid) {
+        let winners = self.messages.filter(|m| matches!(m.op, Op::Route { .. })).map(|m| m.beside.0);
+        let fetch = |source| {
+            [self.x].into_iter().chain(winners).for_each(|rows| scaled::fetch(rows, source, self.width));
+        };
+        sum.fill(0);
+        self.each_batch(lists, terms, fetch, |terms, own| match winners {
+            Some(winners) => maximum::add_won(sum, terms, [self.x, winners], own[0].to_bits(), grid),
+            None => terms.add_to(sum, self.x, grid),
+        });
     }
 
-    /// Visits the messages of `terms`, which are all or part of one list.
-    fn each(&self, exchange: &Exchange, lists: &Lists, terms: Range<usize>, mut visit: impl FnMut(&[f32])) {
+    /// The rows and weights of the terms that are of the wanted type.
+    pub fn weighted(&self, lists: &Lists, terms: Range<usize>) -> impl Iterator<Item = (usize, f32)> {
+        let filter = self.edges.edge_type.zip(lists.types.as_ref());
+        let weights = lists.weights.as_ref().filter(|_| self.edges.weighted);
+        terms
+            .filter(move |&term| {
+                filter.is_none_or(|(wanted, types)| [wanted, EVERY_TYPE].contains(&types[term]))
+            })
+            .map(move |term| (lists.sources[term] as usize, weights.map_or(1.0, |weights| weights[term])))
+    }
+
+    /// Visits the terms that count, with the destination's scalars. `fetch` hears of each row earlier.
+    fn each_batch(
+        &self,
+        lists: &Lists,
+        terms: Range<usize>,
+        fetch: impl Fn(usize),
+        mut visit: impl FnMut(Terms, &[f32]),
+    ) {
         if terms.is_empty() {
             return;
         }
-        let list = lists.holding(terms.start);
-        let (own, whole) = if std::ptr::eq(lists, &exchange.routes().local) {
-            (self.own.row(list), exchange.local_terms(list))
-        } else {
-            (self.told.row(list), lists.terms(list))
+        let Some(messages) = &self.messages else {
+            return in_batches(self.weighted(lists, terms), 1, fetch, |sources, factors| {
+                visit(Terms { sources, factors }, &[]);
+            });
         };
-        // Where repeated edges count once, their run goes whole to the part in which it starts.
-        let repeats = |term: usize| term > whole.start && lists.sources[term] == lists.sources[term - 1];
-        let [start, end] = [terms.start, terms.end].map(|from| {
-            (from..whole.end)
-                .find(|&term| !(self.op.counts_repeats_once() && repeats(term)))
-                .unwrap_or(whole.end)
+        let (own, terms) = self.destination(messages, lists, terms);
+        let Messages { op, beside: Columns(beside, beside_width), .. } = *messages;
+        let groups = op.groups(beside_width, own.len());
+        in_batches(op.counted(self.weighted(lists, terms)), groups, fetch, |sources, factors| {
+            if let Op::Attend(attention) = op {
+                attention.weigh(factors, sources, beside, own);
+            }
+            visit(Terms { sources, factors }, own);
         });
-        let (rows, mut message) = (Columns(exchange.x, exchange.width), vec![0.0; exchange.width]);
-        for (source, weight) in self.op.counted(exchange.weighted(lists, start..end)) {
-            let ends = Ends { row: rows.row(source), beside: self.beside.row(source), own, weight };
-            self.op.message(&mut message, &ends);
-            visit(&message);
+    }
+
+    /// The scalars of the vertex whose list holds `terms`, and which terms to take in their place.
+    fn destination<'m>(
+        &self,
+        messages: &Messages<'m>,
+        lists: &Lists,
+        terms: Range<usize>,
+    ) -> (&'m [f32], Range<usize>) {
+        let list = lists.holding(terms.start);
+        let (own, whole) = if std::ptr::eq(lists, &self.routes().local) {
+            (messages.own.row(list), self.local_terms(list))
+        } else {
+            (messages.told.row(list), lists.terms(list))
+        };
+        if !matches!(messages.op, Op::Route { .. }) {
+            return (own, terms);
         }
+        // Repeated edges count once, so their run goes whole to the part of the list in which it starts.
+        let is_first = |&term: &usize| term == whole.start || lists.sources[term] != lists.sources[term - 1];
+        let next_run = |from| (from..whole.end).find(is_first).unwrap_or(whole.end);
+        (own, next_run(terms.start)..next_run(terms.end))
+    }
+}
+
+/// Visits `terms` a few at a time, with room for `groups` factors each. That room starts with their weights.
+fn in_batches(
+    mut terms: impl Iterator<Item = (usize, f32)>,
+    groups: usize,
+    fetch: impl Fn(usize),
+    mut visit: impl FnMut(&[u32], &mut [f32]),
+) {
+    let (mut sources, mut factors) = ([0; BATCH_TERMS], [0.0; Attention::MOST_HEADS]);
+    loop {
+        let mut count = 0;
+        for (source, weight) in terms.by_ref().take(BATCH_TERMS.min(factors.len() / groups)) {
+            fetch(source);
+            (sources[count], factors[count]) = (source as u32, weight);
+            count += 1;
+        }
+        if count == 0 {
+            return;
+        }
+        visit(&sources[..count], &mut factors[..count * groups]);
     }
 }

@@ -223,8 +223,9 @@ impl<'a> Lister<'a> {
             }
         }
         let mut inputs: Vec<Register> = node.inputs.iter().map(|&input| self.get(input)).collect();
-        if let Op::Aggregate(_) = node.op {
-            inputs.push(self.helper(Op::Peak, node.inputs[0], inputs[0], 1));
+        if node.op.crosses_edges() && !matches!(node.op, Op::Maximum(_)) {
+            let width = |at| node.inputs.get(at).map_or(0, |&input| self.cut.node(input).width);
+            inputs.push(self.helper(Op::Peak, node.inputs[0], inputs[0], node.op.groups(width(1), width(2))));
         }
         if node.op.crosses_edges() {
             self.passing.clear();

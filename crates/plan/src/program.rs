@@ -42,7 +42,7 @@ pub enum Work {
 pub struct Instruction {
     /// What to do.
     pub work: Work,
-    /// What it reads. An [`Op::Aggregate`]'s last input is the [`Op::Peak`] of its first.
+    /// What it reads. A sum over neighbours has one more input, which is the [`Op::Peak`] of its first.
     pub inputs: Vec<Place>,
     /// What it writes.
     pub output: Option<Place>,

@@ -17,6 +17,9 @@ const GIVERS: usize = 3;
 /// What is too big by less than this share is worth a closer look.
 pub(crate) const NEAR_MISS: f64 = 0.02;
 
+/// A family's last way is not always its smallest, so earlier ones are tried up to this share of the cap.
+const WORTH_SCANNING: f64 = 1.25;
+
 /// Among cuts that take equally long, the more even one leaves room for the next move to gain.
 const UNEVENNESS_WEIGHT: f64 = 1e-3;
 
@@ -172,13 +175,10 @@ fn fit(layout: &Layout, stage: usize, layers: Range<usize>) -> Fitted {
         Family::ALL.into_iter().filter(|family| layout.placement.disk_bytes > 0 || !family.spills());
     let first_to_fit = families.filter_map(|family| {
         let ways = family.ways(layers.len(), in_flight);
-        let (last, others) = ways.split_last()?;
-        Some(with(match fill(last) {
-            ..=1.0 => &ways[others.partition_point(|way| fill(way) > 1.0)],
-            // Narrow matrices can make an earlier way a little smaller than the last.
-            near if near < 1.0 + NEAR_MISS => ways.iter().find(|way| fill(way) <= 1.0).unwrap_or(last),
-            _ => last,
-        }))
+        let mut near = ways.iter().map(fill).enumerate().rev().take_while(|&(_, fill)| fill < WORTH_SCANNING);
+        let leanest = near.find(|&(_, fill)| fill <= 1.0).map(|(index, _)| index);
+        let first = leanest.map(|end| &ways[ways[..end].partition_point(|way| fill(way) > 1.0)]);
+        first.or(ways.last()).map(|way| with(way))
     });
     let rank = |fitted: &Fitted| (fitted.excess, fitted.time.alone.seconds);
     first_to_fit.fold(plain, |best, tried| if rank(&tried) < rank(&best) { tried } else { best })

@@ -138,7 +138,7 @@ impl Change {
         let narrower = (job.model != old.job.model)
             .then(|| Model::new(&job.model, meta.features, meta.labels.outputs()));
         let Ok(programs) =
-            narrower.map(|model| model.map(|model| Programs::new(model, &job.training))).transpose()
+            narrower.map(|model| Programs::new(model?, meta.labels, &job.training)).transpose()
         else {
             return false;
         };

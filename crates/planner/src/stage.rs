@@ -4,11 +4,13 @@ use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 
+use anyhow::Result;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
+use stratum_graph::Labels;
 use stratum_job::TrainingSpec;
 use stratum_kernels::binned::{self, Block};
-use stratum_model::{Model, Op, Tape};
+use stratum_model::{Model, Objective, Op, Tape};
 use stratum_plan::{Program, Routine, Stash};
 
 use crate::memo::Memo;
@@ -90,21 +92,26 @@ pub(crate) struct Programs {
     pub model: Model,
     tape: Tape,
     evaluations_a_batch: f64,
+    /// What the last stage adds up in a batch for its loss and scores.
+    tally_blocks: f64,
     recent: Cache<Key, Arc<Program>, Layers>,
     works: Memo<Key, Work>,
 }
 
 impl Programs {
     /// Evaluation counts as work only if every epoch has it, so that the prediction is of a usual epoch.
-    pub fn new(model: Model, training: &TrainingSpec) -> Self {
+    pub fn new(model: Model, labels: Labels, training: &TrainingSpec) -> Result<Self> {
+        let evaluations_a_batch = f64::from(training.eval_every == 1) / training.batches_per_epoch as f64;
+        let score_blocks = Objective::new(labels, training)?.score_blocks();
         let layers_kept = (OPERATIONS_KEPT * model.layers() / model.nodes.len()) as u64;
-        Self {
+        Ok(Self {
             tape: Tape::new(&model),
-            evaluations_a_batch: f64::from(training.eval_every == 1) / training.batches_per_epoch as f64,
+            evaluations_a_batch,
+            tally_blocks: 1.0 + evaluations_a_batch * score_blocks as f64,
             recent: Cache::with_weighter(256, layers_kept, Layers),
             works: Memo::default(),
             model,
-        }
+        })
     }
 
     /// `stash` has an entry for each of `layers`.
@@ -125,10 +132,11 @@ impl Programs {
             let parameters: Vec<_> =
                 self.model.parameters_of(layers.clone()).map(|(_, it)| it.entries()).collect();
             let blocks: usize = parameters.iter().copied().map(binned::blocks_for).sum();
+            let tally = if layers.end == self.model.layers() { self.tally_blocks } else { 0.0 };
             let spilled = program.saved.iter().filter(|saved| saved.spilled).map(|saved| saved.width);
             let mut work = Work {
                 parameters: parameters.iter().sum::<usize>() as f64,
-                summed_bytes: (blocks * size_of::<Block>()) as f64,
+                summed_bytes: (blocks as f64 + tally) * size_of::<Block>() as f64,
                 spilled_words: spilled.sum::<usize>() as f64,
                 ..Work::default()
             };

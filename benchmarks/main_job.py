@@ -19,15 +19,25 @@ from pathlib import Path
 
 from runs import hashes, imported, saved_epochs, setting, stratum, write_job
 
+EMULATED = {"nodes": 44, "machines": 11}
 
-def job_for(dataset: Path, options: argparse.Namespace) -> dict:
+
+def add_job_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--kind", default="gcnii")
+    parser.add_argument("--layers", type=int, default=32)
+    parser.add_argument("--width", type=int, default=256)
+    parser.add_argument("--epochs", type=int, default=5)
+    parser.add_argument("--set", type=setting, action="append", default=[], metavar="TABLE.KEY=V")
+
+
+def job_for(dataset: Path, options: argparse.Namespace, cluster: dict = EMULATED) -> dict:
     model = {"kind": options.kind, "num_layers": options.layers, "hidden_channels": options.width}
     job = {
         "dataset": str(dataset),
         "model": model,
         "optimizer": {"kind": "adam", "lr": 0.01},
         "training": {"epochs": options.epochs, "eval_every": 0},
-        "cluster": {"nodes": 44, "machines": 11, "memory": "2GB"},
+        "cluster": cluster | {"memory": "2GB"},
         "plan": {},
     }
     for table, key, value in options.set:
@@ -72,11 +82,7 @@ def pyg_seconds(options: argparse.Namespace) -> float:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("graph", type=Path)
-    parser.add_argument("--kind", default="gcnii")
-    parser.add_argument("--layers", type=int, default=32)
-    parser.add_argument("--width", type=int, default=256)
-    parser.add_argument("--epochs", type=int, default=5)
-    parser.add_argument("--set", type=setting, action="append", default=[], metavar="TABLE.KEY=V")
+    add_job_options(parser)
     parser.add_argument("--check-bits", action="store_true", help="against `stratum reference`")
     rival = Path(__file__).with_name("pyg_rival.py")
     parser.add_argument("--pyg", nargs="?", const=rival, metavar="SCRIPT", help="time PyG too")

@@ -1,0 +1,63 @@
+"""What the network alone can carry: every host sends to every other at once, with plain TCP.
+
+    python3 benchmarks/bare_link.py POSITION PORT HOST HOST... [--megabytes 1000]
+
+Run it on all the hosts together, each with its own position in the list. It prints the rate at
+which this host received, which is what an exchange could reach at best.
+"""
+
+import argparse
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+CHUNK = bytes(1 << 18)
+PATIENCE_SECONDS = 60
+
+
+def call(host: str, port: int) -> socket.socket:
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while True:
+        try:
+            return socket.create_connection((host, port))
+        except ConnectionRefusedError:
+            if time.monotonic() > deadline:
+                raise
+            time.sleep(0.1)
+
+
+def send(link: socket.socket, chunks: int) -> None:
+    with link:
+        for _ in range(chunks):
+            link.sendall(CHUNK)
+
+
+def receive(link: socket.socket) -> int:
+    buffer = bytearray(len(CHUNK))
+    return sum(iter(lambda: link.recv_into(buffer), 0))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("position", type=int)
+    parser.add_argument("port", type=int)
+    parser.add_argument("hosts", nargs="+")
+    parser.add_argument("--megabytes", type=int, default=1000, help="that each host sends in all")
+    options = parser.parse_args()
+
+    others = [host for at, host in enumerate(options.hosts) if at != options.position]
+    chunks = options.megabytes * 10**6 // len(others) // len(CHUNK)
+    server = socket.create_server(("", options.port), backlog=len(others))
+    server.settimeout(PATIENCE_SECONDS)
+    outgoing = [call(host, options.port) for host in others]
+    incoming = [server.accept()[0] for _ in others]
+    began = time.monotonic()
+    with ThreadPoolExecutor(2 * len(others)) as threads:
+        for link in outgoing:
+            threads.submit(send, link, chunks)
+        received = sum(threads.map(receive, incoming))
+    print(f"{received / (time.monotonic() - began) / 1e6:.0f} MB/s")
+
+
+if __name__ == "__main__":
+    main()

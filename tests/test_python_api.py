@@ -63,9 +63,7 @@ def test_stopping_leaves_no_process_and_a_run_that_resumes(job, lab, raised):
     except KeyboardInterrupt:
         assert raised is KeyboardInterrupt
     assert [process for process in lab.processes() if process.pid != os.getpid()] == []
-    # The log may lag what was saved at the stop, and catches up when the run is started again.
-    saved = len(hashes(until(len(hashes(job.open()))).train(progress=False)))
-    further = until(saved + 2)
+    further = until(len(hashes(job.open())) + 2)
     assert hashes(further.train(progress=False)) == hashes(further.reference("alone"))
 
 
@@ -94,6 +92,12 @@ def test_each_kind_of_failure_has_its_class(job):
     features.write_bytes(bytes(features.stat().st_size))
     with pytest.raises(stratum.CorruptError):
         job.reference("alone")
+
+
+def test_weights_too_big_for_the_cluster_are_refused_before_they_are_made(job, lab):
+    huge = replace(job, model=stratum.GCNII(48, 16384)).save("huge.toml")
+    capped = lab.spawn("sh", "-c", 'ulimit -v 8000000 && exec "$0" train "$1"', lab.binary, huge)
+    capped.finish(code=3)
 
 
 def first_loss(job: stratum.Job, dataset: stratum.Dataset) -> float:

@@ -3,6 +3,7 @@
 import json
 import tempfile
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 from typing import Any, Literal
 
@@ -21,10 +22,15 @@ Which = int | Literal["latest", "best"]
 
 @dataclass(frozen=True)
 class Predictions:
-    """A row of `values` for each vertex, in the source's order, and the user's id for each row."""
+    """A row of `values` for each vertex, in the source's order."""
 
-    ids: NDArray[Any]
+    dataset: PathLike
     values: NDArray[np.float32]
+
+    @cached_property
+    def ids(self) -> NDArray[Any]:
+        """The user's id for each row."""
+        return Dataset(self.dataset).ids()
 
     def __getitem__(self, vertex: str | int) -> NDArray[np.float32]:
         """One vertex's row, by a scan of the ids. For many, use `dict(zip(ids, values))`."""
@@ -107,7 +113,7 @@ class Run:
             path = out or Path(folder, "rows.npy")
             execute("predict", self.path, path, *options)
             values = np.load(path, mmap_mode="r" if out else None)
-        return Predictions(Dataset(self.dataset).ids(), values)
+        return Predictions(self.dataset, values)
 
     def report(self) -> Path:
         """Writes a self-contained page about the run, and returns where."""

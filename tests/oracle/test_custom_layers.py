@@ -41,3 +41,4 @@ def test_a_cluster_gives_the_references_bits(imported, tmp_path, name):
         for r in (job.train(progress=False).history, job.reference(tmp_path / "alone").history)
     ]
     assert results[0] == results[1] and len(results[0]) == 4
+    assert job.open().history[-1].peak_node_bytes <= job.plan().peak_node_bytes

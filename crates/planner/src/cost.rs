@@ -108,7 +108,9 @@ impl Layout<'_> {
             + PRICES.feature_word * work.feature_words;
         let edge_word = PRICES.edge_word + PRICES.far_edge_word * self.graph.far_share;
         let summing = [counts.forward, counts.backward].into_iter().enumerate().map(|(way, flow)| {
-            let edge = edge_word * work.exchanged_words[way] + PRICES.edge * work.exchanges[way];
+            let edge = edge_word * work.exchanged_words[way]
+                + PRICES.edge * work.exchanges[way]
+                + PRICES.edge_factor * work.edge_factors[way];
             edge * (flow.local_edges + flow.remote_edges) as f64
                 + PRICES.summed_word * work.exchanged_words[way] * rows
         });

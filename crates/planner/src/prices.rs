@@ -18,6 +18,8 @@ pub(crate) struct Prices {
     pub tile_parameter: f64,
     /// An edge, whatever the width.
     pub edge: f64,
+    /// One of an edge's own factors: its weight, or a head's attention. This price is only rough.
+    pub edge_factor: f64,
     /// A word added along an edge.
     pub edge_word: f64,
     /// What it adds if the word is not in cache.
@@ -46,6 +48,7 @@ pub(crate) const PRICES: Prices = Prices {
     feature_word: 100.0,
     tile_parameter: 100.0,
     edge: 600.0,
+    edge_factor: 1500.0,
     edge_word: 10.0,
     far_edge_word: 20.0,
     summed_word: 50.0,

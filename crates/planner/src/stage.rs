@@ -10,7 +10,7 @@ use quick_cache::sync::Cache;
 use stratum_graph::Labels;
 use stratum_job::TrainingSpec;
 use stratum_kernels::binned::{self, Block};
-use stratum_model::{Model, Objective, Op, Tape};
+use stratum_model::{Model, Node, Objective, Op, Tape};
 use stratum_plan::{Program, Routine, Stash};
 
 use crate::memo::Memo;
@@ -36,6 +36,8 @@ pub(crate) struct Work {
     pub steps: f64,
     pub exchanges: [f64; 2],
     pub exchanged_words: [f64; 2],
+    /// What an edge costs beyond a plain sum, counted in factors.
+    pub edge_factors: [f64; 2],
     /// Those of them that are sums, which may be wide, and not maxima.
     pub summed_words: [f64; 2],
     /// What goes ahead of a partial sum, and what its owner answers: the grid, and any scalars.
@@ -69,8 +71,18 @@ impl Work {
                 self.grid_bytes[way] += times;
             }
             self.exchanges[way] += times;
+            self.edge_factors[way] += times * edge_factors(node, told) as f64;
             self.exchanged_words[way] += times * node.width as f64;
         }
+    }
+}
+
+/// `told` is how many scalars a destination has. Comparing 32 columns costs about as much as a factor.
+fn edge_factors(node: &Node, told: usize) -> usize {
+    match node.op {
+        Op::Aggregate(edges) => usize::from(edges.weighted || edges.edge_type.is_some()),
+        Op::Attend(attention) => 1 + if attention.edges.reversed { told } else { told / 2 },
+        _ => 1 + node.width / 32,
     }
 }
 

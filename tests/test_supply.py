@@ -3,6 +3,7 @@
 import os
 import re
 import shutil
+import signal
 import socket
 from pathlib import Path
 
@@ -102,6 +103,16 @@ def test_a_newcomer_gets_a_lost_machines_tiles_with_the_submitter_gone(lab):
     site.train.terminate()
     site.train.finish(code=None)
     site.assert_same_bits()
+
+
+def test_a_dataset_that_is_imported_anew_under_a_run_is_never_trained_on(lab):
+    graph = graphs.messy()
+    job = lab.job(dataset := lab.dataset(graph), training={"epochs": 100_000}, **grid(2, 1))
+    train = lab.start("train", job)
+    train.wait_for("an epoch", job.run.latest_epoch)
+    lab.stratum("import", lab.source(graph), dataset, "--normalize-features")
+    os.kill(job.run.events("node_started")[-1]["pid"], signal.SIGKILL)
+    assert "no longer the dataset that the run began with" in train.finish(code=1)
 
 
 @pytest.fixture

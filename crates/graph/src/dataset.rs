@@ -7,12 +7,12 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use bytemuck::Pod;
+use bytemuck::{Pod, cast_slice_mut};
 use stratum_base::{BadInput, TileId, bad_input};
 
 use crate::adjacency::Adjacency;
 use crate::meta::{MANIFEST_FILE, MAX_MANIFEST_BYTES, Manifest};
-use crate::table::{DataFile, STACK_ROWS, Table};
+use crate::table::{DataFile, STACK_ROWS, Table, checksum, salted};
 use crate::{Direction, Meta, TileEdges};
 
 /// What is known of a vertex besides its features and label.
@@ -50,6 +50,7 @@ impl Vertex {
 pub struct Dataset {
     folder: PathBuf,
     meta: Meta,
+    row_salt: u32,
     tables: Vec<DataFile>,
     adjacencies: Vec<Adjacency>,
 }
@@ -69,13 +70,15 @@ impl Dataset {
     fn open_files(folder: &Path) -> Result<Self> {
         let mut text = Vec::new();
         File::open(folder.join(MANIFEST_FILE))?.take(MAX_MANIFEST_BYTES).read_to_end(&mut text)?;
-        let Manifest { meta, index_checksum, .. } = Manifest::parse(&text).context(MANIFEST_FILE)?;
+        let Manifest { meta, index_checksum, row_salt, .. } =
+            Manifest::parse(&text).context(MANIFEST_FILE)?;
         let open_table = |table: &Table| DataFile::open(folder, table.file_name(), table.file_bytes(&meta));
         let tables = Table::ALL.iter().map(open_table).collect::<Result<_>>()?;
         Ok(Self {
             adjacencies: Adjacency::open_all(folder, &meta, index_checksum)?,
             tables,
             meta,
+            row_salt,
             folder: folder.to_owned(),
         })
     }
@@ -148,8 +151,29 @@ impl Dataset {
         &self.tables[table as usize]
     }
 
+    /// Reads and checks `rows`, which must fill `into` exactly.
     fn read_table<T: Pod>(&self, table: Table, rows: Range<u32>, into: &mut [T]) -> Result<()> {
-        table.read(self.table_file(table), &self.meta, rows, into)
+        let (into, row_bytes): (&mut [u8], _) = (cast_slice_mut(into), table.row_bytes(&self.meta) as usize);
+        assert!(u64::from(rows.end) <= self.meta.vertices, "rows {rows:?} of {}", self.meta.vertices);
+        assert_eq!(into.len(), rows.len() * row_bytes, "the buffer must fit rows {rows:?} of {table:?}");
+        let (file, [data, checksums]) = (self.table_file(table), table.spans(&self.meta, &rows));
+        file.read_at(data.start, into)?;
+
+        let mut stored = [0u32; STACK_ROWS];
+        for (skipped, block) in (0..).step_by(STACK_ROWS).zip(into.chunks(STACK_ROWS * row_bytes)) {
+            let stored = &mut stored[..block.len() / row_bytes];
+            file.read_at(checksums.start + 4 * u64::from(skipped), stored)?;
+            for ((row, &stored), id) in block.chunks(row_bytes).zip(&*stored).zip(rows.start + skipped..) {
+                if self.row_checksum(id, row) != stored {
+                    return Err(file.corrupt(format_args!("row {id} is missing or fails its checksum")));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn row_checksum(&self, id: u32, row: &[u8]) -> u32 {
+        salted(checksum(id, &[row]), self.row_salt)
     }
 
     pub(crate) fn adjacency(&self, direction: Direction) -> &Adjacency {

@@ -16,7 +16,7 @@ use crate::import::import_with;
 use crate::meta::{MAX_VERTICES, MAX_WIDTH};
 use crate::sorter::Sorter;
 use crate::source::{Array, ArrayWriter, MASKS, Source};
-use crate::workspace::{Workspace, ranges};
+use crate::workspace::{Workspace, check_room_for, ranges};
 use crate::{Meta, Options};
 
 /// Random numbers that one task draws, roughly. It is fixed, so that threads and memory change nothing.
@@ -70,7 +70,7 @@ impl Recipe {
         if !(0.0..=1.0).contains(&self.mixing) {
             bad_input!("mixing is {}; choose from 0 to 1", self.mixing);
         }
-        Ok(())
+        check_room_for(self.vertices)
     }
 
     fn random(&self, stream: Stream, task: u64) -> Pcg64Mcg {

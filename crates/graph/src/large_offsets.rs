@@ -57,7 +57,7 @@ fn write_last_tile(folder: &Path, meta: &Meta, edges: &TileEdges) {
         |tiles: u32| IndexEntry { edges_so_far: meta.edges.min(u64::from(tiles) * EDGES_PER_TILE), checksum };
     let index: Vec<_> = (1..=meta.tiles()).map(entry).collect();
     fs::write(folder.join(INDEX_FILE), cast_slice(&index)).unwrap();
-    let manifest = Manifest::new(meta.clone(), crc32fast::hash(cast_slice(&index)));
+    let manifest = Manifest::new(meta.clone(), crc32fast::hash(cast_slice(&index)), 0);
     fs::write(folder.join(MANIFEST_FILE), serde_json::to_vec(&manifest).unwrap()).unwrap();
 }
 

@@ -132,19 +132,28 @@ pub(crate) struct Manifest {
     pub meta: Meta,
     /// CRC-32 of the index of tiles.
     pub index_checksum: u32,
+    /// Mixed into every row's checksum, so that no row of another dataset with the same shape passes.
+    #[serde(default)]
+    pub row_salt: u32,
     checksum: u32,
 }
 
 impl Manifest {
-    pub fn new(meta: Meta, index_checksum: u32) -> Self {
+    pub fn new(meta: Meta, index_checksum: u32, row_salt: u32) -> Self {
         let covered = serde_json::to_vec(&(&meta, index_checksum)).expect("plain data serialises");
-        Self { format: FORMAT, meta, index_checksum, checksum: crc32fast::hash(&covered) }
+        Self {
+            format: FORMAT,
+            meta,
+            index_checksum,
+            row_salt,
+            checksum: crc32fast::hash(&covered) ^ row_salt,
+        }
     }
 
     pub fn parse(bytes: &[u8]) -> Result<Self> {
         let read: Self = serde_json::from_slice(bytes)?;
         ensure!(read.format == FORMAT, "it has format {}, and this version reads {FORMAT}", read.format);
-        let expected = Self::new(read.meta, read.index_checksum);
+        let expected = Self::new(read.meta, read.index_checksum, read.row_salt);
         ensure!(read.checksum == expected.checksum, "it fails its checksum");
         ensure!(expected.meta.is_possible(), "its sizes are impossible");
         Ok(expected)

@@ -114,7 +114,7 @@ impl Part {
                     .chunks(table.row_bytes(dataset.meta()) as usize)
                     .zip(sums.chunks(4))
                     .zip(rows.clone());
-                each.all(|((row, sum), id)| checksum(id, &[row]) == pod_read_unaligned::<u32>(sum))
+                each.all(|((row, sum), id)| dataset.row_checksum(id, row) == pod_read_unaligned::<u32>(sum))
             }
             Kind::Edges(direction, tile) => {
                 checksum(tile.0, &[bytes]) == dataset.adjacency(*direction).checksum(*tile)

@@ -53,6 +53,11 @@ pub(crate) fn checksum(position: u32, parts: &[&[u8]]) -> u32 {
     hasher.finalize().max(1)
 }
 
+/// What is stored for a row with this [`checksum`].
+pub(crate) fn salted(checksum: u32, row_salt: u32) -> u32 {
+    (checksum ^ row_salt).max(1)
+}
+
 /// The tables of a dataset, each with a row for every vertex.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Table {
@@ -95,28 +100,5 @@ impl Table {
         let span =
             |base: u64, size: u64| base + u64::from(rows.start) * size..base + u64::from(rows.end) * size;
         [span(0, row_bytes), span(meta.vertices * row_bytes, 4)]
-    }
-
-    /// Reads and checks `rows`, which must fill `into` exactly.
-    pub fn read<T: Pod>(self, file: &DataFile, meta: &Meta, rows: Range<u32>, into: &mut [T]) -> Result<()> {
-        let (into, row_bytes): (&mut [u8], _) = (cast_slice_mut(into), self.row_bytes(meta) as usize);
-        assert!(u64::from(rows.end) <= meta.vertices, "rows {rows:?} of {} vertices", meta.vertices);
-        assert_eq!(into.len(), rows.len() * row_bytes, "the buffer must fit rows {rows:?} of {self:?}");
-        let [data, checksums] = self.spans(meta, &rows);
-        file.read_at(data.start, into)?;
-
-        let mut stored = [0u32; STACK_ROWS];
-        for (number, block) in into.chunks(STACK_ROWS * row_bytes).enumerate() {
-            let (skipped, stored) = (number * STACK_ROWS, &mut stored[..block.len() / row_bytes]);
-            file.read_at(checksums.start + 4 * skipped as u64, stored)?;
-            for ((row, &stored), id) in
-                block.chunks(row_bytes).zip(&*stored).zip(rows.start + skipped as u32..)
-            {
-                if checksum(id, &[row]) != stored {
-                    return Err(file.corrupt(format_args!("row {id} is missing or fails its checksum")));
-                }
-            }
-        }
-        Ok(())
     }
 }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
-use stratum_base::bad_input;
+use stratum_base::{ByteSize, bad_input};
 
 use crate::Options;
 use crate::adjacency::INDEX_FILE;
@@ -16,6 +16,8 @@ use crate::meta::MANIFEST_FILE;
 /// The memory that justifies one more thread. A thread uses up to a third of it; the rest is left for the
 /// arrays that have an entry for each vertex.
 const BYTES_PER_THREAD: u64 = 120_000_000;
+/// The most that those arrays were seen to take together, with some room.
+const BYTES_PER_VERTEX: u64 = 64;
 const MAX_TASK_BYTES: u64 = 256 << 20;
 
 /// How far the making of a dataset has come.
@@ -151,6 +153,17 @@ pub(crate) fn runs(weights: impl Iterator<Item = u64>, limit: u64) -> Vec<Range<
         }
     }
     runs
+}
+
+/// Refuses a graph whose vertices alone would exhaust the process's address space, which would end in an abort.
+pub(crate) fn check_room_for(vertices: u64) -> Result<()> {
+    let (needed, limit) = (ByteSize(vertices * BYTES_PER_VERTEX), ByteSize(address_space_limit()));
+    if needed.0 > limit.0 {
+        bad_input!(
+            "{vertices} vertices need about {needed}, and this process is limited to {limit}; raise `ulimit -v`"
+        );
+    }
+    Ok(())
 }
 
 /// Only a dataset or an empty folder is ever replaced.

@@ -124,6 +124,18 @@ fn a_damaged_dataset_is_read_rightly_or_not_at_all() {
     });
 }
 
+#[test]
+fn a_file_of_another_dataset_with_the_same_shape_does_not_pass() {
+    let [ours, theirs] = [1.0, 2.0].map(|first_feature| {
+        let (folder, mut graph) = (tempfile::tempdir().unwrap(), InMemoryGraph::awkward(0));
+        graph.x[0] = first_feature;
+        testing::dataset(folder.path(), &graph);
+        folder
+    });
+    fs::copy(theirs.path().join("features.bin"), ours.path().join("features.bin")).unwrap();
+    assert!(read_everything(ours.path()).is_err_and(|error| error.is::<Corrupt>()));
+}
+
 /// A source so small that most of its bytes are headers.
 fn tiny_source() -> [(String, Vec<u8>); 5] {
     let npy = |name: &str, descr: &str, fortran_order: &str, shape: &str, data: &[u8]| {

@@ -66,7 +66,10 @@ impl Cell {
         let (partition, stage) = plan.cell_of(setup.node);
         let (layers, threads) = (plan.layers[stage.index()].clone(), plan.cells[setup.node.index()].threads);
         let program = Program::compile(model, &Tape::new(model), layers.clone(), &plan.stash);
-        let part = Part::load(Dataset::open(&setup.dataset)?, plan, partition)?;
+        let dataset = Dataset::open(&setup.dataset)?;
+        let is_same = dataset.meta().fingerprint == setup.fingerprint;
+        ensure!(is_same, "{} is no longer the dataset that the run began with", setup.dataset.display());
+        let part = Part::load(dataset, plan, partition)?;
         let meta = part.dataset.meta();
         let layout = Demand {
             meta,

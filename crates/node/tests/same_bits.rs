@@ -163,6 +163,7 @@ fn check(seed: u64, is_custom: bool, folder: &Path) -> Result<()> {
         optimizer: job.optimizer.clone(),
         training: job.training.clone(),
         dataset: folder.join("dataset"),
+        fingerprint: dataset.meta().fingerprint.clone(),
         outbox: folder.into(),
         credentials: folder.join("credentials"),
         tls: seed.is_multiple_of(5),

@@ -175,6 +175,7 @@ fn set_up(home: &Arc<Home>, assignment: &Arc<Assignment>, node: NodeId) -> Resul
         optimizer: job.optimizer.clone(),
         training: job.training.clone(),
         dataset: super::tiles::prepare(home, assignment, node)?,
+        fingerprint: assignment.subject.dataset.fingerprint.clone(),
         outbox: home.outbox.clear_for(node)?,
         credentials: home.credentials.dir().into(),
         tls: job.cluster.tls,

@@ -15,7 +15,7 @@ pub(crate) use census::Census;
 pub use labels::Task;
 
 use crate::source::{Source, Tables, read_finite};
-use crate::workspace::Workspace;
+use crate::workspace::{Workspace, check_room_for};
 use crate::{Meta, Progress, Vertex, order};
 
 /// Is told of an import's progress.
@@ -83,6 +83,7 @@ pub(crate) fn import_with(
 fn convert(workspace: &Workspace, source: &Source) -> Result<Meta> {
     // Everything is checked before the slow work begins.
     source.check_shapes()?;
+    check_room_for(source.vertices())?;
     let splits = labels::read_splits(workspace, source)?;
     let labels = labels::infer(workspace, source, &splits)?;
     let census = Census::take(workspace, source)?;

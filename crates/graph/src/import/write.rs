@@ -1,6 +1,7 @@
 //! Writes a checked source as a dataset, with its vertices in a given order.
 
 use std::cmp::Reverse;
+use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -17,7 +18,7 @@ use crate::meta::{MANIFEST_FILE, Manifest};
 use crate::order::inverse;
 use crate::sorter::{Sorter, take_row};
 use crate::source::{Array, Edge, Source};
-use crate::table::{Table, checksum};
+use crate::table::{Table, checksum, salted};
 use crate::workspace::{Workspace, ranges};
 use crate::{Direction, Meta, TileEdges};
 
@@ -44,6 +45,13 @@ struct Written {
     self_loops: Vec<u32>,
 }
 
+/// A table's file with its rows in place. Their checksums wait for the salt, which comes from the fingerprint.
+struct Unsealed {
+    table: Table,
+    file: File,
+    checksums: Vec<u32>,
+}
+
 impl Writer<'_> {
     pub fn write(&self) -> Result<Meta> {
         let content = Sha256::new_with_prefix(serde_json::to_vec(self.meta)?);
@@ -56,12 +64,19 @@ impl Writer<'_> {
             }
         }
         let Written { mut content, index, self_loops } = written;
-        self.write_tables(&mut content, &self_loops)?;
+        let tables = self.write_tables(&mut content, &self_loops)?;
+        let fingerprint = content.finalize();
+        let row_salt = crc32fast::hash(&fingerprint);
+        for Unsealed { table, file, mut checksums } in tables {
+            checksums.iter_mut().for_each(|checksum| *checksum = salted(*checksum, row_salt));
+            let [_, start] = table.spans(self.meta, &(0..0)).map(|span| span.start);
+            file.write_all_at(cast_slice(&checksums), start)?;
+        }
 
         let index = cast_slice(&index);
         self.workspace.create(INDEX_FILE)?.write_all(index)?;
-        let meta = Meta { fingerprint: format!("{:x}", content.finalize()), ..self.meta.clone() };
-        let manifest = Manifest::new(meta, crc32fast::hash(index));
+        let meta = Meta { fingerprint: format!("{fingerprint:x}"), ..self.meta.clone() };
+        let manifest = Manifest::new(meta, crc32fast::hash(index), row_salt);
         self.workspace.create(MANIFEST_FILE)?.write_all(&serde_json::to_vec_pretty(&manifest)?)?;
         Ok(manifest.meta)
     }
@@ -110,28 +125,21 @@ impl Writer<'_> {
         Ok(file.flush()?)
     }
 
-    fn write_tables(&self, content: &mut Sha256, self_loops: &[u32]) -> Result<()> {
-        let gather = |array: &Array, rows: Range<usize>| {
-            array.floats(
-                &self.order[rows].iter().map(|&id| u64::from(id)..u64::from(id) + 1).collect::<Vec<_>>(),
-            )
-        };
+    fn write_tables(&self, content: &mut Sha256, self_loops: &[u32]) -> Result<[Unsealed; 4]> {
+        let (x, y) = (self.gatherer(&self.source.x)?, self.gatherer(&self.source.y)?);
         let vertex = |row: usize| {
             let id = self.order[row];
             let [ins, outs] = self.census.degrees(id);
             [id, ins, outs, self_loops[row], self.splits[id as usize].into()]
         };
-        self.write_table(Table::Vertices, "writing vertices", content, |rows| {
+        let vertices = self.write_table(Table::Vertices, "writing vertices", content, |rows| {
             Ok(rows.map(vertex).collect())
         })?;
-        self.write_table(Table::Labels, "writing labels", content, |rows| {
-            Ok(gather(&self.source.y, rows)?
-                .into_iter()
-                .map(|value| labels::stored(self.meta.labels, value))
-                .collect())
+        let labels = self.write_table(Table::Labels, "writing labels", content, |rows| {
+            Ok(y(rows)?.into_iter().map(|value| labels::stored(self.meta.labels, value)).collect())
         })?;
-        self.write_table(Table::Features, "writing features", content, |rows| {
-            let mut values = gather(&self.source.x, rows)?;
+        let features = self.write_table(Table::Features, "writing features", content, |rows| {
+            let mut values = x(rows)?;
             if self.workspace.options.normalize_features {
                 values.chunks_mut(self.meta.features).for_each(normalize);
             }
@@ -144,8 +152,23 @@ impl Writer<'_> {
             let [ins, outs] = self.census.degrees(self.order[row as usize]);
             [row, ins, outs]
         };
-        self.write_table(Table::Ranking, "ranking hubs", content, |ranks| {
+        let ranking = self.write_table(Table::Ranking, "ranking hubs", content, |ranks| {
             Ok(ranking[ranks].iter().map(ranked).collect())
+        })?;
+        Ok([vertices, labels, features, ranking])
+    }
+
+    /// A function that returns some vertices' rows of a source's array.
+    fn gatherer(&self, array: &Array) -> Result<impl Fn(Range<usize>) -> Result<Vec<f32>>> {
+        let all_rows = 0..self.meta.vertices;
+        // One number a vertex fits in memory, and a read for each would cost far more.
+        let held = (array.width() == 1).then(|| array.floats(&[all_rows])).transpose()?;
+        Ok(move |rows: Range<usize>| {
+            let ids = self.order[rows].iter();
+            match &held {
+                Some(all) => Ok(ids.map(|&id| all[id as usize]).collect()),
+                None => array.floats(&ids.map(|&id| u64::from(id)..u64::from(id) + 1).collect::<Vec<_>>()),
+            }
         })
     }
 
@@ -155,8 +178,8 @@ impl Writer<'_> {
         step: &str,
         content: &mut Sha256,
         make_rows: impl Fn(Range<usize>) -> Result<Vec<T>> + Sync,
-    ) -> Result<()> {
-        let (file, row_bytes) = (self.workspace.create(table.file_name())?, table.row_bytes(self.meta));
+    ) -> Result<Unsealed> {
+        let (mut file, row_bytes) = (self.workspace.create(table.file_name())?, table.row_bytes(self.meta));
         let make_block = |rows: &Range<u64>| {
             let values = make_rows(rows.start as usize..rows.end as usize)?;
             let (rows, bytes): (_, &[u8]) = (rows.start as u32..rows.end as u32, cast_slice(&values));
@@ -165,15 +188,17 @@ impl Writer<'_> {
                 .zip(bytes.chunks(row_bytes as usize))
                 .map(|(id, row)| checksum(id, &[row]))
                 .collect();
-            Ok((table.spans(self.meta, &rows), Sha256::digest(bytes), values, checksums))
+            Ok((Sha256::digest(bytes), values, checksums))
         };
-        // Threads that write to one file only queue for its lock, so one thread does.
         let blocks = ranges(self.meta.vertices, BLOCK_BYTES.div_ceil(row_bytes));
-        self.workspace.map_in_order(step, &blocks, make_block, |([data, sums], digest, values, checksums)| {
+        let mut checksums = Vec::with_capacity(self.order.len());
+        // Threads that write to one file only queue for its lock, so one thread does.
+        self.workspace.map_in_order(step, &blocks, make_block, |(digest, values, more_checksums)| {
             content.update(digest);
-            file.write_all_at(cast_slice(&values), data.start)?;
-            Ok(file.write_all_at(cast_slice(&checksums), sums.start)?)
-        })
+            checksums.extend(more_checksums);
+            Ok(file.write_all(cast_slice(&values))?)
+        })?;
+        Ok(Unsealed { table, file, checksums })
     }
 }
 

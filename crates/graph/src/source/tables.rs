@@ -248,7 +248,7 @@ impl<'a> Coding<'a> {
         let names = match (&mut self.names, cell.number()) {
             (Some(names), _) => names,
             (None, Some(number)) => {
-                self.has_numbers = true;
+                self.has_numbers |= !number.is_nan();
                 return Ok(number);
             }
             (None, None) if self.has_numbers => {

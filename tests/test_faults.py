@@ -1,7 +1,10 @@
 """Faults on emulated machines: each is reported, recovered from, and changes no bit."""
 
+import contextlib
+import http.client
 import shutil
 import signal
+import ssl
 from pathlib import Path
 
 import pytest
@@ -30,6 +33,20 @@ def nodes_on(underway: Underway, machine: str) -> set[int]:
 
 def copies(run, epoch: int) -> list[Path]:
     return sorted(run.folder.glob(f"machines/*/epochs/{epoch:06}/stage-0.safetensors"))
+
+
+def member_answers(underway: Underway, machine: str) -> bool:
+    """Whether the machine's etcd member serves a linearizable read."""
+    started = underway.run.events("service_started")
+    address = [e["address"] for e in started if (e["role"], e["machine"]) == ("etcd", machine)][-1]
+    credentials = underway.run.folder / "credentials"
+    context = ssl.create_default_context(cafile=credentials / "ca.pem")
+    context.load_cert_chain(credentials / "cert.pem", credentials / "key.pem")
+    connection = http.client.HTTPSConnection(address, timeout=2, context=context)
+    with contextlib.suppress(OSError), contextlib.closing(connection):
+        connection.request("POST", "/v3/kv/range", '{"key": "AA=="}')
+        return connection.getresponse().status == 200
+    return False
 
 
 def flip_a_bit(path: Path) -> None:
@@ -66,7 +83,8 @@ def test_an_etcd_member_rejoins_without_a_stall(underway):
         killed = underway.pids("etcd", machine=machine)
         send(killed, signal.SIGKILL)
         underway.wait_for("a new member", lambda: killed[0] not in underway.pids())  # noqa: B023
-        underway.save_more(100)
+        underway.wait_for("it to catch up", lambda: member_answers(underway, machine))  # noqa: B023
+        underway.save_more(20)
     assert not underway.run.events("stalled")
     underway.conclude()
 

@@ -1,5 +1,6 @@
 //! `events.jsonl`: what a run tells, one JSON object a line.
 
+use std::collections::HashMap;
 use std::fs::{File, OpenOptions};
 use std::io::{self, BufRead, BufReader};
 use std::net::SocketAddr;
@@ -89,7 +90,7 @@ pub struct Story {
     /// The event that ended the run, unless it has been started again since.
     pub ending: Option<Event>,
     /// The announcement of each process that may still be running.
-    processes: Vec<Event>,
+    processes: HashMap<(Machine, Part), Event>,
     /// The length of the whole lines.
     bytes: u64,
 }
@@ -119,8 +120,7 @@ impl Story {
         (self.told.anything, self.ending) = (true, None);
         match event {
             Event::NodeStarted { .. } | Event::ServiceStarted { .. } => {
-                self.processes.retain(|earlier| place(earlier) != place(event));
-                self.processes.push(event.clone());
+                self.processes.extend(place(event).map(|place| (place, event.clone())));
             }
             Event::EpochSaved { epoch, .. } => self.told.epoch = *epoch,
             Event::Stalled(stall) => self.stalls.push(stall.clone()),
@@ -134,10 +134,10 @@ impl Story {
 }
 
 /// A machine has one process at a time in each part.
-fn place(event: &Event) -> Option<(&Machine, Part)> {
+fn place(event: &Event) -> Option<(Machine, Part)> {
     match event {
-        Event::NodeStarted { node, machine, .. } => Some((machine, Part::Node(*node))),
-        Event::ServiceStarted { role, machine, .. } => Some((machine, Part::Service(*role))),
+        Event::NodeStarted { node, machine, .. } => Some((machine.clone(), Part::Node(*node))),
+        Event::ServiceStarted { role, machine, .. } => Some((machine.clone(), Part::Service(*role))),
         _ => None,
     }
 }
@@ -178,7 +178,7 @@ impl Log {
             #[serde(flatten)]
             event: &'a Event,
         }
-        if place(event).is_none() || !self.story.processes.contains(event) {
+        if place(event).is_none_or(|place| self.story.processes.get(&place) != Some(event)) {
             let line = Line { time: unix_time().as_secs_f64(), event };
             serde_json::to_writer(&mut self.unwritten, &line).expect("events are plain data");
             self.unwritten.push(b'\n');

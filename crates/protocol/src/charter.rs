@@ -110,6 +110,10 @@ impl Founder {
         let could_be_whole = settled && outlook.etcd_answers && short && outlook.present.len() >= SEATS;
         let hopeless = 2 * outlook.lost_members > self.charter.seats.len()
             && now >= self.hopeful_since + HEARTBEAT * self.vain_attempts;
-        could_be_whole || hopeless || now >= self.hopeful_since + PATIENCE * self.vain_attempts.clamp(1, 6)
+        // Members that are there and do not answer are most likely starved, and new ones would be too.
+        let seated = self.charter.seats.iter().filter(|seat| is_present(&seat.machine)).count();
+        let has_quorum = 2 * seated.saturating_sub(outlook.lost_members) > self.charter.seats.len();
+        let patience = PATIENCE * self.vain_attempts.clamp(1, 6) * if has_quorum { 4 } else { 1 };
+        could_be_whole || hopeless || now >= self.hopeful_since + patience
     }
 }

@@ -12,11 +12,11 @@ use crate::{Lineup, Machine, Order};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Cause {
-    /// The loss or a gradient is not finite. The run fails.
+    /// The loss or a gradient is not finite. If it is so again, the run fails.
     Diverged,
     /// Every machine is here, and none has the epoch to go on from. The run fails.
     EpochLost,
-    /// Trying again cannot help. The run fails.
+    /// Trying again cannot help. Unless a spare does better, the run fails.
     Fatal,
     /// No reachable machine holds the epoch to go on from.
     EpochMissing,

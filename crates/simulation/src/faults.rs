@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use fastrand::Rng;
-use stratum_protocol::Time;
 use stratum_protocol::agent::NodeEvent;
 use stratum_protocol::store::Store;
+use stratum_protocol::{Cause, Time};
 
 use crate::disk::SimulatedDisk;
 use crate::network::{Happening, Party, up_to};
@@ -22,6 +22,7 @@ pub enum Fault {
     KillNode,
     FreezeNode,
     FlipWeights,
+    FlipToInfinity,
     KillAgent,
     FreezeMachine,
     KillCoordinator,
@@ -48,10 +49,11 @@ use Fault::*;
 
 /// These two are no reason for a stall.
 const MILD: [Fault; 2] = [SlowDisk, SlowNetwork];
-const HARSH: [Fault; 23] = [
+const HARSH: [Fault; 24] = [
     KillNode,
     FreezeNode,
     FlipWeights,
+    FlipToInfinity,
     KillAgent,
     FreezeMachine,
     KillCoordinator,
@@ -153,7 +155,7 @@ impl World {
         match fault {
             SlowDisk => host.slow_until = until,
             SlowNetwork => self.net.congested_until = until,
-            KillNode | FreezeNode | FlipWeights => self.hit_node(fault, machine)?,
+            KillNode | FreezeNode | FlipWeights | FlipToInfinity => self.hit_node(fault, machine)?,
             KillAgent => self.kill_agent(machine, lasting),
             FreezeMachine => {
                 host.frozen_until = host.frozen_until.max(until);
@@ -198,6 +200,12 @@ impl World {
         let (&id, node) = self.rng.choice(&mut host.nodes)?;
         match fault {
             FreezeNode => node.frozen = true,
+            // Twice in a row, it could not be told from a job that diverges.
+            FlipToInfinity => {
+                let generation = node.task.as_ref().filter(|_| !node.frozen)?.generation;
+                self.weather.kinds.retain(|&kind| kind != FlipToInfinity);
+                self.give_up(machine, id, generation, Cause::Diverged, None);
+            }
             // Only a replica can contradict a node.
             FlipWeights if order.node_count() == order.stages as usize => return None,
             FlipWeights => node.task.as_mut()?.weights ^= self.rng.u64(1..),

@@ -26,7 +26,7 @@ pub struct Node {
 
 #[derive(Clone, Debug)]
 pub struct Task {
-    generation: Ballot,
+    pub generation: Ballot,
     peers: Vec<SocketAddr>,
     finished: Epoch,
     released: Epoch,
@@ -188,7 +188,7 @@ impl World {
         );
     }
 
-    fn give_up(
+    pub fn give_up(
         &mut self,
         machine: usize,
         id: NodeId,

@@ -56,6 +56,7 @@ struct Node {
     spawned: bool,
     not_before: Time,
     address: Option<SocketAddr>,
+    started: bool,
     predicted: bool,
     strikes: u32,
 }
@@ -91,6 +92,7 @@ impl Nodes {
             work.extend((node.spawned && !wanted.contains(id)).then_some(Work::Kill(*id)));
             wanted.contains(id)
         });
+        self.faults.retain(|fault| fault.cause != Cause::Fatal || !wanted.is_empty());
         for &id in wanted {
             let node = self.nodes.entry(id).or_default();
             if node.heard.is_some_and(|heard| now >= heard + SILENCE) {
@@ -165,15 +167,20 @@ impl Nodes {
         self.nodes.values_mut().filter(|node| node.strikes < MOST_STRIKES).for_each(|node| node.strikes = 0);
     }
 
-    pub fn begin_generation(&mut self, work: &mut Vec<Work>) {
+    /// `suspects` computed something wrong in the last generation, so nothing that they hold is trusted.
+    pub fn begin_generation(&mut self, suspects: &[NodeId], work: &mut Vec<Work>) {
         self.halt(work);
+        for (id, node) in self.nodes.iter_mut().filter(|(id, node)| node.started && suspects.contains(id)) {
+            *node = Node::default();
+            work.push(Work::Kill(*id));
+        }
         self.started = false;
-        self.faults.retain(|fault| fault.cause <= Cause::Fatal);
+        self.faults.retain(|fault| fault.cause == Cause::Fatal);
     }
 
     pub fn start(&mut self, generation: Ballot, base: Epoch) {
         (self.running, self.started, self.has_run) = (Some((generation, base)), true, true);
-        self.nodes.values_mut().for_each(|node| node.predicted = false);
+        self.nodes.values_mut().for_each(|node| (node.started, node.predicted) = (true, false));
     }
 
     pub fn halt(&mut self, work: &mut Vec<Work>) {

@@ -109,7 +109,8 @@ impl Agent {
         }
         if *generation > self.promise().generation {
             self.keeper.promise(directive.standing.promise.clone());
-            self.nodes.begin_generation(&mut self.work);
+            let wrong = directive.standing.stall.as_ref().filter(|stall| stall.cause == Cause::Corrupt);
+            self.nodes.begin_generation(wrong.map_or(&[], |stall| &stall.unreachable), &mut self.work);
         }
         if self.keeper.learn(&directive.records) {
             self.nodes.forgive();

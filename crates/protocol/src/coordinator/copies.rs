@@ -8,6 +8,9 @@ use crate::{Epoch, Goal, Machine, Record, Source};
 /// Repairs that one machine is given at a time, so that they do not crowd out new epochs.
 const MOST_FETCHES: usize = 3;
 
+/// Holders that one fetch tries.
+const MOST_SOURCES: usize = 3;
+
 impl Coordinator {
     /// Hands out repairs and removals, newest epoch first.
     pub(super) fn look_after_copies(&mut self) {
@@ -62,7 +65,7 @@ impl Coordinator {
     fn order_fetch(&mut self, machine: &Machine, epoch: Epoch, source: &Source) {
         let fetch = &mut self.chores.entry(machine.clone()).or_default().fetch;
         if !fetch.iter().any(|(queued, _)| *queued == epoch) {
-            fetch.push((epoch, source.clone()));
+            fetch.push((epoch, source.spread_for(machine)));
         }
     }
 
@@ -106,6 +109,17 @@ impl Coordinator {
             (!named.contains(machine), !self.lineup().contains(machine), lot(epoch, machine))
         });
         machines
+    }
+}
+
+impl Source {
+    /// A few of the holders, chosen by lot, so that machines that fetch together do not all ask the same one.
+    fn spread_for(&self, machine: &Machine) -> Self {
+        let Self::Copies(holders) = self else { return self.clone() };
+        let first = (lot(0, machine) >> 32) as usize % holders.len().max(1);
+        Self::Copies(
+            holders.iter().cycle().skip(first).take(holders.len().min(MOST_SOURCES)).cloned().collect(),
+        )
     }
 }
 

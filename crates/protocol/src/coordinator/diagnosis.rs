@@ -9,7 +9,7 @@ use crate::{Ballot, Cause, Machine, Report, SILENCE, Stall};
 const ECHO: Duration = Duration::from_millis(250);
 
 /// Epochs that were finished before the loss diverged get this long to be saved.
-const LAST_SAVES: Duration = Duration::from_secs(2);
+const LAST_SAVES: Duration = Duration::from_secs(1);
 
 /// Each generation that ends with nothing saved adds this to the pause before the next, up to a limit.
 const BACK_OFF: Duration = Duration::from_millis(100);
@@ -17,6 +17,19 @@ const MOST_BACK_OFF: Duration = Duration::from_secs(2);
 
 /// Enough to name everyone in a stall.
 const MOST_FAULTS: usize = 256;
+
+/// Generations in a row that may end in wrong values, before their machine is given up on.
+const MOST_CORRUPTIONS: u32 = 8;
+
+/// What has gone wrong since an epoch was last recorded.
+#[derive(Debug, Default)]
+pub(super) struct Setbacks {
+    generations: u32,
+    corruptions: u32,
+    diverged: bool,
+    /// Whether a spare has been tried in place of a machine that kept failing.
+    swapped: bool,
+}
 
 impl Coordinator {
     /// Ends the generation if anything has gone wrong in it.
@@ -48,9 +61,30 @@ impl Coordinator {
             return;
         }
         self.end_generation();
-        faults.into_iter().for_each(|fault| self.note(fault));
-        if root <= Cause::Fatal {
-            self.enter(State::Failed);
+        faults.iter().for_each(|fault| self.note(fault.clone()));
+        Stall::root_of(faults).into_iter().for_each(|root| self.judge(root));
+    }
+
+    /// Fails the run only for what has come back with no epoch saved in between. One bad machine can cause
+    /// anything once, even a loss that is not finite.
+    fn judge(&mut self, mut fault: Stall) {
+        let spare = fault.machines.first().cloned().zip(self.spare());
+        let setbacks = &mut self.setbacks;
+        setbacks.corruptions += u32::from(fault.cause == Cause::Corrupt);
+        if setbacks.corruptions > MOST_CORRUPTIONS {
+            (setbacks.corruptions, fault.cause) = (0, Cause::Fatal);
+        }
+        match (fault.cause, spare) {
+            (Cause::Diverged, _) if !setbacks.diverged => setbacks.diverged = true,
+            (Cause::Fatal, Some((bad, spare))) if !setbacks.swapped => {
+                setbacks.swapped = true;
+                self.replace(&bad, spare);
+            }
+            (Cause::Diverged | Cause::Fatal, _) => {
+                self.faults = vec![fault];
+                self.enter(State::Failed);
+            }
+            _ => {}
         }
     }
 
@@ -148,7 +182,7 @@ impl Coordinator {
             State::Preparing(_) | State::Finished => {}
             State::Between(_) | State::Failed => return,
         }
-        self.enter(State::Between(self.now + MOST_BACK_OFF.min(BACK_OFF * self.setbacks)));
-        self.setbacks += 1;
+        self.enter(State::Between(self.now + MOST_BACK_OFF.min(BACK_OFF * self.setbacks.generations)));
+        self.setbacks.generations += 1;
     }
 }

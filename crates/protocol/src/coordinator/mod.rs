@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use self::diagnosis::Setbacks;
 use crate::{
     Ballot, Chores, Crew, Directive, Epoch, HEARTBEAT, Ledger, Machine, Order, Phase, Presence, Promise,
     Record, Report, Stall, Standing, Time,
@@ -89,8 +90,7 @@ pub struct Coordinator {
     faults: Vec<Stall>,
     obstacle: Option<Stall>,
     unfit_since: BTreeMap<Machine, Time>,
-    /// Generations that have ended since an epoch was last recorded.
-    setbacks: u32,
+    setbacks: Setbacks,
     request: Option<Request>,
     etcd_failed: Option<(Time, Time)>,
     chores: BTreeMap<Machine, Chores>,
@@ -120,7 +120,7 @@ impl Coordinator {
             faults: Vec::new(),
             obstacle: None,
             unfit_since: BTreeMap::new(),
-            setbacks: 0,
+            setbacks: Setbacks::default(),
             request: None,
             etcd_failed: None,
             chores: BTreeMap::new(),
@@ -155,7 +155,7 @@ impl Coordinator {
             (Some(Request::Claim(generation)), Answer::Claimed(records)) => self.begin(generation, records),
             (Some(Request::Commit(_, records)), Answer::Committed) => {
                 self.ledger.extend(&records);
-                self.setbacks = 0;
+                self.setbacks = Setbacks::default();
             }
             (_, Answer::Fenced(current)) => {
                 self.highest = self.highest.max(current);

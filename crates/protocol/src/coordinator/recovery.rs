@@ -256,7 +256,7 @@ impl Coordinator {
     }
 
     /// A sound machine without a slot. Of several, the one that hears the most of the lineup.
-    fn spare(&self) -> Option<Machine> {
+    pub(super) fn spare(&self) -> Option<Machine> {
         let spares = self
             .reports
             .iter()
@@ -265,7 +265,7 @@ impl Coordinator {
     }
 
     /// A lineup belongs to its generation, so changing it takes a new one.
-    fn replace(&mut self, lost: &Machine, spare: Machine) {
+    pub(super) fn replace(&mut self, lost: &Machine, spare: Machine) {
         let lineup = &mut self.promise.lineup;
         lineup
             .machines

@@ -93,7 +93,7 @@ def main() -> None:
         with Training(job) as training:
             result = measure_saving(training)
             kills = {
-                "node": {"node": 1},
+                "node": {"node": 0},
                 "coordinator": {"role": "coordinator"},
                 "machine": {"machine": "m1"},
             }

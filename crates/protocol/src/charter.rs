@@ -17,6 +17,9 @@ const SEATS: usize = 3;
 /// How long etcd may answer nobody before it is founded afresh. Each vain attempt adds as much again.
 const PATIENCE: Duration = Duration::from_secs(5);
 
+/// How long each agent leaves the founding to the one before it.
+const TURN: Duration = Duration::from_secs(3);
+
 /// An agent, as one that could run a member.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Seat {
@@ -63,12 +66,20 @@ pub struct Founder {
     /// When etcd last answered someone, or the charter changed.
     hopeful_since: Time,
     vain_attempts: u32,
+    needed_since: Option<Time>,
 }
 
 impl Founder {
     /// An agent that knows of no etcd yet.
     pub fn new(now: Time, me: Machine) -> Self {
-        Self { me, charter: Charter::default(), born: now, hopeful_since: now, vain_attempts: 0 }
+        Self {
+            me,
+            charter: Charter::default(),
+            born: now,
+            hopeful_since: now,
+            vain_attempts: 0,
+            needed_since: None,
+        }
     }
 
     /// The charter in force.
@@ -80,7 +91,7 @@ impl Founder {
     pub fn hear(&mut self, now: Time, charter: &Charter) {
         if charter.id > self.charter.id {
             (self.charter, self.hopeful_since) = (charter.clone(), now);
-            self.vain_attempts += 1;
+            (self.vain_attempts, self.needed_since) = (self.vain_attempts + 1, None);
         }
     }
 
@@ -91,15 +102,18 @@ impl Founder {
         }
         let mut seats = outlook.present.to_vec();
         seats.sort_by_key(|seat| (!outlook.lineup.contains(&seat.machine), seat.machine.clone()));
-        let falls_to_me = seats.first().is_some_and(|first| first.machine == self.me);
+        let rank = seats.iter().position(|seat| seat.machine == self.me).unwrap_or(0) as u32;
         // A few machines that are cut off must not come back with a charter that unseats everyone else's.
-        if falls_to_me && 2 * seats.len() >= outlook.lineup.len() && self.is_needed(now, outlook) {
+        let is_needed = 2 * seats.len() >= outlook.lineup.len() && self.is_needed(now, outlook, rank);
+        self.needed_since = is_needed.then(|| self.needed_since.unwrap_or(now));
+        // Agents may rank each other differently, so none waits for another for ever.
+        if self.needed_since.is_some_and(|since| now >= since + TURN * rank) {
             seats.truncate(if seats.len() >= SEATS { SEATS } else { 1 });
             self.hear(now, &Charter { id: self.charter.id.max(outlook.generation).next(tiebreak), seats });
         }
     }
 
-    fn is_needed(&self, now: Time, outlook: Outlook) -> bool {
+    fn is_needed(&self, now: Time, outlook: Outlook, rank: u32) -> bool {
         let is_present = |machine: &Machine| outlook.present.iter().any(|seat| seat.machine == *machine);
         let settled = now >= self.born + SILENCE;
         if self.charter.seats.is_empty() {
@@ -107,7 +121,8 @@ impl Founder {
         }
         let abandoned = |seat: &Seat| !is_present(&seat.machine) && !outlook.lineup.contains(&seat.machine);
         let short = self.charter.seats.len() < SEATS || self.charter.seats.iter().any(abandoned);
-        let could_be_whole = settled && outlook.etcd_answers && short && outlook.present.len() >= SEATS;
+        let could_be_whole =
+            rank == 0 && settled && outlook.etcd_answers && short && outlook.present.len() >= SEATS;
         let hopeless = 2 * outlook.lost_members > self.charter.seats.len()
             && now >= self.hopeful_since + HEARTBEAT * self.vain_attempts;
         // Members that are there and do not answer are most likely starved, and new ones would be too.

@@ -192,6 +192,8 @@ pub struct View {
     pub standing: Option<Standing>,
     /// The lineup's machines that it does not hear.
     pub deaf_to: Vec<Machine>,
+    /// What has befallen its own nodes, and in which generation. The coordinator may be unable to hear of it.
+    pub fault: Option<(Ballot, Stall)>,
     /// Whether one of those machines, or of its own nodes, has missed some heartbeats.
     pub uneasy: bool,
     /// How etcd looks from there.

@@ -91,9 +91,9 @@ impl Narrator {
             None => {
                 (Phase::Waiting, narrator.without_coordinator(now).map(|stall| narrator.blame_members(stall)))
             }
-            Some((phase @ Phase::Running { .. }, _)) => (phase, narrator.deafness(now)),
+            Some((phase @ Phase::Running { .. }, _)) => (phase, narrator.first_hand(now)),
             Some((Phase::Finished, _)) => (Phase::Finished, None),
-            Some((phase, stall)) => (phase, stall.or_else(|| narrator.deafness(now))),
+            Some((phase, stall)) => (phase, stall.or_else(|| narrator.first_hand(now))),
         }
     }
 
@@ -163,11 +163,11 @@ impl Narrator {
         }
         match standing.phase {
             Phase::Waiting | Phase::Preparing { .. } => {
-                let stalls = standing.stall.iter().cloned().chain(self.deafness(now));
+                let stalls = standing.stall.iter().cloned().chain(self.first_hand(now));
                 stalls.for_each(|stall| self.tell_stall(Some(stall), events));
             }
-            Phase::Running { .. } if self.deafness(now).is_some() => {
-                self.tell_stall(self.deafness(now), events)
+            Phase::Running { .. } if self.first_hand(now).is_some() => {
+                self.tell_stall(self.first_hand(now), events)
             }
             Phase::Running { base, .. } => {
                 // What held this generation up may have been over before it was seen.
@@ -235,8 +235,8 @@ impl Narrator {
         }
     }
 
-    /// What the agents' own deafness shows. After a cut there may be a coordinator that has not noticed yet.
-    fn deafness(&self, now: Time) -> Option<Stall> {
+    /// What the agents have found for themselves. After a cut, the coordinator may not have noticed yet.
+    fn first_hand(&self, now: Time) -> Option<Stall> {
         let lineup = self.lineup();
         // An agent that falls silent just before it would have accused another must not restart the clock.
         let fell_silent = |machine: &&Machine| {
@@ -248,7 +248,12 @@ impl Narrator {
             &self.order,
             &lineup,
         );
-        self.views.deafness(now, |view| &view.deaf_to, &self.order, &lineup).or(silence)
+        self.views.deafness(now, |view| &view.deaf_to, &self.order, &lineup).or(silence).or_else(|| {
+            let mut faults = self.views.iter().filter_map(|(_, view)| view.fault.as_ref());
+            faults
+                .find(|(generation, _)| *generation == self.seen().generation)
+                .map(|(_, fault)| fault.clone())
+        })
     }
 
     /// Why no coordinator is heard: machines that are gone or cut off, etcd, or the coordinator itself.
@@ -257,7 +262,7 @@ impl Narrator {
         let mut quiet = self.lineup().machines;
         quiet.retain(|machine| waited(SILENCE) && !self.views.heard_within(now, machine, REDIAL));
         let silence = Stall::of_silence(quiet, &self.order, &self.lineup());
-        silence.or_else(|| self.deafness(now)).or_else(|| {
+        silence.or_else(|| self.first_hand(now)).or_else(|| {
             match self.views.iter().any(|(_, view)| view.etcd.answers) {
                 _ if !waited(FIRST_ELECTION) => None,
                 true => Some(Stall::new(Cause::Coordinator, "the coordinator is unreachable")),

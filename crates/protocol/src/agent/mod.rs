@@ -265,10 +265,13 @@ impl Agent {
 
     /// What to tell an onlooker who has `known` records.
     pub fn view(&self, now: Time, known: u64, etcd: EtcdHealth) -> View {
+        let fault = Stall::root_of(self.nodes.faults().to_vec())
+            .filter(|fault| ![Cause::Link, Cause::Diverged].contains(&fault.cause));
         View {
             order: self.order_id(),
             standing: self.directive.as_ref().map(|(_, directive)| directive.standing.clone()),
             deaf_to: self.deaf_to(now),
+            fault: fault.map(|fault| (self.promise().generation, fault)),
             uneasy: self.is_uneasy(now),
             etcd,
             synced: self.keeper.synced_records(),

@@ -131,6 +131,8 @@ pub struct EpochDone {
 pub enum FaultKind {
     /// The link with this node broke, fell silent or delivered a bad frame.
     Link(NodeId),
+    /// A peer closed its link. The cause is at that end.
+    HungUp,
     /// A loss or gradient is not finite. Trying again would give the same.
     Diverged,
     /// Data on this machine failed a check: in memory, spilled, in a shard or in the dataset.

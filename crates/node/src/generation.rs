@@ -29,6 +29,11 @@ pub(crate) fn lock<T: ?Sized>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 #[error("the link with node {0} failed: {1}")]
 pub(crate) struct LinkFailed(pub NodeId, pub String);
 
+/// A peer has closed its link, as it does when it dies or gives up for a reason of its own.
+#[derive(Debug, thiserror::Error)]
+#[error("node {0} hung up")]
+pub(crate) struct HungUp(pub NodeId);
+
 /// The way to the agent.
 #[derive(Clone)]
 pub(crate) struct Reporter(pub Arc<Mutex<dyn Write + Send>>);
@@ -44,6 +49,7 @@ impl Reporter {
     pub fn fault(&self, generation: Option<u64>, error: &anyhow::Error) {
         let kind = match error.downcast_ref() {
             Some(&LinkFailed(peer, _)) => FaultKind::Link(peer),
+            None if error.is::<HungUp>() => FaultKind::HungUp,
             None if error.is::<Diverged>() => FaultKind::Diverged,
             None if error.is::<Corrupt>() => FaultKind::Corrupt,
             None => FaultKind::Other,

@@ -13,7 +13,7 @@ use stratum_plan::{Plan, STACK_BYTES};
 use stratum_wire::{FRAME_OVERHEAD_BYTES, Link, Listener, Security};
 
 use crate::control::Start;
-use crate::generation::{Generation, LinkFailed};
+use crate::generation::{Generation, HungUp, LinkFailed};
 
 /// One try at calling a peer, after which the caller looks whether it is still wanted.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -34,13 +34,21 @@ impl Peer {
         LinkFailed(self.node, error.to_string()).into()
     }
 
+    fn broke(&self, error: std::io::Error) -> anyhow::Error {
+        use std::io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+        match error.kind() {
+            BrokenPipe | ConnectionReset | UnexpectedEof => HungUp(self.node).into(),
+            _ => self.failed(error),
+        }
+    }
+
     /// Counts a frame that is about to be sent.
     pub fn count(&self, payload: &[u8]) {
         self.bytes_sent.fetch_add(payload.len() as u64 + FRAME_OVERHEAD_BYTES, Ordering::Relaxed);
     }
 
     pub fn send_counted(&self, tag: u64, payload: &[u8]) -> Result<()> {
-        self.link.send(tag, payload).map_err(|error| self.failed(error))
+        self.link.send(tag, payload).map_err(|error| self.broke(error))
     }
 
     pub fn send(&self, tag: u64, payload: &[u8]) -> Result<()> {
@@ -55,7 +63,7 @@ impl Peer {
             Ok(found) => {
                 Err(self.failed(format!("frame {found:?} came in place of {:?}", (tag, into.len()))))
             }
-            Err(error) => Err(self.failed(error)),
+            Err(error) => Err(self.broke(error)),
         }
     }
 }

@@ -67,6 +67,8 @@ pub struct Report {
     pub faults: Vec<Stall>,
     /// The lineup's machines that it does not hear.
     pub deaf_to: Vec<Machine>,
+    /// Whether one of those machines, or of its own nodes, has missed some heartbeats.
+    pub uneasy: bool,
     /// Why its disk refuses writes.
     pub disk_trouble: Option<String>,
     /// For epochs of this generation that are not yet saved.

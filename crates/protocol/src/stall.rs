@@ -111,7 +111,7 @@ impl Stall {
     /// One stall for several: the root cause's, naming everyone but those whom only an echo names.
     pub fn root_of(mut stalls: Vec<Stall>) -> Option<Self> {
         const MOST_REASONS: usize = 3;
-        stalls.sort_by_key(|stall| stall.cause);
+        stalls.sort_by_key(|stall| (stall.cause, stall.cause == Cause::Link && stall.unreachable.is_empty()));
         let mut stalls = stalls.into_iter();
         let mut root = stalls.next()?;
         for (count, stall) in stalls.filter(|stall| stall.cause != Cause::Link).enumerate() {

@@ -114,7 +114,8 @@ impl Checker {
         for epoch in store.epochs().into_iter().filter(|&epoch| holds_durably(store, epoch)) {
             self.synced_on.entry(epoch).or_default().insert(machine);
         }
-        self.note_records(machine, store);
+        let ledger = durable(store).ledger;
+        ledger.latest().into_iter().for_each(|last| self.note_record(machine, store, last.epoch));
     }
 
     pub fn wrote(&mut self, machine: usize, store: &Store<SimulatedDisk>, event: &DiskEvent) {
@@ -122,15 +123,20 @@ impl Checker {
             &DiskEvent::Fetched(epoch, _) if holds_durably(store, epoch) => {
                 self.synced_on.entry(epoch).or_default().insert(machine);
             }
-            DiskEvent::Done(DiskWork::Write(..)) => self.note_records(machine, store),
+            DiskEvent::Done(DiskWork::Write(_, records)) => {
+                records.last().into_iter().for_each(|last| self.note_record(machine, store, last.epoch));
+            }
             _ => {}
         }
     }
 
-    fn note_records(&mut self, machine: usize, store: &Store<SimulatedDisk>) {
+    /// Looks for the record itself, since an earlier line may have rotted.
+    fn note_record(&mut self, machine: usize, store: &Store<SimulatedDisk>, epoch: Epoch) {
         let ledger = store.0.at_worst(|| store.0.read("ledger")).unwrap_or_default();
-        let most = self.records_on.entry(machine).or_default();
-        *most = (ledger.iter().filter(|&&byte| byte == b'\n').count() as u64).max(*most);
+        if String::from_utf8_lossy(&ledger).contains(&format!("{{\"epoch\":{epoch},")) {
+            let most = self.records_on.entry(machine).or_default();
+            *most = (epoch + 1).max(*most);
+        }
     }
 
     pub fn finished_epoch(&mut self, generation: Ballot, epoch: Epoch, nodes: usize) {

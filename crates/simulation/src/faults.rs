@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use clap::ValueEnum;
 use fastrand::Rng;
 use stratum_protocol::agent::NodeEvent;
 use stratum_protocol::store::Store;
@@ -15,7 +16,8 @@ use crate::world::World;
 /// Reports of what a disk held before it was harmed may be acted on for this long.
 const STALE_REPORTS: Duration = Duration::from_secs(15);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// The first two are no reason for a stall.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
 pub enum Fault {
     SlowDisk,
     SlowNetwork,
@@ -47,35 +49,6 @@ pub enum Fault {
 
 use Fault::*;
 
-/// These two are no reason for a stall.
-const MILD: [Fault; 2] = [SlowDisk, SlowNetwork];
-const HARSH: [Fault; 24] = [
-    KillNode,
-    FreezeNode,
-    FlipWeights,
-    FlipToInfinity,
-    KillAgent,
-    FreezeMachine,
-    KillCoordinator,
-    FreezeCoordinator,
-    KillEtcdMember,
-    EraseEtcd,
-    CutMachine,
-    CutOneWay,
-    CutLink,
-    CorruptFrame,
-    PowerLoss,
-    PowerLossMidWrite,
-    Blackout,
-    FullDisk,
-    EmptyDisk,
-    OldDisk,
-    RotFile,
-    DestroyMachine,
-    LoseSubmitter,
-    ChangeGrid,
-];
-
 /// One schedule's faults.
 pub struct Weather {
     pub is_harsh: bool,
@@ -93,8 +66,11 @@ pub struct Weather {
 impl Weather {
     pub fn new(rng: &mut Rng) -> Self {
         let (is_harsh, share) = (rng.u8(..20) > 0, rng.u8(1..=10));
-        let kinds =
-            MILD.into_iter().chain(HARSH.into_iter().filter(|_| is_harsh && rng.u8(..10) < share)).collect();
+        let kinds = Fault::value_variants()
+            .iter()
+            .copied()
+            .filter(|&kind| kind <= SlowNetwork || is_harsh && rng.u8(..10) < share)
+            .collect();
         Self {
             is_harsh,
             kinds,
@@ -204,7 +180,7 @@ impl World {
             FlipToInfinity => {
                 let generation = node.task.as_ref().filter(|_| !node.frozen)?.generation;
                 self.weather.kinds.retain(|&kind| kind != FlipToInfinity);
-                self.give_up(machine, id, generation, Cause::Diverged, None);
+                self.give_up(machine, id, generation, Cause::Diverged);
             }
             // Only a replica can contradict a node.
             FlipWeights if order.node_count() == order.stages as usize => return None,

@@ -109,7 +109,7 @@ impl World {
                         weights,
                     });
                 }
-                _ => self.give_up(machine, id, generation, Cause::Corrupt, None),
+                _ => self.give_up(machine, id, generation, Cause::Corrupt),
             }
         }
     }
@@ -144,7 +144,7 @@ impl World {
                 return;
             }
             let Some(node) = host.nodes.get(&peer).filter(|node| address(there, node.serial) == at) else {
-                return self.give_up(machine, id, task.generation, Cause::Link, Some(peer));
+                return self.give_up(machine, id, task.generation, Cause::Link);
             };
             if node.frozen
                 || node.task.as_ref().is_none_or(|theirs| {
@@ -168,7 +168,7 @@ impl World {
         let (partition, stage, partitions) = (id.0 / stages, id.0 % stages, task.peers.len() as u32 / stages);
         let writes = partition == stage % partitions;
         if writes && host.store.0.0.borrow().full {
-            return self.give_up(machine, id, generation, Cause::Disk, None);
+            return self.give_up(machine, id, generation, Cause::Disk);
         }
         let shard = writes.then(|| {
             Checksum::of(
@@ -188,19 +188,12 @@ impl World {
         );
     }
 
-    pub fn give_up(
-        &mut self,
-        machine: usize,
-        id: NodeId,
-        generation: Ballot,
-        cause: Cause,
-        peer: Option<NodeId>,
-    ) {
+    pub fn give_up(&mut self, machine: usize, id: NodeId, generation: Ballot, cause: Cause) {
         self.hosts[machine].nodes.entry(id).and_modify(|node| node.task = None);
         self.tell_agent(
             machine,
             id,
-            NodeEvent::Fault { generation: Some(generation), cause, peer, reason: String::new() },
+            NodeEvent::Fault { generation: Some(generation), cause, peer: None, reason: String::new() },
         );
     }
 

@@ -300,6 +300,7 @@ fn translate(generation: Option<u64>, kind: FaultKind, reason: String) -> NodeEv
     let disk_errors = [libc::ENOSPC, libc::EDQUOT, libc::EIO, libc::EROFS];
     let (cause, peer) = match kind {
         FaultKind::Link(peer) => (Cause::Link, Some(peer)),
+        FaultKind::HungUp => (Cause::Link, None),
         FaultKind::Diverged => (Cause::Diverged, None),
         FaultKind::Corrupt => (Cause::Corrupt, None),
         FaultKind::Other if disk_errors.iter().any(|code| reason.contains(&format!("(os error {code})"))) => {

@@ -1,4 +1,4 @@
-//! Each agent keeps one lease, and the one whose mandate is in etcd's `leader` key runs the coordinator.
+//! The agent whose mandate is in etcd's `leader` key runs the coordinator, and keeps the run's one lease.
 
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
@@ -80,17 +80,17 @@ fn campaign(me: &Machine, changes: &Receiver<(Ballot, Target)>, tell: impl Fn(El
     }
 }
 
-/// Renews the lease and takes the leader's key if it is free. Returns our mandate if the key is ours.
+/// Renews our mandate, or takes the leader's key if it is free. Returns the mandate if the key is ours.
 fn stand(etcd: &mut Etcd, me: &Machine, lease: &mut Option<String>) -> Result<Option<String>> {
-    let lease = match lease.clone() {
-        Some(held) if etcd.renew(&held)? => held,
-        _ => lease.insert(etcd.grant(LEASE)?).clone(),
-    };
-    let mandate = format!("{me} {lease}");
-    let leader = etcd.get(LEADER_KEY)?;
+    let (leader, mandate) = (etcd.get(LEADER_KEY)?, |lease: &str| format!("{me} {lease}"));
+    if let Some(held) = lease.as_deref().filter(|held| leader == Some(mandate(held))) {
+        return Ok(etcd.renew(held)?.then(|| mandate(held)));
+    }
     // A machine has one agent at a time, so its earlier mandate is a dead one's and need not be waited out.
-    let free = leader.as_ref().is_none_or(|leader| leader.starts_with(&format!("{me} ")));
-    let won = leader.as_ref() == Some(&mandate)
-        || free && etcd.put_if(&[(LEADER_KEY, leader.as_deref())], LEADER_KEY, &mandate, Some(&lease))?;
-    Ok(won.then_some(mandate))
+    if leader.as_ref().is_some_and(|leader| !leader.starts_with(&mandate(""))) {
+        return Ok(None);
+    }
+    let lease = lease.insert(etcd.grant(LEASE)?);
+    let won = etcd.put_if(&[(LEADER_KEY, leader.as_deref())], LEADER_KEY, &mandate(lease), Some(lease))?;
+    Ok(won.then(|| mandate(lease)))
 }

@@ -35,7 +35,7 @@ pub enum NodeEvent {
         generation: Option<Ballot>,
         /// The kind of trouble.
         cause: Cause,
-        /// The other end of a broken link.
+        /// The other end of a broken link, unless that only hung up.
         peer: Option<NodeId>,
         /// For the user.
         reason: String,
@@ -125,7 +125,7 @@ impl Nodes {
                 match cause {
                     Cause::Diverged => self.blame(Stall::new(cause, reason)),
                     Cause::Link => {
-                        let reason = format!("node {id} on {} lost a link: {reason}", self.machine);
+                        let reason = format!("node {id} on {} gave up: {reason}", self.machine);
                         self.blame(Stall::new(cause, reason).naming(peer));
                     }
                     _ => {

@@ -255,6 +255,7 @@ impl Agent {
             crew: self.crew(now),
             faults: self.nodes.faults().to_vec(),
             deaf_to: self.deaf_to(now),
+            uneasy: self.is_uneasy(now),
             vouches: self.nodes.vouches().to_vec(),
             records: self.ledger().page(self.coordinator_knows),
             saved: self.saved,

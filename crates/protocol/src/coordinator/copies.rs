@@ -25,7 +25,7 @@ impl Coordinator {
             let holders: Vec<_> = self.holders(epoch).map(|(machine, _)| machine.clone()).collect();
             let source = Source::Copies(holders.clone());
             if epoch >= self.ledger.next_epoch().max(1) {
-                self.settle_unrecorded(epoch);
+                self.settle_unrecorded(epoch, &holders);
             } else if Some(epoch) == base {
                 let lacking: Vec<_> =
                     self.lineup().iter().filter(|machine| !holders.contains(machine)).cloned().collect();
@@ -84,10 +84,11 @@ impl Coordinator {
         }
     }
 
-    /// Copies that nobody has recorded are left for the generation that gets there, unless they differ.
-    fn settle_unrecorded(&mut self, epoch: Epoch) {
-        if self.unrecorded_sums(epoch).len() > 1 && self.informed {
-            self.discard_where(epoch, |_| true);
+    /// Copies that nobody has recorded are left for the generation that gets there, unless they are bad or differ.
+    fn settle_unrecorded(&mut self, epoch: Epoch, holders: &[Machine]) {
+        let differ = self.unrecorded_sums(epoch).len() > 1;
+        if self.informed {
+            self.discard_where(epoch, |machine| differ || !holders.contains(machine));
         }
     }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::{Coordinator, State};
+use crate::presence::REDIAL;
 use crate::{Ballot, Cause, Machine, Report, SILENCE, Stall};
 
 /// A broken link is most often the echo of a death that is about to be reported, and that names the right node.
@@ -50,6 +51,9 @@ impl Coordinator {
         }
         let Some(root) = faults.iter().map(|fault| fault.cause).min() else { return self.doubt(None) };
         let patience = match root {
+            Cause::Link if faults.iter().all(|fault| fault.unreachable.is_empty()) || self.is_uneasy() => {
+                SILENCE / 2
+            }
             Cause::Link => ECHO,
             Cause::Diverged => LAST_SAVES,
             _ => Duration::ZERO,
@@ -86,6 +90,15 @@ impl Coordinator {
             }
             _ => {}
         }
+    }
+
+    /// Whether a machine has missed heartbeats, and so is about to be named for what the nodes have felt.
+    fn is_uneasy(&self) -> bool {
+        let is_easy = |machine| {
+            self.reports.heard_within(self.now, machine, REDIAL)
+                && self.reports.get(machine).is_some_and(|report| !report.uneasy)
+        };
+        !self.lineup().iter().all(is_easy)
     }
 
     fn doubt(&mut self, cause: Option<Cause>) {

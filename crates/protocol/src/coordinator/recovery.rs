@@ -73,7 +73,8 @@ impl Coordinator {
         let heard = self.lineup().iter().filter(|machine| self.reports.get(machine).is_some()).count();
         let (waited, slots, known) = (self.now - self.born, self.lineup().len(), self.ledger.next_epoch());
         self.informed |= self.everyone_is_present()
-            || (heard == slots && waited >= SILENCE)
+            || (heard == slots
+                && (waited >= SILENCE || self.reports.iter().any(|(_, report)| report.has_run)))
             || (2 * heard >= slots && waited >= self.order.replace_after);
         if !self.informed && waited >= SILENCE + MINORITY_PATIENCE * self.order.replace_after {
             self.informed = true;

@@ -26,7 +26,7 @@ class TorchLoop:
         self.graph, self.job = graph, job
         self.optimizer = _optimizer(self.module, job.optimizer)
         self.scheduler = _scheduler(self.optimizer, job.optimizer)
-        self.versions = deque(maxlen=job.training.staleness + 1)
+        self.versions = deque(maxlen=job.training.staleness + 2)
         self.batch = 0
 
     def weights(self) -> Weights:
@@ -57,9 +57,20 @@ class TorchLoop:
         self.scheduler.step()
         return sum(losses) / len(losses)
 
-    def _step(self, mask: torch.Tensor) -> float:
+    @torch.no_grad()
+    def _delayed(self):
+        """The batch's version, or with `predict_weights`, k more steps like its last one."""
+        k = self.job.training.staleness
         self.versions.append(copy.deepcopy(self.module))
-        delayed = self.versions[0]
+        before, used = (self.versions[-min(age, len(self.versions))] for age in (k + 2, k + 1))
+        delayed = copy.deepcopy(used)
+        if self.job.optimizer.predict_weights:
+            for weight, earlier in zip(delayed.parameters(), before.parameters(), strict=True):
+                weight += k * (weight - earlier)
+        return delayed
+
+    def _step(self, mask: torch.Tensor) -> float:
+        delayed = self._delayed()
         delayed.dropout = draws.Dropout(self.job.model.dropout, self.job.training.seed, self.batch)
         loss = self.loss(self.logits(delayed), mask)
         gradients = torch.autograd.grad(loss, list(delayed.parameters()))

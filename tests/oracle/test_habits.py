@@ -16,6 +16,7 @@ MODEL = stratum.GCNII(3, 21)
 # near zero from becoming a whole step, in torch's float32 as much as here.
 OPTIMIZERS = {
     "momentum": SGD(lr=0.05, momentum=0.9, dampening=0.1, weight_decay=0.01),
+    "predicted weights": SGD(lr=0.05, momentum=0.9, predict_weights=True),
     "nesterov": SGD(lr=0.05, momentum=0.8, nesterov=True),
     "adam": Adam(lr=0.003),
     "adam options": Adam(lr=0.01, betas=(0.8, 0.9), eps=1e-4, weight_decay=0.02),
@@ -36,7 +37,7 @@ def test_optimizers_match_torchs(twins, name):
 
 
 @pytest.mark.parametrize("staleness", [1, 3, 7])
-@pytest.mark.parametrize("name", ["momentum", "decay by group"])
+@pytest.mark.parametrize("name", ["momentum", "decay by group", "predicted weights"])
 def test_staleness_matches_a_loop_with_delayed_weights(twins, name, staleness):
     assert_same_training(*twins("messy", MODEL, OPTIMIZERS[name], epochs=12, staleness=staleness))
 

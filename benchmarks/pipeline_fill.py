@@ -25,12 +25,12 @@ def pin(pid: int, core: int) -> None:
 
 def busy_shares(run: Path, began: float, ended: float) -> list[float]:
     """For each stage, the share of that time in which it was not waiting."""
-    waited = [0.0] * STAGES
+    worked = [0.0] * STAGES
     for span in json.loads((run / "trace.json").read_text())["traceEvents"]:
-        if span.get("cat") in ("wait", "save"):
+        if span["ph"] == "X" and span["cat"] not in ("wait", "save"):
             start, end = span["ts"] / 1e6, (span["ts"] + span["dur"]) / 1e6
-            waited[span["tid"]] += max(0, min(end, ended) - max(start, began))
-    return [round(1 - seconds / (ended - began), 2) for seconds in waited]
+            worked[span["tid"]] += max(0, min(end, ended) - max(start, began))
+    return [round(seconds / (ended - began), 2) for seconds in worked]
 
 
 def batch_seconds(folder: Path, job: dict, staleness: int, batches: int) -> float:

@@ -36,7 +36,7 @@ def test_a_slow_stage_grows_no_stash_and_changes_no_bit(lab):
     assert job.run.history() == lab.reference(job).history()
     assert job.run.events("stalled") == []
     assert [epoch["staleness_seen"] for epoch in epochs] == [3] + [STALENESS] * (len(epochs) - 1)
-    # One more stashed batch would add at least 768 kB.
+    # A stashed batch takes about 400 kB, and the first stages could run 80 batches ahead.
     assert epochs[-1]["peak_node_bytes"] <= min(planned, epochs[4]["peak_node_bytes"] + 700_000)
 
 

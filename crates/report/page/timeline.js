@@ -75,7 +75,7 @@ function drawPipeline(data) {
 
   byId("pipeline-note").textContent = traced
     ? "drag to move, Ctrl and scroll to zoom, double-click for all"
-    : "each node's latest epoch; with `trace = true`, a finished run shows its timeline here";
+    : "each node's latest epoch; with trace = true in the job, the timeline appears here when the run ends";
   const key = ([name, tone]) => element("small", { style: `--tone: var(--${tone})` }, name);
   byId("activities").replaceChildren(...Object.entries(ACTIVITIES).map(key));
   paintTimeline();

@@ -27,10 +27,7 @@ impl Session<'_> {
         };
         self.linger(LAST_WORDS, |session| session.sights.iter().all(|(_, sight)| knows(sight)))?;
         self.write_usage()?;
-        let job = &self.assignment().subject.job;
-        if job.training.trace {
-            self.write_trace()?;
-        }
+        self.write_trace()?;
         self.release_machines()
     }
 
@@ -82,9 +79,13 @@ impl Session<'_> {
         if nodes.is_empty() { Ok(()) } else { folder.write(NODES, &nodes) }
     }
 
-    /// Writes `trace.json`, one machine's spans in memory at a time.
-    fn write_trace(&self) -> Result<()> {
-        let plan = &self.assignment().plan;
+    /// Writes `trace.json` if the job asks for it, one machine's spans in memory at a time.
+    pub fn write_trace(&self) -> Result<()> {
+        let assignment = self.assignment();
+        if !assignment.subject.job.training.trace {
+            return Ok(());
+        }
+        let plan = &assignment.plan;
         disk::replace(&self.folder.path(TRACE), |draft| {
             let mut out = BufWriter::new(File::create(draft)?);
             let name = |kind, pid, tid, name: String| {

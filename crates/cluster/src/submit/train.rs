@@ -215,6 +215,7 @@ impl Run<'_> {
         let epoch = self.log.story().told.epoch;
         self.log.add(&events::Event::Stopped { epoch });
         self.log.flush()?;
+        self.session.write_trace()?;
         if launcher.outlives_the_command() {
             self.release_machines();
         }

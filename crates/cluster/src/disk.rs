@@ -100,3 +100,41 @@ pub fn replace(path: &Path, fill: impl FnOnce(&Path) -> anyhow::Result<()>) -> a
 fn unless(harmless: ErrorKind, error: io::Error) -> io::Result<()> {
     if error.kind() == harmless { Ok(()) } else { Err(error) }
 }
+
+#[cfg(test)]
+mod tests {
+    use stratum_protocol::store::{Checksum, Manifest, shard_path};
+    use stratum_protocol::{Facts, Record};
+
+    use super::*;
+
+    #[test]
+    fn a_mangled_store_reads_as_less_and_never_as_something_else() -> io::Result<()> {
+        let folder = tempfile::tempdir()?;
+        let store = store_at(folder.path());
+        let first = Record::after(None, None, "w0".into(), Vec::new(), Facts::default());
+        let records =
+            [first.clone(), Record::after(Some(&first), None, "w1".into(), Vec::new(), Facts::default())];
+        store.record(&records)?;
+        store.receive(1, 0, b"weights")?;
+        store.keep(&Manifest {
+            epoch: 1,
+            weights_sha256: "w1".into(),
+            shards: vec![Checksum::of(b"weights")],
+        })?;
+
+        let mut rng = fastrand::Rng::with_seed(0);
+        for file in ["ledger", "epochs/000001/manifest", &shard_path(1, 0)].repeat(1000) {
+            let good = store.0.read(file)?;
+            let mut bad = good.clone();
+            (0..rng.u8(1..4)).for_each(|_| bad[rng.usize(..good.len())] = rng.u8(..));
+            bad.truncate(rng.usize(..4 * good.len()));
+            store.0.write(file, &bad)?;
+            let found = store.survey(usize::MAX);
+            assert!(records.starts_with(found.ledger.since(0)));
+            assert_eq!(found.ledger.next_epoch() == 2 && found.copies.contains_key(&1), bad == good);
+            store.0.write(file, &good)?;
+        }
+        Ok(())
+    }
+}

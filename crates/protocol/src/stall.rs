@@ -74,6 +74,13 @@ impl Stall {
         Self { machines, ..stall }
     }
 
+    /// The stall for a machine whose agent has started afresh, and so has lost `nodes`.
+    pub fn of_restart(machine: &Machine, nodes: &[NodeId]) -> Self {
+        let stall =
+            Self::new(Cause::Machine, format!("machine {machine} restarted")).naming(nodes.iter().copied());
+        Self { machines: vec![machine.clone()], ..stall }
+    }
+
     /// The stall for machines that are silent, if there are any.
     pub fn of_silence(machines: Vec<Machine>, order: &Order, lineup: &Lineup) -> Option<Self> {
         let reason = match machines.as_slice() {

@@ -8,6 +8,7 @@ mod checker;
 mod disk;
 mod etcd;
 mod faults;
+mod government;
 mod host;
 mod network;
 mod nodes;

@@ -195,8 +195,7 @@ impl Agent {
     fn confess_restart(&mut self) {
         let nodes = self.own_nodes();
         if !nodes.is_empty() {
-            self.nodes
-                .blame(Stall::new(Cause::Machine, format!("machine {} restarted", self.name)).naming(nodes));
+            self.nodes.blame(Stall::of_restart(&self.name, &nodes));
         }
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{Coordinator, State};
 use crate::presence::REDIAL;
-use crate::{Ballot, Cause, Machine, Report, SILENCE, Stall};
+use crate::{Ballot, Cause, Machine, Report, SILENCE, Stall, listed};
 
 /// A broken link is most often the echo of a death that is about to be reported, and that names the right node.
 const ECHO: Duration = Duration::from_millis(250);
@@ -181,7 +181,24 @@ impl Coordinator {
         }
     }
 
-    pub(super) fn note(&mut self, fault: Stall) {
+    /// A machine that came back with an empty disk cannot say that it restarted, but only it has run no nodes.
+    pub(super) fn note_silent_restarts(&mut self) {
+        let took_over = self.faults.iter().any(|fault| fault.cause == Cause::Coordinator);
+        let is_blank = |machine: &&Machine| self.reports.get(machine).is_some_and(|report| !report.has_run);
+        for machine in
+            self.lineup().iter().filter(|_| took_over).filter(is_blank).cloned().collect::<Vec<_>>()
+        {
+            self.note(Stall::of_restart(&machine, self.order.nodes_on(&self.promise.lineup, &machine)));
+        }
+    }
+
+    pub(super) fn note(&mut self, mut fault: Stall) {
+        if let (Cause::Link, &[peer]) = (fault.cause, &*fault.unreachable) {
+            let hosts =
+                |machine: &&Machine| self.order.nodes_on(&self.promise.lineup, machine).contains(&peer);
+            fault.machines = self.lineup().iter().filter(hosts).cloned().collect();
+            fault.reason = format!("{} (node {peer} is on {})", fault.reason, listed(&fault.machines));
+        }
         if !self.faults.contains(&fault) {
             self.faults.truncate(MOST_FAULTS - 1);
             self.faults.insert(0, fault);

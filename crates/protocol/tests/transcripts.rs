@@ -1,0 +1,145 @@
+//! The protocol's main exchanges, message by message. Two machines, `a` and `b`, have one replica each.
+
+use std::time::Duration;
+
+use stratum_base::NodeId;
+use stratum_protocol::agent::{DiskWork, Work};
+use stratum_protocol::coordinator::{Answer, Request};
+use stratum_protocol::store::{Checksum, Contents};
+use stratum_protocol::*;
+
+const NOW: Time = Time::ZERO;
+
+fn order() -> Order {
+    Order {
+        id: Ballot(1),
+        goal: Goal::Train(Training { epochs: 9, patience: None, keep: Some(1), redo_lost: false }),
+        copies: 2,
+        stages: 1,
+        slots: vec![vec![NodeId(0)], vec![NodeId(1)]],
+        machines: vec!["a".into(), "b".into()],
+        others: Vec::new(),
+        reported: None,
+        replace_after: Duration::from_secs(20),
+    }
+}
+
+/// A coordinator, and the reports that it was last given.
+struct Scene {
+    coordinator: Coordinator,
+    reports: [Report; 2],
+}
+
+impl Scene {
+    /// Both machines hold epoch 0, and their nodes have just been started from it.
+    fn running() -> Self {
+        let initial = Record::after(None, None, "w0".into(), Vec::new(), Facts::default());
+        let report =
+            Report { order: order().id, copies: [0].into(), known: 1, synced: 1, ..Report::default() };
+        let mut scene =
+            Self { coordinator: Coordinator::new(NOW, order(), 0), reports: [report.clone(), report] };
+        let Some(Request::Claim(generation)) = scene.both(|_, _| {}) else { panic!("no claim") };
+        scene.coordinator.answer(NOW, Answer::Claimed(vec![initial]));
+        scene.both(|node, report| {
+            report.promise = Promise { generation, lineup: order().first_lineup() };
+            report.crew = Crew::Ready { base: 0, addresses: vec![(node, ([127, 0, 0, 1], 1).into())] };
+        });
+        assert_eq!(scene.standing().phase, Phase::Running { base: 0, released: 0 });
+        scene
+    }
+
+    fn one(&mut self, slot: usize, change: impl Fn(&mut Report)) -> Option<Request> {
+        change(&mut self.reports[slot]);
+        self.coordinator.hear(NOW, &order().machines[slot], self.reports[slot].clone());
+        self.coordinator.decide(NOW)
+    }
+
+    fn both(&mut self, change: impl Fn(NodeId, &mut Report)) -> Option<Request> {
+        let first = self.one(0, |report| change(NodeId(0), report));
+        self.one(1, |report| change(NodeId(1), report)).or(first)
+    }
+
+    fn standing(&self) -> Standing {
+        self.coordinator.directive(&"a".into()).standing
+    }
+
+    fn fetches(&self) -> usize {
+        order().machines.iter().map(|machine| self.coordinator.directive(machine).chores.fetch.len()).sum()
+    }
+}
+
+fn vouches(node: u32, digest: u64) -> impl Fn(&mut Report) {
+    let shard = (node == 0).then(|| Checksum::of(b"shard"));
+    move |report| {
+        report.vouches = vec![Vouch { node: NodeId(node), epoch: 1, digest, shard, facts: Facts::default() }]
+    }
+}
+
+fn holds_a_copy(report: &mut Report) {
+    report.copies.insert(1);
+    report.unrecorded.insert(1, "w1".into());
+}
+
+fn holds_the_record(report: &mut Report) {
+    (report.known, report.synced, report.unrecorded) = (2, 2, Default::default());
+}
+
+#[test]
+fn an_epoch_is_vouched_for_then_copied_then_committed_then_recorded_and_only_then_saved() {
+    let mut scene = Scene::running();
+    scene.one(0, vouches(0, 7));
+    assert_eq!(scene.fetches(), 0, "one node has not finished");
+    scene.one(1, vouches(1, 7));
+    assert_eq!(scene.fetches(), 2);
+
+    assert_eq!(scene.one(0, holds_a_copy), None, "one copy is not enough");
+    assert!(matches!(scene.one(1, holds_a_copy), Some(Request::Commit(..))));
+    scene.coordinator.answer(NOW, Answer::Committed);
+
+    scene.one(0, holds_the_record);
+    assert_eq!(scene.standing().saved, Some(0), "the record would not outlive etcd and one disk");
+    scene.one(1, holds_the_record);
+    assert_eq!(scene.standing().saved, Some(1));
+}
+
+#[test]
+fn nothing_is_committed_once_a_machine_is_unreachable() {
+    let mut scene = Scene::running();
+    scene.both(|node, report| vouches(node.0, 7)(report));
+    scene.one(1, holds_a_copy);
+    scene.coordinator.lose(NOW, &"b".into());
+
+    assert_eq!(scene.one(0, holds_a_copy), None);
+    assert_eq!(scene.standing().stall.map(|stall| stall.unreachable), Some(vec![NodeId(1)]));
+}
+
+#[test]
+fn replicas_that_differ_end_the_generation_before_anything_is_copied() {
+    let mut scene = Scene::running();
+    scene.one(0, vouches(0, 7));
+    scene.one(1, vouches(1, 8));
+    assert_eq!(scene.fetches(), 0);
+    assert_eq!(scene.standing().stall.map(|stall| stall.cause), Some(Cause::Corrupt));
+}
+
+#[test]
+fn an_agent_that_restarts_still_ignores_a_zombie_coordinator() {
+    let promise = |generation| Promise { generation: Ballot(generation), lineup: order().first_lineup() };
+    let on_disk = Contents { promise: promise(5), copies: [(3, "w3".into())].into(), ..Contents::default() };
+    let mut agent = Agent::new(NOW, "a".into(), on_disk);
+    agent.follow(NOW, order());
+    let mut discards_for = |generation| {
+        let standing = Standing { promise: promise(generation), ..Standing::default() };
+        agent.obey(
+            NOW,
+            Directive {
+                standing,
+                chores: Chores { fetch: Vec::new(), discard: vec![3] },
+                ..Directive::default()
+            },
+        );
+        agent.decide(NOW).contains(&Work::Disk(DiskWork::Discard(3)))
+    };
+    assert!(!discards_for(4));
+    assert!(discards_for(5));
+}

@@ -17,7 +17,7 @@ impl Program {
     pub fn compile(model: &Model, tape: &Tape, layers: Range<usize>, stash: &[Stash]) -> Self {
         let mut ambient = Vec::with_capacity(tape.nodes.len());
         for node in &tape.nodes {
-            let cheap = !node.op.crosses_edges() && !matches!(node.op, Op::MatMul { .. }) && node.width > 0;
+            let cheap = !node.op.crosses_edges() && node.op.parameter().is_none() && node.width > 0;
             ambient.push(cheap && node.inputs.iter().all(|input| ambient[input.0]));
         }
         let mut cut = Cut { model, tape, layers, ambient, saved: Vec::new() };

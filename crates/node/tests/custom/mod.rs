@@ -1,4 +1,4 @@
-//! Random custom models: every operation that follows edges, on every kind of edges.
+//! Random custom models: every operation on every kind of edges, with values that skip layers or go unused.
 
 use stratum_graph::Meta;
 use stratum_model::{Attention, Builder, Edges, Init, Loops, Model, Op, Unary, Value};
@@ -10,20 +10,46 @@ pub fn random_model(dice: &mut Dice, meta: &Meta) -> Model {
     let width = heads * dice.pick(&[1, 5, 16, 100]);
     net.begin_layer("encoder");
     let x = net.push(Op::Features, &[], meta.features);
-    let mut x = net.linear(x, "", width);
-    for layer in 0..1 + dice.below(4) {
+    let mut values = vec![net.linear(x, "", width)];
+    for layer in 0..1 + dice.below(5) {
         net.begin_layer(&format!("convs.{layer}"));
-        let gathered = follow_edges(dice, &mut net, x, heads);
-        let both = net.push(Op::Concat, &[x, gathered], 2 * width);
-        let mixed = net.linear(both, "", width);
-        x = net.map(Unary::Tanh, mixed);
+        for step in 0..1 + dice.below(4) {
+            let latest = values[values.len() - 1];
+            let [any, other] = [(); 2].map(|()| dice.pick(&values));
+            let x = dice.pick(&[latest, latest, latest, any]);
+            let y = match dice.below(2) {
+                0 => follow_edges(dice, &mut net, x, heads, step),
+                _ => row_wise(dice, &mut net, [x, other], &step.to_string()),
+            };
+            values.push(if dice.below(4) == 0 { y } else { net.map(Unary::Tanh, y) });
+        }
     }
     net.begin_layer("head");
+    let embedding = values[values.len() - 1];
+    let x = net.combine(&[(1.0, embedding), (0.5, dice.pick(&values))]);
     net.linear(x, "", meta.labels.outputs());
-    net.finish(x)
+    net.finish(embedding)
 }
 
-fn follow_edges(dice: &mut Dice, net: &mut Builder, x: Value, heads: usize) -> Value {
+fn row_wise(dice: &mut Dice, net: &mut Builder, [x, other]: [Value; 2], name: &str) -> Value {
+    let width = net.width(x);
+    match dice.below(7) {
+        0 => net.multiply(x, other),
+        1 => net.relu(x),
+        2 => net.dropout(x, 0.3),
+        3 => net.apply(Op::Detach, &[x]),
+        4 => {
+            let constant = net.push(Op::Constant(0.5), &[], width);
+            net.bias(constant, name, Init::Uniform(1.0))
+        }
+        _ => {
+            let both = net.push(Op::Concat, &[x, other], 2 * width);
+            net.linear(both, name, width)
+        }
+    }
+}
+
+fn follow_edges(dice: &mut Dice, net: &mut Builder, x: Value, heads: usize, step: usize) -> Value {
     let edges = Edges {
         reversed: dice.below(2) == 0,
         loops: dice.pick(&[Loops::Keep, Loops::Drop, Loops::One]),
@@ -39,8 +65,10 @@ fn follow_edges(dice: &mut Dice, net: &mut Builder, x: Value, heads: usize) -> V
             net.push(Op::Slice(0), &[and_winners], width)
         }
         _ => {
-            let source = net.project(x, "source", heads, Init::fan_in(width));
-            let target = net.project(x, "target", 2 * heads, Init::fan_in(width));
+            let [source, target] = [heads, 2 * heads].map(|columns| {
+                let scores = net.project(x, &format!("{step}.{columns}"), columns, Init::fan_in(width));
+                net.map(Unary::Tanh, scores)
+            });
             let edges = Edges { weighted: false, ..edges };
             net.apply(Op::Attend(Attention { edges, slope: 0.2, derivative: false }), &[x, source, target])
         }

@@ -1,5 +1,7 @@
 //! Puts the cells of a grid on machines, and sums up what they then have to share.
 
+use stratum_graph::{Meta, Vertex};
+
 use crate::resources::{Hardware, Machine, Resources};
 
 /// What the nodes on one machine have in common.
@@ -74,7 +76,7 @@ fn add(a: f64, b: f64) -> f64 {
 
 impl Placement {
     /// The good ways to place a grid that has no more cells than there are nodes.
-    pub fn all(resources: &Resources, partitions: u32, stages: u32) -> Vec<Self> {
+    pub fn all(resources: &Resources, meta: &Meta, partitions: u32, stages: u32) -> Vec<Self> {
         let mut placements: Vec<Self> = Vec::new();
         let cells = partitions * stages;
         let room = |most: u32| resources.machines.iter().map(|machine| machine.nodes.min(most)).sum::<u32>();
@@ -82,7 +84,7 @@ impl Placement {
         for (together, group) in [(Together::Partition, stages), (Together::Stage, partitions)] {
             for most in [even, even.next_multiple_of(group)] {
                 let machine_of = fill(resources, partitions, stages, together, most);
-                let new = Self::new(resources, stages as usize, together, machine_of);
+                let new = Self::new(resources, meta, stages as usize, together, machine_of);
                 if !placements.iter().any(|known| known.is_as_good_as(&new)) {
                     placements.push(new);
                 }
@@ -91,8 +93,15 @@ impl Placement {
         placements
     }
 
-    fn new(resources: &Resources, stages: usize, together: Together, machine_of: Vec<u32>) -> Self {
+    fn new(
+        resources: &Resources,
+        meta: &Meta,
+        stages: usize,
+        together: Together,
+        machine_of: Vec<u32>,
+    ) -> Self {
         let claims = claims(resources.machines.len(), stages, &machine_of);
+        let cached = cached_bytes(resources, meta, stages, &machine_of);
         let mut placement = Self {
             together,
             memory_bytes: resources.cap_bytes,
@@ -107,11 +116,12 @@ impl Placement {
             machine_of,
         };
         let mut fullest = 0.0f64;
-        for (machine, by_stage) in resources.machines.iter().zip(&claims) {
+        for ((machine, by_stage), cached) in resources.machines.iter().zip(&claims).zip(cached) {
             let over_stages = |each| by_stage.iter().fold(Claim::default(), |all, &one| all.join(one, each));
             let (alone, at_once) = (over_stages(f64::max), over_stages(add));
             if at_once.nodes > 0.0 {
-                placement.share(&machine.hardware, alone, at_once);
+                let disk_bytes = machine.hardware.disk_bytes.saturating_sub(cached);
+                placement.share(&Hardware { disk_bytes, ..machine.hardware }, alone, at_once);
                 placement.machines += 1;
                 fullest = fullest.max(at_once.nodes);
             }
@@ -168,6 +178,20 @@ fn fill(resources: &Resources, partitions: u32, stages: u32, together: Together,
         Together::Stage => node % stages * partitions + node / stages,
     };
     (0..partitions * stages).map(|node| seats[seat(node) as usize]).collect()
+}
+
+/// The disk that each machine's tiles take, with as many again kept spare. Emulated machines keep none.
+fn cached_bytes(resources: &Resources, meta: &Meta, stages: usize, machine_of: &[u32]) -> Vec<u64> {
+    let vertex_bytes = 4 * (meta.features + meta.labels.width()) + 2 * size_of::<Vertex>();
+    let edge_bytes = meta.edge_bytes() * if meta.symmetric { 1 } else { 2 };
+    let dataset_bytes = meta.vertices * vertex_bytes as u64 + meta.edges * edge_bytes;
+    let mut cached = vec![0; resources.machines.len()];
+    for row in machine_of.chunks(stages).filter(|_| resources.host.is_none()) {
+        for same in row.chunk_by(u32::eq) {
+            cached[same[0] as usize] += 2 * dataset_bytes / (machine_of.len() / stages) as u64;
+        }
+    }
+    cached.into_iter().map(|bytes| bytes.min(dataset_bytes)).collect()
 }
 
 /// What each stage claims of each machine.

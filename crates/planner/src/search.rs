@@ -244,7 +244,7 @@ impl<'a> Search<'a> {
     fn layouts(&self, grid: Grid, hub_degrees: &[u64], counted: &Counted) -> Result<Vec<Layout<'a>>> {
         let (Self { job, programs, graph, resources }, Grid { partitions, stages }) = (*self, grid);
         let placements: Vec<_> =
-            Placement::all(resources, partitions, stages).into_iter().map(Arc::new).collect();
+            Placement::all(resources, &graph.meta, partitions, stages).into_iter().map(Arc::new).collect();
         let placed = counted.iter().any(|&(known, _)| known == partitions);
         let mut layouts = Vec::new();
         for &hub_degree in hub_degrees {

@@ -2,7 +2,6 @@
 
 import hashlib
 import itertools
-import json
 import os
 import random
 import signal
@@ -14,26 +13,13 @@ import psutil
 import pytest
 
 import graphs
+from faults import Underway, status
 from harness import grid
-
-ENDLESS = {"epochs": 10**6}
 
 
 @pytest.fixture
 def job(lab):
     return lab.job(lab.dataset(graphs.messy()), **grid(2, 2, machines=3))
-
-
-def start_training(lab, job):
-    """Returns `stratum train` once it has saved a few more epochs."""
-    goal = job.run.latest_epoch() + 3
-    training = lab.start("train", job.update(training=ENDLESS))
-    training.wait_for("it saved epochs", lambda: job.run.latest_epoch() >= goal)
-    return training
-
-
-def status(lab, job) -> dict:
-    return json.loads(lab.stratum("status", job.run, "--json").stdout)
 
 
 def test_events_status_and_exports_agree(lab, job):
@@ -43,7 +29,9 @@ def test_events_status_and_exports_agree(lab, job):
     assert {e["role"] for e in run.events("service_started")} == {"agent", "coordinator", "etcd"}
     assert not run.events("stalled")
     assert run.events()[-1].items() >= {"event": "finished", "epoch": 6}.items()
-    assert status(lab, job).items() >= {"state": "finished", "epoch": 6, "unreachable": []}.items()
+    assert (
+        status(lab, job.run).items() >= {"state": "finished", "epoch": 6, "unreachable": []}.items()
+    )
     for saved in run.events("epoch_saved"):
         assert len(set(saved["machines"])) >= 2
         assert saved["bytes_between_nodes"] > 0 and 0 < saved["peak_node_bytes"] <= 500e6
@@ -80,23 +68,24 @@ def test_a_changed_job_is_refused_by_name(lab, job):
 
 @pytest.mark.parametrize("stop", [signal.SIGINT, signal.SIGTERM])
 def test_an_interrupt_leaves_no_process_and_loses_nothing(lab, job, stop):
-    training = start_training(lab, job)
+    underway = Underway(lab, job)
+    underway.save_more()
     # A terminal signals the whole foreground group.
-    os.killpg(training.pid, stop)
-    training.finish(code=None)
+    os.killpg(underway.train.pid, stop)
+    underway.train.finish(code=None)
     assert not lab.processes()
     latest = job.run.latest_epoch()
-    assert status(lab, job).items() >= {"state": "stopped", "epoch": latest}.items()
-    lab.train(job.update(training={"epochs": latest // 2 * 2 + 10}))
-    assert job.run.history() == lab.reference(job).history()
+    assert status(lab, job.run).items() >= {"state": "stopped", "epoch": latest}.items()
+    underway.conclude()
 
 
 def test_a_second_train_is_turned_away(lab, job):
-    first = start_training(lab, job)
+    first = Underway(lab, job)
+    first.save_more()
     second = lab.start("train", job)
     second.finish(code=None)
-    assert second.returncode != 0 and first.poll() is None
-    assert status(lab, job)["state"] == "training"
+    assert second.returncode != 0 and first.train.poll() is None
+    assert status(lab, job.run)["state"] == "training"
 
 
 def answers(address, *requests: bytes) -> list[bytes]:
@@ -116,7 +105,8 @@ def answers(address, *requests: bytes) -> list[bytes]:
 
 
 def test_strangers_get_nothing_at_any_port_and_disturb_nothing(lab, job):
-    training = start_training(lab, job)
+    underway = Underway(lab, job)
+    underway.save_more()
     sockets = [each for process in lab.processes() for each in process.net_connections()]
     ports = [each.laddr for each in sockets if each.status == psutil.CONN_LISTEN]
     assert len(ports) >= 4 + 3 + 3 * 2, "nodes, agents, and etcd's clients and peers"
@@ -128,8 +118,7 @@ def test_strangers_get_nothing_at_any_port_and_disturb_nothing(lab, job):
     for answer in itertools.chain(*heard):
         # Nothing, a TLS alert, or Go's remark that this is a TLS port.
         assert answer == b"" or answer[0] == 0x15 or answer.startswith(b"HTTP/1.0 400")
-    goal = job.run.latest_epoch() + 3
-    training.wait_for("it went on", lambda: job.run.latest_epoch() >= goal)
+    underway.save_more()
     assert not job.run.events("stalled")
     for connection in lingering:
         connection.close()

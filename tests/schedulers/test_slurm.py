@@ -45,6 +45,23 @@ def test_a_preempted_job_goes_on_on_other_machines(lab, site, job):
     assert site.ask("squeue", "-h", "-pusual", "-tRUNNING,PENDING") == ""
 
 
+@pytest.mark.parametrize(("spares", "requeues"), [(0, 1), (1, 0)])
+def test_a_failed_machine_is_replaced(lab, site, job, spares, requeues):
+    underway = Underway(lab, job.update(cluster={"spares": spares, "replace_after_seconds": 2}))
+    underway.save_more()
+    before = len(job.run.events())
+    # One that has nodes, and is not the batch script's. Slurm's m1 is the run's m0.
+    victim = max(event["machine"] for event in job.run.events("node_started"))
+    site.ask("scontrol", "update", f"nodename=m{int(victim[1:]) + 1}", "state=down", "reason=test")
+    underway.await_recovery(before)
+    assert f"Restarts={requeues}" in site.ask("scontrol", "show", "job", "1")
+    if spares:
+        assert victim not in {
+            event["machine"] for event in job.run.events()[before:] if "pid" in event
+        }
+    underway.conclude()
+
+
 def test_the_users_own_batch_script_and_then_predictions(lab, site, job):
     site.ask("sbatch", "--wait", "--nodes=3", f"--wrap={lab.binary} train {job.path}")
     assert job.run.history() == lab.reference(job).history()

@@ -43,9 +43,7 @@ fn a_misplaced_key_gets_its_table() {
 
 #[test]
 fn a_missing_key_is_named() {
-    assert_snapshot!(Job::parse("run = \"r\"\n[model]", "job.toml").unwrap_err(), @r#"
-    job.toml: `dataset` is missing; add it
-    "#);
+    assert_snapshot!(Job::parse("run = \"r\"\n[model]", "job.toml").unwrap_err(), @"job.toml: `dataset` is missing; add it");
 }
 
 #[test]

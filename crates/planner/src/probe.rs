@@ -48,8 +48,23 @@ impl Hardware {
 fn available_memory_bytes() -> u64 {
     let memory = RefreshKind::nothing().with_memory(MemoryRefreshKind::nothing().with_ram());
     let system = System::new_with_specifics(memory);
-    let within_cgroup = system.cgroup_limits().map(|limits| limits.total_memory.saturating_sub(limits.rss));
+    let membership = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let within_cgroup = cgroup_limit_bytes(Path::new("/sys/fs/cgroup"), &membership);
     system.available_memory().min(within_cgroup.unwrap_or(u64::MAX))
+}
+
+/// The least limit from our own cgroup up. A container's is at the root, but Slurm's is on the job's group.
+fn cgroup_limit_bytes(mount: &Path, membership: &str) -> Option<u64> {
+    let limit_files =
+        membership.lines().filter_map(|line| match line.split_once(':')?.1.split_once(":/")? {
+            ("", group) => Some((mount.to_owned(), group, "memory.max")),
+            ("memory", group) => Some((mount.join("memory"), group, "memory.limit_in_bytes")),
+            _ => None,
+        });
+    let files = limit_files.flat_map(|(root, group, name)| {
+        Path::new(group).ancestors().map(move |group| root.join(group).join(name))
+    });
+    files.filter_map(|file| std::fs::read_to_string(file).ok()?.trim().parse().ok()).min()
 }
 
 fn median(values: &mut [f64]) -> f64 {
@@ -85,4 +100,28 @@ fn disk_bytes_per_second(file: &File) -> std::io::Result<f64> {
         }
     });
     outcome.map(|()| (block.len() as f64 / seconds).log2().round().exp2())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_limit_on_any_enclosing_cgroup_counts() -> Result<()> {
+        let mount = tempfile::tempdir()?;
+        let limits = [
+            ("slurm/job_7/memory.max", "4000\n"),
+            ("slurm/job_7/step_0/memory.max", "max\n"),
+            ("memory/job_8/memory.limit_in_bytes", "3000\n"),
+        ];
+        for (name, text) in limits {
+            let file = mount.path().join(name);
+            std::fs::create_dir_all(file.parent().unwrap())?;
+            std::fs::write(file, text)?;
+        }
+        assert_eq!(cgroup_limit_bytes(mount.path(), "0::/slurm/job_7/step_0\n"), Some(4000));
+        assert_eq!(cgroup_limit_bytes(mount.path(), "5:cpu:/\n4:memory:/job_8/task\n"), Some(3000));
+        assert_eq!(cgroup_limit_bytes(mount.path(), "0::/user\n"), None);
+        Ok(())
+    }
 }

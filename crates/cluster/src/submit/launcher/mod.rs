@@ -128,12 +128,12 @@ impl Launch {
             Launcher::Manual => {}
             Launcher::Ray => launch.keep(move |keeper| ray::keep_machines(&site, keeper)),
             Launcher::Slurm => {
-                slurm::check_allocation(&site.cluster)?;
+                let hosts = slurm::hosts(&site.cluster)?;
                 let shared = "the copies of each epoch share the run folder's file system, so that they follow a requeued job";
                 launch.keeper.note(shared.into());
-                for (index, name) in site.machines().into_iter().enumerate() {
+                for (name, host) in site.machines().into_iter().zip(hosts) {
                     let site = site.clone();
-                    launch.keep(move |keeper| slurm::keep_agent(&site, index, &name, keeper));
+                    launch.keep(move |keeper| slurm::keep_agent(&site, &host, &name, keeper));
                 }
             }
         }

@@ -7,13 +7,13 @@ use std::process::Command;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, bail};
 use stratum_base::{BadInput, Corrupt, Diverged, Refused};
 use stratum_job::{ClusterSpec, Launcher};
 use stratum_wire::Credentials;
 
 use super::machine_count;
-use super::slurm::allocated_machines;
+use super::slurm::{ask, is_in_allocation};
 use crate::process::{TICK, executable};
 use crate::run_folder::{CREDENTIALS, RunFolder};
 use crate::submit::User;
@@ -23,7 +23,7 @@ const ASK_EVERY: Duration = Duration::from_secs(3);
 
 /// Whether this command must be handed to Slurm, since it is not in an allocation yet.
 pub fn is_needed(cluster: &ClusterSpec) -> bool {
-    cluster.launcher == Launcher::Slurm && allocated_machines().is_none()
+    cluster.launcher == Launcher::Slurm && !is_in_allocation()
 }
 
 /// Runs this very command as a batch job, or finds the job that does, and ends as it ends.
@@ -119,16 +119,6 @@ fn state_of(id: &str) -> Result<State> {
         [state, _, reason, ..] => State::Queued(format!("{} ({reason})", state.to_lowercase())),
         _ => State::Unknown,
     })
-}
-
-/// Runs one of Slurm's commands, and returns what it prints.
-fn ask(command: &mut Command) -> Result<String> {
-    let program = command.get_program().to_string_lossy().into_owned();
-    let output = command.output().map_err(|error| {
-        BadInput(format!("cannot run {program} ({error}); launcher = \"slurm\" needs a Slurm login node"))
-    })?;
-    ensure!(output.status.success(), "{program} failed: {}", String::from_utf8_lossy(&output.stderr).trim());
-    Ok(String::from_utf8_lossy(&output.stdout).trim().to_owned())
 }
 
 /// Shows the job's log as it grows, and remembers the last error in it.

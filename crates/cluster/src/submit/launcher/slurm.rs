@@ -5,66 +5,81 @@
 
 use std::process::Command;
 use std::sync::mpsc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
-use stratum_base::bad_input;
+use anyhow::{Context, Result, ensure};
+use stratum_base::{BadInput, bad_input};
 use stratum_job::ClusterSpec;
 use stratum_protocol::Machine;
 
 use super::{Keeper, Site, apart, host_name, machine_count};
-use crate::process::{Output, Process, executable, gather};
+use crate::process::{Exit, Output, Process, executable, gather};
 
-const RESTART_PAUSE: Duration = Duration::from_secs(2);
+/// A machine that Slurm has taken out of the job fails every time, so each try waits twice as long.
+const FIRST_PAUSE: Duration = Duration::from_secs(2);
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 
-/// How many machines this process's allocation has, if it is in one.
-pub fn allocated_machines() -> Option<usize> {
-    std::env::var("SLURM_JOB_NUM_NODES").ok()?.parse().ok()
+/// Whether this process is part of a Slurm job.
+pub fn is_in_allocation() -> bool {
+    std::env::var_os("SLURM_JOB_NODELIST").is_some()
 }
 
-/// Fails unless the allocation has all the job's machines.
-pub fn check_allocation(cluster: &ClusterSpec) -> Result<()> {
-    let (wanted, allocated) = (machine_count(cluster), allocated_machines().unwrap_or(0));
+/// The allocation's hosts. Steps name them, since their numbers shift when one fails.
+pub fn hosts(cluster: &ClusterSpec) -> Result<Vec<String>> {
+    let hosts: Vec<_> =
+        ask(Command::new("scontrol").args(["show", "hostnames"]))?.lines().map(String::from).collect();
+    let (wanted, allocated) = (machine_count(cluster), hosts.len());
     if allocated < wanted {
         bad_input!(
             "the job needs {wanted} machines, spares included, and Slurm gave {allocated}; use --nodes={wanted}"
         );
     }
+    Ok(hosts)
+}
+
+/// Keeps the agent of machine `name` running on `host`.
+pub fn keep_agent(site: &Site, host: &str, name: &Machine, keeper: &Keeper) -> Result<()> {
+    let (sender, outputs) = mpsc::channel();
+    let (mut running, mut due, mut pause, mut last_complaint) =
+        (None, Instant::now(), FIRST_PAUSE, String::new());
+    let mut ending: Option<Exit> = None;
+    while keeper.farewell().is_none() {
+        if running.is_none() && Instant::now() >= due {
+            // Told only now, since at the end of a run every step ends.
+            if let Some(exit) = ending.take().filter(|exit| exit.how != last_complaint) {
+                keeper.note(format!("the step of machine {name} on {host} {}; trying again", exit.how));
+                last_complaint = exit.how;
+            }
+            let sender = sender.clone();
+            let step = Process::spawn(step(site, host, name), None, move |output| drop(sender.send(output)));
+            running = Some(step.context("cannot run srun")?);
+        }
+        if let Some(Output::Exit(exit)) = gather(&outputs).pop() {
+            (running, ending, due) = (None, Some(exit), Instant::now() + pause);
+            pause = LONGEST_PAUSE.min(2 * pause);
+        }
+    }
     Ok(())
 }
 
-/// Keeps an agent running on the allocation's machine number `index`.
-pub fn keep_agent(site: &Site, index: usize, name: &Machine, keeper: &Keeper) -> Result<()> {
-    let mut last_complaint = String::new();
-    loop {
-        let (sender, outputs) = mpsc::channel();
-        let _step = Process::spawn(step(site, index, name), None, move |output| drop(sender.send(output)))
-            .context("cannot run srun")?;
-        let exit = loop {
-            match gather(&outputs).pop() {
-                Some(Output::Exit(exit)) => break exit,
-                _ if keeper.farewell().is_some() => return Ok(()),
-                _ => {}
-            }
-        };
-        std::thread::sleep(RESTART_PAUSE);
-        if keeper.farewell().is_some() {
-            return Ok(());
-        } else if exit.how != last_complaint {
-            keeper.note(format!("the step of machine {name} {}; starting it again", exit.how));
-        }
-        last_complaint = exit.how;
-    }
-}
-
-fn step(site: &Site, index: usize, name: &Machine) -> Command {
+fn step(site: &Site, host: &str, name: &Machine) -> Command {
     let join = format!("{}:{}", site.host().unwrap_or_else(host_name), site.address.port());
     let mut command = Command::new("srun");
-    command.args(["--nodes=1", "--ntasks=1", "--overlap", "--cpu-bind=none", &format!("--relative={index}")]);
+    command.args(["--nodes=1", "--ntasks=1", "--overlap", "--cpu-bind=none", &format!("--nodelist={host}")]);
     command.arg(executable()).args(["agent", "--exit-when-done", "--join", &join, "--name", name.as_str()]);
     command.arg("--credentials").arg(site.credentials()).arg("--dir").arg(site.scratch().join(name.as_str()));
     command.arg("--store").arg(site.folder.machine(name.as_str()));
     command.args(site.cluster.ports.clone().map(|ports| format!("--ports={}", String::from(ports))));
     command.args(site.heirs().contains(name).then_some("--inherit"));
     apart(command)
+}
+
+/// Runs one of Slurm's commands, and returns what it prints.
+pub fn ask(command: &mut Command) -> Result<String> {
+    let program = command.get_program().to_string_lossy().into_owned();
+    let output = command.output().map_err(|error| {
+        BadInput(format!("cannot run {program} ({error}); launcher = \"slurm\" needs a Slurm login node"))
+    })?;
+    ensure!(output.status.success(), "{program} failed: {}", String::from_utf8_lossy(&output.stderr).trim());
+    Ok(String::from_utf8_lossy(&output.stdout).trim().to_owned())
 }

@@ -1,6 +1,6 @@
 """Trains each ready-made custom layer on a cluster, and compares the run with its plan.
 
-    python benchmarks/custom_layers.py DATASET [LAYER ...]
+python benchmarks/custom_layers.py DATASET [LAYER ...]
 """
 
 import statistics

@@ -15,6 +15,7 @@ from pathlib import Path
 
 import numpy as np
 import pymetis
+
 from runs import stratum, write_job
 
 WIDTH = 256

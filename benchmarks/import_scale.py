@@ -17,6 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
+
 from runs import BINARY
 
 VERTICES, PAIRS, HUBS, HUB_REACH, MIXING = 1_700_000, 21_000_000, 4, 0.6, 0.2

@@ -7,6 +7,7 @@ import argparse
 from pathlib import Path
 
 import numpy as np
+
 from runs import imported
 
 VERTICES = 200_000

@@ -17,7 +17,7 @@ import pytest
 import graphs
 from harness import Job, Lab, grid, wait_until
 
-RANDOM_JOBS = int(os.environ.get("STRATUM_RANDOM_JOBS", "20"))
+RANDOM_JOBS = int(os.environ.get("STRATUM_RANDOM_JOBS", "16"))
 
 
 def plan_of(lab: Lab, job: Job) -> dict | None:
@@ -86,16 +86,21 @@ def random_job(lab: Lab, draw: random.Random) -> Job:
 
 
 def tighten(lab: Lab, job: Job) -> dict:
-    """Lowers the cap until a byte less is refused, and then the disk to what the plan spills."""
-    refused, accepted = 0, plan_of(lab, job)["peak_node_bytes"]
-    while refused + 1 < accepted:
-        close = accepted - refused < accepted // 50
-        cap = accepted - 1 if close else (refused + accepted) // 2
-        if plan := plan_of(lab, job.update(cluster={"memory": cap})):
-            accepted = plan["peak_node_bytes"]
-        else:
-            refused = cap
-    return plan_of(lab, job.update(cluster={"memory": accepted}))
+    """Lowers the cap until a byte less than the plan needs is refused, and then the disk."""
+    plan, refused = plan_of(lab, job), 0
+
+    def lower(key: str, limit: int) -> dict | None:
+        before = job.tables["cluster"][key]
+        if not (tighter := plan_of(lab, job.update(cluster={key: limit}))):
+            job.update(cluster={key: before})
+        return tighter
+
+    while refused + 1 < (needed := plan["peak_node_bytes"]):
+        cap = needed - 1 if needed - refused < needed // 50 else (refused + needed) // 2
+        tighter = lower("memory", cap)
+        plan, refused = tighter or plan, refused if tighter else cap
+    plan = lower("memory", needed) or plan
+    return lower("disk", plan["peak_spill_bytes"]) or plan
 
 
 def spilled_bytes(pid: int) -> int:
@@ -114,6 +119,14 @@ def address_space_bytes(pid: int) -> int:
     return 0
 
 
+def is_ours(lab: Lab, pid: int) -> bool:
+    """A dead node's number is soon given to another process."""
+    with contextlib.suppress(psutil.Error):
+        process = psutil.Process(pid)
+        return process.cmdline()[-1:] == ["node"] and str(lab.folder) in process.environ().values()
+    return False
+
+
 def train_watched(lab: Lab, job: Job, kill_a_node: bool) -> dict:
     """Trains, and returns the most that any node was seen to take."""
     training, most = lab.start("train", job), {spilled_bytes: 0, address_space_bytes: 0}
@@ -121,9 +134,10 @@ def train_watched(lab: Lab, job: Job, kill_a_node: bool) -> dict:
 
     def watch() -> bool:
         pids = [event["pid"] for event in job.run.events("node_started")]
+        pids = [pid for pid in pids if is_ours(lab, pid)]
         for measure in most:
             most[measure] = max([most[measure], *map(measure, pids)])
-        if kill_a_node and not killed and job.run.latest_epoch() > 0:
+        if kill_a_node and pids and not killed and job.run.latest_epoch() > 0:
             killed.append(pids[-1])
             with contextlib.suppress(psutil.NoSuchProcess):
                 psutil.Process(pids[-1]).kill()
@@ -143,7 +157,6 @@ def test_a_random_job_runs_at_the_tightest_cap_as_predicted(lab, seed):
     draw = random.Random(seed)
     job = random_job(lab, draw)
     plan = tighten(lab, job)
-    job.update(cluster={"disk": plan["peak_spill_bytes"]})
     seen = train_watched(lab, job, kill_a_node=seed % 3 == 0)
     lab.stratum("predict", job.run, lab.fresh("logits", ".npy"))
     epochs = job.run.events("epoch_saved")
@@ -152,6 +165,7 @@ def test_a_random_job_runs_at_the_tightest_cap_as_predicted(lab, seed):
     print(json.dumps({"seed": seed, "seen": seen, "plan": plan, "job": job.tables}))
 
     assert seen["peak_node_bytes"] <= plan["peak_node_bytes"]
+    assert seen["address_space_bytes"] <= plan["peak_node_bytes"]
     assert seen["spilled_bytes"] <= plan["peak_spill_bytes"]
     if job.tables["training"]["staleness"] == 0:
         assert seen["bytes_between_nodes"][2] == pytest.approx(

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{self, Cursor, ErrorKind, Read};
 use std::net::SocketAddr;
 use std::path::Path;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use stratum_planner::Hardware;
 use stratum_protocol::agent::Wanted;
@@ -15,8 +15,12 @@ use crate::disk::Folder;
 use crate::net::{Answer, Query, bytes_answer, json_answer};
 use crate::process::lock;
 
-/// Enough to get past TCP's slow start, and a second or two of a slow link.
-const FILLER_BYTES: u64 = 24 << 20;
+/// Enough that the round trip between two requests hardly counts.
+const FILLER_BYTES: u64 = 16 << 20;
+
+/// A new connection runs at as little as half of the link's rate, and a plan is priced by the slowest link.
+const WARMING: Duration = Duration::from_millis(500);
+const MEASURING: Duration = Duration::from_secs(1);
 
 pub fn answer(home: &Home, query: Query) -> io::Result<Answer> {
     match query {
@@ -51,17 +55,22 @@ fn file(path: &Path) -> io::Result<Answer> {
 
 fn measure(home: &Home, neighbour: Option<SocketAddr>) -> io::Result<Hardware> {
     let mut hardware = Hardware::probe(&home.dir).map_err(io::Error::other)?;
-    let seconds_for = |address, bytes| {
-        let started = Instant::now();
-        home.client
-            .stream(address, &Query::Filler(bytes), &mut io::sink())
-            .map(|()| started.elapsed().as_secs_f64())
-    };
-    // The first, small answer opens the link. If either fails, the planner's guess stands.
-    if let Some(Ok(seconds)) =
-        neighbour.map(|address| seconds_for(address, 1).and_then(|_| seconds_for(address, FILLER_BYTES)))
-    {
-        hardware.link_bytes_per_second = FILLER_BYTES as f64 / seconds;
+    // If the neighbour fails, the planner's guess stands.
+    if let Some(Ok(rate)) = neighbour.map(|address| link_bytes_per_second(home, address)) {
+        hardware.link_bytes_per_second = rate;
     }
     Ok(hardware)
+}
+
+/// Every machine pulls from its neighbour for the same time, so links are measured while busy both ways.
+fn link_bytes_per_second(home: &Home, neighbour: SocketAddr) -> io::Result<f64> {
+    let pull_for = |time| {
+        let (started, mut bytes) = (Instant::now(), 0);
+        while started.elapsed() < time {
+            home.client.stream(neighbour, &Query::Filler(FILLER_BYTES), &mut io::sink())?;
+            bytes += FILLER_BYTES;
+        }
+        Ok(bytes as f64 / started.elapsed().as_secs_f64())
+    };
+    pull_for(WARMING).and_then(|_| pull_for(MEASURING))
 }

@@ -44,7 +44,7 @@ def link_bytes(nodes: list[dict]) -> list[int]:
 def summary(run: Path, staleness: int, began: float) -> dict:
     plan, nodes = (json.loads((run / name).read_text()) for name in ("plan.json", "nodes.json"))
     epochs, links = saved_epochs(run), link_bytes(nodes)
-    loaded = max(event["time"] for event in events(run, "node_started"))
+    loaded = events(run, "node_started")[len(nodes) - 1]["time"]
     return {
         "grid": f"{plan['partitions']}x{plan['stages']}",
         "machines": len(links),

@@ -7,11 +7,11 @@ use anyhow::{Context, Result, ensure};
 use stratum_base::Stage;
 use stratum_kernels::binned;
 use stratum_model::{Scores, diverged, shard};
-use stratum_plan::{Action, schedule};
+use stratum_plan::{Action, in_flight, schedule};
 
 use crate::cell::{Cell, Memory, Run};
 use crate::collective::Replicas;
-use crate::control::{EpochDone, Report, Start, Task, UNSAVED_EPOCHS};
+use crate::control::{EpochDone, Report, Setup, Start, Task, UNSAVED_EPOCHS};
 use crate::generation::Generation;
 use crate::handoff::{Courier, Flow};
 use crate::mesh::Mesh;
@@ -266,7 +266,11 @@ impl<'a> Trainer<'a> {
         generation.reporter.send(&Report::Epoch(done));
         if mesh.previous.is_none() {
             let _timer = self.timeline.time("save", self.memory.state.version());
-            generation.saved.wait_for((epoch + 1).saturating_sub(UNSAVED_EPOCHS), generation)?;
+            // Later stages vouch for an epoch only once the batches now in flight have reached them.
+            let Setup { plan, training, .. } = &self.cell.setup;
+            let behind = in_flight(Stage(0), plan.stages(), training.staleness) as u64 - 1;
+            let lead = UNSAVED_EPOCHS + behind / training.batches_per_epoch;
+            generation.saved.wait_for((epoch + 1).saturating_sub(lead), generation)?;
         }
         Ok(())
     }

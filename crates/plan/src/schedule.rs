@@ -6,7 +6,7 @@ use stratum_base::Stage;
 use stratum_job::{OptimizerSpec, TrainingSpec};
 
 /// One thing for a stage to do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Action {
     /// This batch's forward pass.
     Forward(u64),
@@ -22,9 +22,11 @@ pub enum Action {
 
 /// How many batches a stage has between their forward and backward passes.
 ///
-/// Staleness allows `staleness + 1`, and more than there are stages from here on would only wait.
+/// The first stage has `staleness + 1`, or as many as there are stages, and the number falls evenly to one at
+/// the last. Stages with the same number take turns, so a batch takes as long as the slowest such run of them.
 pub fn in_flight(stage: Stage, stages: u32, staleness: u64) -> usize {
-    (staleness + 1).min((stages - stage.0).into()) as usize
+    let most = staleness.saturating_add(1).min(stages.into());
+    (most * u64::from(stages - stage.0)).div_ceil(stages.into()) as usize
 }
 
 /// A stage's actions for some batches, which begin and end on an epoch's boundary.
@@ -62,7 +64,39 @@ pub fn schedule(
 
 #[cfg(test)]
 mod tests {
+    use std::collections::HashMap;
+
     use super::*;
+
+    /// How long all stages take for `batches`, if each pass takes one tick once its input is there.
+    fn ticks(stages: u32, staleness: u64, batches: u64) -> u64 {
+        let (training, optimizer) = (TrainingSpec { staleness, ..Default::default() }, Default::default());
+        let passes = |stage| {
+            schedule(Stage(stage), stages, 0..batches, &training, &optimizer)
+                .filter(|action| matches!(action, Action::Forward(_) | Action::Backward(_)))
+                .peekable()
+        };
+        let (mut queues, mut done): (Vec<_>, _) = ((0..stages).map(passes).collect(), HashMap::new());
+        let mut now = 0;
+        while queues[0].peek().is_some() {
+            for (stage, queue) in (0u32..).zip(&mut queues) {
+                let is_fed = |&pass: &Action| {
+                    let from = if let Action::Forward(_) = pass { stage.wrapping_sub(1) } else { stage + 1 };
+                    from >= stages || done.get(&(from, pass)).is_some_and(|&tick| tick < now)
+                };
+                done.extend(queue.next_if(is_fed).map(|pass| ((stage, pass), now)));
+            }
+            now += 1;
+        }
+        now
+    }
+
+    #[test]
+    fn batches_in_flight_all_work_at_once_however_many_stages_there_are() {
+        for (stages, staleness, ticks_a_batch) in [(8, 0, 16), (8, 7, 2), (4, 7, 2), (8, 1, 8), (32, 7, 8)] {
+            assert_eq!(ticks(stages, staleness, 80) - ticks(stages, staleness, 40), 40 * ticks_a_batch);
+        }
+    }
 
     #[test]
     fn every_action_finds_its_version_and_the_stash_is_bounded() {

@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use serde::Serialize;
-use stratum_plan::{Counts, Stash};
+use stratum_base::Stage;
+use stratum_plan::{Counts, Stash, in_flight};
 
 use crate::layout::Layout;
 use crate::placement::Slowness;
@@ -36,12 +37,12 @@ impl Time {
         }
     }
 
-    fn sum(times: impl Iterator<Item = Self>) -> Self {
-        times.fold(Self::default(), |sum, time| Self {
-            seconds: sum.seconds + time.seconds,
-            link_seconds: sum.link_seconds + time.link_seconds,
-            disk_seconds: sum.disk_seconds + time.disk_seconds,
-        })
+    fn plus(self, other: Self) -> Self {
+        Self {
+            seconds: self.seconds + other.seconds,
+            link_seconds: self.link_seconds + other.link_seconds,
+            disk_seconds: self.disk_seconds + other.disk_seconds,
+        }
     }
 
     fn longer(self, other: Self) -> Self {
@@ -158,13 +159,16 @@ impl Layout<'_> {
         StageTime { alone: Time { seconds, link_seconds, disk_seconds }, effort: mean }
     }
 
-    /// A batch's time. A pipeline runs as fast as the slowest of: its batches in flight going round, its
-    /// slowest stage, and whatever its stages share.
+    /// A batch's time. A pipeline runs as fast as the slowest of: its runs of stages that take turns, and
+    /// whatever its stages share.
     pub fn time(&self, stages: &[StageTime]) -> Time {
-        let in_flight = self.in_flight() as f64;
-        let round = Time::sum(stages.iter().map(|stage| stage.alone)).scaled(1.0 / in_flight);
-        if in_flight == 1.0 {
-            return round;
+        let mut runs = vec![Time::default(); self.in_flight() as usize];
+        for (stage, time) in (0..).map(Stage).zip(stages) {
+            let run = &mut runs[in_flight(stage, self.stages, self.job.training.staleness) - 1];
+            *run = run.plus(time.alone);
+        }
+        if let [only] = runs[..] {
+            return only;
         }
         let Slowness { flop, disk_byte, exchanged_byte, handed_byte } = self.placement.at_once;
         let mean = |of: &dyn Fn(&Effort) -> f64| {
@@ -179,6 +183,6 @@ impl Layout<'_> {
             Time { seconds: link, link_seconds: link, ..Time::default() },
             Time { seconds: disk, disk_seconds: disk, ..Time::default() },
         ];
-        stages.iter().map(|stage| stage.alone).chain(shared).fold(round, Time::longer)
+        runs.into_iter().chain(shared).fold(Time::default(), Time::longer)
     }
 }

@@ -4,6 +4,10 @@ use stratum_graph::{Meta, Vertex};
 
 use crate::resources::{Hardware, Machine, Resources};
 
+/// The share of a link's rate that training reaches: every exchange waits for its last connection.
+/// `journal/scale.md` has the measurements.
+const LINK_SHARE: f64 = 0.7;
+
 /// What the nodes on one machine have in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -155,7 +159,7 @@ impl Placement {
         self.cores_alone = self.cores_alone.min(cores / alone.nodes);
         self.cores_at_once = self.cores_at_once.min(cores / at_once.nodes);
         for (slowness, claim) in [(&mut self.alone, alone), (&mut self.at_once, at_once)] {
-            let link = hardware.link_bytes_per_second;
+            let link = LINK_SHARE * hardware.link_bytes_per_second;
             *slowness = Slowness {
                 flop: slowness.flop.max(claim.nodes / cores / hardware.core_flops),
                 disk_byte: slowness.disk_byte.max(claim.nodes / hardware.disk_bytes_per_second),

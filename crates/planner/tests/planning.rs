@@ -197,7 +197,8 @@ fn scarce_memory_is_met_by_recomputing_and_then_by_spilling() {
 fn slow_links_call_for_a_pipeline_and_fast_ones_do_not() {
     let stages = |link: &str, staleness: u32| {
         let cluster = "cluster.nodes = 16; cluster.machines = 16; cluster.memory = '32GB'";
-        let settings = format!("{cluster}; cluster.link_rate = '{link}'; training.staleness = {staleness}");
+        let training = format!("model.num_layers = 32; training.staleness = {staleness}");
+        let settings = format!("{cluster}; cluster.link_rate = '{link}'; {training}");
         imagined(&Description { mixing: 1.0, ..STAND_IN }, &settings).stages
     };
     assert!(stages("1Gbit/s", 7) > 1);

@@ -1,8 +1,9 @@
 //! An agent's answers to queries.
 
 use std::fs::File;
-use std::io::{self, Cursor, ErrorKind, Read};
+use std::io::{self, Cursor, ErrorKind, Read, Write};
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -16,11 +17,10 @@ use crate::net::{Answer, Query, bytes_answer, json_answer};
 use crate::process::lock;
 
 /// Enough that the round trip between two requests hardly counts.
-const FILLER_BYTES: u64 = 16 << 20;
+const FILLER_BYTES: u64 = 4 << 20;
 
-/// A new connection runs at as little as half of the link's rate, and a plan is priced by the slowest link.
-const WARMING: Duration = Duration::from_millis(500);
-const MEASURING: Duration = Duration::from_secs(1);
+/// When a link is timed. A new connection is slow, and a plan is priced by the slowest link.
+const MEASURED: Range<Duration> = Duration::from_millis(400)..Duration::from_millis(1400);
 
 pub fn answer(home: &Home, query: Query) -> io::Result<Answer> {
     match query {
@@ -33,7 +33,7 @@ pub fn answer(home: &Home, query: Query) -> io::Result<Answer> {
         Query::Predictions(node) => file(&home.outbox.predictions_path(node)),
         Query::Tiles(request) => bytes_answer(super::tiles::answer(home, &request)),
         Query::Trace => file(&home.outbox.trace_path()),
-        Query::Hardware(neighbour) => json_answer(&measure(home, neighbour)?),
+        Query::Hardware(neighbours) => json_answer(&measure(home, &neighbours)?),
         Query::Filler(bytes) => Ok(Box::new(io::repeat(0).take(bytes))),
         query => answer_from_store(&home.store, query),
     }
@@ -53,24 +53,46 @@ fn file(path: &Path) -> io::Result<Answer> {
     Ok(Box::new(File::open(path)?))
 }
 
-fn measure(home: &Home, neighbour: Option<SocketAddr>) -> io::Result<Hardware> {
-    let mut hardware = Hardware::probe(&home.dir).map_err(io::Error::other)?;
-    // If the neighbour fails, the planner's guess stands.
-    if let Some(Ok(rate)) = neighbour.map(|address| link_bytes_per_second(home, address)) {
+fn measure(home: &Home, neighbours: &[SocketAddr]) -> io::Result<Hardware> {
+    let mut hardware = Hardware::probe(&home.store.0.0).map_err(io::Error::other)?;
+    // If there are no neighbours or one fails, the planner's guess stands.
+    if let Some(rate) = link_bytes_per_second(home, neighbours).ok().filter(|&rate| rate > 0.0) {
         hardware.link_bytes_per_second = rate;
     }
     Ok(hardware)
 }
 
-/// Every machine pulls from its neighbour for the same time, so links are measured while busy both ways.
-fn link_bytes_per_second(home: &Home, neighbour: SocketAddr) -> io::Result<f64> {
-    let pull_for = |time| {
-        let (started, mut bytes) = (Instant::now(), 0);
-        while started.elapsed() < time {
-            home.client.stream(neighbour, &Query::Filler(FILLER_BYTES), &mut io::sink())?;
-            bytes += FILLER_BYTES;
+/// All machines pull from several others for the same time, so links are busy both ways as in an exchange.
+fn link_bytes_per_second(home: &Home, neighbours: &[SocketAddr]) -> io::Result<f64> {
+    let started = Instant::now();
+    let pull = |&neighbour: &SocketAddr| {
+        let mut meter = Meter { started, bytes: 0 };
+        while started.elapsed() < MEASURED.end {
+            home.client.stream(neighbour, &Query::Filler(FILLER_BYTES), &mut meter)?;
         }
-        Ok(bytes as f64 / started.elapsed().as_secs_f64())
+        Ok(meter.bytes as f64 / (MEASURED.end - MEASURED.start).as_secs_f64())
     };
-    pull_for(WARMING).and_then(|_| pull_for(MEASURING))
+    std::thread::scope(|scope| {
+        let pulls: Vec<_> = neighbours.iter().map(|neighbour| scope.spawn(|| pull(neighbour))).collect();
+        pulls.into_iter().map(|pull| pull.join().expect("a panic ends the process")).sum()
+    })
+}
+
+/// Counts the bytes that arrive within [`MEASURED`].
+struct Meter {
+    started: Instant,
+    bytes: usize,
+}
+
+impl Write for Meter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if MEASURED.contains(&self.started.elapsed()) {
+            self.bytes += bytes.len();
+        }
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }

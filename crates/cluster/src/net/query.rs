@@ -51,8 +51,8 @@ pub enum Query {
     Predictions(NodeId),
     /// The nodes' spans, as lines of Chrome trace events.
     Trace,
-    /// The machine's hardware, with its link measured against this address, if any.
-    Hardware(Option<SocketAddr>),
+    /// The machine's hardware, with its link measured against these addresses, if any.
+    Hardware(Vec<SocketAddr>),
     /// This many bytes, to time a link with.
     Filler(u64),
 }

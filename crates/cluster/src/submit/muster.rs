@@ -18,6 +18,9 @@ use crate::run_folder::{CREDENTIALS, RunFolder};
 /// Agents that are already running answer well within this.
 const FIRST_ANSWERS: Duration = Duration::from_millis(1500);
 
+/// A link is measured with this many streams, since one alone may get half of its rate.
+const LINK_STREAMS: usize = 8;
+
 /// Plans `subject` for `resources`. `job` is the subject's own, or one with fewer pins.
 pub fn plan(
     job: &Job,
@@ -146,9 +149,9 @@ impl Session<'_> {
             machines.iter().map(|machine| self.address_of(machine)).collect::<Result<Vec<_>>>()?;
         let client = &self.client;
         let measure = |index: usize| -> Result<(String, Hardware)> {
-            let neighbour =
-                Some(addresses[(index + 1) % count]).filter(|_| count > 1 && job.cluster.link_rate.is_none());
-            let hardware = client.json(addresses[index], &Query::Hardware(neighbour));
+            let others = (1..count).map(|shift| addresses[(index + shift) % count]).cycle();
+            let neighbours = others.take(if job.cluster.link_rate.is_none() { LINK_STREAMS } else { 0 });
+            let hardware = client.json(addresses[index], &Query::Hardware(neighbours.collect()));
             Ok((
                 machines[index].to_string(),
                 hardware.with_context(|| format!("cannot measure machine {}", machines[index]))?,

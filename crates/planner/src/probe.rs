@@ -6,9 +6,11 @@ use std::fs::File;
 use std::hint::black_box;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Barrier;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use stratum_kernels::dense;
 use sysinfo::{MemoryRefreshKind, RefreshKind, System};
 
@@ -83,9 +85,17 @@ fn median_seconds(trials: usize, mut work: impl FnMut()) -> f64 {
 /// The median speed while all cores work, since cores that share hardware slow each other.
 fn core_flops() -> Result<f64> {
     const SIDE: usize = 256;
-    let mut seconds = pool(MOST_CORES_TRIED)?.broadcast(|_| {
+    let (pool, allowed) = (pool(MOST_CORES_TRIED)?, sched_getaffinity(None)?);
+    let cores: Vec<usize> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
+    let ready = Barrier::new(pool.current_num_threads());
+    let mut seconds = pool.broadcast(|thread| {
+        // Left to the scheduler, new threads may take turns on one core, and each would seem fast.
+        let mut own = CpuSet::new();
+        own.set(cores[thread.index() % cores.len()]);
+        sched_setaffinity(None, &own).ok();
         let (input, mut output) = (vec![0.5; SIDE * SIDE], vec![0.0; SIDE * SIDE]);
-        median_seconds(40, || dense::product(black_box(&mut output), &input, &input, SIDE))
+        ready.wait();
+        median_seconds(80, || dense::product(black_box(&mut output), &input, &input, SIDE))
     });
     Ok(2.0 * SIDE.pow(3) as f64 / median(&mut seconds))
 }

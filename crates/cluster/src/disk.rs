@@ -129,11 +129,11 @@ mod tests {
             let mut bad = good.clone();
             (0..rng.u8(1..4)).for_each(|_| bad[rng.usize(..good.len())] = rng.u8(..));
             bad.truncate(rng.usize(..4 * good.len()));
-            store.0.write(file, &bad)?;
+            store.0.remove(file).and_then(|()| store.0.write(file, &bad))?;
             let found = store.survey(usize::MAX);
             assert!(records.starts_with(found.ledger.since(0)));
             assert_eq!(found.ledger.next_epoch() == 2 && found.copies.contains_key(&1), bad == good);
-            store.0.write(file, &good)?;
+            store.0.remove(file).and_then(|()| store.0.write(file, &good))?;
         }
         Ok(())
     }

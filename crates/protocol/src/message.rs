@@ -144,6 +144,8 @@ pub struct Standing {
     pub sequence: u64,
     /// Where it stands.
     pub phase: Phase,
+    /// Whether any of its machines has missed some heartbeats, or says that another has.
+    pub uneasy: bool,
     /// What holds it up, or once it runs, what last did.
     pub stall: Option<Stall>,
     /// The latest epoch that the user may be told is saved.

@@ -214,7 +214,7 @@ impl Agent {
     fn is_uneasy(&self, now: Time) -> bool {
         let hears =
             |machine: &Machine| *machine == self.name || self.peers.heard_within(now, machine, REDIAL);
-        !self.promise().lineup.machines.iter().all(hears) || self.nodes.any_quiet(now, REDIAL)
+        self.order.is_none() || !self.lineup().machines.iter().all(hears) || self.nodes.any_quiet(now, REDIAL)
     }
 
     fn deaf_to(&self, now: Time) -> Vec<Machine> {

@@ -93,7 +93,7 @@ impl Coordinator {
     }
 
     /// Whether a machine has missed heartbeats, and so is about to be named for what the nodes have felt.
-    fn is_uneasy(&self) -> bool {
+    pub(super) fn is_uneasy(&self) -> bool {
         let is_easy = |machine| {
             self.reports.heard_within(self.now, machine, REDIAL)
                 && self.reports.get(machine).is_some_and(|report| !report.uneasy)

@@ -232,7 +232,14 @@ impl Coordinator {
         };
         let stall = self.obstacle.clone().or_else(|| Stall::root_of(self.faults.clone()));
         let sequence = self.standing.sequence;
-        let standing = Standing { promise: self.promise.clone(), sequence, phase, stall, saved: self.saved };
+        let standing = Standing {
+            promise: self.promise.clone(),
+            sequence,
+            phase,
+            uneasy: self.is_uneasy(),
+            stall,
+            saved: self.saved,
+        };
         if standing != self.standing || self.now >= self.stamped + HEARTBEAT {
             (self.standing, self.stamped) = (Standing { sequence: sequence + 1, ..standing }, self.now);
         }

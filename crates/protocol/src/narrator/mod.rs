@@ -1,19 +1,18 @@
 //! Turns the agents' views into the run's story: each epoch once and in order, and none inside a stall.
 
+mod lookout;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::presence::REDIAL;
+use self::lookout::{FIRST_ELECTION, Lookout};
 use crate::{
-    Ballot, Cause, Epoch, Goal, Ledger, Lineup, Machine, Order, Phase, Presence, Record, SILENCE, Seen,
-    Stall, Standing, Time, View, listed,
+    Ballot, Cause, Epoch, Goal, Ledger, Lineup, Machine, Order, Phase, Promise, Record, SILENCE, Seen, Stall,
+    Standing, Time, View,
 };
 
 /// When the coordinator goes, its machine may be going too. This is time for that to show.
 const AFTERSHOCK: Duration = Duration::from_millis(200);
-
-/// How long the first election may take on machines that all answer.
-const FIRST_ELECTION: Duration = Duration::from_secs(30);
 
 /// A line of the story.
 #[derive(Clone, Debug, PartialEq)]
@@ -46,9 +45,7 @@ pub struct Told {
 pub struct Narrator {
     order: Order,
     born: Time,
-    views: Presence<View>,
-    /// The machines whose etcd member has been down lately.
-    members_down: Presence<()>,
+    lookout: Lookout,
     ledger: Ledger,
     /// The newest word of any coordinator, and when it came.
     standing: Option<(Time, Standing)>,
@@ -69,8 +66,7 @@ impl Narrator {
         Self {
             order,
             born: now,
-            views: Presence::new(now),
-            members_down: Presence::new(now),
+            lookout: Lookout::new(now),
             ledger: Ledger::default(),
             standing: None,
             leaderless_since: None,
@@ -86,11 +82,12 @@ impl Narrator {
     pub fn glance(order: Order, views: BTreeMap<Machine, View>) -> (Phase, Option<Stall>) {
         let (mut narrator, now) = (Self::new(Time::ZERO, order, Told::default()), FIRST_ELECTION);
         views.iter().for_each(|(machine, view)| narrator.hear(now, machine, view.clone()));
-        narrator.views = Presence::settled(now, views);
+        narrator.lookout.settle(now, views);
         match narrator.standing.as_ref().map(|(_, standing)| (standing.phase, standing.stall.clone())) {
-            None => {
-                (Phase::Waiting, narrator.without_coordinator(now).map(|stall| narrator.blame_members(stall)))
-            }
+            None => (
+                Phase::Waiting,
+                narrator.without_coordinator(now).map(|stall| narrator.lookout.blame_members(stall)),
+            ),
             Some((phase @ Phase::Running { .. }, _)) => (phase, narrator.first_hand(now)),
             Some((Phase::Finished, _)) => (Phase::Finished, None),
             Some((phase, stall)) => (phase, stall.or_else(|| narrator.first_hand(now))),
@@ -113,23 +110,20 @@ impl Narrator {
         if let Some(standing) = view.standing.as_ref().filter(|_| view.order == self.order.id)
             && self.standing.as_ref().is_none_or(|(_, newest)| position(standing) > position(newest))
         {
+            self.lookout.hear_coordinator(now, standing);
             self.standing = Some((now, standing.clone()));
         }
-        if view.etcd.member_down {
-            self.members_down.hear(now, machine, ());
-        }
-        self.views.hear(now, machine, view);
+        self.lookout.hear(now, machine, view);
     }
 
     /// An agent's connection has closed.
     pub fn lose(&mut self, now: Time, machine: &Machine) {
-        self.views.lose(now, machine);
+        self.lookout.views.lose(now, machine);
     }
 
     /// What there is to tell now.
     pub fn narrate(&mut self, now: Time) -> Vec<Event> {
-        self.views.expire(now);
-        self.members_down.expire(now);
+        self.lookout.expire(now);
         let mut events = Vec::new();
         match self.live_standing(now) {
             _ if self.ended => {}
@@ -147,7 +141,7 @@ impl Narrator {
     /// The coordinator's word, unless the coordinator has fallen silent or every agent has lost it.
     fn live_standing(&mut self, now: Time) -> Option<Standing> {
         let (heard, standing) = self.standing.as_ref()?;
-        let led = self.views.iter().any(|(_, view)| view.standing.is_some());
+        let led = self.lookout.views.iter().any(|(_, view)| view.standing.is_some());
         self.leaderless_since = (!led).then(|| self.leaderless_since.unwrap_or(now));
         if now >= *heard + SILENCE || self.leaderless_since.is_some_and(|since| now >= since + AFTERSHOCK) {
             self.given_up_at = Some(position(standing));
@@ -218,7 +212,7 @@ impl Narrator {
 
     /// Tells of a stall, unless all that it says has been told.
     fn tell_stall(&mut self, stall: Option<Stall>, events: &mut Vec<Event>) {
-        let Some(stall) = stall.map(|stall| self.blame_members(stall)) else { return };
+        let Some(stall) = stall.map(|stall| self.lookout.blame_members(stall)) else { return };
         let named = |node| self.stalls.iter().any(|told| told.unreachable.contains(node));
         let is_echo = stall.cause >= Cause::Coordinator;
         let explained =
@@ -235,58 +229,24 @@ impl Narrator {
         }
     }
 
-    /// What the agents have found for themselves. After a cut, the coordinator may not have noticed yet.
     fn first_hand(&self, now: Time) -> Option<Stall> {
-        let lineup = self.lineup();
-        // An agent that falls silent just before it would have accused another must not restart the clock.
-        let fell_silent = |machine: &&Machine| {
-            self.views.get(machine).is_some_and(|view| view.uneasy)
-                && !self.views.heard_within(now, machine, SILENCE / 2)
-        };
-        let silence = Stall::of_silence(
-            lineup.machines.iter().filter(fell_silent).cloned().collect(),
-            &self.order,
-            &lineup,
-        );
-        self.views.deafness(now, |view| &view.deaf_to, &self.order, &lineup).or(silence).or_else(|| {
-            let mut faults = self.views.iter().filter_map(|(_, view)| view.fault.as_ref());
-            faults
-                .find(|(generation, _)| *generation == self.seen().generation)
-                .map(|(_, fault)| fault.clone())
-        })
+        self.lookout.first_hand(now, &self.order, &self.promise())
     }
 
-    /// Why no coordinator is heard: machines that are gone or cut off, etcd, or the coordinator itself.
     fn without_coordinator(&self, now: Time) -> Option<Stall> {
         let waited = |patience| self.standing.is_some() || now >= self.born + patience;
-        let mut quiet = self.lineup().machines;
-        quiet.retain(|machine| waited(SILENCE) && !self.views.heard_within(now, machine, REDIAL));
-        let silence = Stall::of_silence(quiet, &self.order, &self.lineup());
-        silence.or_else(|| self.first_hand(now)).or_else(|| {
-            match self.views.iter().any(|(_, view)| view.etcd.answers) {
-                _ if !waited(FIRST_ELECTION) => None,
-                true => Some(Stall::new(Cause::Coordinator, "the coordinator is unreachable")),
-                false => Some(Stall::new(
-                    Cause::Etcd,
-                    "etcd is unreachable or has no quorum, so there is no coordinator",
-                )),
-            }
-        })
+        self.lookout.without_coordinator(now, &self.order, &self.promise(), waited)
     }
 
-    /// Adds to a stall of etcd which of its members are to blame.
-    fn blame_members(&self, mut stall: Stall) -> Stall {
-        if stall.cause == Cause::Etcd && self.members_down.iter().next().is_some() {
-            stall.machines = self.members_down.iter().map(|(machine, ())| machine.clone()).collect();
-            stall.reason = format!("{}; it lost its members on {}", stall.reason, listed(&stall.machines));
-        }
-        stall
+    /// The newest generation that has been heard from.
+    fn promise(&self) -> Promise {
+        let first = || Promise { generation: Ballot::default(), lineup: self.order.first_lineup() };
+        self.standing.as_ref().map_or_else(first, |(_, standing)| standing.promise.clone())
     }
 
     /// What to tell the agents.
     pub fn seen(&self) -> Seen {
-        let generation =
-            self.standing.as_ref().map_or(Ballot::default(), |(_, standing)| standing.promise.generation);
+        let generation = self.promise().generation;
         Seen {
             known: self.ledger.next_epoch(),
             saved: Some(self.told.epoch).filter(|&epoch| epoch > 0),
@@ -307,9 +267,7 @@ impl Narrator {
 
     /// The machines that were last said to fill the slots.
     pub fn lineup(&self) -> Lineup {
-        self.standing
-            .as_ref()
-            .map_or_else(|| self.order.first_lineup(), |(_, standing)| standing.promise.lineup.clone())
+        self.promise().lineup
     }
 }
 

@@ -1,0 +1,122 @@
+//! What an onlooker can make of the agents' views alone, for when the coordinator is lost or has not noticed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::presence::REDIAL;
+use crate::{Cause, Lineup, Machine, Order, Presence, Promise, SILENCE, Stall, Standing, Time, View, listed};
+
+/// How long a machine may go without being known to be well. Its views turn uneasy 2 s after a fault.
+///
+/// Every watcher starts its count afresh when it is itself replaced, so only this one holds when faults follow
+/// one another.
+const UNEASE: Duration = Duration::from_secs(7);
+
+/// How long the first election may take on machines that all answer.
+pub(super) const FIRST_ELECTION: Duration = Duration::from_secs(30);
+
+#[derive(Debug)]
+pub(super) struct Lookout {
+    pub views: Presence<View>,
+    /// The machines whose etcd member has been down lately.
+    members_down: Presence<()>,
+    /// When each machine last heard all its peers and nodes, and when the coordinator last knew that of all.
+    easy_at: BTreeMap<Machine, Time>,
+    all_easy_at: Time,
+}
+
+impl Lookout {
+    pub fn new(now: Time) -> Self {
+        Self {
+            views: Presence::new(now),
+            members_down: Presence::new(now),
+            easy_at: BTreeMap::new(),
+            all_easy_at: now,
+        }
+    }
+
+    /// As if these views had been heard all along, and no others.
+    pub fn settle(&mut self, now: Time, views: BTreeMap<Machine, View>) {
+        (self.views, self.all_easy_at) = (Presence::settled(now, views), now);
+    }
+
+    pub fn hear(&mut self, now: Time, machine: &Machine, view: View) {
+        if view.etcd.member_down {
+            self.members_down.hear(now, machine, ());
+        }
+        if !view.uneasy {
+            self.easy_at.insert(machine.clone(), now);
+        }
+        self.views.hear(now, machine, view);
+    }
+
+    /// Takes in a new word of the coordinator, who may hear machines that this onlooker does not.
+    pub fn hear_coordinator(&mut self, now: Time, standing: &Standing) {
+        if !standing.uneasy {
+            self.all_easy_at = self.all_easy_at.max(now.saturating_sub(REDIAL));
+        }
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.views.expire(now);
+        self.members_down.expire(now);
+    }
+
+    /// What the agents have found for themselves in the generation of `promise`.
+    pub fn first_hand(
+        &self,
+        now: Time,
+        order: &Order,
+        Promise { generation, lineup }: &Promise,
+    ) -> Option<Stall> {
+        let faults = || self.views.iter().filter_map(|(_, view)| view.fault.as_ref());
+        let fault = || faults().find(|(of, _)| of == generation).map(|(_, fault)| fault.clone());
+        self.views.deafness(now, |view| &view.deaf_to, order, lineup).or_else(fault).or_else(|| {
+            let easy_at =
+                |machine| self.easy_at.get(machine).map_or(self.all_easy_at, |&at| at.max(self.all_easy_at));
+            let doubted: Vec<_> =
+                lineup.machines.iter().filter(|&machine| now >= easy_at(machine) + UNEASE).collect();
+            let vague = || {
+                Stall::new(Cause::Link, format!("heartbeats to or from {} keep failing", listed(&doubted)))
+            };
+            (!doubted.is_empty()).then(|| self.quiet(now, order, lineup).unwrap_or_else(vague))
+        })
+    }
+
+    /// Why no coordinator is heard: machines that are gone or cut off, etcd, or the coordinator itself.
+    ///
+    /// `waited` says whether a span has passed, or there has been a coordinator, so that this is no slow start.
+    pub fn without_coordinator(
+        &self,
+        now: Time,
+        order: &Order,
+        promise: &Promise,
+        waited: impl Fn(Duration) -> bool,
+    ) -> Option<Stall> {
+        let quiet = self.quiet(now, order, &promise.lineup).filter(|_| waited(SILENCE));
+        quiet.or_else(|| self.first_hand(now, order, promise)).or_else(|| {
+            match self.views.iter().any(|(_, view)| view.etcd.answers) {
+                _ if !waited(FIRST_ELECTION) => None,
+                true => Some(Stall::new(Cause::Coordinator, "the coordinator is unreachable")),
+                false => Some(Stall::new(
+                    Cause::Etcd,
+                    "etcd is unreachable or has no quorum, so there is no coordinator",
+                )),
+            }
+        })
+    }
+
+    fn quiet(&self, now: Time, order: &Order, lineup: &Lineup) -> Option<Stall> {
+        let quiet = lineup.machines.iter().filter(|machine| !self.views.heard_within(now, machine, REDIAL));
+        Stall::of_silence(quiet.cloned().collect(), order, lineup)
+    }
+
+    /// Adds to a stall of etcd which of its members are to blame.
+    pub fn blame_members(&self, mut stall: Stall) -> Stall {
+        if stall.cause == Cause::Etcd && self.members_down.iter().next().is_some() {
+            stall.machines = self.members_down.iter().map(|(machine, ())| machine.clone()).collect();
+            stall.reason = format!("{}; it lost its members on {}", stall.reason, listed(&stall.machines));
+        }
+        stall
+    }
+}

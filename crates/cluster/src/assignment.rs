@@ -62,6 +62,12 @@ impl Subject {
         Ok(Self { job: job.clone(), model, dataset: dataset.clone(), initial })
     }
 
+    /// About the size of an epoch: each version of the weights that is in flight, and two moments.
+    pub fn epoch_bytes(&self) -> u64 {
+        let entries: usize = self.model.parameters.iter().map(|parameter| parameter.entries()).sum();
+        4 * entries as u64 * (self.job.training.staleness + 3)
+    }
+
     /// Epoch 0, as one shard.
     pub fn initial_shard(&self) -> Result<Vec<u8>> {
         let scratch = tempfile::tempdir()?;

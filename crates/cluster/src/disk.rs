@@ -1,14 +1,12 @@
 //! A machine's store on a real file system.
 
 use std::fs::{self, File, OpenOptions};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 
+use rustix::fs::Advice;
 use stratum_model::shard::Snapshot;
 use stratum_protocol::store::{Disk, Store};
-
-/// No file of a store is larger, so a damaged one cannot make a reader allocate more.
-const MOST_FILE_BYTES: u64 = 1 << 30;
 
 /// A folder, as a [`Disk`].
 #[derive(Clone, Debug)]
@@ -34,10 +32,10 @@ impl Folder {
 
 impl Disk for Folder {
     fn read(&self, path: &str) -> io::Result<Vec<u8>> {
-        if fs::metadata(self.path(path))?.len() > MOST_FILE_BYTES {
-            return Err(ErrorKind::FileTooLarge.into());
-        }
-        fs::read(self.path(path))
+        let (mut file, mut bytes) = (File::open(self.path(path))?, Vec::new());
+        // What matters is what the disk holds, not what the cache remembers.
+        let _ = rustix::fs::fadvise(&file, 0, None, Advice::DontNeed);
+        file.read_to_end(&mut bytes).map(|_| bytes)
     }
 
     fn write(&self, path: &str, bytes: &[u8]) -> io::Result<()> {

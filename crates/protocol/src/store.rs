@@ -24,8 +24,8 @@ const EPOCHS: &str = "epochs";
 const INCOMING: &str = "incoming";
 const ROOT: &str = "";
 
-/// A starting agent reads this many of its newest copies through. The scrubber gets to the others later.
-const CHECKED_AT_START: usize = 8;
+/// A starting agent reads about this much of its newest copies through. The scrubber gets to the others later.
+const BYTES_CHECKED_AT_START: usize = 256 << 20;
 
 /// A folder on a file system. Nothing is durable until it is synced, a new name until its folder is.
 pub trait Disk {
@@ -79,6 +79,12 @@ pub struct Manifest {
     pub shards: Vec<Checksum>,
 }
 
+impl Manifest {
+    fn bytes(&self) -> usize {
+        self.shards.iter().map(|shard| shard.bytes as usize).sum()
+    }
+}
+
 /// What a store holds.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Contents {
@@ -107,19 +113,22 @@ impl<D: Disk> Store<D> {
             Err(error) => error.kind() == ErrorKind::NotFound,
             Ok(()) => true,
         });
-        let mut contents = self.survey(CHECKED_AT_START);
+        let mut contents = self.survey(BYTES_CHECKED_AT_START);
         contents.ledger_intact &= synced;
         contents
     }
 
-    /// Reads the store without changing it, checking the shards of the `checked` newest copies.
-    pub fn survey(&self, checked: usize) -> Contents {
+    /// Reads the store without changing it, checking the newest copies' shards until `budget_bytes` are read.
+    pub fn survey(&self, mut budget_bytes: usize) -> Contents {
         let (ledger, ledger_intact) = self.ledger();
         let promise = self.load(PROMISE).unwrap_or_default();
         let mut contents = Contents { promise, ledger, ledger_intact, ..Contents::default() };
-        for (age, epoch) in self.epochs().into_iter().rev().enumerate() {
-            match if age < checked { self.check(epoch) } else { self.manifest(epoch) } {
-                Ok(manifest) => drop(contents.copies.insert(epoch, manifest.weights_sha256)),
+        for epoch in self.epochs().into_iter().rev() {
+            match if budget_bytes > 0 { self.check(epoch) } else { self.manifest(epoch) } {
+                Ok(manifest) => {
+                    budget_bytes = budget_bytes.saturating_sub(manifest.bytes());
+                    contents.copies.insert(epoch, manifest.weights_sha256);
+                }
                 Err(_) if !self.epochs().contains(&epoch) => {}
                 Err(_) => drop(contents.damaged.insert(epoch)),
             }
@@ -239,8 +248,7 @@ impl<D: Disk> Store<D> {
     /// Finds out whether the disk takes one more copy, as large as the newest.
     pub fn probe(&self) -> io::Result<()> {
         let newest = self.epochs().into_iter().rev().find_map(|epoch| self.manifest(epoch).ok());
-        let bytes =
-            newest.map_or(1, |manifest| manifest.shards.iter().map(|shard| shard.bytes as usize).sum());
+        let bytes = newest.map_or(1, |manifest| manifest.bytes());
         let written = self.0.write("probe", &vec![0xff; bytes]).and_then(|()| self.0.sync("probe"));
         written.and(self.0.remove("probe"))
     }

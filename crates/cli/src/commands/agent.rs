@@ -35,7 +35,7 @@ pub struct Args {
     /// The agent's own port, for `--join` of other commands [default: the highest free one of --ports]
     #[arg(long)]
     port: Option<u16>,
-    /// The ports to listen on: four, and one for each node [default: any]
+    /// The ports to listen on: one for each node, and a dozen more [default: any]
     #[arg(long, value_name = "FIRST-LAST")]
     ports: Option<Ports>,
     /// Exit once `stratum train` has finished or is stopped, instead of staying to serve the saved epochs.

@@ -31,8 +31,11 @@ use crate::net::{
 };
 use crate::process::{Pulse, TICK, background, limit_self, lock};
 
-/// The cap on an agent's address space, and on a coordinator's, unless nodes have a larger one.
+/// The cap on a coordinator's address space, and on an agent's unless the model's state is very large.
 const LEAST_CAP_BYTES: u64 = 2_000_000_000;
+
+/// An agent may be fetching and serving every unsaved epoch at once, each in a buffer that doubles as it grows.
+const EPOCHS_IN_HAND: u64 = 16;
 
 /// What wakes the loop.
 enum Input {
@@ -142,7 +145,10 @@ impl Loop {
 
     fn follow(&mut self, now: Time, assignment: Arc<Assignment>) {
         if assignment.order.id > self.agent.order_id() {
-            let _ = limit_self(Resource::As, Some(assignment.resources.cap_bytes.max(LEAST_CAP_BYTES)));
+            let _ = limit_self(
+                Resource::As,
+                Some((EPOCHS_IN_HAND * assignment.subject.epoch_bytes()).max(LEAST_CAP_BYTES)),
+            );
             self.agent.follow(now, assignment.order.clone());
             *lock(&self.home.assignment) = Some(assignment);
             self.home.save_assignment();

@@ -24,6 +24,9 @@ use crate::process::{Clock, Output, Process, background, executable};
 const FROZEN_AFTER: Duration = Duration::from_secs(5);
 const START_UP: Duration = Duration::from_secs(30);
 
+/// Members that start at the same instant each wait a second for the others to answer a first question.
+const STAGGER: Duration = Duration::from_millis(120);
+
 /// Ports need credentials. Nothing is synced, as no member's disk is ever read again. Elections are quick,
 /// as a run's start waits for one, and a dead member may be swapped at once.
 const FLAGS: &str = "--client-cert-auth --peer-client-cert-auth --peer-skip-client-san-verification \
@@ -179,6 +182,9 @@ impl Keeper {
         let founding = self.charter.seats.contains(&self.me) && self.founded != self.charter.id;
         let members = if founding {
             self.founded = self.charter.id;
+            std::thread::sleep(
+                STAGGER * self.charter.seats.iter().take_while(|seat| **seat != self.me).count() as u32,
+            );
             self.charter
                 .seats
                 .iter()

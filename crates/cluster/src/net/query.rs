@@ -37,7 +37,7 @@ pub enum Query {
     Roster,
     /// The agent's view of the run.
     View,
-    /// The store's contents, with this many of the newest copies read through.
+    /// The store's contents, with this many bytes of the newest copies read through.
     Contents(usize),
     /// The epochs that have a folder in the store.
     Epochs,

@@ -10,8 +10,9 @@ use crate::{Ballot, Cause, Directive, Epoch, Ledger, Phase, Promise, Record, Rep
 /// The pause before trying again what has failed.
 const RETRY: Duration = Duration::from_millis(500);
 
-/// The pause between the scrubber's reads.
-const SCRUB: Duration = Duration::from_secs(2);
+/// After each copy the scrubber rests this many times as long as it read, up to its pause between rounds.
+const SCRUB_REST: u32 = 50;
+const SCRUB_ROUND: Duration = Duration::from_secs(5);
 
 /// Work on the store. It may take any time, and pieces may finish in any order.
 #[derive(Clone, Debug, PartialEq)]
@@ -58,8 +59,10 @@ pub(super) struct Keeper {
     retry_at: BTreeMap<Epoch, Time>,
     /// The copies that have been read through in this generation, and their numbers of shards.
     checked: BTreeMap<Epoch, usize>,
-    /// When to scrub next, and the copy below which to go on.
-    scrub: (Time, Epoch),
+    /// The copy that the scrubber has got to, when it began to read it, and when it goes on.
+    scrubbing: Epoch,
+    scrub_began: Option<Time>,
+    scrub_at: Time,
     trouble: Option<String>,
     probe_at: Option<Time>,
 }
@@ -75,7 +78,9 @@ impl Keeper {
             busy: BTreeSet::new(),
             retry_at: BTreeMap::new(),
             checked: BTreeMap::new(),
-            scrub: (SCRUB, Epoch::MAX),
+            scrubbing: Epoch::MAX,
+            scrub_began: None,
+            scrub_at: SCRUB_ROUND,
             trouble: None,
             probe_at: None,
         };
@@ -173,18 +178,25 @@ impl Keeper {
 
     /// Reads everything back in turn, so that rot is found while there is still a good copy to repair it from.
     fn scrub(&mut self, now: Time, work: &mut Vec<Work>) {
-        let (due, below) = self.scrub;
-        if now < due {
+        if self.busy.contains(&self.scrubbing) || now < self.scrub_at {
             return;
         }
-        let next = self.held.copies.range(..below).next_back().map(|(&epoch, _)| epoch);
-        self.scrub = (now + SCRUB, next.unwrap_or(Epoch::MAX));
-        match next {
-            Some(epoch) => drop(self.begin(now, epoch, DiskWork::Check(epoch), work)),
-            None if self.synced_records > 0 => {
-                work.push(Work::Disk(DiskWork::CheckRecords(self.synced_records)))
+        if let Some(began) = self.scrub_began.take() {
+            self.scrub_at = now + SCRUB_ROUND.min(SCRUB_REST * (now - began));
+            return;
+        }
+        match self.held.copies.range(..self.scrubbing).next_back() {
+            Some((&epoch, _)) => {
+                (self.scrubbing, self.scrub_began) = (epoch, Some(now));
+                self.begin(now, epoch, DiskWork::Check(epoch), work);
             }
-            None => {}
+            None => {
+                (self.scrubbing, self.scrub_at) = (Epoch::MAX, now + SCRUB_ROUND);
+                work.extend(
+                    (self.synced_records > 0)
+                        .then_some(Work::Disk(DiskWork::CheckRecords(self.synced_records))),
+                );
+            }
         }
     }
 

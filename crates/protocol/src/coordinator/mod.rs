@@ -77,6 +77,8 @@ pub struct Coordinator {
     /// When the state last changed.
     since: Time,
     promise: Promise,
+    /// The newest promise that any machine had made to an earlier coordinator.
+    last_promise: Promise,
     /// The highest generation that anyone is known to have claimed.
     highest: Ballot,
     ledger: Ledger,
@@ -113,6 +115,7 @@ impl Coordinator {
             since: now,
             standing: Standing { promise: promise.clone(), ..Standing::default() },
             promise,
+            last_promise: Promise::default(),
             highest: Ballot::default(),
             ledger: Ledger::default(),
             informed: false,
@@ -138,6 +141,9 @@ impl Coordinator {
         self.ledger.extend(&self.recovered);
         self.saved = self.saved.max(report.saved);
         self.highest = self.highest.max(report.promise.generation).max(report.witnessed);
+        if self.reports.get(machine).is_none() && report.promise.generation > self.last_promise.generation {
+            self.last_promise = report.promise.clone();
+        }
         self.note_history(&report);
         self.reports.hear(now, machine, report);
     }

@@ -74,8 +74,7 @@ impl Coordinator {
         let heard = self.lineup().iter().filter(|machine| self.reports.get(machine).is_some()).count();
         let (waited, slots, known) = (self.now - self.born, self.lineup().len(), self.ledger.next_epoch());
         self.informed |= self.everyone_is_present()
-            || (heard == slots
-                && (waited >= SILENCE || self.reports.iter().any(|(_, report)| report.has_run)))
+            || (heard == slots && (waited >= SILENCE || self.last_lineup_is_present()))
             || (2 * heard >= slots && waited >= self.order.replace_after);
         if !self.informed && waited >= SILENCE + MINORITY_PATIENCE * self.order.replace_after {
             self.informed = true;
@@ -219,6 +218,13 @@ impl Coordinator {
         absent.sort();
         absent.dedup();
         absent
+    }
+
+    /// Whether all machines of the newest generation before this coordinator's are here, under whichever order.
+    fn last_lineup_is_present(&self) -> bool {
+        let is_present = |machine| self.reports.get(machine).is_some();
+        self.last_promise.generation > Ballot::default()
+            && self.last_promise.lineup.machines.iter().all(is_present)
     }
 
     fn everyone_is_present(&self) -> bool {

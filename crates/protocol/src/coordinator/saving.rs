@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::{Coordinator, Request, State};
-use crate::{Cause, Crew, Epoch, Facts, Goal, Machine, Record, Source, Stall, Vouch, listed};
+use crate::{Cause, Crew, Epoch, Facts, Goal, Machine, Record, SILENCE, Source, Stall, Vouch, listed};
 
 impl Coordinator {
     /// Takes every epoch of the running generation as far as it can go.
@@ -67,7 +67,10 @@ impl Coordinator {
         if self.holders(0).next().is_none() {
             self.assign_copies(0, &Source::Submitter);
         }
-        self.obstacle = self.unfitness_or_need();
+        let unserved = self.holders(0).next().is_none() && self.now >= self.since + 5 * SILENCE;
+        let reason = "the initial weights have not come from `stratum train`; run it again";
+        self.obstacle =
+            self.unfitness_or_need().or(unserved.then(|| Stall::new(Cause::EpochMissing, reason)));
         let (sum, machines) = self.agreed_copies(0)?;
         Some(self.commit(vec![Record::after(None, None, sum, machines, Facts::default())]))
     }

@@ -113,7 +113,8 @@ impl Layout<'_> {
                 + PRICES.edge * work.exchanges[way]
                 + PRICES.edge_factor * work.edge_factors[way];
             edge * (flow.local_edges + flow.remote_edges) as f64
-                + PRICES.summed_word * work.exchanged_words[way] * rows
+                + (PRICES.summed_word * work.exchanged_words[way] + PRICES.summed_row * work.exchanges[way])
+                    * rows
         });
         let handed_bytes = 4.0 * work.handed_words[0] * rows;
         Effort {
@@ -138,7 +139,7 @@ impl Layout<'_> {
     pub fn stage_time(&self, layers: &Range<usize>, stash: &[Stash]) -> StageTime {
         let work = self.programs.work(layers, stash);
         let (mean, worst) = (self.effort(&work, &self.split.mean), self.effort(&work, &self.split.worst));
-        let (shared, core_flops) = (self.placement.alone, self.placement.core_flops);
+        let (shared, core_flops) = (self.placement.alone, self.placement.lone_core_flops);
         // Either the machine's cores are the limit, or the slowest node's threads are.
         let computing = |of: fn(&Effort) -> f64, threads: f64| {
             (of(&mean) * shared.flop).max(of(&worst) / threads / core_flops)
@@ -155,7 +156,8 @@ impl Layout<'_> {
         let for_peers = PRICES.peer_exchange * work.exchanges.iter().sum::<f64>();
         let waiting =
             for_threads * f64::from(self.threads - 1) + for_peers * f64::from(self.split.partitions - 1);
-        let seconds = rows + edges + serial + link_seconds + disk_seconds + waiting / core_flops;
+        let seconds =
+            rows + edges + serial + link_seconds + disk_seconds + waiting / self.placement.core_flops;
         StageTime { alone: Time { seconds, link_seconds, disk_seconds }, effort: mean }
     }
 

@@ -24,6 +24,8 @@ pub(crate) struct Prices {
     pub edge_word: f64,
     /// What it adds if the word is not in cache.
     pub far_edge_word: f64,
+    /// A finished sum, whatever the width.
+    pub summed_row: f64,
     /// A word of a finished sum.
     pub summed_word: f64,
     /// A byte of an exchange sent, or one received.
@@ -51,6 +53,7 @@ pub(crate) const PRICES: Prices = Prices {
     edge_factor: 1500.0,
     edge_word: 10.0,
     far_edge_word: 20.0,
+    summed_row: 3000.0,
     summed_word: 50.0,
     socket_byte: 40.0,
     handed_byte: 60.0,

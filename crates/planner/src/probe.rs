@@ -37,7 +37,8 @@ impl Hardware {
             cores: std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32),
             memory_bytes: (available_memory_bytes() as f64 * OFFERED_SHARE) as u64,
             disk_bytes: ((disk.f_bavail * disk.f_frsize) as f64 * OFFERED_SHARE) as u64,
-            core_flops: core_flops()?,
+            core_flops: core_flops(MOST_CORES_TRIED)?,
+            lone_core_flops: core_flops(1)?,
             disk_bytes_per_second: tempfile::tempfile_in(folder)
                 .and_then(|file| disk_bytes_per_second(&file))
                 .with_context(measuring)?,
@@ -82,20 +83,22 @@ fn median_seconds(trials: usize, mut work: impl FnMut()) -> f64 {
     median(&mut (0..trials).map(timed).collect::<Vec<_>>())
 }
 
-/// The median speed while all cores work, since cores that share hardware slow each other.
-fn core_flops() -> Result<f64> {
+/// The median speed of up to so many `cores` at work together.
+fn core_flops(cores: usize) -> Result<f64> {
     const SIDE: usize = 256;
-    let (pool, allowed) = (pool(MOST_CORES_TRIED)?, sched_getaffinity(None)?);
+    let (pool, allowed) = (pool(cores)?, sched_getaffinity(None)?);
     let cores: Vec<usize> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
     let ready = Barrier::new(pool.current_num_threads());
     let mut seconds = pool.broadcast(|thread| {
         // Left to the scheduler, new threads may take turns on one core, and each would seem fast.
         let mut own = CpuSet::new();
         own.set(cores[thread.index() % cores.len()]);
-        sched_setaffinity(None, &own).ok();
+        if thread.num_threads() > 1 {
+            sched_setaffinity(None, &own).ok();
+        }
         let (input, mut output) = (vec![0.5; SIDE * SIDE], vec![0.0; SIDE * SIDE]);
         ready.wait();
-        median_seconds(80, || dense::product(black_box(&mut output), &input, &input, SIDE))
+        median_seconds(60, || dense::product(black_box(&mut output), &input, &input, SIDE))
     });
     Ok(2.0 * SIDE.pow(3) as f64 / median(&mut seconds))
 }

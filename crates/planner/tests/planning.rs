@@ -16,6 +16,7 @@ const HARDWARE: Hardware = Hardware {
     memory_bytes: 1 << 40,
     disk_bytes: 1 << 40,
     core_flops: 100e9,
+    lone_core_flops: 100e9,
     disk_bytes_per_second: 500e6,
     link_bytes_per_second: 1.25e9,
 };

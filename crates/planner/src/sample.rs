@@ -12,8 +12,8 @@ pub(crate) const VERTICES_DRAWN: f64 = 6000.0;
 /// Longer lists are thinned evenly. They reach nearly every partition all the same.
 pub(crate) const NEIGHBOURS_KEPT: usize = 2048;
 
-/// About how many rows a core's own cache holds.
-const CACHED_ROWS: u32 = 2048;
+/// About how many rows stay in cache while a core sums.
+const CACHED_ROWS: u32 = 8192;
 
 /// Weights are counted in whole numbers of this part of a vertex.
 const WEIGHT_PARTS: u64 = 64;

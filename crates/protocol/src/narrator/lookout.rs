@@ -12,6 +12,9 @@ use crate::{Cause, Lineup, Machine, Order, Presence, Promise, SILENCE, Stall, St
 /// one another.
 const UNEASE: Duration = Duration::from_secs(7);
 
+/// After a long unease, ease must last this long to count. A second fault may have begun and not yet show.
+const PROBATION: Duration = Duration::from_millis(2500);
+
 /// How long the first election may take on machines that all answer.
 pub(super) const FIRST_ELECTION: Duration = Duration::from_secs(30);
 
@@ -20,9 +23,13 @@ pub(super) struct Lookout {
     pub views: Presence<View>,
     /// The machines whose etcd member has been down lately.
     members_down: Presence<()>,
-    /// When each machine last heard all its peers and nodes, and when the coordinator last knew that of all.
+    /// When each machine last heard all its peers and nodes, and when that was last known of all.
     easy_at: BTreeMap<Machine, Time>,
     all_easy_at: Time,
+    coordinator_easy_at: Time,
+    /// The same as `all_easy_at`, but for ease that is on probation.
+    calm_at: Time,
+    probation_until: Time,
 }
 
 impl Lookout {
@@ -32,12 +39,16 @@ impl Lookout {
             members_down: Presence::new(now),
             easy_at: BTreeMap::new(),
             all_easy_at: now,
+            coordinator_easy_at: now,
+            calm_at: now,
+            probation_until: now,
         }
     }
 
     /// As if these views had been heard all along, and no others.
     pub fn settle(&mut self, now: Time, views: BTreeMap<Machine, View>) {
-        (self.views, self.all_easy_at) = (Presence::settled(now, views), now);
+        self.views = Presence::settled(now, views);
+        self.forgive(now);
     }
 
     pub fn hear(&mut self, now: Time, machine: &Machine, view: View) {
@@ -53,13 +64,28 @@ impl Lookout {
     /// Takes in a new word of the coordinator, who may hear machines that this onlooker does not.
     pub fn hear_coordinator(&mut self, now: Time, standing: &Standing) {
         if !standing.uneasy {
-            self.all_easy_at = self.all_easy_at.max(now.saturating_sub(REDIAL));
+            self.coordinator_easy_at = now.saturating_sub(REDIAL);
         }
     }
 
-    pub fn expire(&mut self, now: Time) {
+    pub fn advance(&mut self, now: Time, lineup: &Lineup) {
         self.views.expire(now);
         self.members_down.expire(now);
+        let own =
+            lineup.machines.iter().map(|machine| self.easy_at.get(machine).copied().unwrap_or_default());
+        let easy = self.all_easy_at.max(self.coordinator_easy_at).max(own.min().unwrap_or_default());
+        if easy >= self.all_easy_at + PROBATION {
+            self.probation_until = easy + PROBATION;
+        }
+        self.all_easy_at = easy;
+        if easy >= self.probation_until {
+            self.calm_at = easy;
+        }
+    }
+
+    /// A stall has been told, so the count starts again when it ends.
+    pub fn forgive(&mut self, now: Time) {
+        (self.all_easy_at, self.calm_at, self.probation_until) = (now, now, now);
     }
 
     /// What the agents have found for themselves in the generation of `promise`.
@@ -72,14 +98,13 @@ impl Lookout {
         let faults = || self.views.iter().filter_map(|(_, view)| view.fault.as_ref());
         let fault = || faults().find(|(of, _)| of == generation).map(|(_, fault)| fault.clone());
         self.views.deafness(now, |view| &view.deaf_to, order, lineup).or_else(fault).or_else(|| {
-            let easy_at =
-                |machine| self.easy_at.get(machine).map_or(self.all_easy_at, |&at| at.max(self.all_easy_at));
-            let doubted: Vec<_> =
-                lineup.machines.iter().filter(|&machine| now >= easy_at(machine) + UNEASE).collect();
+            let overdue = now >= self.calm_at + UNEASE && now >= self.all_easy_at + REDIAL / 2;
+            let is_uneasy = |machine: &&Machine| self.views.get(machine).is_none_or(|view| view.uneasy);
+            let doubted: Vec<_> = lineup.machines.iter().filter(is_uneasy).collect();
             let vague = || {
                 Stall::new(Cause::Link, format!("heartbeats to or from {} keep failing", listed(&doubted)))
             };
-            (!doubted.is_empty()).then(|| self.quiet(now, order, lineup).unwrap_or_else(vague))
+            overdue.then(|| self.quiet(now, order, lineup).unwrap_or_else(vague))
         })
     }
 

@@ -123,7 +123,7 @@ impl Narrator {
 
     /// What there is to tell now.
     pub fn narrate(&mut self, now: Time) -> Vec<Event> {
-        self.lookout.expire(now);
+        self.lookout.advance(now, &self.lineup());
         let mut events = Vec::new();
         match self.live_standing(now) {
             _ if self.ended => {}
@@ -134,6 +134,9 @@ impl Narrator {
             _ if self.order.goal == Goal::Rest => {}
             Some(standing) => self.tell(now, &standing, &mut events),
             None => self.tell_stall(self.without_coordinator(now), &mut events),
+        }
+        if events.iter().any(|event| matches!(event, Event::Resumed(_))) {
+            self.lookout.forgive(now);
         }
         events
     }

@@ -58,10 +58,13 @@ pub fn run() -> Result<()> {
         lines.chain([Input::Dismissed]).for_each(|input| drop(agent.send(input)));
     });
     let transactions = transact(briefing.mandate, sender);
-    let caller =
-        Caller { role: Role::Coordinator, name: briefing.machine, contact: Contact::new(briefing.address) };
+    let caller = Caller {
+        role: Role::Coordinator,
+        name: briefing.machine.clone(),
+        contact: Contact::new(briefing.address),
+    };
     let (mut post, mut clock, mut pulse) = (Post::new(security, &caller), Clock::new(), Pulse::default());
-    let mut coordinator = Coordinator::new(clock.now(), briefing.order, fastrand::u32(..));
+    let mut coordinator = Coordinator::new(clock.now(), briefing.machine, briefing.order, fastrand::u32(..));
     loop {
         let now = clock.now();
         if let Some(request) = coordinator.decide(now) {

@@ -140,6 +140,8 @@ pub struct Chores {
 pub struct Standing {
     /// The generation. Zero while a new coordinator only asks for reports.
     pub promise: Promise,
+    /// Where the coordinator runs.
+    pub host: Option<Machine>,
     /// Rises with each change and each heartbeat, so that whoever hears it second-hand can tell new from old.
     pub sequence: u64,
     /// Where it stands.

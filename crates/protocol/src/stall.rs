@@ -18,6 +18,8 @@ pub enum Cause {
     EpochLost,
     /// Trying again cannot help. Unless a spare does better, the run fails.
     Fatal,
+    /// The run goes back, and computes again epochs that were or may have been saved.
+    Redo,
     /// No reachable machine holds the epoch to go on from.
     EpochMissing,
     /// A machine has been unfit for too long, and there is no spare.

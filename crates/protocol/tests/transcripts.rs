@@ -36,8 +36,10 @@ impl Scene {
         let initial = Record::after(None, None, "w0".into(), Vec::new(), Facts::default());
         let report =
             Report { order: order().id, copies: [0].into(), known: 1, synced: 1, ..Report::default() };
-        let mut scene =
-            Self { coordinator: Coordinator::new(NOW, order(), 0), reports: [report.clone(), report] };
+        let mut scene = Self {
+            coordinator: Coordinator::new(NOW, "a".into(), order(), 0),
+            reports: [report.clone(), report],
+        };
         let Some(Request::Claim(generation)) = scene.both(|_, _| {}) else { panic!("no claim") };
         scene.coordinator.answer(NOW, Answer::Claimed(vec![initial]));
         scene.both(|node, report| {

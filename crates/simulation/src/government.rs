@@ -102,7 +102,12 @@ impl World {
         if let (None, Some(term)) = (&self.hosts[machine].coordinator, term) {
             let (life, coordinator) = (
                 self.next_life(),
-                Coordinator::new(Time::ZERO, self.orders[&term.1].clone(), self.rng.u32(..)),
+                Coordinator::new(
+                    Time::ZERO,
+                    self.names[machine].clone(),
+                    self.orders[&term.1].clone(),
+                    self.rng.u32(..),
+                ),
             );
             self.hosts[machine].coordinator = Some(RunningCoordinator {
                 coordinator,

@@ -176,7 +176,7 @@ impl Coordinator {
         if matches!(self.state, State::Between(_) | State::Preparing(_)) && !self.goal_is_reached() {
             report.faults.iter().for_each(|fault| self.note(fault.clone()));
             if report.has_run && self.promise.generation == Ballot::default() {
-                self.note(Stall::new(Cause::Coordinator, "the coordinator was lost, and another took over"));
+                self.note(Stall::new(Cause::Coordinator, "the coordinator was lost"));
             }
         }
     }

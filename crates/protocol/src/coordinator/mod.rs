@@ -102,7 +102,7 @@ pub struct Coordinator {
 
 impl Coordinator {
     /// A newly elected coordinator. `tiebreak` must be random.
-    pub fn new(now: Time, order: Order, tiebreak: u32) -> Self {
+    pub fn new(now: Time, host: Machine, order: Order, tiebreak: u32) -> Self {
         let promise = Promise { generation: Ballot::default(), lineup: order.first_lineup() };
         Self {
             saved: order.reported,
@@ -113,7 +113,7 @@ impl Coordinator {
             reports: Presence::new(now),
             state: State::Between(now),
             since: now,
-            standing: Standing { promise: promise.clone(), ..Standing::default() },
+            standing: Standing { promise: promise.clone(), host: Some(host), ..Standing::default() },
             promise,
             last_promise: Promise::default(),
             highest: Ballot::default(),
@@ -237,9 +237,10 @@ impl Coordinator {
             State::Failed => Phase::Failed,
         };
         let stall = self.obstacle.clone().or_else(|| Stall::root_of(self.faults.clone()));
-        let sequence = self.standing.sequence;
+        let (host, sequence) = (self.standing.host.clone(), self.standing.sequence);
         let standing = Standing {
             promise: self.promise.clone(),
+            host,
             sequence,
             phase,
             uneasy: self.is_uneasy(),

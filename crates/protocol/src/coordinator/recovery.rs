@@ -81,7 +81,7 @@ impl Coordinator {
             let reason = format!(
                 "most machines are gone; epochs from {known} on, if they saved any, are computed again"
             );
-            self.note(Stall::new(Cause::EpochMissing, reason));
+            self.note(Stall::new(Cause::Redo, reason));
         }
         if !self.informed {
             return Err(self.unfitness_or_need());
@@ -92,10 +92,7 @@ impl Coordinator {
         match self.saved {
             Some(saved) if saved >= known && !self.may_redo() => Err(Some(self.missing_epoch(saved))),
             Some(saved) if saved >= known => {
-                self.note(Stall::new(
-                    Cause::EpochMissing,
-                    format!("the record of saved epoch {saved} is lost"),
-                ));
+                self.note(Stall::new(Cause::Redo, format!("the record of saved epoch {saved} is lost")));
                 Ok(())
             }
             _ => Ok(()),
@@ -153,7 +150,7 @@ impl Coordinator {
             Some(held) if self.may_redo() => {
                 let reason =
                     format!("no good copy of epoch {wanted} is left, so the run goes back to epoch {held}");
-                self.note(Stall::new(Cause::EpochMissing, reason));
+                self.note(Stall::new(Cause::Redo, reason));
                 Ok(held)
             }
             _ => Err(Some(self.missing_epoch(wanted))),

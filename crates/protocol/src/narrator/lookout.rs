@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::presence::REDIAL;
-use crate::{Cause, Lineup, Machine, Order, Presence, Promise, SILENCE, Stall, Standing, Time, View, listed};
+use crate::{
+    Cause, Lineup, Machine, Order, Phase, Presence, Promise, SILENCE, Stall, Standing, Time, View, listed,
+};
 
 /// How long a machine may go without being known to be well. Its views turn uneasy 2 s after a fault.
 ///
@@ -23,6 +25,8 @@ pub(super) struct Lookout {
     pub views: Presence<View>,
     /// The machines whose etcd member has been down lately.
     members_down: Presence<()>,
+    /// Where the last coordinator that had the nodes running was.
+    coordinator_host: Option<Machine>,
     /// When each machine last heard all its peers and nodes, and when that was last known of all.
     easy_at: BTreeMap<Machine, Time>,
     all_easy_at: Time,
@@ -37,6 +41,7 @@ impl Lookout {
         Self {
             views: Presence::new(now),
             members_down: Presence::new(now),
+            coordinator_host: None,
             easy_at: BTreeMap::new(),
             all_easy_at: now,
             coordinator_easy_at: now,
@@ -63,6 +68,9 @@ impl Lookout {
 
     /// Takes in a new word of the coordinator, who may hear machines that this onlooker does not.
     pub fn hear_coordinator(&mut self, now: Time, standing: &Standing) {
+        if matches!(standing.phase, Phase::Running { .. }) {
+            self.coordinator_host.clone_from(&standing.host);
+        }
         if !standing.uneasy {
             self.coordinator_easy_at = now.saturating_sub(REDIAL);
         }
@@ -136,11 +144,17 @@ impl Lookout {
         Stall::of_silence(quiet.cloned().collect(), order, lineup)
     }
 
-    /// Adds to a stall of etcd which of its members are to blame.
-    pub fn blame_members(&self, mut stall: Stall) -> Stall {
-        if stall.cause == Cause::Etcd && self.members_down.iter().next().is_some() {
-            stall.machines = self.members_down.iter().map(|(machine, ())| machine.clone()).collect();
-            stall.reason = format!("{}; it lost its members on {}", stall.reason, listed(&stall.machines));
+    /// Adds to a stall of the coordinator or of etcd where they ran.
+    pub fn locate(&self, mut stall: Stall) -> Stall {
+        if let (Cause::Coordinator, Some(host)) = (stall.cause, &self.coordinator_host) {
+            stall.reason = format!("{} (it ran on {host})", stall.reason);
+            stall.machines.push(host.clone());
+        }
+        let down: Vec<_> = self.members_down.iter().map(|(machine, ())| machine.clone()).collect();
+        if matches!(stall.cause, Cause::Coordinator | Cause::Etcd) && !down.is_empty() {
+            stall.reason = format!("{}; etcd has lost its member on {}", stall.reason, listed(&down));
+            stall.machines.extend(down);
+            stall.machines.dedup();
         }
         stall
     }

@@ -86,7 +86,7 @@ impl Narrator {
         match narrator.standing.as_ref().map(|(_, standing)| (standing.phase, standing.stall.clone())) {
             None => (
                 Phase::Waiting,
-                narrator.without_coordinator(now).map(|stall| narrator.lookout.blame_members(stall)),
+                narrator.without_coordinator(now).map(|stall| narrator.lookout.locate(stall)),
             ),
             Some((phase @ Phase::Running { .. }, _)) => (phase, narrator.first_hand(now)),
             Some((Phase::Finished, _)) => (Phase::Finished, None),
@@ -166,18 +166,15 @@ impl Narrator {
             Phase::Running { .. } if self.first_hand(now).is_some() => {
                 self.tell_stall(self.first_hand(now), events)
             }
-            Phase::Running { base, .. } => {
+            Phase::Running { base, released } => {
                 // What held this generation up may have been over before it was seen.
                 let missed = standing.stall.clone().filter(|_| self.running != Some(generation));
-                let redone = missed.as_ref().is_some_and(|stall| stall.cause == Cause::EpochMissing);
-                if redone || self.running.is_some() && !self.told.stalled {
+                let went_back = missed.as_ref().is_some_and(|stall| stall.cause == Cause::Redo);
+                let is_behind = went_back && released < self.told.epoch;
+                if is_behind || if self.told.stalled { went_back } else { self.running.is_some() } {
                     self.tell_stall(missed, events);
                 }
-                self.tell_resumed(
-                    if redone { base.min(self.told.epoch) } else { self.told.epoch },
-                    generation,
-                    events,
-                );
+                self.tell_resumed(if is_behind { base } else { self.told.epoch }, generation, events);
                 self.tell_epochs(saved, events);
             }
             Phase::Finished => {
@@ -215,7 +212,7 @@ impl Narrator {
 
     /// Tells of a stall, unless all that it says has been told.
     fn tell_stall(&mut self, stall: Option<Stall>, events: &mut Vec<Event>) {
-        let Some(stall) = stall.map(|stall| self.lookout.blame_members(stall)) else { return };
+        let Some(stall) = stall.map(|stall| self.lookout.locate(stall)) else { return };
         let named = |node| self.stalls.iter().any(|told| told.unreachable.contains(node));
         let is_echo = stall.cause >= Cause::Coordinator;
         let explained =

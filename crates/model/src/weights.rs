@@ -3,10 +3,10 @@
 use std::ops::{Index, IndexMut, Range};
 
 use anyhow::Result;
-use stratum_base::Diverged;
+use stratum_base::{Corrupt, Diverged};
 use stratum_kernels::binned::{self, Block};
-use stratum_kernels::dense;
 use stratum_kernels::random::Stream;
+use stratum_kernels::{checksum, dense};
 
 use crate::Purpose;
 use crate::graph::{Init, Model};
@@ -57,6 +57,18 @@ impl Weights {
                 *entry = last + steps * (last - before);
             }
         }
+    }
+
+    /// Fails if the transpose that `op` has just used no longer holds the same numbers as `weights`.
+    pub fn check_transpose(&self, weights: &Weights, op: &Op) -> Result<()> {
+        if let &Op::MatMul { weight, transposed: true } = op {
+            let intact = checksum::words(&self[weight]) == checksum::words(&weights[weight]);
+            anyhow::ensure!(
+                intact,
+                Corrupt("a matrix of weights changed in memory while it was in use".into())
+            );
+        }
+        Ok(())
     }
 
     /// Rounds a parameter's summed gradient to float32.

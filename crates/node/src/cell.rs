@@ -5,20 +5,16 @@
 use anyhow::{Result, ensure};
 use stratum_base::Stage;
 use stratum_graph::Dataset;
-use stratum_model::rows::Context;
-use stratum_model::{Objective, Op, Optimizer, State, Tape, Weights, diverged};
-use stratum_plan::{Demand, Layout, Program, Routine, Step};
+use stratum_model::{Objective, Optimizer, State, Tape, Weights};
+use stratum_plan::{Demand, Layout, Program};
 
-use crate::collective::Replicas;
 use crate::control::Setup;
 use crate::crew::Crew;
-use crate::exchange::{Exchange, Grids};
-use crate::messages::Columns;
+use crate::exchange::Grids;
 use crate::part::Part;
-use crate::pass::{Pass, Prediction, Sums};
-use crate::pool::{Matrix, Pool};
-use crate::stash::Stash;
-use crate::timeline::Timeline;
+use crate::pool::Pool;
+use crate::spill::Spill;
+use crate::sums::Sums;
 
 /// The part of a cell that never changes.
 pub(crate) struct Cell {
@@ -30,7 +26,7 @@ pub(crate) struct Cell {
     pub part: Part,
     pub crew: Crew,
     pub pool: Pool,
-    stash: Stash,
+    pub spill: Spill,
 }
 
 /// The part that training writes to.
@@ -40,23 +36,12 @@ pub(crate) struct Memory {
     pub sums: Sums,
     /// Batches take these in turn.
     pub gradients: Vec<Weights>,
-    transposes: Weights,
-    grids: Grids,
+    pub transposes: Weights,
+    pub grids: Grids,
+    /// The finished sums of the rows that other partitions mirror.
+    pub hub_sums: Vec<f32>,
     /// Other partitions' scalars, for attention and a maximum's gradient.
-    told: Vec<f32>,
-}
-
-/// One run of a routine.
-#[derive(Clone, Copy)]
-pub(crate) struct Run<'a> {
-    pub routine: &'a Routine,
-    /// The name of its passes on the timeline.
-    pub name: &'static str,
-    pub version: u64,
-    /// None when evaluating.
-    pub batch: Option<u64>,
-    pub epoch: u64,
-    pub prediction: Option<&'a Prediction>,
+    pub told: Vec<f32>,
 }
 
 impl Cell {
@@ -96,90 +81,12 @@ impl Cell {
             gradients: (0..layout.gradients).map(|_| zeros()).collect(),
             transposes: zeros(),
             grids: Grids::new(&part),
+            hub_sums: vec![0.0; layout.hub_words],
             told: vec![0.0; layout.told_words],
         };
         let optimizer = Optimizer::new(&setup.optimizer, model, training.batches_per_epoch)?;
-        let stash = Stash::new(&layout, part.blocks(), &setup.outbox.join(format!("spill-{}", setup.node)))?;
-        let (crew, pool) = (Crew::new(&layout, threads)?, Pool::new(&layout)?);
-        Ok((Self { setup, stage, program, layout, optimizer, part, crew, pool, stash }, memory))
-    }
-
-    /// Takes a routine's steps. `slots` holds its inbound and stashed matrices, and is left with its results.
-    pub fn run(
-        &self,
-        run: Run,
-        slots: &mut [Option<Matrix>],
-        memory: &mut Memory,
-        replicas: Replicas,
-        timeline: &Timeline,
-    ) -> Result<()> {
-        for step in &run.routine.steps {
-            for &slot in &step.acquire {
-                slots[slot] = Some(self.pool.take(run.routine.slots[slot])?);
-            }
-            let name = if step.exchange().is_some() { "exchange" } else { run.name };
-            let _timer = timeline.time(name, run.batch.unwrap_or(run.version));
-            match step.exchange() {
-                Some(_) => self.exchange(run, step, slots, memory, replicas)?,
-                None => self.pass(run, step, slots, memory, replicas)?,
-            }
-            step.release.iter().for_each(|&slot| slots[slot] = None);
-        }
-        Ok(())
-    }
-
-    fn pass(
-        &self,
-        run: Run,
-        step: &Step,
-        slots: &mut [Option<Matrix>],
-        memory: &mut Memory,
-        replicas: Replicas,
-    ) -> Result<()> {
-        let Memory { state, objective, sums, transposes, .. } = memory;
-        let weights = match run.batch {
-            Some(_) => state.training_weights(run.version)?,
-            None => state.weights(run.version)?,
-        };
-        step.nodes().for_each(|node| transposes.prepare_transpose(&self.setup.model, weights, &node.op));
-        let context =
-            Context { weights, transposes, objective, seed: self.setup.training.seed, batch: run.batch };
-        let Run { routine, prediction, .. } = run;
-        Pass { part: &self.part, routine, step, context, stash: &self.stash, prediction }
-            .run(replicas, slots, sums)
-    }
-
-    fn exchange(
-        &self,
-        run: Run,
-        step: &Step,
-        slots: &mut [Option<Matrix>],
-        Memory { grids, told, .. }: &mut Memory,
-        replicas: Replicas,
-    ) -> Result<()> {
-        let (instruction, node) = (&step.instructions[0], step.exchange().expect("the step is an exchange"));
-        let slot = |place: &stratum_plan::Place| place.slot().expect("an exchange works on whole matrices");
-        let output = instruction.output.as_ref().map(slot).expect("an exchange has a result");
-        let mut out = slots[output].take().expect("it was acquired");
-        let inputs = instruction.inputs.iter().flat_map(|place| &slots[slot(place)]);
-        let inputs = Vec::from_iter(inputs.map(|matrix| Columns(&matrix.rows, matrix.width)));
-
-        let (part, round_tiles, width, x) = (&self.part, self.layout.round_tiles, node.width, inputs[0].0);
-        let edges = node.op.edges().expect("an exchange follows edges");
-        let exchange = Exchange { replicas, part, round_tiles, edges, width, x, peaks: &[], messages: None };
-        match (&node.op, &inputs[1..]) {
-            (Op::Aggregate(_), &[Columns(peaks, _)]) => {
-                Exchange { peaks, ..exchange }.run(&mut out.rows, grids)?
-            }
-            (Op::Maximum(_), &[Columns(names, _)]) => exchange.maximum(&mut out.rows, names)?,
-            (op, &[beside, own, Columns(peaks, _)]) => {
-                Exchange { peaks, ..exchange }.sum_messages(&mut out.rows, op, [beside, own], told, grids)?
-            }
-            (other, _) => unreachable!("{other:?} is no exchange"),
-        }
-        let what = if run.name == "backward" { "a gradient" } else { "an activation" };
-        ensure!(grids.are_finite(), diverged(&self.setup.model, what, node.layer, run.epoch));
-        slots[output] = Some(out);
-        Ok(())
+        let spill = Spill::new(&layout, part.blocks(), &setup.outbox.join(format!("spill-{}", setup.node)))?;
+        let (crew, pool) = (Crew::new(&layout, threads)?, Pool::new(&layout, part.blocks())?);
+        Ok((Self { setup, stage, program, layout, optimizer, part, crew, pool, spill }, memory))
     }
 }

@@ -11,7 +11,7 @@ use bytemuck::Pod;
 use stratum_base::Partition;
 use stratum_kernels::binned::{self, Block};
 
-use crate::crew::{Crew, Post, Queue};
+use crate::crew::{Bench, Crew, Post, Queue};
 use crate::generation::{Counter, Generation, lock};
 use crate::mesh::{Mesh, Peer};
 
@@ -73,7 +73,7 @@ impl Replicas<'_> {
         rounds_to: impl Fn(Partition) -> usize,
         send: impl Fn(&mut Post, Turn) -> Result<()> + Sync,
         rounds: impl ExactSizeIterator<Item = R> + Send,
-        receive: impl Fn(&mut Post, R, &mut dyn Iterator<Item = Turn>) -> Result<()> + Sync,
+        receive: impl Fn(&mut Bench, R, &mut dyn Iterator<Item = Turn>) -> Result<()> + Sync,
     ) -> Result<()> {
         let Self { mesh, crew, generation } = self;
         let (count, me) = (mesh.replicas.len(), mesh.me.index());
@@ -98,7 +98,7 @@ impl Replicas<'_> {
                 rounds.drain(generation, |(round, task)| {
                     let mut turns =
                         (1..count).filter_map(|shift| turn((me + count - shift) % count, round, 1));
-                    receive(&mut bench.post, task, &mut turns)
+                    receive(bench, task, &mut turns)
                 })
             });
         })
@@ -153,7 +153,7 @@ impl Replicas<'_> {
                 turn.send(frame.unwrap_or_default())
             },
             own.chunks_mut(frame_blocks),
-            |post, own, turns| {
+            |Bench { post, .. }, own, turns| {
                 for turn in turns {
                     let theirs = post.frame_of(own.len());
                     turn.receive(theirs)?;

@@ -1,7 +1,7 @@
 //! A node's threads, each with buffers of a fixed size. However many peers there are, these are all.
 
 use std::io;
-use std::sync::Mutex;
+use std::sync::{Mutex, MutexGuard};
 
 use anyhow::Result;
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -23,6 +23,8 @@ pub(crate) struct Bench {
     pub scratch: Pages<f32>,
     pub tile_sum: Pages<f32>,
     pub blocks: Pages<Block>,
+    /// Whether `blocks` holds sums of the pass under way.
+    pub has_sums: bool,
 }
 
 /// Threads that each have a `T`.
@@ -36,6 +38,11 @@ impl<T: Send> Team<T> {
         let builder = ThreadPoolBuilder::new().num_threads(threads).stack_size(STACK_BYTES);
         let pool = builder.thread_name(move |index| format!("{name}-{index}")).build()?;
         Ok(Self { pool, tools: (0..threads).map(|_| tools().map(Mutex::new)).collect::<io::Result<_>>()? })
+    }
+
+    /// Each thread's tools, between runs.
+    pub fn tools(&self) -> impl Iterator<Item = MutexGuard<'_, T>> {
+        self.tools.iter().map(lock)
     }
 
     /// Runs `work` once on each of the first `threads` threads, and `meanwhile` on this one.
@@ -88,6 +95,7 @@ impl Crew {
                 scratch: Pages::new(layout.scratch_words)?,
                 tile_sum: Pages::new(layout.tile_sum_words)?,
                 blocks: Pages::new(layout.pass_blocks)?,
+                has_sums: false,
             })
         };
         let (workers, senders) = (Team::new("worker", threads, bench)?, Team::new("sender", threads, post)?);

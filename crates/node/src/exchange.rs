@@ -10,7 +10,7 @@ use stratum_kernels::neighbours::{self as sums, Grid, NARROW_TERMS, Sources};
 use stratum_model::Edges;
 
 use crate::collective::{Replicas, Turn, split};
-use crate::crew::Post;
+use crate::crew::{Bench, Post};
 use crate::messages::Messages;
 use crate::part::Part;
 use crate::routes::{Lists, Routes};
@@ -54,11 +54,32 @@ impl Exchange<'_> {
     /// Fills `out`, mirrors' rows included. No row of `x` leaves this node.
     pub fn run(&self, out: &mut [f32], grids: &mut Grids) -> Result<()> {
         let (owned, mirrors) = out.split_at_mut(self.part.first_mirror_row() * self.width);
-        let owned = &mut owned[..grids.owned.len() * self.width];
+        self.sum_owned(owned, grids, |_, _, _| Ok(()))?;
+        self.fill_mirrors(|row| &owned[row * self.width..], mirrors)
+    }
+
+    /// Fills the owned rows. As each round of them is finished, `then` gets it with the number of its first.
+    pub fn sum_owned<'o>(
+        &self,
+        owned: &'o mut [f32],
+        grids: &mut Grids,
+        then: impl Fn(&mut Bench, usize, &'o mut [f32]) -> Result<()> + Sync,
+    ) -> Result<()> {
         self.find_grids(&mut grids.owned)?;
         self.tell(&grids.owned, 1, &mut grids.remote)?;
-        self.add_sums(owned, grids)?;
-        self.fill_mirrors(owned, mirrors)
+
+        // Partial sums go to their owners, which add them to their own and turn the totals into floats.
+        let round_rows = self.round_tiles * self.part.tile_rows;
+        let rounds = owned[..grids.owned.len() * self.width].chunks_mut(round_rows * self.width);
+        self.replicas.all_to_all(
+            |to| self.part.ranks_of(to).len().div_ceil(self.round_tiles),
+            |post, turn| self.send_round(post, turn, &grids.remote),
+            rounds.zip(grids.owned.chunks(round_rows)).enumerate(),
+            |bench, (round, (out, grids)), turns| {
+                self.finish_round(&mut bench.post, round * round_rows, out, grids, turns)?;
+                then(bench, round * round_rows, out)
+            },
+        )
     }
 
     /// Each owner learns the coarsest grid that any partition needs for each of its vertices.
@@ -76,7 +97,7 @@ impl Exchange<'_> {
                 turn.send(frame)
             },
             grids.chunks_mut(round_rows).enumerate(),
-            |post, (round, grids), turns| {
+            |Bench { post, .. }, (round, grids), turns| {
                 let first = round * round_rows;
                 (first..)
                     .zip(&mut *grids)
@@ -105,25 +126,15 @@ impl Exchange<'_> {
         self.replicas.deliver(width, |to| awaited[to.index()].len(), row_for, from)
     }
 
-    /// Partial sums go to their owners, which add them to their own and turn the totals into floats.
-    fn add_sums(&self, owned: &mut [f32], grids: &Grids) -> Result<()> {
-        let round_rows = self.round_tiles * self.part.tile_rows;
-        self.replicas.all_to_all(
-            |to| self.part.ranks_of(to).len().div_ceil(self.round_tiles),
-            |post, turn| self.send_round(post, turn, &grids.remote),
-            owned.chunks_mut(round_rows * self.width).zip(grids.owned.chunks(round_rows)).enumerate(),
-            |post, (round, (out, grids)), turns| {
-                self.finish_round(post, round * round_rows, out, grids, turns)
-            },
-        )
-    }
-
-    /// Owners send their hubs' finished sums to the mirrors.
-    pub fn fill_mirrors(&self, owned: &[f32], mirrors: &mut [f32]) -> Result<()> {
+    /// Owners send their hubs' finished sums to the mirrors. `from_row` gives memory that starts with one.
+    pub fn fill_mirrors<'s>(
+        &self,
+        from_row: impl Fn(usize) -> &'s [f32] + Sync,
+        mirrors: &mut [f32],
+    ) -> Result<()> {
         let (mirrored, width) = (&self.part.mirrored, self.width);
         let from = split(mirrors, self.part.first_mirrors.windows(2).map(|ends| (ends[1] - ends[0]) * width));
-        let row_for =
-            |to: Partition, index: usize| &owned[mirrored[to.index()][index] as usize * width..][..width];
+        let row_for = |to: Partition, index: usize| &from_row(mirrored[to.index()][index] as usize)[..width];
         self.replicas.deliver(width, |to| mirrored[to.index()].len(), row_for, from)
     }
 

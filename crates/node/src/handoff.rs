@@ -40,7 +40,7 @@ impl Flow {
     }
 }
 
-/// A stage's two neighbours. A hand-off is a note of a few numbers, and then the used rows of some matrices.
+/// A stage's two neighbours. A hand-off is a note of a few numbers, and then some matrices' used rows and seals.
 pub(crate) struct Courier {
     mesh: Arc<Mesh>,
     generation: Arc<Generation>,
@@ -49,9 +49,11 @@ pub(crate) struct Courier {
 }
 
 fn frames<'a>(note: &'a [f64], matrices: &'a [Matrix], rows: usize) -> impl Iterator<Item = &'a [u8]> {
-    let bytes = matrices.iter().map(move |matrix| bytemuck::cast_slice(&matrix.rows[..rows * matrix.width]));
-    std::iter::once(bytemuck::cast_slice(note))
-        .chain(bytes.flat_map(|bytes: &[u8]| bytes.chunks(FRAME_BYTES)))
+    let matrices = matrices.iter().flat_map(move |matrix| {
+        let bytes: &[u8] = bytemuck::cast_slice(&matrix.rows[..rows * matrix.width]);
+        bytes.chunks(FRAME_BYTES).chain([bytemuck::cast_slice(&matrix.seals)])
+    });
+    std::iter::once(bytemuck::cast_slice(note)).chain(matrices)
 }
 
 impl Courier {
@@ -92,7 +94,10 @@ impl Courier {
     pub fn receive(&self, flow: Flow, tag: u64, matrix: &mut Matrix) -> Result<()> {
         let peer = flow.sender(&self.mesh).expect("only a stage with a neighbour has inbound matrices");
         let bytes: &mut [u8] = bytemuck::cast_slice_mut(&mut matrix.rows[..self.rows * matrix.width]);
-        bytes.chunks_mut(FRAME_BYTES).try_for_each(|frame| peer.receive(tag, frame))
+        bytes
+            .chunks_mut(FRAME_BYTES)
+            .chain([bytemuck::cast_slice_mut(&mut matrix.seals)])
+            .try_for_each(|frame| peer.receive(tag, frame))
     }
 
     /// Which way the last hand-off went, unless it is known to have been sent.

@@ -2,6 +2,7 @@
 //!
 //! Start at `stage`, which follows the schedule, and `exchange`, which is all that crosses cut edges.
 
+mod block;
 mod cell;
 mod collective;
 pub mod control;
@@ -18,8 +19,10 @@ mod pool;
 mod routes;
 mod serve;
 mod sites;
+mod spill;
 mod stage;
-mod stash;
+mod steps;
+mod sums;
 mod timeline;
 
 pub use serve::{main, serve};

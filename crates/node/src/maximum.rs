@@ -5,7 +5,7 @@ use std::ops::Range;
 use anyhow::Result;
 use stratum_kernels::{maximum, scaled};
 
-use crate::crew::Post;
+use crate::crew::{Bench, Post};
 use crate::exchange::Exchange;
 use crate::routes::Lists;
 
@@ -40,7 +40,7 @@ impl Exchange<'_> {
                 turn.send(frame)
             },
             owned.chunks_mut(round_rows * self.width).enumerate(),
-            |Post { frame, wide }, (round, out), turns| {
+            |Bench { post: Post { frame, wide }, .. }, (round, out), turns| {
                 let rows = round * round_rows..round * round_rows + out.len() / self.width;
                 let keys: &mut [u64] = bytemuck::cast_slice_mut(&mut wide[..rows.len() * columns]);
                 for (keys, row) in keys.chunks_exact_mut(columns).zip(rows.clone()) {
@@ -60,6 +60,6 @@ impl Exchange<'_> {
                 Ok(())
             },
         )?;
-        self.fill_mirrors(owned, mirrors)
+        self.fill_mirrors(|row| &owned[row * self.width..], mirrors)
     }
 }

@@ -4,13 +4,15 @@
 //! Local rows are the owned tiles in order, and then the mirrors, by owner and id.
 
 use std::collections::BTreeSet;
+use std::hash::{Hash, Hasher};
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
-use stratum_base::{Partition, TileId};
+use stratum_base::{Corrupt, Partition, TileId};
 use stratum_graph::{Dataset, Direction, TileEdges, Vertex};
 use stratum_model::rows::{Ids, Rows};
 use stratum_plan::Plan;
+use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::routes::Routes;
 use crate::sites::Sites;
@@ -29,10 +31,13 @@ pub(crate) struct Part {
     pub first_mirrors: Vec<usize>,
     /// For each partition, the rows here that it mirrors.
     pub mirrored: Vec<Vec<u32>>,
+    /// The rows here that any partition mirrors, in order.
+    pub mirrored_rows: Vec<u32>,
     /// By local row.
     pub vertices: Vec<Vertex>,
     /// Along the edges, and then against them unless the graph is symmetric.
     routes: Vec<Routes>,
+    checksum: u64,
 }
 
 impl Part {
@@ -49,7 +54,9 @@ impl Part {
             mirrors: Vec::new(),
             first_mirrors: Vec::new(),
             mirrored: vec![Vec::new(); sites.partitions()],
+            mirrored_rows: Vec::new(),
             vertices: Vec::new(),
+            checksum: 0,
             routes: Vec::new(),
         };
         part.find_mirrors(&sites, directions)?;
@@ -70,7 +77,24 @@ impl Part {
         for (&direction, flow) in directions.iter().zip([counts.forward, counts.backward]) {
             part.routes.push(Routes::build(&part, &sites, direction, &flow)?);
         }
+        part.checksum = part.measure();
         Ok(part)
+    }
+
+    /// Fails if a bit of the graph has flipped since it was loaded.
+    pub fn verify(&self) -> Result<()> {
+        ensure!(self.measure() == self.checksum, Corrupt("the graph changed in memory".into()));
+        Ok(())
+    }
+
+    fn measure(&self) -> u64 {
+        let mut hasher = Xxh3Default::new();
+        let records = |v: &Vertex| [v.original_id, v.in_degree, v.out_degree, v.self_loops, v.split.into()];
+        self.vertices.iter().flat_map(records).fold(0u32, u32::wrapping_add).hash(&mut hasher);
+        (&self.tiles, &self.first_ranks, &self.mirrors, &self.first_mirrors).hash(&mut hasher);
+        (&self.mirrored, &self.mirrored_rows).hash(&mut hasher);
+        self.routes.iter().for_each(|routes| routes.hash(&mut hasher));
+        hasher.finish()
     }
 
     fn find_mirrors(&mut self, sites: &Sites, directions: &[Direction]) -> Result<()> {
@@ -93,6 +117,7 @@ impl Part {
             rows.dedup();
             rows.shrink_to_fit();
         }
+        self.mirrored_rows = BTreeSet::from_iter(mirrored.iter().flatten().copied()).into_iter().collect();
         self.mirrored = mirrored;
         self.mirrors = mirrors.iter().map(|&(_, hub)| hub).collect();
         let first = |partition| self.mirrors.partition_point(|&hub| sites.owner(hub).index() < partition);

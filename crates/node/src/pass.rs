@@ -1,60 +1,23 @@
-//! A pass: row-wise instructions, run from first to last on one tile while it is in cache.
+//! A pass: row-wise instructions, run from first to last on one block of rows while it is in cache.
 
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::slice::ChunksMut;
 use std::sync::Mutex;
 
 use anyhow::Result;
-use stratum_kernels::Pages;
-use stratum_kernels::binned::{self, Block};
+use stratum_kernels::binned;
 use stratum_model::rows::{self, Context, Rows};
-use stratum_model::{Model, Param};
-use stratum_plan::{Instruction, Layout, Place, Routine, Step, Work};
+use stratum_plan::{Instruction, Layout, Step, Work};
 
+use crate::block::{Block, Held};
 use crate::collective::{Replicas, split};
-use crate::crew::{Bench, Post, Queue};
+use crate::crew::{Bench, Crew, Post, Queue};
 use crate::generation::lock;
 use crate::part::Part;
-use crate::pool::Matrix;
-use crate::stash::{SavedTile, Stash};
-
-/// A stage's sums over its owned vertices.
-pub(crate) struct Sums {
-    /// The loss, the scores or the batches' masses.
-    pub tally: Pages<Block>,
-    /// Every parameter's gradient, end to end.
-    pub gradients: Pages<Block>,
-    /// Where each parameter's is, by [`Param`].
-    ranges: Vec<Range<usize>>,
-}
-
-impl Sums {
-    pub fn new(model: &Model, layers: Range<usize>, layout: &Layout) -> io::Result<Self> {
-        let (mut ranges, mut end) = (vec![0..0; model.parameters.len()], 0);
-        for (param, parameter) in model.parameters_of(layers) {
-            ranges[param.0] = end..end + binned::blocks_for(parameter.entries());
-            end = ranges[param.0].end;
-        }
-        Ok(Self { tally: Pages::new(layout.tally_blocks)?, gradients: Pages::new(end)?, ranges })
-    }
-
-    pub fn gradient(&mut self, param: Param) -> &mut [Block] {
-        &mut self.gradients[self.ranges[param.0].clone()]
-    }
-
-    /// The sums that some work adds to, if any.
-    fn target(&mut self, work: &Work) -> &mut [Block] {
-        match work {
-            Work::Compute(node) => node.op.gradient_of().map_or(&mut [], |param| self.gradient(param)),
-            Work::Loss => &mut self.tally[..1],
-            Work::Score => &mut self.tally,
-            _ => &mut [],
-        }
-    }
-}
+use crate::spill::{Spill, SpilledTile};
+use crate::sums::Sums;
 
 /// A file of predictions being written.
 pub(crate) struct Prediction {
@@ -74,122 +37,125 @@ impl Prediction {
     }
 }
 
-/// One pass over all of a partition's rows.
+/// A block's rows of some matrices, each with its slot and width.
+pub(crate) type Lent<'a> = Vec<(usize, usize, Held<'a>)>;
+
+/// One pass over a partition's rows. Any worker may take any block, once.
 pub(crate) struct Pass<'a> {
     pub part: &'a Part,
-    pub routine: &'a Routine,
     pub step: &'a Step,
     pub context: Context<'a>,
-    pub stash: &'a Stash,
+    pub spill: &'a Spill,
     pub prediction: Option<&'a Prediction>,
+    /// How many blocks of sums each instruction adds to.
+    pub sum_blocks: Vec<usize>,
+    /// What each block holds.
+    pub lent: Vec<Mutex<Lent<'a>>>,
 }
 
-/// One block's rows of each slot and scratch tile.
-struct Tile<'t> {
-    block: usize,
-    slots: Vec<&'t mut [f32]>,
-    scratch: Vec<&'t mut [f32]>,
-}
+impl<'a> Pass<'a> {
+    /// Gives the pass a matrix, block by block.
+    pub fn lend(
+        &self,
+        slot: usize,
+        width: usize,
+        blocks: impl Iterator<Item = Held<'a>>,
+        first_block: usize,
+    ) {
+        self.lent[first_block..]
+            .iter()
+            .zip(blocks)
+            .for_each(|(lent, held)| lock(lent).push((slot, width, held)));
+    }
 
-impl<'t> Tile<'t> {
-    fn place(&mut self, place: Place) -> &mut &'t mut [f32] {
-        match place {
-            Place::Slot(slot) => &mut self.slots[slot],
-            Place::Scratch(tile) => &mut self.scratch[tile],
+    /// Runs some blocks on all workers.
+    pub fn run(&self, Replicas { crew, generation, .. }: Replicas, blocks: Range<usize>) -> Result<()> {
+        let (threads, blocks) = (blocks.len(), Queue::new(blocks));
+        crew.workers
+            .run(generation, threads, |bench| blocks.drain(generation, |block| self.run_block(bench, block)))
+    }
+
+    /// Runs one block. Its sums stay on the bench until [`Pass::collect`].
+    pub fn run_block(&self, bench: &mut Bench, index: usize) -> Result<()> {
+        let Bench { post, scratch, tile_sum, blocks, has_sums } = bench;
+        let mut sums = split(blocks, self.sum_blocks.iter().copied());
+        if !std::mem::replace(has_sums, true) {
+            sums.iter_mut().for_each(|sums| binned::clear(sums));
+        }
+        let (step, rows) = (self.step, self.part.rows(index));
+        let scratch =
+            split(scratch, step.scratch.iter().map(|&w| Layout::scratch_tile_words(self.part.tile_rows, w)));
+        let slots = std::mem::take(&mut *lock(&self.lent[index]));
+        let mut block = Block { index, count: rows.vertices.len(), slots, scratch, step };
+        block.check()?;
+        for (instruction, sums) in step.instructions.iter().zip(sums) {
+            match instruction.output {
+                Some(place) => {
+                    block.write(place, |block, out| self.produce(instruction, block, &rows, out, post))?
+                }
+                None => self.consume(instruction, &block, &rows, sums, tile_sum, post)?,
+            }
+        }
+        block.seal();
+        Ok(())
+    }
+
+    /// Adds every worker's sums to the stage's.
+    pub fn collect(&self, crew: &Crew, sums: &mut Sums) {
+        for mut bench in crew.workers.tools() {
+            if std::mem::take(&mut bench.has_sums) {
+                let own = split(&mut bench.blocks, self.sum_blocks.iter().copied());
+                let added = self.step.instructions.iter().zip(own).filter(|(_, own)| !own.is_empty());
+                added.for_each(|(instruction, own)| sums.merge(&instruction.work, own));
+            }
         }
     }
 
-    fn read(&self, place: Place) -> &[f32] {
-        match place {
-            Place::Slot(slot) => self.slots[slot],
-            Place::Scratch(tile) => self.scratch[tile],
-        }
-    }
-}
-
-impl Pass<'_> {
-    /// Each thread takes tiles as it becomes free, and adds its own sums to `sums` at the end.
-    pub fn run(&self, replicas: Replicas, slots: &mut [Option<Matrix>], sums: &mut Sums) -> Result<()> {
-        let (part, instructions) = (self.part, &self.step.instructions);
-        let sum_blocks: Vec<usize> = instructions.iter().map(|each| sums.target(&each.work).len()).collect();
-        let mut chunks: Vec<Option<ChunksMut<f32>>> = (slots.iter_mut().zip(&self.routine.slots))
-            .map(|(matrix, width)| Some(matrix.as_mut()?.rows.chunks_mut(part.tile_rows * width)))
-            .collect();
-        let next = |chunks: &mut Option<_>| chunks.as_mut().and_then(ChunksMut::next).unwrap_or_default();
-        let blocks =
-            Queue::new((0..part.blocks()).map(|block| (block, chunks.iter_mut().map(next).collect())));
-        let sums = Mutex::new(sums);
-
-        replicas.crew.workers.run(
-            replicas.generation,
-            part.blocks(),
-            |Bench { post, scratch, tile_sum, blocks: own }| {
-                let mut own = split(own, sum_blocks.iter().copied());
-                own.iter_mut().for_each(|own| binned::clear(own));
-                blocks.drain(replicas.generation, |(block, slots)| {
-                    let words = self
-                        .step
-                        .scratch
-                        .iter()
-                        .map(|&width| Layout::scratch_tile_words(part.tile_rows, width));
-                    let mut tile = Tile { block, slots, scratch: split(scratch, words) };
-                    let rows = part.rows(block);
-                    let places = tile.slots.iter_mut().zip(&self.routine.slots);
-                    for (place, width) in places.chain(tile.scratch.iter_mut().zip(&self.step.scratch)) {
-                        *place =
-                            std::mem::take(place).get_mut(..rows.vertices.len() * width).unwrap_or_default();
-                    }
-                    let mut each = instructions.iter().zip(&mut own);
-                    each.try_for_each(|(instruction, sums)| {
-                        self.execute(instruction, &mut tile, &rows, sums, tile_sum, post)
-                    })
-                })?;
-                let mut sums = lock(&sums);
-                instructions
-                    .iter()
-                    .zip(own)
-                    .for_each(|(each, own)| binned::merge(sums.target(&each.work), own));
-                Ok(())
-            },
-        )
+    fn spilled(&self, value: usize, block: &Block) -> SpilledTile {
+        SpilledTile { batch: self.context.batch.unwrap_or(0), value, block: block.index }
     }
 
-    fn execute(
+    fn produce(
         &self,
         instruction: &Instruction,
-        tile: &mut Tile,
+        block: &Block,
         rows: &Rows,
-        sums: &mut [Block],
+        out: &mut [f32],
+        post: &mut Post,
+    ) -> Result<()> {
+        let inputs: Vec<&[f32]> = instruction.inputs.iter().map(|&place| block.read(place)).collect();
+        match &instruction.work {
+            Work::Compute(node) => rows::compute(node, out, &inputs, rows, &self.context),
+            &Work::Unspill(value) => self.spill.read(self.spilled(value, block), out, post),
+            other => unreachable!("{other:?} has no result"),
+        }
+    }
+
+    fn consume(
+        &self,
+        instruction: &Instruction,
+        block: &Block,
+        rows: &Rows,
+        sums: &mut [binned::Block],
         tile_sum: &mut [f32],
         post: &mut Post,
     ) -> Result<()> {
         let Context { weights, objective, batch, .. } = self.context;
-        let (block, batch) = (tile.block, batch.unwrap_or(0));
-        let out = instruction.output.map(|place| std::mem::take(tile.place(place))).unwrap_or_default();
-        let inputs: Vec<&[f32]> = instruction.inputs.iter().map(|&place| tile.read(place)).collect();
-        match &instruction.work {
-            Work::Compute(node) if node.width > 0 => rows::compute(node, out, &inputs, rows, &self.context)?,
-            &Work::Save(value) => self.stash.save(SavedTile { batch, value, block }, inputs[0], post)?,
-            &Work::Restore(value) => match inputs[..] {
-                [kept] => self.stash.check(SavedTile { batch, value, block }, kept)?,
-                _ => self.stash.read(SavedTile { batch, value, block }, out, post)?,
-            },
+        let inputs: Vec<&[f32]> = instruction.inputs.iter().map(|&place| block.read(place)).collect();
+        match (&instruction.work, self.prediction) {
+            (&Work::Spill(value), _) => self.spill.write(self.spilled(value, block), inputs[0], post)?,
             // Only a vertex's owner counts it.
-            _ if block >= self.part.tiles.len() => {}
-            Work::Compute(node) => {
+            _ if block.index >= self.part.tiles.len() => {}
+            (Work::Compute(node), _) => {
                 let entries = node.op.gradient_of().map_or(0, |param| weights[param].len());
-                rows::add_gradient(&node.op, sums, &mut tile_sum[..entries], &inputs, rows.vertices.len());
+                rows::add_gradient(&node.op, sums, &mut tile_sum[..entries], &inputs, block.count);
             }
-            Work::Loss => objective.add_loss(inputs[0], rows, batch, sums)?,
-            Work::Score => objective.add_scores(inputs[0], rows, sums)?,
-            &Work::Emit { embedding } => {
-                if let Some(prediction) = self.prediction.filter(|wanted| wanted.embedding == embedding) {
-                    prediction.write(block * self.part.tile_rows, rows, inputs[0])?;
-                }
+            (Work::Loss, _) => objective.add_loss(inputs[0], rows, batch.unwrap_or(0), sums)?,
+            (Work::Score, _) => objective.add_scores(inputs[0], rows, sums)?,
+            (&Work::Emit { embedding }, Some(wanted)) if wanted.embedding == embedding => {
+                wanted.write(block.index * self.part.tile_rows, rows, inputs[0])?;
             }
-        }
-        if let Some(place) = instruction.output {
-            *tile.place(place) = out;
+            (Work::Emit { .. } | Work::Unspill(_), _) => {}
         }
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! The sums that a partition makes in one direction, and those that it awaits from others.
 
+use std::hash::{Hash, Hasher};
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
@@ -74,7 +75,8 @@ impl Lists {
 }
 
 /// A partial sum that another partition sends: an owned row, and whether the sum is wide.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, bytemuck::NoUninit)]
+#[repr(transparent)]
 pub(crate) struct Awaited(u32);
 
 impl Awaited {
@@ -137,6 +139,16 @@ impl Routes {
         let all = &self.awaited[from.index()];
         let [start, end] = [rows.start, rows.end].map(|row| all.partition_point(|sum| sum.row() < row));
         &all[start..end]
+    }
+}
+
+impl Hash for Routes {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        for Lists { offsets, sources, weights, types } in [&self.local, &self.remote] {
+            (offsets, sources, types, weights.as_deref().map(bytemuck::cast_slice::<_, u32>)).hash(hasher);
+        }
+        self.first_lists.hash(hasher);
+        self.awaited.iter().for_each(|sums| hasher.write(bytemuck::cast_slice(sums)));
     }
 }
 

@@ -9,7 +9,7 @@ use stratum_kernels::binned;
 use stratum_model::{Scores, diverged, shard};
 use stratum_plan::{Action, in_flight, schedule};
 
-use crate::cell::{Cell, Memory, Run};
+use crate::cell::{Cell, Memory};
 use crate::collective::Replicas;
 use crate::control::{EpochDone, Report, Setup, Start, Task, UNSAVED_EPOCHS};
 use crate::generation::Generation;
@@ -17,6 +17,7 @@ use crate::handoff::{Courier, Flow};
 use crate::mesh::Mesh;
 use crate::pass::Prediction;
 use crate::pool::Matrix;
+use crate::steps::{Run, Steps};
 use crate::timeline::Timeline;
 
 /// A cell at work.
@@ -44,7 +45,8 @@ pub(crate) fn work(
 ) -> Result<()> {
     let version = start.epoch * cell.setup.training.batches_per_epoch;
     shard::load(&start.shards, &cell.setup.model, version, &mut memory.state)?;
-    binned::clear(&mut memory.sums.gradients);
+    memory.sums.clear_gradients();
+    cell.crew.workers.tools().for_each(|mut bench| bench.has_sums = false);
     generation.reporter.send(&Report::Running { generation: generation.number });
     let mut trainer = Trainer {
         cell,
@@ -132,12 +134,17 @@ impl<'a> Trainer<'a> {
         drop(waiting);
         let receiving = self.timeline.time_with("hand-off", tag, sender);
         for &slot in &routine.inbound {
-            self.courier.receive(flow, tag, slots[slot].insert(self.cell.pool.take(routine.slots[slot])?))?;
+            let matrix = self.cell.pool.take(routine.slots[slot]).context("the budget lacks a matrix")?;
+            self.courier.receive(flow, tag, slots[slot].insert(matrix))?;
         }
         drop(receiving);
         self.finish_sending(tag)?;
 
-        self.cell.run(run, &mut slots, self.memory, self.replicas, self.timeline)?;
+        Steps { cell: self.cell, replicas: self.replicas, run }.take(
+            &mut slots,
+            self.memory,
+            self.timeline,
+        )?;
         Ok([&routine.outbound, &routine.to_stash]
             .map(|list| list.iter().filter_map(|&slot| slots[slot].take()).collect()))
     }
@@ -204,11 +211,7 @@ impl<'a> Trainer<'a> {
         let _timer = self.timeline.time("reduce", batch);
         let (setup, Memory { sums, gradients, .. }) = (&self.cell.setup, &mut *self.memory);
         let lane = (batch % gradients.len() as u64) as usize;
-        self.replicas.all_reduce(&mut sums.gradients)?;
-        for (param, _) in setup.model.parameters_of(setup.plan.layers[self.cell.stage.index()].clone()) {
-            gradients[lane].finish_gradient(param, sums.gradient(param));
-        }
-        binned::clear(&mut sums.gradients);
+        sums.finish_gradient(self.replicas, &mut gradients[lane])?;
         gradients[lane].check_finite(&setup.model, "gradient", self.cell.optimizer.epoch_of(batch))?;
         Ok(lane)
     }
@@ -258,6 +261,7 @@ impl<'a> Trainer<'a> {
     }
 
     fn report(&mut self, epoch: u64) -> Result<()> {
+        self.cell.part.verify()?;
         let Replicas { mesh, generation, .. } = self.replicas;
         let mut done = self.epochs.remove(&epoch).context("an epoch was reported before its step")?;
         done.loss = done.loss.map(|total| total / self.cell.setup.training.batches_per_epoch as f64);

@@ -91,7 +91,9 @@ pub struct Layout {
     pub tally_blocks: usize,
     /// Gradients that may await their step.
     pub gradients: usize,
-    /// Bytes on disk of one tile of each saved value, which is zero for those kept in memory.
+    /// Words for the finished sums of mirrored rows. A node that needs more only fuses no steps.
+    pub hub_words: usize,
+    /// Bytes on disk of one tile of each spilled value.
     pub spilled_tile_bytes: Vec<usize>,
 }
 
@@ -133,8 +135,7 @@ impl Demand<'_> {
         let told = program.routines().into_iter().flat_map(Routine::told_scalars).max().unwrap_or(0);
 
         let on_disk = |width: usize| (4 * tile_rows * width).next_multiple_of(DISK_BLOCK_BYTES);
-        let spilled_tile_bytes: Vec<_> =
-            program.saved.iter().map(|v| usize::from(v.spilled) * on_disk(v.width)).collect();
+        let spilled_tile_bytes: Vec<_> = program.spilled.iter().copied().map(on_disk).collect();
         let frames = spilled_tile_bytes.iter().map(|bytes| bytes / 4).chain([2 * round_rows * width + 1]);
 
         let masses = binned::blocks_for(training.batches_per_epoch as usize);
@@ -147,10 +148,16 @@ impl Demand<'_> {
             |widths: &[usize]| widths.iter().map(|&w| Layout::scratch_tile_words(tile_rows, w)).sum();
         let blocks = steps().map(|step| step.nodes().map(entries).map(binned::blocks_for).sum()).max();
         let clipped = self.optimizer.clip_grad_norm.is_some();
+        // A pass that is fused to an exchange writes new peaks while the exchange reads the old.
+        let mut matrices = program.matrices(in_flight, training.staleness > 0);
+        matrices.entry(1).and_modify(|peaks| *peaks += 1);
         Layout {
             rows: (counts.tiles as usize + (counts.mirrors as usize).div_ceil(tile_rows)) * tile_rows,
             in_flight,
-            matrices: program.matrices(in_flight, training.staleness > 0),
+            matrices,
+            hub_words: width
+                * counts.mirrored.min(self.hubs).min(64 + 2 * self.hubs / u64::from(self.partitions))
+                    as usize,
             round_tiles,
             frame_words: frames.fold(LEAST_FRAME_WORDS, usize::max),
             wide_sums: round_rows * width,
@@ -172,9 +179,11 @@ impl Demand<'_> {
             .matrices
             .iter()
             .map(|(&width, &count)| count as u64 * Pages::<f32>::bytes_for(rows * width as u64));
-        let checksums = 4 * tiles * (layout.in_flight * self.program.saved.len()) as u64;
+        let held = layout.matrices.values().sum::<usize>() + layout.in_flight * self.program.spilled.len();
+        // A checksum for each block, and a pass's list of what each block holds.
+        let checksums = tiles * (8 * held as u64 + 1024);
         let training = [
-            ("activations", matrices.sum::<u64>() + checksums),
+            ("activations", matrices.sum::<u64>() + checksums + 4 * layout.hub_words as u64),
             ("neighbours' scalars", 4 * layout.told_words as u64),
             ("weights and optimizer", self.parameter_bytes(&layout)),
             ("threads' buffers", self.threads as u64 * self.thread_bytes(&layout)),
@@ -241,7 +250,7 @@ impl Demand<'_> {
                 + 4 * flow.rows_in
         });
         let rounds = 2 * 8 * (tiles + u64::from(self.partitions) * (counts.tiles + 64));
-        let vertices = (layout.rows * size_of::<Vertex>()) as u64 + 4 * (counts.mirrors + counts.mirrored);
+        let vertices = (layout.rows * size_of::<Vertex>()) as u64 + 4 * counts.mirrors + 8 * counts.mirrored;
         lists.sum::<u64>() + rounds + vertices + 64 * tiles
     }
 

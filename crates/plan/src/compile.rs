@@ -10,7 +10,7 @@ use stratum_model::{Model, Node, Op, Tape, Value};
 
 use crate::Stash;
 use crate::placement::{Listing, Register};
-use crate::program::{Program, Routine, Saved, Work};
+use crate::program::{Program, Routine, Work};
 
 impl Program {
     /// The program of the stage that holds `layers`. `stash` has an entry for every layer of the model.
@@ -20,10 +20,12 @@ impl Program {
             let cheap = !node.op.crosses_edges() && node.op.parameter().is_none() && node.width > 0;
             ambient.push(cheap && node.inputs.iter().all(|input| ambient[input.0]));
         }
-        let mut cut = Cut { model, tape, layers, ambient, saved: Vec::new() };
-        cut.saved = cut.choose_saved(stash);
-        let saved = cut.saved.iter().map(|&(_, saved)| saved).collect();
-        Self { forward: cut.forward(true), backward: cut.backward(), evaluate: cut.forward(false), saved }
+        let mut cut = Cut { model, tape, layers, ambient, kept: Vec::new(), spilled: Vec::new() };
+        for (value, spilled) in cut.choose_saved(stash) {
+            if spilled { &mut cut.spilled } else { &mut cut.kept }.push(value);
+        }
+        let spilled = cut.spilled.iter().map(|&value| cut.node(value).width).collect();
+        Self { forward: cut.forward(true), backward: cut.backward(), evaluate: cut.forward(false), spilled }
     }
 }
 
@@ -35,7 +37,10 @@ struct Cut<'a> {
     /// Whether each value follows cheaply from the dataset alone, like a degree's square root. Such a
     /// value is never stored or sent: every pass that needs it makes it again.
     ambient: Vec<bool>,
-    saved: Vec<(Value, Saved)>,
+    /// What the forward pass leaves in memory for the backward pass, in order.
+    kept: Vec<Value>,
+    /// What it leaves on disk.
+    spilled: Vec<Value>,
 }
 
 impl Cut<'_> {
@@ -76,7 +81,8 @@ impl Cut<'_> {
         inputs.filter(|value| value.0 < self.tape.forward && !self.ambient[value.0])
     }
 
-    fn choose_saved(&self, stash: &[Stash]) -> Vec<(Value, Saved)> {
+    /// What the forward pass leaves for the backward pass, and whether on disk.
+    fn choose_saved(&self, stash: &[Stash]) -> BTreeMap<Value, bool> {
         let needs =
             |how| self.layers.clone().filter(move |&layer| stash[layer] == how).flat_map(|l| self.needs(l));
         let mut spilled: BTreeMap<Value, bool> = needs(Stash::Spill).map(|value| (value, true)).collect();
@@ -96,13 +102,10 @@ impl Cut<'_> {
             }
         }
         spilled
-            .into_iter()
-            .map(|(value, spilled)| (value, Saved { width: self.node(value).width, spilled }))
-            .collect()
     }
 
-    fn saved_index(&self, value: Value) -> Option<usize> {
-        self.saved.binary_search_by_key(&value, |&(value, _)| value).ok()
+    fn spilled_index(&self, value: Value) -> Option<usize> {
+        self.spilled.binary_search(&value).ok()
     }
 
     fn forward(&self, training: bool) -> Routine {
@@ -113,7 +116,7 @@ impl Cut<'_> {
         for value in arriving.iter().copied().chain(self.own(self.forward_part())).chain(last) {
             let mut uses = Vec::new();
             if training {
-                uses.extend(self.saved_index(value).map(Work::Save));
+                uses.extend(self.spilled_index(value).map(Work::Spill));
                 uses.extend((value == output).then_some(Work::Loss));
             } else if value == output {
                 uses = vec![Work::Score, Work::Emit { embedding: false }];
@@ -124,11 +127,11 @@ impl Cut<'_> {
             uses.into_iter().for_each(|work| _ = lister.listing.push(work, vec![register], 0));
         }
         lister.send(&self.crossing(self.forward_part(), self.layers.end));
-        for &(value, saved) in self.saved.iter().filter(|(_, saved)| training && !saved.spilled) {
+        for &value in self.kept.iter().filter(|_| training) {
             let mut register = lister.get(value);
             // A matrix that is sent on goes back to the pool afterwards, so the stash needs its own.
             if lister.listing.outbound.contains(&register) {
-                register = lister.helper(Op::Detach, value, register, saved.width);
+                register = lister.helper(Op::Detach, value, register, self.node(value).width);
             }
             lister.listing.to_stash.push(register);
         }
@@ -137,8 +140,8 @@ impl Cut<'_> {
 
     fn backward(&self) -> Routine {
         let mut lister = Lister::new(self, &self.crossing(self.backward_part(), self.layers.end), true);
-        for &(value, saved) in self.saved.iter().filter(|(_, saved)| !saved.spilled) {
-            let register = lister.listing.register(saved.width);
+        for &value in &self.kept {
+            let register = lister.listing.register(self.node(value).width);
             lister.listing.from_stash.push(register);
             lister.lasting.insert(value, register);
         }
@@ -148,7 +151,7 @@ impl Cut<'_> {
                 layer = self.node(value).layer;
                 // Recomputing first keeps exchanges out of the middle of the layer's own work.
                 self.needs(layer)
-                    .filter(|&need| self.saved_index(need).is_none())
+                    .filter(|&need| self.spilled_index(need).is_none())
                     .for_each(|v| _ = lister.get(v));
             }
             lister.get(value);
@@ -161,11 +164,11 @@ impl Cut<'_> {
 /// Lists the work that brings values to hand.
 struct Lister<'a> {
     cut: &'a Cut<'a>,
-    /// Whether saved values come from the stash.
+    /// Whether spilled values come from the disk.
     restoring: bool,
     listing: Listing,
     lasting: HashMap<Value, Register>,
-    /// Ambient and restored values, which are fetched afresh in each pass.
+    /// Ambient and spilled values, which are fetched afresh in each pass.
     passing: HashMap<Value, Register>,
 }
 
@@ -188,7 +191,7 @@ impl<'a> Lister<'a> {
     }
 
     fn restored_index(&self, value: Value) -> Option<usize> {
-        self.cut.saved_index(value).filter(|_| self.restoring)
+        self.cut.spilled_index(value).filter(|_| self.restoring)
     }
 
     fn passes(&self, value: Value) -> bool {
@@ -200,15 +203,9 @@ impl<'a> Lister<'a> {
         if let Some(&register) = if passes { &self.passing } else { &self.lasting }.get(&value) {
             return register;
         }
-        let register = match (self.restored_index(value), self.lasting.get(&value)) {
-            (Some(index), Some(&kept)) => {
-                self.listing.push(Work::Restore(index), vec![kept], 0);
-                kept
-            }
-            (Some(index), None) => {
-                self.listing.push(Work::Restore(index), vec![], self.cut.node(value).width)
-            }
-            (None, _) => self.compute(value),
+        let register = match self.restored_index(value) {
+            Some(index) => self.listing.push(Work::Unspill(index), vec![], self.cut.node(value).width),
+            None => self.compute(value),
         };
         if passes { &mut self.passing } else { &mut self.lasting }.insert(value, register);
         register

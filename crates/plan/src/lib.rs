@@ -10,6 +10,6 @@ mod schedule;
 
 pub use budget::{Budget, DISK_BLOCK_BYTES, Demand, Layout, STACK_BYTES};
 pub use grid::{Cell, Counts, Flow, Plan};
-pub use program::{Instruction, Matrices, Place, Program, Routine, RowCost, Saved, Step, Work};
+pub use program::{Instruction, Matrices, Place, Program, Routine, RowCost, Step, Work};
 pub use schedule::{Action, in_flight, schedule};
 pub use stratum_job::Stash;

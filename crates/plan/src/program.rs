@@ -17,15 +17,15 @@ pub enum Place {
     Scratch(usize),
 }
 
-/// What an instruction does. Numbers are positions in [`Program::saved`].
+/// What an instruction does. Numbers are positions in [`Program::spilled`].
 #[derive(Clone, Debug, PartialEq)]
 pub enum Work {
     /// Runs a node of the tape.
     Compute(Node),
-    /// Notes the checksum of a saved value, and writes the value to disk if it is spilled.
-    Save(usize),
-    /// Checks a saved value, after reading it from disk if it is spilled.
-    Restore(usize),
+    /// Writes a value to disk.
+    Spill(usize),
+    /// Reads it back.
+    Unspill(usize),
     /// Adds the output's loss to the tally.
     Loss,
     /// Adds the output's scores to the tally, when evaluating.
@@ -68,6 +68,16 @@ impl Step {
             Work::Compute(node) => Some(node),
             _ => None,
         })
+    }
+
+    /// The slots that it reads, as often as it reads them.
+    pub fn read(&self) -> impl Iterator<Item = usize> {
+        self.instructions.iter().flat_map(|instruction| &instruction.inputs).filter_map(|place| place.slot())
+    }
+
+    /// The slots that it writes.
+    pub fn written(&self) -> impl Iterator<Item = usize> {
+        self.instructions.iter().filter_map(|instruction| instruction.output?.slot())
     }
 
     /// The aggregation, if this step is an exchange.
@@ -179,15 +189,6 @@ impl Routine {
     }
 }
 
-/// A value that the forward pass leaves for the backward pass.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Saved {
-    /// Its width.
-    pub width: usize,
-    /// Whether it waits on disk, and not in a slot.
-    pub spilled: bool,
-}
-
 /// All that a stage can be asked to do. [`Program::compile`] makes it.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Program {
@@ -197,8 +198,8 @@ pub struct Program {
     pub backward: Routine,
     /// A forward pass that saves nothing, for scores and predictions.
     pub evaluate: Routine,
-    /// What each batch in flight holds between the first two.
-    pub saved: Vec<Saved>,
+    /// The width of each value that waits on disk between the first two.
+    pub spilled: Vec<usize>,
 }
 
 impl Program {

@@ -145,7 +145,7 @@ impl Programs {
                 self.model.parameters_of(layers.clone()).map(|(_, it)| it.entries()).collect();
             let blocks: usize = parameters.iter().copied().map(binned::blocks_for).sum();
             let tally = if layers.end == self.model.layers() { self.tally_blocks } else { 0.0 };
-            let spilled = program.saved.iter().filter(|saved| saved.spilled).map(|saved| saved.width);
+            let spilled = program.spilled.iter().copied();
             let mut work = Work {
                 parameters: parameters.iter().sum::<usize>() as f64,
                 summed_bytes: (blocks as f64 + tally) * size_of::<Block>() as f64,

@@ -1,4 +1,4 @@
-//! Guards what forward passes leave for backward passes: a checksum for every saved tile, and the disk.
+//! Activations that wait on disk for their backward pass, each tile with its checksum in memory.
 
 use std::fs::File;
 use std::os::fd::AsRawFd;
@@ -13,16 +13,16 @@ use stratum_plan::Layout;
 
 use crate::crew::Post;
 
-/// One block of rows of one saved value of one batch.
+/// One block of rows of one spilled value of one batch.
 #[derive(Clone, Copy)]
-pub(crate) struct SavedTile {
+pub(crate) struct SpilledTile {
     pub batch: u64,
     pub value: usize,
     pub block: usize,
 }
 
 /// Room for every batch that may be in flight. Batches take the lanes in turn.
-pub(crate) struct Stash {
+pub(crate) struct Spill {
     lanes: usize,
     blocks: usize,
     checksums: Vec<AtomicU32>,
@@ -31,7 +31,7 @@ pub(crate) struct Stash {
     file: Option<File>,
 }
 
-impl Stash {
+impl Spill {
     /// Reserves all the disk that will be needed. The file has no name, so it never outlives the node.
     pub fn new(layout: &Layout, blocks: usize, path: &Path) -> Result<Self> {
         let (lanes, tile_bytes) = (layout.in_flight, layout.spilled_tile_bytes.clone());
@@ -43,45 +43,34 @@ impl Stash {
         Ok(Self { lanes, blocks, checksums, tile_bytes, file })
     }
 
-    fn lane(&self, tile: SavedTile) -> usize {
+    fn lane(&self, tile: SpilledTile) -> usize {
         (tile.batch % self.lanes as u64) as usize * self.blocks + tile.block
     }
 
-    fn checksum(&self, tile: SavedTile) -> &AtomicU32 {
+    fn checksum(&self, tile: SpilledTile) -> &AtomicU32 {
         &self.checksums[self.lane(tile) * self.tile_bytes.len() + tile.value]
     }
 
-    /// The file and the place in it, if the value is spilled.
-    fn on_disk(&self, tile: SavedTile) -> Option<(&File, u64, usize)> {
+    /// The file, and a tile's offset and size in it.
+    fn place(&self, tile: SpilledTile) -> (&File, u64, usize) {
         let before = |value| self.tile_bytes[..value].iter().sum::<usize>();
         let offset = self.lane(tile) * before(self.tile_bytes.len()) + before(tile.value);
-        Some((self.file.as_ref()?, offset as u64, self.tile_bytes[tile.value]))
-            .filter(|&(.., bytes)| bytes > 0)
+        (self.file.as_ref().expect("there is a tile to spill"), offset as u64, self.tile_bytes[tile.value])
     }
 
-    pub fn save(&self, tile: SavedTile, rows: &[f32], post: &mut Post) -> Result<()> {
+    pub fn write(&self, tile: SpilledTile, rows: &[f32], post: &mut Post) -> Result<()> {
+        let (file, offset, bytes) = self.place(tile);
         self.checksum(tile).store(checksum::words(rows), Ordering::Relaxed);
-        if let Some((file, offset, bytes)) = self.on_disk(tile) {
-            post.frame_of(rows.len()).copy_from_slice(rows);
-            file.write_all_at(post.frame_of(bytes), offset).context("cannot spill activations")?;
-        }
-        Ok(())
+        post.frame_of(rows.len()).copy_from_slice(rows);
+        file.write_all_at(post.frame_of(bytes), offset).context("cannot spill activations")
     }
 
-    /// Reads a spilled tile back, and checks it.
-    pub fn read(&self, tile: SavedTile, rows: &mut [f32], post: &mut Post) -> Result<()> {
-        let (file, offset, bytes) = self.on_disk(tile).expect("only spilled values are read");
+    pub fn read(&self, tile: SpilledTile, rows: &mut [f32], post: &mut Post) -> Result<()> {
+        let (file, offset, bytes) = self.place(tile);
         file.read_exact_at(post.frame_of(bytes), offset).context("cannot read spilled activations")?;
         rows.copy_from_slice(post.frame_of(rows.len()));
-        self.check(tile, rows)
-    }
-
-    pub fn check(&self, tile: SavedTile, rows: &[f32]) -> Result<()> {
         let intact = self.checksum(tile).load(Ordering::Relaxed) == checksum::words(rows);
-        ensure!(
-            intact,
-            Corrupt(format!("stashed activations of batch {} changed while they waited", tile.batch))
-        );
+        ensure!(intact, Corrupt(format!("spilled activations of batch {} changed on disk", tile.batch)));
         Ok(())
     }
 }

@@ -1,0 +1,212 @@
+//! Takes a routine's steps.
+//!
+//! Where the pool has matrices to spare, a sum over neighbours and the pass after it are *fused*: each block
+//! goes through the pass as soon as its sums are complete. They are then still in cache, and the pass's
+//! arithmetic overlaps the exchange's waiting for memory and for the network.
+
+use std::sync::Mutex;
+
+use anyhow::{Result, ensure};
+use stratum_model::rows::Context;
+use stratum_model::{Node, Op, diverged};
+use stratum_plan::{Routine, Step};
+
+use crate::block::Held;
+use crate::cell::{Cell, Memory};
+use crate::collective::Replicas;
+use crate::exchange::{Exchange, Grids};
+use crate::generation::lock;
+use crate::messages::Columns;
+use crate::pass::{Pass, Prediction};
+use crate::pool::Matrix;
+use crate::timeline::Timeline;
+
+/// One run of a routine.
+#[derive(Clone, Copy)]
+pub(crate) struct Run<'a> {
+    pub routine: &'a Routine,
+    /// The name of its passes on the timeline.
+    pub name: &'static str,
+    pub version: u64,
+    /// None when evaluating.
+    pub batch: Option<u64>,
+    pub epoch: u64,
+    pub prediction: Option<&'a Prediction>,
+}
+
+/// A run under way.
+pub(crate) struct Steps<'a> {
+    pub cell: &'a Cell,
+    pub replicas: Replicas<'a>,
+    pub run: Run<'a>,
+}
+
+type Slots = [Option<Matrix>];
+
+impl<'a> Steps<'a> {
+    /// `slots` holds the routine's inbound and stashed matrices, and is left with its results.
+    pub fn take(&self, slots: &mut Slots, memory: &mut Memory, timeline: &Timeline) -> Result<()> {
+        let run = self.run;
+        let mut steps = run.routine.steps.iter().peekable();
+        while let Some(step) = steps.next() {
+            ensure!(self.acquire(step, slots), "the budget lacks a matrix");
+            let name = if step.exchange().is_some() { "exchange" } else { run.name };
+            let _timer = timeline.time(name, run.batch.unwrap_or(run.version));
+            let fused = steps.next_if(|next| self.can_fuse(step, next, memory) && self.acquire(next, slots));
+            match (fused, step.exchange()) {
+                (Some(pass), _) => self.pass(Some(step), pass, slots, memory)?,
+                (None, Some(node)) => self.exchange_alone(node, step, slots, memory)?,
+                (None, None) => self.pass(None, step, slots, memory)?,
+            }
+            [step]
+                .into_iter()
+                .chain(fused)
+                .flat_map(|step| &step.release)
+                .for_each(|&slot| slots[slot] = None);
+        }
+        Ok(())
+    }
+
+    /// Takes all of a step's matrices from the pool, or none.
+    fn acquire(&self, step: &Step, slots: &mut Slots) -> bool {
+        let taken: Option<Vec<Matrix>> =
+            step.acquire.iter().map(|&slot| self.cell.pool.take(self.run.routine.slots[slot])).collect();
+        taken
+            .map(|taken| {
+                step.acquire.iter().zip(taken).for_each(|(&slot, matrix)| slots[slot] = Some(matrix))
+            })
+            .is_some()
+    }
+
+    fn can_fuse(&self, exchange: &Step, pass: &Step, memory: &Memory) -> bool {
+        let Some(node @ Node { op: Op::Aggregate(_), .. }) = exchange.exchange() else { return false };
+        pass.exchange().is_none()
+            && !pass.written().any(|slot| exchange.read().any(|read| read == slot))
+            && self.cell.part.mirrored_rows.len() * node.width <= memory.hub_sums.len()
+    }
+
+    fn exchange<'x>(&'x self, node: &Node, x: &'x [f32], peaks: &'x [f32]) -> Exchange<'x> {
+        let (replicas, Cell { part, layout, .. }) = (self.replicas, self.cell);
+        let edges = node.op.edges().expect("an exchange follows edges");
+        Exchange {
+            replicas,
+            part,
+            round_tiles: layout.round_tiles,
+            edges,
+            width: node.width,
+            x,
+            peaks,
+            messages: None,
+        }
+    }
+
+    fn check_finite(&self, node: &Node, grids: &Grids) -> Result<()> {
+        let what = if self.run.name == "backward" { "a gradient" } else { "an activation" };
+        ensure!(grids.are_finite(), diverged(&self.cell.setup.model, what, node.layer, self.run.epoch));
+        Ok(())
+    }
+
+    fn exchange_alone(&self, node: &Node, step: &Step, slots: &mut Slots, memory: &mut Memory) -> Result<()> {
+        let Memory { grids, told, .. } = memory;
+        let output = step.written().next().expect("an exchange has a result");
+        let mut out = slots[output].take().expect("it was acquired");
+        let inputs =
+            Vec::from_iter(step.read().flat_map(|slot| &slots[slot]).map(|m| Columns(&m.rows, m.width)));
+        let exchange = |peaks| self.exchange(node, inputs[0].0, peaks);
+        match (&node.op, &inputs[1..]) {
+            (Op::Aggregate(_), &[Columns(peaks, _)]) => exchange(peaks).run(&mut out.rows, grids)?,
+            (Op::Maximum(_), &[Columns(names, _)]) => exchange(&[]).maximum(&mut out.rows, names)?,
+            (op, &[beside, own, Columns(peaks, _)]) => {
+                exchange(peaks).sum_messages(&mut out.rows, op, [beside, own], told, grids)?
+            }
+            (other, _) => unreachable!("{other:?} is no exchange"),
+        }
+        slots[output] = Some(out);
+        self.check_finite(node, grids)
+    }
+
+    /// Runs a pass, and with it the exchange that it is fused to, if any.
+    fn pass(
+        &self,
+        exchange: Option<&Step>,
+        step: &Step,
+        slots: &mut Slots,
+        memory: &mut Memory,
+    ) -> Result<()> {
+        let (Cell { setup, part, spill, .. }, run) = (self.cell, self.run);
+        let Memory { state, objective, sums, transposes, grids, hub_sums, .. } = memory;
+        let weights = match run.batch {
+            Some(_) => state.training_weights(run.version)?,
+            None => state.weights(run.version)?,
+        };
+        step.nodes().for_each(|node| transposes.prepare_transpose(&setup.model, weights, &node.op));
+        let pass = Pass {
+            part,
+            step,
+            context: Context { weights, transposes, objective, seed: setup.training.seed, batch: run.batch },
+            spill,
+            prediction: run.prediction,
+            sum_blocks: step.instructions.iter().map(|each| sums.blocks_for(&each.work)).collect(),
+            lent: (0..part.blocks()).map(|_| Mutex::default()).collect(),
+        };
+        let (mut read, mut sum) = (vec![&[][..]; slots.len()], None);
+        for (slot, matrix) in slots.iter_mut().enumerate().filter_map(|(slot, m)| Some((slot, m.as_mut()?))) {
+            if exchange.is_some_and(|exchange| exchange.written().any(|written| written == slot)) {
+                sum = Some((slot, matrix));
+            } else if step.written().any(|written| written == slot) {
+                pass.lend(slot, matrix.width, Held::exclusive(matrix, part.tile_rows), 0);
+            } else if exchange.into_iter().chain([step]).flat_map(Step::read).any(|read| read == slot) {
+                pass.lend(slot, matrix.width, Held::shared(matrix, part.tile_rows), 0);
+                read[slot] = &matrix.rows;
+            }
+        }
+        if let Some((exchange, node)) = exchange.and_then(|step| Some((step, step.exchange()?))) {
+            let inputs = Vec::from_iter(exchange.read().map(|slot| read[slot]));
+            let (slot, out) = sum.expect("it was acquired");
+            self.fuse(&self.exchange(node, inputs[0], inputs[1]), &pass, slot, out, grids, hub_sums)?;
+            self.check_finite(node, grids)?;
+        } else {
+            pass.run(self.replicas, 0..part.blocks())?;
+        }
+        pass.collect(self.replicas.crew, sums);
+        step.nodes().try_for_each(|node| transposes.check_transpose(weights, &node.op))
+    }
+
+    /// The pass may write over the sums, so those that mirrors need are first copied to `hub_sums`.
+    fn fuse<'p>(
+        &self,
+        exchange: &Exchange,
+        pass: &Pass<'p>,
+        slot: usize,
+        out: &'p mut Matrix,
+        grids: &mut Grids,
+        hub_sums: &mut [f32],
+    ) -> Result<()> {
+        let (part, width) = (&self.cell.part, out.width);
+        let (hubs, tiles, block_words) = (&part.mirrored_rows, part.tiles.len(), part.tile_rows * width);
+        let (owned, mirrors) = out.rows.split_at_mut(tiles * block_words);
+        let (seals, hub_sums) =
+            (Mutex::new(Vec::from_iter(out.seals.iter_mut().map(Some))), Mutex::new(hub_sums));
+        let lend = |rows: &'p mut [f32], first: usize| {
+            let mut seals = lock(&seals);
+            let blocks = rows.chunks_mut(block_words).zip(seals[first..].iter_mut().filter_map(Option::take));
+            pass.lend(slot, width, blocks.map(|(rows, seal)| Held::Exclusive(rows, seal)), first);
+        };
+        let hub_at = |row: usize| hubs.partition_point(|&hub| (hub as usize) < row);
+
+        exchange.sum_owned(owned, grids, |bench, first, sums| {
+            let end = first + sums.len() / width;
+            for at in hub_at(first)..hub_at(end) {
+                lock(&hub_sums)[at * width..][..width]
+                    .copy_from_slice(&sums[(hubs[at] as usize - first) * width..][..width]);
+            }
+            lend(sums, first / part.tile_rows);
+            (first / part.tile_rows..end.div_ceil(part.tile_rows))
+                .try_for_each(|block| pass.run_block(bench, block))
+        })?;
+        let hub_sums = &**lock(&hub_sums);
+        exchange.fill_mirrors(|row| &hub_sums[hub_at(row) * width..], mirrors)?;
+        lend(mirrors, tiles);
+        pass.run(self.replicas, tiles..part.blocks())
+    }
+}

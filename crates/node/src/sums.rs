@@ -1,0 +1,78 @@
+//! A stage's sums over its owned vertices: gradients, and the tally of loss or scores.
+
+use std::io;
+use std::ops::Range;
+
+use anyhow::{Result, ensure};
+use stratum_base::Corrupt;
+use stratum_kernels::binned::{self, Block};
+use stratum_kernels::{Pages, checksum};
+use stratum_model::{Model, Param, Weights};
+use stratum_plan::{Layout, Work};
+
+use crate::collective::Replicas;
+
+/// What passes add to.
+pub(crate) struct Sums {
+    /// The loss, the scores or the batches' masses.
+    pub tally: Pages<Block>,
+    /// Every parameter's gradient, end to end.
+    gradients: Pages<Block>,
+    /// Where each of the stage's parameters is in `gradients`.
+    ranges: Vec<(Param, Range<usize>)>,
+    /// What `gradients` adds up to. A gradient waits there for the rest of the backward pass.
+    checksum: u32,
+}
+
+impl Sums {
+    pub fn new(model: &Model, layers: Range<usize>, layout: &Layout) -> io::Result<Self> {
+        let (mut ranges, mut end) = (Vec::new(), 0);
+        for (param, parameter) in model.parameters_of(layers) {
+            let start = end;
+            end += binned::blocks_for(parameter.entries());
+            ranges.push((param, start..end));
+        }
+        Ok(Self { tally: Pages::new(layout.tally_blocks)?, gradients: Pages::new(end)?, ranges, checksum: 0 })
+    }
+
+    fn gradient_range(&self, work: &Work) -> Option<Range<usize>> {
+        let Work::Compute(node) = work else { return None };
+        let found = self.ranges.iter().find(|(param, _)| Some(*param) == node.op.gradient_of());
+        found.map(|(_, range)| range.clone())
+    }
+
+    /// How many blocks some work adds to.
+    pub fn blocks_for(&self, work: &Work) -> usize {
+        match work {
+            Work::Loss => 1,
+            Work::Score => self.tally.len(),
+            _ => self.gradient_range(work).map_or(0, |range| range.len()),
+        }
+    }
+
+    /// Adds what one thread's `work` came to.
+    pub fn merge(&mut self, work: &Work, more: &[Block]) {
+        let Some(range) = self.gradient_range(work) else { return binned::merge(&mut self.tally, more) };
+        let sums = &mut self.gradients[range];
+        self.checksum = self.checksum.wrapping_sub(checksum::words(sums));
+        binned::merge(sums, more);
+        self.checksum = self.checksum.wrapping_add(checksum::words(sums));
+    }
+
+    /// Adds up all replicas' gradients, rounds them into `gradient`, and starts again from nothing.
+    pub fn finish_gradient(&mut self, replicas: Replicas, gradient: &mut Weights) -> Result<()> {
+        let intact = checksum::words(&self.gradients) == self.checksum;
+        ensure!(intact, Corrupt("a gradient changed in memory while it was being summed".into()));
+        replicas.all_reduce(&mut self.gradients)?;
+        self.ranges
+            .iter()
+            .for_each(|(param, range)| gradient.finish_gradient(*param, &self.gradients[range.clone()]));
+        self.clear_gradients();
+        Ok(())
+    }
+
+    pub fn clear_gradients(&mut self) {
+        binned::clear(&mut self.gradients);
+        self.checksum = 0;
+    }
+}

@@ -5,6 +5,7 @@
 //! budget, and prices it (`cost`). For the best few it then assigns the tiles (`partition`) and counts
 //! every row (`tally`), so that no plan is accepted on an estimate.
 
+mod candidate;
 mod cost;
 mod cuts;
 mod description;

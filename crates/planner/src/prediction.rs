@@ -6,10 +6,11 @@ use serde::Serialize;
 use stratum_base::ByteSize;
 use stratum_plan::{Cell, Plan, Stash};
 
+use crate::candidate::{BALANCE_AIM, Candidate, TRAFFIC_AIM};
 use crate::cuts::Fitted;
 use crate::placement::Together;
 use crate::resources::Resources;
-use crate::search::{BALANCE_AIM, Candidate, FINALISTS, TRAFFIC_AIM};
+use crate::search::FINALISTS;
 
 /// A plan with its prediction, which prints as a page for people and serialises for programs.
 #[derive(Clone, Debug, Serialize)]

@@ -10,9 +10,10 @@ use stratum_base::{ByteSize, Refused};
 use stratum_job::{Job, PlanSpec};
 use stratum_model::Model;
 
+use crate::candidate::Candidate;
 use crate::grids;
 use crate::page::counted;
-use crate::search::{Candidate, Search};
+use crate::search::Search;
 use crate::stage::Programs;
 
 /// No more nodes than this are suggested.

@@ -1,6 +1,6 @@
 //! Searches the grids, best first: bound each, fit the promising ones, and count only the winners.
 
-use std::cmp::{Ordering, Reverse, min_by};
+use std::cmp::{Reverse, min_by};
 use std::collections::HashSet;
 use std::sync::Arc;
 
@@ -8,22 +8,14 @@ use anyhow::Result;
 use rayon::prelude::*;
 use stratum_job::{Job, Stash};
 
-use crate::cuts::{Cut, Cutter, NEAR_MISS};
+use crate::candidate::Candidate;
+use crate::cuts::{Cutter, NEAR_MISS};
 use crate::grids::{self, Grid};
 use crate::layout::Layout;
 use crate::placement::Placement;
 use crate::resources::Resources;
-use crate::splits::{Care, Splits};
+use crate::splits::{Care, Split, Splits};
 use crate::stage::Programs;
-
-/// The share of the naive split's bytes that a good plan stays within.
-pub(crate) const TRAFFIC_AIM: f64 = 0.4;
-/// How far above the mean a good plan's busiest machine is.
-pub(crate) const BALANCE_AIM: f64 = 1.25;
-/// A plan that misses an aim has to be this much faster to win. Predictions are no surer than that.
-const MISSED_AIM: f64 = 1.08;
-/// The same for having more partitions than machines, since a node has a link for each partition.
-const MANY_LINKS: f64 = 1.02;
 
 /// How many grids are fitted properly, so that the runners-up can be told.
 pub(crate) const FINALISTS: usize = 5;
@@ -37,60 +29,6 @@ const ESTIMATE_ERROR: f64 = 1.02;
 /// The most splits that are counted once one fits, and before one does.
 const MOST_COUNTS: [usize; 2] = [4, 12];
 
-/// A plan under consideration, which may not fit.
-#[derive(Clone)]
-pub(crate) struct Candidate<'a> {
-    pub layout: Layout<'a>,
-    pub cut: Cut,
-    /// Its seconds a batch, raised for the aims that it misses. Infinite if it does not fit.
-    score: f64,
-}
-
-impl<'a> Candidate<'a> {
-    fn new(layout: &Layout<'a>, cut: Cut) -> Self {
-        let unscored = Self { layout: layout.clone(), cut, score: f64::INFINITY };
-        if unscored.cut.excess() > 0.0 {
-            return unscored;
-        }
-        let heavy = unscored.batch_bytes() > TRAFFIC_AIM * layout.naive_batch_bytes();
-        let lopsided = layout.placement.crowding > BALANCE_AIM - 0.1;
-        let many_links = layout.split.partitions > layout.placement.machines;
-        let penalties = [(heavy, MISSED_AIM), (lopsided, MISSED_AIM), (many_links, MANY_LINKS)];
-        let penalty: f64 =
-            penalties.iter().filter(|(applies, _)| *applies).map(|(_, factor)| factor).product();
-        Self { score: unscored.cut.time.seconds * penalty, ..unscored }
-    }
-
-    fn best_cut(layout: &Layout<'a>) -> Self {
-        let mut cutter = Cutter::new(layout);
-        let even = cutter.even();
-        Self::new(layout, cutter.improve(even))
-    }
-
-    pub fn fits(&self) -> bool {
-        self.score.is_finite()
-    }
-
-    pub fn grid(&self) -> Grid {
-        Grid { partitions: self.layout.split.partitions, stages: self.layout.stages }
-    }
-
-    /// The bytes that all nodes send in a batch, roughly.
-    pub fn batch_bytes(&self) -> f64 {
-        let sent = self.cut.stages.iter().map(|stage| stage.time.effort);
-        sent.map(|effort| effort.exchanged_bytes + effort.handed_bytes).sum::<f64>()
-            * f64::from(self.grid().partitions)
-    }
-
-    fn key(&self) -> (u32, u64) {
-        (self.layout.split.partitions, self.layout.split.hub_degree)
-    }
-
-    fn compare(&self, other: &Self) -> Ordering {
-        self.score.total_cmp(&other.score).then(self.cut.excess().total_cmp(&other.cut.excess()))
-    }
-}
-
 /// A job on a graph with some resources.
 #[derive(Clone, Copy)]
 pub(crate) struct Search<'a> {
@@ -100,20 +38,26 @@ pub(crate) struct Search<'a> {
     pub resources: &'a Resources,
 }
 
-/// The numbers of partitions and the thresholds that a search has counted.
-type Counted = HashSet<(u32, u64)>;
+/// What a search has counted.
+#[derive(Default)]
+struct Counted {
+    /// Numbers of partitions, and thresholds.
+    keys: HashSet<(u32, u64)>,
+    /// The first split that took longer than its estimate. Later estimates are made as uneven as it is.
+    lesson: Option<Arc<Split>>,
+}
 
 impl<'a> Search<'a> {
     /// The best of each grid that was fitted. If any plan fits, the first is the winner, counted exactly.
     /// Otherwise the first is the one that comes closest, and does not fit.
     pub fn run(&self) -> Result<Vec<Candidate<'a>>> {
-        let (mut counted, mut fitted) = (Counted::new(), Vec::new());
+        let (mut counted, mut fitted) = (Counted::default(), Vec::new());
         let mut waiting = self.bounded_grids()?;
         let mut winner: Option<Candidate> = None;
         loop {
             self.fit_promising(&mut waiting, &mut fitted, &counted)?;
             let beaten = |winner: &Candidate| fitted[0].score * ESTIMATE_ERROR < winner.score;
-            let patient = counted.len() < MOST_COUNTS[usize::from(winner.is_none())];
+            let patient = counted.keys.len() < MOST_COUNTS[usize::from(winner.is_none())];
             if !(fitted[0].fits() && patient && winner.as_ref().is_none_or(beaten)) {
                 break;
             }
@@ -125,20 +69,28 @@ impl<'a> Search<'a> {
         Ok([first].into_iter().chain(fitted).collect())
     }
 
-    /// Counts the leader's split, revises the grids that could use it, and returns their plans that do.
+    /// Counts the leader's split, revises the grids that it bears on, and returns the plans that use it.
     fn count_leader(
         &self,
         fitted: &mut [Candidate<'a>],
         counted: &mut Counted,
     ) -> Result<Vec<Candidate<'a>>> {
         let (partitions, hub_degree) = fitted[0].key();
-        counted.insert((partitions, hub_degree));
-        self.graph.split(partitions, hub_degree, Care::Counted)?;
+        counted.keys.insert((partitions, hub_degree));
+        let split = self.graph.split(partitions, hub_degree, Care::Counted)?;
+        let exact = Layout { split: split.clone(), ..fitted[0].layout.clone() };
+        let slower = Cutter::new(&exact).bound().seconds / Cutter::new(&fitted[0].layout).bound().seconds;
+        let taught = counted.lesson.is_none() && slower > ESTIMATE_ERROR;
+        if taught {
+            counted.lesson = Some(split);
+        }
         let revise = |candidate: &mut Candidate<'a>| {
-            *candidate = self.best_of(candidate.grid(), &self.hub_degrees(partitions), counted)?;
-            self.best_of(candidate.grid(), &[hub_degree], counted)
+            let grid = candidate.grid();
+            *candidate = self.best_of(grid, &self.hub_degrees(grid.partitions), counted)?;
+            (grid.partitions == partitions).then(|| self.best_of(grid, &[hub_degree], counted)).transpose()
         };
-        fitted.par_iter_mut().filter(|it| it.grid().partitions == partitions).map(revise).collect()
+        let affected = fitted.par_iter_mut().filter(|it| taught || it.grid().partitions == partitions);
+        affected.filter_map(|candidate| revise(candidate).transpose()).collect()
     }
 
     /// Before a job is refused, the splits that miss by less than an estimate's error are counted too.
@@ -153,7 +105,7 @@ impl<'a> Search<'a> {
         let worth_counting = near.iter().filter(|it| it.cut.excess() < NEAR_MISS).take(MOST_COUNTS[1]);
         let mut exact = Vec::new();
         for candidate in worth_counting {
-            counted.insert(candidate.key());
+            counted.keys.insert(candidate.key());
             exact.push(self.best_of(candidate.grid(), &[candidate.key().1], &counted)?);
         }
         Ok(exact.into_iter().min_by(Candidate::compare).unwrap_or_else(|| near.swap_remove(0)))
@@ -164,7 +116,7 @@ impl<'a> Search<'a> {
         let mut grids = grids::worth_trying(self);
         grids.sort_by_key(|grid| Reverse(grid.partitions * grid.stages));
         grids.iter().par_bridge().any(|&grid| {
-            let layouts = self.layouts(grid, &self.hub_degrees(grid.partitions), &Counted::new());
+            let layouts = self.layouts(grid, &self.hub_degrees(grid.partitions), &Counted::default());
             layouts.is_ok_and(|layouts| Candidate::best_cut(leanest(&layouts)).fits())
         })
     }
@@ -172,7 +124,7 @@ impl<'a> Search<'a> {
     /// Every grid with a bound on its score, the most promising last.
     fn bounded_grids(&self) -> Result<Vec<(f64, Grid)>> {
         let bounded = |grid: Grid| {
-            let layouts = self.layouts(grid, &self.hub_degrees(grid.partitions), &Counted::new())?;
+            let layouts = self.layouts(grid, &self.hub_degrees(grid.partitions), &Counted::default())?;
             let bounds = layouts.iter().map(|layout| Cutter::new(layout).bound().seconds);
             let mut lean = Cutter::new(leanest(&layouts));
             let strain = (lean.even().time.seconds / lean.bound().seconds).max(1.0);
@@ -245,12 +197,16 @@ impl<'a> Search<'a> {
         let (Self { job, programs, graph, resources }, Grid { partitions, stages }) = (*self, grid);
         let placements: Vec<_> =
             Placement::all(resources, &graph.meta, partitions, stages).into_iter().map(Arc::new).collect();
-        let placed = counted.iter().any(|&(known, _)| known == partitions);
+        let placed = counted.keys.iter().any(|&(known, _)| known == partitions);
         let mut layouts = Vec::new();
         for &hub_degree in hub_degrees {
             let estimate = if placed { Care::Placed } else { Care::Rough };
-            let care = if counted.contains(&(partitions, hub_degree)) { Care::Counted } else { estimate };
-            let split = graph.split(partitions, hub_degree, care)?;
+            let care =
+                if counted.keys.contains(&(partitions, hub_degree)) { Care::Counted } else { estimate };
+            let mut split = graph.split(partitions, hub_degree, care)?;
+            if let Some(lesson) = counted.lesson.as_ref().filter(|_| care != Care::Counted) {
+                split = Arc::new(split.as_uneven_as(lesson));
+            }
             for placement in &placements {
                 for threads in grids::threads_worth_trying(job, placement, split.mean.tiles) {
                     let (split, placement) = (split.clone(), placement.clone());

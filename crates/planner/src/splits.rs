@@ -31,7 +31,7 @@ pub(crate) enum Care {
 }
 
 /// One way to split the vertices.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Split {
     pub partitions: u32,
     pub hub_degree: u64,
@@ -43,6 +43,23 @@ pub(crate) struct Split {
     pub counts: Vec<Counts>,
     /// Each tile's owner, once counted.
     pub owners: Vec<Partition>,
+}
+
+impl Split {
+    /// This estimate, with its busiest partition as far above the mean as `counted`'s is, or nearer if it has
+    /// fewer partitions. Its rows stay as they are, so that it is not thought too big for want of counting.
+    pub fn as_uneven_as(&self, counted: &Self) -> Self {
+        let share = (f64::from(self.partitions - 1) / f64::from(counted.partitions.max(2) - 1)).min(1.0);
+        let per_mille =
+            tally::combine(counted.worst, counted.mean, |worst, mean| 1000 * (worst - mean) / mean.max(1));
+        let raised = |mean, excess| mean + (share * (mean * excess / 1000) as f64) as u64;
+        let worst = Counts {
+            tiles: self.mean.tiles,
+            mirrors: self.mean.mirrors,
+            ..tally::combine(self.mean, per_mille, raised)
+        };
+        Self { worst, ..self.clone() }
+    }
 }
 
 enum Source<'a> {

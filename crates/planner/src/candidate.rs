@@ -1,0 +1,70 @@
+//! A plan under consideration, and how plans are ranked: by time, with a penalty for each aim missed.
+
+use std::cmp::Ordering;
+
+use crate::cuts::{Cut, Cutter};
+use crate::grids::Grid;
+use crate::layout::Layout;
+
+/// The share of the naive split's bytes that a good plan stays within.
+pub(crate) const TRAFFIC_AIM: f64 = 0.4;
+/// How far above the mean a good plan's busiest machine is.
+pub(crate) const BALANCE_AIM: f64 = 1.25;
+/// A plan that misses an aim has to be this much faster to win. Predictions are no surer than that.
+const MISSED_AIM: f64 = 1.08;
+/// The same for having more partitions than machines, since a node has a link for each partition.
+const MANY_LINKS: f64 = 1.02;
+
+/// A plan under consideration, which may not fit.
+#[derive(Clone)]
+pub(crate) struct Candidate<'a> {
+    pub layout: Layout<'a>,
+    pub cut: Cut,
+    /// Its seconds a batch, raised for the aims that it misses. Infinite if it does not fit.
+    pub score: f64,
+}
+
+impl<'a> Candidate<'a> {
+    pub fn new(layout: &Layout<'a>, cut: Cut) -> Self {
+        let unscored = Self { layout: layout.clone(), cut, score: f64::INFINITY };
+        if unscored.cut.excess() > 0.0 {
+            return unscored;
+        }
+        let heavy = unscored.batch_bytes() > TRAFFIC_AIM * layout.naive_batch_bytes();
+        let lopsided = layout.placement.crowding > BALANCE_AIM - 0.1;
+        let many_links = layout.split.partitions > layout.placement.machines;
+        let penalties = [(heavy, MISSED_AIM), (lopsided, MISSED_AIM), (many_links, MANY_LINKS)];
+        let penalty: f64 =
+            penalties.iter().filter(|(applies, _)| *applies).map(|(_, factor)| factor).product();
+        Self { score: unscored.cut.time.seconds * penalty, ..unscored }
+    }
+
+    pub fn best_cut(layout: &Layout<'a>) -> Self {
+        let mut cutter = Cutter::new(layout);
+        let even = cutter.even();
+        Self::new(layout, cutter.improve(even))
+    }
+
+    pub fn fits(&self) -> bool {
+        self.score.is_finite()
+    }
+
+    pub fn grid(&self) -> Grid {
+        Grid { partitions: self.layout.split.partitions, stages: self.layout.stages }
+    }
+
+    /// The bytes that all nodes send in a batch, roughly.
+    pub fn batch_bytes(&self) -> f64 {
+        let sent = self.cut.stages.iter().map(|stage| stage.time.effort);
+        sent.map(|effort| effort.exchanged_bytes + effort.handed_bytes).sum::<f64>()
+            * f64::from(self.grid().partitions)
+    }
+
+    pub fn key(&self) -> (u32, u64) {
+        (self.layout.split.partitions, self.layout.split.hub_degree)
+    }
+
+    pub fn compare(&self, other: &Self) -> Ordering {
+        self.score.total_cmp(&other.score).then(self.cut.excess().total_cmp(&other.cut.excess()))
+    }
+}

@@ -65,6 +65,9 @@ and a sender stuck behind a closed window, whose probes back off to minutes. So 
 seconds. Under a real nftables cut, idle, sending and receiving links all showed 5 seconds of silence after 5.02 s.
 A sender whose peer merely does not read showed none.
 
+The silence counts from the last acknowledgement, which on an idle link is up to 3 seconds before the cut. So among
+many links, one reaches a limit that much early: on real machines a limit of 6 s fired 3.4 s after a cut.
+
 ## Fuzzing
 
 Property tests run 20,000 cases each against the decoder (any changed byte, any truncation, noise behind a valid

@@ -2,6 +2,7 @@
 
 import gzip
 import os
+import signal
 import subprocess
 import sys
 from dataclasses import replace
@@ -13,6 +14,7 @@ import pyarrow.parquet
 import pytest
 
 import graphs
+import harness
 import stratum
 from stratum.events import EventLog
 
@@ -65,6 +67,19 @@ def test_stopping_leaves_no_process_and_a_run_that_resumes(job, lab, raised):
     assert [process for process in lab.processes() if process.pid != os.getpid()] == []
     further = until(len(hashes(job.open())) + 2)
     assert hashes(further.train(progress=False)) == hashes(further.reference("alone"))
+
+
+@pytest.mark.parametrize("sent", [signal.SIGINT, signal.SIGKILL])
+def test_a_signal_to_pythons_whole_group_stops_the_run_cleanly(job, lab, sent):
+    script = "from stratum import *\n"
+    script += "Job('data/messy', 'runs/first', GCN(2, 8), training=Training(epochs=10**7)).train()"
+    package = {"PYTHONPATH": str(Path(stratum.__file__).parents[1])}
+    python, run = lab.spawn(sys.executable, "-c", script, env=package), job.open()
+    python.wait_for("an epoch", lambda: run.history)
+    os.killpg(python.pid, sent)
+    python.finish(code=None)
+    harness.wait_until("the end", lambda: all(p.pid == os.getpid() for p in lab.processes()))
+    assert run.events()[-1]["event"] == "stopped"
 
 
 def test_predictions_are_the_pyg_modules(job):

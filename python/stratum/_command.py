@@ -4,6 +4,7 @@ Training never happens inside the Python process, so Python's memory counts agai
 a notebook that dies loses no saved epoch.
 """
 
+import ctypes
 import os
 import re
 import shutil
@@ -13,6 +14,7 @@ import sys
 import sysconfig
 import tempfile
 from collections.abc import Mapping
+from functools import partial
 from types import TracebackType
 from typing import Self
 
@@ -30,6 +32,7 @@ _BY_EXIT_CODE = {2: BadInputError, 3: PlanRefusedError}
 _BY_LABEL = {"diverged": DivergedError, "corrupt": CorruptError}
 _ERROR_LINE = re.compile(r"^error(?: \((\w+)\))?: ", re.MULTILINE)
 _STOP_SECONDS = 30
+_PR_SET_PDEATHSIG = 1
 
 
 def binary() -> str:
@@ -54,9 +57,14 @@ def failure(exit_code: int, stderr: str) -> StratumError:
 
 
 class Command:
-    """A running command, which is stopped as by Ctrl-C when its `with` block is left."""
+    """A running command, which is stopped as by Ctrl-C when its `with` block is left.
 
-    def __init__(self, *arguments: PathLike) -> None:
+    A terminal or a notebook interrupts Python's whole process group, and a second interrupt cuts a
+    clean stop short. So a `shielded` command has its own group, and gets SIGTERM if Python dies.
+    """
+
+    def __init__(self, *arguments: PathLike, shielded: bool = False) -> None:
+        tie_to_python = partial(ctypes.CDLL(None).prctl, _PR_SET_PDEATHSIG, signal.SIGTERM)
         # Files, not pipes: a run prints for days, and must never wait for a reader.
         self._stdout = tempfile.TemporaryFile("w+")  # noqa: SIM115
         self._stderr = tempfile.TemporaryFile("w+", errors="replace")  # noqa: SIM115
@@ -66,6 +74,8 @@ class Command:
             stdin=subprocess.DEVNULL,
             stdout=self._stdout,
             stderr=self._stderr,
+            start_new_session=shielded,
+            preexec_fn=tie_to_python if shielded else None,
         )
 
     def __enter__(self) -> Self:

@@ -39,7 +39,7 @@ def cpu_seconds(run: Path) -> dict[str, float]:
 
 
 def measure_saving(training: Training) -> dict:
-    """Saving overlaps training, so it costs the writers' pauses and the services' CPU time."""
+    """Saving costs at most nodes' waits for it, the steps that write shards, and the services."""
     first = training.wait_for("epoch_saved", 1)[-1]
     before = cpu_seconds(training.run)
     last = training.wait_for("epoch_saved", 1 + CALM_EPOCHS)[-1]
@@ -48,10 +48,15 @@ def measure_saving(training: Training) -> dict:
     while not (training.run / "nodes.json").exists():
         time.sleep(0.1)
     nodes = json.loads((training.run / "nodes.json").read_text())
-    pause = max(node["seconds"].get("save", 0) for node in nodes)
+    steps = {}
+    for node in nodes:
+        steps[node["stage"]] = max(steps.get(node["stage"], 0), node["seconds"].get("step", 0))
     return {
         "epoch_seconds": round(epoch_seconds, 3),
-        "writer_pause_share": round(pause / epoch_seconds, 5),
+        "waiting_for_saves_seconds": round(
+            max(node["seconds"].get("save", 0) for node in nodes), 4
+        ),
+        "steps_and_shards_seconds": round(sum(steps.values()), 4),
         "services_cpu_share": round(1 - used["node"] / sum(used.values()), 5),
         "cpu_seconds": {role: round(seconds, 2) for role, seconds in used.items()},
     }

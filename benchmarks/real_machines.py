@@ -19,9 +19,9 @@ from main_job import add_job_options, job_for
 from runs import events, saved_epochs, stratum, write_job
 
 
-def epoch_seconds(epochs: list[dict], staleness: int) -> float:
-    """A pipeline's saves come in bursts, and its last ones drain it, so those are left out."""
-    steady = epochs[: len(epochs) - staleness]
+def epoch_seconds(epochs: list[dict], in_flight: int) -> float:
+    """From the first save on, but without the last ones, which only drain a pipeline."""
+    steady = epochs[: len(epochs) - in_flight + 1]
     return (steady[-1]["time"] - steady[0]["time"]) / (len(steady) - 1)
 
 
@@ -48,7 +48,7 @@ def summary(run: Path, staleness: int, began: float) -> dict:
     return {
         "grid": f"{plan['partitions']}x{plan['stages']}",
         "machines": len(links),
-        "epoch_seconds": round(epoch_seconds(epochs, staleness), 2),
+        "epoch_seconds": round(epoch_seconds(epochs, min(staleness + 1, plan["stages"])), 2),
         "predicted_seconds": round(plan["epoch_seconds"], 2),
         "seconds_by_work": seconds_by_work(nodes),
         "seconds_to_load": round(loaded - began, 1),

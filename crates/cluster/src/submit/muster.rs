@@ -21,6 +21,9 @@ const FIRST_ANSWERS: Duration = Duration::from_millis(1500);
 /// A link is measured with this many streams, since one alone may get half of its rate.
 const LINK_STREAMS: usize = 8;
 
+/// Like links measure up to this factor away from their median.
+const LINK_NOISE: f64 = 1.5;
+
 /// Plans `subject` for `resources`. `job` is the subject's own, or one with fewer pins.
 pub fn plan(
     job: &Job,
@@ -60,6 +63,19 @@ pub fn emulated_machines(assignment: &mut Assignment, folder: &RunFolder) -> Vec
     order.others.sort();
     order.others.dedup();
     [&order.machines[..], &order.others].concat()
+}
+
+/// Takes links that differ only by noise to be alike. A plan is priced by its slowest link, which among many
+/// would otherwise be the unluckiest measurement.
+fn with_steady_links(mut probed: Vec<(String, Hardware)>) -> Vec<(String, Hardware)> {
+    let mut rates: Vec<_> = probed.iter().map(|(_, hardware)| hardware.link_bytes_per_second).collect();
+    let median = *rates.select_nth_unstable_by(probed.len() / 2, f64::total_cmp).1;
+    for (_, Hardware { link_bytes_per_second: rate, .. }) in &mut probed {
+        if (median / LINK_NOISE..median * LINK_NOISE).contains(rate) {
+            *rate = median;
+        }
+    }
+    probed
 }
 
 /// What real machines are doing when a submitter comes.
@@ -164,7 +180,7 @@ impl Session<'_> {
                 .map(|probe| probe.join().expect("a probe does not panic"))
                 .collect::<Result<_>>()
         })?;
-        Ok(Resources::separate(job, probed))
+        Ok(Resources::separate(job, with_steady_links(probed)))
     }
 
     /// Names as others all known machines without a slot, as any of them may hold the latest epoch.

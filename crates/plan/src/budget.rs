@@ -30,6 +30,10 @@ const LINK_BYTES: u64 = 96 << 10;
 /// About how many entries of its own rows a thread sums in one round of an exchange. They stay in cache.
 const ROUND_WORDS: usize = 128 << 10;
 
+/// A small graph gets smaller rounds, down to this, so that it has enough of them for many threads.
+const LEAST_ROUND_WORDS: usize = 8 << 10;
+const ROUNDS_WANTED: usize = 128;
+
 /// The least size of a frame's buffer.
 const LEAST_FRAME_WORDS: usize = 32 << 10;
 
@@ -114,6 +118,12 @@ impl Budget {
 }
 
 impl Layout {
+    /// Tiles in a round, if no exchange of the stage is wider than `width`.
+    pub fn round_tiles(meta: &Meta, width: usize) -> usize {
+        let words = (meta.vertices as usize * width / ROUNDS_WANTED).clamp(LEAST_ROUND_WORDS, ROUND_WORDS);
+        (words / (width * meta.tile_rows)).clamp(1, meta.tiles() as usize)
+    }
+
     /// Words that a scratch tile takes, so that the next one starts on a cache line.
     pub fn scratch_tile_words(tile_rows: usize, width: usize) -> usize {
         (tile_rows * width).next_multiple_of(16)
@@ -130,7 +140,7 @@ impl Demand<'_> {
 
         let exchanges = program.routines().into_iter().flat_map(Routine::exchanges);
         let width = exchanges.map(|node| node.width).max().unwrap_or(1);
-        let round_tiles = (ROUND_WORDS / (width * tile_rows)).clamp(1, self.meta.tiles() as usize);
+        let round_tiles = Layout::round_tiles(self.meta, width);
         let round_rows = round_tiles * tile_rows;
         let told = program.routines().into_iter().flat_map(Routine::told_scalars).max().unwrap_or(0);
 

@@ -14,9 +14,6 @@ use crate::stage::Work;
 /// A frame's header.
 const FRAME_BYTES: u64 = 20;
 
-/// An exchange has work for one thread in every so many words of a node's sums.
-const ROUND_WORDS: f64 = (128 << 10) as f64;
-
 /// A batch's seconds, and what they go on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 pub struct Time {
@@ -53,9 +50,8 @@ impl Time {
 /// What one node is asked to do for a batch.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Effort {
-    /// Work on rows and on edges, as priced. Only the latter overlaps the links' work.
-    row_flops: f64,
-    edge_flops: f64,
+    /// Work on rows and on edges, as priced. It overlaps the links' work.
+    parallel_flops: f64,
     /// Work that only one thread can do.
     serial_flops: f64,
     /// Bytes sent.
@@ -91,8 +87,9 @@ impl Layout<'_> {
                 *bytes += 4.0 * work.exchanged_words[way] * (partial + finished) as f64;
                 *bytes += 4.0 * work.summed_words[way] * wide as f64;
                 *bytes += work.grid_bytes[way] * partial as f64 + work.answered_bytes[way] * answers as f64;
-                // Grids go there and back before the sums, so a peer's rows take three frames at least.
-                let frames = 3 * partial.min(peers) + finished.min(peers);
+                // Each peer gets its rounds of sums, grids there and back, and finished rows, unless empty.
+                let of_sums = partial.min(peers * self.rounds(work, &self.split.mean));
+                let frames = of_sums + 2 * partial.min(peers) + finished.min(peers);
                 *bytes += work.exchanges[way] * (FRAME_BYTES * frames) as f64;
             }
         }
@@ -118,8 +115,10 @@ impl Layout<'_> {
         });
         let handed_bytes = 4.0 * work.handed_words[0] * rows;
         Effort {
-            row_flops: rows * row + PRICES.tile_parameter * work.parameters * counts.tiles as f64,
-            edge_flops: summing.sum::<f64>() + PRICES.socket_byte * (sent + received),
+            parallel_flops: rows * row
+                + PRICES.tile_parameter * work.parameters * counts.tiles as f64
+                + summing.sum::<f64>()
+                + PRICES.socket_byte * (sent + received),
             serial_flops: PRICES.handed_byte * handed_bytes + PRICES.parameter * work.parameters,
             exchanged_bytes: sent.max(received),
             handed_bytes,
@@ -127,13 +126,12 @@ impl Layout<'_> {
         }
     }
 
-    /// How many of a node's threads have work on average, in passes and in exchanges.
-    fn busy_threads(&self, work: &Work) -> [f64; 2] {
-        let rows = self.rows(&self.split.worst) as f64;
-        let width = work.exchanged_words.iter().sum::<f64>() / work.exchanges.iter().sum::<f64>().max(1.0);
-        let tiles = rows / self.graph.meta.tile_rows as f64;
-        let tasks = [tiles, tiles.min(rows * width / ROUND_WORDS)].map(|tasks| tasks.ceil().max(1.0));
-        tasks.map(|tasks| tasks / (tasks / f64::from(self.threads)).ceil())
+    /// The rounds in which a partition's sums are made. One thread takes a round through its pass.
+    fn rounds(&self, work: &Work, counts: &Counts) -> u64 {
+        let round_tiles = work
+            .widest_exchange
+            .map_or(1, |width| stratum_plan::Layout::round_tiles(&self.graph.meta, width));
+        counts.tiles.div_ceil(round_tiles as u64)
     }
 
     pub fn stage_time(&self, layers: &Range<usize>, stash: &[Stash]) -> StageTime {
@@ -144,20 +142,19 @@ impl Layout<'_> {
         let computing = |of: fn(&Effort) -> f64, threads: f64| {
             (of(&mean) * shared.flop).max(of(&worst) / threads / core_flops)
         };
-        let [pass_threads, exchange_threads] = self.busy_threads(&work);
-        let rows = computing(|effort| effort.row_flops, pass_threads);
-        let edges = computing(|effort| effort.edge_flops, exchange_threads);
+        let rounds = self.rounds(&work, &self.split.worst);
+        let busy_threads = rounds as f64 / rounds.div_ceil(self.threads.into()) as f64;
+        let parallel = computing(|effort| effort.parallel_flops, busy_threads);
         let serial = computing(|effort| effort.serial_flops, 1.0);
 
-        let link_seconds = (worst.exchanged_bytes * shared.exchanged_byte - edges).max(0.0)
+        let link_seconds = (worst.exchanged_bytes * shared.exchanged_byte - parallel).max(0.0)
             + worst.handed_bytes * shared.handed_byte;
         let disk_seconds = mean.disk_bytes * shared.disk_byte;
         let for_threads = PRICES.thread_step * work.steps + PRICES.thread_parameter * work.parameters;
         let for_peers = PRICES.peer_exchange * work.exchanges.iter().sum::<f64>();
         let waiting =
             for_threads * f64::from(self.threads - 1) + for_peers * f64::from(self.split.partitions - 1);
-        let seconds =
-            rows + edges + serial + link_seconds + disk_seconds + waiting / self.placement.core_flops;
+        let seconds = parallel + serial + link_seconds + disk_seconds + waiting / self.placement.core_flops;
         StageTime { alone: Time { seconds, link_seconds, disk_seconds }, effort: mean }
     }
 
@@ -176,7 +173,7 @@ impl Layout<'_> {
         let mean = |of: &dyn Fn(&Effort) -> f64| {
             stages.iter().map(|stage| of(&stage.effort)).sum::<f64>() / stages.len() as f64
         };
-        let computing = mean(&|effort| (effort.row_flops + effort.edge_flops + effort.serial_flops) * flop);
+        let computing = mean(&|effort| (effort.parallel_flops + effort.serial_flops) * flop);
         let link =
             mean(&|effort| effort.exchanged_bytes * exchanged_byte + effort.handed_bytes * handed_byte);
         let disk = mean(&|effort| effort.disk_bytes * disk_byte);

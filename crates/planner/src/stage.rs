@@ -35,6 +35,7 @@ pub(crate) struct Work {
     /// Passes and exchanges.
     pub steps: f64,
     pub exchanges: [f64; 2],
+    pub widest_exchange: Option<usize>,
     pub exchanged_words: [f64; 2],
     /// What an edge costs beyond a plain sum, counted in factors.
     pub edge_factors: [f64; 2],
@@ -71,6 +72,7 @@ impl Work {
                 self.grid_bytes[way] += times;
             }
             self.exchanges[way] += times;
+            self.widest_exchange = self.widest_exchange.max(Some(node.width));
             self.edge_factors[way] += times * edge_factors(node, told) as f64;
             self.exchanged_words[way] += times * node.width as f64;
         }

@@ -3,6 +3,9 @@
 /** A node that is fuller than this is drawn in a warning colour. */
 const NEARLY_FULL = 0.9;
 
+/** About where a row of the grid wraps. */
+const CELLS_IN_A_LINE = 110;
+
 /** With more machines than this, names would not fit beside the matrix. */
 const MOST_NAMED_MACHINES = 12;
 
@@ -27,7 +30,8 @@ function drawGrid(data) {
     element("small", {}, `${down} ${row}`),
     element("div", { class: "cells" }, ...data.nodes.filter((node) => node[down] === row).map((node) => nodeCell(node, data))),
   ]);
-  byId("grid").style.setProperty("--cell-height", `${Math.min(120, Math.max(14, 240 / rows.length - 5))}px`);
+  const lines = rows.length * Math.ceil(size(across) / CELLS_IN_A_LINE);
+  byId("grid").style.setProperty("--cell-height", `${Math.max(12, 245 / lines - 3)}px`);
   byId("grid").replaceChildren(...rows.flat());
   byId("memory-note").textContent = `each node's peak so far, with ${across}s from left to right`;
 }

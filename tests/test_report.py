@@ -1,8 +1,6 @@
 """Seeing a run: the page in a real browser, TensorBoard's own reader, Prometheus's own parser."""
 
-import contextlib
 import json
-import os
 import shutil
 import signal
 import subprocess
@@ -11,12 +9,14 @@ import urllib.request
 from urllib.parse import urlsplit
 
 import numpy as np
+import psutil
 import pytest
 from playwright.sync_api import expect, sync_playwright
 from prometheus_client.parser import text_string_to_metric_families
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 
 import graphs
+from faults import send
 from harness import PATIENCE_SECONDS, Lab, grid
 
 expect.set_options(timeout=1000 * PATIENCE_SECONDS)
@@ -113,18 +113,18 @@ def test_the_live_page_follows_a_stall_to_its_end(lab, page):
     expect(page.locator("#state")).to_have_text("training")
     expect(page.locator("#grid .cell")).to_have_count(4)
 
-    frozen = [event["pid"] for event in job.run.started() if event["machine"] == "m1"]
-    for pid in frozen:
-        os.kill(pid, signal.SIGSTOP)
+    # The supervisor freezes too, or it would end the stall before the page next looks.
+    started = [event for event in job.run.started() if event["machine"] == "m1"]
+    agents = [event["pid"] for event in started if event.get("role") == "agent"]
+    frozen = [psutil.Process(agents[-1]).ppid(), *(event["pid"] for event in started)]
+    send(frozen, signal.SIGSTOP)
     expect(page.locator("#state")).to_have_text("stalled")
     expect(page.get_by_role("alert")).to_contain_text("Stalled")
     expect(page.locator("#grid .unreachable").first).to_be_visible()
     states = samples(fetch(url.replace("/?", "/metrics?"))[1])["stratum_state"]
     assert [sample.labels["state"] for sample in states if sample.value] == ["stalled"]
 
-    for pid in frozen:
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(pid, signal.SIGCONT)
+    send(frozen, signal.SIGCONT)
     expect(page.locator("#state")).to_have_text("training")
     expect(page.locator("#stalls tbody tr").last).not_to_contain_text("not over")
     expect(page.get_by_role("alert")).to_be_hidden()

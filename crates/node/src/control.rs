@@ -114,15 +114,15 @@ pub struct EpochDone {
     pub loss: Option<f64>,
     /// From the last stage, if the epoch was evaluated.
     pub scores: Option<Scores>,
-    /// Bytes sent to other nodes since the last report, by the machine that they went to.
+    /// Bytes sent to other nodes for this epoch, by the machine that they went to.
     pub bytes_sent: BTreeMap<u32, u64>,
     /// The largest resident size so far, as the kernel reports it.
     pub peak_bytes: u64,
     /// The most versions by which weights that a layer used were behind its batch.
     pub oldest_version_age: u64,
-    /// The seconds spent on each kind of [`Span`] since the last report.
+    /// The seconds spent on each kind of [`Span`] for this epoch.
     pub seconds: BTreeMap<String, f64>,
-    /// The spans themselves, if the job asks for a trace.
+    /// The spans since the last report, if the job asks for a trace.
     pub spans: Vec<Span>,
 }
 

@@ -78,13 +78,11 @@ pub(crate) struct Mesh {
 }
 
 impl Mesh {
-    /// Bytes sent to each machine since the last call.
-    pub fn take_bytes_sent(&self) -> BTreeMap<u32, u64> {
-        let mut bytes = BTreeMap::new();
+    /// Adds to `bytes` what has been sent to each machine since the last call.
+    pub fn move_bytes_sent(&self, bytes: &mut BTreeMap<u32, u64>) {
         for peer in self.replicas.iter().chain([&self.previous, &self.next]).flatten() {
             *bytes.entry(peer.machine).or_default() += peer.bytes_sent.swap(0, Ordering::Relaxed);
         }
-        bytes
     }
 }
 

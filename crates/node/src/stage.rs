@@ -83,8 +83,24 @@ impl<'a> Trainer<'a> {
                 Action::Evaluate(epoch) => self.epoch(epoch).scores = self.evaluate(epoch, None)?,
                 Action::Report(epoch) => self.report(epoch)?,
             }
+            self.charge(action);
         }
         Ok(())
+    }
+
+    /// Counts an action's bytes and seconds toward its own epoch, as a pipeline works on several at once.
+    fn charge(&mut self, action: Action) {
+        let epoch = match action {
+            Action::Forward(batch) | Action::Backward(batch) | Action::Step(batch) => {
+                self.cell.optimizer.epoch_of(batch)
+            }
+            Action::Evaluate(epoch) => epoch,
+            // That epoch is gone, so a wait for saving goes to the next action's.
+            Action::Report(_) => return,
+        };
+        let (mesh, timeline, done) = (self.replicas.mesh, self.timeline, self.epoch(epoch));
+        mesh.move_bytes_sent(&mut done.bytes_sent);
+        timeline.move_seconds(&mut done.seconds);
     }
 
     fn is_last(&self) -> bool {
@@ -265,8 +281,7 @@ impl<'a> Trainer<'a> {
         let Replicas { mesh, generation, .. } = self.replicas;
         let mut done = self.epochs.remove(&epoch).context("an epoch was reported before its step")?;
         done.loss = done.loss.map(|total| total / self.cell.setup.training.batches_per_epoch as f64);
-        (done.bytes_sent, done.peak_bytes) = (mesh.take_bytes_sent(), peak_resident_bytes()?);
-        (done.seconds, done.spans) = self.timeline.take();
+        (done.peak_bytes, done.spans) = (peak_resident_bytes()?, self.timeline.take_spans());
         generation.reporter.send(&Report::Epoch(done));
         if mesh.previous.is_none() {
             let _timer = self.timeline.time("save", self.memory.state.version());

@@ -11,10 +11,11 @@ use crate::control::Span;
 /// The most spans in one report, so that a trace cannot outgrow the node's budget.
 const MOST_SPANS: usize = 10_000;
 
-/// Totals since the last report, and the spans themselves if they are wanted.
+/// Totals that have not been handed on, and the spans themselves if they are wanted.
 pub(crate) struct Timeline {
     traced: bool,
-    recorded: RefCell<(BTreeMap<String, f64>, Vec<Span>)>,
+    seconds: RefCell<BTreeMap<&'static str, f64>>,
+    spans: RefCell<Vec<Span>>,
 }
 
 /// Records a span when dropped.
@@ -28,7 +29,7 @@ pub(crate) struct Timer<'a> {
 
 impl Timeline {
     pub fn new(traced: bool) -> Self {
-        Self { traced, recorded: RefCell::default() }
+        Self { traced, seconds: RefCell::default(), spans: RefCell::default() }
     }
 
     pub fn time(&self, name: &'static str, batch: u64) -> Timer<'_> {
@@ -40,15 +41,22 @@ impl Timeline {
         neighbour.map(|_| Timer { timeline: self, name, batch, neighbour, began: Instant::now() })
     }
 
-    pub fn take(&self) -> (BTreeMap<String, f64>, Vec<Span>) {
-        self.recorded.take()
+    /// Adds to `totals` the time spent since the last call.
+    pub fn move_seconds(&self, totals: &mut BTreeMap<String, f64>) {
+        for (name, seconds) in self.seconds.take() {
+            *totals.entry(name.into()).or_default() += seconds;
+        }
+    }
+
+    pub fn take_spans(&self) -> Vec<Span> {
+        self.spans.take()
     }
 }
 
 impl Drop for Timer<'_> {
     fn drop(&mut self) {
-        let (duration, (seconds, spans)) = (self.began.elapsed(), &mut *self.timeline.recorded.borrow_mut());
-        *seconds.entry(self.name.into()).or_default() += duration.as_secs_f64();
+        let (duration, mut spans) = (self.began.elapsed(), self.timeline.spans.borrow_mut());
+        *self.timeline.seconds.borrow_mut().entry(self.name).or_default() += duration.as_secs_f64();
         if self.timeline.traced && spans.len() < MOST_SPANS {
             let start = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(duration);
             let [start_us, duration_us] = [start, duration].map(|time| time.as_micros() as u64);

@@ -1,49 +1,13 @@
 """Machines that are started by hand, share no folder with the submitter, and outlive it."""
 
-import re
-import shutil
 import signal
 
 import numpy as np
 
 import graphs
 from faults import Underway, status
-from harness import Background, Lab, grid, wait_until
-
-
-class Site:
-    """A job under way on three machines, each with its own folder and copy of the credentials."""
-
-    def __init__(self, lab: Lab, **cluster):
-        manual = {"launcher": "manual", "listen": "127.0.0.1:0", "replace_after_seconds": 2}
-        job = lab.job(lab.dataset(graphs.messy()), **grid(3, 2, machines=3, **manual | cluster))
-        self.lab, self.underway, self.run = lab, Underway(lab, job), job.run
-        self.address = self.underway.wait_for("its address", self._announced)[1]
-        self.credentials = shutil.copytree(job.run.folder / "credentials", lab.fresh("credentials"))
-        self.agents = {name: self.join(name, self.address) for name in "abc"}
-        self.underway.save_more()
-
-    def _announced(self):
-        return re.search(r"--join (\S+)", self.underway.train.log.read_text())
-
-    def join(self, name: str, address: str) -> Background:
-        place = ["--credentials", self.credentials, "--dir", self.lab.folder / name]
-        return self.lab.start("agent", "--join", address, "--name", name, *place)
-
-    def agent_address(self, name: str) -> str:
-        started = self.run.events("service_started")
-        return [e["address"] for e in started if (e["role"], e["machine"]) == ("agent", name)][-1]
-
-    def destroy(self, name: str) -> None:
-        self.agents[name].terminate()
-        self.agents[name].finish()
-        shutil.rmtree(self.lab.folder / name)
-
-    def await_need(self) -> None:
-        def needs_machine():
-            return "needs_machine" in [stall["cause"] for stall in self.run.events("stalled")]
-
-        self.underway.wait_for("the call for a machine", needs_machine)
+from harness import wait_until
+from sites import Site
 
 
 def test_the_run_goes_on_without_its_submitter_and_through_a_loss_of_power(lab):

@@ -2,22 +2,20 @@
 
 import json
 import shutil
-import signal
 import subprocess
 import urllib.error
 import urllib.request
 from urllib.parse import urlsplit
 
 import numpy as np
-import psutil
 import pytest
 from playwright.sync_api import expect, sync_playwright
 from prometheus_client.parser import text_string_to_metric_families
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 
 import graphs
-from faults import send
 from harness import PATIENCE_SECONDS, Lab, grid
+from sites import Site
 
 expect.set_options(timeout=1000 * PATIENCE_SECONDS)
 
@@ -105,26 +103,20 @@ def test_the_page_shows_the_run_and_fetches_nothing(lab, finished, page):
 
 
 def test_the_live_page_follows_a_stall_to_its_end(lab, page):
-    job = lab.job(lab.dataset(graphs.messy()), training={"epochs": 1_000_000}, **grid(2, 2))
-    train = lab.start("train", job)
-    train.wait_for("an epoch", job.run.latest_epoch)
-    url = serve(lab, job.run)
+    site = Site(lab, replace_after_seconds=3600)
+    url = serve(lab, site.run)
     page.goto(url)
     expect(page.locator("#state")).to_have_text("training")
-    expect(page.locator("#grid .cell")).to_have_count(4)
+    expect(page.locator("#grid .cell")).to_have_count(6)
 
-    # The supervisor freezes too, or it would end the stall before the page next looks.
-    started = [event for event in job.run.started() if event["machine"] == "m1"]
-    agents = [event["pid"] for event in started if event.get("role") == "agent"]
-    frozen = [psutil.Process(agents[-1]).ppid(), *(event["pid"] for event in started)]
-    send(frozen, signal.SIGSTOP)
+    site.destroy("b")
     expect(page.locator("#state")).to_have_text("stalled")
     expect(page.get_by_role("alert")).to_contain_text("Stalled")
     expect(page.locator("#grid .unreachable").first).to_be_visible()
     states = samples(fetch(url.replace("/?", "/metrics?"))[1])["stratum_state"]
     assert [sample.labels["state"] for sample in states if sample.value] == ["stalled"]
 
-    send(frozen, signal.SIGCONT)
+    site.join("b", site.address)
     expect(page.locator("#state")).to_have_text("training")
     expect(page.locator("#stalls tbody tr").last).not_to_contain_text("not over")
     expect(page.get_by_role("alert")).to_be_hidden()

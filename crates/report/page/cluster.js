@@ -9,26 +9,42 @@ const CELLS_IN_A_LINE = 110;
 /** With more machines than this, names would not fit beside the matrix. */
 const MOST_NAMED_MACHINES = 12;
 
-function nodeCell(node, { status, plan }) {
-  const share = node.peak_bytes / node.cap_bytes;
-  const layers = plan?.by_stage[node.stage]?.layers ?? [];
+/** `used` is the node's entry of nodes.json, which lacks the nodes of a machine that is silent. */
+function nodeCell({ node, partition, stage }, used, { status, plan }) {
+  const share = used && used.peak_bytes / used.cap_bytes;
+  const { layers = [], memory_bytes: planned } = plan?.by_stage[stage] ?? {};
   const tip = [
-    `node ${node.node} on ${node.machine}`,
-    `partition ${node.partition}, stage ${node.stage} (${[...new Set([layers[0], layers.at(-1)])].join(" to ")})`,
-    `${bytes(node.peak_bytes)} of ${bytes(node.cap_bytes)}, planned ${bytes(plan?.by_stage[node.stage]?.memory_bytes)}`,
+    `node ${node}${used ? ` on ${used.machine}` : ""}`,
+    `partition ${partition}, stage ${stage} (${[...new Set([layers[0], layers.at(-1)])].join(" to ")})`,
+    used
+      ? `${bytes(used.peak_bytes)} of ${bytes(used.cap_bytes)}, planned ${bytes(planned)}`
+      : "not heard from",
   ];
-  const mood = status.unreachable.includes(node.node) ? "unreachable" : share > NEARLY_FULL ? "full" : "";
-  const attributes = { class: `cell ${mood}`, style: `--fill: ${100 * share}%`, "data-tip": tip.join("\n") };
+  const mood = status.unreachable.includes(node) ? "unreachable" : share > NEARLY_FULL ? "full" : "";
+  const attributes = {
+    class: `cell ${mood}`,
+    style: `--fill: ${100 * (share ?? 0)}%`,
+    "data-tip": tip.join("\n"),
+  };
   return element("div", attributes, element("span", {}, percent(share)));
 }
 
 /** The grid's longer side runs across the page. */
 function drawGrid(data) {
-  const size = (side) => 1 + greatest(data.nodes.map((node) => node[side]));
-  const [down, across] = size("partition") <= size("stage") ? ["partition", "stage"] : ["stage", "partition"];
+  const size = (side) => data.plan?.[`${side}s`] ?? 1 + greatest(data.nodes.map((node) => node[side]));
+  const [partitions, stages] = [size("partition"), size("stage")];
+  const [down, across] = partitions <= stages ? ["partition", "stage"] : ["stage", "partition"];
+  const used = new Map(data.nodes.map((entry) => [entry.node, entry]));
+  const places = Array.from({ length: partitions * stages }, (_, node) => ({
+    node,
+    partition: Math.floor(node / stages),
+    stage: node % stages,
+  }));
+  const cells = (row) =>
+    places.filter((place) => place[down] === row).map((place) => nodeCell(place, used.get(place.node), data));
   const rows = Array.from({ length: size(down) }, (_, row) => [
     element("small", {}, `${down} ${row}`),
-    element("div", { class: "cells" }, ...data.nodes.filter((node) => node[down] === row).map((node) => nodeCell(node, data))),
+    element("div", { class: "cells" }, ...cells(row)),
   ]);
   const lines = rows.length * Math.ceil(size(across) / CELLS_IN_A_LINE);
   byId("grid").style.setProperty("--cell-height", `${Math.max(12, 245 / lines - 3)}px`);
@@ -54,7 +70,9 @@ function drawTraffic({ traffic }) {
   matrix.style.gridTemplateRows = matrix.style.gridTemplateColumns = `auto repeat(${machines.length}, 1fr)`;
   matrix.replaceChildren(label(""), ...machines.map(label), ...rows);
 
-  const moved = machines.map((one) => sum(machines.filter((other) => other !== one).map((other) => sent(one, other) + sent(other, one))));
+  const moved = machines.map((one) =>
+    sum(machines.filter((other) => other !== one).map((other) => sent(one, other) + sent(other, one))),
+  );
   const busiest = `; the busiest moves ${digits((greatest(moved) * moved.length) / sum(moved), 3)} times the mean`;
   byId("traffic-note").textContent = `${bytes(sum(moved) / 2)} between machines${sum(moved) ? busiest : ""}.`;
 }

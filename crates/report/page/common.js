@@ -25,7 +25,8 @@ const orDash = (format) => (value) => (value == null ? "–" : format(value));
 const digits = (value, count) => value.toLocaleString("en", { maximumSignificantDigits: count });
 const number = orDash((value) => digits(value, 4));
 const percent = orDash((share) => `${Math.round(100 * share)}%`);
-const clock = (unixSeconds) => new Date(1000 * unixSeconds).toLocaleString([], { dateStyle: "medium", timeStyle: "medium" });
+const clock = (unixSeconds) =>
+  new Date(1000 * unixSeconds).toLocaleString([], { dateStyle: "medium", timeStyle: "medium" });
 const counted = (count, noun) => `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
 
 const inUnits = (units) =>
@@ -33,8 +34,20 @@ const inUnits = (units) =>
     const [size, unit] = units.findLast(([size]) => value >= size) ?? units[0];
     return value ? `${digits(value / size, 3)} ${unit}` : "0";
   });
-const bytes = inUnits([[1, "B"], [1e3, "kB"], [1e6, "MB"], [1e9, "GB"], [1e12, "TB"]]);
-const duration = inUnits([[1e-6, "µs"], [1e-3, "ms"], [1, "s"], [60, "min"], [3600, "h"]]);
+const bytes = inUnits([
+  [1, "B"],
+  [1e3, "kB"],
+  [1e6, "MB"],
+  [1e9, "GB"],
+  [1e12, "TB"],
+]);
+const duration = inUnits([
+  [1e-6, "µs"],
+  [1e-3, "ms"],
+  [1, "s"],
+  [60, "min"],
+  [3600, "h"],
+]);
 
 /** Shows `text` by the pointer, or hides the tooltip if there is none. */
 function showTip(event, text) {

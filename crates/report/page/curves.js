@@ -5,18 +5,27 @@ const CURVES = [
   {
     title: "Loss",
     format: number,
-    lines: ({ curves }) => [["training", "blue", curves.loss], ["validation", "amber", curves.val_loss]],
+    lines: ({ curves }) => [
+      ["training", "blue", curves.loss],
+      ["validation", "amber", curves.val_loss],
+    ],
   },
   {
     title: "Score",
     format: number,
-    lines: ({ curves }) => [["validation", "amber", curves.val_score], ["test", "teal", curves.test_score]],
+    lines: ({ curves }) => [
+      ["validation", "amber", curves.val_score],
+      ["test", "teal", curves.test_score],
+    ],
   },
   {
     title: "Time of an epoch",
     format: duration,
     fromZero: true,
-    lines: ({ curves, plan }) => [["measured", "blue", curves.seconds], ["planned", "faint", plan?.epoch_seconds]],
+    lines: ({ curves, plan }) => [
+      ["measured", "blue", curves.seconds],
+      ["planned", "faint", plan?.epoch_seconds],
+    ],
   },
   {
     title: "Fullest node's memory",
@@ -43,7 +52,8 @@ function newChart(holder, { format, fromZero, options }, lines) {
     ...(Array.isArray(values) ? { width: 1.75 } : { width: 1, dash: [5, 4] }),
     // A lone point has no line to show it.
     points: { show: (chart, index) => chart.data[index].filter((value) => value != null).length === 1 },
-    value: (chart, value, index, at) => format(at == null ? chart.data[index]?.findLast((last) => last != null) : value),
+    value: (chart, value, index, at) =>
+      format(at == null ? chart.data[index]?.findLast((last) => last != null) : value),
   }));
   const y = fromZero ? { range: (_chart, _least, most) => [0, 1.08 * most || 1] } : {};
   const settings = {
@@ -51,7 +61,10 @@ function newChart(holder, { format, fromZero, options }, lines) {
     height: 170,
     series: [{}, ...series],
     scales: { x: { time: false }, y },
-    axes: [{ ...axis, size: options ? 42 : 26 }, { ...axis, size: 56, values: (_chart, ticks) => ticks.map(format) }],
+    axes: [
+      { ...axis, size: options ? 42 : 26 },
+      { ...axis, size: 56, values: (_chart, ticks) => ticks.map(format) },
+    ],
     padding: [8, 12, 0, 0],
     cursor: { y: false },
   };
@@ -61,29 +74,47 @@ function newChart(holder, { format, fromZero, options }, lines) {
 function drawChart(holder, spec, x, lines) {
   if (!charts.has(holder)) charts.set(holder, newChart(holder, spec, lines));
   const chart = charts.get(holder);
-  const zoomed = chart.data[0].length > 1 && (chart.scales.x.min > chart.data[0][0] || chart.scales.x.max < chart.data[0].at(-1));
+  const zoomed =
+    chart.data[0].length > 1 &&
+    (chart.scales.x.min > chart.data[0][0] || chart.scales.x.max < chart.data[0].at(-1));
   chart.setSize({ width: holder.clientWidth, height: chart.height });
-  chart.setData([x, ...lines.map(([, , values]) => (Array.isArray(values) ? values : x.map(() => values ?? null)))], !zoomed);
+  chart.setData(
+    [x, ...lines.map(([, , values]) => (Array.isArray(values) ? values : x.map(() => values ?? null)))],
+    !zoomed,
+  );
   chart.setLegend({ idx: null });
 }
 
 function drawCurves(data) {
-  const card = ({ title }) => element("section", {}, element("h2", {}, title, element("small", {}, "by epoch")), element("div", {}));
+  const card = ({ title }) =>
+    element("section", {}, element("h2", {}, title, element("small", {}, "by epoch")), element("div", {}));
   if (!byId("curves").firstChild) byId("curves").append(...CURVES.map(card));
-  CURVES.forEach((spec, at) => drawChart(byId("curves").children[at].lastChild, spec, data.curves.epoch, spec.lines(data)));
+  const cards = byId("curves").children;
+  // A job that never evaluates has no scores to draw.
+  CURVES.forEach(
+    (spec, at) => (cards[at].hidden = spec.title === "Score" && data.job.training?.eval_every === 0),
+  );
+  CURVES.forEach((spec, at) => drawChart(cards[at].lastChild, spec, data.curves.epoch, spec.lines(data)));
 }
 
 /** Saved epochs by the clock, over a red band for each stall. */
 function drawProgress({ curves, status, time }) {
   const running = ["training", "stalled"].includes(status.state);
-  const [times, epochs] = running ? [[...curves.time, time], [...curves.epoch, status.epoch]] : [curves.time, curves.epoch];
+  const [times, epochs] = running
+    ? [
+        [...curves.time, time],
+        [...curves.epoch, status.epoch],
+      ]
+    : [curves.time, curves.epoch];
   const options = {
     height: 160,
     scales: { x: { time: true } },
     legend: { show: false },
     hooks: { drawClear: [shadeStalls] },
   };
-  drawChart(byId("progress"), { format: number, fromZero: true, options }, times, [["saved", "blue", epochs]]);
+  drawChart(byId("progress"), { format: number, fromZero: true, options }, times, [
+    ["saved", "blue", epochs],
+  ]);
 }
 
 function shadeStalls(chart) {

@@ -13,7 +13,9 @@ function draw() {
 
 async function refresh() {
   const began = performance.now();
-  const fresh = await fetch(`data${location.search}`).then((response) => response.json()).catch(() => null);
+  const fresh = await fetch(`data${location.search}`)
+    .then((response) => response.json())
+    .catch(() => null);
   // A very long run is asked for less often, so that watching it costs little.
   setTimeout(refresh, Math.max(REFRESH_MILLISECONDS, 10 * (performance.now() - began)));
   if (!fresh) return showAlert(`The server does not answer. This is the run as of ${clock(shown.time)}.`);

@@ -30,7 +30,10 @@ function epochsPerHour({ time, seconds }) {
 
 /** The position of the epoch with the least validation loss, or -1. */
 function bestPosition({ val_loss: losses }) {
-  return losses.reduce((best, loss, at) => (loss != null && (best < 0 || loss < losses[best]) ? at : best), -1);
+  return losses.reduce(
+    (best, loss, at) => (loss != null && (best < 0 || loss < losses[best]) ? at : best),
+    -1,
+  );
 }
 
 function drawFigures({ status, curves, plan, job, outages, stalled_seconds }) {
@@ -38,39 +41,75 @@ function drawFigures({ status, curves, plan, job, outages, stalled_seconds }) {
   const [peak, traffic] = [curves.peak_node_bytes.at(-1), curves.traffic_bytes.at(-1)];
   const left = status.state === "training" && rate && (3600 * (status.epochs - status.epoch)) / rate;
   const figures = [
-    ["Saved epochs", status.epoch.toLocaleString("en"), `of ${status.epochs?.toLocaleString("en") ?? "?"}${left ? `, ${duration(left)} left` : ""}`],
-    ["Epochs an hour", orDash((value) => digits(value, 3))(rate), plan && `planned: ${digits(3600 / plan.epoch_seconds, 3)}`],
-    ["Best epoch's validation", number(curves.val_score[best]), best >= 0 && `epoch ${curves.epoch[best]}; test ${number(curves.test_score[best])}`],
-    ["Fullest node", bytes(peak), plan && peak && `${percent(peak / plan.cap_bytes)} of its ${bytes(plan.cap_bytes)} cap`],
-    ["Traffic an epoch", bytes(traffic), traffic && plan?.naive_bytes && `${percent(traffic / plan.naive_bytes)} of the naive split's`],
-    ["Oldest weights used", plan ? counted(greatest(curves.staleness_seen), "step") : "–", `the job allows ${job.training?.staleness ?? "?"}`],
+    [
+      "Saved epochs",
+      status.epoch.toLocaleString("en"),
+      `of ${status.epochs?.toLocaleString("en") ?? "?"}${left ? `, ${duration(left)} left` : ""}`,
+    ],
+    [
+      "Epochs an hour",
+      orDash((value) => digits(value, 3))(rate),
+      plan && `planned: ${digits(3600 / plan.epoch_seconds, 3)}`,
+    ],
+    [
+      "Best epoch's validation",
+      number(curves.val_score[best]),
+      best >= 0 && `epoch ${curves.epoch[best]}; test ${number(curves.test_score[best])}`,
+    ],
+    [
+      "Fullest node",
+      bytes(peak),
+      plan && peak && `${percent(peak / plan.cap_bytes)} of its ${bytes(plan.cap_bytes)} cap`,
+    ],
+    [
+      "Traffic an epoch",
+      bytes(traffic),
+      traffic && plan?.naive_bytes && `${percent(traffic / plan.naive_bytes)} of the naive split's`,
+    ],
+    [
+      "Oldest weights used",
+      plan ? counted(greatest(curves.staleness_seen), "step") : "–",
+      `the job allows ${job.training?.staleness ?? "?"}`,
+    ],
     ["Stalls", `${outages.length}`, stalled_seconds && `${duration(stalled_seconds)} in all`],
   ];
   const card = ([label, value, note]) =>
-    element("section", { "aria-label": label }, element("small", {}, label), element("strong", {}, value), element("small", {}, note || ""));
+    element(
+      "section",
+      { "aria-label": label },
+      element("small", {}, label),
+      element("strong", {}, value),
+      element("small", {}, note || ""),
+    );
   byId("figures").replaceChildren(...figures.map(card));
 }
 
 function drawStalls({ outages }) {
-  const rows = outages.toReversed().map(({ began, ended, epoch, reasons }) => [
-    clock(began),
-    `${epoch}`,
-    ended ? duration(ended - began) : "not over",
-    reasons.join("; "),
-  ]);
+  const rows = outages
+    .toReversed()
+    .map(({ began, ended, epoch, reasons }) => [
+      clock(began),
+      `${epoch}`,
+      ended ? duration(ended - began) : "not over",
+      reasons.join("; "),
+    ]);
   const none = element("p", { class: "note" }, "There has been no stall.");
   byId("stalls").replaceChildren(rows.length ? table(["Stalled at", "Epoch", "For", "Why"], rows) : none);
 }
 
 function drawSaved({ latest, status, plan }) {
-  const rows = latest.toReversed().map((saved) => [
-    `${saved.epoch}`,
-    number(saved.loss),
-    number(saved.val_score),
-    duration(saved.seconds),
-    saved.machines.join(", "),
-    element("code", { title: saved.weights_sha256 }, saved.weights_sha256.slice(0, 16)),
-  ]);
-  byId("saved").replaceChildren(table(["Epoch", "Loss", "Validation", "Took", "Held by", "Weights' SHA-256"], rows));
+  const rows = latest
+    .toReversed()
+    .map((saved) => [
+      `${saved.epoch}`,
+      number(saved.loss),
+      number(saved.val_score),
+      duration(saved.seconds),
+      saved.machines.join(", "),
+      element("code", { title: saved.weights_sha256 }, saved.weights_sha256.slice(0, 16)),
+    ]);
+  byId("saved").replaceChildren(
+    table(["Epoch", "Loss", "Validation", "Took", "Held by", "Weights' SHA-256"], rows),
+  );
   byId("emulated").hidden = !(plan && status.emulated);
 }

@@ -18,7 +18,16 @@ const MOST_LANES = 32;
 const [LABEL_PIXELS, AXIS_PIXELS] = [84, 22];
 
 /** What is drawn: the spans, the lanes that they fall in, and the seconds at the left and right edges. */
-const timeline = { spans: [], stages: 1, first: 0, lanes: 0, lanePixels: 0, view: null, length: 0, traced: false };
+const timeline = {
+  spans: [],
+  stages: 1,
+  first: 0,
+  lanes: 0,
+  lanePixels: 0,
+  view: null,
+  length: 0,
+  traced: false,
+};
 
 function tracedSpans({ spans }) {
   const steps = spans.map(([start, length, partition, stage, name, batch, neighbour]) => ({
@@ -35,7 +44,8 @@ function wholePasses(spans) {
   for (const span of spans.filter(({ name }) => name !== "exchange")) {
     const lane = `${span.partition} ${span.stage}`;
     const pass = open.get(lane);
-    if (pass?.name === span.name && pass.batch === span.batch) pass.length = span.start + span.length - pass.start;
+    if (pass?.name === span.name && pass.batch === span.batch)
+      pass.length = span.start + span.length - pass.start;
     else passes.push(open.set(lane, { ...span }).get(lane));
   }
   return passes;
@@ -46,14 +56,27 @@ function totalSpans({ nodes }) {
   const order = Object.values(ACTIVITIES);
   return nodes.flatMap(({ partition, stage, seconds }) => {
     let end = 0;
-    const totals = Object.entries(seconds).sort(([a], [b]) => order.indexOf(toneOf(a)) - order.indexOf(toneOf(b)));
-    return totals.map(([name, length]) => ({ start: (end += length) - length, length, partition, stage, name }));
+    const totals = Object.entries(seconds).sort(
+      ([a], [b]) => order.indexOf(toneOf(a)) - order.indexOf(toneOf(b)),
+    );
+    return totals.map(([name, length]) => ({
+      start: (end += length) - length,
+      length,
+      partition,
+      stage,
+      name,
+    }));
   });
 }
 
 /** A few turns of the pipeline, from before it drains if the trace is long enough. */
 function openingView(spans, inFlight) {
-  const starts = new Map(spans.filter(({ stage, name }) => stage === 0 && name === "forward").reverse().map((span) => [span.batch, span.start]));
+  const starts = new Map(
+    spans
+      .filter(({ stage, name }) => stage === 0 && name === "forward")
+      .reverse()
+      .map((span) => [span.batch, span.start]),
+  );
   const last = greatest([...starts.keys()]);
   const first = starts.get(last - Math.max(4, 2 * inFlight + 2));
   return first === undefined ? [0, timeline.length] : [first, starts.get(last)];
@@ -64,14 +87,19 @@ function drawPipeline(data) {
   const spans = traced ? tracedSpans(data) : totalSpans(data);
   const length = greatest(spans.map((span) => span.start + span.length));
   const changed = length !== timeline.length || traced !== timeline.traced;
-  const [partitions, stages] = ["partition", "stage"].map((side) => 1 + greatest(spans.map((span) => span[side])));
+  const [partitions, stages] = ["partition", "stage"].map(
+    (side) => 1 + greatest(spans.map((span) => span[side])),
+  );
   const shownPartitions = Math.min(partitions, Math.max(1, Math.floor(MOST_LANES / stages)));
   const [chooser, lanes] = [byId("first-partition"), shownPartitions * stages];
   chooser.hidden = shownPartitions === partitions;
   chooser.control.max = partitions - shownPartitions;
   const first = Math.max(0, Math.min(chooser.control.value, chooser.control.max));
   Object.assign(timeline, { spans, stages, first, lanes, length, traced, lanePixels: lanes > 16 ? 14 : 21 });
-  if (changed) timeline.view = traced ? openingView(spans, Math.min(stages, data.job.training.staleness + 1)) : [0, length];
+  if (changed)
+    timeline.view = traced
+      ? openingView(spans, Math.min(stages, data.job.training.staleness + 1))
+      : [0, length];
 
   byId("pipeline-note").textContent = traced
     ? "drag to move, Ctrl and scroll to zoom, double-click for all"
@@ -82,7 +110,8 @@ function drawPipeline(data) {
 }
 
 const laneOf = ({ partition, stage }) => (partition - timeline.first) * timeline.stages + stage;
-const pixelsPerSecond = () => (byId("timeline").clientWidth - LABEL_PIXELS) / (timeline.view[1] - timeline.view[0]);
+const pixelsPerSecond = () =>
+  (byId("timeline").clientWidth - LABEL_PIXELS) / (timeline.view[1] - timeline.view[0]);
 const xOf = (seconds) => LABEL_PIXELS + (seconds - timeline.view[0]) * pixelsPerSecond();
 const secondsAt = (x) => timeline.view[0] + (x - LABEL_PIXELS) / pixelsPerSecond();
 
@@ -98,14 +127,28 @@ function paintTimeline() {
 
   pen.rect(LABEL_PIXELS, 0, canvas.clientWidth, height);
   pen.clip();
-  const [scale, tones] = [pixelsPerSecond(), new Map([...Object.values(ACTIVITIES), "grey"].map((tone) => [tone, colour(tone)]))];
-  const visible = spans.filter((span) => laneOf(span) >= 0 && laneOf(span) < lanes && span.start < view[1] && span.start + span.length > view[0]);
+  const [scale, tones] = [
+    pixelsPerSecond(),
+    new Map([...Object.values(ACTIVITIES), "grey"].map((tone) => [tone, colour(tone)])),
+  ];
+  const visible = spans.filter(
+    (span) =>
+      laneOf(span) >= 0 && laneOf(span) < lanes && span.start < view[1] && span.start + span.length > view[0],
+  );
   for (const span of visible) {
-    const [x, y, width] = [LABEL_PIXELS + (span.start - view[0]) * scale, laneOf(span) * lanePixels, span.length * scale];
+    const [x, y, width] = [
+      LABEL_PIXELS + (span.start - view[0]) * scale,
+      laneOf(span) * lanePixels,
+      span.length * scale,
+    ];
     pen.fillStyle = tones.get(toneOf(span.name));
     const thickness = timeline.traced && span.name === "exchange" ? 3 : lanePixels - 3;
     pen.fillRect(x, y + lanePixels - 2 - thickness, width, thickness);
-    if (["forward", "backward"].includes(span.name) && span.batch !== undefined && width > 4 + pen.measureText(span.batch).width) {
+    if (
+      ["forward", "backward"].includes(span.name) &&
+      span.batch !== undefined &&
+      width > 4 + pen.measureText(span.batch).width
+    ) {
       pen.fillStyle = "#fff";
       pen.fillText(span.batch, x + 2, y + lanePixels / 2 - 1);
     }
@@ -115,10 +158,16 @@ function paintTimeline() {
 function paintLabels(pen, width) {
   const { stages, first, lanes, lanePixels, view } = timeline;
   for (let lane = 0; lane < lanes; lane++) {
-    pen.fillText(`p${first + Math.floor(lane / stages)} · stage ${lane % stages}`, 0, (lane + 0.5) * lanePixels);
+    pen.fillText(
+      `p${first + Math.floor(lane / stages)} · stage ${lane % stages}`,
+      0,
+      (lane + 0.5) * lanePixels,
+    );
   }
   const least = 90 / pixelsPerSecond();
-  const gap = [1, 2, 5, 10].map((factor) => factor * 10 ** Math.floor(Math.log10(least))).find((size) => size >= least);
+  const gap = [1, 2, 5, 10]
+    .map((factor) => factor * 10 ** Math.floor(Math.log10(least)))
+    .find((size) => size >= least);
   for (let tick = Math.ceil(view[0] / gap); xOf(tick * gap) < width - 50; tick++) {
     pen.fillRect(xOf(tick * gap), lanes * lanePixels, 1, 16);
     pen.fillText(`${digits(tick * gap, 7)} s`, xOf(tick * gap) + 4, lanes * lanePixels + 11);
@@ -127,9 +176,14 @@ function paintLabels(pen, width) {
 
 function describeSpanAt({ offsetX, offsetY }) {
   const [lane, time] = [Math.floor(offsetY / timeline.lanePixels), secondsAt(offsetX)];
-  const span = timeline.spans.findLast((span) => laneOf(span) === lane && span.start <= time && time < span.start + span.length);
+  const span = timeline.spans.findLast(
+    (span) => laneOf(span) === lane && span.start <= time && time < span.start + span.length,
+  );
   if (!span || offsetX < LABEL_PIXELS || lane >= timeline.lanes) return null;
-  const [whom, batch] = [span.neighbour == null ? "" : ` ${PREPOSITIONS[span.name]} stage ${span.neighbour}`, span.batch === undefined ? "" : `, batch ${span.batch}`];
+  const [whom, batch] = [
+    span.neighbour == null ? "" : ` ${PREPOSITIONS[span.name]} stage ${span.neighbour}`,
+    span.batch === undefined ? "" : `, batch ${span.batch}`,
+  ];
   return `partition ${span.partition}, stage ${span.stage}${batch}\n${span.name}${whom}: ${duration(span.length)}`;
 }
 

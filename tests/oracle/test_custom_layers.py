@@ -7,6 +7,7 @@ import pytest
 import stratum
 from oracle.checks import GRADIENT_PROBE, assert_gradients_as_good_as_float32, assert_same_training
 from oracle.layers import CASES, Twin
+from stratum.nn import conv
 
 EACH_ON_ITS_GRAPHS = [(name, graph) for name, case in CASES.items() for graph in case.graphs]
 
@@ -42,3 +43,12 @@ def test_a_cluster_gives_the_references_bits(imported, tmp_path, name):
     ]
     assert results[0] == results[1] and len(results[0]) == 4
     assert job.open().history[-1].peak_node_bytes <= job.plan().peak_node_bytes
+
+
+def test_a_run_resumes_with_its_own_layer_and_no_other(imported, tmp_path):
+    job = stratum.Job(imported("messy")[1], tmp_path / "run", CASES["max"].model())
+    for epochs in (1, 2):
+        replace(job, training=stratum.Training(epochs=epochs)).train(progress=False)
+    same_parameters = replace(job.model, layer=conv.GraphConv)
+    with pytest.raises(stratum.BadInputError, match="model"):
+        replace(job, model=same_parameters).train(progress=False)

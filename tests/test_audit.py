@@ -2,6 +2,7 @@
 
 import json
 import os
+import random
 import shutil
 import subprocess
 import sys
@@ -9,8 +10,12 @@ from pathlib import Path
 
 import pytest
 
+import graphs
 from audit.checker import breaches
+from audit.faults import flip_a_bit
 from audit.record import Record
+from audit.results import once_and_in_order
+from harness import grid
 
 TOOLS = ("unshare", "nsenter", "ip", "nft", "mkfs.ext4", "fsfreeze", "cc")
 
@@ -55,6 +60,21 @@ def test_a_sabotaged_system_is_caught(lab, sabotage, promise):
 
 def test_a_flipped_weight_is_never_saved(lab):
     audit(lab, "flip", "--targets", "weights", "--trials", 2, code=0)
+
+
+def test_bad_copies_of_the_latest_epoch_are_never_passed_over(lab):
+    job = lab.job(lab.dataset(graphs.messy()), **grid(2, 2, nodes=4, machines=3))
+    latest = lab.train(job).latest_epoch()
+    for path in job.run.folder.glob(f"**/epochs/{latest:06}/*.safetensors"):
+        flip_a_bit(path, random.Random(str(path.relative_to(job.run))))
+    job.update(training={"epochs": latest + 2})
+    lab.stratum("verify", job.run, code=1)
+    lab.stratum("export", job.run, lab.fresh("weights"), code=1)
+    assert f"epoch {latest}" in lab.stratum("train", job, code=1).stderr
+    assert job.run.latest_epoch() == latest
+    lab.stratum("train", job, "--redo-lost-epochs")
+    assert job.run.history()[-1] == lab.reference(job).history()[-1]
+    assert not list(once_and_in_order(Record(job.run.folder)))
 
 
 def saved(epoch: int, time: float, **changes) -> dict:

@@ -11,10 +11,12 @@ from .record import Record
 PROMISES: dict[str, Callable[[Record], Iterator[str]]] = {
     "each epoch once, in order": results.once_and_in_order,
     "the reference's bits": results.same_bits,
+    "bounded staleness": results.staleness_bounded,
     "two durable copies": results.two_copies,
     "nothing saved is lost": results.nothing_lost,
     "memory caps": results.within_caps,
     "commands answer rightly": results.commands_answer,
+    "a killed node costs no others": results.others_keep_running,
     "carries on by itself": results.carries_on,
     "nothing saved in a stall": stalls.nothing_saved,
     "stalls reported in 10 s": stalls.reported,

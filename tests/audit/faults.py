@@ -22,6 +22,9 @@ from . import copies, intruder
 from .machines import Machine, send
 from .testbed import Testbed
 
+#: Time for several epochs, on a busy host too.
+UNWATCHED_SECONDS = 10
+
 
 class NoTarget(Exception):
     """There is nothing that this fault could strike just now."""
@@ -381,6 +384,16 @@ def slow_machine(strike):
 
 
 @fault(alone=True)
+def crawling_node(strike):
+    """One node runs for a moment every two seconds, so that no epoch ends."""
+    machine = strike.worker()
+    node = strike.choose(sorted(strike.bed.nodes(machine).items()))[1]
+    strike.announce("never", machine, slows=True)
+    with pulsing(lambda: frozen([node]), 2, 0.02):
+        yield
+
+
+@fault(alone=True)
 def saturate_cpu(strike):
     """Crowds one machine onto a single core, with eight busy loops."""
     machine, cores = strike.worker(), sorted(os.sched_getaffinity(0))
@@ -420,6 +433,9 @@ def strangers(strike):
 @fault(alone=True, kills_elders=True)
 def lose_desk(strike):
     """The run goes on without the machine that submitted it."""
-    strike.announce("never", strike.bed.desk)
-    with powered_off(strike, strike.bed.desk):
+    bed, worker = strike.bed, strike.worker()
+    strike.announce("never", bed.desk)
+    with powered_off(strike, bed.desk):
         yield
+        time.sleep(UNWATCHED_SECONDS)
+        bed.export(at_least=bed.saved_epoch() + 2, at=worker)

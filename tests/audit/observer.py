@@ -127,6 +127,14 @@ def _describe(machine: Machine) -> list[dict]:
                     "limit_bytes": process.rlimit(psutil.RLIMIT_AS)[0],
                     "descriptors": process.num_fds(),
                     "threads": process.num_threads(),
+                    "spill_bytes": _writable_bytes(process),
                 }
             )
     return rows
+
+
+def _writable_bytes(process: psutil.Process) -> int:
+    """The size of the files that it has open for both writing and reading, named or not."""
+    links = Path(f"/proc/{process.pid}/fd").iterdir()
+    both = (link for link in links if link.lstat().st_mode & 0o600 == 0o600 and link.is_file())
+    return sum(link.stat().st_size for link in both)

@@ -9,7 +9,7 @@ checked too:
 
 | note | fields |
 |---|---|
-| `setup` | `scenario`, `seed`, `cap_bytes`, `spill_bytes` |
+| `setup` | `seed`, `staleness`, `cap_bytes`, `spill_bytes` |
 | `fault` | `id`, `kind`, `machines`, `nodes`, `stall` (must, may, never), `slows` |
 | `healed` | `id` |
 | `recovered` | `ok`: whether new epochs came in time, once all faults were healed |

@@ -33,6 +33,12 @@ def same_bits(record: Record) -> Iterator[str]:
             yield f"an export after epoch {export['epoch']} held the weights of epoch {found}"
 
 
+def staleness_bounded(record: Record) -> Iterator[str]:
+    for event in record.events("epoch_saved"):
+        if event.get("staleness_seen", 0) > record.setup.get("staleness", float("inf")):
+            yield f"epoch {event['epoch']} used weights {event['staleness_seen']} versions old"
+
+
 def two_copies(record: Record) -> Iterator[str]:
     for event in record.events("epoch_saved"):
         if len(set(event["machines"])) < 2:
@@ -68,6 +74,8 @@ def within_caps(record: Record) -> Iterator[str]:
             yield f"node process {row['pid']} ran under a limit of {row['limit_bytes']}"
         if row["role"] == "node" and row["peak_bytes"] > cap:
             yield f"node process {row['pid']} reached {row['peak_bytes']} bytes"
+        if row["role"] == "node" and row.get("spill_bytes", 0) > record.setup["spill_bytes"]:
+            yield f"node process {row['pid']} spilled {row['spill_bytes']} bytes"
         if row["role"] in ("agent", "coordinator") and row["limit_bytes"] < 0:
             yield f"{row['role']} process {row['pid']} ran under no limit"
 
@@ -84,6 +92,16 @@ def commands_answer(record: Record) -> Iterator[str]:
         told, epoch = bisect_right(times, note["asked"]), note["reply"].get("epoch")
         if told and epoch is not None and epoch < highest[told - 1]:
             yield f"status at {note['asked']:.1f}: epoch {epoch}, after {highest[told - 1]}"
+
+
+def others_keep_running(record: Record) -> Iterator[str]:
+    """When one node is killed and nothing else happens, no other is started again."""
+    for fault in record.faults:
+        alone = sum(other.over == fault.over for other in record.faults) == 1
+        if fault.kind == "kill_node" and alone:
+            for event in record.seen("node_started"):
+                if fault.began < event["time"] < fault.over and event["node"] not in fault.nodes:
+                    yield f"{fault}: node {event['node']} was started again"
 
 
 def carries_on(record: Record) -> Iterator[str]:

@@ -33,7 +33,8 @@ class Audit:
     def run(self, seconds: float, rounds: int | None, **cluster) -> None:
         """Deals faults for that long, or for that many rounds."""
         bed = self.bed
-        self.note("setup", seed=self.seed, cap_bytes=CAP_BYTES, spill_bytes=SPILL_BYTES)
+        limits = {"cap_bytes": CAP_BYTES, "spill_bytes": SPILL_BYTES}
+        self.note("setup", seed=self.seed, staleness=bed.scenario.staleness, **limits)
         generate(bed.binary, bed.folder / "dataset", bed.scenario.vertices, self.seed)
         bed.write_job(ENDLESS_EPOCHS, **cluster)
         observer = Observer(bed)

@@ -92,27 +92,31 @@ class Testbed:
             self.notebook.write("train", running=False)
         machine.crash()
 
-    def stratum(self, *arguments) -> subprocess.CompletedProcess:
-        """Runs a command at the desk."""
-        command = self.desk.inside("timeout", "-sKILL", COMMAND_SECONDS, self.binary, *arguments)
+    def stratum(self, *arguments, at: Machine | None = None) -> subprocess.CompletedProcess:
+        """Runs a command, at the desk unless told otherwise."""
+        limited = ("timeout", "-sKILL", COMMAND_SECONDS, self.binary, *arguments)
+        command = (at or self.desk).inside(*limited)
         return subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True)
 
-    def expect(self, name: str, succeeds: bool, *arguments) -> bool:
+    def expect(self, name: str, succeeds: bool, *arguments, at: Machine | None = None) -> bool:
         """Runs a command, notes how it ended, and returns whether it succeeded."""
-        done = self.stratum(*arguments)
-        output = (done.stdout + done.stderr)[-2000:]
+        asked, done = time.time(), self.stratum(*arguments, at=at)
+        outcome = {"code": done.returncode, "output": (done.stdout + done.stderr)[-2000:]}
         expected = [0] if succeeds else [1, 2]
-        self.notebook.write(
-            "command", name=name, code=done.returncode, expected=expected, output=output
-        )
+        self.notebook.write("command", name=name, asked=asked, expected=expected, **outcome)
         return done.returncode == 0
 
-    def export(self) -> None:
-        """Exports the latest epoch, and notes which epochs that could have been."""
-        path, at_least = self.folder / "export.safetensors", self.saved_epoch()
-        if self.expect("export", True, "export", self.run, path):
+    def export(self, at_least: int = 0, at: Machine | None = None) -> None:
+        """Exports the latest epoch. Away from the desk, only the credentials are at hand."""
+        path, at_least = self.folder / "export.safetensors", max(at_least, self.saved_epoch())
+        run = [self.credentials, "--join", self._agent_address(at)] if at else [self.run]
+        if self.expect("export", True, "export", *run, path, at=at):
             found = weights_sha256(load_file(path))
             self.notebook.write("export", epoch=at_least, weights_sha256=found)
+
+    def _agent_address(self, machine: Machine) -> str:
+        agents = (event for event in reversed(self.told) if event.get("role") == "agent")
+        return next(event["address"] for event in agents if event["machine"] == machine.name)
 
     def latest(self, *kinds: str) -> dict:
         return next((event for event in reversed(self.told) if event["event"] in kinds), {})

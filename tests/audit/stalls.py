@@ -26,7 +26,7 @@ def reported(record: Record) -> Iterator[str]:
     news = record.seen("stalled", "resumed")
     for fault in _first_blows(record):
         deadline = fault.began + REPORT_SECONDS
-        timely = [event for event in news if fault.began <= event["time"] <= deadline]
+        timely = [e for e in news if fault.began <= e["time"] <= min(deadline, fault.over)]
         stalls = [event for event in timely if event["event"] == "stalled"]
         lasted = fault.healed > deadline or fault.kind.startswith(LASTING)
         if not stalls:

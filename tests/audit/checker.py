@@ -13,6 +13,7 @@ PROMISES: dict[str, Callable[[Record], Iterator[str]]] = {
     "the reference's bits": results.same_bits,
     "bounded staleness": results.staleness_bounded,
     "two durable copies": results.two_copies,
+    "bad copies are restored": results.copies_restored,
     "nothing saved is lost": results.nothing_lost,
     "memory caps": results.within_caps,
     "commands answer rightly": results.commands_answer,

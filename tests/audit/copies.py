@@ -1,6 +1,7 @@
 """Reads saved epochs straight from the machines' disks, without Stratum's help."""
 
 import contextlib
+import time
 from collections import defaultdict
 from pathlib import Path
 
@@ -8,10 +9,11 @@ from safetensors import SafetensorError
 from safetensors.numpy import load_file
 
 from .machines import Machine
-from .testbed import Testbed, weights_sha256
+from .testbed import Testbed, wait_for, weights_sha256
 
 #: What a shard calls the newest version of a parameter.
 NEWEST = "weights.0."
+REPAIR_SECONDS = 60
 
 
 def shards(machine: Machine) -> list[Path]:
@@ -26,6 +28,18 @@ def inspect(bed: Testbed) -> None:
         held[machine.name] = _hashes(machine)
         machine.disk.unmount()
     bed.notebook.write("copies", epoch=bed.saved_epoch(), hashes=held)
+
+
+def await_repair(bed: Testbed, damaged: dict[Path, bytes | None], since: float) -> None:
+    """Asks Stratum nothing, and notes how long it takes to replace or remove the bad files."""
+
+    def still_bad(path: Path) -> bool:
+        with contextlib.suppress(FileNotFoundError):
+            return path.read_bytes() == damaged[path]
+        return False
+
+    ok = wait_for(lambda: not any(map(still_bad, damaged)), since + REPAIR_SECONDS - time.time())
+    bed.notebook.write("repaired", ok=ok, seconds=time.time() - since)
 
 
 def _hashes(machine: Machine) -> list[str]:

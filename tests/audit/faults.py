@@ -138,11 +138,14 @@ def powered_off(strike: Strike, *machines: Machine) -> Iterator[None]:
             strike.bed.start(machine)
 
 
-def flip_a_bit(path: Path, chance: random.Random) -> None:
+def flip_a_bit(path: Path, chance: random.Random) -> bytes | None:
+    """Returns what the file then holds, unless it is gone."""
     with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
         offset = chance.randrange(max(1, os.fstat(file.fileno()).st_size))
         byte = os.pread(file.fileno(), 1, offset) or b"\0"
         os.pwrite(file.fileno(), bytes([byte[0] ^ 1 << chance.randrange(8)]), offset)
+        return file.read()
+    return None
 
 
 def _node(strike: Strike, to_kill: bool) -> psutil.Process:
@@ -345,10 +348,11 @@ def corrupt_copies(strike):
     victims = sorted(strike.bed.nodes(machine).items())[:1]
     strike.announce("must" if victims else "may", machine)
     with frozen(machine.processes()):
-        for path in copies.shards(machine):
-            flip_a_bit(path, strike.random)
+        damaged = {path: flip_a_bit(path, strike.random) for path in copies.shards(machine)}
         send([process for _, process in victims], signal.SIGKILL)
+    began = time.time()
     yield
+    copies.await_repair(strike.bed, damaged, began)
 
 
 @fault()

@@ -20,6 +20,7 @@ checked too:
 | `processes` | `all`: `pid`, `role`, `machine` and the kernel's figures; the host's load |
 | `disks` | `used_bytes` by machine, and `etcd_bytes` of them |
 | `copies` | `epoch` last announced; `hashes`: by machine, what its disk held after power loss |
+| `repaired` | `ok`, and the `seconds` by which bad copies were seen to be gone |
 | `command` | `name`, `code`, `expected`, `output` |
 | `export` | `epoch`, `weights_sha256` |
 | `breach` | `promise`, `what`: seen directly, such as a process that ended by itself |

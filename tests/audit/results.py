@@ -49,6 +49,12 @@ def two_copies(record: Record) -> Iterator[str]:
             yield f"epoch {note['epoch']} was announced, but power loss left {dict(held)}"
 
 
+def copies_restored(record: Record) -> Iterator[str]:
+    for note in record.notes["repaired"]:
+        if not note["ok"]:
+            yield f"at {note['time']:.1f}, a bad copy had lain there for {note['seconds']:.0f} s"
+
+
 def nothing_lost(record: Record) -> Iterator[str]:
     saved = 0
     for event in record.seen("epoch_saved", "resumed"):

@@ -42,10 +42,9 @@ def summary(record: Record) -> Iterator[str]:
 def _trends(record: Record) -> Iterator[tuple[str, str, float, float]]:
     series = defaultdict(list)
     for note in record.notes["processes"]:
-        for row in note["all"]:
+        for who, rows in _groups(note["all"]).items():
             for what in ("resident_bytes", "descriptors", "threads"):
-                who = f"{row['role']} {row['pid']} on {row['machine']}"
-                series[who, what].append((note["time"], row[what]))
+                series[who, what].append((note["time"], max(row[what] for row in rows)))
     for note in record.notes["disks"]:
         for machine, used_bytes in note["used_bytes"].items():
             etcd_bytes = note["etcd_bytes"][machine]
@@ -57,3 +56,12 @@ def _trends(record: Record) -> Iterator[tuple[str, str, float, float]]:
             values = [value for _, value in points]
             early, late = median(values[quarter : 2 * quarter]), median(values[-quarter:])
             yield f"{who} ({life_seconds / 60:.0f} min)", what, early, late
+
+
+def _groups(rows: list[dict]) -> dict[str, list[dict]]:
+    """Each process alone, and each role together, which goes on when its processes are replaced."""
+    groups = defaultdict(list)
+    for row in rows:
+        groups[f"{row['role']} {row['pid']} on {row['machine']}"].append(row)
+        groups[f"the largest {row['role']}"].append(row)
+    return groups

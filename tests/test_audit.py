@@ -12,9 +12,9 @@ import pytest
 
 import graphs
 from audit.checker import breaches
-from audit.faults import flip_a_bit
 from audit.record import Record
 from audit.results import once_and_in_order
+from audit.strike import flip_a_bit
 from harness import grid
 
 TOOLS = ("unshare", "nsenter", "ip", "nft", "mkfs.ext4", "fsfreeze", "cc")

@@ -24,8 +24,8 @@ from safetensors.numpy import load_file
 
 from harness import Lab, Run
 
-from .faults import frozen
 from .scenarios import Scenario
+from .strike import frozen
 from .testbed import generate
 
 TARGETS = ("weights", "moments", "stash", "sums", "graph")

@@ -10,9 +10,10 @@ import subprocess
 import time
 from collections.abc import Iterator
 
-from .faults import KINDS, NoTarget, Strike
+from .faults import KINDS
 from .observer import Observer
 from .scenarios import CAP_BYTES, SPILL_BYTES
+from .strike import NoTarget, Strike
 from .testbed import ENDLESS_EPOCHS, Testbed, generate, wait_for
 
 #: More than the nodes can have had in hand when a fault struck.

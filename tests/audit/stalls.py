@@ -7,7 +7,7 @@ from .record import Fault, Record
 
 REPORT_SECONDS = 10
 #: Faults after which nobody is there to name, or to tell.
-NAMELESS = ("blackout", "lose_desk")
+NAMELESS = ("blackout", "blackout_and_disk_loss", "lose_desk")
 #: Faults that do their harm at once, however soon they are healed.
 LASTING = ("kill_", "power_loss", "empty_disk", "old_disk", "lose_machine", "corrupt_copies")
 

@@ -1,0 +1,117 @@
+"""What faults are made of: choosing a victim, announcing it, and the ways to harm it."""
+
+import contextlib
+import os
+import random
+import signal
+import threading
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import psutil
+
+from .machines import Machine, send
+from .testbed import Testbed
+
+
+class NoTarget(Exception):
+    """There is nothing that this fault could strike just now."""
+
+
+@dataclass
+class Strike:
+    """What one fault has to work with."""
+
+    bed: Testbed
+    random: random.Random
+    id: int
+    kind: str
+    #: Machines that another fault is holding.
+    taken: list[Machine]
+
+    @property
+    def table(self) -> str:
+        return f"fault{self.id}"
+
+    def choose(self, candidates: list):
+        if not candidates:
+            raise NoTarget
+        return self.random.choice(candidates)
+
+    def free(self, to_kill: bool = False) -> list[Machine]:
+        spared = self.bed.machines[:1] if to_kill and self.bed.scenario.keeps_elders else []
+        return [machine for machine in self.bed.machines if machine not in self.taken + spared]
+
+    def worker(self, to_kill: bool = False) -> Machine:
+        return self.choose([machine for machine in self.free(to_kill) if self.bed.nodes(machine)])
+
+    def announce(self, stall: str, *machines: Machine, nodes=None, slows=False) -> None:
+        self.taken.extend(machines)
+        everyone = [node for machine in machines for node in self.bed.nodes(machine)]
+        self.bed.notebook.write(
+            "fault",
+            id=self.id,
+            kind=self.kind,
+            machines=[machine.name for machine in machines],
+            nodes=everyone if nodes is None else nodes,
+            stall=stall,
+            slows=slows,
+        )
+
+
+@contextlib.contextmanager
+def frozen(processes: list[psutil.Process]) -> Iterator[None]:
+    send(processes, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        send(processes, signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def pulsing(hindrance: Callable, on_seconds: float, off_seconds: float) -> Iterator[None]:
+    """Applies and lifts a hindrance, over and over."""
+    done = threading.Event()
+
+    def pulse():
+        while not done.wait(off_seconds):
+            with hindrance():
+                time.sleep(on_seconds)
+
+    thread = threading.Thread(target=pulse)
+    thread.start()
+    try:
+        yield
+    finally:
+        done.set()
+        thread.join()
+
+
+@contextlib.contextmanager
+def powered_off(strike: Strike, *machines: Machine) -> Iterator[None]:
+    """No goodbye on the network, no unsynced write on the disk, which is left unmounted."""
+    with contextlib.ExitStack() as cables:
+        send([process for m in machines for process in m.processes()], signal.SIGSTOP)
+        for machine in machines:
+            machine.disk.lose_power()
+            cables.enter_context(machine.unplugged(strike.table))
+        for machine in machines:
+            strike.bed.crash(machine)
+            machine.disk.unmount()
+        yield
+    for machine in machines:
+        if machine in (strike.bed.desk, *strike.bed.machines):
+            machine.disk.mount()
+            strike.bed.start(machine)
+
+
+def flip_a_bit(path: Path, chance: random.Random) -> bytes | None:
+    """Returns what the file then holds, unless it is gone."""
+    with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+        offset = chance.randrange(max(1, os.fstat(file.fileno()).st_size))
+        byte = os.pread(file.fileno(), 1, offset) or b"\0"
+        os.pwrite(file.fileno(), bytes([byte[0] ^ 1 << chance.randrange(8)]), offset)
+        return file.read()
+    return None

@@ -46,10 +46,12 @@ def _trends(record: Record) -> Iterator[tuple[str, str, float, float]]:
             for what in ("resident_bytes", "descriptors", "threads"):
                 series[who, what].append((note["time"], max(row[what] for row in rows)))
     for note in record.notes["disks"]:
-        for machine, used_bytes in note["used_bytes"].items():
-            etcd_bytes = note["etcd_bytes"][machine]
-            series[machine, "disk_bytes"].append((note["time"], used_bytes - etcd_bytes))
-            series[machine, "etcd_bytes"].append((note["time"], etcd_bytes))
+        # A spare's disk fills when it is put to work, so machines are not followed one by one.
+        etcd = note["etcd_bytes"]
+        own = {machine: used - etcd[machine] for machine, used in note["used_bytes"].items()}
+        series["the desk", "disk_bytes"].append((note["time"], own.pop("desk", 0)))
+        for what, sizes in (("disk_bytes", own), ("etcd_bytes", etcd)):
+            series["the fullest machine", what].append((note["time"], max([0, *sizes.values()])))
     for (who, what), points in series.items():
         life_seconds, quarter = points[-1][0] - points[0][0], len(points) // 4
         if life_seconds >= SHORTEST_LIFE_SECONDS:

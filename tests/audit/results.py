@@ -22,7 +22,9 @@ def once_and_in_order(record: Record) -> Iterator[str]:
 def same_bits(record: Record) -> Iterator[str]:
     """Holds for all that was ever told, even if the log has lost it since."""
     for event in record.events("epoch_saved") + record.seen("epoch_saved"):
-        expected = record.reference.get(event["epoch"], {"weights_sha256": "not computed"})
+        expected = record.reference.get(event["epoch"], {})
+        if not expected:
+            yield f"the reference did not get as far as epoch {event['epoch']}"
         # A run also evaluates its last epoch, which to the reference may be one like any other.
         names = [name for name in EXACT_FIELDS if name in expected]
         if wrong := [name for name in names if event.get(name) != expected[name]]:

@@ -26,7 +26,9 @@ def reported(record: Record) -> Iterator[str]:
     news = record.seen("stalled", "resumed")
     for fault in _first_blows(record):
         deadline = fault.began + REPORT_SECONDS
-        timely = [e for e in news if fault.began <= e["time"] <= min(deadline, fault.over)]
+        # If this fault need not stall the run, a stall after the next one may be that one's alone.
+        until = min(deadline, fault.over if fault.stall == "must" else _alone_until(record, fault))
+        timely = [event for event in news if fault.began <= event["time"] <= until]
         stalls = [event for event in timely if event["event"] == "stalled"]
         lasted = fault.healed > deadline or fault.kind.startswith(LASTING)
         if not stalls:
@@ -39,7 +41,7 @@ def reported(record: Record) -> Iterator[str]:
         if record.notes["seen"] and not printed:
             yield f"{fault}: nothing on the terminal"
         answers = [n for n in record.notes["status"] if fault.began <= n["time"] <= deadline]
-        stood = timely[-1]["event"] == "stalled" and all(e["event"] != "resumed" for e in timely)
+        stood = all(e["event"] == "stalled" for e in news if fault.began <= e["time"] <= deadline)
         agreed = any(note["reply"]["state"] == "stalled" for note in answers)
         if record.notes["status"] and stood and not agreed:
             yield f"{fault}: `status` did not say so within {REPORT_SECONDS} s"
@@ -85,7 +87,7 @@ def never_false(record: Record) -> Iterator[str]:
 def report_seconds(record: Record) -> Iterator[tuple[Fault, float]]:
     stalls = record.seen("stalled")
     for fault in _first_blows(record):
-        until = min([fault.over] + [f.began for f in record.faults if f.began > fault.began])
+        until = _alone_until(record, fault)
         if times := [stall["time"] for stall in stalls if fault.began <= stall["time"] <= until]:
             yield fault, times[0] - fault.began
 
@@ -108,6 +110,10 @@ def _first_blows(record: Record) -> Iterator[Fault]:
         troubled = any(f.began < fault.began < f.over < float("inf") for f in record.faults)
         if earlier[-1:] != ["stalled"] and not troubled and fault.kind not in NAMELESS:
             yield fault
+
+
+def _alone_until(record: Record, fault: Fault) -> float:
+    return min([fault.over] + [other.began for other in record.faults if other.began > fault.began])
 
 
 def _names(stall: dict, fault: Fault) -> bool:

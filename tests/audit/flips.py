@@ -16,6 +16,7 @@ import shutil
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from operator import itemgetter
 from pathlib import Path
 
 import numpy as np
@@ -77,7 +78,7 @@ class Experiment:
             train = lab.start("train", job)
             train.wait_for("training", lambda: job.run.latest_epoch() >= FLIP_AFTER_EPOCH)
             chance = random.Random(f"{self.seed} {target} {number}")
-            victim = chance.choice(job.run.events("node_started"))
+            victim = chance.choice(sorted(job.run.events("node_started"), key=itemgetter("node")))
             flipped = self._flip(target, psutil.Process(victim["pid"]), job.run, chance)
             train.finish(code=None)
         finally:

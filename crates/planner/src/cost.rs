@@ -14,6 +14,10 @@ use crate::stage::Work;
 /// A frame's header.
 const FRAME_BYTES: u64 = 20;
 
+/// The share of the shorter of computing and exchanging that is taken to hide behind the longer. The first
+/// round, the last and the mirrors' pass cannot.
+const OVERLAP: f64 = 0.8;
+
 /// A batch's seconds, and what they go on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 pub struct Time {
@@ -147,8 +151,9 @@ impl Layout<'_> {
         let parallel = computing(|effort| effort.parallel_flops, busy_threads);
         let serial = computing(|effort| effort.serial_flops, 1.0);
 
-        let link_seconds = (worst.exchanged_bytes * shared.exchanged_byte - parallel).max(0.0)
-            + worst.handed_bytes * shared.handed_byte;
+        let exchanging = worst.exchanged_bytes * shared.exchanged_byte;
+        let link_seconds =
+            exchanging - OVERLAP * exchanging.min(parallel) + worst.handed_bytes * shared.handed_byte;
         let disk_seconds = mean.disk_bytes * shared.disk_byte;
         let for_threads = PRICES.thread_step * work.steps + PRICES.thread_parameter * work.parameters;
         let for_peers = PRICES.peer_exchange * work.exchanges.iter().sum::<f64>();

@@ -1,5 +1,9 @@
 //! Entry-by-entry arithmetic on row-major matrices. These are plain loops, compiled for each processor.
 //! Rust never fuses or reorders float operations, so all give the same bits.
+//!
+//! A function given here must own what it captures (`move`), and is moved again beside the loop. A captured
+//! reference might point into the output, for all the compiler knows, and the loop would stay scalar.
+#![allow(clippy::redundant_locals)]
 
 use crate::isa::vectorized;
 use crate::random::Stream;
@@ -7,6 +11,7 @@ use crate::random::Stream;
 /// `out = f(x)`
 pub fn map(out: &mut [f32], x: &[f32], f: impl Fn(f32) -> f32) {
     vectorized! {
+        let f = f;
         for (out, &x) in out.iter_mut().zip(x) {
             *out = f(x);
         }
@@ -16,6 +21,7 @@ pub fn map(out: &mut [f32], x: &[f32], f: impl Fn(f32) -> f32) {
 /// `out = f(a, b)`
 pub fn zip(out: &mut [f32], a: &[f32], b: &[f32], f: impl Fn(f32, f32) -> f32) {
     vectorized! {
+        let f = f;
         for ((out, &a), &b) in out.iter_mut().zip(a).zip(b) {
             *out = f(a, b);
         }
@@ -25,6 +31,7 @@ pub fn zip(out: &mut [f32], a: &[f32], b: &[f32], f: impl Fn(f32, f32) -> f32) {
 /// `out = f(out, x)`
 pub fn update(out: &mut [f32], x: &[f32], f: impl Fn(f32, f32) -> f32) {
     vectorized! {
+        let f = f;
         for (out, &x) in out.iter_mut().zip(x) {
             *out = f(*out, x);
         }

@@ -160,12 +160,12 @@ impl Degree {
 
 fn combine(out: &mut [f32], inputs: &[&[f32]], factors: &[f32]) {
     match *factors {
-        [p] => entries::map(out, inputs[0], |a| p * a),
-        [p, q, ..] => entries::zip(out, inputs[0], inputs[1], |a, b| p * a + q * b),
+        [p] => entries::map(out, inputs[0], move |a| p * a),
+        [p, q, ..] => entries::zip(out, inputs[0], inputs[1], move |a, b| p * a + q * b),
         [] => unreachable!("a checked model has no empty sum"),
     }
     for (input, &factor) in inputs.iter().zip(factors).skip(2) {
-        entries::update(out, input, |sum, x| sum + factor * x);
+        entries::update(out, input, move |sum, x| sum + factor * x);
     }
 }
 
@@ -188,8 +188,8 @@ fn map(out: &mut [f32], x: &[f32], function: Unary) {
         Unary::Sigmoid => entries::map(out, x, |x| 1.0 / (1.0 + libm::expf(-x))),
         Unary::Rsqrt => entries::map(out, x, |x| (1.0 / f64::from(x).sqrt()) as f32),
         Unary::Reciprocal => entries::map(out, x, |x| 1.0 / x),
-        Unary::Shift(constant) => entries::map(out, x, |x| x + constant),
-        Unary::AtLeast(floor) => entries::map(out, x, |x| if x < floor { floor } else { x }),
+        Unary::Shift(constant) => entries::map(out, x, move |x| x + constant),
+        Unary::AtLeast(floor) => entries::map(out, x, move |x| if x < floor { floor } else { x }),
     }
 }
 

@@ -87,18 +87,20 @@ pub(crate) struct Crew {
 
 impl Crew {
     pub fn new(layout: &Layout, threads: usize) -> Result<Self> {
-        let post =
-            || Ok(Post { frame: Pages::new(layout.frame_words)?, wide: Pages::new(layout.wide_sums)? });
+        let post = |sums| Ok(Post { frame: Pages::new(layout.frame_words)?, wide: Pages::new(sums)? });
         let bench = || {
             Ok(Bench {
-                post: post()?,
+                post: post(layout.wide_sums)?,
                 scratch: Pages::new(layout.scratch_words)?,
                 tile_sum: Pages::new(layout.tile_sum_words)?,
                 blocks: Pages::new(layout.pass_blocks)?,
                 has_sums: false,
             })
         };
-        let (workers, senders) = (Team::new("worker", threads, bench)?, Team::new("sender", threads, post)?);
+        let (workers, senders) = (
+            Team::new("worker", threads, bench)?,
+            Team::new("sender", threads, || post(layout.widest_exchange))?,
+        );
         Ok(Self { workers, senders, frame_bytes: 4 * layout.frame_words })
     }
 }

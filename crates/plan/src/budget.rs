@@ -28,7 +28,7 @@ const PROCESS_BYTES: u64 = 36 << 20;
 const LINK_BYTES: u64 = 96 << 10;
 
 /// About how many entries of its own rows a thread sums in one round of an exchange. They stay in cache.
-const ROUND_WORDS: usize = 128 << 10;
+const ROUND_WORDS: usize = 256 << 10;
 
 /// A small graph gets smaller rounds, down to this, so that it has enough of them for many threads.
 const LEAST_ROUND_WORDS: usize = 8 << 10;
@@ -81,7 +81,9 @@ pub struct Layout {
     pub round_tiles: usize,
     /// Words in a frame's buffer. Each thread has one to send from and one to receive into.
     pub frame_words: usize,
-    /// Each thread's 64-bit sums.
+    /// The width of the widest exchange. A sender makes one row of 64-bit sums at a time.
+    pub widest_exchange: usize,
+    /// Each worker's 64-bit sums, for a whole round.
     pub wide_sums: usize,
     /// Words for the scalars of other partitions' vertices that sums are made for.
     pub told_words: usize,
@@ -170,6 +172,7 @@ impl Demand<'_> {
                     as usize,
             round_tiles,
             frame_words: frames.fold(LEAST_FRAME_WORDS, usize::max),
+            widest_exchange: width,
             wide_sums: round_rows * width,
             told_words: told * counts.forward.rows_out.max(counts.backward.rows_out) as usize,
             scratch_words: steps().map(|step| scratch(&step.scratch)).max().unwrap_or(0),
@@ -238,7 +241,8 @@ impl Demand<'_> {
         let labels =
             4 * self.meta.tile_rows * self.meta.labels.outputs() + layout.tally_blocks * size_of::<Block>();
         words.map(|words| Pages::<f32>::bytes_for(words as u64)).iter().sum::<u64>()
-            + 2 * Pages::<i64>::bytes_for(layout.wide_sums as u64)
+            + Pages::<i64>::bytes_for(layout.wide_sums as u64)
+            + Pages::<i64>::bytes_for(layout.widest_exchange as u64)
             + Pages::<Block>::bytes_for(layout.pass_blocks as u64)
             + (2 * (STACK_BYTES + (32 << 10)) + labels + 8 * layout.round_tiles * self.meta.tile_rows) as u64
     }

@@ -71,6 +71,15 @@ def train(job: Path) -> dict:
     }
 
 
+def check_bits(folder: Path, job: dict, epochs: int) -> None:
+    """The reference is plain and slow, so it trains only the first epochs."""
+    shorter = job | {"training": job["training"] | {"epochs": epochs}}
+    stratum("reference", write_job(folder, "reference", shorter), "--run", folder / "reference")
+    if hashes(folder / "run")[:epochs] != hashes(folder / "reference"):
+        sys.exit("these are NOT the reference's bits")
+    print(f"the first {epochs} epochs have the reference's bits")
+
+
 def pyg_seconds(options: argparse.Namespace) -> float:
     command = [sys.executable, options.pyg, options.graph]
     command += ["--layers", str(options.layers), "--width", str(options.width)]
@@ -83,21 +92,18 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("graph", type=Path)
     add_job_options(parser)
-    parser.add_argument("--check-bits", action="store_true", help="against `stratum reference`")
+    parser.add_argument("--check-bits", nargs="?", type=int, const=2, metavar="EPOCHS")
     rival = Path(__file__).with_name("pyg_rival.py")
     parser.add_argument("--pyg", nargs="?", const=rival, metavar="SCRIPT", help="time PyG too")
     options = parser.parse_args()
 
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
-        job = write_job(folder, "run", job_for(imported(options.graph, folder), options))
-        result = train(job)
+        tables = job_for(imported(options.graph, folder), options)
+        result = train(write_job(folder, "run", tables))
         print(f"{3600 / result['epoch_seconds']:.1f} saved epochs an hour", flush=True)
         if options.check_bits:
-            stratum("reference", job, "--run", folder / "reference")
-            if hashes(folder / "run") != hashes(folder / "reference"):
-                sys.exit("these are NOT the reference's bits")
-            print("every epoch has the reference's bits")
+            check_bits(folder, tables, options.check_bits)
     if options.pyg:
         result["pyg_epoch_seconds"] = pyg_seconds(options)
         print(f"{result['pyg_epoch_seconds'] / result['epoch_seconds']:.2f} times PyG's speed")

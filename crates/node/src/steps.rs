@@ -25,7 +25,7 @@ use crate::timeline::Timeline;
 #[derive(Clone, Copy)]
 pub(crate) struct Run<'a> {
     pub routine: &'a Routine,
-    /// The name of its passes on the timeline.
+    /// Its name on the timeline.
     pub name: &'static str,
     pub version: u64,
     /// None when evaluating.
@@ -47,11 +47,12 @@ impl<'a> Steps<'a> {
     /// `slots` holds the routine's inbound and stashed matrices, and is left with its results.
     pub fn take(&self, slots: &mut Slots, memory: &mut Memory, timeline: &Timeline) -> Result<()> {
         let run = self.run;
+        let tag = run.batch.unwrap_or(run.version);
+        let _timer = timeline.time(run.name, tag);
         let mut steps = run.routine.steps.iter().peekable();
         while let Some(step) = steps.next() {
             ensure!(self.acquire(step, slots), "the budget lacks a matrix");
-            let name = if step.exchange().is_some() { "exchange" } else { run.name };
-            let _timer = timeline.time(name, run.batch.unwrap_or(run.version));
+            let _timer = step.exchange().is_some().then(|| timeline.time("exchange", tag));
             let fused = steps.next_if(|next| self.can_fuse(step, next, memory) && self.acquire(next, slots));
             match (fused, step.exchange()) {
                 (Some(pass), _) => self.pass(Some(step), pass, slots, memory)?,

@@ -1,8 +1,8 @@
 //! Where a node's time goes.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use stratum_base::Stage;
 
@@ -16,29 +16,41 @@ pub(crate) struct Timeline {
     traced: bool,
     seconds: RefCell<BTreeMap<&'static str, f64>>,
     spans: RefCell<Vec<Span>>,
+    /// All that has ever been added to the totals.
+    counted: Cell<Duration>,
 }
 
-/// Records a span when dropped.
+/// Records a span when dropped. Its total leaves out the spans within it, so that totals add up.
 pub(crate) struct Timer<'a> {
     timeline: &'a Timeline,
     name: &'static str,
     batch: u64,
     neighbour: Option<Stage>,
     began: Instant,
+    counted_before: Duration,
 }
 
 impl Timeline {
     pub fn new(traced: bool) -> Self {
-        Self { traced, seconds: RefCell::default(), spans: RefCell::default() }
+        Self { traced, seconds: RefCell::default(), spans: RefCell::default(), counted: Cell::default() }
     }
 
     pub fn time(&self, name: &'static str, batch: u64) -> Timer<'_> {
-        Timer { timeline: self, name, batch, neighbour: None, began: Instant::now() }
+        Timer {
+            timeline: self,
+            name,
+            batch,
+            neighbour: None,
+            began: Instant::now(),
+            counted_before: self.counted.get(),
+        }
     }
 
     /// Times something that is done with another stage, if there is one.
     pub fn time_with(&self, name: &'static str, batch: u64, neighbour: Option<Stage>) -> Option<Timer<'_>> {
-        neighbour.map(|_| Timer { timeline: self, name, batch, neighbour, began: Instant::now() })
+        let mut timer = neighbour.map(|_| self.time(name, batch))?;
+        timer.neighbour = neighbour;
+        Some(timer)
     }
 
     /// Adds to `totals` the time spent since the last call.
@@ -56,7 +68,9 @@ impl Timeline {
 impl Drop for Timer<'_> {
     fn drop(&mut self) {
         let (duration, mut spans) = (self.began.elapsed(), self.timeline.spans.borrow_mut());
-        *self.timeline.seconds.borrow_mut().entry(self.name).or_default() += duration.as_secs_f64();
+        let within = self.timeline.counted.replace(self.counted_before + duration) - self.counted_before;
+        *self.timeline.seconds.borrow_mut().entry(self.name).or_default() +=
+            duration.saturating_sub(within).as_secs_f64();
         if self.timeline.traced && spans.len() < MOST_SPANS {
             let start = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(duration);
             let [start_us, duration_us] = [start, duration].map(|time| time.as_micros() as u64);

@@ -84,17 +84,26 @@ function drawFigures({ status, curves, plan, job, outages, stalled_seconds }) {
   byId("figures").replaceChildren(...figures.map(card));
 }
 
-function drawStalls({ outages }) {
+/** From the save before a stall to the one after: noticing it and redoing work take time too. */
+function gapAround(began, times) {
+  const next = times.findIndex((time) => time > began);
+  return next > 0 ? times[next] - times[next - 1] : null;
+}
+
+function drawStalls({ outages, curves }) {
   const rows = outages
     .toReversed()
     .map(({ began, ended, epoch, reasons }) => [
       clock(began),
       `${epoch}`,
       ended ? duration(ended - began) : "not over",
+      duration(gapAround(began, curves.time)),
       reasons.join("; "),
     ]);
   const none = element("p", { class: "note" }, "There has been no stall.");
-  byId("stalls").replaceChildren(rows.length ? table(["Stalled at", "Epoch", "For", "Why"], rows) : none);
+  byId("stalls").replaceChildren(
+    rows.length ? table(["Stalled at", "Epoch", "For", "Save to save", "Why"], rows) : none,
+  );
 }
 
 function drawSaved({ latest, status, plan }) {

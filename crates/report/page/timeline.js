@@ -30,25 +30,11 @@ const timeline = {
 };
 
 function tracedSpans({ spans }) {
-  const steps = spans.map(([start, length, partition, stage, name, batch, neighbour]) => ({
+  return spans.map(([start, length, partition, stage, name, batch, neighbour]) => ({
     start: (start - spans[0][0]) / 1e6,
     length: length / 1e6,
     ...{ partition, stage, name, batch, neighbour },
   }));
-  return [...wholePasses(steps), ...steps.filter(({ name }) => name === "exchange")];
-}
-
-/** Joins the steps of each forward, backward or evaluating pass, and the exchanges between them, in one span. */
-function wholePasses(spans) {
-  const [passes, open] = [[], new Map()];
-  for (const span of spans.filter(({ name }) => name !== "exchange")) {
-    const lane = `${span.partition} ${span.stage}`;
-    const pass = open.get(lane);
-    if (pass?.name === span.name && pass.batch === span.batch)
-      pass.length = span.start + span.length - pass.start;
-    else passes.push(open.set(lane, { ...span }).get(lane));
-  }
-  return passes;
 }
 
 /** Each node's totals, laid end to end. */

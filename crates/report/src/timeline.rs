@@ -30,7 +30,7 @@ struct Arguments {
     neighbour: Option<u32>,
 }
 
-/// The latest spans, in order of their start. The file has one event a line, so it is never held whole.
+/// The latest spans, each before those within it. The file has one event a line, so it is never held whole.
 pub(crate) fn latest_spans(run: &Path) -> Vec<Span> {
     let Ok(file) = File::open(run.join("trace.json")) else { return Vec::new() };
     let mut latest = BinaryHeap::new();
@@ -44,5 +44,7 @@ pub(crate) fn latest_spans(run: &Path) -> Vec<Span> {
             latest.pop();
         }
     }
-    latest.into_sorted_vec().into_iter().rev().map(|Reverse(span)| span).collect()
+    let mut spans: Vec<Span> = latest.into_iter().map(|Reverse(span)| span).collect();
+    spans.sort_by_key(|&(start, length, ..)| (start, Reverse(length)));
+    spans
 }

@@ -5,6 +5,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use stratum_base::{Corrupt, bad_input};
@@ -23,6 +24,10 @@ use crate::run_folder::{EVENTS, KEPT};
 
 /// A run with short epochs may remove the latest one while it is being read.
 const ATTEMPTS: usize = 20;
+
+/// How long machines that are about to be given back may take to list their copies. One that is passed over
+/// for being slow may have held the best epoch.
+const LAST_CALL: Duration = Duration::from_secs(60);
 
 /// Writes the weights of `epoch`, or of the latest saved one, as a safetensors file. Returns the epoch.
 pub fn export(place: &Place, out: &Path, epoch: Option<Epoch>) -> Result<Epoch> {
@@ -63,24 +68,28 @@ fn download_newest(archive: &Archive, store: &Store<Folder>) -> Option<Manifest>
 }
 
 /// Copies the epochs that the run keeps into the run's folder, so that they outlast the machines.
-pub fn keep_locally(place: &Place, ledger: &Ledger) -> Result<()> {
-    let (archive, Some(last)) = (Archive::open(place)?, ledger.latest()) else { return Ok(()) };
+/// Returns the older ones that no machine which answers has, since the run can go on without those.
+pub fn keep_locally(place: &Place, ledger: &Ledger) -> Result<Vec<Epoch>> {
+    let (archive, Some(last)) = (Archive::open(place)?, ledger.latest()) else { return Ok(Vec::new()) };
     let store = store_at(archive.folder.path(KEPT));
     disk::create_durably(&store.0.0)?;
-    let contents = archive.ask_all(Query::Contents(0), PROMPT);
-    for record in ledger.since(0).iter().rev().filter(|record| last.keeps(record.epoch)) {
+    let (contents, mut missing) = (archive.ask_all(Query::Contents(0), LAST_CALL), Vec::new());
+    let kept = ledger.since(0).iter().rev().filter(|record| last.keeps(record.epoch));
+    for record in kept.filter(|record| store.check(record.epoch).is_err()) {
         let holders = holders(&contents, record);
-        // The run can go on without an older epoch that is lost.
-        if store.check(record.epoch).is_err() && (record.epoch == last.epoch || !holders.is_empty()) {
+        if holders.is_empty() && record.epoch < last.epoch {
+            missing.push(record.epoch);
+        } else {
             download(&archive.holders, record, &holders, &store)?;
         }
     }
     store.record(ledger.since(0))?;
-    Ok(store
+    store
         .epochs()
         .into_iter()
         .filter(|&epoch| !last.keeps(epoch))
-        .try_for_each(|epoch| store.discard(epoch))?)
+        .try_for_each(|epoch| store.discard(epoch))?;
+    Ok(missing)
 }
 
 /// Copies back into a machine's store what the submitter has kept, if that is further on.

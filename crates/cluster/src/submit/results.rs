@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use serde_json::json;
 use stratum_job::Launcher;
-use stratum_protocol::{Ledger, Machine, Phase};
+use stratum_protocol::{Ledger, Machine, Phase, listed};
 
 use super::session::Session;
 use crate::archive::{Place, keep_locally};
@@ -35,7 +35,11 @@ impl Session<'_> {
     pub fn release_machines(&mut self) -> Result<Ledger> {
         let ledger = self.narrator.as_ref().map(|narrator| narrator.ledger().clone()).unwrap_or_default();
         if self.assignment().subject.job.cluster.launcher != Launcher::Local {
-            keep_locally(&Place { run: self.folder.0.clone(), join: None }, &ledger)?;
+            let missing = keep_locally(&Place { run: self.folder.0.clone(), join: None }, &ledger)?;
+            if !missing.is_empty() {
+                let epochs = listed(missing);
+                self.user.note(format!("no machine that answers has a copy of these older epochs: {epochs}"));
+            }
             self.dismiss_agents()?;
         }
         Ok(ledger)

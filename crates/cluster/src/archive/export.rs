@@ -126,8 +126,8 @@ pub(super) fn longest(contents: &BTreeMap<Machine, Contents>) -> Option<&Ledger>
 }
 
 fn choose(archive: &Archive, epoch: Option<Epoch>) -> Result<(Record, Vec<Machine>)> {
-    let declared = declared(archive)?.unwrap_or(0);
-    let contents = archive.ask_all(Query::Contents(0), PROMPT);
+    let told = declared(archive)?;
+    let (declared, contents) = (told.unwrap_or(0), archive.ask_all(Query::Contents(0), PROMPT));
     let recorded = longest(&contents).and_then(|ledger| Some((ledger, ledger.latest()?)));
     let Some((ledger, latest)) =
         recorded.filter(|(_, latest)| latest.epoch >= epoch.unwrap_or(declared).min(declared))
@@ -139,8 +139,11 @@ fn choose(archive: &Archive, epoch: Option<Epoch>) -> Result<(Record, Vec<Machin
             ))),
         }
     };
-    // The log may be behind a run that has since removed the epoch that the log ends with.
-    let epoch = epoch.unwrap_or(if declared >= latest.kept_from { declared } else { latest.epoch });
+    // The log may be behind a run that has since removed the epoch that the log ends with. And with no log,
+    // after a loss of power, nobody remembers what was declared, which must not be taken for epoch 0.
+    let is_forgotten = told.is_none() && !archive.folder.path(EVENTS).exists();
+    let epoch =
+        epoch.unwrap_or(if is_forgotten || declared < latest.kept_from { latest.epoch } else { declared });
     let Some(record) = ledger.get(epoch) else {
         bad_input!("epoch {epoch} is not saved; the latest is {}", latest.epoch);
     };

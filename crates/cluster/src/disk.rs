@@ -83,7 +83,7 @@ pub fn create_durably(path: &Path) -> io::Result<()> {
     missing.iter().filter_map(|made| made.parent()).try_for_each(|parent| File::open(parent)?.sync_all())
 }
 
-/// Has `fill` write a draft, and renames it to `path`, so that no reader and no crash sees half a file.
+/// Has `fill` write a draft, and renames it to `path`, so that no reader sees half a file.
 pub fn replace(path: &Path, fill: impl FnOnce(&Path) -> anyhow::Result<()>) -> anyhow::Result<()> {
     let mut draft = path.as_os_str().to_owned();
     draft.push(".partial");
@@ -93,6 +93,11 @@ pub fn replace(path: &Path, fill: impl FnOnce(&Path) -> anyhow::Result<()>) -> a
         let _ = remove(draft);
     }
     outcome
+}
+
+/// Like [`replace`], and a loss of power leaves no half of a file either.
+pub fn replace_durably(path: &Path, fill: impl FnOnce(&Path) -> anyhow::Result<()>) -> anyhow::Result<()> {
+    replace(path, |draft| fill(draft).and_then(|()| Ok(File::open(draft)?.sync_all()?)))
 }
 
 fn unless(harmless: ErrorKind, error: io::Error) -> io::Result<()> {

@@ -44,7 +44,7 @@ pub fn export(place: &Place, out: &Path, epoch: Option<Epoch>) -> Result<Epoch> 
     })?;
     let paths: Vec<_> =
         (0..manifest.shards.len()).map(|stage| store.0.path(shard_path(manifest.epoch, stage))).collect();
-    disk::replace(out, |draft| Snapshot::read(&paths)?.export(draft))?;
+    disk::replace_durably(out, |draft| Snapshot::read(&paths)?.export(draft))?;
     Ok(manifest.epoch)
 }
 

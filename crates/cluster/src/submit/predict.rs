@@ -46,7 +46,7 @@ pub fn predict(run: &Path, out: &Path, epoch: Option<Epoch>, embeddings: bool, u
         return sbatch::submit("predict", &job.cluster, &folder, user).map(|()| epoch);
     }
     let _lock = folder.lock()?;
-    disk::replace(out, |draft| {
+    disk::replace_durably(out, |draft| {
         let file = File::create(draft)
             .map_err(|error| BadInput(format!("cannot write {}: {error}", out.display())))?;
         let mut session = Session::open(&job, folder, user)?;

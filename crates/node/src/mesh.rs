@@ -133,6 +133,8 @@ impl Door {
 
     fn answer(&mut self, callers: &[NodeId], generation: &Generation) -> Result<BTreeMap<NodeId, Link>> {
         let (number, began) = (generation.number, Instant::now());
+        // Generations that failed while joining would otherwise each leave their links behind.
+        self.answered.retain(|&(theirs, _), _| theirs >= number);
         while let Some(&absent) =
             callers.iter().find(|&&caller| !self.answered.contains_key(&(number, caller)))
         {

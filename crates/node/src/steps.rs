@@ -123,7 +123,8 @@ impl<'a> Steps<'a> {
             (other, _) => unreachable!("{other:?} is no exchange"),
         }
         slots[output] = Some(out);
-        self.check_finite(node, grids)
+        // A maximum makes no grids, and those left here may be from a generation that failed.
+        if matches!(node.op, Op::Maximum(_)) { Ok(()) } else { self.check_finite(node, grids) }
     }
 
     /// Runs a pass, and with it the exchange that it is fused to, if any.

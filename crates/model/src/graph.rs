@@ -1,5 +1,6 @@
 //! A model: parameters, and a graph of operations from features to outputs.
 
+use std::collections::HashSet;
 use std::ops::Range;
 
 use anyhow::Result;
@@ -105,6 +106,10 @@ impl Model {
         }
         if self.nodes.last().is_none_or(|node| node.width != outputs) || self.embedding > self.output() {
             bad_input!("the model must end in {outputs} columns, as the dataset's labels do");
+        }
+        let mut names = HashSet::new();
+        if let Some(twin) = self.parameters.iter().find(|parameter| !names.insert(&parameter.name)) {
+            bad_input!("two parameters are named {}: rename one, as shards store them by name", twin.name);
         }
         match self.parameters.iter().find(|parameter| parameter.layer > layer) {
             Some(stray) => bad_input!("parameter {} belongs to a layer that does not exist", stray.name),

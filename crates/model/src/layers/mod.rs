@@ -8,6 +8,7 @@ use anyhow::Result;
 use stratum_base::{BadInput, bad_input};
 use stratum_graph::Meta;
 use stratum_job::{Job, ModelSpec};
+use stratum_kernels::binned::MOST_TERMS;
 
 use crate::builder::Builder;
 use crate::graph::Model;
@@ -41,6 +42,17 @@ impl Model {
             if edges.edge_type.is_some() && meta.edge_types == 0 {
                 bad_input!("layer {layer} follows one type of edge: import the dataset with an `edge_type`");
             }
+            // Nodes give the last type to the self loops that they add, which pass every filter.
+            if edges.edge_type.is_some() && meta.edge_types > u16::MAX.into() {
+                bad_input!("layer {layer} follows one type of edge: number the types below {}", u16::MAX);
+            }
+        }
+        if u64::from(meta.tiles()) > MOST_TERMS {
+            let most = MOST_TERMS * meta.tile_rows as u64;
+            bad_input!(
+                "the dataset has {} vertices, and exact sums hold {most}: train on fewer",
+                meta.vertices
+            );
         }
         Objective::new(meta.labels, &job.training)?;
         Optimizer::new(&job.optimizer, &model, job.training.batches_per_epoch)?;

@@ -1,9 +1,11 @@
 //! The words that every part of Stratum shares: ids, sizes, and the kinds of failure that have an exit code.
 
+mod process;
 mod units;
 
 use serde::{Deserialize, Serialize};
 
+pub use process::{lock, peak_resident_bytes};
 pub use units::{ByteRate, ByteSize};
 
 macro_rules! id {

@@ -5,8 +5,8 @@ use std::io::{self, BufRead, BufReader, Read, Write};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::LazyLock;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -48,14 +48,14 @@ pub fn exit_on_panic() {
     }));
 }
 
-/// Locks a mutex whose contents are whole between any two statements.
-pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
 /// Waits up to a [`TICK`] for input, and takes all that there is, so that a loop decides once for many inputs.
 pub fn gather<T>(inputs: &Receiver<T>) -> Vec<T> {
     inputs.recv_timeout(TICK).into_iter().chain(inputs.try_iter().take(4096)).collect()
+}
+
+/// This host's own name.
+pub fn host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 
 /// The time since 1970.

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Instant;
 
 use anyhow::Result;
-use stratum_base::bad_input;
+use stratum_base::{bad_input, peak_resident_bytes};
 use stratum_job::{ClusterSpec, Job};
 use stratum_model::{Model, Reference, shard};
 use stratum_protocol::store::{Checksum, Manifest, Store};
@@ -72,7 +72,7 @@ fn train_epoch(reference: &mut Reference, evaluate: bool) -> Result<Facts> {
         loss,
         scores,
         seconds: started.elapsed().as_secs_f64(),
-        peak_node_bytes: peak_bytes(),
+        peak_node_bytes: peak_resident_bytes()?,
         ..Facts::default()
     })
 }
@@ -84,11 +84,4 @@ fn store_epoch(store: &Store<Folder>, epoch: u64, model: &Model, reference: &Ref
     let manifest = Manifest { epoch, weights_sha256: store.0.weights_sha256(&[path])?, shards };
     store.keep(&manifest)?;
     Ok(manifest.weights_sha256)
-}
-
-fn peak_bytes() -> u64 {
-    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let kibibytes =
-        status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next()?.parse().ok());
-    kibibytes.unwrap_or(0u64) << 10
 }

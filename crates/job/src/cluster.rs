@@ -59,6 +59,11 @@ impl ClusterSpec {
     pub fn copies(&self) -> u32 {
         self.copies.unwrap_or(2)
     }
+
+    /// How many real machines the job runs on, without its spares.
+    pub fn machine_count(&self) -> usize {
+        self.machines.unwrap_or(self.copies().max(2)) as usize
+    }
 }
 
 /// Who starts the agents.

@@ -8,11 +8,11 @@ use std::sync::Mutex;
 
 use anyhow::Result;
 use bytemuck::Pod;
-use stratum_base::Partition;
+use stratum_base::{Partition, lock};
 use stratum_kernels::binned::{self, Block};
 
 use crate::crew::{Bench, Crew, Post, Queue};
-use crate::generation::{Counter, Generation, lock};
+use crate::generation::{Counter, Generation};
 use crate::mesh::{Mesh, Peer};
 
 /// A stage's replicas, as one of them sees them.

@@ -5,11 +5,12 @@ use std::sync::{Mutex, MutexGuard};
 
 use anyhow::Result;
 use rayon::{ThreadPool, ThreadPoolBuilder};
+use stratum_base::lock;
 use stratum_kernels::Pages;
 use stratum_kernels::binned::Block;
 use stratum_plan::{Layout, STACK_BYTES};
 
-use crate::generation::{Generation, lock};
+use crate::generation::Generation;
 
 /// What a thread needs to make or take frames.
 pub(crate) struct Post {

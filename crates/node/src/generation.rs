@@ -4,11 +4,11 @@
 
 use std::io::Write;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Condvar, Mutex, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use stratum_base::{Corrupt, Diverged, NodeId};
+use stratum_base::{Corrupt, Diverged, NodeId, lock};
 use stratum_wire::Watch;
 
 use crate::control::{FaultKind, Report};
@@ -18,11 +18,6 @@ const SILENCE: Duration = Duration::from_secs(6);
 
 /// How often a waiting thread checks that its generation is not over.
 const PATIENCE: Duration = Duration::from_millis(50);
-
-/// Locks a mutex. A panic ends the process, so none is ever poisoned.
-pub(crate) fn lock<T: ?Sized>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}
 
 /// Trouble on the link with a node.
 #[derive(Debug, thiserror::Error)]

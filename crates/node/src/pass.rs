@@ -7,6 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Mutex;
 
 use anyhow::Result;
+use stratum_base::lock;
 use stratum_kernels::binned;
 use stratum_model::rows::{self, Context, Rows};
 use stratum_plan::{Instruction, Layout, Step, Work};
@@ -14,7 +15,6 @@ use stratum_plan::{Instruction, Layout, Step, Work};
 use crate::block::{Block, Held};
 use crate::collective::{Replicas, split};
 use crate::crew::{Bench, Crew, Post, Queue};
-use crate::generation::lock;
 use crate::part::Part;
 use crate::spill::{Spill, SpilledTile};
 use crate::sums::Sums;

@@ -3,11 +3,11 @@
 use std::io;
 use std::sync::{Arc, Mutex};
 
+use stratum_base::lock;
 use stratum_kernels::Pages;
 use stratum_plan::Layout;
 
 use crate::block::Seal;
-use crate::generation::lock;
 
 type Free = Arc<Mutex<Vec<(usize, Pages<f32>)>>>;
 

@@ -5,12 +5,13 @@ use std::sync::{Arc, Mutex, Weak, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use stratum_base::lock;
 use stratum_plan::STACK_BYTES;
 use stratum_wire::{Credentials, Listener, Security};
 
 use crate::cell::{Cell, Memory};
 use crate::control::{Order, Report, Setup, Start};
-use crate::generation::{Generation, Reporter, lock};
+use crate::generation::{Generation, Reporter};
 use crate::mesh::Door;
 use crate::stage;
 

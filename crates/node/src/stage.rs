@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use stratum_base::Stage;
+use stratum_base::{Stage, peak_resident_bytes};
 use stratum_kernels::binned;
 use stratum_model::{Scores, diverged, shard};
 use stratum_plan::{Action, in_flight, schedule};
@@ -305,10 +305,4 @@ impl<'a> Trainer<'a> {
         generation.reporter.send(&Report::Predicted { generation: generation.number, rows });
         Ok(())
     }
-}
-
-fn peak_resident_bytes() -> Result<u64> {
-    let status = std::fs::read_to_string("/proc/self/status")?;
-    let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB"));
-    Ok(1024 * kib.context("the kernel reports no peak size")?.parse::<u64>()?)
 }

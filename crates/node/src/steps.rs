@@ -7,6 +7,7 @@
 use std::sync::Mutex;
 
 use anyhow::{Result, ensure};
+use stratum_base::lock;
 use stratum_model::rows::Context;
 use stratum_model::{Node, Op, diverged};
 use stratum_plan::{Routine, Step};
@@ -15,7 +16,6 @@ use crate::block::Held;
 use crate::cell::{Cell, Memory};
 use crate::collective::Replicas;
 use crate::exchange::{Exchange, Grids};
-use crate::generation::lock;
 use crate::messages::Columns;
 use crate::pass::{Pass, Prediction};
 use crate::pool::Matrix;

@@ -247,10 +247,6 @@ impl Demand<'_> {
             + (2 * (STACK_BYTES + (32 << 10)) + labels + 8 * layout.round_tiles * self.meta.tile_rows) as u64
     }
 
-    fn edge_bytes(&self) -> u64 {
-        4 + 4 * u64::from(self.meta.weighted) + 2 * u64::from(self.meta.edge_types > 0)
-    }
-
     fn graph_bytes(&self, layout: &Layout) -> u64 {
         let (counts, tiles) = (self.counts, u64::from(self.meta.tiles()));
         let own_rows = counts.tiles * self.meta.tile_rows as u64;
@@ -259,7 +255,7 @@ impl Demand<'_> {
         let lists = flows.map(|flow| {
             // An offset and a grid for each sum made here, and a row number for each received.
             let sums = own_rows + flow.rows_out;
-            (own_rows + flow.local_edges + flow.remote_edges) * self.edge_bytes()
+            (own_rows + flow.local_edges + flow.remote_edges) * self.meta.edge_bytes()
                 + 9 * sums
                 + 4 * flow.rows_in
         });
@@ -272,7 +268,7 @@ impl Demand<'_> {
         let counts = self.counts;
         let flows = [counts.forward, counts.backward].map(|flow| 16 * flow.remote_edges + 8 * flow.rows_in);
         let hubs = 3 * 16 * self.hubs + self.meta.vertices / 8 + 8 * counts.mirrored;
-        flows[0].max(flows[1]) + hubs + 2 * self.largest_tile_edges * self.edge_bytes()
+        flows[0].max(flows[1]) + hubs + 2 * self.largest_tile_edges * self.meta.edge_bytes()
     }
 
     /// The model, its tape, the program and the plan, as parsed and as JSON.

@@ -2,11 +2,11 @@
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use anyhow::{Result, anyhow};
-use stratum_base::{Partition, TileId};
+use stratum_base::{Partition, TileId, lock};
 use stratum_graph::Dataset;
 use stratum_graph::partial::{Part, PartialCopy, batches};
 
@@ -148,9 +148,4 @@ impl Depot {
             if missing.is_empty() { Ok(()) } else { copy.fetch(&missing, origin) }
         })
     }
-}
-
-/// What the locks guard stays valid if a holder panics.
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -83,19 +83,6 @@ impl Credentials {
         })
     }
 
-    /// Copies these credentials to `dir`, unless it holds some already, and loads them from there.
-    pub fn copy_to(&self, dir: &Path) -> Result<Self> {
-        create_once(dir, |draft| {
-            for entry in fs::read_dir(self.dir())? {
-                let entry = entry?;
-                if entry.path().is_file() {
-                    write_secret(&draft.join(entry.file_name()), &fs::read_to_string(entry.path())?)?;
-                }
-            }
-            Ok(())
-        })
-    }
-
     /// The folder that they were loaded from.
     pub fn dir(&self) -> &Path {
         &self.0.dir

@@ -6,9 +6,10 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use socket2::SockRef;
+use stratum_base::lock;
 
 use crate::handshake::{CHALLENGE_BYTES, Handshake};
-use crate::tls::{self, Session, lock};
+use crate::tls::{self, Session};
 use crate::{Security, Watch, frame};
 
 /// An authenticated connection. Threads may share it: frames go whole, and both ways at once.
@@ -107,11 +108,6 @@ impl Link {
     pub fn set_timeout(&self, timeout: Option<Duration>) -> io::Result<()> {
         self.socket.set_read_timeout(timeout)?;
         self.socket.set_write_timeout(timeout)
-    }
-
-    /// This end's address, which tells by which interface the other end is reached.
-    pub fn local_addr(&self) -> io::Result<SocketAddr> {
-        self.socket.local_addr()
     }
 
     /// The other end's address.

@@ -10,9 +10,10 @@ use std::time::{Duration, Instant};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use socket2::SockRef;
+use stratum_base::lock;
 
 use crate::handshake::{HELLO_BYTES, Handshake};
-use crate::tls::{self, lock};
+use crate::tls::{self};
 use crate::{Link, Security};
 
 /// Beyond this many unfinished handshakes, the oldest caller that has proved nothing makes room.

@@ -108,14 +108,11 @@ fn a_taken_port_is_passed_over() {
 fn credentials_are_private_and_made_once() {
     let dir = tempfile::tempdir().unwrap();
     let [made, again] = [(); 2].map(|()| Credentials::create(&dir.path().join("made")).unwrap());
-    let copy = again.copy_to(&dir.path().join("copy")).unwrap();
-    for folder in [made.dir(), copy.dir()] {
-        let files = folder.read_dir().unwrap().map(|entry| entry.unwrap().path());
-        for path in files.chain([folder.to_owned()]) {
-            assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{path:?}");
-        }
+    let files = made.dir().read_dir().unwrap().map(|entry| entry.unwrap().path());
+    for path in files.chain([made.dir().to_owned()]) {
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{path:?}");
     }
-    join(&listen(&Security { credentials: made, tls: true }), &Security { credentials: copy, tls: true });
+    join(&listen(&Security { credentials: made, tls: true }), &Security { credentials: again, tls: true });
 }
 
 #[test]

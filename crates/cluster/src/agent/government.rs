@@ -7,6 +7,7 @@ use std::sync::mpsc::Sender;
 use std::time::Instant;
 
 use anyhow::Result;
+use stratum_base::lock;
 use stratum_protocol::charter::{Founder, Outlook, Seat};
 use stratum_protocol::{Agent, Ballot, EtcdHealth, HEARTBEAT, Presence, SILENCE, Time};
 
@@ -16,7 +17,7 @@ use crate::assignment::Assignment;
 use crate::coordinator::{Briefing, Directions};
 use crate::etcd::{Election, Elector, Member, News, Target};
 use crate::net::{Beat, Gossip, Membership, Part, Reserved, Service, Started};
-use crate::process::{Output, Process, executable, lock};
+use crate::process::{Output, Process, executable};
 
 pub enum Input {
     Member(News),

@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Result, ensure};
+use stratum_base::lock;
 use stratum_protocol::agent::{Supply, Wanted};
 use stratum_protocol::store::Store;
 use stratum_protocol::{Machine, View, listed};
@@ -19,7 +20,7 @@ use super::outbox::Outbox;
 use crate::assignment::Assignment;
 use crate::disk::Folder;
 use crate::net::{Client, Contact, Interface, Query, Roster};
-use crate::process::{background, lock};
+use crate::process::background;
 
 /// With these two files, real machines carry on after a loss of power without the submitter.
 pub const ASSIGNMENT_FILE: &str = "assignment";

@@ -16,6 +16,7 @@ use std::sync::mpsc::Sender;
 
 use anyhow::Result;
 use rustix::process::Resource;
+use stratum_base::lock;
 use stratum_protocol::agent::{DiskEvent, Work};
 use stratum_protocol::{Agent, Ballot, HEARTBEAT, Machine, Presence, SILENCE, Time};
 
@@ -29,7 +30,7 @@ use crate::assignment::Assignment;
 use crate::net::{
     Beat, Caller, Contact, Follow, Gossip, Letter, Mail, Part, Post, Query, Role, Service, Sight, Started,
 };
-use crate::process::{Pulse, TICK, background, limit_self, lock};
+use crate::process::{Pulse, TICK, background, limit_self};
 
 /// The cap on a coordinator's address space, and on an agent's unless the model's state is very large.
 const LEAST_CAP_BYTES: u64 = 2_000_000_000;

@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use stratum_base::lock;
 use stratum_planner::Hardware;
 use stratum_protocol::agent::Wanted;
 use stratum_protocol::store::Store;
@@ -14,7 +15,6 @@ use stratum_protocol::store::Store;
 use super::home::Home;
 use crate::disk::Folder;
 use crate::net::{Answer, Query, bytes_answer, json_answer};
-use crate::process::lock;
 
 /// Enough that the round trip between two requests hardly counts.
 const FILLER_BYTES: u64 = 4 << 20;

@@ -23,7 +23,7 @@ use super::{Input, LEAST_CAP_BYTES, Loop, serve};
 use crate::archive::inherit;
 use crate::disk::{self, Folder, store_at};
 use crate::net::{Caller, Client, Contact, Interface, Post, Role, Roster, open_office, resolve, secured};
-use crate::process::{Clock, Pulse, exit_on_panic, gather, limit_self, take_precedence};
+use crate::process::{Clock, Pulse, exit_on_panic, gather, host_name, limit_self, take_precedence};
 
 const NAME_FILE: &str = "name";
 
@@ -142,8 +142,7 @@ fn settle(options: Options) -> Result<(Home, Listener)> {
 
 fn choose_name(options: &Options, store: &Store<Folder>) -> Result<Machine> {
     let remembered = store.load::<String>(NAME_FILE).ok();
-    let host = || rustix::system::uname().nodename().to_string_lossy().into_owned();
-    let name = options.name.clone().or(remembered.clone()).unwrap_or_else(host);
+    let name = options.name.clone().or(remembered.clone()).unwrap_or_else(host_name);
     if name.is_empty() || !name.chars().all(|letter| letter.is_ascii_alphanumeric() || "-_.".contains(letter))
     {
         bad_input!("\"{name}\" cannot name a machine; give --name only letters, digits, '-', '_' and '.'");

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use stratum_base::{NodeId, Partition};
+use stratum_base::{NodeId, Partition, lock};
 use stratum_protocol::Machine;
 use stratum_supply::{Network, Request, Shares, Whereabouts, is_remote};
 
 use super::home::Home;
 use crate::assignment::Assignment;
 use crate::net::Query;
-use crate::process::{background, lock};
+use crate::process::background;
 
 /// A spare copy is worth a few tries. After those, it waits for the next time that a node starts.
 const SPARE_ATTEMPTS: u32 = 10;

@@ -5,11 +5,12 @@ use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
+use stratum_base::lock;
 use stratum_protocol::{Machine, SILENCE};
 use stratum_wire::{Link, Listener};
 
 use super::{Answer, Caller, Letter, Query, Role, query};
-use crate::process::{TICK, background, lock};
+use crate::process::{TICK, background};
 
 /// No letter is longer.
 const MOST_LETTER_BYTES: usize = 64 << 20;

@@ -8,11 +8,9 @@ use std::time::{Duration, Instant};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use stratum_base::NodeId;
+use stratum_base::{NodeId, lock};
 use stratum_protocol::agent::Wanted;
 use stratum_wire::{Link, Security};
-
-use crate::process::lock;
 
 const CHUNK_BYTES: usize = 256 << 10;
 

@@ -9,10 +9,10 @@ use stratum_job::{Job, Launcher, PlanSpec};
 use stratum_planner::{Hardware, Prediction, Resources};
 use stratum_protocol::{Goal, Machine, Phase, Standing, listed};
 
-use super::launcher::host_name;
 use super::session::Session;
 use crate::assignment::{Assignment, Subject};
 use crate::net::Query;
+use crate::process::host_name;
 use crate::run_folder::{CREDENTIALS, RunFolder};
 
 /// Agents that are already running answer well within this.
@@ -48,10 +48,6 @@ pub fn check_machines(job: &Job, machines: usize) -> Result<()> {
         return Err(Refused(reason).into());
     }
     Ok(())
-}
-
-fn machine_count(job: &Job) -> usize {
-    job.cluster.machines.unwrap_or(job.cluster.copies().max(2)) as usize
 }
 
 /// The emulated machines to start: the plan's, the spares, and any whose folder may hold epochs of an earlier plan.
@@ -152,13 +148,13 @@ impl Session<'_> {
 
     /// Whether a run that once shrank onto its survivors has its number of machines again.
     pub fn can_grow(&self, assignment: &Assignment) -> bool {
-        let count = machine_count(&assignment.subject.job);
+        let count = assignment.subject.job.cluster.machine_count();
         assignment.resources.machines.len() < count && self.sights.iter().count() >= count
     }
 
     /// Waits for the job's number of machines and measures them. Any more are spares.
     pub fn measure_machines(&mut self, job: &Job) -> Result<Resources> {
-        let count = machine_count(job);
+        let count = job.cluster.machine_count();
         self.await_machines(count)?;
         let machines: Vec<_> = self.sights.iter().map(|(machine, _)| machine).take(count).collect();
         let addresses =

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use stratum_base::BadInput;
+use stratum_base::{BadInput, lock};
 use stratum_graph::Dataset;
 use stratum_job::{ClusterSpec, Job, Launcher};
 use stratum_protocol::narrator::{Event, Narrator, Told};
@@ -23,7 +23,7 @@ use crate::net::{
     Answer, Caller, Client, Contact, Follow, Interface, Letter, Mail, Open, Post, Query, Role, Roster, Sight,
     bytes_answer, json_answer, open_office, resolve, secured,
 };
-use crate::process::{Clock, gather, lock};
+use crate::process::{Clock, gather};
 use crate::run_folder::{CREDENTIALS, KEPT, ROSTER, RunFolder};
 
 /// What agents may ask the submitter for.

@@ -101,13 +101,8 @@ impl Site {
     }
 }
 
-/// This host's own name.
-pub fn host_name() -> String {
-    rustix::system::uname().nodename().to_string_lossy().into_owned()
-}
-
-fn machine_count(cluster: &ClusterSpec) -> usize {
-    (cluster.machines.unwrap_or(cluster.copies().max(2)) + cluster.spares) as usize
+fn machines_with_spares(cluster: &ClusterSpec) -> usize {
+    cluster.machine_count() + cluster.spares as usize
 }
 
 /// Keeps Ctrl-C from a scheduler's client, which must live until the saved epochs are collected.

@@ -12,7 +12,7 @@ use stratum_base::{BadInput, Corrupt, Diverged, Refused};
 use stratum_job::{ClusterSpec, Launcher};
 use stratum_wire::Credentials;
 
-use super::machine_count;
+use super::machines_with_spares;
 use super::slurm::{ask, is_in_allocation};
 use crate::process::{TICK, executable};
 use crate::run_folder::{CREDENTIALS, RunFolder};
@@ -76,7 +76,7 @@ fn sbatch(name: &str, cluster: &ClusterSpec, folder: &RunFolder) -> Result<Strin
         "--open-mode=append",
         "--output=/dev/null",
     ]);
-    command.args(["--job-name", name, "--nodes", &machine_count(cluster).to_string()]);
+    command.args(["--job-name", name, "--nodes", &machines_with_spares(cluster).to_string()]);
     command.arg("--error").arg(folder.path("slurm-%j.log"));
     command.arg(cluster.cores.map_or("--exclusive".into(), |cores| format!("--cpus-per-task={cores}")));
     command.arg(format!("--mem={}M", cluster.machine_memory.map_or(0, |size| size.0.div_ceil(1 << 20))));

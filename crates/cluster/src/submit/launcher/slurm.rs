@@ -12,8 +12,8 @@ use stratum_base::{BadInput, bad_input};
 use stratum_job::ClusterSpec;
 use stratum_protocol::Machine;
 
-use super::{Keeper, Site, apart, host_name, machine_count};
-use crate::process::{Exit, Output, Process, executable, gather};
+use super::{Keeper, Site, apart, machines_with_spares};
+use crate::process::{Exit, Output, Process, executable, gather, host_name};
 
 /// A machine that Slurm has taken out of the job fails every time, so each try waits twice as long.
 const FIRST_PAUSE: Duration = Duration::from_secs(2);
@@ -28,7 +28,7 @@ pub fn is_in_allocation() -> bool {
 pub fn hosts(cluster: &ClusterSpec) -> Result<Vec<String>> {
     let hosts: Vec<_> =
         ask(Command::new("scontrol").args(["show", "hostnames"]))?.lines().map(String::from).collect();
-    let (wanted, allocated) = (machine_count(cluster), hosts.len());
+    let (wanted, allocated) = (machines_with_spares(cluster), hosts.len());
     if allocated < wanted {
         bad_input!(
             "the job needs {wanted} machines, spares included, and Slurm gave {allocated}; use --nodes={wanted}"

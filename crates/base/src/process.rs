@@ -1,0 +1,17 @@
+//! Two small things that most of Stratum's processes need.
+
+use std::io;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+/// Locks a mutex, poisoned or not. It is for contents that a panic cannot leave half changed, or cannot outlive.
+pub fn lock<T: ?Sized>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// The largest resident size that this process has reached, as the kernel reports it.
+pub fn peak_resident_bytes() -> io::Result<u64> {
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB"));
+    let kib = kib.and_then(|kib| kib.parse::<u64>().ok());
+    kib.map(|kib| 1024 * kib).ok_or_else(|| io::Error::other("the kernel reports no peak size"))
+}

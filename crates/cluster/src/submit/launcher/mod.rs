@@ -76,7 +76,7 @@ struct Site {
 impl Site {
     /// A scheduler's machines are named by their place, so a replacement is the same machine with an empty disk.
     fn machines(&self) -> Vec<Machine> {
-        (0..machine_count(&self.cluster)).map(|index| Machine::from(&*format!("m{index}"))).collect()
+        (0..machines_with_spares(&self.cluster)).map(|index| Machine::from(&*format!("m{index}"))).collect()
     }
 
     /// The machines that start with the epochs that the run's folder has kept.

@@ -70,6 +70,7 @@ impl Cell {
             hubs: plan.hubs,
             largest_tile_edges: plan.largest_tile_edges,
             threads,
+            tls: setup.tls,
         }
         .layout();
 

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use stratum_base::{NodeId, Partition, Stage};
-use stratum_plan::{Plan, STACK_BYTES};
+use stratum_plan::{Plan, STACK_BYTES, TLS_LINK_BYTES};
 use stratum_wire::{FRAME_OVERHEAD_BYTES, Link, Listener, Security};
 
 use crate::control::Start;
@@ -20,6 +20,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// How long a peer may take to join a generation, since its agent may be fetching shards.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(120);
+
+const _: () = assert!(Link::memory_bytes(true) <= TLS_LINK_BYTES, "the budget must cover an encrypted link");
 
 /// The link with one node.
 pub(crate) struct Peer {

@@ -63,6 +63,8 @@ pub fn serve(
     // Links stay open after the task is done, until the next start, as peers may still be reading them.
     let mut mesh = None;
     for (start, generation) in started {
+        // The budget has room for one set of links.
+        drop(mesh.take());
         let outcome =
             door.connect(&cell.setup.plan, cell.setup.node, &start, &generation).and_then(|links| {
                 stage::work(&cell, &mut memory, mesh.insert(Arc::new(links)), &generation, &start)

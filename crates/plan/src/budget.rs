@@ -24,8 +24,11 @@ pub const DISK_BLOCK_BYTES: usize = 4096;
 /// Measured: 19 MB in a release build and 25 MB in a debug build.
 const PROCESS_BYTES: u64 = 36 << 20;
 
-/// What a link may hold in user space, which is nothing much unless it is encrypted.
+/// What a plain link may hold in user space, with room for its handshake.
 const LINK_BYTES: u64 = 96 << 10;
+
+/// The same for an encrypted link, which has buffers of its own.
+pub const TLS_LINK_BYTES: u64 = 256 << 10;
 
 /// About how many entries of its own rows a thread sums in one round of an exchange. They stay in cache.
 const ROUND_WORDS: usize = 256 << 10;
@@ -66,6 +69,8 @@ pub struct Demand<'a> {
     pub largest_tile_edges: u64,
     /// The node's threads.
     pub threads: usize,
+    /// Whether its links are encrypted.
+    pub tls: bool,
 }
 
 /// The sizes of what a node allocates when it starts.
@@ -203,11 +208,12 @@ impl Demand<'_> {
         ];
         // What loading needs is freed before the rest is allocated.
         let loading = self.loading_bytes().saturating_sub(training.iter().map(|(_, bytes)| bytes).sum());
+        let link_bytes = if self.tls { TLS_LINK_BYTES } else { LINK_BYTES };
         let mut items = training.to_vec();
         items.extend([
             ("graph", self.graph_bytes(&layout)),
             ("loading the graph", loading),
-            ("links", LINK_BYTES * (u64::from(self.partitions) + 1)),
+            ("links", link_bytes * (u64::from(self.partitions) + 1)),
             ("process", PROCESS_BYTES + self.description_bytes()),
         ]);
         items.retain(|&(_, bytes)| bytes > 0);

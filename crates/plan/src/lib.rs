@@ -8,7 +8,7 @@ mod placement;
 mod program;
 mod schedule;
 
-pub use budget::{Budget, DISK_BLOCK_BYTES, Demand, Layout, STACK_BYTES};
+pub use budget::{Budget, DISK_BLOCK_BYTES, Demand, Layout, STACK_BYTES, TLS_LINK_BYTES};
 pub use grid::{Cell, Counts, Flow, Plan};
 pub use program::{Instruction, Matrices, Place, Program, Routine, RowCost, Step, Work};
 pub use schedule::{Action, in_flight, schedule};

@@ -60,6 +60,7 @@ impl Layout<'_> {
             hubs: self.split.hubs,
             largest_tile_edges: self.graph.largest_tile_edges,
             threads: self.threads as usize,
+            tls: self.job.cluster.tls,
         };
         demand.budget()
     }

@@ -141,10 +141,10 @@ impl Layout<'_> {
     pub fn stage_time(&self, layers: &Range<usize>, stash: &[Stash]) -> StageTime {
         let work = self.programs.work(layers, stash);
         let (mean, worst) = (self.effort(&work, &self.split.mean), self.effort(&work, &self.split.worst));
-        let (shared, core_flops) = (self.placement.alone, self.placement.lone_core_flops);
+        let (shared, core_flops) = (self.placement.alone, self.placement.core_flops);
         // Either the machine's cores are the limit, or the slowest node's threads are.
         let computing = |of: fn(&Effort) -> f64, threads: f64| {
-            (of(&mean) * shared.flop).max(of(&worst) / threads / core_flops)
+            (of(&mean) * PRICES.crowding * shared.flop).max(of(&worst) / threads / core_flops)
         };
         let rounds = self.rounds(&work, &self.split.worst);
         let busy_threads = rounds as f64 / rounds.div_ceil(self.threads.into()) as f64;
@@ -159,7 +159,7 @@ impl Layout<'_> {
         let for_peers = PRICES.peer_exchange * work.exchanges.iter().sum::<f64>();
         let waiting =
             for_threads * f64::from(self.threads - 1) + for_peers * f64::from(self.split.partitions - 1);
-        let seconds = parallel + serial + link_seconds + disk_seconds + waiting / self.placement.core_flops;
+        let seconds = parallel + serial + link_seconds + disk_seconds + waiting / core_flops;
         StageTime { alone: Time { seconds, link_seconds, disk_seconds }, effort: mean }
     }
 
@@ -178,7 +178,8 @@ impl Layout<'_> {
         let mean = |of: &dyn Fn(&Effort) -> f64| {
             stages.iter().map(|stage| of(&stage.effort)).sum::<f64>() / stages.len() as f64
         };
-        let computing = mean(&|effort| (effort.parallel_flops + effort.serial_flops) * flop);
+        let computing =
+            mean(&|effort| (effort.parallel_flops + effort.serial_flops) * PRICES.crowding * flop);
         let link =
             mean(&|effort| effort.exchanged_bytes * exchanged_byte + effort.handed_bytes * handed_byte);
         let disk = mean(&|effort| effort.disk_bytes * disk_byte);

@@ -40,9 +40,8 @@ pub(crate) struct Placement {
     /// The memory and the disk that every node can count on.
     pub memory_bytes: u64,
     pub disk_bytes: u64,
-    /// The slowest core's operations a second, while all work and at best.
+    /// The slowest core's operations a second.
     pub core_flops: f64,
-    pub lone_core_flops: f64,
     /// The cores for each node, if one stage works and if all do.
     pub cores_alone: f64,
     pub cores_at_once: f64,
@@ -112,7 +111,6 @@ impl Placement {
             memory_bytes: resources.cap_bytes,
             disk_bytes: resources.spill_bytes.unwrap_or(u64::MAX),
             core_flops: f64::MAX,
-            lone_core_flops: f64::MAX,
             cores_alone: f64::MAX,
             cores_at_once: f64::MAX,
             alone: Slowness::default(),
@@ -158,7 +156,6 @@ impl Placement {
         self.memory_bytes = self.memory_bytes.min(hardware.memory_bytes / at_once.nodes as u64);
         self.disk_bytes = self.disk_bytes.min(hardware.disk_bytes / at_once.nodes as u64);
         self.core_flops = self.core_flops.min(hardware.core_flops);
-        self.lone_core_flops = self.lone_core_flops.min(hardware.lone_core_flops.max(hardware.core_flops));
         self.cores_alone = self.cores_alone.min(cores / alone.nodes);
         self.cores_at_once = self.cores_at_once.min(cores / at_once.nodes);
         for (slowness, claim) in [(&mut self.alone, alone), (&mut self.at_once, at_once)] {

@@ -40,6 +40,8 @@ pub(crate) struct Prices {
     pub thread_step: f64,
     /// Waiting for one peer in one exchange.
     pub peer_exchange: f64,
+    /// How much slower a core is when all are busy: they share memory, caches and often arithmetic units.
+    pub crowding: f64,
 }
 
 pub(crate) const PRICES: Prices = Prices {
@@ -58,7 +60,8 @@ pub(crate) const PRICES: Prices = Prices {
     socket_byte: 47.0,
     handed_byte: 47.0,
     parameter: 3300.0,
-    thread_parameter: 120.0,
-    thread_step: 6.4e5,
-    peer_exchange: 1.8e7,
+    thread_parameter: 230.0,
+    thread_step: 1.2e6,
+    peer_exchange: 3.4e7,
+    crowding: 1.9,
 };

@@ -1,16 +1,14 @@
 //! Measures the machine that this process runs on, in a few hundredths of a second.
 //!
-//! Each rate is the median of short trials, few of which a busy machine interrupts.
+//! Each rate is the best of many short trials, which other work disturbs least.
 
 use std::fs::File;
 use std::hint::black_box;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::Barrier;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use stratum_kernels::dense;
 use sysinfo::{MemoryRefreshKind, RefreshKind, System};
 
@@ -23,7 +21,7 @@ const ASSUMED_LINK_BYTES_PER_SECOND: f64 = 1.25e9;
 /// The share of free memory and disk offered to nodes. The rest is for agents, etcd and saved epochs.
 const OFFERED_SHARE: f64 = 0.9;
 
-const MOST_CORES_TRIED: usize = 256;
+const CORES_TRIED: usize = 8;
 
 impl Hardware {
     /// Measures this machine, with the disk that holds `folder` or its nearest existing parent.
@@ -37,8 +35,7 @@ impl Hardware {
             cores: std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32),
             memory_bytes: (available_memory_bytes() as f64 * OFFERED_SHARE) as u64,
             disk_bytes: ((disk.f_bavail * disk.f_frsize) as f64 * OFFERED_SHARE) as u64,
-            core_flops: core_flops(MOST_CORES_TRIED)?,
-            lone_core_flops: core_flops(1)?,
+            core_flops: core_flops()?,
             disk_bytes_per_second: tempfile::tempfile_in(folder)
                 .and_then(|file| disk_bytes_per_second(&file))
                 .with_context(measuring)?,
@@ -70,44 +67,33 @@ fn cgroup_limit_bytes(mount: &Path, membership: &str) -> Option<u64> {
     files.filter_map(|file| std::fs::read_to_string(file).ok()?.trim().parse().ok()).min()
 }
 
-fn median(values: &mut [f64]) -> f64 {
-    *values.select_nth_unstable_by(values.len() / 2, f64::total_cmp).1
-}
-
-fn median_seconds(trials: usize, mut work: impl FnMut()) -> f64 {
+fn least_seconds(trials: usize, mut work: impl FnMut()) -> f64 {
     let timed = |_| {
         let start = Instant::now();
         work();
         start.elapsed().as_secs_f64()
     };
-    median(&mut (0..trials).map(timed).collect::<Vec<_>>())
+    (0..trials).map(timed).fold(f64::INFINITY, f64::min)
 }
 
-/// The median speed of up to so many `cores` at work together.
-fn core_flops(cores: usize) -> Result<f64> {
+/// Several threads try, since any one may be sharing its core's hardware with other work.
+fn core_flops() -> Result<f64> {
     const SIDE: usize = 256;
-    let (pool, allowed) = (pool(cores)?, sched_getaffinity(None)?);
-    let cores: Vec<usize> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
-    let ready = Barrier::new(pool.current_num_threads());
-    let mut seconds = pool.broadcast(|thread| {
-        // Left to the scheduler, new threads may take turns on one core, and each would seem fast.
-        let mut own = CpuSet::new();
-        own.set(cores[thread.index() % cores.len()]);
-        if thread.num_threads() > 1 {
-            sched_setaffinity(None, &own).ok();
-        }
+    let seconds = pool(CORES_TRIED)?.broadcast(|thread| {
         let (input, mut output) = (vec![0.5; SIDE * SIDE], vec![0.0; SIDE * SIDE]);
-        ready.wait();
-        median_seconds(60, || dense::product(black_box(&mut output), &input, &input, SIDE))
+        // They stop one by one, so that the last ones have the machine to themselves.
+        least_seconds(16 * (thread.index() + 1) + 32, || {
+            dense::product(black_box(&mut output), &input, &input, SIDE)
+        })
     });
-    Ok(2.0 * SIDE.pow(3) as f64 / median(&mut seconds))
+    Ok(2.0 * SIDE.pow(3) as f64 / seconds.into_iter().fold(f64::INFINITY, f64::min))
 }
 
 /// Rounded to a power of two, so that noise seldom makes one job's plan differ from run to run.
 fn disk_bytes_per_second(file: &File) -> std::io::Result<f64> {
     let block = vec![0xa5; 4 << 20];
     let mut outcome = Ok(());
-    let seconds = median_seconds(3, || {
+    let seconds = least_seconds(3, || {
         if outcome.is_ok() {
             outcome = file.write_all_at(&block, 0).and_then(|()| file.sync_data());
         }

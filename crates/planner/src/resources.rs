@@ -20,10 +20,8 @@ pub struct Hardware {
     pub memory_bytes: u64,
     /// Disk that its nodes' spills must fit together.
     pub disk_bytes: u64,
-    /// One core's operations a second in dense float32 products, while all cores work.
+    /// One core's operations a second in dense float32 products, at its best.
     pub core_flops: f64,
-    /// The same while the others rest, which is more where cores are threads of the same hardware.
-    pub lone_core_flops: f64,
     /// The disk's rate of writing, and of reading.
     pub disk_bytes_per_second: f64,
     /// The network link's rate, each way.
@@ -37,7 +35,6 @@ impl Hardware {
             memory_bytes: stated.machine_memory.map_or(self.memory_bytes, |size| size.0),
             disk_bytes: self.disk_bytes,
             core_flops: stated.core_gflops.map_or(self.core_flops, |gflops| gflops * 1e9),
-            lone_core_flops: stated.core_gflops.map_or(self.lone_core_flops, |gflops| gflops * 1e9),
             disk_bytes_per_second: stated.disk_rate.map_or(self.disk_bytes_per_second, |rate| rate.0),
             link_bytes_per_second: stated.link_rate.map_or(self.link_bytes_per_second, |rate| rate.0),
         }

@@ -15,8 +15,7 @@ const HARDWARE: Hardware = Hardware {
     cores: 4,
     memory_bytes: 1 << 40,
     disk_bytes: 1 << 40,
-    core_flops: 100e9,
-    lone_core_flops: 100e9,
+    core_flops: 180e9,
     disk_bytes_per_second: 500e6,
     link_bytes_per_second: 1.25e9,
 };

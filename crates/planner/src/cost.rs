@@ -148,7 +148,8 @@ impl Layout<'_> {
         };
         let rounds = self.rounds(&work, &self.split.worst);
         let busy_threads = rounds as f64 / rounds.div_ceil(self.threads.into()) as f64;
-        let parallel = computing(|effort| effort.parallel_flops, busy_threads);
+        let straggling = if self.split.partitions > 1 { PRICES.straggling } else { 0.0 };
+        let parallel = computing(|effort| effort.parallel_flops, busy_threads) * (1.0 + straggling);
         let serial = computing(|effort| effort.serial_flops, 1.0);
 
         let exchanging = worst.exchanged_bytes * shared.exchanged_byte;

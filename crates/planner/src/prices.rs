@@ -42,6 +42,8 @@ pub(crate) struct Prices {
     pub peer_exchange: f64,
     /// How much slower a core is when all are busy: they share memory, caches and often arithmetic units.
     pub crowding: f64,
+    /// What partitions lose by waiting for each other's rounds, as a share of their work.
+    pub straggling: f64,
 }
 
 pub(crate) const PRICES: Prices = Prices {
@@ -64,4 +66,5 @@ pub(crate) const PRICES: Prices = Prices {
     thread_step: 1.2e6,
     peer_exchange: 3.4e7,
     crowding: 1.9,
+    straggling: 0.15,
 };

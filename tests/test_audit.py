@@ -31,9 +31,9 @@ needs_machines = pytest.mark.skipif(
 )
 
 
-def audit(lab, *arguments, code: int) -> Path:
+def audit(lab, *arguments, code: int, scenario: str = "small") -> Path:
     folder, tests = lab.fresh("record"), {"PYTHONPATH": str(Path(__file__).parent)}
-    common = ("--scenario", "small", "--binary", lab.binary, folder)
+    common = ("--scenario", scenario, "--binary", lab.binary, folder)
     lab.spawn(sys.executable, "-m", "audit", *arguments, *common, env=tests).finish(code)
     return folder
 
@@ -59,7 +59,7 @@ def test_a_sabotaged_system_is_caught(lab, sabotage, promise):
 
 
 def test_a_flipped_weight_is_never_saved(lab):
-    audit(lab, "flip", "--targets", "weights", "--trials", 2, code=0)
+    audit(lab, "flip", "--targets", "weights", "--trials", 2, code=0, scenario="grid")
 
 
 def test_bad_copies_of_the_latest_epoch_are_never_passed_over(lab):

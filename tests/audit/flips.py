@@ -10,6 +10,7 @@ The node is read from outside, through /proc/PID/mem, so its memory is told apar
 | graph | never change, in large arrays: edges, degrees and their scales |
 """
 
+import contextlib
 import os
 import random
 import shutil
@@ -23,7 +24,7 @@ import numpy as np
 import psutil
 from safetensors.numpy import load_file
 
-from harness import Lab, Run
+from harness import Lab, Run, wait_until
 
 from .scenarios import Scenario
 from .strike import frozen
@@ -32,8 +33,13 @@ from .testbed import generate
 TARGETS = ("weights", "moments", "stash", "sums", "graph")
 OUTCOMES = ("caught, machine named", "caught, not named", "harmless", "WRONG EPOCH SAVED", "FAILED")
 PREFIXES = {"weights": "weights.", "moments": "moment."}
-EPOCHS, FLIP_AFTER_EPOCH = 14, 3
+EPOCHS, LAST_EPOCH_TO_FLIP = 30, 16
+ATTEMPTS = 10
 PAGE_WORDS = 1024
+
+
+class Missed(Exception):
+    """Nothing was flipped: the run was nearly over, or the node held no such word just then."""
 
 
 class Memory:
@@ -73,16 +79,19 @@ class Experiment:
         """One fresh run, with one bit flipped. Its folder is kept if that ends badly."""
         lab = Lab(self.binary, self.folder / f"{target}-{number}")
         lab.folder.mkdir()
-        job = lab.job(self.folder / "dataset", **self.tables)
-        try:
-            train = lab.start("train", job)
-            train.wait_for("training", lambda: job.run.latest_epoch() >= FLIP_AFTER_EPOCH)
+        for _ in range(ATTEMPTS):
+            job = lab.job(self.folder / "dataset", **self.tables)
             chance = random.Random(f"{self.seed} {target} {number}")
-            victim = chance.choice(sorted(job.run.events("node_started"), key=itemgetter("node")))
-            flipped = self._flip(target, psutil.Process(victim["pid"]), job.run, chance)
-            train.finish(code=None)
-        finally:
-            lab.close()
+            with contextlib.closing(lab), contextlib.suppress(Missed, psutil.Error, OSError):
+                train = lab.start("train", job)
+                train.wait_for("training", job.run.latest_epoch)
+                nodes = sorted(job.run.events("node_started"), key=itemgetter("node"))
+                victim = chance.choice(nodes)
+                flipped = self._flip(target, psutil.Process(victim["pid"]), job.run, chance)
+                train.finish(code=None)
+                break
+        else:
+            raise Missed(f"no bit could be flipped in {lab.folder}")
         outcome = self._judge(job.run, victim)
         print(f"{lab.folder.name}: node {victim['node']}, {flipped}: {outcome}", flush=True)
         if outcome in OUTCOMES[:3]:
@@ -92,17 +101,20 @@ class Experiment:
     def _flip(self, target: str, node: psutil.Process, run: Run, chance: random.Random) -> str:
         with frozen([node]):
             before = Memory(node.pid)
-        epoch = run.latest_epoch()
-        while run.latest_epoch() < epoch + 2:
-            time.sleep(0.01)
+        later = min(run.latest_epoch() + 2, EPOCHS)
+        wait_until("two more epochs", lambda: run.latest_epoch() >= later)
         time.sleep(chance.uniform(0, run.events("epoch_saved")[-1]["seconds"]))
         with frozen([node]):
             time.sleep(0.02)
-            now = Memory(node.pid)
-            address = int(chance.choice(self._addresses(target, before, now, run.latest_epoch())))
-            bit = chance.randrange(32)
+            now, epoch = Memory(node.pid), run.latest_epoch()
+            if epoch > LAST_EPOCH_TO_FLIP:
+                raise Missed
+            addresses = self._addresses(target, before, now, epoch)
+            if not addresses.size:
+                raise Missed
+            address, bit = int(chance.choice(addresses)), chance.randrange(32)
             now.flip(address, bit)
-        return f"bit {bit} at {address:#x} after epoch {run.latest_epoch()}"
+        return f"bit {bit} at {address:#x} after epoch {epoch}"
 
     def _addresses(self, target: str, before: Memory, now: Memory, epoch: int) -> np.ndarray:
         starts, pages = np.array(list(now.pages)), np.stack(list(now.pages.values()))
@@ -125,7 +137,7 @@ class Experiment:
 
     def _values(self, target: str, epoch: int) -> np.ndarray:
         """The node may be some epochs ahead of the one that was last saved."""
-        tensors = (item for shard in self.shards[epoch : epoch + 4] for item in shard.items())
+        tensors = (item for shard in self.shards[epoch : epoch + 12] for item in shard.items())
         flat = [tensor.ravel() for name, tensor in tensors if name.startswith(PREFIXES[target])]
         values = np.concatenate(flat)
         return values[values != 0].view(np.uint32)

@@ -5,6 +5,7 @@ checked too:
 
     events.jsonl      the run's own log, as it was at the end
     reference.jsonl   the log of `stratum reference` on the same job
+    faults.txt        faults dealt by other means, a line each: BEGAN HEALED KIND MACHINE,MACHINE
     notes.jsonl       what was done and seen from outside, each line with `time` and `note`
 
 | note | fields |
@@ -30,6 +31,7 @@ import json
 import threading
 import time
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -87,6 +89,8 @@ class Record:
             self.notes[note["note"]].append(note)
         self.setup = (self.notes["setup"] or [{}])[0]
         self.faults = [self._fault(note) for note in self.notes["fault"]]
+        if (folder / "faults.txt").exists():
+            self.faults += self._listed_faults(folder / "faults.txt")
 
     def epoch_of(self, weights_sha256: str) -> int | None:
         """The epoch at which the reference had these weights."""
@@ -119,3 +123,15 @@ class Record:
             healed=healed,
             over=next(ends, never),
         )
+
+    def _listed_faults(self, path: Path) -> Iterator[Fault]:
+        """Each is taken to be over when the next begins."""
+        rows = [line.split() for line in path.read_text().splitlines()]
+        ends = [float(row[0]) for row in rows[1:]] + [float("inf")]
+        for number, (row, over) in enumerate(zip(rows, ends, strict=True), start=1):
+            began, healed, kind, machines = float(row[0]), float(row[1]), row[2], row[3].split(",")
+            started = (event for event in self.events("node_started") if event["time"] < began)
+            homes = {event["node"]: event["machine"] for event in started}
+            nodes = [node for node, machine in homes.items() if machine in machines]
+            stall = "must" if nodes and kind != "cut_link" else "may"
+            yield Fault(number, kind, machines, nodes, stall, False, began, healed, over)

@@ -6,8 +6,8 @@ from itertools import pairwise
 from .record import Fault, Record
 
 REPORT_SECONDS = 10
-#: Faults after which nobody is there to name, or to tell.
-NAMELESS = ("blackout", "blackout_and_disk_loss", "lose_desk")
+#: Faults that take the log's writer, so that nothing can be told while they last.
+MUTING = ("blackout", "blackout_and_disk_loss", "lose_desk", "kill_submitter")
 #: Faults that do their harm at once, however soon they are healed.
 LASTING = ("kill_", "power_loss", "empty_disk", "old_disk", "lose_machine", "corrupt_copies")
 
@@ -67,7 +67,7 @@ def never_silent(record: Record) -> Iterator[str]:
         if before.get("event") not in ("epoch_saved", "resumed"):
             continue
         faults = [f for f in record.faults if f.began < after["time"] and f.healed > before["time"]]
-        if not faults or any(fault.slows for fault in faults):
+        if not faults or any(fault.slows or fault.kind == "kill_submitter" for fault in faults):
             continue
         since = max(before["time"], faults[0].began)
         if min(after["time"], max(f.healed for f in faults)) - since > REPORT_SECONDS:
@@ -76,7 +76,7 @@ def never_silent(record: Record) -> Iterator[str]:
 
 def never_false(record: Record) -> Iterator[str]:
     excuses = [fault for fault in record.faults if fault.stall != "never"]
-    if not record.notes:
+    if not record.faults and not record.notes:
         return
     for stall in record.events("stalled"):
         if not any(fault.began <= stall["time"] <= fault.over for fault in excuses):
@@ -108,7 +108,8 @@ def _first_blows(record: Record) -> Iterator[Fault]:
     for fault in record.faults:
         earlier = [event["event"] for event in news if event["time"] < fault.began]
         troubled = any(f.began < fault.began < f.over < float("inf") for f in record.faults)
-        if earlier[-1:] != ["stalled"] and not troubled and fault.kind not in NAMELESS:
+        muted = any(f.kind in MUTING and f.began <= fault.began <= f.healed for f in record.faults)
+        if earlier[-1:] != ["stalled"] and not troubled and not muted:
             yield fault
 
 

@@ -32,7 +32,7 @@ def wait_for(probe: Callable[[], object], seconds: float) -> bool:
 
 
 def weights_sha256(tensors: dict) -> str:
-    """The hash that INTERFACE.md defines, computed without Stratum."""
+    """An event's `weights_sha256`, computed without Stratum."""
     in_order = (tensors[name].astype("<f4").tobytes() for name in sorted(tensors))
     return hashlib.sha256(b"".join(in_order)).hexdigest()
 

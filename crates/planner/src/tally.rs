@@ -4,10 +4,8 @@
 //! Any other edge is summed where its row comes from. All of this can be told from one vertex's own
 //! neighbours, so the same code counts a whole graph exactly and a sample roughly.
 
+use stratum_kernels::neighbours::NARROW_TERMS;
 use stratum_plan::{Counts, Flow};
-
-/// A partial sum of more terms than this is sent wide.
-const NARROW_TERMS: u64 = 63;
 
 /// One end of an edge. Of two hubs, the greater is the hub end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -84,7 +82,7 @@ impl Tally {
     fn close_sums(&mut self, home: usize, backward: bool, times: u64) {
         for &site in &self.touched {
             let terms = self.terms[site];
-            let wide = times * u64::from(terms > NARROW_TERMS);
+            let wide = times * u64::from(terms > NARROW_TERMS as u64);
             let sender = flow(&mut self.counts[site], backward);
             if site == home {
                 sender.local_edges += times * terms;

@@ -39,8 +39,11 @@ pub fn export(place: &Place, out: &Path, epoch: Option<Epoch>) -> Result<Epoch> 
     let store = store_at(scratch.path());
     let (record, holders) = choose(&archive, epoch)?;
     let manifest = download(&archive.holders, &record, &holders, &store).or_else(|error| {
-        let moved_on = epoch.is_none() && declared(&archive)? > Some(record.epoch);
-        (0..ATTEMPTS).take_while(|_| moved_on).find_map(|_| download_newest(&archive, &store)).ok_or(error)
+        // Machines answer at different moments, and the log lags. So the copy may be gone, or have come since.
+        let attempts = (0..ATTEMPTS).take_while(|_| epoch.is_none());
+        let mut newer =
+            attempts.map_while(|_| newest_copy(&archive).filter(|&(newest, _)| newest >= record.epoch));
+        newer.find_map(|(newest, holder)| download_if_saved(&archive, newest, holder, &store)).ok_or(error)
     })?;
     let paths: Vec<_> =
         (0..manifest.shards.len()).map(|stage| store.0.path(shard_path(manifest.epoch, stage))).collect();
@@ -48,13 +51,20 @@ pub fn export(place: &Place, out: &Path, epoch: Option<Epoch>) -> Result<Epoch> 
     Ok(manifest.epoch)
 }
 
-/// Short epochs are removed sooner than the ledger is read. So this takes the newest copy first, and then
-/// waits for it to be saved.
-fn download_newest(archive: &Archive, store: &Store<Folder>) -> Option<Manifest> {
+fn newest_copy(archive: &Archive) -> Option<(Epoch, Machine)> {
     let stored = archive.ask_all::<BTreeSet<Epoch>>(Query::Epochs, PROMPT);
-    let (&epoch, holder) =
-        stored.iter().filter_map(|(holder, epochs)| Some((epochs.last()?, holder))).max()?;
-    let fetch = DiskWork::Fetch(epoch, Source::Copies(vec![holder.clone()]), Ballot::default());
+    stored.into_iter().filter_map(|(holder, epochs)| Some((*epochs.last()?, holder))).max()
+}
+
+/// Short epochs are removed sooner than the ledger is read. So this takes the copy first, and then waits for
+/// it to be saved.
+fn download_if_saved(
+    archive: &Archive,
+    epoch: Epoch,
+    holder: Machine,
+    store: &Store<Folder>,
+) -> Option<Manifest> {
+    let fetch = DiskWork::Fetch(epoch, Source::Copies(vec![holder]), Ballot::default());
     let DiskEvent::Fetched(_, sum) =
         fetch.run(store, &Download { sources: &archive.holders, into: &store.0 })
     else {

@@ -13,6 +13,8 @@ use crate::stage::Work;
 
 /// A frame's header.
 const FRAME_BYTES: u64 = 20;
+/// A tile's checksum.
+const SEAL_BYTES: u64 = 8;
 
 /// The share of the shorter of computing and exchanging that is taken to hide behind the longer. The first
 /// round, the last and the mirrors' pass cannot.
@@ -100,6 +102,15 @@ impl Layout<'_> {
         bytes
     }
 
+    /// The bytes that a node sends to the neighbouring stages, and receives from them. A matrix takes a frame
+    /// or more, another for its tiles' checksums, and a share of one for the note before it.
+    pub fn handed_bytes(&self, work: &Work, counts: &Counts) -> [f64; 2] {
+        let rows = self.rows(counts);
+        let beside = SEAL_BYTES * rows.div_ceil(self.graph.meta.tile_rows as u64) + 3 * FRAME_BYTES;
+        [0, 1]
+            .map(|way| 4.0 * work.handed_words[way] * rows as f64 + work.handed_matrices[way] * beside as f64)
+    }
+
     fn effort(&self, work: &Work, counts: &Counts) -> Effort {
         let rows = self.rows(counts) as f64;
         let [sent, received] = self.exchanged_bytes(work, counts);
@@ -117,7 +128,7 @@ impl Layout<'_> {
                 + (PRICES.summed_word * work.exchanged_words[way] + PRICES.summed_row * work.exchanges[way])
                     * rows
         });
-        let handed_bytes = 4.0 * work.handed_words[0] * rows;
+        let [handed_bytes, _] = self.handed_bytes(work, counts);
         Effort {
             parallel_flops: rows * row
                 + PRICES.tile_parameter * work.parameters * counts.tiles as f64

@@ -207,7 +207,7 @@ impl Candidate<'_> {
             for (stage, &machine) in self.cut.stages.iter().zip(row) {
                 let work = layout.programs.work(&stage.layers, &stage.stash);
                 moved[machine as usize] += layout.exchanged_bytes(&work, counts).iter().sum::<f64>()
-                    + 4.0 * work.handed_words.iter().sum::<f64>() * layout.rows(counts) as f64;
+                    + layout.handed_bytes(&work, counts).iter().sum::<f64>();
             }
         }
         moved

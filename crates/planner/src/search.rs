@@ -61,7 +61,13 @@ impl<'a> Search<'a> {
             if !(fitted[0].fits() && patient && winner.as_ref().is_none_or(beaten)) {
                 break;
             }
-            let exact = self.count_leader(&mut fitted, &mut counted)?;
+            // Each turn counts a new split or makes the leader the winner, so the search ends.
+            let is_counted = counted.keys.contains(&fitted[0].key());
+            let exact = if is_counted {
+                vec![fitted[0].clone()]
+            } else {
+                self.count_leader(&mut fitted, &mut counted)?
+            };
             winner = winner.into_iter().chain(exact).filter(Candidate::fits).min_by(Candidate::compare);
         }
         let first = winner.map_or_else(|| self.last_resort(&fitted, counted), Ok)?;

@@ -31,6 +31,8 @@ pub(crate) struct Work {
     pub feature_words: f64,
     /// Words sent to the neighbouring stages, and received from them.
     pub handed_words: [f64; 2],
+    /// The matrices that they are in.
+    pub handed_matrices: [f64; 2],
     pub spilled_words: f64,
     /// Passes and exchanges.
     pub steps: f64,
@@ -63,6 +65,8 @@ impl Work {
         self.feature_words += times * cost.feature_words as f64;
         self.handed_words[0] += times * cost.outbound_words as f64;
         self.handed_words[1] += times * inbound as f64;
+        self.handed_matrices[0] += times * routine.outbound.len() as f64;
+        self.handed_matrices[1] += times * routine.inbound.len() as f64;
         self.steps += times * routine.steps.len() as f64;
         for (node, told) in routine.exchanges().zip(routine.told_scalars()) {
             let way = usize::from(node.op.edges().is_some_and(|edges| edges.reversed));

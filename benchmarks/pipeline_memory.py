@@ -3,7 +3,7 @@
     .venv/bin/python benchmarks/pipeline_memory.py GRAPH [--batches 100 --check-bits]
 
 One run has both halves of the question: it goes at full speed, and then with one stage held to a
-tenth of its speed. The stand-in graph needs a host with about 95 GB. The last line is JSON.
+tenth of its speed. The stand-in graph needs a host with about 80 GB. The last line is JSON.
 """
 
 import argparse

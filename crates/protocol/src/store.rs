@@ -138,7 +138,9 @@ impl<D: Disk> Store<D> {
 
     /// Whether the ledger's file and the fence's can still be read, with at least `synced` records.
     pub fn records_are_intact(&self, synced: u64) -> bool {
-        self.ledger().0.next_epoch() >= synced && self.load::<Promise>(PROMISE).is_ok()
+        let ledger = self.0.read(LEDGER).unwrap_or_default();
+        let good_lines = ledger.split_inclusive(|&byte| byte == b'\n').map_while(checked).count() as u64;
+        good_lines >= synced && self.load::<Promise>(PROMISE).is_ok()
     }
 
     /// The epochs that have a folder, good or bad.
@@ -289,7 +291,11 @@ fn seal(value: &impl Serialize) -> Vec<u8> {
     format!("{:08x} {json}\n", crc32fast::hash(json.as_bytes())).into_bytes()
 }
 
-fn unseal<T: DeserializeOwned>(line: &[u8]) -> Option<T> {
+fn checked(line: &[u8]) -> Option<&str> {
     let (crc, json) = std::str::from_utf8(line).ok()?.strip_suffix('\n')?.split_once(' ')?;
-    (crc == format!("{:08x}", crc32fast::hash(json.as_bytes()))).then(|| serde_json::from_str(json).ok())?
+    (crc == format!("{:08x}", crc32fast::hash(json.as_bytes()))).then_some(json)
+}
+
+fn unseal<T: DeserializeOwned>(line: &[u8]) -> Option<T> {
+    serde_json::from_str(checked(line)?).ok()
 }

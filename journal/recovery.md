@@ -1,0 +1,95 @@
+# Recovery: noticing a fault in 10 seconds, and only a real one
+
+Every stall must be told within 10 seconds and name who is unreachable, also when the coordinator or etcd is what is
+lost. A slow machine must raise none. [docs/protocol.md](../docs/protocol.md) has the result. This is how it was
+tested, and what that changed. Power loss and machine loss on separate machines are in
+[real-machines.md](real-machines.md).
+
+## What a kill costs
+
+`benchmarks/recovery.py` on 32-layer Cora, 4 nodes on 2 emulated machines, three runs on a host at a load of 160:
+
+| killed | stall told after | training again after | next save, beyond one epoch | nodes that reload |
+|---|---|---|---|---|
+| a node | 0.02 s | 0.05-0.07 s | 0.21-0.25 s | 1 |
+| the coordinator | 0.08-0.10 s | 0.10-0.12 s | 0.24-0.35 s | 0 |
+| a whole machine | 0.01-0.22 s | 0.67-0.77 s | 0.88-1.03 s | its own 2 |
+
+A larger graph adds the time that the one node takes to load its tiles. What freezes or is cut off is told after about
+6 s: twelve missed heartbeats, which leaves 4 s for the news to travel.
+
+## The simulation
+
+It drives the shipped agent, coordinator, founding of etcd, narrator and store, the last on a model file system that
+drops whatever was not synced. Each schedule draws 2 to 5 machines, a grid, and up to 15 faults from a random subset of
+26 kinds. One in twenty has slowness only, and must raise no stall. A disk is harmed only once the last harm has been
+repaired, which is where two copies end.
+
+At 0b3ef2f, 100,000 schedules broke no promise: 405,961 faults, 107,068 stalls, 1.9 million epochs and 33 simulated
+days in 17 minutes of processor time. The longest that a node was unreachable with no stall told was 9.5 s.
+
+### What it found
+
+No schedule ever lost a saved epoch or saved a wrong one. All that it found was lateness, hangs and one false line in
+the log. Seeds are from the commit before each fix.
+
+| how often | what | fix |
+|---|---|---|
+| 4 in 1,000 | after a one-way cut or a freeze, a new coordinator began its own 6 s count | the submitter also acts on the agents' own deafness |
+| 3 in 6,000 | most of the machines gone for good, one after another: the rest waited for ever, beside spares | wait longer, say so, and go on |
+| 1 in 10,000 (seed 9611) | after a spare took a slot, two agents ranked each other first, and nobody founded etcd | each takes its turn after 3 s |
+| 1 in 10,000 (1295) | a frozen node's agent was cut off just as it spoke | agents tell the submitter of their faults too |
+| 2 in 30,000 | a bad copy of an epoch that was never saved stayed for ever | it is removed |
+| 8 in 100,000 | each watcher was lost just before it would have spoken | see below |
+| 3 in 100,000 | two overlapping faults, each under 6 s | see below |
+| 1 in 100,000 (7572) | a restarted submitter took "waiting for an epoch" for "going back", and logged `resumed` at epoch 0 | two causes in place of one |
+
+Three of its first complaints were about its own models and bookkeeping: a write that survived a loss of power was not
+counted as synced, a rotted line break was counted as a missing record, and a node could freeze before its first sign
+of life. Those were corrected there.
+
+**Timeouts do not compose.** Node, agent and coordinator each watch the one before, and each new watcher starts from
+zero, so a chain of faults can take 12 s or 18 s. Patching each chain only made the next one rarer. What ended it was
+one clock in the submitter, which runs from the last moment when every machine was *known to be well*, whoever is
+watching. Making that clock stricter still would have caught overlapping short faults too, but would have taken a
+machine that pauses for 2 s again and again for a stall. So only ease that follows a gap of over 4 s is doubted.
+
+### The checks can fail
+
+Three bugs can be planted by a flag, and a test demands that each is caught. Eleven more were planted once, by editing
+the protocol's source. Schedules that caught each, of 2,000:
+
+| bug | caught by |
+|---|---|
+| `--bug skipped-sync` | 2,000 |
+| `--bug one-copy` | 2,000 |
+| `--bug missing-fence` (etcd's) | 226 |
+| no sync of the shards, of the `epochs` folder, or of the ledger | 2,000 each |
+| the user is told before the record is synced | 1,992 |
+| a commit on one copy | 1,831 |
+| a commit before every node has vouched | 1,313 |
+| old epochs are removed before the new one is safe | 180 |
+| agents obey an older generation | 67 |
+| no scrubbing | 47 |
+| replicas are not compared | 30 |
+| an older epoch is resumed in silence | **0** |
+
+The agents' fence was caught by none at first, since etcd's fence and the single history hide its absence. It now has
+a check of its own. The last bug needs both copies lost, which no schedule does; `tests/test_faults.py` does that on
+real processes.
+
+## Naming the right machine
+
+Finding a stall was easier than naming it. All of these were seen on real processes:
+
+- A dead machine was reported as a cut between it and a healthy one, whose nodes were then listed as unreachable. A
+  machine that the listener cannot hear either is now simply unreachable, and one that has just come back gets 2 s.
+- With 1,000 nodes, one destroyed machine was first told as five broken links between healthy nodes, because a node
+  that gives up hangs up on all its peers. A hang-up now names nobody and waits for the real cause.
+- Training resumed for 0.2 s in the middle of a cut. A machine is now ready only while it hears all the others.
+
+## A loss that is not finite is tried twice
+
+At first it ended the run at once, since a job has one history. But one flipped exponent bit gives the same symptom,
+and would end a week's run that a restart would have saved. Now the epoch is redone, and only a second divergence with
+nothing saved in between is believed. A job that really diverges takes one more epoch to say so.

@@ -88,6 +88,14 @@ Finding a stall was easier than naming it. All of these were seen on real proces
   that gives up hangs up on all its peers. A hang-up now names nobody and waits for the real cause.
 - Training resumed for 0.2 s in the middle of a cut. A machine is now ready only while it hears all the others.
 
+## A disk that hangs
+
+A review found what no test had: a disk that hangs fails no write, heartbeats go on, and saving stopped in silence. A
+deadline on copies would take a large copy on a slow disk for a hung one. So each agent syncs one byte every 2 s, and
+if that has not ended after 20 s the disk counts as refusing writes: the run stalls, copies go elsewhere, and a spare
+takes over. That misses the 10 s by choice, since a busy disk can take seconds over any sync and a false stall costs an
+epoch. The fault was then added to the simulation as a 27th kind, and 10,000 schedules passed.
+
 ## A loss that is not finite is tried twice
 
 At first it ended the run at once, since a job has one history. But one flipped exponent bit gives the same symptom,

@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import os
 import shutil
 import signal
 import ssl
@@ -126,6 +127,20 @@ def test_a_spare_takes_the_place_of_a_machine_that_cannot_come_back(lab, job):
     assert nodes_on(underway, "m3") == nodes_on(underway, "m2")
     underway.interrupt()
     folder.unlink()
+    underway.conclude()
+
+
+def test_a_disk_that_hangs_is_reported_and_a_spare_takes_over(lab, job):
+    underway = Underway(lab, job.update(cluster={"spares": 1, "replace_after_seconds": 2}))
+    underway.save_more()
+    before, pipe = len(underway.run.events()), lab.fresh("pipe")
+    os.mkfifo(pipe)  # Writing to a pipe that nobody reads never ends, and never fails.
+    pulse = pipe.replace(underway.run.folder / "machines" / "m1" / "pulse")
+    stall = underway.await_recovery(before)[0]
+    assert (stall["cause"], stall["machines"]) == ("disk", ["m1"])
+    assert nodes_on(underway, "m3") == nodes_on(underway, "m1")
+    assert "m1" not in underway.run.events("epoch_saved")[-1]["machines"]
+    pulse.unlink()
     underway.conclude()
 
 

@@ -247,6 +247,11 @@ impl<D: Disk> Store<D> {
         Ok(manifest)
     }
 
+    /// Returns once the disk has synced a byte, or has refused to. Either shows that it does not hang.
+    pub fn pulse(&self) {
+        let _ = self.0.write("pulse", b".").and_then(|()| self.0.sync("pulse"));
+    }
+
     /// Finds out whether the disk takes one more copy, as large as the newest.
     pub fn probe(&self) -> io::Result<()> {
         let newest = self.epochs().into_iter().rev().find_map(|epoch| self.manifest(epoch).ok());

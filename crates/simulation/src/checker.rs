@@ -15,6 +15,7 @@ use crate::nodes::{INITIAL_WEIGHTS, step};
 use crate::world::{World, index_of};
 
 const COPIES: usize = 2;
+const HANG_TOLD_WITHIN: Duration = Duration::from_secs(30);
 const STALL_TOLD_WITHIN: Duration = Duration::from_secs(10);
 
 /// What schedules did.
@@ -64,6 +65,8 @@ pub struct Checker {
     finished: bool,
     /// Since when each slot's nodes have been unreachable with no stall told.
     untold_since: BTreeMap<usize, Time>,
+    /// When a stall was last seen to be open.
+    last_stall: Time,
     next_look: Time,
 }
 
@@ -274,8 +277,16 @@ impl World {
         let lineup: Vec<_> = submitter.narrator.lineup().machines.iter().map(index_of).collect();
         let training = !self.checker.stalled
             && self.checker.committed.latest().is_none_or(|latest| !latest.ends(&self.training));
+        if self.checker.stalled {
+            self.checker.last_stall = now;
+        }
         for (slot, &machine) in lineup.iter().enumerate() {
             let host = &self.hosts[machine];
+            let since = host.hung.0.max(submitter.born).max(self.checker.last_stall);
+            let hangs_untold = now < host.hung.1 && now >= since + HANG_TOLD_WITHIN && !host.nodes.is_empty();
+            self.checker.require(!(training && hangs_untold), || {
+                format!("the disk of m{machine} hangs, with no stall told")
+            });
             let down = host.agent.is_none()
                 || now < host.frozen_until
                 || host.nodes.values().any(|node| node.frozen && node.loaded);

@@ -39,6 +39,7 @@ pub enum Fault {
     PowerLossMidWrite,
     Blackout,
     FullDisk,
+    HangDisk,
     EmptyDisk,
     OldDisk,
     RotFile,
@@ -156,6 +157,11 @@ impl World {
                 let outage = up_to(&mut self.rng, lasting.as_millis() as u64);
                 self.power_off(machine, outage);
             }),
+            HangDisk => {
+                let lasting = 3 * lasting;
+                host.hung = (self.net.now, host.hung.1.max(self.net.now + lasting));
+                self.weather.calm_from = self.weather.calm_from.max(host.hung.1);
+            }
             FullDisk => {
                 host.store.0.0.borrow_mut().full = true;
                 self.net.after(lasting, Happening::FreeDisk(machine));

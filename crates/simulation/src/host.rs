@@ -49,6 +49,8 @@ pub struct Host {
     pub member: Option<Ballot>,
     pub frozen_until: Time,
     pub slow_until: Time,
+    /// From when until when nothing on its disk ends.
+    pub hung: (Time, Time),
 }
 
 pub struct RunningAgent {
@@ -174,7 +176,13 @@ impl World {
     }
 
     fn work_disk(&mut self, machine: usize, task: DiskWork) {
-        let store = &self.hosts[machine].store;
+        let Host { store, life, hung: (_, hung_until), .. } = &self.hosts[machine];
+        if self.net.now < *hung_until {
+            return self.net.at(
+                *hung_until,
+                Happening::To(Party::Agent(machine), *life, Box::new(Input::DiskWork(task))),
+            );
+        }
         let event = task.run(store, &Neighbours { world: self, machine });
         if store.0.0.borrow().fuse == Some(0) {
             return self.cut_power(machine);

@@ -167,7 +167,9 @@ impl World {
         let stages = self.orders[&host.order_id()].stages;
         let (partition, stage, partitions) = (id.0 / stages, id.0 % stages, task.peers.len() as u32 / stages);
         let writes = partition == stage % partitions;
-        if writes && host.store.0.0.borrow().full {
+        if writes && self.net.now < host.hung.1 {
+            return;
+        } else if writes && host.store.0.0.borrow().full {
             return self.give_up(machine, id, generation, Cause::Disk);
         }
         let shard = writes.then(|| {

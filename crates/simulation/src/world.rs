@@ -111,6 +111,7 @@ impl World {
             member: None,
             frozen_until,
             slow_until,
+            hung: Default::default(),
         });
     }
 

@@ -72,6 +72,10 @@ impl DiskWork {
             Self::CheckRecords(synced) if store.records_are_intact(*synced) => Ok(()),
             Self::CheckRecords(_) => Err(Failure::Data(io::ErrorKind::InvalidData.into())),
             Self::Discard(epoch) => store.discard(*epoch).map_err(Failure::Disk),
+            Self::Pulse => {
+                store.pulse();
+                Ok(())
+            }
             Self::Probe => store.probe().map_err(Failure::Disk),
         };
         match outcome {

@@ -29,6 +29,8 @@ pub enum DiskWork {
     CheckRecords(u64),
     /// Finds out whether the disk takes writes again.
     Probe,
+    /// Syncs a few bytes, only to see that it ends.
+    Pulse,
 }
 
 /// How a piece of work ended.
@@ -267,7 +269,7 @@ impl Keeper {
                 self.held.damaged.remove(&epoch);
                 self.checked.remove(&epoch);
             }
-            DiskWork::CheckRecords(_) => {}
+            DiskWork::CheckRecords(_) | DiskWork::Pulse => {}
             DiskWork::Probe => self.trouble = None,
             DiskWork::Fetch(..) | DiskWork::Check(_) => unreachable!("these have outcomes of their own"),
         }
@@ -281,7 +283,7 @@ impl Keeper {
                 self.busy.remove(&epoch);
                 self.retry_at.insert(epoch, now + RETRY);
             }
-            DiskWork::CheckRecords(_) | DiskWork::Probe => {}
+            DiskWork::CheckRecords(_) | DiskWork::Probe | DiskWork::Pulse => {}
         }
     }
 

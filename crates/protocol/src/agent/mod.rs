@@ -3,6 +3,7 @@
 mod crew;
 mod errand;
 mod keeper;
+mod pulse;
 
 use std::net::SocketAddr;
 
@@ -13,6 +14,7 @@ use self::crew::Nodes;
 pub use self::errand::{Supply, Wanted};
 use self::keeper::Keeper;
 pub use self::keeper::{DiskEvent, DiskWork};
+use self::pulse::Pulse;
 use crate::presence::REDIAL;
 use crate::store::Contents;
 use crate::{
@@ -59,6 +61,7 @@ pub struct Agent {
     peers: Presence<()>,
     nodes: Nodes,
     keeper: Keeper,
+    pulse: Pulse,
     work: Vec<Work>,
 }
 
@@ -75,6 +78,7 @@ impl Agent {
             witnessed: Ballot::default(),
             peers: Presence::new(now),
             keeper: Keeper::new(contents),
+            pulse: Pulse::ended(now),
             work: Vec::new(),
         }
     }
@@ -139,6 +143,9 @@ impl Agent {
 
     /// Takes in the outcome of disk work.
     pub fn on_disk(&mut self, now: Time, event: DiskEvent) {
+        if event == DiskEvent::Done(DiskWork::Pulse) {
+            self.pulse = Pulse::ended(now);
+        }
         if let Some(fault) = self.keeper.on(now, event) {
             self.nodes.blame(fault);
         }
@@ -150,8 +157,18 @@ impl Agent {
         self.directive.take_if(|(heard, _)| now >= *heard + SILENCE);
         let directive = self.directive.as_ref().map(|(_, directive)| directive);
         self.keeper.decide(now, directive, &mut self.work);
+        self.watch_disk(now);
         self.direct_nodes(now);
         std::mem::take(&mut self.work)
+    }
+
+    /// Nodes on a hung disk may be stuck in a write of their own, so their generation ends.
+    fn watch_disk(&mut self, now: Time) {
+        self.pulse.decide(now, &mut self.work);
+        if let Some(hang) = self.pulse.hang(now).filter(|_| self.crew(now) == Crew::Running) {
+            let stall = Stall::new(Cause::Disk, format!("the disk of {} refuses writes: {hang}", self.name));
+            self.nodes.blame(Stall { machines: vec![self.name.clone()], ..stall.naming(self.own_nodes()) });
+        }
     }
 
     fn direct_nodes(&mut self, now: Time) {
@@ -248,7 +265,9 @@ impl Agent {
 
     /// What to tell the coordinator.
     pub fn report(&self, now: Time) -> Report {
+        let disk = self.keeper.report();
         Report {
+            disk_trouble: self.pulse.hang(now).or(disk.disk_trouble),
             order: self.order_id(),
             has_run: self.nodes.has_run(),
             crew: self.crew(now),
@@ -259,7 +278,7 @@ impl Agent {
             records: self.ledger().page(self.coordinator_knows),
             saved: self.saved,
             witnessed: self.witnessed,
-            ..self.keeper.report()
+            ..disk
         }
     }
 

@@ -48,7 +48,8 @@ impl Coordinator {
                 self.enter(State::Failed);
             }
             Some(stall) => {
-                if self.faults.is_empty() {
+                // This stands for the stall until the nodes run, by when no machine is needed any more.
+                if self.faults.is_empty() && stall.cause != Cause::NeedsMachine {
                     self.note(stall.clone());
                 }
                 self.obstacle = Some(stall);
@@ -248,6 +249,9 @@ impl Coordinator {
         });
         let Some(stall) = stall else { return self.shortage_of_keepers().and_then(Stall::root_of) };
         let Some(lost) = overdue.last().filter(|_| self.informed) else { return Some(stall) };
+        if self.faults.is_empty() {
+            self.note(stall.clone());
+        }
         if let Some(spare) = self.spare() {
             self.replace(lost, spare);
             return Some(stall);

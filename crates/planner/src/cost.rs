@@ -7,7 +7,7 @@ use stratum_base::Stage;
 use stratum_plan::{Counts, Stash, in_flight};
 
 use crate::layout::Layout;
-use crate::placement::Slowness;
+use crate::placement::{Placement, Slowness};
 use crate::prices::PRICES;
 use crate::stage::Work;
 
@@ -111,6 +111,13 @@ impl Layout<'_> {
             .map(|way| 4.0 * work.handed_words[way] * rows as f64 + work.handed_matrices[way] * beside as f64)
     }
 
+    /// How much slower cores are for working side by side, if each node at work has `threads`.
+    fn contention(&self, threads: u32) -> f64 {
+        let Placement { sharers_alone, sharers_at_once, cores_at_once, .. } = *self.placement;
+        let nodes = sharers_at_once.min(sharers_alone * self.in_flight() as f64);
+        (nodes * f64::from(threads)).min(sharers_at_once * cores_at_once).powf(PRICES.contention)
+    }
+
     fn effort(&self, work: &Work, counts: &Counts) -> Effort {
         let rows = self.rows(counts) as f64;
         let [sent, received] = self.exchanged_bytes(work, counts);
@@ -129,12 +136,14 @@ impl Layout<'_> {
                     * rows
         });
         let [handed_bytes, _] = self.handed_bytes(work, counts);
+        let parallel = rows * row
+            + PRICES.tile_parameter * work.parameters * counts.tiles as f64
+            + summing.sum::<f64>()
+            + PRICES.socket_byte * (sent + received);
+        let serial = PRICES.handed_byte * handed_bytes + PRICES.parameter * work.parameters;
         Effort {
-            parallel_flops: rows * row
-                + PRICES.tile_parameter * work.parameters * counts.tiles as f64
-                + summing.sum::<f64>()
-                + PRICES.socket_byte * (sent + received),
-            serial_flops: PRICES.handed_byte * handed_bytes + PRICES.parameter * work.parameters,
+            parallel_flops: parallel * self.contention(self.threads),
+            serial_flops: serial * self.contention(1),
             exchanged_bytes: sent.max(received),
             handed_bytes,
             disk_bytes: 8.0 * work.spilled_words * rows,
@@ -155,7 +164,7 @@ impl Layout<'_> {
         let (shared, core_flops) = (self.placement.alone, self.placement.core_flops);
         // Either the machine's cores are the limit, or the slowest node's threads are.
         let computing = |of: fn(&Effort) -> f64, threads: f64| {
-            (of(&mean) * PRICES.crowding * shared.flop).max(of(&worst) / threads / core_flops)
+            (of(&mean) * shared.flop).max(of(&worst) / threads / core_flops)
         };
         let rounds = self.rounds(&work, &self.split.worst);
         let busy_threads = rounds as f64 / rounds.div_ceil(self.threads.into()) as f64;
@@ -190,8 +199,7 @@ impl Layout<'_> {
         let mean = |of: &dyn Fn(&Effort) -> f64| {
             stages.iter().map(|stage| of(&stage.effort)).sum::<f64>() / stages.len() as f64
         };
-        let computing =
-            mean(&|effort| (effort.parallel_flops + effort.serial_flops) * PRICES.crowding * flop);
+        let computing = mean(&|effort| (effort.parallel_flops + effort.serial_flops) * flop);
         let link =
             mean(&|effort| effort.exchanged_bytes * exchanged_byte + effort.handed_bytes * handed_byte);
         let disk = mean(&|effort| effort.disk_bytes * disk_byte);

@@ -45,6 +45,9 @@ pub(crate) struct Placement {
     /// The cores for each node, if one stage works and if all do.
     pub cores_alone: f64,
     pub cores_at_once: f64,
+    /// The most nodes that share a computer, if one stage works and if all do.
+    pub sharers_alone: f64,
+    pub sharers_at_once: f64,
     /// If one stage works, and if all do.
     pub alone: Slowness,
     pub at_once: Slowness,
@@ -113,6 +116,8 @@ impl Placement {
             core_flops: f64::MAX,
             cores_alone: f64::MAX,
             cores_at_once: f64::MAX,
+            sharers_alone: 0.0,
+            sharers_at_once: 0.0,
             alone: Slowness::default(),
             at_once: Slowness::default(),
             machines: 0,
@@ -156,6 +161,8 @@ impl Placement {
         self.memory_bytes = self.memory_bytes.min(hardware.memory_bytes / at_once.nodes as u64);
         self.disk_bytes = self.disk_bytes.min(hardware.disk_bytes / at_once.nodes as u64);
         self.core_flops = self.core_flops.min(hardware.core_flops);
+        self.sharers_alone = self.sharers_alone.max(alone.nodes);
+        self.sharers_at_once = self.sharers_at_once.max(at_once.nodes);
         self.cores_alone = self.cores_alone.min(cores / alone.nodes);
         self.cores_at_once = self.cores_at_once.min(cores / at_once.nodes);
         for (slowness, claim) in [(&mut self.alone, alone), (&mut self.at_once, at_once)] {

@@ -40,31 +40,32 @@ pub(crate) struct Prices {
     pub thread_step: f64,
     /// Waiting for one peer in one exchange.
     pub peer_exchange: f64,
-    /// How much slower a core is when all are busy: they share memory, caches and often arithmetic units.
-    pub crowding: f64,
+    /// With `n` cores busy, each is slower by `n` to this power: they share memory, caches and often
+    /// arithmetic units.
+    pub contention: f64,
     /// What partitions lose by waiting for each other's rounds, as a share of their work.
     pub straggling: f64,
 }
 
 pub(crate) const PRICES: Prices = Prices {
     product_flop: 1.0,
-    entry_word: 20.0,
-    dropout_word: 16.0,
-    streamed_word: 8.7,
-    feature_word: 350.0,
-    tile_parameter: 24.0,
-    edge: 280.0,
+    entry_word: 13.0,
+    dropout_word: 9.9,
+    streamed_word: 6.0,
+    feature_word: 170.0,
+    tile_parameter: 19.0,
+    edge: 89.0,
     edge_factor: 1500.0,
-    edge_word: 11.0,
-    far_edge_word: 74.0,
-    summed_row: 17000.0,
-    summed_word: 76.0,
-    socket_byte: 12.0,
-    handed_byte: 45.0,
-    parameter: 7000.0,
-    thread_parameter: 230.0,
-    thread_step: 6.0e6,
-    peer_exchange: 4.1e7,
-    crowding: 1.7,
-    straggling: 0.38,
+    edge_word: 12.0,
+    far_edge_word: 62.0,
+    summed_row: 24000.0,
+    summed_word: 75.0,
+    socket_byte: 23.0,
+    handed_byte: 50.0,
+    parameter: 7500.0,
+    thread_parameter: 270.0,
+    thread_step: 3.0e6,
+    peer_exchange: 2.5e7,
+    contention: 0.28,
+    straggling: 0.2,
 };

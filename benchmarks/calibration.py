@@ -2,9 +2,9 @@
 
     .venv/bin/python benchmarks/calibration.py
 
-It makes its own graphs, needs a quiet host with 32 cores and 40 GB, and takes a few minutes.
+It makes its own graphs, needs a quiet host with 8 cores or more and 30 GB, and takes a few minutes.
 Each line has a case's number, then milliseconds: predicted, measured, and the parts of the latter
-that went on passes over rows and on exchanges.
+that went on passes alone and on exchanges, with the passes fused to them.
 """
 
 import json

@@ -21,6 +21,9 @@ const ASSUMED_LINK_BYTES_PER_SECOND: f64 = 1.25e9;
 /// The share of free memory and disk offered to nodes. The rest is for agents, etcd and saved epochs.
 const OFFERED_SHARE: f64 = 0.9;
 
+/// A short write lands in the disk's caches, which a spill of many gigabytes outlasts.
+const SUSTAINED_SHARE: f64 = 0.5;
+
 const CORES_TRIED: usize = 8;
 
 impl Hardware {
@@ -98,7 +101,7 @@ fn disk_bytes_per_second(file: &File) -> std::io::Result<f64> {
             outcome = file.write_all_at(&block, 0).and_then(|()| file.sync_data());
         }
     });
-    outcome.map(|()| (block.len() as f64 / seconds).log2().round().exp2())
+    outcome.map(|()| (SUSTAINED_SHARE * block.len() as f64 / seconds).log2().round().exp2())
 }
 
 #[cfg(test)]

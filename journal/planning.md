@@ -51,7 +51,7 @@ node's process number, presumably reused. The test now checks whose it is.)
 | above | 4 | 1.05 to 1.13 |
 | 1 to 2 GB, the stand-in on real machines | | 1.02 to 1.03 |
 
-**The aim of 15% is missed below about 250 MB.** The gap is a steady 26 to 44 MB: the cap is on address space, which
+**The aim of 15% is missed below about 300 MB.** The gap is a steady 26 to 44 MB: the cap is on address space, which
 counts the program's code whether it is resident or not. The allowance for the process was a guess of 59 MB; the first
 23 jobs all left 40 MB unused, so it is now 38.
 

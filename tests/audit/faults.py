@@ -278,6 +278,15 @@ def full_disk(strike):
 
 
 @fault(alone=True)
+def hung_disk(strike):
+    """Writes neither fail nor end."""
+    machine = strike.worker()
+    strike.announce("may", machine)
+    with machine.disk.blocked():
+        yield
+
+
+@fault(alone=True)
 def slow_disk(strike):
     machine = strike.worker()
     strike.announce("never", machine, slows=True)

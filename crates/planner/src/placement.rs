@@ -180,7 +180,9 @@ impl Placement {
 /// Fills the machines in turn with up to `most` nodes, the fastest first.
 fn fill(resources: &Resources, partitions: u32, stages: u32, together: Together, most: u32) -> Vec<u32> {
     let mut machines: Vec<_> = (0u32..).zip(&resources.machines).collect();
-    machines.sort_by_key(|(_, machine)| std::cmp::Reverse((machine.hardware.cores, machine.nodes.min(most))));
+    machines.sort_by_key(|(_, Machine { hardware, nodes, .. })| {
+        std::cmp::Reverse((hardware.cores, most.min(*nodes), hardware.link_bytes_per_second as u64))
+    });
     let seats =
         |&(index, machine): &(u32, &Machine)| std::iter::repeat_n(index, machine.nodes.min(most) as usize);
     let seats: Vec<u32> = machines.iter().flat_map(seats).collect();

@@ -2,7 +2,7 @@
 
     .venv/bin/python benchmarks/scaling.py
 
-scaling.json holds what real_machines.py printed, by curve and by the number of machines offered.
+scaling.json holds figures from real_machines.py, by curve and by the number of machines offered.
 """
 
 import json

@@ -1,0 +1,96 @@
+# Leaving one host: what broke, and what the network costs
+
+The results are in [docs/scaling.md](../docs/scaling.md). This is how they came about. All machines had 2 cores, and
+their traffic went through tunnels that use those cores. Most figures are single runs of a few epochs.
+
+## Wrong guess: 1,000 nodes would break the control plane
+
+We expected to spend our time on connection storms, false stalls and a busy coordinator. The first try, at
+`810e12a`, trained 31 s after the command and saved the reference's bits. Control traffic is by machine, and the
+number of nodes hardly shows in it. What broke was elsewhere.
+
+## A deep pipeline did not pipeline
+
+The hard case for memory, 32 stages at staleness 7, was predicted at 19 s a batch and took 71 to 77 s. Links and
+cores were mostly idle. Every test of bits and memory had passed, and the benchmark of a full pipeline has exactly
+as many stages as batches.
+
+The schedule was PipeDream's, capped by staleness: stage *s* of *S* holds min(*k* + 1, *S* - *s*) batches. So
+the first 25 stages all held 8. But two neighbours that hold the same number take turns: the later one cannot go
+backward again until the earlier one has gone backward and then forward. A batch took 25 stages' time, not 4.
+
+Since `25e6a9e` the number falls evenly, as ceil((*k* + 1)(*S* - *s*) / *S*), which makes *k* + 1 equal runs of
+stages. **The same job takes 12 s a batch,** and the later stages stash less. The planner now prices a pipeline by
+its slowest run. A test plays the schedule with unit passes and counts the ticks.
+
+The same commit lets the first stage run further ahead of the last saved epoch. Later stages vouch for an epoch only
+when the batches in flight have reached them, which by itself used up the four epochs allowed. We did not measure
+that part alone. The price of that order remains: a pipeline's first epoch is saved after about 11 batches' time.
+
+## Measuring a link
+
+A plan is priced by its slowest link, so among 50 machines it was priced by the unluckiest measurement. The bare rate
+is from `benchmarks/bare_link.py`: plain TCP from every machine to every other.
+
+| probe | capped links, bare 118-122 MB/s | uncapped, bare 215-251 MB/s |
+|---|---|---|
+| one stream, 24 MB | 55-117 | 103-319 |
+| one stream for a second, once warm (`347fd93`) | 78-116 | 77-201 |
+| eight streams from eight machines (`b40925e`) | not run | 150-368 |
+| the same, and rates within 1.5 times the median count as the median (`c8493f5`) | 117-120 | 204-252, and once 115 |
+
+We first blamed TCP's slow start, and the second row shows that it was not that. One stream does not fill these
+links. With that probe, 50 x 1 was predicted at 136 s and took 68.
+
+One bad measurement still did harm. On 32 machines one link measured 115 MB/s and the others 243. The planner filled
+machines in the order of their names, so to avoid the 16th it used only 14, and took 112 s an epoch. The point in
+the curve is a second run, whose probe found no slow link. Machines are now filled fastest link first, which has
+not been tried on real ones.
+
+## The share of the link that an exchange reaches
+
+Bytes that the mean machine sent, over its seconds in exchanges, before passes were fused into them.
+
+| | bare | exchange | share |
+|---|---|---|---|
+| 16 x 1, uncapped, 8 layers | 225 MB/s | 204 MB/s | 91% |
+| 16 x 1, uncapped, 32 layers, other machines | 225 MB/s | 145 MB/s | 64% |
+| 32 x 2, uncapped | 225 MB/s | 160 MB/s | 71% |
+| 50 x 1, uncapped | 225 MB/s | 128 MB/s | 57% |
+| **16 x 1, links capped at 1 Gbit/s** | 121 MB/s | 77 MB/s | **64%** |
+
+The bare rate was not measured on the very machines of the first row, and machines differ by up to a factor of two.
+The capped row is the one to trust. The planner takes 70%.
+
+**Wrong guess: congestion control.** BBR had cost a third on loopback. On capped links, 8 layers took 14.3 s with
+CUBIC, 15.5 s with Reno and no slow start after idling, and 14.8 s with BBR (a quarter of its 32 layers).
+
+Sampling a machine's counters every 40 ms showed about 0.5 s at the link's rate, and then 0.3 s of tail and silence,
+in every exchange. Totals were even to within 4%, but each phase waits for its last connection, and the next begins
+with two round trips for the grids. At 50 partitions the cut is uneven as well: the fullest of the first 16 received
+115,000 rows where most received 83,000.
+
+Fusing passes into exchanges hides some of the computing, so on capped links a whole epoch now runs at 68% of the
+link's rate, where it ran at 60%. Uncapped, the link competes for the cores, and little changed:
+
+| seconds an epoch | capped, 16 x 1 | stand-in on 8 | on 16 | on 32 | on 64 |
+|---|---|---|---|---|---|
+| before | 59.2 | 177.9 | 112.2 | 71.6 | 59.1 |
+| fused | 51.9 | 175.3 | 107.2 | 73.7 | 50.7 |
+
+Not tried: receiving from whichever peer is ready, sending a round's hubs as soon as it ends, and packing short sums
+into the 26 or 27 bits that they have. The last would save about an eighth of the bytes.
+
+## Still open
+
+- **Mirrors' features are scattered.** With 974M edges each machine has 220,000 mirrors, whose rows are fetched and
+  read one by one. They take 1.6 GB of sparse pages for a share of 140 MB, a newcomer needs a minute to get them,
+  and with the page cache squeezed the first stage took 50 s an epoch longer than the others. The planner prices
+  none of it. They should be stored side by side.
+- **The first epoch of a generation on 1,000 nodes is slow:** 94, 95, 94 and 108 s, against 68 and 71 for a later
+  one. On 250 nodes the difference is 3 s. We suspect that each of its 25,000 connections has to warm up, and have
+  not shown it.
+- **The disk probe is far too hopeful.** It writes 4 MB and finds 1 to 4 GB/s. One machine that spills every layer
+  was predicted at 43 s and took 85, so the planner's best one-stage plan was not the best. State `disk_rate`.
+- **Traffic between few pairs is slower than predicted.** On a graph with almost no edges between communities, most
+  bytes go between the few partitions that share a large one.

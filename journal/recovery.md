@@ -101,3 +101,15 @@ epoch. The fault was then added to the simulation as a 27th kind, and 10,000 sch
 At first it ended the run at once, since a job has one history. But one flipped exponent bit gives the same symptom,
 and would end a week's run that a restart would have saved. Now the epoch is redone, and only a second divergence with
 nothing saved in between is believed. A job that really diverges takes one more epoch to say so.
+
+## What a kill costs on the stand-in job
+
+One run at a93f898, 10 x 4 on a host that had a little other work, with undisturbed epochs of 42 to 48 s. Each kill
+came in the middle of an epoch.
+
+| killed | resumed after | the next epoch saved after | started again |
+|---|---|---|---|
+| a node | 0.8 s | 46.5 s | that node alone |
+| the coordinator | 0.5 s | 45.5 s | the coordinator alone |
+
+So a kill costs the epoch in progress, and about a second. The run was stopped before it came to killing a machine.

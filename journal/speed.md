@@ -30,7 +30,16 @@ On an idle AMD EPYC, taking turns, at 8 layers:
 | 7ce47b5 | 16.56, 14.26, 16.21 |
 | PyG, after each of those | 33.62, 36.71, 38.06 |
 
-So the ratio there is 2.03 to 2.57, and the gain over the baseline is within the noise.
+So the ratio there is 2.03 to 2.57, and the gain over the baseline is within the noise. Likewise at 32 layers:
+
+| | seconds an epoch | processor seconds for the whole run |
+|---|---|---|
+| baseline, 7f3bffa | 66.35, 63.78, 59.63 | 4,071, 3,607, 3,407 |
+| 15944dd | 62.63, 58.75, 62.12 | 3,062, 2,848, 2,919 |
+
+The work fell by 19%, and the time did not: about 23 cores are busy where 27 were. **That idleness is the first thing
+to explain.** More threads do not fill it, so we suspect the fixed order of rounds. One list of 100,000 terms, for a
+giant hub, holds up every later round on its link, and since fusing a worker that waits there also holds up a pass.
 
 ## Where the time goes
 

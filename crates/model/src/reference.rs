@@ -216,6 +216,11 @@ impl<'a> Reference<'a> {
         &matrix[ids.start as usize * width..ids.end as usize * width]
     }
 
+    /// Waking threads for fewer rows than this costs more than they save.
+    fn tiles_a_task(&self) -> usize {
+        512 / self.dataset.meta().tile_rows
+    }
+
     fn fill_tiles(
         &self,
         matrix: &mut [f32],
@@ -224,6 +229,7 @@ impl<'a> Reference<'a> {
         let tile_entries = matrix.len() / self.vertices.len() * self.dataset.meta().tile_rows;
         matrix
             .par_chunks_mut(tile_entries)
+            .with_min_len(self.tiles_a_task())
             .enumerate()
             .try_for_each(|(tile, part)| fill(TileId(tile as u32), part))
     }
@@ -236,7 +242,7 @@ impl<'a> Reference<'a> {
         let empty = || vec![Block::zeroed(); blocks];
         (0..self.dataset.meta().tiles())
             .into_par_iter()
-            .with_min_len(4)
+            .with_min_len(self.tiles_a_task().max(4))
             .try_fold(empty, |mut sums, tile| add(TileId(tile), &mut sums).map(|()| sums))
             .try_reduce(empty, |mut sums, more| {
                 binned::merge(&mut sums, &more);

@@ -130,3 +130,17 @@ Counted by the planner, for 44 nodes of 2 GB on 11 machines; the first row was a
 The last was a surprise. Each stage's partitions share a machine, so no exchange crosses a link at all, and the six
 nodes spill what they cannot hold. It leaves 38 nodes idle and is predicted 13% faster than 11 x 4. A plan on few nodes
 is held to the naive split of as few, so one like it can be above 40% while it moves the fewest bytes. It then warns.
+
+## The stand-in job on few nodes
+
+One run each at a93f898, on the 32-core host. A build shared the host with the second, and the end of a test run with
+the third, so their times are upper bounds. Every run saved the same hashes, and the first two epochs' are the
+reference's.
+
+| nodes of 2 GB | grid | layers recomputed | spilled | fullest node | seconds an epoch |
+|---|---|---|---|---|---|
+| 44 | 10 x 4 | 0 | 0 | 1.906 GB | 42.2 |
+| 16, no disk | 16 x 1 | 21 | 0 | 1.959 GB | 70.4 |
+| 8, with 3 GB of disk each | 8 x 1 | 27 | 7 | 1.945 GB | 75.2 |
+
+The last two peaks were 2% under their budgets.

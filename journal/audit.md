@@ -34,10 +34,11 @@ the telling, the catching of flipped bits, and slow growth.
 | 5 | Frames damaged by one machine were blamed, fifteen times running, on whichever healthy node hung up next. | fixed |
 | 6 | A machine that held the coordinator and was back within seconds, wiped, was not named. Nor was a one-member etcd that lost its data. | fixed |
 | 7 | One of the first 8 flipped weights was saved as a wrong epoch. So were 1 of 8 flips in the stash, and 2 of 8 in the graph. | fixed by checksums on transposed weights, matrices and edge lists |
-| 8 | Flips in working rows can still be saved: see the table of flips. | open |
+| 8 | Flips in working rows can still be saved: 4 of 152, see [promises.md](../docs/promises.md). | open |
 | 9 | Agents grow by about 1.5 kB an epoch, `train` by 0.8 and the coordinator by 0.4. Nodes do not. | open, and documented |
 | 10 | `train`, each agent and the coordinator keep a thread and a socket for every machine that was ever lost. | open |
 | 11 | A disk that hangs without an error stopped the saving in silence. This one was found by reading, and its fault added afterwards. | told after 20 to 22 s, which misses the 10 |
+| 12 | A machine lost power for a second, and a node was then killed on another. The stall named only the node. | open: seen once, on 43eeab5 |
 
 Fixes 1 and 4 to 7 were checked by running the failing seed again, and 2 and 3 by every later run.
 
@@ -55,6 +56,7 @@ Fixes 1 and 4 to 7 were checked by running the failing seed again, and 2 and 3 b
 | 43eeab5 | small, disks and power | 21 | 8 | 39 | 819 | none |
 | 43eeab5 | small, freezes and cuts | 22 | 8 | 43 | 941 | none |
 | 43eeab5 | pair | 23 | 8 | 29 | 700 | the audit's own, on `verify` |
+| 43eeab5 | soak, the long run | 90 | 91 | 375 | 6,877 | 5, 6, 10, 12 |
 | 85487c6 | pair | 23 | 9 | 29 | 653 | 5, 6 |
 | 85487c6 | soak, 2 kinds | 13 | 2 | 5 | 143 | none |
 | 85487c6 | flat | 11 | 9 | 32 | 569 | 5 |
@@ -65,6 +67,11 @@ Fixes 1 and 4 to 7 were checked by running the failing seed again, and 2 and 3 b
 | 50cf980 | spill | 51 | 10 | 37 | 344 | none |
 | df15b9e | pair | 23 | 9 | 29 | 617 | none |
 | 682a465 | small, hung disks | 61 | 2 | 4 | 64 | 11 |
+| 1a401cc | grid | 101 | 8 | 30 | 468 | none |
+| 1a401cc | pipeline | 102 | 8 | 31 | 333 | 11 |
+| 1a401cc | spill | 103 | 9 | 25 | 359 | none |
+| 1a401cc | flat | 104 | 8 | 35 | 525 | none |
+| 1a401cc | pair | 105 | 8 | 34 | 551 | 11 |
 
 Left out are runs that were cut short or only tried the harness. The first ones, on e13e4d0, found 1 to 4. Another
 process filled the host's memory during six of them: they stalled for two minutes, and four used up the audit's
@@ -76,38 +83,38 @@ All the faults of the table above:
 
 | fault | count | reported after, s: median / worst | saving again after healing, s |
 |---|---|---|---|
-| blackout | 16 | - | 2.8 / 6.5 |
-| blackout_and_disk_loss | 32 | - | 3.0 / 5.8 |
-| corrupt_copies | 17 | 0.0 / 0.1 | 0.3 / 1.6 |
-| corrupt_frames | 20 | 0.6 / 1.6 | 1.2 / 2.6 |
-| crawling_node | 8 | - | 0.9 / 1.4 |
-| cut_link | 20 | 5.6 / 5.9 | 2.3 / 3.4 |
-| cut_machine | 11 | 5.7 / 6.2 | 2.8 / 4.6 |
-| cut_one_way | 15 | 6.2 / 6.7 | 2.3 / 4.4 |
-| empty_disk | 12 | 5.7 / 6.0 | 1.0 / 6.2 |
-| erase_etcd | 14 | 0.3 / 0.4 | 0.4 / 2.6 |
-| freeze_agent | 20 | 5.8 / 6.0 | 0.2 / 1.4 |
-| freeze_coordinator | 20 | 5.7 / 5.9 | 0.2 / 0.6 |
-| freeze_etcd_quorum | 15 | 4.9 / 5.1 | 0.1 / 2.2 |
-| freeze_machine | 23 | 5.8 / 6.0 | 0.7 / 27.4 |
-| freeze_node | 19 | 6.0 / 6.1 | 0.3 / 0.9 |
-| full_disk | 15 | 0.2 / 1.8 | 0.8 / 2.4 |
-| hung_disk | 4 | 20.5 / 20.5 | 0.1 / 0.4 |
-| kill_agent | 10 | 0.0 / 0.3 | 0.8 / 3.3 |
-| kill_coordinator | 16 | 0.2 / 0.3 | 0.2 / 0.3 |
-| kill_etcd_member | 11 | 0.3 / 0.3 | 0.1 / 0.8 |
-| kill_machine | 15 | 0.3 / 0.3 | 1.4 / 3.1 |
-| kill_node | 16 | 0.0 / 0.1 | 0.5 / 3.6 |
-| lose_desk | 13 | - | 10.4 / 13.6 |
-| lose_machine | 10 | 5.8 / 6.0 | 13.9 / 29.4 |
-| old_disk | 15 | 5.6 / 6.0 | 1.1 / 6.3 |
-| power_loss | 28 | 5.8 / 6.0 | 1.4 / 6.8 |
-| saturate_cpu | 6 | - | 0.3 / 0.4 |
-| second_train | 8 | - | 0.3 / 0.5 |
-| slow_disk | 9 | - | 0.2 / 1.0 |
-| slow_machine | 6 | - | 0.5 / 1.0 |
-| strangers | 10 | - | 0.3 / 0.5 |
-| all | 454 | | |
+| blackout | 21 | - | 3.0 / 7.2 |
+| blackout_and_disk_loss | 36 | - | 3.2 / 6.2 |
+| corrupt_copies | 34 | 0.0 / 0.1 | 0.2 / 1.6 |
+| corrupt_frames | 41 | 0.6 / 1.6 | 0.9 / 16.2 |
+| crawling_node | 12 | - | 1.2 / 2.0 |
+| cut_link | 42 | 5.7 / 6.5 | 1.7 / 4.3 |
+| cut_machine | 36 | 5.7 / 6.4 | 1.7 / 28.3 |
+| cut_one_way | 42 | 6.2 / 6.7 | 1.5 / 4.4 |
+| empty_disk | 28 | 5.7 / 6.0 | 3.5 / 10.5 |
+| erase_etcd | 16 | 0.3 / 0.4 | 0.4 / 2.6 |
+| freeze_agent | 44 | 5.8 / 6.0 | 0.2 / 15.3 |
+| freeze_coordinator | 42 | 5.8 / 6.0 | 0.1 / 3.3 |
+| freeze_etcd_quorum | 39 | 4.9 / 5.3 | 0.1 / 5.2 |
+| freeze_machine | 45 | 5.7 / 6.0 | 0.6 / 27.4 |
+| freeze_node | 40 | 6.0 / 6.1 | 0.3 / 1.2 |
+| full_disk | 39 | 0.2 / 1.8 | 0.6 / 3.1 |
+| hung_disk | 9 | 20.5 / 21.8 | 0.1 / 2.4 |
+| kill_agent | 29 | 0.0 / 0.3 | 0.4 / 6.7 |
+| kill_coordinator | 39 | 0.2 / 0.3 | 0.2 / 2.2 |
+| kill_etcd_member | 35 | 0.3 / 0.3 | 0.2 / 0.9 |
+| kill_machine | 37 | 0.1 / 0.3 | 0.9 / 4.4 |
+| kill_node | 36 | 0.0 / 0.1 | 0.3 / 17.2 |
+| lose_desk | 17 | - | 10.7 / 13.6 |
+| lose_machine | 27 | 5.8 / 6.0 | 18.5 / 29.4 |
+| old_disk | 32 | 5.7 / 6.0 | 1.3 / 7.3 |
+| power_loss | 48 | 5.7 / 6.0 | 2.3 / 7.7 |
+| saturate_cpu | 23 | - | 0.3 / 0.8 |
+| second_train | 24 | - | 0.3 / 0.9 |
+| slow_disk | 23 | - | 0.2 / 1.0 |
+| slow_machine | 21 | - | 0.4 / 1.0 |
+| strangers | 27 | - | 0.3 / 0.6 |
+| all | 984 | | |
 
 A blank means that no stall came, or none could be told. Only faults that struck a healthy run are timed. After
 `lose_machine`, and after a long freeze, the time is mostly the 20 s for which a machine is waited for. After
@@ -115,7 +122,24 @@ A blank means that no stall came, or none could be told. Only faults that struck
 
 ## The long run
 
-It is still under way.
+It ran on 43eeab5, because 90 minutes had to start early: before the fixes for 5, 6, 7 and 11, and before passes were
+fused. It has not been repeated since. In 91.2 minutes it took 375 faults and saved 6,877 epochs, each with the
+reference's hash, and its 305 exports agreed. The slowest report took 6.6 s. Twelve machines were lost for good. So
+that a leak could show, `train` and the first machine were never killed, which left out blackouts and the erasing of
+etcd. It ended with Ctrl-C and twenty epochs on another grid.
+
+The checker fails it on two counts. Seven stalls did not name their victim (5 and 6, three times each, and 12). And it
+grew (10). Medians of the second quarter and of the last:
+
+| the largest | resident, MB | descriptors | threads |
+|---|---|---|---|
+| node | 19.9, 20.6 | 12, 12 | 5, 5 |
+| agent | 24.0, 29.5 | 43, 50 | 32, 39 |
+| coordinator | 14.8, 16.9 | 17, 24 | 17, 23 |
+| `train` | 23.2, 27.7 | 34, 40 | 17, 23 |
+| etcd | 53.9, 53.1 | 35, 35 | 9, 9 |
+
+The fullest machine's disk went from 4.7 to 6.1 MB, besides a steady 128 MB for etcd.
 
 ## Real machines
 

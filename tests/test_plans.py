@@ -17,7 +17,7 @@ import pytest
 import graphs
 from harness import Job, Lab, grid, wait_until
 
-RANDOM_JOBS = int(os.environ.get("STRATUM_RANDOM_JOBS", "16"))
+RANDOM_JOBS = int(os.environ.get("STRATUM_RANDOM_JOBS", "20"))
 
 
 def plan_of(lab: Lab, job: Job) -> dict | None:

@@ -24,8 +24,9 @@ pinned to a core, every batch saved. The aim is 6 times staleness 0.
 |---|---|
 | VMs of 8 virtual cores, which also ran the agents and etcd; before 25e6a9e | 5.95, 5.83, 5.93 |
 | the same, after | 6.69, 5.91, 5.70 |
+| an idle host of 32 virtual cores, at 90fb1e4 | 6.08 |
 
-Their median is 5.9, a narrow miss. It has not been timed on a quiet host with eight whole cores.
+On the small machines the median is 5.9. With cores to spare, the one run made just reached the aim.
 
 The trace of the 6.69 run says where the rest of 8 goes. Milliseconds a batch in stage 3, which is typical:
 

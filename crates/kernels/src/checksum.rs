@@ -2,6 +2,9 @@
 
 use crate::isa::vectorized;
 
+/// What is noted beside a block of rows: its checksum with a bit set above it, or zero if none was taken.
+pub type Seal = u64;
+
 /// The wrapping sum of some 32-bit words. Any one flipped bit changes it.
 ///
 /// It is linear, so the checksum of a sum of integer rows is the sum of their checksums.

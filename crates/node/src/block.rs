@@ -5,13 +5,10 @@
 
 use anyhow::{Result, ensure};
 use stratum_base::Corrupt;
-use stratum_kernels::checksum;
+use stratum_kernels::checksum::{self, Seal};
 use stratum_plan::{Place, Step};
 
 use crate::pool::Matrix;
-
-/// A block's checksum with a bit set above it, or zero if no pass wrote the block.
-pub(crate) type Seal = u64;
 
 fn seal(rows: &[f32]) -> Seal {
     1 << 32 | Seal::from(checksum::words(rows))

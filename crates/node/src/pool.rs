@@ -5,9 +5,8 @@ use std::sync::{Arc, Mutex};
 
 use stratum_base::lock;
 use stratum_kernels::Pages;
+use stratum_kernels::checksum::Seal;
 use stratum_plan::Layout;
-
-use crate::block::Seal;
 
 type Free = Arc<Mutex<Vec<(usize, Pages<f32>)>>>;
 

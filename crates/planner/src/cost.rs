@@ -4,17 +4,14 @@ use std::ops::Range;
 
 use serde::Serialize;
 use stratum_base::Stage;
+use stratum_kernels::checksum::Seal;
 use stratum_plan::{Counts, Stash, in_flight};
+use stratum_wire::FRAME_OVERHEAD_BYTES;
 
 use crate::layout::Layout;
 use crate::placement::{Placement, Slowness};
 use crate::prices::PRICES;
 use crate::stage::Work;
-
-/// A frame's header.
-const FRAME_BYTES: u64 = 20;
-/// A tile's checksum.
-const SEAL_BYTES: u64 = 8;
 
 /// The share of the shorter of computing and exchanging that is taken to hide behind the longer. The first
 /// round, the last and the mirrors' pass cannot.
@@ -79,7 +76,7 @@ impl Layout<'_> {
     /// The bytes that a node sends, and as many that it receives, to add up its stage's gradients.
     pub fn gradient_bytes(&self, work: &Work) -> f64 {
         let partitions = f64::from(self.split.partitions);
-        2.0 * (partitions - 1.0) * (work.summed_bytes / partitions + FRAME_BYTES as f64)
+        2.0 * (partitions - 1.0) * (work.summed_bytes / partitions + FRAME_OVERHEAD_BYTES as f64)
     }
 
     /// The bytes that a node sends to its stage's other nodes, and receives from them.
@@ -96,7 +93,7 @@ impl Layout<'_> {
                 // Each peer gets its rounds of sums, grids there and back, and finished rows, unless empty.
                 let of_sums = partial.min(peers * self.rounds(work, &self.split.mean));
                 let frames = of_sums + 2 * partial.min(peers) + finished.min(peers);
-                *bytes += work.exchanges[way] * (FRAME_BYTES * frames) as f64;
+                *bytes += work.exchanges[way] * (FRAME_OVERHEAD_BYTES * frames) as f64;
             }
         }
         bytes
@@ -106,7 +103,8 @@ impl Layout<'_> {
     /// or more, another for its tiles' checksums, and a share of one for the note before it.
     pub fn handed_bytes(&self, work: &Work, counts: &Counts) -> [f64; 2] {
         let rows = self.rows(counts);
-        let beside = SEAL_BYTES * rows.div_ceil(self.graph.meta.tile_rows as u64) + 3 * FRAME_BYTES;
+        let tiles = rows.div_ceil(self.graph.meta.tile_rows as u64);
+        let beside = size_of::<Seal>() as u64 * tiles + 3 * FRAME_OVERHEAD_BYTES;
         [0, 1]
             .map(|way| 4.0 * work.handed_words[way] * rows as f64 + work.handed_matrices[way] * beside as f64)
     }

@@ -143,6 +143,14 @@ def test_only_a_dataset_is_replaced_and_only_by_a_whole_one(lab):
     assert meta(dataset) != first
 
 
+def test_a_run_inside_a_datasets_folder_is_not_replaced_with_it(lab):
+    dataset = lab.dataset(graphs.messy())
+    lab.stratum("reference", lab.job(dataset), "--run", dataset / "first")
+    again = lab.stratum("import", lab.source(graphs.messy()), dataset, code=2)
+    assert f"would also remove {dataset / 'first'}" in again.stderr
+    assert lab.export(dataset / "first")
+
+
 @pytest.mark.parametrize("stop", [signal.SIGINT, signal.SIGKILL])
 def test_a_stopped_import_leaves_no_dataset(lab, stop):
     (parent := lab.fresh("parent")).mkdir()
@@ -202,7 +210,9 @@ def test_tables_give_the_same_dataset_and_keep_the_names(lab, suffix):
     edges |= {"score": graph["edge_weight"], "kind": np.array(list("cab"))[graph["edge_type"]]}
     source, *options = table_arguments(lab, vertices, edges, suffix)
     options += ["--weight-column", "score", "--type-column", "kind"]
-    lab.stratum("import", source, dataset := lab.fresh("dataset"), *options)
+    dataset = lab.fresh("dataset")
+    for _ in ("made", "replaced"):
+        lab.stratum("import", source, dataset, *options)
     assert meta(dataset) == imported(lab, lab.source(graph))
     for name, lines in {"ids": vertices["id"], "classes": "vwxyz", "edge_types": "cab"}.items():
         assert (dataset / f"{name}.txt").read_text().splitlines() == list(lines)

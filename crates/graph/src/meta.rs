@@ -10,6 +10,9 @@ use crate::table::STACK_ROWS;
 
 /// The name of the manifest inside a dataset's folder.
 pub(crate) const MANIFEST_FILE: &str = "meta.json";
+
+/// The files that give a dataset's numbers their names, one name a line.
+pub(crate) const NAME_FILES: [&str; 3] = ["ids.txt", "classes.txt", "edge_types.txt"];
 /// No manifest is longer.
 pub(crate) const MAX_MANIFEST_BYTES: u64 = 1 << 16;
 /// The most features or outputs that a vertex may have.
@@ -45,6 +48,16 @@ impl Labels {
         match self {
             Self::Classes(_) => 1,
             Self::MultiLabel(count) | Self::Regression(count) => count,
+        }
+    }
+}
+
+impl std::fmt::Display for Labels {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Classes(count) => write!(f, "{count} classes"),
+            Self::MultiLabel(count) => write!(f, "{count} binary labels"),
+            Self::Regression(count) => write!(f, "{count} regression targets"),
         }
     }
 }

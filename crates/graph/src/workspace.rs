@@ -1,6 +1,7 @@
 //! Where a dataset is built: a hidden folder that takes the dataset's name only once it is whole, and
 //! threads that together stay within the memory cap.
 
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -10,8 +11,9 @@ use rayon::prelude::*;
 use stratum_base::{ByteSize, bad_input};
 
 use crate::Options;
-use crate::adjacency::INDEX_FILE;
-use crate::meta::MANIFEST_FILE;
+use crate::adjacency::{Direction, INDEX_FILE};
+use crate::meta::{MANIFEST_FILE, NAME_FILES};
+use crate::table::Table;
 
 /// The memory that justifies one more thread. A thread uses up to a third of it; the rest is left for the
 /// arrays that have an entry for each vertex.
@@ -166,14 +168,28 @@ pub(crate) fn check_room_for(vertices: u64) -> Result<()> {
     Ok(())
 }
 
-/// Only a dataset or an empty folder is ever replaced.
+/// Only a dataset or an empty folder is ever replaced. Whatever else a dataset's folder holds, such as a run,
+/// would go with it.
 fn check_replaceable(destination: &Path) -> Result<()> {
     let is_dataset = [MANIFEST_FILE, INDEX_FILE].iter().all(|name| destination.join(name).is_file());
     let is_empty = fs::read_dir(destination).is_ok_and(|mut entries| entries.next().is_none());
     if destination.exists() && !is_dataset && !is_empty {
         bad_input!("{} exists and is not a dataset; name a new folder, or remove it", destination.display());
     }
+    let mut entries = fs::read_dir(destination).into_iter().flatten().flatten();
+    if let Some(other) = entries.find(|entry| !is_part_of_a_dataset(&entry.file_name())) {
+        bad_input!(
+            "replacing the dataset would also remove {}; move that out of it, or name a new folder",
+            other.path().display()
+        );
+    }
     Ok(())
+}
+
+fn is_part_of_a_dataset(name: &OsStr) -> bool {
+    let edges = [Direction::In, Direction::Out].map(Direction::file_name);
+    let tables = [Table::Vertices, Table::Features, Table::Labels, Table::Ranking].map(Table::file_name);
+    [&[MANIFEST_FILE, INDEX_FILE][..], &edges, &tables, &NAME_FILES].concat().iter().any(|own| *own == name)
 }
 
 /// Locks a hidden folder on the destination's file system, and clears what a killed import left in it.

@@ -13,10 +13,8 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::rows::{Cell, Rows, Width};
 use super::{Array, ArrayWriter, Source};
+use crate::meta::NAME_FILES;
 use crate::workspace::Workspace;
-
-/// The files that give a dataset's numbers their names, one name a line.
-const NAME_FILES: [&str; 3] = ["ids.txt", "classes.txt", "edge_types.txt"];
 
 /// Two CSV or Parquet files, and which of their columns mean what.
 #[derive(Clone, Debug)]

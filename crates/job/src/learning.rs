@@ -67,6 +67,7 @@ pub enum WeightDecay {
 /// How the learning rate changes from epoch to epoch, with `torch.optim.lr_scheduler`'s names.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "lowercase", deny_unknown_fields)]
+#[serde(expecting = "a table like { kind = \"cosine\", t_max = 100 }")]
 pub enum LrSchedule {
     /// `StepLR`.
     Step {

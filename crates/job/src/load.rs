@@ -95,7 +95,8 @@ fn explain(message: &str) -> String {
             .replace("expected u64", "expected a whole number, 0 or more")
             .replace("expected u32", "expected a whole number, 0 or more")
             .replace("expected usize", "expected a whole number, 0 or more")
-            .replace("expected f64", "expected a number"),
+            .replace("expected f64", "expected a number")
+            .replace("expected a tuple of size 2", "expected two numbers"),
     }
 }
 

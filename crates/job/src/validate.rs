@@ -2,7 +2,16 @@
 
 use std::fmt;
 
-use crate::{Job, KeepEpochs, LrSchedule, OptimizerKind, WeightDecay};
+use crate::{Job, KeepEpochs, LrSchedule, OptimizerKind, OptimizerSpec, WeightDecay};
+
+// Far beyond any real job. They keep a slip of the finger from overflowing a count or filling the memory.
+const MOST_LAYERS: u64 = 10_000;
+const MOST_EPOCHS: u64 = 1_000_000_000_000;
+const MOST_BATCHES: u64 = 1_000_000;
+const MOST_MACHINES: u64 = 100_000;
+
+/// An agent's own, and one for a node.
+const FEWEST_PORTS: usize = 5;
 
 /// A value that breaks a rule.
 pub(crate) struct Mistake {
@@ -27,6 +36,10 @@ fn at_least_one(key: &'static str, count: Option<impl Into<u64>>) -> Checked {
     require(count.is_none_or(|count| count.into() >= 1), key, "must be at least 1")
 }
 
+fn within(key: &'static str, count: impl Into<u64>, least: u64, most: u64) -> Checked {
+    require((least..=most).contains(&count.into()), key, format!("must be from {least} to {most}"))
+}
+
 fn not_negative(key: &'static str, value: f64) -> Checked {
     require(value.is_finite() && value >= 0.0, key, "must be finite, and 0 or more")
 }
@@ -41,7 +54,9 @@ impl Job {
             Self::check_paths,
             Self::check_model,
             Self::check_optimizer,
+            Self::check_options_suit_the_rule,
             Self::check_training,
+            Self::check_cluster,
             Self::check_grid,
         ];
         checks.iter().find_map(|check| check(self).err())
@@ -54,7 +69,7 @@ impl Job {
 
     fn check_model(&self) -> Checked {
         let model = &self.model;
-        at_least_one("model.num_layers", Some(model.num_layers as u64))?;
+        within("model.num_layers", model.num_layers as u64, 1, MOST_LAYERS)?;
         at_least_one("model.hidden_channels", Some(model.hidden_channels as u64))?;
         below_one("model.dropout", model.dropout)?;
         require((0.0..=1.0).contains(&model.alpha), "model.alpha", "must be from 0 to 1")?;
@@ -77,16 +92,6 @@ impl Job {
         below_one("optimizer.betas", optimizer.betas.0)?;
         below_one("optimizer.betas", optimizer.betas.1)?;
         require(
-            optimizer.kind == OptimizerKind::Sgd || optimizer.momentum == 0.0,
-            "optimizer.momentum",
-            "is only for kind = \"sgd\"; Adam's momentum is `betas`",
-        )?;
-        require(
-            !optimizer.nesterov || (optimizer.momentum > 0.0 && optimizer.dampening == 0.0),
-            "optimizer.nesterov",
-            "needs a `momentum` above 0 and no `dampening`",
-        )?;
-        require(
             optimizer.clip_grad_norm.is_none_or(|norm| norm.is_finite() && norm > 0.0),
             "optimizer.clip_grad_norm",
             "must be above 0; leave it out for no clipping",
@@ -100,9 +105,30 @@ impl Job {
         optimizer.schedule.as_ref().map_or(Ok(()), check_schedule)
     }
 
+    /// An option of another rule would be ignored, where torch refuses it.
+    fn check_options_suit_the_rule(&self) -> Checked {
+        let (optimizer, default) = (&self.optimizer, OptimizerSpec::default());
+        if optimizer.kind == OptimizerKind::Sgd {
+            let rule = "is only for Adam and AdamW; SGD has `momentum`";
+            require(optimizer.betas == default.betas, "optimizer.betas", rule)?;
+            require(optimizer.eps == default.eps, "optimizer.eps", rule)?;
+        } else {
+            let rule = "is only for kind = \"sgd\"; Adam's momentum is `betas`";
+            require(optimizer.momentum == default.momentum, "optimizer.momentum", rule)?;
+            require(optimizer.dampening == default.dampening, "optimizer.dampening", rule)?;
+        }
+        require(
+            !optimizer.nesterov || (optimizer.momentum > 0.0 && optimizer.dampening == 0.0),
+            "optimizer.nesterov",
+            "needs a `momentum` above 0 and no `dampening`",
+        )
+    }
+
     fn check_training(&self) -> Checked {
         let training = &self.training;
-        at_least_one("training.batches_per_epoch", Some(training.batches_per_epoch))?;
+        within("training.epochs", training.epochs, 0, MOST_EPOCHS)?;
+        within("training.batches_per_epoch", training.batches_per_epoch, 1, MOST_BATCHES)?;
+        within("training.staleness", training.staleness, 0, MOST_BATCHES)?;
         at_least_one("training.patience", training.patience)?;
         require(
             training.keep_epochs != KeepEpochs::Latest(0),
@@ -118,16 +144,33 @@ impl Job {
         weights.try_for_each(|&weight| not_negative("training.class_weights", weight.into()))
     }
 
+    fn check_cluster(&self) -> Checked {
+        let cluster = &self.cluster;
+        at_least_one("cluster.nodes", cluster.nodes)?;
+        at_least_one("cluster.cores", cluster.cores)?;
+        within("cluster.copies", cluster.copies(), 1, MOST_MACHINES)?;
+        within("cluster.machines", cluster.machine_count() as u64, 1, MOST_MACHINES)?;
+        within("cluster.spares", cluster.spares, 0, MOST_MACHINES)?;
+        let speed = cluster.core_gflops;
+        require(speed.is_none_or(|it| it.is_normal() && it > 0.0), "cluster.core_gflops", "must be above 0")?;
+        require(
+            cluster.ports.as_ref().is_none_or(|ports| ports.0.len() >= FEWEST_PORTS),
+            "cluster.ports",
+            "is too narrow; allow one for each of a machine's nodes, and a dozen more",
+        )?;
+        let Some(etcd) = &cluster.etcd else { return Ok(()) };
+        require(!etcd.endpoints.is_empty(), "cluster.etcd.endpoints", "must have at least one URL")?;
+        require(
+            etcd.cert.is_some() == etcd.key.is_some(),
+            "cluster.etcd",
+            "needs both `cert` and `key`, or neither",
+        )
+    }
+
     fn check_grid(&self) -> Checked {
-        at_least_one("cluster.nodes", self.cluster.nodes)?;
-        at_least_one("cluster.machines", self.cluster.machines)?;
-        at_least_one("cluster.copies", self.cluster.copies)?;
         at_least_one("plan.partitions", self.plan.partitions)?;
         at_least_one("plan.stages", self.plan.stages)?;
         at_least_one("plan.threads", self.plan.threads)?;
-        at_least_one("cluster.cores", self.cluster.cores)?;
-        let speed = self.cluster.core_gflops;
-        require(speed.is_none_or(|it| it.is_normal() && it > 0.0), "cluster.core_gflops", "must be above 0")?;
         let (partitions, stages) = (self.plan.partitions.unwrap_or(1), self.plan.stages.unwrap_or(1));
         let layers = self.model.num_layers + 2;
         require(

@@ -77,3 +77,21 @@ fn an_impossible_grid_gets_the_numbers() {
         stages = 9
     "#);
 }
+
+#[test]
+fn what_would_be_ignored_or_could_never_run_is_refused_by_name() {
+    for (text, words) in [
+        ("num_layers = 1_000_000_000", "`model.num_layers` must be from 1 to 10000"),
+        ("[optimizer]\ndampening = 0.5", "`optimizer.dampening` is only for kind = \"sgd\""),
+        ("[optimizer]\nkind = \"sgd\"\nbetas = [0.5, 0.9]", "`optimizer.betas` is only for Adam"),
+        ("[optimizer]\nschedule = \"cosine\"", "expected a table like { kind = \"cosine\""),
+        ("[training]\nepochs = 9223372036854775807", "`training.epochs` must be from 0"),
+        ("[training]\nbatches_per_epoch = 90_000_000_000", "`training.batches_per_epoch` must be from 1"),
+        ("[cluster]\nmachines = 4_000_000_000", "`cluster.machines` must be from 1"),
+        ("[cluster]\nports = \"9000-9001\"", "`cluster.ports` is too narrow"),
+        ("[cluster.etcd]\nendpoints = []", "`cluster.etcd.endpoints` must have at least one"),
+        ("[cluster.etcd]\nendpoints = [\"https://a\"]\ncert = \"c.pem\"", "needs both `cert` and `key`"),
+    ] {
+        assert!(complaint(text).contains(words), "{}", complaint(text));
+    }
+}

@@ -6,6 +6,7 @@ import safetensors.numpy
 import torch
 from sklearn import metrics
 
+import graphs
 import stratum
 from oracle.checks import assert_same_training
 from stratum import SGD, Adam, AdamW
@@ -90,6 +91,15 @@ def test_scores_match_scikit_learns(twins, graph, metric):
         assert score == pytest.approx(expected, abs=1e-3 if metric == "roc_auc" else 1e-5)
 
 
+@pytest.mark.parametrize("label", [0.0, 0.1, 3.0])
+def test_labels_that_are_all_equal_give_no_perfect_r2(tmp_path, label):
+    graph = graphs.regression()
+    graph["y"][graph["val_mask"]] = label
+    dataset = stratum.Dataset.from_arrays(tmp_path / "data", **graph)
+    job = stratum.Job(dataset, tmp_path / "run", MODEL, training=stratum.Training(epochs=1))
+    assert job.reference(job.run).history[-1].val_score == 0
+
+
 def test_training_starts_from_given_weights(twins, tmp_path):
     given = twins("messy", MODEL, Adam(lr=0.01), seed=5)[0].weights()
     safetensors.numpy.save_file(given, tmp_path / "given.safetensors")
@@ -103,6 +113,12 @@ def test_given_weights_of_another_shape_are_refused_by_name(twins, tmp_path):
     twins("messy", MODEL, Adam())[0].export(tmp_path / "given.safetensors")
     with pytest.raises(stratum.BadInputError, match="encoder"):
         twins("messy", stratum.GCNII(3, 22, initial_weights=tmp_path / "given.safetensors"), Adam())
+
+
+def test_given_weights_of_a_deeper_model_are_refused_by_name(twins, tmp_path):
+    twins("messy", MODEL, Adam())[0].export(tmp_path / "given.safetensors")
+    with pytest.raises(stratum.BadInputError, match="no convs.2.weight1"):
+        twins("messy", stratum.GCNII(2, 21, initial_weights=tmp_path / "given.safetensors"), Adam())
 
 
 def test_early_stopping_waits_its_patience_and_keeps_the_best(twins):

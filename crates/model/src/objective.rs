@@ -34,15 +34,16 @@ impl Objective {
             Labels::Regression(_) => Metric::R2,
         });
         if regression != (metric == Metric::R2) {
-            bad_input!(
-                "[training] metric {metric:?} does not suit the dataset's labels, {labels:?}: leave it out"
-            );
+            bad_input!("[training] metric does not suit the dataset's {labels}: leave it out");
         }
         let class_weights = match &training.class_weights {
             None => vec![1.0; labels.outputs()],
-            Some(weights) if weights.len() == labels.outputs() && !regression => weights.clone(),
+            Some(_) if regression => {
+                bad_input!("[training] class_weights does not suit the dataset's {labels}: leave it out")
+            }
+            Some(weights) if weights.len() == labels.outputs() => weights.clone(),
             Some(weights) => bad_input!(
-                "[training] class_weights has {} entries, and the dataset's labels are {labels:?}: give one for each class",
+                "[training] class_weights has {} entries, and the dataset has {labels}: give one for each",
                 weights.len()
             ),
         };

@@ -79,11 +79,7 @@ impl<'a> Reference<'a> {
     /// Runs `nodes`, and returns the model's output and its parameters' gradient.
     fn run(&self, nodes: &[Node], weights: &Weights, batch: Option<u64>) -> Result<(Vec<f32>, Weights)> {
         let (model, output) = (self.model, self.model.output().0);
-        let mut last_use = vec![0; nodes.len()];
-        nodes
-            .iter()
-            .enumerate()
-            .for_each(|(at, node)| node.inputs.iter().for_each(|input| last_use[input.0] = at));
+        let last_use = last_uses(nodes);
         let empty = |entries| vec![Block::zeroed(); binned::blocks_for(entries)];
         let mut sums: Vec<_> = model.parameters.iter().map(|parameter| empty(parameter.entries())).collect();
         let (mut values, mut transposes) = (Vec::<Vec<f32>>::new(), weights.clone());
@@ -121,9 +117,9 @@ impl<'a> Reference<'a> {
             }
         }
         let mut gradient = transposes;
-        model
-            .parameters_of(0..model.layers())
-            .for_each(|(param, _)| gradient.finish_gradient(param, &sums[param.0]));
+        for (param, _) in model.parameters_of(0..model.layers()) {
+            gradient.finish_gradient(param, &sums[param.0]);
+        }
         Ok((values.swap_remove(output), gradient))
     }
 
@@ -249,6 +245,15 @@ impl<'a> Reference<'a> {
                 Ok(sums)
             })
     }
+}
+
+/// For each value, the last of `nodes` that reads it.
+fn last_uses(nodes: &[Node]) -> Vec<usize> {
+    let mut last_use = vec![0; nodes.len()];
+    for (at, node) in nodes.iter().enumerate() {
+        node.inputs.iter().for_each(|input| last_use[input.0] = at);
+    }
+    last_use
 }
 
 fn add_rounded(sums: &mut [i64], row: &[f32], weight: f32, grid: Grid) {

@@ -24,6 +24,9 @@ pub struct Scores {
 
 const SPLITS: [u8; 2] = [Vertex::VAL, Vertex::TEST];
 
+/// A tally's relative error is below this.
+const ROUNDING: f64 = 1e-13;
+
 impl Objective {
     /// A split's tally is triples of sums. The first is (loss, mass, vertices). Then each output has
     /// (hits, predicted, actual), or for regression (squared error, label, squared label).
@@ -115,12 +118,13 @@ impl Objective {
                     columns.iter().filter(|[_, predicted, actual]| !classes || predicted + actual > 0.0);
                 mean(seen.map(|[hits, predicted, actual]| ratio(2.0 * hits, predicted + actual)).collect())
             }
-            Metric::R2 => mean(
-                columns
-                    .iter()
-                    .map(|[error, y, squares]| 1.0 - ratio(*error, squares - y * y / vertices))
-                    .collect(),
-            ),
+            Metric::R2 => mean(columns.iter().map(|&column| r_squared(column, vertices)).collect()),
         }
     }
+}
+
+/// Labels that are all equal have no spread to explain. As in scikit-learn, any error then scores zero.
+fn r_squared([error, sum, squares]: [f64; 3], vertices: f64) -> f64 {
+    let spread = squares - sum * sum / vertices;
+    if spread > ROUNDING * squares { 1.0 - error / spread } else { f64::from(error == 0.0) }
 }

@@ -3,7 +3,7 @@
 //! Tensors are named `weights.<age>.<parameter>` and `moment.<order>.<parameter>`, with no trace of the
 //! grid that wrote them, so any grid can resume from any other's. Files are read one tensor at a time.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -85,25 +85,19 @@ impl Shard {
     }
 }
 
-fn write_tensors<'a>(
-    path: &Path,
-    tensors: impl Iterator<Item = (String, &'a [usize], &'a [f32])>,
-    keys: Option<HashMap<String, String>>,
-) -> Result<()> {
-    let views = tensors.map(|(name, shape, tensor)| {
-        Ok((name, TensorView::new(Dtype::F32, shape.to_vec(), bytemuck::cast_slice(tensor))?))
-    });
-    safetensors::serialize_to_file(views.collect::<Result<Vec<_>>>()?, keys, path)
-        .with_context(|| format!("cannot write {}", path.display()))
+fn view<'a>(shape: &[usize], tensor: &'a [f32]) -> TensorView<'a> {
+    TensorView::new(Dtype::F32, shape.to_vec(), bytemuck::cast_slice(tensor))
+        .expect("a tensor fills its shape")
 }
 
 /// Writes `state` to `path`, without syncing it.
 pub fn write(path: &Path, model: &Model, state: &State) -> Result<()> {
-    let tensors = state
+    let views = state
         .tensors(model)
-        .map(|(name, param, tensor)| (name, &model.parameters[param.0].shape[..], tensor));
+        .map(|(name, param, tensor)| (name, view(&model.parameters[param.0].shape, tensor)));
     let seal = format!("{} {}", state.version(), state.digest());
-    write_tensors(path, tensors, Some([(SEAL.into(), seal)].into()))
+    safetensors::serialize_to_file(views, Some([(SEAL.into(), seal)].into()), path)
+        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Overwrites `state` with `version`, from whichever of the shards hold its layers.
@@ -158,7 +152,11 @@ fn read_given(path: &Path, model: &Model, weights: &mut Weights) -> Result<()> {
         }
         ensure!(weights[param].iter().all(|x| x.is_finite()), "{name} holds a number that is not finite");
     }
-    Ok(())
+    let is_used = |name: &String| model.parameters.iter().any(|parameter| parameter.name == *name);
+    match file.header.offset_keys().iter().find(|name| !is_used(name)) {
+        Some(unused) => bad_input!("the model has no {unused}: remove it, or check `num_layers`"),
+        None => Ok(()),
+    }
 }
 
 /// An epoch's newest weights, under the names of the PyTorch module's `state_dict`.
@@ -186,13 +184,11 @@ impl Snapshot {
         format!("{:x}", hash.finalize())
     }
 
-    /// Writes them as a safetensors file.
+    /// Writes them as a safetensors file. Unlike a shard, it is as readable as the user's other files.
     pub fn export(&self, path: &Path) -> Result<()> {
-        write_tensors(
-            path,
-            self.0.iter().map(|(name, (shape, tensor))| (name.clone(), &shape[..], &tensor[..])),
-            None,
-        )
+        let views = self.0.iter().map(|(name, (shape, tensor))| (name, view(shape, tensor)));
+        std::fs::write(path, safetensors::serialize(views, None)?)
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 }
 

@@ -54,6 +54,11 @@ impl Model {
                 meta.vertices
             );
         }
+        if job.training.patience.is_some() && meta.val == 0 {
+            bad_input!(
+                "[training] patience watches the validation loss: import the dataset with a `val_mask`"
+            );
+        }
         Objective::new(meta.labels, &job.training)?;
         Optimizer::new(&job.optimizer, &model, job.training.batches_per_epoch)?;
         Ok(model)

@@ -16,6 +16,7 @@ import pytest
 import graphs
 import harness
 import stratum
+from stratum._command import Command
 from stratum.events import EventLog
 
 
@@ -80,6 +81,12 @@ def test_a_signal_to_pythons_whole_group_stops_the_run_cleanly(job, lab, sent):
     python.finish(code=None)
     harness.wait_until("the end", lambda: all(p.pid == os.getpid() for p in lab.processes()))
     assert run.events()[-1]["event"] == "stopped"
+
+
+def test_no_command_hears_an_interrupt_from_both_the_terminal_and_python(job, lab):
+    with Command("generate", "graph", "--vertices=3000000", "--threads=1"):
+        (command,) = [process for process in lab.processes() if process.pid != os.getpid()]
+        assert os.getpgid(command.pid) != os.getpgrp()
 
 
 def test_predictions_are_the_pyg_modules(job):

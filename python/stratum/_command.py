@@ -60,10 +60,10 @@ class Command:
     """A running command, which is stopped as by Ctrl-C when its `with` block is left.
 
     A terminal or a notebook interrupts Python's whole process group, and a second interrupt cuts a
-    clean stop short. So a `shielded` command has its own group, and gets SIGTERM if Python dies.
+    clean stop short. So the command has its own group, and gets SIGTERM if Python dies.
     """
 
-    def __init__(self, *arguments: PathLike, shielded: bool = False) -> None:
+    def __init__(self, *arguments: PathLike) -> None:
         tie_to_python = partial(ctypes.CDLL(None).prctl, _PR_SET_PDEATHSIG, signal.SIGTERM)
         # Files, not pipes: a run prints for days, and must never wait for a reader.
         self._stdout = tempfile.TemporaryFile("w+")  # noqa: SIM115
@@ -74,8 +74,8 @@ class Command:
             stdin=subprocess.DEVNULL,
             stdout=self._stdout,
             stderr=self._stderr,
-            start_new_session=shielded,
-            preexec_fn=tie_to_python if shielded else None,
+            start_new_session=True,
+            preexec_fn=tie_to_python,
         )
 
     def __enter__(self) -> Self:

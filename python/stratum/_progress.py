@@ -33,7 +33,7 @@ class Watcher:
             unit="epoch",
             disable=not self.progress,
         )
-        with bar, Command(*arguments, shielded=True) as command:
+        with bar, Command(*arguments) as command:
             try:
                 ended = False
                 while not ended:

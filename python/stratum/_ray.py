@@ -30,7 +30,7 @@ try:
     from ray.util import get_placement_group, placement_group, remove_placement_group
     from ray.util.scheduling_strategies import PlacementGroupSchedulingStrategy
 except ImportError:
-    sys.exit(f"{sys.executable} lacks Ray; install it with `pip install 'stratum[ray]'`")
+    sys.exit(f"{sys.executable} lacks Ray; install it with `pip install ray`")
 
 NAMESPACE = "stratum"
 PR_SET_PDEATHSIG = 1

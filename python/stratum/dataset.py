@@ -26,8 +26,12 @@ class ImportOptions(TypedDict, total=False):
     """By default integers are classes, 0/1 floats are multi-label and others are regression."""
     undirected: bool
     """Adds the reverse of every edge, for a source that lists each undirected edge once."""
+    keep_order: bool
+    """Keeps the source's order of vertices instead of finding communities."""
+    threads: int
+    """The most threads to use."""
     memory: str
-    """The cap on the import, such as `"2GB"`."""
+    """The memory to which threads and buffers are sized, such as `"2GB"`."""
 
 
 class Dataset:
@@ -94,8 +98,6 @@ class Dataset:
             for name, tensor in tensors.items()
             if tensor is not None
         }
-        if arrays["y"].dtype.kind == "i" and arrays["y"].shape[1:] == (1,):
-            arrays["y"] = arrays["y"][:, 0]  # OGB's loader gives classes as a column.
         return cls.from_arrays(path, **arrays, **options)
 
     @classmethod

@@ -75,5 +75,5 @@ class Custom(Model):
             bare=self.bare,
         )
         graph = job_file.with_suffix(".model.json")
-        graph.write_text(json.dumps(operations))
+        graph.write_text(json.dumps(operations, default=lambda numpy_scalar: numpy_scalar.item()))
         return super().table(dataset, job_file) | {"graph": graph, "layer": None, "bare": None}

@@ -32,6 +32,7 @@ UNSUPPORTED = {
     r"`\[3\]`": Layer(lambda x: x[3]),
     r"`\*\* 3`": Layer(lambda x: x**3),
     "`if`": Layer(lambda x: x if x.sum(-1) else -x),
+    "`comparison`": Layer(lambda x: x * (nn.degree(x) != 0)),
     "@ Rows": Layer(lambda x: x @ x),
     "convs.1.lin.weight is shared|convs.1.lin.bias is shared": Layer(SHARED, lin=SHARED),
     "no name": Layer(lambda x: nn.Linear(8, 8)(x)),
@@ -60,6 +61,16 @@ def test_an_unsupported_operation_is_refused_by_name(imported, tmp_path, name):
 def test_a_mistake_is_refused_with_its_layer(imported, tmp_path, message):
     with pytest.raises(stratum.BadInputError, match=f"convs.0.*{message}"):
         plan(imported, tmp_path, MISTAKEN[message], num_layers=1)
+
+
+def test_numpys_scalars_are_numbers_like_any_other(imported, tmp_path):
+    def recorded(number):
+        layer = Layer(lambda x: (number - x).clamp(min=number) + number / nn.leaky_relu(x, number))
+        model = stratum.Custom(1, 8, layer=lambda channels: layer)
+        job = stratum.Job(imported("messy")[1], tmp_path / "run", model).save(tmp_path / "job.toml")
+        return job.with_suffix(".model.json").read_text()
+
+    assert recorded(np.float32(0.5)) == recorded(0.5)
 
 
 class MyGCNII(nn.Module):

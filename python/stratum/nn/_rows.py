@@ -3,11 +3,20 @@
 from __future__ import annotations
 
 import math
+import operator
 from numbers import Real
 from typing import Any, NoReturn
 
 from stratum.errors import BadInputError, UnsupportedOperationError
 from stratum.nn._trace import Op, Trace
+
+# What numpy calls when one of its scalars stands on the left.
+_ARITHMETIC = {
+    "add": operator.add,
+    "subtract": operator.sub,
+    "multiply": operator.mul,
+    "divide": operator.truediv,
+}
 
 
 def refuse(operation: str, why: str = "") -> NoReturn:
@@ -196,14 +205,14 @@ class Rows:
     def __lt__(self, other: object) -> NoReturn:
         refuse("comparison", "use `relu` or `clamp`")
 
-    __gt__ = __le__ = __ge__ = __lt__
+    # Left to Python, `x * (x != 0)` would be `x * True`.
+    __gt__ = __le__ = __ge__ = __eq__ = __ne__ = __lt__
+    __hash__ = object.__hash__
 
     def __array_ufunc__(self, function: Any, *arguments: Any, **options: Any) -> Rows:
         match function.__name__, arguments:
-            case "multiply", (_, Real() as factor, _):
-                return self * float(factor)
-            case "add", (_, Real() as shift, _):
-                return self + float(shift)
+            case name, (_, Real() as number, _) if name in _ARITHMETIC:
+                return _ARITHMETIC[name](float(number), self)
         refuse(f"numpy.{function.__name__}")
 
     @classmethod

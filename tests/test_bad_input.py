@@ -77,7 +77,8 @@ def test_a_wrong_job(lab, tables, words):
 
 def test_one_machine_is_refused_unless_one_copy_is_asked_for(lab):
     job = lab.job(lab.dataset(graphs.directed()), **grid(2, 1, machines=1))
-    assert "copies = 1" in lab.stratum("train", job, code=3).stderr
+    for command in ("plan", "train"):
+        assert "copies = 1" in lab.stratum(command, job, code=3).stderr
     assert lab.train(job.update(cluster={"copies": 1})).latest_epoch() == 6
 
 
@@ -87,6 +88,29 @@ def test_things_that_are_not_there(lab):
     assert "nothing" in complaint(lab, "import", "nothing", "dataset")
     assert "nothing" in complaint(lab, "status", "nothing")
     assert "nothing" in complaint(lab, "export", "nothing", "out.safetensors")
+
+
+def test_files_and_folders_that_are_mixed_up(lab):
+    run = lab.reference(job := lab.job(lab.dataset(graphs.directed())))
+    assert "it is a file" in complaint(lab, "status", job)
+    assert "it is a file" in complaint(lab, "reference", job, "--run", job)
+    assert "it is a folder" in complaint(lab, "export", run, run)
+    assert "it is a folder" in complaint(lab, "predict", run, "logits/")
+
+
+def test_a_graph_that_cannot_be_imagined(lab):
+    assert "--edges" in complaint(lab, "plan", lab.job("nowhere"), "--vertices=1e6", "--edges=-4")
+
+
+def test_patience_needs_validation_vertices(lab):
+    dataset = lab.dataset(graphs.directed() | {"val_mask": np.zeros(400, bool)})
+    assert "val_mask" in complaint(lab, "train", lab.job(dataset, training={"patience": 3}))
+
+
+def test_a_reference_never_writes_over_a_clusters_run(lab):
+    run = lab.train(job := lab.job(lab.dataset(graphs.directed())))
+    (run.folder / "assignment.json").unlink()  # It is not synced, so a loss of power may take it.
+    assert "a cluster's run" in complaint(lab, "reference", job, "--run", run)
 
 
 def test_a_run_that_diverges_stops_and_saves_nothing_bad(lab):

@@ -7,6 +7,7 @@ import random
 import signal
 import socket
 import ssl
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import psutil
@@ -40,6 +41,26 @@ def test_events_status_and_exports_agree(lab, job):
         joined = b"".join(tensors[name].tobytes() for name in sorted(tensors))
         assert hashlib.sha256(joined).hexdigest() == saved["weights_sha256"]
     lab.stratum("verify", run)
+
+
+def test_only_a_local_cluster_is_called_emulated(lab, job):
+    assert status(lab, lab.train(job))["emulated"]
+    assert not status(lab, lab.reference(job))["emulated"]
+
+
+def test_an_export_is_as_readable_as_any_other_file(lab, job):
+    lab.stratum("export", lab.reference(job), weights := lab.fresh("weights"))
+    assert weights.stat().st_mode == job.path.stat().st_mode
+
+
+def test_a_reader_that_has_gone_fails_no_command(lab, job):
+    reading, writing = os.pipe()
+    os.close(reading)
+    with open(writing) as gone:
+        for command in (["generate", "graph", "--vertices=9"], ["train", job], ["verify", job.run]):
+            subprocess.run(
+                [lab.binary, *command], cwd=lab.folder, stdout=gone, stderr=gone, check=True
+            )
 
 
 @pytest.mark.parametrize("staleness", [0, 2])

@@ -65,6 +65,7 @@ def test_a_failed_machine_is_replaced(lab, site, job, spares, requeues):
 def test_the_users_own_batch_script_and_then_predictions(lab, site, job):
     site.ask("sbatch", "--wait", "--nodes=3", f"--wrap={lab.binary} train {job.path}")
     assert job.run.history() == lab.reference(job).history()
+    assert not status(lab, job.run)["emulated"]
     lab.stratum("predict", job.run, "logits.npy")
     assert np.load(lab.folder / "logits.npy").shape == (400, graphs.CLASSES)
 

@@ -5,7 +5,7 @@ mod units;
 
 use serde::{Deserialize, Serialize};
 
-pub use process::{lock, peak_resident_bytes};
+pub use process::{lock, peak_resident_bytes, say};
 pub use units::{ByteRate, ByteSize};
 
 macro_rules! id {

@@ -1,11 +1,17 @@
-//! Two small things that most of Stratum's processes need.
+//! Small things that most of Stratum's processes need.
 
-use std::io;
+use std::fmt::Display;
+use std::io::{self, Write};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 /// Locks a mutex, poisoned or not. It is for contents that a panic cannot leave half changed, or cannot outlive.
 pub fn lock<T: ?Sized>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Writes a line to stderr. Unlike `eprintln!` it does not panic when the terminal is gone.
+pub fn say(line: impl Display) {
+    let _ = writeln!(io::stderr(), "{line}");
 }
 
 /// The largest resident size that this process has reached, as the kernel reports it.

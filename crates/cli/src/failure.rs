@@ -2,10 +2,9 @@
 //!
 //! The Python API picks its exception class from the exit code and from the message's opening words.
 
-use std::io::Write;
 use std::process::ExitCode;
 
-use stratum_base::{BadInput, Corrupt, Diverged, Refused};
+use stratum_base::{BadInput, Corrupt, Diverged, Refused, say};
 
 /// The end of `stratum --help`.
 pub const EXIT_CODES: &str = "Exit codes: 0 done, 2 bad input, 3 plan refused, 1 anything else.";
@@ -13,8 +12,7 @@ pub const EXIT_CODES: &str = "Exit codes: 0 done, 2 bad input, 3 plan refused, 1
 /// Tells the user about `error`, and returns the code to exit with.
 pub fn report(error: &anyhow::Error) -> ExitCode {
     let (opening, code) = classify(error);
-    // The terminal may be gone by now, and the exit code must still be right.
-    let _ = writeln!(std::io::stderr(), "{opening}: {error:#}");
+    say(format_args!("{opening}: {error:#}"));
     ExitCode::from(code)
 }
 

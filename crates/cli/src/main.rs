@@ -3,8 +3,10 @@
 //! The same binary runs as a node under a tight cap on its address space, so nothing here starts a thread
 //! or a runtime: each command starts what it needs.
 
+mod arguments;
 mod commands;
 mod failure;
+mod output;
 mod progress;
 
 use std::process::ExitCode;

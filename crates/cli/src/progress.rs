@@ -1,6 +1,5 @@
 //! What the terminal shows while a job trains: a bar with the loss and the time left, and then the result.
 
-use std::io::Write;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -8,9 +7,12 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use indicatif::{HumanDuration, ProgressBar, ProgressStyle};
 use signal_hook::consts::{SIGINT, SIGTERM};
+use stratum_base::{lock, say};
 use stratum_cluster::submit::{News, User};
 use stratum_protocol::narrator::Event;
 use stratum_protocol::{Ledger, Record, Scores, listed};
+
+use crate::output::print;
 
 /// Without a terminal there is no bar, but a line at most this often.
 const LINE_EVERY: Duration = Duration::from_secs(1);
@@ -67,17 +69,16 @@ impl Progress {
         }
     }
 
-    /// The terminal may be gone, and the run must go on.
     fn say(&self, line: &str) {
-        self.bar.suspend(|| drop(writeln!(std::io::stderr(), "{line}")));
+        self.bar.suspend(|| say(line));
     }
 
     /// Moves the bar to an epoch that has been saved.
     pub fn saved(&self, Record { epoch, facts, .. }: &Record) {
-        let recent = &mut *self.recent.lock().expect("no holder panics");
+        let recent = &mut *lock(&self.recent);
         let seconds = recent.epoch_seconds.map_or(facts.seconds, |mean| 0.9 * mean + 0.1 * facts.seconds);
-        (recent.epoch_seconds, recent.val_score) =
-            (Some(seconds), facts.scores.val_score.or(recent.val_score));
+        recent.epoch_seconds = Some(seconds);
+        recent.val_score = facts.scores.val_score.or(recent.val_score);
         let left =
             HumanDuration(Duration::from_secs_f64(seconds * self.epochs.saturating_sub(*epoch) as f64));
         let val = recent.val_score.map_or(String::new(), |score| format!("  val {score:.4}"));
@@ -101,12 +102,10 @@ impl Progress {
     pub fn finish(self, ledger: &Ledger) {
         self.bar.finish_and_clear();
         let Some(last) = ledger.latest() else { return };
-        println!("finished at {}", summary(last));
-        if let Some(best) =
-            last.best_epoch().filter(|&best| best != last.epoch).and_then(|best| ledger.get(best))
-        {
-            println!("best by validation loss: {}", summary(best));
-        }
+        let best = last.best_epoch().filter(|&best| best != last.epoch).and_then(|best| ledger.get(best));
+        let best = best.map_or(String::new(), |best| format!("best by validation loss: {}", summary(best)));
+        // The terminal may be gone by now, and the run has finished all the same.
+        let _ = print(format_args!("finished at {}\n{best}", summary(last)));
     }
 }
 

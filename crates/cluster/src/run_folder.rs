@@ -68,6 +68,11 @@ impl RunFolder {
         names
     }
 
+    /// Whether any of those is a cluster's, and not a reference's.
+    pub fn has_cluster_machines(&self) -> bool {
+        self.machines().iter().any(|name| name.as_str() != REFERENCE_MACHINE)
+    }
+
     /// Creates the folder if need be, and becomes its only writer until the file is dropped.
     pub fn lock(&self) -> Result<File> {
         let open = || disk::create_durably(&self.0).and_then(|()| File::create(self.path(LOCK)));

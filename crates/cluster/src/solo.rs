@@ -23,7 +23,7 @@ pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> 
     let model = Model::for_job(job, dataset.meta())?;
     let mut reference = Reference::new(&dataset, &model, job)?;
     let folder = RunFolder(dir.into());
-    if folder.path(ASSIGNMENT).exists() {
+    if folder.path(ASSIGNMENT).exists() || folder.has_cluster_machines() {
         bad_input!("{} holds a cluster's run; give --run another folder", dir.display());
     }
     let (_lock, store) = (folder.lock()?, store_at(folder.machine(REFERENCE_MACHINE)));

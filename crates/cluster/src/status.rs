@@ -3,7 +3,7 @@
 use anyhow::Result;
 use serde::Serialize;
 use stratum_base::NodeId;
-use stratum_job::Job;
+use stratum_job::{Job, Launcher};
 use stratum_protocol::narrator::Narrator;
 use stratum_protocol::{Epoch, Goal, Phase, Stall, View};
 
@@ -25,6 +25,21 @@ pub enum State {
     Finished,
     /// It is not running. `stratum train` resumes it.
     Stopped,
+}
+
+impl State {
+    /// Every state.
+    pub const ALL: [Self; 4] = [Self::Training, Self::Stalled, Self::Finished, Self::Stopped];
+
+    /// Its name, for people and for programs.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Training => "training",
+            Self::Stalled => "stalled",
+            Self::Finished => "finished",
+            Self::Stopped => "stopped",
+        }
+    }
 }
 
 /// What `stratum status` prints.
@@ -59,13 +74,16 @@ pub fn status(place: &Place) -> Result<Status> {
 
 fn from_log(folder: &RunFolder, followed: bool) -> Result<Status> {
     let story = Story::read(&folder.path(EVENTS))?;
+    let job = folder.read::<Job>(JOB);
+    // Slurm's machines and a reference also keep their epochs in the run's folder.
+    let is_local = job.as_ref().is_none_or(|job| job.cluster.launcher == Launcher::Local);
     let status = Status {
         state: if followed { State::Training } else { State::Stopped },
         epoch: story.told.epoch,
-        epochs: folder.read::<Job>(JOB).map(|job| job.training.epochs),
+        epochs: job.map(|job| job.training.epochs),
         unreachable: Vec::new(),
         reason: None,
-        emulated: !folder.machines().is_empty(),
+        emulated: is_local && folder.has_cluster_machines(),
     };
     Ok(match (story.ending, story.stalls.last()) {
         (Some(Event::Finished { .. }), _) => Status { state: State::Finished, ..status },

@@ -82,9 +82,11 @@ enum Line {
 }
 
 /// What the log has told so far.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct History {
     log: PathBuf,
+    /// It has the time at which the run began, and so tells the run from a later one in the same folder.
+    first_line: Vec<u8>,
     read_bytes: u64,
     pub epochs: Vec<Saved>,
     pub outages: Vec<Outage>,
@@ -92,7 +94,7 @@ pub(crate) struct History {
 
 impl History {
     pub fn new(run: &Path) -> Self {
-        Self { log: run.join("events.jsonl"), read_bytes: 0, epochs: Vec::new(), outages: Vec::new() }
+        Self { log: run.join("events.jsonl"), ..Self::default() }
     }
 
     pub fn has_log(&self) -> bool {
@@ -101,14 +103,14 @@ impl History {
 
     /// Reads the lines that have been finished since the last call.
     pub fn catch_up(&mut self) -> Result<()> {
-        let mut file =
-            File::open(&self.log).with_context(|| format!("cannot read {}", self.log.display()))?;
-        // The run has been removed and begun again.
-        if file.metadata()?.len() < self.read_bytes {
-            (self.read_bytes, self.epochs, self.outages) = Default::default();
+        let file = File::open(&self.log).with_context(|| format!("cannot read {}", self.log.display()))?;
+        let (file_bytes, mut log) = (file.metadata()?.len(), BufReader::new(file));
+        let (mut first_line, mut line) = (Vec::new(), Vec::new());
+        log.read_until(b'\n', &mut first_line)?;
+        if first_line != self.first_line || file_bytes < self.read_bytes {
+            *self = Self { log: self.log.clone(), first_line, ..Self::default() };
         }
-        file.seek(SeekFrom::Start(self.read_bytes))?;
-        let (mut log, mut line) = (BufReader::new(file), Vec::new());
+        log.seek(SeekFrom::Start(self.read_bytes))?;
         while log.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {
             // Events of other kinds do not parse.
             serde_json::from_slice(&line).into_iter().for_each(|line| self.take(line));
@@ -145,10 +147,28 @@ mod tests {
 
     use super::*;
 
+    fn stalled(time: f64, node: u32) -> serde_json::Value {
+        json!({
+            "time": time, "event": "stalled", "cause": "node",
+            "unreachable": [node], "machines": [], "reason": "gone",
+        })
+    }
+
+    #[test]
+    fn a_longer_run_in_the_same_folder_is_not_mixed_with_the_earlier() -> Result<()> {
+        let run = tempfile::tempdir()?;
+        let mut history = History::new(run.path());
+        for began in [1.0, 1000.0] {
+            std::fs::write(&history.log, format!("{}\n", stalled(began, 4)))?;
+            history.catch_up()?;
+            assert_eq!(Vec::from_iter(history.outages.iter().map(|outage| outage.began)), [began]);
+        }
+        Ok(())
+    }
+
     #[test]
     fn stalls_in_a_row_are_one_outage_and_half_a_line_waits() -> Result<()> {
         let run = tempfile::tempdir()?;
-        let stalled = |time: f64, node: u32| json!({ "time": time, "event": "stalled", "cause": "node", "unreachable": [node], "machines": [], "reason": "gone" });
         let log = format!(
             "{}\n{}\n{}\n",
             stalled(1.0, 4),

@@ -7,13 +7,6 @@ use stratum_cluster::status::State;
 use crate::history::SCALARS;
 use crate::snapshot::Snapshot;
 
-const STATES: [(State, &str); 4] = [
-    (State::Training, "training"),
-    (State::Stalled, "stalled"),
-    (State::Finished, "finished"),
-    (State::Stopped, "stopped"),
-];
-
 /// Metrics that all start with `stratum_` and carry the run's name.
 struct Metrics(Registry);
 
@@ -51,8 +44,8 @@ impl Snapshot<'_> {
     fn measure_progress(&self, metrics: &Metrics) -> Result<()> {
         let (status, epochs) = (&self.status, &self.history.epochs);
         let states = metrics.gauges("state", "1 for the state that the run is in", &["state"])?;
-        for (state, name) in STATES {
-            states.with_label_values(&[name]).set(f64::from(state == status.state));
+        for state in State::ALL {
+            states.with_label_values(&[state.name()]).set(f64::from(state == status.state));
         }
         metrics.counter("saved_epochs_total", "Epochs saved", status.epoch as f64)?;
         metrics.gauge("target_epochs", "The job's last epoch", status.epochs.map(|epochs| epochs as f64))?;

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use prost::Message;
+use stratum_base::say;
 
 use crate::history::{History, SCALARS, Saved};
 
@@ -54,8 +55,9 @@ pub fn record_during<T>(run: &Path, work: impl FnOnce() -> T) -> T {
                 // The next call makes up for a failure.
                 let _ = file.catch_up();
             }
-            file.catch_up()
-                .unwrap_or_else(|error| eprintln!("warning: TensorBoard's file is behind: {error:#}"));
+            if let Err(error) = file.catch_up() {
+                say(format_args!("warning: TensorBoard's file is behind: {error:#}"));
+            }
         });
         let _working = working;
         work()

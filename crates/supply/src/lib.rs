@@ -68,5 +68,6 @@ pub fn open(location: &str, need: Need) -> Result<Dataset> {
 
 fn cache_folder() -> PathBuf {
     let default = || std::env::home_dir().unwrap_or_else(std::env::temp_dir).join(".cache");
-    std::env::var_os("XDG_CACHE_HOME").map_or_else(default, PathBuf::from).join("stratum")
+    let chosen = std::env::var_os("XDG_CACHE_HOME").filter(|path| !path.is_empty());
+    chosen.map_or_else(default, PathBuf::from).join("stratum")
 }

@@ -1,12 +1,12 @@
 //! `stratum agent`.
 
-use std::io::Write;
 use std::path::{PathBuf, absolute};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use anyhow::Result;
 use signal_hook::consts::{SIGINT, SIGTERM};
+use stratum_base::say;
 use stratum_cluster::agent::{self, Options};
 use stratum_cluster::supervisor::supervise;
 use stratum_job::Ports;
@@ -74,5 +74,5 @@ pub fn run(args: Args) -> Result<()> {
     for signal in [SIGINT, SIGTERM] {
         signal_hook::flag::register(signal, stop.clone())?;
     }
-    supervise(&options, &stop, &|note| drop(writeln!(std::io::stderr(), "{note}")))
+    supervise(&options, &stop, &|note| say(note))
 }

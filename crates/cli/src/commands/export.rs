@@ -3,8 +3,9 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use stratum_base::say;
 
-use super::status::RunArgs;
+use crate::arguments::{RunArgs, file};
 
 /// Writes a saved epoch's weights as the PyTorch module's `state_dict`.
 #[derive(clap::Args)]
@@ -12,6 +13,7 @@ pub struct Args {
     #[command(flatten)]
     run: RunArgs,
     /// The safetensors file to write.
+    #[arg(value_parser = file())]
     out: PathBuf,
     /// Epoch 0 is the initial weights [default: the latest saved]
     #[arg(long)]
@@ -21,6 +23,6 @@ pub struct Args {
 /// Runs the command.
 pub fn run(args: Args) -> Result<()> {
     let epoch = stratum_cluster::archive::export(&args.run.into(), &args.out, args.epoch)?;
-    eprintln!("wrote epoch {epoch} to {}", args.out.display());
+    say(format_args!("wrote epoch {epoch} to {}", args.out.display()));
     Ok(())
 }

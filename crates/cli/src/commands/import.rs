@@ -8,8 +8,10 @@ use std::time::Instant;
 use anyhow::{Result, ensure};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use signal_hook::consts::{SIGINT, SIGTERM};
-use stratum_base::ByteSize;
-use stratum_graph::{Labels, Meta, Options, Progress, Tables, Task};
+use stratum_base::{ByteSize, say};
+use stratum_graph::{Meta, Options, Progress, Tables, Task};
+
+use crate::output::print;
 
 const BAR_LENGTH: u64 = 1000;
 
@@ -151,7 +153,7 @@ pub fn make_dataset(
         if bar.message() != step {
             bar.set_message(step.to_owned());
             if bar.is_hidden() {
-                eprintln!("{:6.1} s  {step}", started.elapsed().as_secs_f64());
+                say(format_args!("{:6.1} s  {step}", started.elapsed().as_secs_f64()));
             }
         }
         bar.set_position((done * BAR_LENGTH as f64) as u64);
@@ -160,23 +162,18 @@ pub fn make_dataset(
     let (threads, memory_bytes) = (limits.threads, limits.memory.0);
     let made = make(Options { threads, memory_bytes, progress: Some(&show), ..Options::default() });
     bar.finish_and_clear();
-    println!("{}: {}", dataset.display(), summary(&made?));
-    eprintln!("made in {:.1} s", started.elapsed().as_secs_f64());
+    print(format_args!("{}: {}", dataset.display(), summary(&made?)))?;
+    say(format_args!("made in {:.1} s", started.elapsed().as_secs_f64()));
     Ok(())
 }
 
 fn summary(meta: &Meta) -> String {
     let [vertices, edges, train, val, test] =
         [meta.vertices, meta.edges, meta.train, meta.val, meta.test].map(HumanCount);
-    let labels = match meta.labels {
-        Labels::Classes(count) => format!("{count} classes"),
-        Labels::MultiLabel(count) => format!("{count} binary labels"),
-        Labels::Regression(count) => format!("{count} regression targets"),
-    };
+    let Meta { features, labels, fingerprint, .. } = meta;
     format!(
-        "{vertices} vertices, {edges} edges, {} features, {labels}\n\
+        "{vertices} vertices, {edges} edges, {features} features, {labels}\n\
          {train} vertices for training, {val} for validation, {test} for test\n\
-         fingerprint {}",
-        meta.features, meta.fingerprint
+         fingerprint {fingerprint}"
     )
 }

@@ -1,13 +1,16 @@
 //! `stratum plan`.
 
-use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use stratum_base::say;
+use stratum_cluster::submit::check_machines;
 use stratum_job::{Job, Launcher};
 use stratum_model::Model;
 use stratum_planner::{Description, Hardware, Prediction, Resources};
 use stratum_supply::Need;
+
+use crate::output::print;
 
 /// Shows how a job would be split, and trains nothing.
 #[derive(clap::Args)]
@@ -25,17 +28,17 @@ pub struct Args {
 #[command(next_help_heading = "Without data, on machines as [cluster] describes them")]
 struct Imagined {
     /// Plans for a graph with this many vertices (such as 400e6), and leaves the job's dataset unread.
-    #[arg(long, requires = "edges")]
-    vertices: Option<f64>,
+    #[arg(long, requires = "edges", value_parser = count)]
+    vertices: Option<u64>,
     /// Its directed edges.
-    #[arg(long, requires = "vertices")]
-    edges: Option<f64>,
+    #[arg(long, requires = "vertices", value_parser = count)]
+    edges: Option<u64>,
     /// Its features a vertex.
-    #[arg(long, default_value_t = 256, requires = "vertices")]
-    features: usize,
+    #[arg(long, default_value_t = 256, requires = "vertices", value_parser = count)]
+    features: u64,
     /// Its classes.
-    #[arg(long, default_value_t = 32, requires = "vertices")]
-    classes: usize,
+    #[arg(long, default_value_t = 32, requires = "vertices", value_parser = count)]
+    classes: u64,
     /// The share of its edges that join different communities; 1 if it has none.
     #[arg(long, default_value_t = 0.25, requires = "vertices")]
     mixing: f64,
@@ -43,29 +46,39 @@ struct Imagined {
     #[arg(long, default_value_t = 2.3, requires = "vertices")]
     degree_exponent: f64,
     /// The most neighbours that a vertex has.
-    #[arg(long, default_value_t = 1e6, requires = "vertices")]
-    largest_degree: f64,
+    #[arg(long, default_value = "1e6", requires = "vertices", value_parser = count)]
+    largest_degree: u64,
+}
+
+/// A count, which may be written like `400e6`.
+fn count(text: &str) -> Result<u64, &'static str> {
+    let number = text.parse::<f64>().ok().filter(|number| (1.0..=1e15).contains(number));
+    number.map(|number| number as u64).ok_or("give a number from 1 to 1e15")
 }
 
 impl Imagined {
     fn description(&self) -> Option<Description> {
-        let Self { features, classes, mixing, degree_exponent, .. } = *self;
-        let (vertices, edges) = (self.vertices? as u64, self.edges? as u64);
-        let largest_degree = vertices.min(self.largest_degree as u64);
-        Some(Description { vertices, edges, features, classes, mixing, degree_exponent, largest_degree })
+        Some(Description {
+            vertices: self.vertices?,
+            edges: self.edges?,
+            features: self.features as usize,
+            classes: self.classes as usize,
+            mixing: self.mixing,
+            degree_exponent: self.degree_exponent,
+            largest_degree: self.largest_degree.min(self.vertices?),
+        })
     }
 }
 
 /// Runs the command.
 pub fn run(args: Args) -> Result<()> {
     let job = Job::load(&args.job)?;
+    job.cluster.machines.map_or(Ok(()), |machines| check_machines(&job, machines as usize))?;
     let prediction = match args.graph.description() {
         Some(graph) => without_data(&job, &graph)?,
         None => with_data(&job)?,
     };
-    let text =
-        if args.json { serde_json::to_string_pretty(&prediction)? + "\n" } else { prediction.to_string() };
-    Ok(std::io::stdout().write_all(text.as_bytes())?)
+    print(if args.json { serde_json::to_string_pretty(&prediction)? } else { prediction.to_string() })
 }
 
 fn with_data(job: &Job) -> Result<Prediction> {
@@ -74,7 +87,7 @@ fn with_data(job: &Job) -> Result<Prediction> {
     let resources = if job.cluster.launcher == Launcher::Local {
         Resources::local(job)?
     } else {
-        eprintln!("The machines are taken to be like this one, except where [cluster] says otherwise.");
+        say("The machines are taken to be like this one, except where [cluster] says otherwise.");
         Resources::imagined(job, Hardware::probe(&job.run)?)
     };
     Ok(stratum_planner::plan(job, &model, &dataset, &resources)?.prediction)

@@ -3,16 +3,20 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use stratum_base::say;
 use stratum_cluster::submit::predict;
 
+use crate::arguments::{file, folder};
 use crate::progress::Progress;
 
 /// Writes every vertex's logits, computed on the run's cluster, in the source's vertex order.
 #[derive(clap::Args)]
 pub struct Args {
     /// The run's folder.
+    #[arg(value_parser = folder())]
     run: PathBuf,
     /// The .npy file to write.
+    #[arg(value_parser = file())]
     out: PathBuf,
     /// The epoch whose weights to use [default: the latest saved]
     #[arg(long)]
@@ -26,6 +30,6 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let epoch =
         Progress::new(0)?.show(|user| predict(&args.run, &args.out, args.epoch, args.embeddings, user))?;
-    eprintln!("wrote {} with the weights of epoch {epoch}", args.out.display());
+    say(format_args!("wrote {} with the weights of epoch {epoch}", args.out.display()));
     Ok(())
 }

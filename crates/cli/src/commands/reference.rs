@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use stratum_job::Job;
 
+use crate::arguments::folder;
 use crate::progress::Progress;
 
 /// Trains in one plain process, to check a cluster against.
@@ -13,7 +14,7 @@ pub struct Args {
     /// The job file. Its [cluster] and [plan] are ignored.
     job: PathBuf,
     /// The folder for the events and saved epochs. An earlier reference there is replaced.
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, value_name = "DIR", value_parser = folder())]
     run: PathBuf,
 }
 

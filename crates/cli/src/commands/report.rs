@@ -6,6 +6,8 @@ use std::path::PathBuf;
 use anyhow::Result;
 use stratum_report::{Observer, Server};
 
+use crate::output::print;
+
 /// Writes RUN/report.html: one page with the curves, the nodes, the traffic, the timeline and the stalls.
 #[derive(clap::Args)]
 pub struct Args {
@@ -27,12 +29,11 @@ pub fn run(args: Args) -> Result<()> {
     let mut observer = Observer::new(&args.run)?;
     if args.serve {
         let server = Server::bind(observer, args.listen)?;
-        println!("{}", server.url()?);
-        server.run()?;
+        print(server.url()?)?;
+        server.run()
     } else if args.metrics {
-        print!("{}", observer.look()?.metrics()?);
+        print(observer.look()?.metrics()?)
     } else {
-        println!("{}", observer.look()?.write_page()?.display());
+        print(observer.look()?.write_page()?.display())
     }
-    Ok(())
 }

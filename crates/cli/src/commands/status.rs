@@ -1,59 +1,34 @@
-//! `stratum status`, and the way to name a run that `export` and `verify` share with it.
-
-use std::path::PathBuf;
+//! `stratum status`.
 
 use anyhow::Result;
-use stratum_cluster::archive::Place;
-use stratum_cluster::status::{State, status};
+use stratum_cluster::status::{Status, status};
 use stratum_protocol::listed;
+
+use crate::arguments::Inquiry;
+use crate::output::print;
 
 /// Says whether a run is training, stalled, finished or stopped.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    run: RunArgs,
-    /// Print one JSON object.
-    #[arg(long)]
-    json: bool,
-}
-
-/// Where a run is.
-#[derive(clap::Args)]
-pub struct RunArgs {
-    /// The run's folder. With --join, a copy of its credentials folder will do.
-    run: PathBuf,
-    /// Ask the run's machines, starting with the agent here.
-    #[arg(long, value_name = "HOST:PORT")]
-    join: Option<String>,
-}
-
-impl From<RunArgs> for Place {
-    fn from(RunArgs { run, join }: RunArgs) -> Self {
-        Self { run, join }
-    }
+    inquiry: Inquiry,
 }
 
 /// Runs the command.
-pub fn run(args: Args) -> Result<()> {
-    let status = status(&args.run.into())?;
-    if args.json {
-        println!("{}", serde_json::to_string(&status)?);
-        return Ok(());
-    }
-    let state = match status.state {
-        State::Training => "training",
-        State::Stalled => "stalled",
-        State::Finished => "finished",
-        State::Stopped => "stopped",
-    };
+pub fn run(Args { inquiry }: Args) -> Result<()> {
+    let status = status(&inquiry.run.into())?;
+    print(if inquiry.json { serde_json::to_string(&status)? } else { in_words(status) })
+}
+
+fn in_words(status: Status) -> String {
     let of = status.epochs.map_or(String::new(), |epochs| format!(" of {epochs}"));
-    println!("{state}, with epoch {}{of} saved", status.epoch);
-    status.reason.iter().for_each(|reason| println!("{reason}"));
+    let mut lines = vec![format!("{}, with epoch {}{of} saved", status.state.name(), status.epoch)];
+    lines.extend(status.reason);
     if !status.unreachable.is_empty() {
-        println!("unreachable nodes: {}", listed(&status.unreachable));
+        lines.push(format!("unreachable nodes: {}", listed(&status.unreachable)));
     }
     if status.emulated {
-        println!("its machines are emulated, so its copies share one physical host");
+        lines.push("its machines are emulated, so its copies share one physical host".into());
     }
-    Ok(())
+    lines.join("\n")
 }

@@ -15,6 +15,7 @@ use std::sync::atomic::AtomicBool;
 use stratum_planner::Prediction;
 use stratum_protocol::narrator::Event;
 
+pub use self::muster::check_machines;
 pub use self::predict::predict;
 pub use self::train::train;
 

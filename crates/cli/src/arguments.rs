@@ -1,0 +1,48 @@
+//! Arguments that several commands take, and the checks that refuse a wrong one before any work is done.
+
+use std::path::{Path, PathBuf};
+
+use clap::builder::{PathBufValueParser, TypedValueParser};
+use stratum_cluster::archive::Place;
+
+/// Where a run is.
+#[derive(clap::Args)]
+pub struct RunArgs {
+    /// The run's folder. With --join, a copy of its credentials folder will do.
+    #[arg(value_parser = folder())]
+    run: PathBuf,
+    /// Ask the run's machines, starting with the agent here.
+    #[arg(long, value_name = "HOST:PORT")]
+    join: Option<String>,
+}
+
+impl From<RunArgs> for Place {
+    fn from(RunArgs { run, join }: RunArgs) -> Self {
+        Self { run, join }
+    }
+}
+
+/// A question about a run.
+#[derive(clap::Args)]
+pub struct Inquiry {
+    #[command(flatten)]
+    pub run: RunArgs,
+    /// Print one JSON object.
+    #[arg(long)]
+    pub json: bool,
+}
+
+/// A folder, which need not exist yet.
+pub fn folder() -> impl TypedValueParser<Value = PathBuf> {
+    path_unless(Path::is_file, "it is a file; name the run's folder")
+}
+
+/// A file to write.
+pub fn file() -> impl TypedValueParser<Value = PathBuf> {
+    let is_folder = |path: &Path| path.is_dir() || path.to_string_lossy().ends_with('/');
+    path_unless(is_folder, "it is a folder; name the file to write")
+}
+
+fn path_unless(is_wrong: fn(&Path) -> bool, why: &'static str) -> impl TypedValueParser<Value = PathBuf> {
+    PathBufValueParser::new().try_map(move |path| if is_wrong(&path) { Err(why) } else { Ok(path) })
+}

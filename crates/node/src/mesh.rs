@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use stratum_base::{NodeId, Partition, Stage};
 use stratum_plan::{Plan, STACK_BYTES, TLS_LINK_BYTES};
-use stratum_wire::{FRAME_OVERHEAD_BYTES, Link, Listener, Security};
+use stratum_wire::{FRAME_OVERHEAD_BYTES, Link, Listener, Security, Tripwire};
 
 use crate::control::Start;
 use crate::generation::{Generation, HungUp, LinkFailed};
@@ -18,7 +18,10 @@ use crate::generation::{Generation, HungUp, LinkFailed};
 /// One try at calling a peer, after which the caller looks whether it is still wanted.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// How long a peer may take to join a generation, since its agent may be fetching shards.
+/// After a vain try, how long the peer's kernel gets to take a connection. Both are within the 10 s for a stall.
+const TRIPWIRE_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// How long a peer that can be reached may take to join a generation. It may be starved of the processor.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(120);
 
 const _: () = assert!(Link::memory_bytes(true) <= TLS_LINK_BYTES, "the budget must cover an encrypted link");
@@ -123,7 +126,7 @@ impl Door {
             let answered = self.answer(&lower, generation).inspect_err(|error| generation.fail(error));
             Ok(calls.join().expect("a panic ends the process")?.into_iter().chain(answered?).collect())
         })?;
-        links.iter().try_for_each(|(&peer, link)| generation.watch(peer, link.watch()))?;
+        lower.iter().try_for_each(|peer| generation.watch(*peer, links[peer].watch()))?;
 
         let mut peer = |node: NodeId| {
             let machine = plan.cells[node.index()].machine;
@@ -154,6 +157,7 @@ impl Door {
     }
 }
 
+/// Calls until the peer answers. A peer that is only slow is waited for, but one that packets do not reach is not.
 fn call(
     me: NodeId,
     peer: NodeId,
@@ -162,16 +166,84 @@ fn call(
     generation: &Generation,
 ) -> Result<Link> {
     let (greeting, began) = (serde_json::to_vec(&(generation.number, me))?, Instant::now());
+    let (address, mut tripwire) = (start.peers[peer.index()], None);
     loop {
         generation.check()?;
-        match Link::connect(start.peers[peer.index()], security, &greeting, CALL_TIMEOUT) {
-            Ok(link) => return Ok(link),
+        match Link::connect(address, security, &greeting, CALL_TIMEOUT) {
+            Ok(link) => return generation.watch(peer, link.watch()).map(|()| link),
             Err(error) if is_timeout(&error) && began.elapsed() < JOIN_TIMEOUT => {}
             Err(error) => return Err(LinkFailed(peer, error.to_string()).into()),
+        }
+        // One is enough, and more would only fill a queue that every node of the stage is calling at.
+        if tripwire.is_none() {
+            let laid = Tripwire::lay(address, TRIPWIRE_TIMEOUT)
+                .map_err(|error| LinkFailed(peer, format!("{address} cannot be reached: {error}")))?;
+            generation.watch(peer, tripwire.insert(laid).watch())?;
         }
     }
 }
 
 fn is_timeout(error: &std::io::Error) -> bool {
     matches!(error.kind(), std::io::ErrorKind::TimedOut | std::io::ErrorKind::WouldBlock)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{SocketAddr, TcpListener, TcpStream};
+    use std::os::fd::AsRawFd;
+    use std::sync::{Arc, Mutex};
+
+    use stratum_wire::Credentials;
+
+    use super::*;
+    use crate::control::Task;
+    use crate::generation::Reporter;
+
+    fn door() -> Result<Door> {
+        let folder = tempfile::tempdir()?;
+        let security =
+            Security { credentials: Credentials::create(&folder.path().join("keys"))?, tls: false };
+        let listener = Listener::bind(([127, 0, 0, 1], 0).into(), security.clone())?;
+        Ok(Door { listener, security, answered: BTreeMap::new() })
+    }
+
+    fn generation(number: u64) -> Generation {
+        Generation::new(number, Reporter(Arc::new(Mutex::new(std::io::sink()))))
+    }
+
+    /// Node 0 calls node 1 in generation 1.
+    fn call_at(address: SocketAddr, security: &Security) -> Result<Link> {
+        let start =
+            Start { generation: 1, peers: vec![address; 2], epoch: 0, shards: Vec::new(), task: Task::Train };
+        call(NodeId(0), NodeId(1), &start, security, &generation(1))
+    }
+
+    #[test]
+    fn a_peer_whose_packets_are_dropped_is_given_up_on_after_one_try() -> Result<()> {
+        // A full queue drops calls as a firewall does, and takes no privileges.
+        let deaf = TcpListener::bind("127.0.0.1:0")?;
+        // SAFETY: the socket is open.
+        unsafe { libc::listen(deaf.as_raw_fd(), 0) };
+        let _queued = TcpStream::connect(deaf.local_addr()?)?;
+        let error = call_at(deaf.local_addr()?, &door()?.security).err().expect("nobody answers");
+        assert!(error.to_string().contains("cannot be reached"), "{error}");
+        assert!(CALL_TIMEOUT + TRIPWIRE_TIMEOUT < Duration::from_secs(10));
+        Ok(())
+    }
+
+    #[test]
+    fn a_peer_that_is_only_slow_is_waited_for_and_a_half_joined_generation_leaves_no_link() -> Result<()> {
+        let mut door = door()?;
+        let (address, security) = (door.listener.local_addr(), door.security.clone());
+        let caller = std::thread::spawn(move || call_at(address, &security));
+        std::thread::sleep(CALL_TIMEOUT + 2 * TRIPWIRE_TIMEOUT);
+        let link = door.answer(&[NodeId(0)], &generation(1))?.remove(&NodeId(0));
+        caller.join().expect("it does not panic")?;
+
+        door.answered.extend(link.map(|link| ((1, NodeId(0)), link)));
+        let next = generation(2);
+        next.end();
+        assert!(door.answer(&[NodeId(0)], &next).is_err() && door.answered.is_empty());
+        Ok(())
+    }
 }

@@ -16,7 +16,7 @@ pub use credentials::{Credentials, PemFiles, SERVER_NAME};
 pub use frame::FRAME_OVERHEAD_BYTES;
 pub use link::Link;
 pub use listener::Listener;
-pub use watch::Watch;
+pub use watch::{Tripwire, Watch};
 
 /// How links are protected. Both ends must agree.
 #[derive(Clone, Debug)]

@@ -4,7 +4,7 @@
 //! when the network or the machine has failed, and no timeout has to guess how long an epoch may take.
 
 use std::io;
-use std::net::{Shutdown, TcpStream};
+use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::os::fd::AsRawFd;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -46,6 +46,24 @@ impl Watch {
             }
             _ => Duration::ZERO,
         }
+    }
+}
+
+/// A bare connection to a listener that has yet to answer. It waits in the kernel's queue, and can be watched there.
+#[derive(Debug)]
+pub struct Tripwire(Arc<TcpStream>);
+
+impl Tripwire {
+    /// Fails unless the other machine's kernel takes the connection in time, as it does however busy the process is.
+    pub fn lay(address: SocketAddr, timeout: Duration) -> io::Result<Self> {
+        let socket = TcpStream::connect_timeout(&address, timeout)?;
+        Watch::keep_probing(&socket)?;
+        Ok(Self(Arc::new(socket)))
+    }
+
+    /// A handle that shows silence if the way there is cut later on.
+    pub fn watch(&self) -> Watch {
+        Watch::new(&self.0)
     }
 }
 

@@ -82,6 +82,13 @@ def test_one_machine_is_refused_unless_one_copy_is_asked_for(lab):
     assert lab.train(job.update(cluster={"copies": 1})).latest_epoch() == 6
 
 
+def test_more_copies_bring_as_many_machines_unless_those_are_given(lab):
+    job = lab.job(lab.dataset(graphs.directed()), **grid(2, 1, copies=3))
+    assert "raise `machines` to 3" in lab.stratum("train", job, code=3).stderr
+    run = lab.train(job.update(cluster={"machines": None}))
+    assert [len(saved["machines"]) for saved in run.events("epoch_saved")] == [3] * 6
+
+
 def test_things_that_are_not_there(lab):
     assert "nothing.toml" in complaint(lab, "train", "nothing.toml")
     assert "stratum import" in complaint(lab, "train", lab.job("nothing"))

@@ -5,9 +5,6 @@ use serde::{Deserialize, Serialize};
 use stratum_base::ByteSize;
 use stratum_job::{ClusterSpec, Job, PlanSpec};
 
-/// Saving needs two machines.
-const DEFAULT_MACHINES: u32 = 2;
-
 /// The most nodes offered on a machine when the job gives their cap but not their number.
 const MOST_DEFAULT_NODES_A_MACHINE: u64 = 16;
 
@@ -146,7 +143,7 @@ impl Resources {
 }
 
 fn numbered(cluster: &ClusterSpec, hardware: Hardware) -> Vec<(String, Hardware)> {
-    (0..cluster.machines.unwrap_or(DEFAULT_MACHINES)).map(|index| (format!("m{index}"), hardware)).collect()
+    (0..cluster.machine_count()).map(|index| (format!("m{index}"), hardware)).collect()
 }
 
 /// Exactly the pinned grid, or else `unpinned` nodes unless what is pinned needs more.

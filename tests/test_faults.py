@@ -192,6 +192,23 @@ def test_losing_every_copy_of_the_latest_epoch_stops_the_run_until_the_user_deci
     assert run.history() == lab.reference(job).history()
 
 
+def test_with_no_log_the_latest_recorded_epoch_is_exported(lab, job):
+    run = lab.train(job)
+    latest = lab.export(run)
+    (run.folder / "events.jsonl").unlink()
+    assert all((latest[name] == tensor).all() for name, tensor in lab.export(run).items())
+
+
+def test_a_run_can_go_back_further_than_its_processes_remember(lab, job):
+    run = lab.train(job.update(training={"epochs": 300, "eval_every": 0}))
+    for kept in run.folder.glob("machines/*/epochs/*"):
+        if int(kept.name) > 1:
+            shutil.rmtree(kept)
+    assert "no longer kept" in lab.stratum("export", run, "x", "--epoch", 2, code=2).stderr
+    lab.stratum("train", job.update(training={"epochs": 305}), "--redo-lost-epochs")
+    assert run.history()[-1] == lab.reference(job).history()[-1]
+
+
 def test_losing_every_machine_is_not_taken_for_a_new_run(lab, job):
     run = lab.train(job)
     shutil.rmtree(run.folder / "machines")

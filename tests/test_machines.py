@@ -1,6 +1,9 @@
 """Machines that are started by hand, share no folder with the submitter, and outlive it."""
 
+import contextlib
+import shutil
 import signal
+from pathlib import Path
 
 import numpy as np
 
@@ -53,6 +56,57 @@ def test_a_newcomer_takes_the_place_of_a_lost_machine(lab):
     for name in "bcd":
         site.destroy(name)
     lab.stratum("export", site.run, lab.fresh("weights"))
+
+
+def test_a_newcomer_and_the_log_catch_up_on_epochs_that_nobody_remembers(lab):
+    site = Site(lab)
+    site.underway.train.kill()
+    elsewhere = [site.credentials, "--join", site.agent_address("b")]
+
+    def saves(epochs: int):
+        goal = status(lab, *elsewhere)["epoch"] + epochs
+        wait_until("more epochs", lambda: status(lab, *elsewhere)["epoch"] >= goal)
+
+    saves(600)
+    site.destroy("a")
+    site.agents["d"] = site.join("d", site.agent_address("b"))
+    saves(10)
+    site.underway = Underway(lab, site.underway.job)
+    site.underway.save_more(610)
+    site.underway.conclude()
+    kept = (site.run.folder / "kept" / "ledger").read_bytes()
+    assert kept.count(b"\n") == site.run.latest_epoch() + 1
+    assert next(lab.folder.glob("d/*/ledger")).read_bytes() == kept
+
+
+def test_machines_that_are_gone_for_good_leave_no_threads_behind(lab):
+    site = Site(lab)
+
+    def threads_that_send() -> int:
+        pids = [site.underway.train.pid, *site.underway.pids("coordinator")]
+        pids += [pid for name in "abc" for pid in site.underway.pids("agent", machine=name)]
+        names = (path for pid in pids for path in Path(f"/proc/{pid}/task").glob("*/comm"))
+        with contextlib.suppress(OSError):  # A thread has just ended.
+            return sum(path.read_text() == "post\n" for path in names)
+        return threads_that_send()
+
+    before, spares = threads_that_send(), [f"spare{number}" for number in range(6)]
+    site.agents |= {name: site.join(name, site.address) for name in spares}
+    wait_until("the spares", lambda: threads_that_send() >= before + 5 * len(spares))
+    for name in spares:
+        site.destroy(name)
+    # Each of the five processes calls the lost in turn, and two turns may overlap.
+    wait_until("the threads to end", lambda: threads_that_send() <= before + 5 * 2)
+    site.underway.save_more()
+    assert not site.run.events("stalled")
+
+
+def test_a_kept_epoch_that_no_machine_has_is_told_of(lab):
+    site = Site(lab)
+    for name in "abc":
+        shutil.rmtree(next(lab.folder.glob(f"{name}/*/epochs")) / "000000", ignore_errors=True)
+    site.underway.interrupt()
+    assert "older epochs: 0" in site.underway.train.log.read_text()
 
 
 def test_with_no_newcomer_the_run_shrinks_onto_the_survivors(lab):

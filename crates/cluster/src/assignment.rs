@@ -173,6 +173,7 @@ impl Assignment {
             others,
             reported: None,
             replace_after: Duration::from_secs(replace_after),
+            recent_records: stratum_protocol::Ledger::RECENT,
         };
         Self { order, subject, plan, resources, embeddings: false }
     }

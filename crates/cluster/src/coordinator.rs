@@ -1,5 +1,6 @@
 //! The coordinator's process. The elected agent starts it, briefs it on stdin, and kills it when its lease ends.
 
+use std::collections::BTreeMap;
 use std::io::{BufRead, stdin};
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -13,7 +14,7 @@ use stratum_protocol::{Coordinator, Machine, Order};
 use stratum_wire::{Credentials, Listener};
 
 use crate::etcd::{Etcd, Target, carry_out};
-use crate::net::{Caller, Contact, Letter, Mail, Post, Role, Roster, open_office, secured};
+use crate::net::{Caller, Contact, Letter, Mail, Post, Role, open_office, secured};
 use crate::process::{Clock, Pulse, background, exit_on_panic, gather};
 
 /// The first line of a coordinator's stdin.
@@ -31,7 +32,7 @@ pub(crate) struct Briefing {
 /// Every later line: where the agents and etcd are now.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Directions {
-    pub roster: Roster,
+    pub agents: BTreeMap<Machine, Contact>,
     pub etcd: Target,
 }
 
@@ -70,7 +71,7 @@ pub fn run() -> Result<()> {
         if let Some(request) = coordinator.decide(now) {
             let _ = transactions.send((directions.etcd.clone(), request));
         }
-        for (machine, &contact) in directions.roster.contacts() {
+        for (machine, &contact) in &directions.agents {
             post.publish(now, contact, Letter::Directive(coordinator.directive(machine)));
         }
         post.sweep(now);

@@ -1,10 +1,12 @@
 //! A machine's store on a real file system.
 
 use std::fs::{self, File, OpenOptions};
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::num::NonZero;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::Advice;
+use rustix::fs::{Advice, major, minor};
 use stratum_model::shard::Snapshot;
 use stratum_protocol::store::{Disk, Store};
 
@@ -31,11 +33,17 @@ impl Folder {
 }
 
 impl Disk for Folder {
-    fn read(&self, path: &str) -> io::Result<Vec<u8>> {
-        let (mut file, mut bytes) = (File::open(self.path(path))?, Vec::new());
-        // What matters is what the disk holds, not what the cache remembers.
-        let _ = rustix::fs::fadvise(&file, 0, None, Advice::DontNeed);
-        file.read_to_end(&mut bytes).map(|_| bytes)
+    fn read_part(&self, path: &str, offset: u64, most_bytes: usize) -> io::Result<Vec<u8>> {
+        let mut file = File::open(self.path(path))?;
+        let length = file.metadata()?.len().saturating_sub(offset).min(most_bytes as u64);
+        let mut bytes = Vec::with_capacity(length as usize);
+        if length > 0 {
+            // What matters is what the disk holds, not what the cache remembers.
+            let _ = rustix::fs::fadvise(&file, offset, NonZero::new(length), Advice::DontNeed);
+            file.seek(SeekFrom::Start(offset))?;
+            file.take(length).read_to_end(&mut bytes)?;
+        }
+        Ok(bytes)
     }
 
     fn write(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
@@ -66,6 +74,30 @@ impl Disk for Folder {
         fs::read_dir(self.path(path))?
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
             .collect()
+    }
+}
+
+/// The kernel's count of the sectors that a device has finished writing. Reading it never waits for the device.
+#[derive(Debug)]
+pub struct Odometer {
+    statistics: Option<PathBuf>,
+    sectors: Option<u64>,
+}
+
+impl Odometer {
+    /// For the device that holds `folder`. With no single one, as under NFS, it never moves.
+    pub fn under(folder: &Path) -> Self {
+        let statistics = |device| format!("/sys/dev/block/{}:{}/stat", major(device), minor(device)).into();
+        Self { statistics: folder.metadata().ok().map(|found| statistics(found.dev())), sectors: None }
+    }
+
+    /// Whether anything was written since the last call.
+    pub fn has_moved(&mut self) -> bool {
+        const SECTORS_WRITTEN: usize = 6;
+        let read =
+            |path| fs::read_to_string(path).ok()?.split_whitespace().nth(SECTORS_WRITTEN)?.parse().ok();
+        let before = std::mem::replace(&mut self.sectors, self.statistics.as_ref().and_then(read));
+        self.sectors > before
     }
 }
 
@@ -107,9 +139,62 @@ fn unless(harmless: ErrorKind, error: io::Error) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use stratum_protocol::store::{Checksum, Manifest, shard_path};
-    use stratum_protocol::{Facts, Record};
+    use stratum_protocol::{Facts, Ledger, Record};
 
     use super::*;
+
+    #[test]
+    fn a_long_ledger_is_read_in_pieces_from_any_epoch_and_mended_up_to_its_damage() -> io::Result<()> {
+        let folder = tempfile::tempdir()?;
+        let store = store_at(folder.path());
+        let next = |previous: Option<&Record>| {
+            Record::after(previous, Some(2), "w".repeat(64), Vec::new(), Facts::default())
+        };
+        let records = std::iter::successors(Some(next(None)), |last| Some(next(Some(last))));
+        let records: Vec<_> = records.take(3000).collect();
+        store.record(&records)?;
+        let found = store.survey(0);
+        assert!(found.ledger_intact && found.ledger.latest() == records.last());
+        assert_eq!(found.ledger.since(1).len() as u64, Ledger::RECENT);
+        for epoch in (0..3000).step_by(37).chain([2999]) {
+            let page = store.records_from(epoch as u64)?;
+            assert!(page.len() < 1000 && records[epoch..].starts_with(&page));
+        }
+        assert!(store.records_from(3000).is_err());
+
+        let mut bytes = store.0.read("ledger")?;
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 1;
+        store.0.write("ledger", &bytes)?;
+        let good = bytes[..middle].iter().filter(|&&byte| byte == b'\n').count();
+        assert_eq!(store.mend_records()?.next_epoch(), good as u64);
+        store.record(&records[good..])?;
+        bytes[middle] ^= 1;
+        assert_eq!(store.0.read("ledger")?, bytes);
+        Ok(())
+    }
+
+    #[test]
+    fn a_draft_that_cannot_be_synced_never_takes_the_name() -> io::Result<()> {
+        let folder = tempfile::tempdir()?;
+        let path = folder.path().join("weights");
+        let unsyncable = |draft: &Path| Ok(std::os::unix::fs::symlink("/dev/null", draft)?);
+        assert!(replace_durably(&path, unsyncable).is_err() && !path.exists());
+        Ok(())
+    }
+
+    #[test]
+    fn a_device_moves_when_its_count_of_written_sectors_rises() -> io::Result<()> {
+        let file = tempfile::NamedTempFile::new()?;
+        let mut odometer = Odometer { statistics: Some(file.path().into()), sectors: None };
+        let mut moves = |read: u64, written: u64| {
+            fs::write(file.path(), format!("  1 0 {read} 3  9 0 {written} 4  1 7 7"))
+                .map(|()| odometer.has_moved())
+        };
+        moves(8, 16)?;
+        assert_eq!([moves(99, 16)?, moves(99, 24)?], [false, true]);
+        Ok(())
+    }
 
     #[test]
     fn a_mangled_store_reads_as_less_and_never_as_something_else() -> io::Result<()> {

@@ -17,7 +17,7 @@ use crate::disk::{self, Folder, store_at};
 use crate::events::{Event, Log, scores};
 use crate::run_folder::{ASSIGNMENT, EVENTS, JOB, REFERENCE_MACHINE, RunFolder};
 
-/// Trains `job` from the start in this process, into `dir`, and returns all its records.
+/// Trains `job` from the start in this process, into `dir`, and returns its ledger.
 pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> Result<Ledger> {
     let dataset = stratum_supply::open(&job.dataset, Need::Everything)?;
     let model = Model::for_job(job, dataset.meta())?;
@@ -51,6 +51,7 @@ pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> 
             .filter(|&epoch| !record.keeps(epoch))
             .try_for_each(|epoch| store.discard(epoch))?;
         ledger.extend([&record]);
+        ledger.forget(Ledger::RECENT, record.epoch);
         if record.epoch > 0 {
             log.add(&Event::saved(&record));
             on_saved(&record);

@@ -1,4 +1,4 @@
-//! The list of saved epochs, of which every machine keeps a copy.
+//! The list of saved epochs. Every machine has all of it on disk, and every process its end in memory.
 
 use serde::{Deserialize, Serialize};
 
@@ -104,11 +104,16 @@ impl Record {
     }
 }
 
-/// The records of epochs 0, 1, 2 and so on, without a gap.
+/// The records of epochs 0, 1, 2 and so on, but for old ones that have been forgotten.
+///
+/// No decision needs those: the latest record says which epoch is the best, and which are kept.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Ledger(Vec<Record>);
 
 impl Ledger {
+    /// How many of the latest records are enough to remember. Whoever lags by more reads them from a disk.
+    pub const RECENT: u64 = 256;
+
     /// The most records in one message.
     const PAGE: usize = 256;
 
@@ -121,9 +126,23 @@ impl Ledger {
         }
     }
 
-    /// The first epoch without a record, which is also the number of records.
+    /// Takes in another ledger's [`page`](Self::page) from epoch `from`, passing over what that one has forgotten.
+    pub fn adopt(&mut self, from: Epoch, page: &[Record]) {
+        let next = self.next_epoch();
+        self.0.extend(page.iter().filter(|record| from <= next && record.epoch >= next).cloned());
+    }
+
+    /// Forgets the records before `before`, but for the `recent` latest and those of epochs that are kept.
+    pub fn forget(&mut self, recent: u64, before: Epoch) {
+        let Some(latest) = self.latest() else { return };
+        let before = before.min(latest.kept_from).min(self.next_epoch().saturating_sub(recent));
+        let (old, best) = (self.0.len() - self.since(before).len(), latest.best_epoch());
+        self.0.extract_if(..old, |record| record.epoch > 0 && Some(record.epoch) != best).for_each(drop);
+    }
+
+    /// The first epoch without a record, which is also the number of records that there have been.
     pub fn next_epoch(&self) -> Epoch {
-        self.0.len() as Epoch
+        self.latest().map_or(0, |latest| latest.epoch + 1)
     }
 
     /// The newest record.
@@ -131,14 +150,14 @@ impl Ledger {
         self.0.last()
     }
 
-    /// The record of `epoch`.
+    /// The record of `epoch`, if it is remembered.
     pub fn get(&self, epoch: Epoch) -> Option<&Record> {
-        self.since(epoch).first()
+        self.since(epoch).first().filter(|record| record.epoch == epoch)
     }
 
-    /// The records from `epoch` on.
+    /// The remembered records from `epoch` on.
     pub fn since(&self, epoch: Epoch) -> &[Record] {
-        self.0.get(epoch as usize..).unwrap_or_default()
+        &self.0[self.0.partition_point(|record| record.epoch < epoch)..]
     }
 
     /// One message's worth of records from `epoch` on.

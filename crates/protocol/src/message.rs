@@ -83,8 +83,10 @@ pub struct Report {
     pub known: u64,
     /// How many of those are synced.
     pub synced: u64,
-    /// Records that the coordinator lacks.
+    /// Records that the coordinator lacks: those that it remembers from `records_from` on.
     pub records: Vec<Record>,
+    /// How many records a coordinator last said that it had.
+    pub records_from: Epoch,
     /// The latest epoch that any coordinator has declared saved.
     pub saved: Option<Epoch>,
     /// The highest generation that an onlooker has seen. Its machines may all be gone.
@@ -126,13 +128,15 @@ pub enum Source {
     Outboxes(Vec<(Machine, Checksum)>),
 }
 
-/// What a machine should do about copies.
+/// What a machine should do about copies and old records.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Chores {
     /// Epochs to get and sync.
     pub fetch: Vec<(Epoch, Source)>,
     /// Epochs to remove.
     pub discard: Vec<Epoch>,
+    /// Whom to ask for the next records, if it lags by more than the coordinator remembers.
+    pub recall: Vec<Machine>,
 }
 
 /// The state of the run as a whole.

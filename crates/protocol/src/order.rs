@@ -7,6 +7,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stratum_base::NodeId;
 
+use crate::Ledger;
+
 /// An epoch's number. Epoch 0 is the initial weights.
 pub type Epoch = u64;
 
@@ -99,6 +101,13 @@ pub struct Order {
     pub reported: Option<Epoch>,
     /// How long a machine may be unfit before a spare takes its slot.
     pub replace_after: Duration,
+    /// How many of the latest records each process remembers. It is no part of the job, and only tests change it.
+    #[serde(skip, default = "usual_recent_records")]
+    pub recent_records: u64,
+}
+
+fn usual_recent_records() -> u64 {
+    Ledger::RECENT
 }
 
 /// Which machine fills each of an order's slots.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use stratum_base::NodeId;
-use stratum_protocol::agent::{DiskWork, Work};
+use stratum_protocol::agent::{DiskEvent, DiskWork, Work};
 use stratum_protocol::coordinator::{Answer, Request};
 use stratum_protocol::store::{Checksum, Contents};
 use stratum_protocol::*;
@@ -21,6 +21,7 @@ fn order() -> Order {
         others: Vec::new(),
         reported: None,
         replace_after: Duration::from_secs(20),
+        recent_records: Ledger::RECENT,
     }
 }
 
@@ -125,6 +126,64 @@ fn replicas_that_differ_end_the_generation_before_anything_is_copied() {
 }
 
 #[test]
+fn a_machine_that_restarts_during_another_stall_is_named_too() {
+    let mut scene = Scene::running();
+    scene.both(|_, report| report.has_run = true);
+    let killed = Stall::new(Cause::Node, "killed").naming([NodeId(0)]);
+    let Some(Request::Claim(generation)) = scene.one(0, |report| report.faults = vec![killed.clone()]) else {
+        panic!("no claim")
+    };
+    scene.coordinator.answer(NOW, Answer::Claimed(Vec::new()));
+
+    // A loss of power closes no connection, so b's new agent is told of the generation before it has reported.
+    scene.one(1, |report| (report.promise.generation, report.has_run) = (generation, false));
+    assert_eq!(scene.standing().stall.map(|stall| stall.unreachable), Some(vec![NodeId(0), NodeId(1)]));
+}
+
+/// When an agent whose pulse never ends first says that its disk hangs, if the disk writes until `moves_for`.
+fn hang_is_reported_at(moves_for: Time) -> Option<Time> {
+    let mut agent = Agent::new(NOW, "a".into(), Contents::default());
+    (0..200).map(|tick| HEARTBEAT * tick).find(|&now| {
+        if now < moves_for {
+            agent.on_disk(now, DiskEvent::Moved);
+        }
+        agent.decide(now);
+        agent.report(now).disk_trouble.is_some()
+    })
+}
+
+#[test]
+fn a_disk_that_stands_still_is_reported_within_ten_seconds_and_one_that_moves_is_waited_for() {
+    let seconds = Duration::from_secs;
+    for moves_for in [0, 15].map(seconds) {
+        let reported = hang_is_reported_at(moves_for).expect("it is reported");
+        assert!((moves_for + SILENCE..moves_for + seconds(9)).contains(&reported), "{reported:?}");
+    }
+    assert!(hang_is_reported_at(Time::MAX) >= Some(seconds(30)));
+}
+
+#[test]
+fn an_agent_remembers_only_recent_and_kept_records_and_forgets_none_before_it_is_synced() {
+    let mut agent = Agent::new(NOW, "a".into(), Contents { ledger_intact: true, ..Contents::default() });
+    agent.follow(NOW, Order { recent_records: 2, ..order() });
+    let next = |previous: Option<&Record>| {
+        let val_loss = previous.map(|previous| previous.epoch.abs_diff(4) as f64);
+        let facts = Facts { scores: Scores { val_loss, ..Scores::default() }, ..Facts::default() };
+        Record::after(previous, Some(1), String::new(), Vec::new(), facts)
+    };
+    let records = std::iter::successors(Some(next(None)), |last| Some(next(Some(last)))).take(100).collect();
+    let promise = Promise { generation: Ballot(1), lineup: order().first_lineup() };
+    let standing = Standing { promise, saved: Some(99), ..Standing::default() };
+    agent.obey(NOW, Directive { standing, records, ..Directive::default() });
+    let Work::Disk(write) = agent.decide(NOW).remove(0) else { panic!("no write") };
+    assert_eq!(agent.ledger().since(0).len(), 100);
+
+    agent.on_disk(NOW, DiskEvent::Done(write));
+    agent.decide(NOW);
+    assert_eq!(agent.ledger().since(0).iter().map(|record| record.epoch).collect::<Vec<_>>(), [0, 5, 98, 99]);
+}
+
+#[test]
 fn an_agent_that_restarts_still_ignores_a_zombie_coordinator() {
     let promise = |generation| Promise { generation: Ballot(generation), lineup: order().first_lineup() };
     let on_disk = Contents { promise: promise(5), copies: [(3, "w3".into())].into(), ..Contents::default() };
@@ -136,7 +195,7 @@ fn an_agent_that_restarts_still_ignores_a_zombie_coordinator() {
             NOW,
             Directive {
                 standing,
-                chores: Chores { fetch: Vec::new(), discard: vec![3] },
+                chores: Chores { discard: vec![3], ..Chores::default() },
                 ..Directive::default()
             },
         );

@@ -46,8 +46,7 @@ struct Value {
 
 /// Keeps the event file of `run` up to date while `work` trains it. Trouble with the file is only a warning.
 pub fn record_during<T>(run: &Path, work: impl FnOnce() -> T) -> T {
-    let mut file =
-        EventFile { folder: run.join("tensorboard"), history: History::new(run), epochs: 0, bytes: 0 };
+    let mut file = EventFile::new(run);
     let (working, done) = mpsc::channel::<()>();
     std::thread::scope(|scope| {
         scope.spawn(move || {
@@ -66,21 +65,27 @@ pub fn record_during<T>(run: &Path, work: impl FnOnce() -> T) -> T {
 
 struct EventFile {
     folder: PathBuf,
+    /// Its epochs are dropped once they are written, so that a long run does not grow.
     history: History,
-    /// How many epochs are written, and their size.
-    epochs: usize,
+    /// When the first epoch was saved, and how much is written.
+    began: Option<f64>,
     bytes: u64,
 }
 
 impl EventFile {
+    fn new(run: &Path) -> Self {
+        Self { folder: run.join("tensorboard"), history: History::new(run), began: None, bytes: 0 }
+    }
+
     fn catch_up(&mut self) -> Result<()> {
         if self.history.has_log() {
             self.history.catch_up()?;
         }
-        let all = &self.history.epochs;
-        let Some(new) = all.get(self.epochs..).filter(|new| !new.is_empty()) else { return Ok(()) };
-        let (wall_time, file_version) = (all[0].time, Some("brain.Event:2".into()));
-        let header = (self.epochs == 0).then_some(Event { wall_time, file_version, ..Event::default() });
+        self.history.outages.clear();
+        let new = &self.history.epochs;
+        let Some(first) = new.first() else { return Ok(()) };
+        let (wall_time, file_version) = (*self.began.get_or_insert(first.time), Some("brain.Event:2".into()));
+        let header = (self.bytes == 0).then_some(Event { wall_time, file_version, ..Event::default() });
         let records: Vec<u8> = header.into_iter().chain(new.iter().map(event)).flat_map(record).collect();
 
         fs::create_dir_all(&self.folder)?;
@@ -91,7 +96,8 @@ impl EventFile {
             .truncate(false)
             .open(path)?
             .write_all_at(&records, self.bytes)?;
-        (self.epochs, self.bytes) = (all.len(), self.bytes + records.len() as u64);
+        self.bytes += records.len() as u64;
+        self.history.epochs = Vec::new();
         Ok(())
     }
 }
@@ -111,4 +117,34 @@ fn record(event: Event) -> Vec<u8> {
     let message = event.encode_to_vec();
     let length = (message.len() as u64).to_le_bytes();
     [&length[..], &checksum(&length), &message, &checksum(&message)].concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn written_epochs_are_forgotten_and_the_file_is_the_same_however_they_came() -> Result<()> {
+        let run = tempfile::tempdir()?;
+        let saved = |epoch: u64| {
+            let mut line = json!({ "event": "epoch_saved", "time": epoch, "epoch": epoch });
+            (line["weights_sha256"], line["machines"]) = (json!(""), json!([]));
+            let facts = serde_json::to_value(stratum_protocol::Facts::default()).expect("plain data");
+            facts.as_object().into_iter().flatten().for_each(|(name, value)| line[name] = value.clone());
+            format!("{line}\n")
+        };
+        let write = |lengths: &[u64]| -> Result<_> {
+            let mut file = EventFile::new(run.path());
+            for &length in lengths {
+                fs::write(run.path().join("events.jsonl"), (1..=length).map(saved).collect::<String>())?;
+                file.catch_up()?;
+                assert!(file.history.epochs.is_empty());
+            }
+            Ok(fs::read(file.folder.join("events.out.tfevents.1.stratum"))?)
+        };
+        assert_eq!(write(&[2, 2, 5])?, write(&[5])?);
+        Ok(())
+    }
 }

@@ -15,7 +15,6 @@ use crate::nodes::{INITIAL_WEIGHTS, step};
 use crate::world::{World, index_of};
 
 const COPIES: usize = 2;
-const HANG_TOLD_WITHIN: Duration = Duration::from_secs(30);
 const STALL_TOLD_WITHIN: Duration = Duration::from_secs(10);
 
 /// What schedules did.
@@ -128,6 +127,9 @@ impl Checker {
             }
             DiskEvent::Done(DiskWork::Write(_, records)) => {
                 records.last().into_iter().for_each(|last| self.note_record(machine, store, last.epoch));
+            }
+            DiskEvent::Mended(ledger) => {
+                ledger.latest().into_iter().for_each(|last| self.note_record(machine, store, last.epoch));
             }
             _ => {}
         }
@@ -283,7 +285,8 @@ impl World {
         for (slot, &machine) in lineup.iter().enumerate() {
             let host = &self.hosts[machine];
             let since = host.hung.0.max(submitter.born).max(self.checker.last_stall);
-            let hangs_untold = now < host.hung.1 && now >= since + HANG_TOLD_WITHIN && !host.nodes.is_empty();
+            let hangs_untold =
+                now < host.hung.1 && now >= since + STALL_TOLD_WITHIN && !host.nodes.is_empty();
             self.checker.require(!(training && hangs_untold), || {
                 format!("the disk of m{machine} hangs, with no stall told")
             });

@@ -150,8 +150,10 @@ impl State {
 }
 
 impl Disk for SimulatedDisk {
-    fn read(&self, path: &str) -> io::Result<Vec<u8>> {
-        self.0.borrow().read(path)
+    fn read_part(&self, path: &str, offset: u64, most_bytes: usize) -> io::Result<Vec<u8>> {
+        let bytes = self.0.borrow().read(path)?;
+        let rest = bytes.get(offset as usize..).unwrap_or_default();
+        Ok(rest[..most_bytes.min(rest.len())].to_vec())
     }
 
     fn write(&self, path: &str, bytes: &[u8]) -> io::Result<()> {

@@ -98,6 +98,11 @@ impl World {
 
     pub fn run_agent(&mut self, machine: usize, input: Input) {
         let host = &mut self.hosts[machine];
+        if matches!(input, Input::DiskWork(_) | Input::DiskEvent(_)) && self.net.now < host.hung.1 {
+            return self
+                .net
+                .at(host.hung.1, Happening::To(Party::Agent(machine), host.life, Box::new(input)));
+        }
         let Some(running) = &mut host.agent else { return };
         let (now, mut order) = (running.clock.read(self.net.now), Ballot::default());
         match input {
@@ -176,13 +181,7 @@ impl World {
     }
 
     fn work_disk(&mut self, machine: usize, task: DiskWork) {
-        let Host { store, life, hung: (_, hung_until), .. } = &self.hosts[machine];
-        if self.net.now < *hung_until {
-            return self.net.at(
-                *hung_until,
-                Happening::To(Party::Agent(machine), *life, Box::new(Input::DiskWork(task))),
-            );
-        }
+        let store = &self.hosts[machine].store;
         let event = task.run(store, &Neighbours { world: self, machine });
         if store.0.0.borrow().fuse == Some(0) {
             return self.cut_power(machine);

@@ -134,6 +134,7 @@ impl World {
             others,
             reported: Some(self.told.epoch).filter(|&epoch| epoch > 0),
             replace_after: Duration::from_secs(self.rng.u64(2..15)),
+            recent_records: 1 << self.rng.u32(..6),
         };
         self.log(|| format!("{order:?}"));
         self.orders.insert(id, order);
@@ -160,6 +161,10 @@ impl World {
                 Happening::Fault => self.strike(),
                 Happening::Boot(machine)
                     if self.hosts[machine].agent.is_some() || self.weather.destroyed.contains(&machine) => {}
+                // An agent writes to its disk before it says a word.
+                Happening::Boot(machine) if self.net.now < self.hosts[machine].hung.1 => {
+                    self.net.at(self.hosts[machine].hung.1, Happening::Boot(machine))
+                }
                 Happening::Boot(machine) => self.boot(machine),
                 Happening::FreeDisk(machine) => self.hosts[machine].store.0.0.borrow_mut().full = false,
                 Happening::Submit => self.submit(),
@@ -238,6 +243,16 @@ impl World {
         self.net.after(Duration::ZERO, Happening::To(Party::Submitter, life, Box::new(Input::Tick)));
     }
 
+    fn recall_for_submitter(&mut self) {
+        let Some(Submitter { narrator, .. }) = &mut self.submitter else { return };
+        let sources: Vec<_> = narrator.sources_of_records().map(index_of).collect();
+        let answers =
+            |host: &&Host| host.agent.is_some() && self.net.now >= host.frozen_until.max(host.hung.1);
+        if let Some(host) = self.rng.choice(sources).map(|machine| &self.hosts[machine]).filter(answers) {
+            narrator.recall(&host.store.records_from(narrator.ledger().next_epoch()).unwrap_or_default());
+        }
+    }
+
     fn run_submitter(&mut self, input: Input) {
         let order = self.order().id;
         let Some(Submitter { narrator, clock, .. }) = &mut self.submitter else { return };
@@ -260,6 +275,7 @@ impl World {
         }
         if ticks {
             self.check_stalls_are_told();
+            self.recall_for_submitter();
             let follow = Letter::Follow(order, seen);
             (0..self.hosts.len())
                 .for_each(|to| self.publish(Party::Submitter, Party::Agent(to), follow.clone()));

@@ -1,5 +1,6 @@
 //! An agent's share in running the cluster: etcd's charter and member, the election, and the coordinator.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::process::Command;
 use std::sync::Arc;
@@ -7,16 +8,15 @@ use std::sync::mpsc::Sender;
 use std::time::Instant;
 
 use anyhow::Result;
-use stratum_base::lock;
 use stratum_protocol::charter::{Founder, Outlook, Seat};
-use stratum_protocol::{Agent, Ballot, EtcdHealth, HEARTBEAT, Presence, SILENCE, Time};
+use stratum_protocol::{Agent, Ballot, EtcdHealth, HEARTBEAT, Machine, Presence, SILENCE, Time};
 
 use super::LEAST_CAP_BYTES;
 use super::home::Home;
 use crate::assignment::Assignment;
 use crate::coordinator::{Briefing, Directions};
 use crate::etcd::{Election, Elector, Member, News, Target};
-use crate::net::{Beat, Gossip, Membership, Part, Reserved, Service, Started};
+use crate::net::{Beat, Contact, Gossip, Membership, Part, Reserved, Service, Started};
 use crate::process::{Output, Process, executable};
 
 pub enum Input {
@@ -110,7 +110,14 @@ impl Government {
         self.founder.hear(now, &beat.charter);
     }
 
-    pub fn decide(&mut self, now: Time, agent: &Agent, beats: &Presence<Beat>) {
+    /// `agents` are those whom a coordinator here should write to.
+    pub fn decide(
+        &mut self,
+        now: Time,
+        agent: &Agent,
+        beats: &Presence<Beat>,
+        agents: &BTreeMap<Machine, Contact>,
+    ) {
         let Some(assignment) = self.home.assignment() else { return };
         let site = assignment.subject.job.cluster.etcd.as_ref();
         if site.is_none() {
@@ -118,11 +125,11 @@ impl Government {
         }
         let target = Target::new(site, &self.home.credentials, self.endpoints.1.iter().copied());
         self.elector.aim(self.founder.charter().id, &target);
-        self.tend_coordinator(now, &assignment, target);
+        self.tend_coordinator(now, &assignment, target, agents);
     }
 
     fn tend_etcd(&mut self, now: Time, assignment: &Assignment, agent: &Agent, beats: &Presence<Beat>) {
-        let own = self.beat(agent.order_id(), Gossip::default());
+        let own = self.beat(agent.order_id(), Gossip::default(), Vec::new());
         // An agent that has no order yet could not start a member.
         let everyone: Vec<_> = [&own]
             .into_iter()
@@ -151,7 +158,13 @@ impl Government {
         }
     }
 
-    fn tend_coordinator(&mut self, now: Time, assignment: &Assignment, etcd: Target) {
+    fn tend_coordinator(
+        &mut self,
+        now: Time,
+        assignment: &Assignment,
+        etcd: Target,
+        agents: &BTreeMap<Machine, Contact>,
+    ) {
         let mandate = self
             .election
             .mandate
@@ -170,7 +183,7 @@ impl Government {
             }
         }
         if let Some(running) = &mut self.coordinator {
-            let directions = Directions { roster: lock(&self.home.roster).clone(), etcd };
+            let directions = Directions { agents: agents.clone(), etcd };
             if running.directions.as_ref() != Some(&directions) {
                 running.process.tell(running.directions.insert(directions));
             }
@@ -210,9 +223,17 @@ impl Government {
     }
 
     /// What to tell other agents.
-    pub fn beat(&self, order: Ballot, gossip: Gossip) -> Beat {
+    pub fn beat(&self, order: Ballot, gossip: Gossip, spares: Vec<Machine>) -> Beat {
         let (charter, seat) = (self.founder.charter().clone(), self.seat.clone());
-        Beat { order, gossip, charter, seat, member: self.member(), etcd_answers: self.etcd_health().answers }
+        Beat {
+            order,
+            gossip,
+            spares,
+            charter,
+            seat,
+            member: self.member(),
+            etcd_answers: self.etcd_health().answers,
+        }
     }
 
     /// The etcd member and the coordinator, if they run here.

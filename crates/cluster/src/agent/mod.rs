@@ -10,7 +10,7 @@ mod serve;
 mod start;
 mod tiles;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
@@ -27,8 +27,10 @@ use self::nodes::Nodes;
 pub(crate) use self::serve::answer_from_store;
 pub use self::start::{Options, run};
 use crate::assignment::Assignment;
+use crate::disk::Odometer;
 use crate::net::{
-    Beat, Caller, Contact, Follow, Gossip, Letter, Mail, Part, Post, Query, Role, Service, Sight, Started,
+    Beat, Caller, Contact, Follow, Gossip, Letter, Mail, Part, Post, Query, Role, Rota, Service, Sight,
+    Started,
 };
 use crate::process::{Pulse, TICK, background, limit_self};
 
@@ -58,6 +60,10 @@ struct Loop {
     government: Government,
     /// The other agents' latest beats.
     beats: Presence<Beat>,
+    /// The agents that get ours, this one among them, and those of the others that it hears and that have no slot.
+    rota: Rota,
+    addressees: BTreeMap<Machine, Contact>,
+    spares: Vec<Machine>,
     /// Those who get letters from us for as long as they keep writing.
     submitters: Presence<(Contact, Follow)>,
     coordinators: BTreeMap<Machine, (Time, Contact)>,
@@ -65,6 +71,7 @@ struct Loop {
     /// When beats are next looked at, and when the folder is.
     beats_due: Time,
     rounds_due: Time,
+    odometer: Odometer,
     pulse: Pulse,
 }
 
@@ -177,13 +184,31 @@ impl Loop {
             self.rounds_due = now + HEARTBEAT;
             self.home.check_still_there()?;
             self.post.sweep(now);
+            if self.odometer.has_moved() {
+                self.agent.on_disk(now, DiskEvent::Moved);
+            }
         }
-        self.government.decide(now, &self.agent, &self.beats);
+        if now >= self.beats_due {
+            self.choose_addressees(now);
+        }
+        self.government.decide(now, &self.agent, &self.beats, &self.addressees);
         self.write_letters(now);
         self.pulse.beat(now)?;
         let dismisses = |follow: &Follow| follow.done && follow.order == self.agent.order_id();
         Ok(!(self.home.options.exit_when_done
             && self.submitters.iter().any(|(_, (_, follow))| dismisses(follow))))
+    }
+
+    /// The lineup is wanted, and so is any machine that is heard here or by another.
+    fn choose_addressees(&mut self, now: Time) {
+        let lineup = self.agent.lineup().machines;
+        let heard = || self.beats.iter().map(|(machine, _)| machine);
+        let is_spare = |machine: &&Machine| !lineup.is_empty() && !lineup.contains(machine);
+        self.spares = heard().filter(is_spare).cloned().collect();
+        let hearsay = self.beats.iter().flat_map(|(_, beat)| &beat.spares);
+        let wanted: BTreeSet<_> =
+            lineup.iter().chain(heard()).chain(hearsay).chain([&self.home.name]).collect();
+        self.addressees = self.rota.choose(now, &lock(&self.home.roster), |machine| wanted.contains(machine));
     }
 
     fn write_letters(&mut self, now: Time) {
@@ -208,19 +233,21 @@ impl Loop {
                 self.agent.view(now, follow.seen.map_or(u64::MAX, |seen| seen.known), etcd),
                 roster.gossip(Some(&follow.gossip)),
             );
-            self.post.publish(
-                now,
-                *contact,
-                Letter::Sight(Sight { view, gossip, processes, usage: self.nodes.usage(now) }),
-            );
+            let (spares, usage) = (self.spares.clone(), self.nodes.usage(now));
+            self.post.publish(now, *contact, Letter::Sight(Sight { view, gossip, spares, processes, usage }));
         }
         if now < self.beats_due {
             return;
         }
         self.beats_due = now + TICK;
-        let beat = |theirs| Letter::Beat(self.government.beat(self.agent.order_id(), roster.gossip(theirs)));
-        for (machine, &contact) in roster.contacts().iter().filter(|(machine, _)| **machine != self.home.name)
-        {
+        let beat = |theirs| {
+            Letter::Beat(self.government.beat(
+                self.agent.order_id(),
+                roster.gossip(theirs),
+                self.spares.clone(),
+            ))
+        };
+        for (machine, &contact) in self.addressees.iter().filter(|(machine, _)| **machine != self.home.name) {
             self.post.publish(now, contact, beat(self.beats.get(machine).map(|beat| &beat.gossip)));
         }
         // The address may be an agent's, who must not get the same letters on two links.

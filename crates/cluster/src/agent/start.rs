@@ -21,8 +21,10 @@ use super::nodes::Nodes;
 use super::outbox::Outbox;
 use super::{Input, LEAST_CAP_BYTES, Loop, serve};
 use crate::archive::inherit;
-use crate::disk::{self, Folder, store_at};
-use crate::net::{Caller, Client, Contact, Interface, Post, Role, Roster, open_office, resolve, secured};
+use crate::disk::{self, Folder, Odometer, store_at};
+use crate::net::{
+    Caller, Client, Contact, Interface, Post, Role, Roster, Rota, open_office, resolve, secured,
+};
 use crate::process::{Clock, Pulse, exit_on_panic, gather, host_name, limit_self, take_precedence};
 
 const NAME_FILE: &str = "name";
@@ -74,11 +76,15 @@ pub fn run(options: Options) -> Result<()> {
         nodes: Nodes::new(home.clone(), sender.clone(), node_niceness),
         government: Government::new(home.clone(), sender.clone())?,
         beats: Presence::new(now),
+        rota: Rota::default(),
+        addressees: Default::default(),
+        spares: Vec::new(),
         submitters: Presence::new(now),
         coordinators: Default::default(),
         fetching_assignment: false,
         beats_due: now,
         rounds_due: now,
+        odometer: Odometer::under(&home.store.0.0),
         pulse: Pulse::default(),
         inputs: sender.clone(),
         home: home.clone(),

@@ -93,7 +93,7 @@ pub fn keep_locally(place: &Place, ledger: &Ledger) -> Result<Vec<Epoch>> {
             download(&archive.holders, record, &holders, &store)?;
         }
     }
-    store.record(ledger.since(0))?;
+    complete_records(&archive.holders, ledger, &store)?;
     store
         .epochs()
         .into_iter()
@@ -113,7 +113,27 @@ pub fn inherit(credentials: &Credentials, submitter: SocketAddr, store: &Store<F
         for record in copies.keys().filter_map(|&epoch| ledger.get(epoch)) {
             download(&holders, record, &[KEPT.into()], store)?;
         }
-        store.record(ledger.since(0))?;
+        complete_records(&holders, &ledger, store)?;
+    }
+    Ok(())
+}
+
+/// Makes a store's records as many as `ledger`'s. Those that it has forgotten are read from `sources`.
+fn complete_records(
+    sources: &BTreeMap<Machine, Holder>,
+    ledger: &Ledger,
+    store: &Store<Folder>,
+) -> Result<()> {
+    let mut stored = store.mend_records()?;
+    while stored.next_epoch() < ledger.next_epoch() {
+        let next = stored.next_epoch();
+        let recall =
+            || sources.values().find_map(|holder| holder.json(&Query::Epoch(Wanted::Records(next))).ok());
+        let page = ledger.get(next).map(|_| ledger.page(next)).or_else(recall);
+        let page = page.with_context(|| format!("no machine that answers has the record of epoch {next}"))?;
+        stored.extend(page.iter().filter(|record| record.epoch < ledger.next_epoch()));
+        store.record(stored.since(next))?;
+        stored.forget(Ledger::RECENT, Epoch::MAX);
     }
     Ok(())
 }
@@ -154,11 +174,11 @@ fn choose(archive: &Archive, epoch: Option<Epoch>) -> Result<(Record, Vec<Machin
     let is_forgotten = told.is_none() && !archive.folder.path(EVENTS).exists();
     let epoch =
         epoch.unwrap_or(if is_forgotten || declared < latest.kept_from { latest.epoch } else { declared });
-    let Some(record) = ledger.get(epoch) else {
+    if epoch > latest.epoch {
         bad_input!("epoch {epoch} is not saved; the latest is {}", latest.epoch);
-    };
-    let holders = holders(&contents, record);
-    if holders.is_empty() && !latest.keeps(epoch) {
+    }
+    let found = ledger.get(epoch).map(|record| (record.clone(), holders(&contents, record)));
+    let Some(found) = found.filter(|(_, holders)| !holders.is_empty() || latest.keeps(epoch)) else {
         let best = latest.best_epoch().map(|best| format!("{best} (the best)"));
         let kept =
             ["0".into()].into_iter().chain(best).chain([format!("{} to {}", latest.kept_from, latest.epoch)]);
@@ -166,8 +186,8 @@ fn choose(archive: &Archive, epoch: Option<Epoch>) -> Result<(Record, Vec<Machin
             "epoch {epoch} is no longer kept; the run has {}. `keep_epochs` says how many stay",
             listed(kept)
         );
-    }
-    Ok((record.clone(), holders))
+    };
+    Ok(found)
 }
 
 fn holders(contents: &BTreeMap<Machine, Contents>, record: &Record) -> Vec<Machine> {

@@ -54,6 +54,8 @@ pub struct Beat {
     pub order: Ballot,
     /// The machines that it knows.
     pub gossip: Gossip,
+    /// Those that it hears and that have no slot. They may have been cut off, and not know whom to write to.
+    pub spares: Vec<Machine>,
     /// The etcd cluster that it knows.
     pub charter: Charter,
     /// Itself, as a possible member.
@@ -103,6 +105,8 @@ pub struct Sight {
     pub view: View,
     /// The machines that it knows.
     pub gossip: Gossip,
+    /// As in its [`Beat`].
+    pub spares: Vec<Machine>,
     /// Its processes.
     pub processes: Vec<Started>,
     /// Its nodes' latest epochs.

@@ -8,6 +8,7 @@ mod ports;
 mod post;
 mod query;
 mod roster;
+mod rota;
 
 use stratum_wire::{Credentials, Security};
 
@@ -17,6 +18,7 @@ pub use self::ports::{Interface, Reserved, resolve};
 pub use self::post::Post;
 pub use self::query::{Answer, Client, Query, bytes_answer, json_answer};
 pub use self::roster::{Contact, Gossip, Roster};
+pub use self::rota::Rota;
 
 /// Control traffic is small, and an agent must be heard before it knows the job, so it always uses TLS.
 pub fn secured(credentials: &Credentials) -> Security {

@@ -6,6 +6,7 @@
 mod launcher;
 mod muster;
 mod predict;
+mod recall;
 mod results;
 mod session;
 mod train;

@@ -1,5 +1,6 @@
 //! The submitter's line to the agents: its port, their sights, and the order that it has issued.
 
+use std::collections::BTreeSet;
 use std::io::{self, Cursor, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::mpsc::{self, Receiver};
@@ -17,11 +18,12 @@ use stratum_wire::{Credentials, Listener, Security};
 
 use super::User;
 use super::launcher::{Farewell, Launch};
+use super::recall::Recall;
 use crate::assignment::Assignment;
 use crate::disk::{Folder, store_at};
 use crate::net::{
-    Answer, Caller, Client, Contact, Follow, Interface, Letter, Mail, Open, Post, Query, Role, Roster, Sight,
-    bytes_answer, json_answer, open_office, resolve, secured,
+    Answer, Caller, Client, Contact, Follow, Interface, Letter, Mail, Open, Post, Query, Role, Roster, Rota,
+    Sight, bytes_answer, json_answer, open_office, resolve, secured,
 };
 use crate::process::{Clock, gather};
 use crate::run_folder::{CREDENTIALS, KEPT, ROSTER, RunFolder};
@@ -37,7 +39,7 @@ struct Offer {
 pub struct Session<'a> {
     pub user: &'a User<'a>,
     pub folder: RunFolder,
-    pub client: Client,
+    pub client: Arc<Client>,
     pub address: SocketAddr,
     pub sights: Presence<Sight>,
     pub clock: Clock,
@@ -50,6 +52,8 @@ pub struct Session<'a> {
     offer: Arc<Mutex<Offer>>,
     launch: Option<Launch>,
     post: Post,
+    rota: Rota,
+    recall: Recall,
     mail: Receiver<Mail>,
     _office: Open,
 }
@@ -74,7 +78,9 @@ impl<'a> Session<'a> {
                 move |mail| drop(sender.send(mail)),
                 move |query| answer(&offered, &kept, dataset.as_ref(), query),
             ),
-            client: Client::new(security.clone()),
+            client: Arc::new(Client::new(security.clone())),
+            rota: Rota::default(),
+            recall: Recall::default(),
             post: Post::new(security, &caller),
             sights: Presence::new(Duration::ZERO),
             clock: Clock::new(),
@@ -163,6 +169,7 @@ impl<'a> Session<'a> {
         let Some(narrator) = &mut self.narrator else { return Ok(Vec::new()) };
         let overtaken = self.sights.iter().any(|(_, sight)| sight.view.order > order);
         ensure!(!overtaken, "another `stratum` command has taken this run over, so this one stops");
+        self.recall.serve(now, narrator, &self.client, &lock(&self.offer).roster);
         Ok(narrator.narrate(now))
     }
 
@@ -186,9 +193,13 @@ impl<'a> Session<'a> {
     fn write_letters(&mut self) {
         let (now, order, done) = (self.clock.now(), self.order_id(), self.done);
         let seen = self.narrator.as_ref().map(Narrator::seen);
-        let roster = &lock(&self.offer).roster;
-        for (machine, &contact) in roster.contacts() {
-            let gossip = roster.gossip(self.sights.get(machine).map(|sight| &sight.gossip));
+        let (lineup, roster) = (self.lineup().machines, &lock(&self.offer).roster);
+        let heard = self.sights.iter().flat_map(|(machine, sight)| sight.spares.iter().chain([machine]));
+        let wanted: BTreeSet<_> = lineup.iter().chain(heard).collect();
+        // Until there is an order, any machine may be needed.
+        let is_wanted = |machine: &Machine| self.narrator.is_none() || wanted.contains(machine);
+        for (machine, contact) in self.rota.choose(now, roster, is_wanted) {
+            let gossip = roster.gossip(self.sights.get(&machine).map(|sight| &sight.gossip));
             self.post.publish(now, contact, Letter::Follow(Follow { order, gossip, seen, done }));
         }
         self.post.sweep(now);

@@ -24,7 +24,7 @@ use crate::run_folder::{ASSIGNMENT, EVENTS, JOB, KEPT, PLAN, REFERENCE_MACHINE, 
 /// before it shrinks onto the survivors.
 const REPLAN_PATIENCE: u32 = 2;
 
-/// Trains `job` to its end, and returns all its records. `redo_lost` lets it go back past lost epochs.
+/// Trains `job` to its end, and returns its ledger. `redo_lost` lets it go back past lost epochs.
 pub fn train(job: &Job, redo_lost: bool, user: &User) -> Result<Ledger> {
     let dataset = stratum_supply::open(&job.dataset, Need::Structure)?;
     let subject = Subject::new(job, dataset.meta())?;

@@ -8,7 +8,7 @@ use super::{DiskEvent, DiskWork};
 use crate::store::{Checksum, Disk, Manifest, Store};
 use crate::{Ballot, Epoch, Machine, Promise, Record, Source};
 
-/// A piece of an epoch that another process has.
+/// A piece of an epoch, or of the ledger, that another process has.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Wanted {
     /// The [`Manifest`] of its copy, as JSON.
@@ -17,6 +17,8 @@ pub enum Wanted {
     StoredShard(Epoch, usize),
     /// A stage's shard in its outbox, from this generation.
     FreshShard(Ballot, Epoch, usize),
+    /// Some of its ledger from this epoch on, as JSON.
+    Records(Epoch),
 }
 
 impl Wanted {
@@ -36,6 +38,7 @@ impl Wanted {
         match self {
             Self::Manifest(epoch) => Ok(serde_json::to_vec(&store.manifest(epoch)?)?),
             Self::StoredShard(epoch, stage) => store.shard(&store.manifest(epoch)?, stage),
+            Self::Records(epoch) => Ok(serde_json::to_vec(&store.records_from(epoch)?)?),
             Self::FreshShard(..) => Err(io::ErrorKind::NotFound.into()),
         }
     }
@@ -65,6 +68,14 @@ impl DiskWork {
                 Ok(weights_sha256) => return DiskEvent::Fetched(*epoch, weights_sha256),
                 Err(failure) => store.abandon(*epoch).map_err(Failure::Disk).and(Err(failure)),
             },
+            Self::Recall(epoch, holders) => match recall(supply, *epoch, holders) {
+                Some(records) => return DiskEvent::Recalled(records),
+                None => Err(Failure::Data(io::ErrorKind::NotFound.into())),
+            },
+            Self::MendRecords => match store.mend_records() {
+                Ok(ledger) => return DiskEvent::Mended(ledger),
+                Err(error) => Err(Failure::Disk(error)),
+            },
             Self::Check(epoch) => match store.check(*epoch) {
                 Ok(manifest) => return DiskEvent::Checked(*epoch, manifest.shards.len()),
                 Err(error) => Err(Failure::Data(error)),
@@ -89,6 +100,11 @@ impl DiskWork {
 fn write<D: Disk>(store: &Store<D>, promise: Option<&Promise>, records: &[Record]) -> io::Result<()> {
     promise.map_or(Ok(()), |promise| store.promise(promise))?;
     if records.is_empty() { Ok(()) } else { store.record(records) }
+}
+
+fn recall(supply: &impl Supply, epoch: Epoch, holders: &[Machine]) -> Option<Vec<Record>> {
+    let ask = |holder| serde_json::from_slice(&supply.ask(Some(holder), Wanted::Records(epoch)).ok()?).ok();
+    holders.iter().find_map(ask)
 }
 
 fn fetch<D: Disk>(

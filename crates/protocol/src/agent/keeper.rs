@@ -4,11 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::Work;
+use super::scribe::Scribe;
 use crate::store::Contents;
-use crate::{Ballot, Cause, Directive, Epoch, Ledger, Phase, Promise, Record, Report, Source, Stall, Time};
+use crate::{
+    Ballot, Cause, Directive, Epoch, Ledger, Machine, Phase, Promise, Record, Report, Source, Stall, Time,
+};
 
 /// The pause before trying again what has failed.
-const RETRY: Duration = Duration::from_millis(500);
+pub(super) const RETRY: Duration = Duration::from_millis(500);
 
 /// After each copy the scrubber rests this many times as long as it read, up to its pause between rounds.
 const SCRUB_REST: u32 = 50;
@@ -19,6 +22,10 @@ const SCRUB_ROUND: Duration = Duration::from_secs(5);
 pub enum DiskWork {
     /// Syncs the fence and the records, of which either may be missing.
     Write(Option<Promise>, Vec<Record>),
+    /// Writes the ledger anew, up to its first bad record.
+    MendRecords,
+    /// Gets some records, from this epoch on, off the disk of any of these machines.
+    Recall(Epoch, Vec<Machine>),
     /// Gets an epoch and syncs it. Outboxes are those of the generation.
     Fetch(Epoch, Source, Ballot),
     /// Reads a copy through.
@@ -33,7 +40,7 @@ pub enum DiskWork {
     Pulse,
 }
 
-/// How a piece of work ended.
+/// How a piece of work ended, or other news of the disk.
 #[derive(Clone, Debug, PartialEq)]
 pub enum DiskEvent {
     /// The work is done.
@@ -42,6 +49,12 @@ pub enum DiskEvent {
     Fetched(Epoch, String),
     /// A copy was read through, and has this many shards.
     Checked(Epoch, usize),
+    /// The ledger is mended, and this is what the disk holds.
+    Mended(Ledger),
+    /// These old records have come.
+    Recalled(Vec<Record>),
+    /// The device has finished a write, for whichever process.
+    Moved,
     /// This disk failed at the work, or at a node's.
     Refused(Option<DiskWork>, String),
     /// The bytes that the work needed were bad or could not be had.
@@ -50,13 +63,10 @@ pub enum DiskEvent {
 
 #[derive(Debug)]
 pub(super) struct Keeper {
-    /// The fence and the ledger here are ahead of the disk, while the copies are behind it.
-    held: Contents,
-    synced_generation: Ballot,
-    synced_records: u64,
-    writing: bool,
-    /// Whether the write under way adds to a file that has since been found damaged.
-    distrust_write: bool,
+    scribe: Scribe,
+    /// The `weights_sha256` of each good copy, and the bad copies. Both are behind the disk.
+    copies: BTreeMap<Epoch, String>,
+    damaged: BTreeSet<Epoch>,
     busy: BTreeSet<Epoch>,
     retry_at: BTreeMap<Epoch, Time>,
     /// The copies that have been read through in this generation, and their numbers of shards.
@@ -70,13 +80,11 @@ pub(super) struct Keeper {
 }
 
 impl Keeper {
-    pub fn new(held: Contents) -> Self {
+    pub fn new(Contents { promise, ledger, ledger_intact, copies, damaged }: Contents) -> Self {
         let mut keeper = Self {
-            synced_generation: held.promise.generation,
-            synced_records: if held.ledger_intact { held.ledger.next_epoch() } else { 0 },
-            held,
-            writing: false,
-            distrust_write: false,
+            scribe: Scribe::new(promise, ledger, ledger_intact),
+            copies,
+            damaged,
             busy: BTreeSet::new(),
             retry_at: BTreeMap::new(),
             checked: BTreeMap::new(),
@@ -91,19 +99,19 @@ impl Keeper {
     }
 
     pub fn fence(&self) -> &Promise {
-        &self.held.promise
+        &self.scribe.fence
     }
 
     pub fn ledger(&self) -> &Ledger {
-        &self.held.ledger
+        &self.scribe.ledger
     }
 
     pub fn synced_records(&self) -> u64 {
-        self.synced_records
+        self.scribe.synced_records()
     }
 
     pub fn promise(&mut self, promise: Promise) {
-        self.held.promise = promise;
+        self.scribe.fence = promise;
         self.retry_at.clear();
         self.checked.clear();
     }
@@ -111,9 +119,14 @@ impl Keeper {
     /// Takes in records, and tells whether any was new.
     pub fn learn(&mut self, records: &[Record]) -> bool {
         let before = self.ledger().next_epoch();
-        self.held.ledger.extend(records);
+        self.scribe.ledger.extend(records);
         self.hold_copies_to_records(before);
         self.ledger().next_epoch() > before
+    }
+
+    /// Forgets old records that are both synced and `saved`.
+    pub fn forget(&mut self, recent: u64, saved: Epoch) {
+        self.scribe.ledger.forget(recent, saved.min(self.synced_records()));
     }
 
     /// A copy whose weights are not the recorded ones is bad, however well it passes its own checksums.
@@ -121,23 +134,23 @@ impl Keeper {
         let differs = |(&epoch, sum): (&Epoch, &String)| {
             self.ledger().get(epoch).filter(|record| record.weights_sha256 != *sum).map(|_| epoch)
         };
-        for epoch in self.held.copies.range(from..).filter_map(differs).collect::<Vec<_>>() {
+        for epoch in self.copies.range(from..).filter_map(differs).collect::<Vec<_>>() {
             self.condemn(epoch);
         }
     }
 
     fn condemn(&mut self, epoch: Epoch) {
-        if self.held.copies.remove(&epoch).is_some() {
-            self.held.damaged.insert(epoch);
+        if self.copies.remove(&epoch).is_some() {
+            self.damaged.insert(epoch);
         }
     }
 
     /// Whether the machine has caught up: its fence and whole ledger are on disk, and `base` was just read through.
     pub fn can_start_from(&self, base: Epoch) -> bool {
-        self.synced_generation == self.fence().generation
-            && self.synced_records > base
+        self.scribe.fence_is_synced()
+            && self.synced_records() > base
             && self.checked.contains_key(&base)
-            && self.held.copies.contains_key(&base)
+            && self.copies.contains_key(&base)
     }
 
     /// For a copy that it can start from.
@@ -149,29 +162,27 @@ impl Keeper {
         if self.probe_at.take_if(|due| now >= *due).is_some() {
             work.push(Work::Disk(DiskWork::Probe));
         }
-        let generation = self.fence().generation;
-        let promise = (self.synced_generation < generation).then(|| self.fence().clone());
-        let records = self.ledger().since(self.synced_records);
-        if !self.writing && self.trouble.is_none() && (promise.is_some() || !records.is_empty()) {
-            work.push(Work::Disk(DiskWork::Write(promise, records.to_vec())));
-            (self.writing, self.distrust_write) = (true, false);
+        if self.trouble.is_none() {
+            work.extend(self.scribe.write().map(Work::Disk));
         }
         self.scrub(now, work);
-        let Some(Directive { chores, standing, .. }) = directive else { return };
+        let Some(directive @ Directive { chores, standing, .. }) = directive else { return };
+        work.extend(self.scribe.recall(now, directive).map(Work::Disk));
+        let generation = self.fence().generation;
         for &epoch in &chores.discard {
-            let present = self.held.copies.contains_key(&epoch) || self.held.damaged.contains(&epoch);
+            let present = self.copies.contains_key(&epoch) || self.damaged.contains(&epoch);
             if present && self.begin(now, epoch, DiskWork::Discard(epoch), work) {
-                self.held.copies.remove(&epoch);
-                self.held.damaged.insert(epoch);
+                self.copies.remove(&epoch);
+                self.damaged.insert(epoch);
             }
         }
         for (epoch, source) in &chores.fetch {
-            if !self.held.copies.contains_key(epoch) && self.trouble.is_none() {
+            if !self.copies.contains_key(epoch) && self.trouble.is_none() {
                 self.begin(now, *epoch, DiskWork::Fetch(*epoch, source.clone(), generation), work);
             }
         }
         if let Phase::Preparing { base } = standing.phase
-            && self.held.copies.contains_key(&base)
+            && self.copies.contains_key(&base)
             && !self.checked.contains_key(&base)
         {
             self.begin(now, base, DiskWork::Check(base), work);
@@ -187,17 +198,15 @@ impl Keeper {
             self.scrub_at = now + SCRUB_ROUND.min(SCRUB_REST * (now - began));
             return;
         }
-        match self.held.copies.range(..self.scrubbing).next_back() {
+        match self.copies.range(..self.scrubbing).next_back() {
             Some((&epoch, _)) => {
                 (self.scrubbing, self.scrub_began) = (epoch, Some(now));
                 self.begin(now, epoch, DiskWork::Check(epoch), work);
             }
             None => {
                 (self.scrubbing, self.scrub_at) = (Epoch::MAX, now + SCRUB_ROUND);
-                work.extend(
-                    (self.synced_records > 0)
-                        .then_some(Work::Disk(DiskWork::CheckRecords(self.synced_records))),
-                );
+                let synced = self.synced_records();
+                work.extend((synced > 0).then_some(Work::Disk(DiskWork::CheckRecords(synced))));
             }
         }
     }
@@ -212,13 +221,22 @@ impl Keeper {
 
     /// Takes in an outcome. Returns a fault if it dooms the generation.
     pub fn on(&mut self, now: Time, event: DiskEvent) -> Option<Stall> {
+        let known = self.ledger().next_epoch();
+        self.scribe.on(now, &event);
+        self.hold_copies_to_records(known);
         match event {
-            DiskEvent::Done(task) => self.finish(task),
+            DiskEvent::Done(DiskWork::Discard(epoch)) => {
+                self.busy.remove(&epoch);
+                self.damaged.remove(&epoch);
+                self.checked.remove(&epoch);
+            }
+            DiskEvent::Done(DiskWork::Probe) => self.trouble = None,
+            DiskEvent::Done(_) | DiskEvent::Mended(_) | DiskEvent::Recalled(_) | DiskEvent::Moved => {}
             DiskEvent::Fetched(epoch, weights_sha256) => {
                 self.busy.remove(&epoch);
-                self.held.damaged.remove(&epoch);
+                self.damaged.remove(&epoch);
                 self.checked.remove(&epoch);
-                self.held.copies.insert(epoch, weights_sha256);
+                self.copies.insert(epoch, weights_sha256);
                 self.hold_copies_to_records(epoch);
             }
             DiskEvent::Checked(epoch, shards) => {
@@ -235,10 +253,6 @@ impl Keeper {
                 self.abandon(now, &task);
                 match task {
                     DiskWork::Check(epoch) => self.condemn(epoch),
-                    DiskWork::CheckRecords(_) => {
-                        (self.synced_generation, self.synced_records) = Default::default();
-                        self.distrust_write = true;
-                    }
                     DiskWork::Fetch(epoch, Source::Outboxes(_), generation)
                         if generation == self.fence().generation =>
                     {
@@ -254,36 +268,10 @@ impl Keeper {
         None
     }
 
-    fn finish(&mut self, task: DiskWork) {
-        match task {
-            DiskWork::Write(promise, records) => {
-                self.writing = false;
-                if !self.distrust_write {
-                    self.synced_generation =
-                        promise.map_or(self.synced_generation, |promise| promise.generation);
-                    self.synced_records += records.len() as u64;
-                }
-            }
-            DiskWork::Discard(epoch) => {
-                self.busy.remove(&epoch);
-                self.held.damaged.remove(&epoch);
-                self.checked.remove(&epoch);
-            }
-            DiskWork::CheckRecords(_) | DiskWork::Pulse => {}
-            DiskWork::Probe => self.trouble = None,
-            DiskWork::Fetch(..) | DiskWork::Check(_) => unreachable!("these have outcomes of their own"),
-        }
-    }
-
     fn abandon(&mut self, now: Time, task: &DiskWork) {
-        match *task {
-            // A failed write may have left half a line, so the next one rewrites the ledger whole.
-            DiskWork::Write(..) => (self.writing, self.synced_records) = (false, 0),
-            DiskWork::Fetch(epoch, ..) | DiskWork::Check(epoch) | DiskWork::Discard(epoch) => {
-                self.busy.remove(&epoch);
-                self.retry_at.insert(epoch, now + RETRY);
-            }
-            DiskWork::CheckRecords(_) | DiskWork::Probe | DiskWork::Pulse => {}
+        if let DiskWork::Fetch(epoch, ..) | DiskWork::Check(epoch) | DiskWork::Discard(epoch) = *task {
+            self.busy.remove(&epoch);
+            self.retry_at.insert(epoch, now + RETRY);
         }
     }
 
@@ -293,11 +281,11 @@ impl Keeper {
         Report {
             promise: self.fence().clone(),
             disk_trouble: self.trouble.clone(),
-            copies: self.held.copies.keys().copied().collect(),
-            unrecorded: self.held.copies.range(known..).map(|(&epoch, sum)| (epoch, sum.clone())).collect(),
-            damaged: self.held.damaged.clone(),
+            copies: self.copies.keys().copied().collect(),
+            unrecorded: self.copies.range(known..).map(|(&epoch, sum)| (epoch, sum.clone())).collect(),
+            damaged: self.damaged.clone(),
             known,
-            synced: self.synced_records,
+            synced: self.synced_records(),
             ..Report::default()
         }
     }

@@ -4,6 +4,7 @@ mod crew;
 mod errand;
 mod keeper;
 mod pulse;
+mod scribe;
 
 use std::net::SocketAddr;
 
@@ -143,9 +144,7 @@ impl Agent {
 
     /// Takes in the outcome of disk work.
     pub fn on_disk(&mut self, now: Time, event: DiskEvent) {
-        if event == DiskEvent::Done(DiskWork::Pulse) {
-            self.pulse = Pulse::ended(now);
-        }
+        self.pulse.on(now, &event);
         if let Some(fault) = self.keeper.on(now, event) {
             self.nodes.blame(fault);
         }
@@ -157,6 +156,9 @@ impl Agent {
         self.directive.take_if(|(heard, _)| now >= *heard + SILENCE);
         let directive = self.directive.as_ref().map(|(_, directive)| directive);
         self.keeper.decide(now, directive, &mut self.work);
+        if let (Some(order), Some(saved)) = (&self.order, self.saved) {
+            self.keeper.forget(order.recent_records, saved);
+        }
         self.watch_disk(now);
         self.direct_nodes(now);
         std::mem::take(&mut self.work)
@@ -276,6 +278,7 @@ impl Agent {
             uneasy: self.is_uneasy(now),
             vouches: self.nodes.vouches().to_vec(),
             records: self.ledger().page(self.coordinator_knows),
+            records_from: self.coordinator_knows,
             saved: self.saved,
             witnessed: self.witnessed,
             ..disk

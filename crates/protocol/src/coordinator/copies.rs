@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::{Coordinator, State};
-use crate::{Epoch, Goal, Machine, Record, Source};
+use crate::{Epoch, Goal, Machine, Record, Report, Source};
 
 /// Repairs that one machine is given at a time, so that they do not crowd out new epochs.
 const MOST_FETCHES: usize = 3;
@@ -65,7 +65,11 @@ impl Coordinator {
     fn order_fetch(&mut self, machine: &Machine, epoch: Epoch, source: &Source) {
         let fetch = &mut self.chores.entry(machine.clone()).or_default().fetch;
         if !fetch.iter().any(|(queued, _)| *queued == epoch) {
-            fetch.push((epoch, source.spread_for(machine)));
+            let source = match source {
+                Source::Copies(holders) => Source::Copies(a_few_for(machine, holders)),
+                source => source.clone(),
+            };
+            fetch.push((epoch, source));
         }
     }
 
@@ -100,6 +104,13 @@ impl Coordinator {
         }
     }
 
+    /// Who has the next records that a machine lacks, if they are forgotten here.
+    pub(super) fn sources_of_records(&self, machine: &Machine, report: &Report) -> Option<Vec<Machine>> {
+        let is_forgotten = report.known < self.ledger.next_epoch() && self.ledger.get(report.known).is_none();
+        let ahead = self.reports.iter().filter(|(_, other)| other.known > report.known);
+        is_forgotten.then(|| a_few_for(machine, &ahead.map(|(name, _)| name.clone()).collect::<Vec<_>>()))
+    }
+
     /// Machines by their claim to hold `epoch`: those that its record names, those with slots, then by lot.
     ///
     /// The lot differs from epoch to epoch, which spreads the load and the risk.
@@ -113,15 +124,10 @@ impl Coordinator {
     }
 }
 
-impl Source {
-    /// A few of the holders, chosen by lot, so that machines that fetch together do not all ask the same one.
-    fn spread_for(&self, machine: &Machine) -> Self {
-        let Self::Copies(holders) = self else { return self.clone() };
-        let first = (lot(0, machine) >> 32) as usize % holders.len().max(1);
-        Self::Copies(
-            holders.iter().cycle().skip(first).take(holders.len().min(MOST_SOURCES)).cloned().collect(),
-        )
-    }
+/// A few of the holders, chosen by lot, so that machines that fetch together do not all ask the same one.
+fn a_few_for(machine: &Machine, holders: &[Machine]) -> Vec<Machine> {
+    let first = (lot(0, machine) >> 32) as usize % holders.len().max(1);
+    holders.iter().cycle().skip(first).take(holders.len().min(MOST_SOURCES)).cloned().collect()
 }
 
 /// A CRC is linear, so it is followed by a multiplication, without which the order would hardly change.

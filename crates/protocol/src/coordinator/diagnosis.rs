@@ -181,6 +181,22 @@ impl Coordinator {
         }
     }
 
+    /// A machine that had run nodes, and now has not, has restarted. It would say so itself, but if another fault
+    /// has begun a generation meanwhile, the first directive that it gets makes it drop all that came before.
+    pub(super) fn note_restart(&mut self, machine: &Machine, report: &Report) {
+        let restarted = !report.has_run && self.reports.get(machine).is_some_and(|last| last.has_run);
+        let nodes = self.order.nodes_on(&self.promise.lineup, machine);
+        if restarted && !nodes.is_empty() && !self.goal_is_reached() {
+            let fault = Stall::of_restart(machine, nodes);
+            match self.state {
+                State::Running(_) => self.end_generation(),
+                State::Between(_) | State::Preparing(_) => {}
+                State::Finished | State::Failed => return,
+            }
+            self.note(fault);
+        }
+    }
+
     /// A machine that came back with an empty disk cannot say that it restarted, but only it has run no nodes.
     pub(super) fn note_silent_restarts(&mut self) {
         let took_over = self.faults.iter().any(|fault| fault.cause == Cause::Coordinator);

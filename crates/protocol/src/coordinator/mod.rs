@@ -137,13 +137,14 @@ impl Coordinator {
             return;
         }
         self.now = now;
-        self.ledger.extend(&report.records);
+        self.ledger.adopt(report.records_from, &report.records);
         self.ledger.extend(&self.recovered);
         self.saved = self.saved.max(report.saved);
         self.highest = self.highest.max(report.promise.generation).max(report.witnessed);
         if self.reports.get(machine).is_none() && report.promise.generation > self.last_promise.generation {
             self.last_promise = report.promise.clone();
         }
+        self.note_restart(machine, &report);
         self.note_history(&report);
         self.reports.hear(now, machine, report);
     }
@@ -188,6 +189,7 @@ impl Coordinator {
             self.look_after_copies();
         }
         self.stamp();
+        self.ledger.forget(self.order.recent_records, self.saved.unwrap_or(0));
         let rested = self.etcd_failed.is_none_or(|(_, last)| now >= last + ETCD_RETRY);
         let request = request.filter(|_| self.request.is_none() && rested)?;
         if let Request::Claim(generation) = request {
@@ -211,14 +213,15 @@ impl Coordinator {
             (State::Running(run), Crew::Ready { .. }) => run.peers.clone(),
             _ => Vec::new(),
         };
-        let chores = self.chores.get(machine).cloned().unwrap_or_default();
-        Directive {
-            standing: self.standing.clone(),
-            peers,
-            chores,
-            known,
-            records: self.ledger.page(report.known),
-        }
+        let mut chores = self.chores.get(machine).cloned().unwrap_or_default();
+        let records = match self.sources_of_records(machine, report) {
+            Some(sources) => {
+                chores.recall = sources;
+                Vec::new()
+            }
+            None => self.ledger.page(report.known),
+        };
+        Directive { standing: self.standing.clone(), peers, chores, known, records }
     }
 
     fn enter(&mut self, state: State) {

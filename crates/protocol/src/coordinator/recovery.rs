@@ -90,6 +90,9 @@ impl Coordinator {
         if self.reports.iter().any(|(_, report)| report.known > known) {
             return Err(None);
         }
+        if let Some(stall) = self.missing_records() {
+            return Err(Some(stall));
+        }
         match self.saved {
             Some(saved) if saved >= known && !self.may_redo() => Err(Some(self.missing_epoch(saved))),
             Some(saved) if saved >= known => {
@@ -98,6 +101,15 @@ impl Coordinator {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Why a machine of the lineup cannot catch up, if all who had the records that it lacks have left since.
+    fn missing_records(&self) -> Option<Stall> {
+        self.lineup().iter().find_map(|machine| {
+            let report = self.reports.get(machine)?;
+            let is_stranded = self.sources_of_records(machine, report)?.is_empty();
+            is_stranded.then(|| self.missing_epoch(self.ledger.next_epoch() - 1))
+        })
     }
 
     /// Finishes the run, or starts its nodes.

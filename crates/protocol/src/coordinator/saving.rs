@@ -16,7 +16,7 @@ impl Coordinator {
             return None;
         };
         let reached = self.advance()?;
-        if self.ledger.get(reached)?.ends(&training) && reached + 1 == self.ledger.next_epoch() {
+        if self.ledger.latest().is_some_and(|latest| latest.epoch == reached && latest.ends(&training)) {
             self.faults.clear();
             self.enter(State::Preparing(None));
             return self.prepare();

@@ -94,7 +94,7 @@ impl Narrator {
         }
     }
 
-    /// The records that it has.
+    /// The records that it remembers.
     pub fn ledger(&self) -> &Ledger {
         &self.ledger
     }
@@ -114,6 +114,18 @@ impl Narrator {
             self.standing = Some((now, standing.clone()));
         }
         self.lookout.hear(now, machine, view);
+    }
+
+    /// The machines that no longer remember the next records. Someone must [`recall`](Self::recall) those.
+    pub fn sources_of_records(&self) -> impl Iterator<Item = &Machine> {
+        let is_ahead =
+            |view: &View| view.records.last().is_some_and(|last| last.epoch > self.ledger.next_epoch());
+        self.lookout.views.iter().filter(move |(_, view)| is_ahead(view)).map(|(machine, _)| machine)
+    }
+
+    /// Takes in records that were read from a machine's disk.
+    pub fn recall(&mut self, records: &[Record]) {
+        self.ledger.extend(records);
     }
 
     /// An agent's connection has closed.
@@ -138,6 +150,7 @@ impl Narrator {
         if events.iter().any(|event| matches!(event, Event::Resumed(_))) {
             self.lookout.forgive(now);
         }
+        self.ledger.forget(self.order.recent_records, self.told.epoch);
         events
     }
 

@@ -10,13 +10,15 @@
 //!
 //! Everything is checksummed, and whatever fails its check counts as absent.
 
+mod history;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Ledger, Promise, Record};
+use crate::{Epoch, Ledger, Promise};
 
 const PROMISE: &str = "promise";
 const LEDGER: &str = "ledger";
@@ -30,7 +32,11 @@ const BYTES_CHECKED_AT_START: usize = 256 << 20;
 /// A folder on a file system. Nothing is durable until it is synced, a new name until its folder is.
 pub trait Disk {
     /// A file's contents.
-    fn read(&self, path: &str) -> io::Result<Vec<u8>>;
+    fn read(&self, path: &str) -> io::Result<Vec<u8>> {
+        self.read_part(path, 0, usize::MAX)
+    }
+    /// What a file holds from `offset` on, up to `most_bytes`.
+    fn read_part(&self, path: &str, offset: u64, most_bytes: usize) -> io::Result<Vec<u8>>;
     /// Creates or replaces a file.
     fn write(&self, path: &str, bytes: &[u8]) -> io::Result<()>;
     /// Adds to the end of a file that exists.
@@ -90,7 +96,7 @@ impl Manifest {
 pub struct Contents {
     /// The fence.
     pub promise: Promise,
-    /// The records, up to the first bad one.
+    /// The records up to the first bad one, with the old ones forgotten.
     pub ledger: Ledger,
     /// Whether the ledger's file holds those records and nothing else.
     pub ledger_intact: bool,
@@ -136,26 +142,9 @@ impl<D: Disk> Store<D> {
         contents
     }
 
-    /// Whether the ledger's file and the fence's can still be read, with at least `synced` records.
-    pub fn records_are_intact(&self, synced: u64) -> bool {
-        let ledger = self.0.read(LEDGER).unwrap_or_default();
-        let good_lines = ledger.split_inclusive(|&byte| byte == b'\n').map_while(checked).count() as u64;
-        good_lines >= synced && self.load::<Promise>(PROMISE).is_ok()
-    }
-
     /// The epochs that have a folder, good or bad.
     pub fn epochs(&self) -> BTreeSet<Epoch> {
         self.0.list(EPOCHS).unwrap_or_default().iter().filter_map(|name| name.parse().ok()).collect()
-    }
-
-    /// The records up to the first bad one, and whether there was no bad one.
-    fn ledger(&self) -> (Ledger, bool) {
-        let bytes = self.0.read(LEDGER).unwrap_or_default();
-        let lines = || bytes.split_inclusive(|&byte| byte == b'\n');
-        let mut ledger = Ledger::default();
-        ledger.extend(&lines().map_while(unseal).collect::<Vec<Record>>());
-        let intact = ledger.next_epoch() == lines().count() as u64;
-        (ledger, intact)
     }
 
     /// Makes the fence durable.
@@ -163,19 +152,9 @@ impl<D: Disk> Store<D> {
         self.save(PROMISE, promise)
     }
 
-    /// Makes `records` durable: as the whole ledger if they start at epoch 0, and else at its end.
-    pub fn record(&self, records: &[Record]) -> io::Result<()> {
-        let lines: Vec<u8> = records.iter().flat_map(seal).collect();
-        if records.first().is_some_and(|first| first.epoch == 0) {
-            return self.replace(LEDGER, &lines);
-        }
-        self.0.append(LEDGER, &lines)?;
-        self.0.sync(LEDGER)
-    }
-
     /// Durably replaces the small file `name`.
     pub fn save(&self, name: &str, value: &impl Serialize) -> io::Result<()> {
-        self.replace(name, &seal(value))
+        self.replace(name, |draft| self.0.write(draft, &seal(value)))
     }
 
     /// What [`Store::save`] wrote.
@@ -260,9 +239,9 @@ impl<D: Disk> Store<D> {
         written.and(self.0.remove("probe"))
     }
 
-    fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+    fn replace(&self, name: &str, fill: impl FnOnce(&str) -> io::Result<()>) -> io::Result<()> {
         let draft = format!("{name}.new");
-        self.0.write(&draft, bytes)?;
+        fill(&draft)?;
         self.0.sync(&draft)?;
         self.0.rename(&draft, name)?;
         self.0.sync(ROOT)

@@ -1,0 +1,62 @@
+//! Reads old records from the machines' disks, for a narrator that lags by more than agents remember.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, TryRecvError};
+use std::time::Duration;
+
+use stratum_protocol::agent::Wanted;
+use stratum_protocol::narrator::Narrator;
+use stratum_protocol::{Epoch, HEARTBEAT, Machine, Record, Time};
+
+use crate::net::{Client, Query, Roster};
+use crate::process::background;
+
+/// Pages that may wait for the narrator.
+const MOST_PAGES: usize = 16;
+
+/// How long the records may stop coming before one more machine is asked.
+const PATIENCE: Duration = HEARTBEAT;
+
+/// The machines that are being read, each on a thread of its own, so that none can hold up the telling of a stall.
+#[derive(Default)]
+pub struct Recall {
+    streams: BTreeMap<Machine, Receiver<Vec<Record>>>,
+    ask_at: Time,
+}
+
+impl Recall {
+    /// Hands the narrator what has come, and asks for what it still lacks.
+    pub fn serve(&mut self, now: Time, narrator: &mut Narrator, client: &Arc<Client>, roster: &Roster) {
+        let known = narrator.ledger().next_epoch();
+        self.streams.retain(|_, pages| {
+            let end = (0..MOST_PAGES).try_for_each(|_| pages.try_recv().map(|page| narrator.recall(&page)));
+            end != Err(TryRecvError::Disconnected)
+        });
+        let next = narrator.ledger().next_epoch();
+        if next > known {
+            self.ask_at = now + PATIENCE;
+        }
+        let idle: Vec<_> =
+            narrator.sources_of_records().filter(|name| !self.streams.contains_key(name)).collect();
+        let source = fastrand::choice(idle).and_then(|name| roster.contacts().get_key_value(name));
+        if let Some((machine, contact)) = source.filter(|_| now >= self.ask_at) {
+            self.streams.insert(machine.clone(), stream(client.clone(), contact.address, next));
+            self.ask_at = now + PATIENCE;
+        }
+    }
+}
+
+/// A machine's records from `epoch` on, until it has no more.
+fn stream(client: Arc<Client>, address: SocketAddr, mut epoch: Epoch) -> Receiver<Vec<Record>> {
+    let (sender, pages) = mpsc::sync_channel(MOST_PAGES);
+    background("recall", move || -> Option<()> {
+        loop {
+            let page: Vec<Record> = client.json(address, &Query::Epoch(Wanted::Records(epoch))).ok()?;
+            epoch = page.last()?.epoch + 1;
+            sender.send(page).ok()?;
+        }
+    });
+    pages
+}

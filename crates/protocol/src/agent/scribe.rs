@@ -1,0 +1,99 @@
+//! The machine's fence and ledger: getting them onto the disk, and catching up with records that it has missed.
+
+use super::keeper::RETRY;
+use super::{DiskEvent, DiskWork};
+use crate::{Ballot, Directive, Ledger, Promise, Time};
+
+#[derive(Debug)]
+pub(super) struct Scribe {
+    /// Both are ahead of the disk.
+    pub fence: Promise,
+    pub ledger: Ledger,
+    synced_generation: Ballot,
+    /// `None` while the file cannot be trusted, and must be mended before anything is added to it.
+    synced_records: Option<u64>,
+    writing: bool,
+    /// Whether the files have been found damaged since the write under way began.
+    distrust_write: bool,
+    /// When other machines may next be asked for records. `None` while they are being asked.
+    recall_at: Option<Time>,
+}
+
+impl Scribe {
+    pub fn new(fence: Promise, ledger: Ledger, ledger_intact: bool) -> Self {
+        Self {
+            synced_generation: fence.generation,
+            synced_records: ledger_intact.then(|| ledger.next_epoch()),
+            fence,
+            ledger,
+            writing: false,
+            distrust_write: false,
+            recall_at: Some(Time::ZERO),
+        }
+    }
+
+    pub fn synced_records(&self) -> u64 {
+        self.synced_records.unwrap_or(0)
+    }
+
+    pub fn fence_is_synced(&self) -> bool {
+        self.synced_generation == self.fence.generation
+    }
+
+    /// The write that is due, unless one is under way.
+    pub fn write(&mut self) -> Option<DiskWork> {
+        let task = match self.synced_records {
+            _ if self.writing => return None,
+            None => DiskWork::MendRecords,
+            Some(synced) if synced == self.ledger.next_epoch() && self.fence_is_synced() => return None,
+            Some(synced) => DiskWork::Write(
+                (!self.fence_is_synced()).then(|| self.fence.clone()),
+                self.ledger.since(synced).to_vec(),
+            ),
+        };
+        (self.writing, self.distrust_write) = (true, false);
+        Some(task)
+    }
+
+    /// Asks for the next records that the coordinator no longer remembers, once the last are on the disk.
+    pub fn recall(&mut self, now: Time, Directive { chores, known, .. }: &Directive) -> Option<DiskWork> {
+        let next = self.synced_records.filter(|&synced| synced == self.ledger.next_epoch())?;
+        self.recall_at.take_if(|due| now >= *due && next < *known && !chores.recall.is_empty())?;
+        Some(DiskWork::Recall(next, chores.recall.clone()))
+    }
+
+    /// Takes in the outcome of work, if that was its own.
+    pub fn on(&mut self, now: Time, event: &DiskEvent) {
+        match event {
+            DiskEvent::Done(DiskWork::Write(..)) | DiskEvent::Mended(_) if self.distrust_write => {
+                self.writing = false;
+            }
+            DiskEvent::Done(DiskWork::Write(promise, records)) => {
+                self.synced_generation =
+                    promise.as_ref().map_or(self.synced_generation, |new| new.generation);
+                self.synced_records = self.synced_records.map(|synced| synced + records.len() as u64);
+                self.writing = false;
+            }
+            // If the file now ends before the records that are remembered, the rest must come from others.
+            DiskEvent::Mended(on_disk) => {
+                let remembered = std::mem::replace(&mut self.ledger, on_disk.clone());
+                self.ledger.extend(remembered.since(on_disk.next_epoch()));
+                (self.writing, self.synced_records) = (false, Some(on_disk.next_epoch()));
+            }
+            DiskEvent::Recalled(records) => {
+                self.ledger.extend(records);
+                self.recall_at = Some(now);
+            }
+            // A failed write may have left half a line.
+            DiskEvent::Refused(Some(DiskWork::Write(..) | DiskWork::MendRecords), _) => {
+                (self.writing, self.synced_records) = (false, None);
+            }
+            DiskEvent::Unavailable(DiskWork::CheckRecords(_), _) => {
+                (self.synced_generation, self.synced_records) = (Ballot::default(), None);
+                self.distrust_write = true;
+            }
+            DiskEvent::Unavailable(DiskWork::Recall(..), _) => self.recall_at = Some(now + RETRY),
+            _ => {}
+        }
+    }
+}

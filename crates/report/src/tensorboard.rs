@@ -67,14 +67,15 @@ struct EventFile {
     folder: PathBuf,
     /// Its epochs are dropped once they are written, so that a long run does not grow.
     history: History,
-    /// When the first epoch was saved, and how much is written.
+    /// When the first epoch was saved, and up to which epoch and byte the file is written.
     began: Option<f64>,
+    epoch: u64,
     bytes: u64,
 }
 
 impl EventFile {
     fn new(run: &Path) -> Self {
-        Self { folder: run.join("tensorboard"), history: History::new(run), began: None, bytes: 0 }
+        Self { folder: run.join("tensorboard"), history: History::new(run), began: None, epoch: 0, bytes: 0 }
     }
 
     fn catch_up(&mut self) -> Result<()> {
@@ -82,8 +83,10 @@ impl EventFile {
             self.history.catch_up()?;
         }
         self.history.outages.clear();
+        // A log that a full disk has cut back is read again from its start.
+        self.history.epochs.retain(|saved| saved.epoch > self.epoch);
         let new = &self.history.epochs;
-        let Some(first) = new.first() else { return Ok(()) };
+        let Some((first, last)) = new.first().zip(new.last()) else { return Ok(()) };
         let (wall_time, file_version) = (*self.began.get_or_insert(first.time), Some("brain.Event:2".into()));
         let header = (self.bytes == 0).then_some(Event { wall_time, file_version, ..Event::default() });
         let records: Vec<u8> = header.into_iter().chain(new.iter().map(event)).flat_map(record).collect();
@@ -96,7 +99,7 @@ impl EventFile {
             .truncate(false)
             .open(path)?
             .write_all_at(&records, self.bytes)?;
-        self.bytes += records.len() as u64;
+        (self.epoch, self.bytes) = (last.epoch, self.bytes + records.len() as u64);
         self.history.epochs = Vec::new();
         Ok(())
     }
@@ -144,7 +147,7 @@ mod tests {
             }
             Ok(fs::read(file.folder.join("events.out.tfevents.1.stratum"))?)
         };
-        assert_eq!(write(&[2, 2, 5])?, write(&[5])?);
+        assert_eq!(write(&[3, 2, 5])?, write(&[5])?);
         Ok(())
     }
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use stratum_base::BadInput;
+use stratum_base::{BadInput, bad_input};
 use toml::de::DeTable;
 
 use crate::Job;
@@ -18,6 +18,9 @@ impl Job {
             .map_err(|error| BadInput(format!("cannot read the job file {}: {error}", path.display())))?;
         let mut job = Job::parse(&text, &path.display().to_string())?;
         job.resolve_paths(std::path::absolute(path)?.parent().unwrap_or(Path::new("/")));
+        if job.run.is_file() {
+            bad_input!("{}: `run` is the file {}; name a folder", path.display(), job.run.display());
+        }
         Ok(job)
     }
 
@@ -33,15 +36,17 @@ impl Job {
     }
 
     fn resolve_paths(&mut self, folder: &Path) {
-        let resolve = |path: &Path| folder.join(path).components().collect::<PathBuf>();
+        let resolve = |path: &Path| {
+            let at_home = path.strip_prefix("~").ok().zip(std::env::home_dir());
+            let whole = at_home.map_or_else(|| folder.join(path), |(rest, home)| home.join(rest));
+            whole.components().collect::<PathBuf>()
+        };
         if !self.dataset.contains("://") {
             self.dataset = resolve(Path::new(&self.dataset)).to_string_lossy().into_owned();
         }
         self.run = resolve(&self.run);
-        for path in [&mut self.model.graph, &mut self.model.initial_weights, &mut self.cluster.scratch]
-            .into_iter()
-            .flatten()
-        {
+        let optional = [&mut self.model.graph, &mut self.model.initial_weights, &mut self.cluster.scratch];
+        for path in optional.into_iter().flatten() {
             *path = resolve(path);
         }
     }

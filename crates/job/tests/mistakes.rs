@@ -11,14 +11,24 @@ fn complaint(rest: &str) -> String {
     Job::parse(&format!("{START}{rest}"), "job.toml").unwrap_err().0
 }
 
+fn load(folder: &Path, run: &str) -> anyhow::Result<Job> {
+    let path = folder.join("job.toml");
+    std::fs::write(&path, START.replace("runs/first", run))?;
+    Job::load(&path)
+}
+
 #[test]
-fn paths_are_relative_to_the_file() {
-    let folder = tempfile::tempdir().unwrap();
-    let path = folder.path().join("job.toml");
-    std::fs::write(&path, START).unwrap();
-    let job = Job::load(&path).unwrap();
+fn paths_are_relative_to_the_file_or_to_home() -> anyhow::Result<()> {
+    let folder = tempfile::tempdir()?;
+    let job = load(folder.path(), "runs/first")?;
     assert_eq!(Path::new(&job.dataset), folder.path().join("data"));
     assert_eq!(job.run, folder.path().join("runs/first"));
+    assert_eq!(
+        Some(load(folder.path(), "~/first")?.run),
+        std::env::home_dir().map(|home| home.join("first"))
+    );
+    assert!(load(folder.path(), "job.toml").unwrap_err().is::<stratum_base::BadInput>());
+    Ok(())
 }
 
 #[test]

@@ -86,13 +86,6 @@ pub fn compute(
     let (width, count) = (node.width, rows.vertices.len());
     let x = inputs.first().copied().unwrap_or_default();
     let x_width = x.len() / count;
-    fn pairs<'a>(
-        out: &'a mut [f32],
-        x: &'a [f32],
-        count: usize,
-    ) -> impl Iterator<Item = (&'a mut [f32], &'a [f32])> {
-        out.chunks_exact_mut(out.len() / count).zip(x.chunks_exact(x.len() / count))
-    }
     match (&node.op, context.batch) {
         (Op::Features, _) => rows.ids.read(out, width, |ids, into| rows.dataset.read_features(ids, into))?,
         (&Op::Degree(degree), _) => {
@@ -103,12 +96,8 @@ pub fn compute(
         }
         (&Op::Constant(value), _) => out.fill(value),
         (&Op::MatMul { weight, transposed }, _) => {
-            dense::product(
-                out,
-                x,
-                &if transposed { context.transposes } else { context.weights }[weight],
-                width,
-            );
+            let matrices = if transposed { context.transposes } else { context.weights };
+            dense::product(out, x, &matrices[weight], width);
         }
         (&Op::Bias(row), _) => {
             pairs(out, x, count)
@@ -146,6 +135,15 @@ pub fn compute(
         (other, _) => unreachable!("{other:?} is not row-wise"),
     }
     Ok(())
+}
+
+/// Each of the `count` rows of `out`, with the same row of `x`.
+fn pairs<'a>(
+    out: &'a mut [f32],
+    x: &'a [f32],
+    count: usize,
+) -> impl Iterator<Item = (&'a mut [f32], &'a [f32])> {
+    out.chunks_exact_mut(out.len() / count).zip(x.chunks_exact(x.len() / count))
 }
 
 impl Degree {

@@ -12,6 +12,7 @@ const CURVES = [
   },
   {
     title: "Score",
+    needsEvaluation: true,
     format: number,
     lines: ({ curves }) => [
       ["validation", "amber", curves.val_score],
@@ -90,22 +91,16 @@ function drawCurves(data) {
     element("section", {}, element("h2", {}, title, element("small", {}, "by epoch")), element("div", {}));
   if (!byId("curves").firstChild) byId("curves").append(...CURVES.map(card));
   const cards = byId("curves").children;
-  // A job that never evaluates has no scores to draw.
-  CURVES.forEach(
-    (spec, at) => (cards[at].hidden = spec.title === "Score" && data.job.training?.eval_every === 0),
-  );
+  const evaluates = data.job.training?.eval_every !== 0;
+  CURVES.forEach((spec, at) => (cards[at].hidden = Boolean(spec.needsEvaluation) && !evaluates));
   CURVES.forEach((spec, at) => drawChart(cards[at].lastChild, spec, data.curves.epoch, spec.lines(data)));
 }
 
 /** Saved epochs by the clock, over a red band for each stall. */
 function drawProgress({ curves, status, time }) {
   const running = ["training", "stalled"].includes(status.state);
-  const [times, epochs] = running
-    ? [
-        [...curves.time, time],
-        [...curves.epoch, status.epoch],
-      ]
-    : [curves.time, curves.epoch];
+  const times = running ? [...curves.time, time] : curves.time;
+  const epochs = running ? [...curves.epoch, status.epoch] : curves.epoch;
   const options = {
     height: 160,
     scales: { x: { time: true } },

@@ -36,11 +36,12 @@ function bestPosition({ val_loss: losses }) {
   );
 }
 
-function drawFigures({ status, curves, plan, job, outages, stalled_seconds }) {
+/** For each, a label, a value and a note. */
+function keyFigures({ status, curves, plan, job, outages, stalled_seconds }) {
   const [rate, best] = [epochsPerHour(curves), bestPosition(curves)];
   const [peak, traffic] = [curves.peak_node_bytes.at(-1), curves.traffic_bytes.at(-1)];
   const left = status.state === "training" && rate && (3600 * (status.epochs - status.epoch)) / rate;
-  const figures = [
+  return [
     [
       "Saved epochs",
       status.epoch.toLocaleString("en"),
@@ -73,6 +74,9 @@ function drawFigures({ status, curves, plan, job, outages, stalled_seconds }) {
     ],
     ["Stalls", `${outages.length}`, stalled_seconds && `${duration(stalled_seconds)} in all`],
   ];
+}
+
+function drawFigures(data) {
   const card = ([label, value, note]) =>
     element(
       "section",
@@ -81,7 +85,7 @@ function drawFigures({ status, curves, plan, job, outages, stalled_seconds }) {
       element("strong", {}, value),
       element("small", {}, note || ""),
     );
-  byId("figures").replaceChildren(...figures.map(card));
+  byId("figures").replaceChildren(...keyFigures(data).map(card));
 }
 
 /** From the save before a stall to the one after: noticing it and redoing work take time too. */

@@ -15,7 +15,8 @@ const toneOf = (name) => ACTIVITIES[{ reduce: "exchange", send: "hand-off" }[nam
 const PREPOSITIONS = { wait: "for", send: "to", "hand-off": "from" };
 
 const MOST_LANES = 32;
-const [LABEL_PIXELS, AXIS_PIXELS] = [84, 22];
+const LABEL_PIXELS = 84;
+const AXIS_PIXELS = 22;
 
 /** What is drawn: the spans, the lanes that they fall in, and the seconds at the left and right edges. */
 const timeline = {
@@ -77,7 +78,8 @@ function drawPipeline(data) {
     (side) => 1 + greatest(spans.map((span) => span[side])),
   );
   const shownPartitions = Math.min(partitions, Math.max(1, Math.floor(MOST_LANES / stages)));
-  const [chooser, lanes] = [byId("first-partition"), shownPartitions * stages];
+  const lanes = shownPartitions * stages;
+  const chooser = byId("first-partition");
   chooser.hidden = shownPartitions === partitions;
   chooser.control.max = partitions - shownPartitions;
   const first = Math.max(0, Math.min(chooser.control.value, chooser.control.max));
@@ -96,14 +98,15 @@ function drawPipeline(data) {
 }
 
 const laneOf = ({ partition, stage }) => (partition - timeline.first) * timeline.stages + stage;
-const pixelsPerSecond = () =>
-  (byId("timeline").clientWidth - LABEL_PIXELS) / (timeline.view[1] - timeline.view[0]);
+const shownSeconds = () => timeline.view[1] - timeline.view[0];
+const pixelsPerSecond = () => (byId("timeline").clientWidth - LABEL_PIXELS) / shownSeconds();
 const xOf = (seconds) => LABEL_PIXELS + (seconds - timeline.view[0]) * pixelsPerSecond();
 const secondsAt = (x) => timeline.view[0] + (x - LABEL_PIXELS) / pixelsPerSecond();
 
 function paintTimeline() {
-  const { spans, lanes, lanePixels, view } = timeline;
-  const [canvas, height] = [byId("timeline"), lanes * lanePixels + AXIS_PIXELS];
+  const { lanes, lanePixels } = timeline;
+  const canvas = byId("timeline");
+  const height = lanes * lanePixels + AXIS_PIXELS;
   canvas.style.height = `${height}px`;
   [canvas.width, canvas.height] = [canvas.clientWidth * devicePixelRatio, height * devicePixelRatio];
   const pen = canvas.getContext("2d");
@@ -113,28 +116,25 @@ function paintTimeline() {
 
   pen.rect(LABEL_PIXELS, 0, canvas.clientWidth, height);
   pen.clip();
-  const [scale, tones] = [
-    pixelsPerSecond(),
-    new Map([...Object.values(ACTIVITIES), "grey"].map((tone) => [tone, colour(tone)])),
-  ];
-  const visible = spans.filter(
-    (span) =>
-      laneOf(span) >= 0 && laneOf(span) < lanes && span.start < view[1] && span.start + span.length > view[0],
-  );
-  for (const span of visible) {
-    const [x, y, width] = [
-      LABEL_PIXELS + (span.start - view[0]) * scale,
-      laneOf(span) * lanePixels,
-      span.length * scale,
-    ];
+  paintSpans(pen);
+}
+
+function paintSpans(pen) {
+  const { spans, lanes, lanePixels, view, traced } = timeline;
+  const scale = pixelsPerSecond();
+  const tones = new Map([...Object.values(ACTIVITIES), "grey"].map((tone) => [tone, colour(tone)]));
+  const inLane = (span) => laneOf(span) >= 0 && laneOf(span) < lanes;
+  const inView = (span) => span.start < view[1] && span.start + span.length > view[0];
+  for (const span of spans.filter(inLane).filter(inView)) {
+    const x = LABEL_PIXELS + (span.start - view[0]) * scale;
+    const y = laneOf(span) * lanePixels;
+    const width = span.length * scale;
+    // An exchange lies within its pass, which must stay visible.
+    const thickness = traced && span.name === "exchange" ? 3 : lanePixels - 3;
     pen.fillStyle = tones.get(toneOf(span.name));
-    const thickness = timeline.traced && span.name === "exchange" ? 3 : lanePixels - 3;
     pen.fillRect(x, y + lanePixels - 2 - thickness, width, thickness);
-    if (
-      ["forward", "backward"].includes(span.name) &&
-      span.batch !== undefined &&
-      width > 4 + pen.measureText(span.batch).width
-    ) {
+    const isNumbered = traced && ["forward", "backward"].includes(span.name);
+    if (isNumbered && width > 4 + pen.measureText(span.batch).width) {
       pen.fillStyle = "#fff";
       pen.fillText(span.batch, x + 2, y + lanePixels / 2 - 1);
     }
@@ -166,10 +166,8 @@ function describeSpanAt({ offsetX, offsetY }) {
     (span) => laneOf(span) === lane && span.start <= time && time < span.start + span.length,
   );
   if (!span || offsetX < LABEL_PIXELS || lane >= timeline.lanes) return null;
-  const [whom, batch] = [
-    span.neighbour == null ? "" : ` ${PREPOSITIONS[span.name]} stage ${span.neighbour}`,
-    span.batch === undefined ? "" : `, batch ${span.batch}`,
-  ];
+  const whom = span.neighbour == null ? "" : ` ${PREPOSITIONS[span.name]} stage ${span.neighbour}`;
+  const batch = span.batch === undefined ? "" : `, batch ${span.batch}`;
   return `partition ${span.partition}, stage ${span.stage}${batch}\n${span.name}${whom}: ${duration(span.length)}`;
 }
 
@@ -182,7 +180,7 @@ function moveTimeline(start, length) {
 }
 
 function watchTimeline() {
-  const [canvas, shownSeconds] = [byId("timeline"), () => timeline.view[1] - timeline.view[0]];
+  const canvas = byId("timeline");
   canvas.onpointermove = (event) => {
     if (event.buttons) moveTimeline(timeline.view[0] - event.movementX / pixelsPerSecond(), shownSeconds());
     canvas.dataset.tip = describeSpanAt(event) ?? "";

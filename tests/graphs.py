@@ -81,6 +81,13 @@ def weighted() -> Graph:
     return graph | {"edge_weight": weights, "edge_type": types}
 
 
+def with_value(array: np.ndarray, index, value) -> np.ndarray:
+    """A copy with one entry changed, in a type that can hold it."""
+    array = array.astype(np.result_type(array, np.array(value)))
+    array[index] = value
+    return array
+
+
 AWKWARD = ("undirected", "messy", "huge_hub", "few_labels", "uneven_scales", "multi_label")
 MAKERS: dict[str, Callable[[], Graph]] = {
     make.__name__: make

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import subprocess
 import time
 from collections.abc import Callable
@@ -20,6 +21,9 @@ T = TypeVar("T")
 
 # Only ever reached by a hang, so it is long enough for a saturated laptop.
 PATIENCE_SECONDS = 300
+
+# For a Python of its own, which is to import the package under test.
+PACKAGE_PATH = {"PYTHONPATH": str(Path(__file__).parents[1] / "python")}
 
 SMALL_JOB = {
     "model": {"kind": "gcnii", "num_layers": 4, "hidden_channels": 24, "dropout": 0.3},
@@ -113,6 +117,12 @@ class Background(subprocess.Popen):
             return result
 
         return wait_until(what, probe_while_alive)
+
+    def join_address(self) -> str:
+        """Where a `stratum train` waits for agents, once it has said so."""
+        return self.wait_for(
+            "its address", lambda: re.search(r"--join (\S+)", self.log.read_text())
+        )[1]
 
     def finish(self, code: int | None = 0) -> str:
         """Waits for the exit code `code`, or for any if None, and returns the output."""

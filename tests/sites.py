@@ -1,6 +1,5 @@
 """A run on machines that are started by hand, so that nothing restarts them but the test."""
 
-import re
 import shutil
 
 import graphs
@@ -15,13 +14,10 @@ class Site:
         manual = {"launcher": "manual", "listen": "127.0.0.1:0", "replace_after_seconds": 2}
         job = lab.job(lab.dataset(graphs.messy()), **grid(3, 2, machines=3, **manual | cluster))
         self.lab, self.underway, self.run = lab, Underway(lab, job), job.run
-        self.address = self.underway.wait_for("its address", self._announced)[1]
+        self.address = self.underway.train.join_address()
         self.credentials = shutil.copytree(job.run.folder / "credentials", lab.fresh("credentials"))
         self.agents = {name: self.join(name, self.address) for name in "abc"}
         self.underway.save_more()
-
-    def _announced(self):
-        return re.search(r"--join (\S+)", self.underway.train.log.read_text())
 
     def join(self, name: str, address: str) -> Background:
         place = ["--credentials", self.credentials, "--dir", self.lab.folder / name]

@@ -7,12 +7,8 @@ import numpy as np
 import pytest
 
 import graphs
+from graphs import with_value
 from harness import grid
-
-
-def with_item(array: np.ndarray, place, value) -> np.ndarray:
-    array[place] = value
-    return array
 
 
 def complaint(lab, *arguments) -> str:
@@ -27,10 +23,10 @@ def complaint(lab, *arguments) -> str:
 @pytest.mark.parametrize(
     ("name", "spoil", "words"),
     [
-        ("edge_index", lambda edges: with_item(edges, (1, 123), 400), ["123", "400"]),
-        ("edge_index", lambda edges: with_item(edges, (0, 77), -1), ["77", "-1"]),
+        ("edge_index", lambda edges: with_value(edges, (1, 123), 400), ["123", "400"]),
+        ("edge_index", lambda edges: with_value(edges, (0, 77), -1), ["77", "-1"]),
         ("edge_index", lambda edges: np.ascontiguousarray(edges.T), ["[2400, 2]", "transpose"]),
-        ("x", lambda x: with_item(x, (321, 4), np.nan), ["321", "NaN"]),
+        ("x", lambda x: with_value(x, (321, 4), np.float32("nan")), ["321", "NaN"]),
         ("y", lambda y: y[:-1], ["399", "400"]),
         ("val_mask", lambda mask: mask[:50], ["50", "400"]),
         ("train_mask", np.zeros_like, []),

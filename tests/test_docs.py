@@ -1,13 +1,15 @@
 """The Python examples in the documentation run, each page as one script from top to bottom."""
 
-import os
+import json
 import re
 import sys
+import tomllib
 from pathlib import Path
 
 import pytest
 
-import stratum
+import graphs
+from harness import PACKAGE_PATH
 
 ROOT = Path(__file__).parents[1]
 EXAMPLE = re.compile(r"^```python\n(.*?)^```", re.MULTILINE | re.DOTALL)
@@ -18,5 +20,15 @@ PAGES = [page for page in sorted(ROOT.glob("docs/*.md")) if EXAMPLE.search(page.
 def test_the_examples_run(lab, page):
     script = lab.folder / "examples.py"
     script.write_text("\n".join(EXAMPLE.findall(page.read_text())))
-    package = os.fspath(Path(stratum.__file__).parents[1])
-    lab.spawn(sys.executable, script, env={"PYTHONPATH": package}).finish()
+    lab.spawn(sys.executable, script, env=PACKAGE_PATH).finish()
+
+
+def test_the_reference_page_has_every_key_at_its_default(lab):
+    text = re.search("```toml\n(.*?)```", (ROOT / "docs/reference.md").read_text(), re.DOTALL)[1]
+    shown, job = tomllib.loads(text), lab.job(lab.dataset(graphs.messy()))
+    job.tables = {"dataset": job.tables["dataset"], "run": "run", "model": {}}
+    filled = json.loads((lab.reference(job.update()).folder / "job.json").read_text())
+    for table in ("model", "optimizer", "training"):
+        for key, default in filled[table].items():
+            assert f"{key} = " in text
+            assert default is None or shown[table][key] == default, key

@@ -14,6 +14,7 @@ import pyarrow.parquet
 import pytest
 
 import graphs
+from graphs import with_value
 
 MASKS = {"train": "train_mask", "val": "val_mask", "test": "test_mask"}
 
@@ -34,12 +35,6 @@ def refused(lab, source, *options) -> str:
     done = lab.stratum("import", source, lab.folder / "new" / "dataset", *options, code=2)
     assert set(lab.folder.iterdir()) == before
     return done.stderr.splitlines()[-1]
-
-
-def with_value(array: np.ndarray, index, value) -> np.ndarray:
-    array = array.astype(np.result_type(array, np.array(value)))
-    array[index] = value
-    return array
 
 
 def test_the_same_graph_gives_the_same_dataset_however_it_is_stored(lab):

@@ -3,7 +3,6 @@
 import gzip
 import os
 import signal
-import subprocess
 import sys
 from dataclasses import replace
 from pathlib import Path
@@ -74,8 +73,7 @@ def test_stopping_leaves_no_process_and_a_run_that_resumes(job, lab, raised):
 def test_a_signal_to_pythons_whole_group_stops_the_run_cleanly(job, lab, sent):
     script = "from stratum import *\n"
     script += "Job('data/messy', 'runs/first', GCN(2, 8), training=Training(epochs=10**7)).train()"
-    package = {"PYTHONPATH": str(Path(stratum.__file__).parents[1])}
-    python, run = lab.spawn(sys.executable, "-c", script, env=package), job.open()
+    python, run = lab.spawn(sys.executable, "-c", script, env=harness.PACKAGE_PATH), job.open()
     python.wait_for("an epoch", lambda: run.history)
     os.killpg(python.pid, sent)
     python.finish(code=None)
@@ -158,9 +156,9 @@ def test_every_source_gives_the_same_graph(job):
     assert list(datasets[-1].ids()) == list(names)
 
 
-def test_torch_is_optional():
+def test_torch_is_optional(lab):
     check = "import sys, stratum.nn.conv; sys.exit('torch' in sys.modules)"
-    subprocess.run([sys.executable, "-c", check], cwd=Path(stratum.__file__).parents[1], check=True)
+    lab.run(sys.executable, "-c", check, env=harness.PACKAGE_PATH)
 
 
 def test_a_half_written_event_waits_for_its_end(tmp_path):

@@ -1,7 +1,5 @@
 """Every saved epoch has the reference's bits, whatever the plan, the threads or the processor."""
 
-import re
-
 import pytest
 
 import graphs
@@ -78,10 +76,9 @@ def test_machines_with_different_instructions(lab, kind):
     model = {"kind": kind, "hidden_channels": 70}
     job = lab.job(lab.dataset(graphs.messy()), model=model, **tables)
     training = lab.start("train", job)
-    join = training.wait_for("its port", lambda: re.search(r"--join \S+", training.log.read_text()))
     for isa in ("best", "avx2", "portable"):
         place = ["--credentials", job.run.folder / "credentials", "--dir", isa, "--name", isa]
-        lab.start("agent", *join[0].split(), *place, env={"STRATUM_ISA": isa})
+        lab.start("agent", "--join", training.join_address(), *place, env={"STRATUM_ISA": isa})
     training.finish()
     assert len({event["machine"] for event in job.run.events("node_started")}) == 3
     assert job.run.history() == lab.reference(job).history()

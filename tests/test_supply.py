@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 import graphs
+from faults import status
 from harness import Background, Lab, grid, wait_until
 
 # Each process has its own idea of this path, so only the submitter sees a dataset there.
@@ -40,9 +41,7 @@ class Site:
 
     def submit(self) -> None:
         self.train = self.lab.start("train", self.job)
-        self.address = self.train.wait_for(
-            "its address", lambda: re.search(r"--join (\S+)", self.train.log.read_text())
-        )[1]
+        self.address = self.train.join_address()
 
     def join(self, name: str, address: str) -> Background:
         (home := self.lab.folder / name).mkdir(exist_ok=True)
@@ -93,7 +92,7 @@ def test_a_newcomer_gets_a_lost_machines_tiles_with_the_submitter_gone(lab):
 
     def saved_epoch() -> int:
         place = [site.job.run.folder / "credentials", "--join", site.address_of("a")]
-        return int(re.search(r'"epoch": *(\d+)', lab.stratum("status", *place, "--json").stdout)[1])
+        return status(lab, *place)["epoch"]
 
     goal = saved_epoch() + 10
     site.join("e", site.address_of("a"))

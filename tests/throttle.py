@@ -1,20 +1,32 @@
-"""Slows processes down without stalling them. Tests and benchmarks both use it."""
+"""Slows processes down without stalling them. Tests, the audit and benchmarks use it."""
 
 import contextlib
 import os
 import signal
 import threading
 import time
+from collections.abc import Callable, Iterator
 
 PERIOD_SECONDS = 0.05
 
 
 @contextlib.contextmanager
-def throttled(pids: list[int], share: float = 0.1):
-    """Lets `pids` run for only `share` of every period."""
+def meanwhile(repeat: Callable[[threading.Event], None]) -> Iterator[None]:
+    """Runs `repeat` in a thread. The end of the block sets its event, and waits for it."""
     done = threading.Event()
+    thread = threading.Thread(target=repeat, args=[done])
+    thread.start()
+    try:
+        yield
+    finally:
+        done.set()
+        thread.join()
 
-    def cycle():
+
+def throttled(pids: list[int], share: float = 0.1) -> contextlib.AbstractContextManager:
+    """Lets `pids` run for only `share` of every period."""
+
+    def cycle(done: threading.Event) -> None:
         while not done.is_set():
             for order, part in [(signal.SIGSTOP, 1 - share), (signal.SIGCONT, share)]:
                 for pid in pids:
@@ -22,10 +34,4 @@ def throttled(pids: list[int], share: float = 0.1):
                         os.kill(pid, order)
                 time.sleep(part * PERIOD_SECONDS)
 
-    thread = threading.Thread(target=cycle)
-    thread.start()
-    try:
-        yield
-    finally:
-        done.set()
-        thread.join()
+    return meanwhile(cycle)

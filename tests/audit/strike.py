@@ -12,6 +12,8 @@ from pathlib import Path
 
 import psutil
 
+from throttle import meanwhile
+
 from .machines import Machine, send
 from .testbed import Testbed
 
@@ -73,20 +75,14 @@ def frozen(processes: list[psutil.Process]) -> Iterator[None]:
 @contextlib.contextmanager
 def pulsing(hindrance: Callable, on_seconds: float, off_seconds: float) -> Iterator[None]:
     """Applies and lifts a hindrance, over and over."""
-    done = threading.Event()
 
-    def pulse():
+    def pulse(done: threading.Event) -> None:
         while not done.wait(off_seconds):
             with hindrance():
                 time.sleep(on_seconds)
 
-    thread = threading.Thread(target=pulse)
-    thread.start()
-    try:
+    with meanwhile(pulse):
         yield
-    finally:
-        done.set()
-        thread.join()
 
 
 @contextlib.contextmanager

@@ -8,8 +8,7 @@ from pathlib import Path
 
 import psutil
 
-import stratum
-from harness import Lab
+from harness import PACKAGE_PATH, Lab
 
 ADDRESS = "10.0.0.1:6379"
 
@@ -19,12 +18,11 @@ class RaySite:
 
     def __init__(self, lab: Lab, folder: Path):
         self.lab, self.scratch = lab, lab.folder / "scratch"
-        lab.environment |= {
+        lab.environment |= PACKAGE_PATH | {
             "RAY_ADDRESS": ADDRESS,
             "RAY_health_check_initial_delay_ms": "0",
             "RAY_health_check_period_ms": "500",
             "STRATUM_PYTHON": sys.executable,
-            "PYTHONPATH": str(Path(stratum.__file__).parents[1]),
             "RAY_USAGE_STATS_ENABLED": "0",
             "RAY_AUTH_TOKEN": secrets.token_hex(),
         }
@@ -58,14 +56,7 @@ class RaySite:
         ray = Path(sys.executable).with_name("ray")
         first_port = 10_000 + 100 * int(ip.rpartition(".")[2])
         ports = f"--min-worker-port={first_port}", f"--max-worker-port={first_port + 99}"
+        place = f"--node-ip-address={ip}", "--object-store-memory=80000000"
         self.lab.spawn(
-            *(
-                ray,
-                "start",
-                f"--node-ip-address={ip}",
-                "--object-store-memory=80000000",
-                *ports,
-                *options,
-            ),
-            env={"STRATUM_TEST_MACHINE": ip},
+            ray, "start", *place, *ports, *options, env={"STRATUM_TEST_MACHINE": ip}
         ).finish()

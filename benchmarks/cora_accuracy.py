@@ -8,12 +8,11 @@ epoch of every seed to `stratum reference`.
 
 import argparse
 import statistics
-import sys
 import tempfile
 import tomllib
 from pathlib import Path
 
-from runs import hashes, imported, saved_epochs, stratum, write_job
+from runs import imported, require_same_bits, saved_epochs, stratum, write_job
 
 JOB = Path(__file__).parents[1] / "examples/cora/job.toml"
 
@@ -21,16 +20,14 @@ JOB = Path(__file__).parents[1] / "examples/cora/job.toml"
 def accuracy(folder: Path, dataset: Path, seed: int, check_bits: bool) -> float:
     tables = tomllib.loads(JOB.read_text()) | {"dataset": str(dataset)}
     tables["training"]["seed"] = seed
-    run, reference = folder / f"run-{seed}", folder / f"reference-{seed}"
+    run = folder / f"run-{seed}"
     job = write_job(folder, run.name, tables)
     stratum("train", job)
     epochs = saved_epochs(run)
     best = min(epochs, key=lambda epoch: epoch["val_loss"])
     line = f"seed {seed}: {best['test_score']:.1%} at epoch {best['epoch']} of {len(epochs)}"
     if check_bits:
-        stratum("reference", job, "--run", reference)
-        if hashes(run) != hashes(reference):
-            sys.exit(f"{line}, and NOT the reference's bits")
+        require_same_bits(run, job)
         line += ", each with the reference's bits"
     print(line, flush=True)
     return best["test_score"]

@@ -8,7 +8,6 @@ hubs' edges, which suits it best, and both cuts then split the same hubs.
 """
 
 import argparse
-import json
 import tempfile
 import time
 from pathlib import Path
@@ -16,7 +15,7 @@ from pathlib import Path
 import numpy as np
 import pymetis
 
-from runs import stratum, write_job
+from runs import planned, stratum, write_job
 
 WIDTH = 256
 NARROW_TERMS = 63
@@ -65,7 +64,7 @@ def main() -> None:
             }
             job = write_job(Path(name), "run", tables)
             began = time.monotonic()
-            plan = json.loads(stratum("plan", job, "--json"))
+            plan = planned(job)
             middle = time.monotonic()
             owner = metis(source[plain], target[plain], len(degree), partitions)
             ended = time.monotonic()

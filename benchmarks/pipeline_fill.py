@@ -7,13 +7,12 @@ pinned to a core of its own. Every batch is an epoch, and is saved.
 """
 
 import argparse
-import json
 import os
 import statistics
 import tempfile
 from pathlib import Path
 
-from runs import Training, imported, saved_epochs, write_job
+from runs import Training, imported, recorded, saved_epochs, write_job
 
 STAGES = 8
 
@@ -26,7 +25,7 @@ def pin(pid: int, core: int) -> None:
 def busy_shares(run: Path, began: float, ended: float) -> list[float]:
     """For each stage, the share of that time in which it was not waiting."""
     worked = [0.0] * STAGES
-    for span in json.loads((run / "trace.json").read_text())["traceEvents"]:
+    for span in recorded(run, "trace")["traceEvents"]:
         # An exchange lies within its pass, which is counted.
         if span["ph"] == "X" and span["cat"] not in ("wait", "save", "exchange"):
             start, end = span["ts"] / 1e6, (span["ts"] + span["dur"]) / 1e6

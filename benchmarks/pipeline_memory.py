@@ -13,7 +13,17 @@ import sys
 import tempfile
 from pathlib import Path
 
-from runs import BINARY, Training, events, hashes, imported, saved_epochs, stratum, write_job
+from runs import (
+    BINARY,
+    Training,
+    events,
+    imported,
+    planned,
+    recorded,
+    require_same_bits,
+    saved_epochs,
+    write_job,
+)
 
 sys.path.append(str(Path(__file__).parents[1] / "tests"))
 from throttle import throttled
@@ -48,7 +58,7 @@ def train(job: Path, fast_batches: int) -> Path:
 
 
 def summary(run: Path, plan: dict, fast_batches: int) -> dict:
-    epochs, nodes = saved_epochs(run), json.loads((run / "nodes.json").read_text())
+    epochs, nodes = saved_epochs(run), recorded(run, "nodes")
     marks = sorted({1, STALENESS + 1, *range(25, len(epochs), 25), len(epochs)})
     budgets = [stage["memory_bytes"] for stage in plan["by_stage"]]
     first, turn, last = (epochs[at]["time"] for at in (0, fast_batches - 1, -1))
@@ -85,18 +95,16 @@ def main() -> None:
         def job(cap_bytes: int) -> Path:
             return write_job(folder, "run", job_for(dataset, options, cap_bytes))
 
-        need = json.loads(stratum("plan", job(64 * 10**9), "--json"))["peak_node_bytes"]
+        need = planned(job(64 * 10**9))["peak_node_bytes"]
         refusal = subprocess.run([BINARY, "train", job(need * 4 // 5)], capture_output=True)
         if refusal.returncode != 3 or (folder / "run").exists():
             sys.exit("four fifths of the memory were NOT refused at planning time")
         print(refusal.stderr.decode(), flush=True)
 
         run = train(job(need), options.batches)
-        result = summary(run, json.loads((run / "plan.json").read_text()), options.batches)
+        result = summary(run, recorded(run, "plan"), options.batches)
         if options.check_bits:
-            stratum("reference", job(need), "--run", folder / "reference")
-            if hashes(run) != hashes(folder / "reference"):
-                sys.exit("these are NOT the reference's bits")
+            require_same_bits(run, job(need))
             print("every epoch has the reference's bits")
     print(json.dumps(result))
 

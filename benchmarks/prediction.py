@@ -7,7 +7,6 @@ They take turns with the chosen plan, `--rounds` times, and each is given its be
 """
 
 import argparse
-import json
 import shutil
 import statistics
 import tempfile
@@ -16,7 +15,7 @@ from itertools import pairwise
 from pathlib import Path
 
 import shapes
-from runs import saved_epochs, setting, stratum, write_job
+from runs import planned, recorded, saved_epochs, setting, stratum, write_job
 
 # Each run is given about this long to train, and this many epochs at least.
 SECONDS, LEAST_EPOCHS = 2.0, 3
@@ -25,15 +24,15 @@ SECONDS, LEAST_EPOCHS = 2.0, 3
 def trial(folder: Path, job: dict) -> dict:
     """Plans and trains a job."""
     path, run = write_job(folder, "run", job), folder / "run"
-    expected = json.loads(stratum("plan", path, "--json"))["epoch_seconds"]
+    expected = planned(path)["epoch_seconds"]
     filling = job["training"].get("staleness", 0)
     epochs = max(LEAST_EPOCHS, min(60, round(SECONDS / expected))) + 2 * filling
     write_job(folder, "run", job | {"training": job["training"] | {"epochs": epochs}})
     stratum("train", path)
-    plan = json.loads((run / "plan.json").read_text())
+    plan = recorded(run, "plan")
     steady = saved_epochs(run)[filling : epochs - filling]
     work = Counter()
-    for node in json.loads((run / "nodes.json").read_text()):
+    for node in recorded(run, "nodes"):
         work.update({kind: spent / plan["partitions"] for kind, spent in node["seconds"].items()})
     shutil.rmtree(run)
     return {
@@ -63,7 +62,7 @@ def row(result: dict) -> str:
 
 def contest(folder: Path, job: dict, options: argparse.Namespace) -> list[dict]:
     """The best round of each grid, the chosen one first."""
-    chosen = json.loads(stratum("plan", write_job(folder, "run", job), "--json"))
+    chosen = planned(write_job(folder, "run", job))
     plans = [chosen, *(other for other in chosen["runners_up"] if other["epoch_seconds"])]
     grids = [(plan["partitions"], plan["stages"]) for plan in plans]
     grids += [tuple(map(int, grid.split("x"))) for grid in options.grids]

@@ -16,7 +16,7 @@ from collections import Counter
 from pathlib import Path
 
 from main_job import add_job_options, job_for
-from runs import events, saved_epochs, stratum, write_job
+from runs import events, recorded, saved_epochs, stratum, write_job
 
 
 def epoch_seconds(epochs: list[dict], in_flight: int) -> float:
@@ -42,7 +42,7 @@ def link_bytes(nodes: list[dict]) -> list[int]:
 
 
 def summary(run: Path, staleness: int, began: float) -> dict:
-    plan, nodes = (json.loads((run / name).read_text()) for name in ("plan.json", "nodes.json"))
+    plan, nodes = recorded(run, "plan"), recorded(run, "nodes")
     epochs, links = saved_epochs(run), link_bytes(nodes)
     loaded = events(run, "node_started")[len(nodes) - 1]["time"]
     return {

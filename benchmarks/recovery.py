@@ -15,8 +15,8 @@ import tempfile
 import time
 from pathlib import Path
 
-from main_job import job_for
-from runs import Training, events, imported, saved_epochs, setting, write_job
+from main_job import add_job_options, job_for
+from runs import Training, events, imported, recorded, saved_epochs, write_job
 
 CALM_EPOCHS = 3
 
@@ -47,7 +47,7 @@ def measure_saving(training: Training) -> dict:
     epoch_seconds = (last["time"] - first["time"]) / (last["epoch"] - first["epoch"])
     while not (training.run / "nodes.json").exists():
         time.sleep(0.1)
-    nodes = json.loads((training.run / "nodes.json").read_text())
+    nodes = recorded(training.run, "nodes")
     steps = {}
     for node in nodes:
         steps[node["stage"]] = max(steps.get(node["stage"], 0), node["seconds"].get("step", 0))
@@ -84,12 +84,9 @@ def measure_kill(training: Training, epoch_seconds: float, **victims) -> dict:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("graph", type=Path)
-    parser.add_argument("--kind", default="gcnii")
-    parser.add_argument("--layers", type=int, default=32)
-    parser.add_argument("--width", type=int, default=256)
-    parser.add_argument("--set", type=setting, action="append", default=[])
+    add_job_options(parser)
     parser.set_defaults(epochs=1_000_000)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:

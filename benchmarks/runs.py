@@ -35,6 +35,15 @@ def write_job(folder: Path, name: str, job: dict) -> Path:
     return path
 
 
+def planned(job: Path) -> dict:
+    return json.loads(stratum("plan", job, "--json"))
+
+
+def recorded(run: Path, name: str):
+    """One of a run's JSON files, such as `plan` or `nodes`."""
+    return json.loads((run / f"{name}.json").read_text())
+
+
 def events(run: Path, kind: str) -> list[dict]:
     """The events of one kind so far."""
     log = run / "events.jsonl"
@@ -82,6 +91,14 @@ class Training:
 
 def hashes(run: Path) -> list[str]:
     return [epoch["weights_sha256"] for epoch in saved_epochs(run)]
+
+
+def require_same_bits(run: Path, job: Path) -> None:
+    """Ends the benchmark unless `run` has all the bits that the reference gives `job`."""
+    reference = run.with_name(f"{run.name}-reference")
+    stratum("reference", job, "--run", reference)
+    if hashes(run) != hashes(reference):
+        sys.exit(f"{run.name} does NOT have the reference's bits")
 
 
 def setting(text: str) -> tuple[str, str, object]:

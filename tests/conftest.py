@@ -37,7 +37,7 @@ def lab(binary, tmp_path):
 
 @pytest.fixture(scope="session")
 def datasets() -> Path:
-    """The folder with cora.npz, pubmed.npz and ppi_biogrid.npz."""
+    """The folder with cora.npz."""
     if "STRATUM_DATASETS" not in os.environ:
         pytest.skip("STRATUM_DATASETS does not name the folder of real graphs")
     return Path(os.environ["STRATUM_DATASETS"]).absolute()

@@ -62,6 +62,13 @@ def test_staleness_and_batches(lab, staleness, batches, partitions, stages, stas
     assert_same_bits(lab, lab.job(lab.dataset(graphs.messy()), training=training, **tables))
 
 
+def test_cora_is_learnt_with_the_references_bits(lab, datasets):
+    lab.stratum("import", datasets / "cora.npz", "cora")
+    job = lab.job("cora", training={"epochs": 40}, **grid(3, 2, HUBS))
+    assert_same_bits(lab, job)
+    assert job.run.events("epoch_saved")[-1]["test_score"] > 0.75
+
+
 def test_the_default_cluster(lab):
     assert_same_bits(lab, lab.job(lab.dataset(graphs.messy())))
 

@@ -62,12 +62,41 @@ Seven of the 450 jobs failed, none by exceeding a limit:
 - One was refused at the very cap that its plan needed. **Wrong guess: more recomputation always takes less memory.**
   Matrices of different widths make the last way of a family larger than an earlier one, so bisection missed it.
 - One was refused at the disk that its plan needed, 49 kB short. Moving one layer at a time had found a local minimum.
-  This remains: the search may miss a plan that fits by a hair. The test now keeps the last limit that was accepted.
+  For a while the test tolerated that. The next section has the fix.
 - One never finished planning. The leader's split had been counted, yet its grid's best plan for that split alone was
   worse, so it was counted again for ever. Each turn now counts something new or ends the search.
 
 The engine's counters were held to the kernel's once, in a network namespace: 6,423,102,864 bytes in four epochs by the
 events, and 6,457,982,238 on its loopback (+0.5%), which includes headers, etcd and the copies of each epoch.
+
+## Never refusing what fits
+
+A user who sets the cap to what a plan says it needs must get a plan. Random jobs found the search failing at that too
+seldom to learn from: once in 95 descents of the cap. So we enumerated every grid, threshold, cut and way to stash for
+400 small jobs, and asked the search for each pair of memory and disk that no plan beats in both: 2,523 pairs.
+
+| before a refusal | pairs refused |
+|---|---|
+| count the five best grids' splits if they miss by under 2%, and move one layer at a time | 85 |
+| count every split that might fit, and pack its stages from the first; skip a cut whose even stages all miss | 19 of the first 964 |
+| skip no cut | 8 |
+| **also try ending each stage just before the head** | **0** |
+
+**Wrong guess: fewer layers never need more memory.** A stage in the middle holds what it receives and what it hands
+on, GCNII's residual included, so it can need more than a longer one that ends with the head or just before it. Within a
+family of stashes memory does not fall strictly either, and bisection could end on a way that spills more than it need.
+
+Refusing the stand-in took 8.2 to 21.8 s of processor time before, and 8.2 to 23.8 s after (four jobs, one run each).
+This is still no proof. A split is passed over if it would not fit with two thirds of its estimated mirrors, and
+packing gives up on a stage after three lengths that do not fit.
+
+## Tiles on the disk
+
+A real machine's disk holds its partitions' tiles, the rows of their mirrors, and a spare of its neighbour's tiles. The
+planner used to take twice the mean partition from what may be spilled, and accepted a plan whose tiles alone did not
+fit. It now counts the fullest partition, with a block wasted for each stretch of a sparse file, and refuses. Tiles in
+runs waste less, so with very few features the charge is about twice the tiles' bytes. Tiles left from an earlier grid
+count as free space, though nothing removes them.
 
 ## Prices, and the one speed that scales them
 

@@ -86,21 +86,20 @@ def random_job(lab: Lab, draw: random.Random) -> Job:
 
 
 def tighten(lab: Lab, job: Job) -> dict:
-    """Lowers the cap until a byte less than the plan needs is refused, and then the disk."""
-    plan, refused = plan_of(lab, job), 0
-
-    def lower(key: str, limit: int) -> dict | None:
-        before = job.tables["cluster"][key]
-        if not (tighter := plan_of(lab, job.update(cluster={key: limit}))):
-            job.update(cluster={key: before})
-        return tighter
-
-    while refused + 1 < (needed := plan["peak_node_bytes"]):
-        cap = needed - 1 if needed - refused < needed // 50 else (refused + needed) // 2
-        tighter = lower("memory", cap)
-        plan, refused = tighter or plan, refused if tighter else cap
-    plan = lower("memory", needed) or plan
-    return lower("disk", plan["peak_spill_bytes"]) or plan
+    """Lowers the cap until a byte less is refused, and then the disk to what the plan spills."""
+    refused, accepted = 0, plan_of(lab, job)["peak_node_bytes"]
+    while refused + 1 < accepted:
+        close = accepted - refused < accepted // 50
+        cap = accepted - 1 if close else (refused + accepted) // 2
+        if plan := plan_of(lab, job.update(cluster={"memory": cap})):
+            accepted = plan["peak_node_bytes"]
+        else:
+            refused = cap
+    plan = plan_of(lab, job.update(cluster={"memory": accepted}))
+    assert plan, "the memory that a plan needs is refused"
+    plan = plan_of(lab, job.update(cluster={"disk": plan["peak_spill_bytes"]}))
+    assert plan, "the disk that a plan needs is refused"
+    return plan
 
 
 def spilled_bytes(pid: int) -> int:

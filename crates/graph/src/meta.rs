@@ -6,7 +6,9 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use stratum_base::TileId;
 
-use crate::table::STACK_ROWS;
+use crate::Direction;
+use crate::adjacency::{block_offset, index_bytes};
+use crate::table::{STACK_ROWS, Table};
 
 /// The name of the manifest inside a dataset's folder.
 pub(crate) const MANIFEST_FILE: &str = "meta.json";
@@ -21,6 +23,8 @@ pub(crate) const MAX_WIDTH: usize = 1 << 24;
 pub(crate) const MAX_VERTICES: u64 = u32::MAX as u64 - MAX_TILE_ROWS as u64;
 const MAX_EDGES: u64 = 1 << 56;
 const MAX_TILE_ROWS: usize = 256;
+/// The unit in which a file system gives a sparse file its space.
+const BLOCK_BYTES: u64 = 4096;
 const FORMAT: u32 = 1;
 
 /// What is predicted for each vertex.
@@ -116,6 +120,19 @@ impl Meta {
     /// Bytes that one stored edge takes: its neighbour, weight and type.
     pub fn edge_bytes(&self) -> u64 {
         4 + 4 * u64::from(self.weighted) + 2 * u64::from(self.edge_types > 0)
+    }
+
+    /// About the disk that a partial copy takes for some tiles, their edges in each direction, and some single
+    /// vertices. Each stretch of a file wastes a block on average.
+    pub fn copy_bytes(&self, tiles: u64, edges: u64, vertices: u64) -> u64 {
+        let (rows, stretches) = (tiles * self.tile_rows as u64 + vertices, tiles + vertices);
+        let in_file = |entry_bytes: u64| {
+            (rows * entry_bytes + stretches * BLOCK_BYTES).min(self.vertices * entry_bytes + BLOCK_BYTES)
+        };
+        let tables = Table::ALL.map(|table| in_file(table.row_bytes(self)) + in_file(4));
+        let lists = block_offset(self, tiles as u32, edges) + tiles * BLOCK_BYTES;
+        let lists = lists.min(block_offset(self, self.tiles(), self.edges) + BLOCK_BYTES);
+        tables.iter().sum::<u64>() + lists * Direction::stored(self).len() as u64 + index_bytes(self)
     }
 
     /// The pieces in which the ranking of vertices by degree is read.

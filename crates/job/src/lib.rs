@@ -35,3 +35,15 @@ pub struct Job {
     #[serde(default)]
     pub plan: PlanSpec,
 }
+
+impl Job {
+    /// Whether the dataset is in a bucket, and not in a folder.
+    pub fn reads_a_bucket(&self) -> bool {
+        self.dataset.contains("://")
+    }
+
+    /// Whether tiles that only one machine needs are also cached on a second. A bucket outlives any machine.
+    pub fn keeps_spare_tiles(&self) -> bool {
+        self.cluster.spare_tiles.unwrap_or(!self.reads_a_bucket())
+    }
+}

@@ -41,7 +41,7 @@ impl Job {
             let whole = at_home.map_or_else(|| folder.join(path), |(rest, home)| home.join(rest));
             whole.components().collect::<PathBuf>()
         };
-        if !self.dataset.contains("://") {
+        if !self.reads_a_bucket() {
             self.dataset = resolve(Path::new(&self.dataset)).to_string_lossy().into_owned();
         }
         self.run = resolve(&self.run);

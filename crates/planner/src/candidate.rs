@@ -1,6 +1,6 @@
 //! A plan under consideration, and how plans are ranked: by time, with a penalty for each aim missed.
 
-use std::cmp::Ordering;
+use std::cmp::{Ordering, min_by};
 
 use crate::cuts::{Cut, Cutter};
 use crate::grids::Grid;
@@ -43,6 +43,26 @@ impl<'a> Candidate<'a> {
         let mut cutter = Cutter::new(layout);
         let even = cutter.even();
         Self::new(layout, cutter.improve(even))
+    }
+
+    /// The best plan on some layouts of one grid, or the leanest if that does not fit.
+    pub fn best_among(layouts: &[Layout<'a>]) -> Self {
+        let mut best = Self::best_cut(Layout::leanest(layouts));
+        if !best.fits() {
+            return best;
+        }
+        // The best lengths of the stages differ little from layout to layout.
+        let lengths = best.cut.lengths();
+        let mut bounded: Vec<_> = layouts.iter().map(|it| (Cutter::new(it).bound().seconds, it)).collect();
+        bounded.sort_by(|a, b| a.0.total_cmp(&b.0));
+        for (bound, layout) in bounded {
+            if bound < best.score {
+                let tried = Self::new(layout, Cutter::new(layout).cut(&lengths));
+                best = min_by(best, tried, Self::compare);
+            }
+        }
+        let improved = Self::new(&best.layout, Cutter::new(&best.layout).improve(best.cut.clone()));
+        min_by(best, improved, Self::compare)
     }
 
     pub fn fits(&self) -> bool {

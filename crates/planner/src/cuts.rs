@@ -1,7 +1,7 @@
 //! Cuts the layers into stages and chooses how each stashes, for one split and one placement.
 
-use std::collections::HashMap;
-use std::ops::Range;
+use std::collections::{BTreeMap, HashMap};
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use stratum_base::Stage;
@@ -15,10 +15,14 @@ use crate::stashing::Family;
 const GIVERS: usize = 3;
 
 /// What is too big by less than this share is worth a closer look.
-pub(crate) const NEAR_MISS: f64 = 0.02;
+const NEAR_MISS: f64 = 0.02;
 
 /// A family's last way is not always its smallest, so earlier ones are tried up to this share of the cap.
 const WORTH_SCANNING: f64 = 1.25;
+
+/// A stage with a layer more may need less, since matrices differ in width. So packing tries this many of a
+/// stage's latest starts, and from each this many ends that do not fit.
+const PACKING_SLACK: usize = 3;
 
 /// Among cuts that take equally long, the more even one leaves room for the next move to gain.
 const UNEVENNESS_WEIGHT: f64 = 1e-3;
@@ -101,6 +105,40 @@ impl<'a> Cutter<'a> {
         cut
     }
 
+    /// A cut that fits, however slow: each stage takes as many layers as it can. Moves of one layer can miss it.
+    pub fn packed(&mut self) -> Option<Cut> {
+        let even = self.even();
+        if even.excess() == 0.0 || self.layout.job.plan.layers_per_stage.is_some() {
+            return (even.excess() == 0.0).then_some(even);
+        }
+        let (layers, stages) = (self.layout.programs.model.layers(), self.layout.stages as usize);
+        // For each layer at which the next stage can start, the lengths of the stages before.
+        let mut starts = BTreeMap::from([(0, Vec::new())]);
+        for stage in 0..stages {
+            let later_stages = stages - 1 - stage;
+            for (start, lengths) in std::mem::take(&mut starts).into_iter().rev().take(PACKING_SLACK) {
+                let first_end = if later_stages == 0 { layers } else { start + 1 };
+                for end in self.fitting_ends(stage, start, first_end..=layers - later_stages) {
+                    starts.entry(end).or_insert_with(|| [&lengths[..], &[end - start]].concat());
+                }
+            }
+        }
+        starts.get(&layers).map(|lengths| self.cut(lengths))
+    }
+
+    /// Those of `ends` at which the stage fits. The one before the head is always tried, since no residual is
+    /// handed on from there.
+    fn fitting_ends(&mut self, stage: usize, start: usize, ends: RangeInclusive<usize>) -> Vec<usize> {
+        let (head, mut misses) = (self.layout.programs.model.layers() - 1, 0);
+        let fits = |&end: &usize| {
+            let fits =
+                (misses < PACKING_SLACK || end == head) && self.fitted(stage, start..end).excess == 0.0;
+            misses += usize::from(!fits);
+            fits
+        };
+        ends.filter(fits).collect()
+    }
+
     fn better(&mut self, cut: &Cut) -> Option<Cut> {
         let lengths = cut.lengths();
         let pipelined = self.layout.job.training.staleness > 0;
@@ -145,14 +183,17 @@ impl<'a> Cutter<'a> {
 
     /// Fits stages of these numbers of layers.
     pub fn cut(&mut self, lengths: &[usize]) -> Cut {
-        let (mut stages, mut start, layout) = (Vec::new(), 0, self.layout);
+        let (mut stages, mut start) = (Vec::new(), 0);
         for (stage, length) in lengths.iter().enumerate() {
-            let layers = start..start + length;
-            let entry = self.known.entry((stage, layers.clone()));
-            stages.push(entry.or_insert_with(|| Arc::new(fit(layout, stage, layers))).clone());
+            stages.push(self.fitted(stage, start..start + length));
             start += length;
         }
-        Cut { time: layout.time(&stages.iter().map(|stage| stage.time).collect::<Vec<_>>()), stages }
+        Cut { time: self.layout.time(&stages.iter().map(|stage| stage.time).collect::<Vec<_>>()), stages }
+    }
+
+    fn fitted(&mut self, stage: usize, layers: Range<usize>) -> Arc<Fitted> {
+        let entry = self.known.entry((stage, layers.clone()));
+        entry.or_insert_with(|| Arc::new(fit(self.layout, stage, layers))).clone()
     }
 }
 
@@ -167,19 +208,32 @@ fn fit(layout: &Layout, stage: usize, layers: Range<usize>) -> Fitted {
     if pinned.is_some() || plain.excess == 0.0 {
         return plain;
     }
-    let fill = |way: &Vec<Stash>| {
-        layout.budget(stage, &layers, way).memory_bytes() as f64 / layout.placement.memory_bytes as f64
-    };
     let in_flight = in_flight(Stage(stage as u32), layout.stages, layout.job.training.staleness);
     let families =
         Family::ALL.into_iter().filter(|family| layout.placement.disk_bytes > 0 || !family.spills());
-    let first_to_fit = families.filter_map(|family| {
-        let ways = family.ways(layers.len(), in_flight);
-        let mut near = ways.iter().map(fill).enumerate().rev().take_while(|&(_, fill)| fill < WORTH_SCANNING);
-        let leanest = near.find(|&(_, fill)| fill <= 1.0).map(|(index, _)| index);
-        let first = leanest.map(|end| &ways[ways[..end].partition_point(|way| fill(way) > 1.0)]);
-        first.or(ways.last()).map(|way| with(way))
+    let firsts = families.filter_map(|family| {
+        first_to_fit(layout, stage, &layers, &family.ways(layers.len(), in_flight)).map(|way| with(way))
     });
     let rank = |fitted: &Fitted| (fitted.excess, fitted.time.alone.seconds);
-    first_to_fit.fold(plain, |best, tried| if rank(&tried) < rank(&best) { tried } else { best })
+    firsts.fold(plain, |best, tried| if rank(&tried) < rank(&best) { tried } else { best })
+}
+
+/// An early one of a family's `ways` that fits. If none does, one that fits the memory, or else the last.
+///
+/// Memory falls from way to way, but not strictly, so bisection may end on a way that spills more than it need.
+fn first_to_fit<'w>(
+    layout: &Layout,
+    stage: usize,
+    layers: &Range<usize>,
+    ways: &'w [Vec<Stash>],
+) -> Option<&'w Vec<Stash>> {
+    let budget = |at: usize| layout.budget(stage, layers, &ways[at]);
+    let fill = |way: &Vec<Stash>| {
+        layout.budget(stage, layers, way).memory_bytes() as f64 / layout.placement.memory_bytes as f64
+    };
+    let near = || (0..ways.len()).rev().take_while(|&at| fill(&ways[at]) < WORTH_SCANNING);
+    let Some(last) = near().find(|&at| fill(&ways[at]) <= 1.0) else { return ways.last() };
+    let first = ways[..last].partition_point(|way| fill(way) > 1.0);
+    let fitting = [first].into_iter().chain(near()).find(|&at| layout.excess(&budget(at)) == 0.0);
+    Some(&ways[fitting.unwrap_or(first)])
 }

@@ -1,5 +1,6 @@
 //! Every choice of a plan but the layers': a split of the vertices, a grid on machines, and threads.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -23,6 +24,26 @@ pub(crate) struct Layout<'a> {
 }
 
 impl Layout<'_> {
+    /// Those of a grid's layouts that need the least memory for threads.
+    pub fn with_fewest_threads(layouts: &[Self]) -> impl Iterator<Item = &Self> {
+        layouts.iter().filter(|layout| layout.threads == layouts[0].threads)
+    }
+
+    /// The one of a grid's layouts that has the most memory to spare: if it does not fit, another hardly will.
+    pub fn leanest(layouts: &[Self]) -> &Self {
+        let shortfall = |layout: &&Self| {
+            let (length, placement) =
+                (layout.programs.model.layers() / layout.stages as usize, &layout.placement);
+            let needed = layout.budget(0, &(0..length), &vec![Stash::Keep; length]).memory_bytes();
+            (
+                placement.overfull.is_some(),
+                i128::from(needed) - i128::from(placement.memory_bytes),
+                Reverse(placement.disk_bytes),
+            )
+        };
+        Self::with_fewest_threads(layouts).min_by_key(shortfall).expect("a grid has a layout")
+    }
+
     pub fn nodes(&self) -> u32 {
         self.split.partitions * self.stages
     }
@@ -65,10 +86,12 @@ impl Layout<'_> {
         demand.budget()
     }
 
-    /// The share by which `budget` is more than a node may have: zero if it fits.
+    /// The share by which `budget` is more than a node may have, or a machine's tiles more than its disk:
+    /// zero if it fits.
     pub fn excess(&self, budget: &Budget) -> f64 {
         let over = |needed: u64, limit: u64| needed.saturating_sub(limit) as f64 / limit.max(1) as f64;
         over(budget.memory_bytes(), self.placement.memory_bytes)
             + over(budget.disk_bytes, self.placement.disk_bytes)
+            + self.placement.overfull.map_or(0.0, |machine| over(machine.cached_bytes, machine.disk_bytes))
     }
 }

@@ -3,13 +3,16 @@
 //! One pass over the edges (`survey`) yields a graph of tiles and a sample of vertices. The `search`
 //! estimates every grid from the sample, `cuts` its layers into stages that fit the nodes' own memory
 //! budget, and prices it (`cost`). For the best few it then assigns the tiles (`partition`) and counts
-//! every row (`tally`), so that no plan is accepted on an estimate.
+//! every row (`tally`), so that no plan is accepted on an estimate. Nor is a job refused on a close one
+//! (`last_resort`).
 
+mod cache;
 mod candidate;
 mod cost;
 mod cuts;
 mod description;
 mod grids;
+mod last_resort;
 mod layout;
 mod memo;
 mod page;
@@ -34,6 +37,7 @@ use stratum_graph::Dataset;
 use stratum_job::Job;
 use stratum_model::Model;
 
+pub use cache::Cache;
 pub use description::Description;
 pub use placement::Together;
 pub use prediction::{Item, Planned, Prediction, RunnerUp, StageSummary};

@@ -1,7 +1,6 @@
 //! Puts the cells of a grid on machines, and sums up what they then have to share.
 
-use stratum_graph::{Meta, Vertex};
-
+use crate::cache::Footprint;
 use crate::resources::{Hardware, Machine, Resources};
 
 /// The share of a link's rate that training reaches: every exchange waits for its last connection.
@@ -40,6 +39,8 @@ pub(crate) struct Placement {
     /// The memory and the disk that every node can count on.
     pub memory_bytes: u64,
     pub disk_bytes: u64,
+    /// The first machine that has no room for its tiles.
+    pub overfull: Option<Overfull>,
     /// The slowest core's operations a second.
     pub core_flops: f64,
     /// The cores for each node, if one stage works and if all do.
@@ -55,6 +56,13 @@ pub(crate) struct Placement {
     pub machines: u32,
     /// The most nodes on a machine, over the mean of the machines in use.
     pub crowding: f64,
+}
+
+/// A machine whose disk cannot hold its tiles.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Overfull {
+    pub cached_bytes: u64,
+    pub disk_bytes: u64,
 }
 
 /// How much of a machine, or of the host of emulated ones, a set of nodes claims.
@@ -83,7 +91,7 @@ fn add(a: f64, b: f64) -> f64 {
 
 impl Placement {
     /// The good ways to place a grid that has no more cells than there are nodes.
-    pub fn all(resources: &Resources, meta: &Meta, partitions: u32, stages: u32) -> Vec<Self> {
+    pub fn all(resources: &Resources, footprint: Footprint, partitions: u32, stages: u32) -> Vec<Self> {
         let mut placements: Vec<Self> = Vec::new();
         let cells = partitions * stages;
         let room = |most: u32| resources.machines.iter().map(|machine| machine.nodes.min(most)).sum::<u32>();
@@ -91,7 +99,7 @@ impl Placement {
         for (together, group) in [(Together::Partition, stages), (Together::Stage, partitions)] {
             for most in [even, even.next_multiple_of(group)] {
                 let machine_of = fill(resources, partitions, stages, together, most);
-                let new = Self::new(resources, meta, stages as usize, together, machine_of);
+                let new = Self::new(resources, footprint, stages as usize, together, machine_of);
                 if !placements.iter().any(|known| known.is_as_good_as(&new)) {
                     placements.push(new);
                 }
@@ -102,17 +110,18 @@ impl Placement {
 
     fn new(
         resources: &Resources,
-        meta: &Meta,
+        footprint: Footprint,
         stages: usize,
         together: Together,
         machine_of: Vec<u32>,
     ) -> Self {
         let claims = claims(resources.machines.len(), stages, &machine_of);
-        let cached = cached_bytes(resources, meta, stages, &machine_of);
+        let cached = footprint.by_machine(resources, stages, &machine_of);
         let mut placement = Self {
             together,
             memory_bytes: resources.cap_bytes,
             disk_bytes: resources.spill_bytes.unwrap_or(u64::MAX),
+            overfull: None,
             core_flops: f64::MAX,
             cores_alone: f64::MAX,
             cores_at_once: f64::MAX,
@@ -129,7 +138,7 @@ impl Placement {
             let over_stages = |each| by_stage.iter().fold(Claim::default(), |all, &one| all.join(one, each));
             let (alone, at_once) = (over_stages(f64::max), over_stages(add));
             if at_once.nodes > 0.0 {
-                let disk_bytes = machine.hardware.disk_bytes.saturating_sub(cached);
+                let disk_bytes = placement.cache(cached, machine.hardware.disk_bytes);
                 placement.share(&Hardware { disk_bytes, ..machine.hardware }, alone, at_once);
                 placement.machines += 1;
                 fullest = fullest.max(at_once.nodes);
@@ -143,6 +152,14 @@ impl Placement {
         Self { crowding: fullest * f64::from(placement.machines) / cells, ..placement }
     }
 
+    /// Returns what is left of a disk that holds `cached_bytes` of tiles.
+    fn cache(&mut self, cached_bytes: u64, disk_bytes: u64) -> u64 {
+        if cached_bytes > disk_bytes {
+            self.overfull.get_or_insert(Overfull { cached_bytes, disk_bytes });
+        }
+        disk_bytes.saturating_sub(cached_bytes)
+    }
+
     fn is_as_good_as(&self, other: &Self) -> bool {
         /// Seconds for a unit of work that no job could notice, such as over loopback.
         const NOTHING: f64 = 1e-30;
@@ -153,7 +170,8 @@ impl Placement {
                 [it.crowding, -(it.memory_bytes as f64), -(it.disk_bytes as f64), -f64::from(it.machines)];
             [slowness[0], slowness[1], others].into_iter().flatten()
         };
-        costs(self).zip(costs(other)).all(|(mine, theirs)| mine <= theirs + NOTHING)
+        self.overfull.is_some() <= other.overfull.is_some()
+            && costs(self).zip(costs(other)).all(|(mine, theirs)| mine <= theirs + NOTHING)
     }
 
     fn share(&mut self, hardware: &Hardware, alone: Claim, at_once: Claim) {
@@ -191,20 +209,6 @@ fn fill(resources: &Resources, partitions: u32, stages: u32, together: Together,
         Together::Stage => node % stages * partitions + node / stages,
     };
     (0..partitions * stages).map(|node| seats[seat(node) as usize]).collect()
-}
-
-/// The disk that each machine's tiles take, with as many again kept spare. Emulated machines keep none.
-fn cached_bytes(resources: &Resources, meta: &Meta, stages: usize, machine_of: &[u32]) -> Vec<u64> {
-    let vertex_bytes = 4 * (meta.features + meta.labels.width()) + 2 * size_of::<Vertex>();
-    let edge_bytes = meta.edge_bytes() * if meta.symmetric { 1 } else { 2 };
-    let dataset_bytes = meta.vertices * vertex_bytes as u64 + meta.edges * edge_bytes;
-    let mut cached = vec![0; resources.machines.len()];
-    for row in machine_of.chunks(stages).filter(|_| resources.host.is_none()) {
-        for same in row.chunk_by(u32::eq) {
-            cached[same[0] as usize] += 2 * dataset_bytes / (machine_of.len() / stages) as u64;
-        }
-    }
-    cached.into_iter().map(|bytes| bytes.min(dataset_bytes)).collect()
 }
 
 /// What each stage claims of each machine.

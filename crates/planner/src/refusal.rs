@@ -2,7 +2,7 @@
 //!
 //! Each suggestion is planned in full before it is made, so it is accepted for certain.
 
-use std::fmt::Write;
+use std::fmt::{self, Write};
 
 use anyhow::Result;
 use rayon::prelude::*;
@@ -10,9 +10,11 @@ use stratum_base::{ByteSize, Refused};
 use stratum_job::{Job, PlanSpec};
 use stratum_model::Model;
 
+use crate::cache::Cache;
 use crate::candidate::Candidate;
 use crate::grids;
 use crate::page::counted;
+use crate::resources::Resources;
 use crate::search::Search;
 use crate::stage::Programs;
 
@@ -31,6 +33,7 @@ enum Knob {
     Memory,
     MachineMemory,
     Disk,
+    SpareTiles,
     Width,
     Staleness,
     Pins,
@@ -43,12 +46,13 @@ struct Change {
 }
 
 impl Knob {
-    const ALL: [Self; 8] = [
+    const ALL: [Self; 9] = [
         Self::Nodes,
         Self::Machines,
         Self::Memory,
         Self::MachineMemory,
         Self::Disk,
+        Self::SpareTiles,
         Self::Width,
         Self::Staleness,
         Self::Pins,
@@ -67,6 +71,7 @@ impl Knob {
             Self::Memory => more_bytes(resources.cap_bytes),
             Self::MachineMemory => job.cluster.machine_memory.map_or(0, |size| more_bytes(size.0)),
             Self::Disk => resources.spill_bytes.map_or(0, more_bytes),
+            Self::SpareTiles => u64::from(resources.cache == Cache::NeededAndSpare),
             Self::Width if job.model.graph.is_none() => job.model.hidden_channels as u64 - 1,
             Self::Staleness => job.training.staleness,
             Self::Pins => u64::from(job.plan != PlanSpec::default()),
@@ -98,6 +103,7 @@ impl Knob {
                 resources.machines[0].hardware.memory_bytes,
             ),
             Self::Disk => raise("disk", &mut cluster.disk, resources.spill_bytes.unwrap_or(0)),
+            Self::SpareTiles => format!("[cluster] spare_tiles = {}", cluster.spare_tiles.insert(false)),
             Self::Width => {
                 job.model.hidden_channels -= steps as usize;
                 format!("[model] hidden_channels = {}", job.model.hidden_channels)
@@ -159,25 +165,46 @@ fn rung_below(bytes: u64) -> u64 {
 
 /// The refusal of a job whose `closest` plan does not fit.
 pub(crate) fn explain(search: &Search, closest: &Candidate) -> Result<Refused> {
-    let (resources, placement, grid) = (search.resources, &closest.layout.placement, closest.grid());
-    let memory = closest.fullest_node();
+    let (resources, mut text) = (search.resources, String::new());
+    let nodes = counted(resources.nodes().into(), "node");
+    writeln!(text, "this job does not fit {nodes} of {}.", ByteSize(resources.cap_bytes))?;
+    describe_memory(&mut text, closest, resources)?;
+    describe_disk(&mut text, closest)?;
+    let changes: Vec<String> = Knob::ALL.par_iter().filter_map(|knob| knob.nearest(search)).collect();
+    if changes.is_empty() {
+        let lacking = if closest.layout.placement.overfull.is_some() { "disk" } else { "memory" };
+        write!(text, "No single change to the job file would fit. It needs machines with more {lacking}.")?;
+    } else {
+        write!(text, "Any one of these would fit:\n  {}", changes.join("\n  "))?;
+    }
+    Ok(Refused(text))
+}
+
+fn describe_memory(text: &mut String, closest: &Candidate, resources: &Resources) -> fmt::Result {
+    let (grid, memory) = (closest.grid(), closest.fullest_node());
     let needed: u64 = memory.iter().map(|item| item.bytes).sum();
-    let beyond =
-        needed.checked_sub(placement.memory_bytes).map(|bytes| format!(", {} too much", ByteSize(bytes)));
-    let mut text = format!(
-        "this job does not fit {} of {}.\nThe closest plan has {} x {}, and its fullest node needs {}{}:\n",
-        counted(resources.nodes().into(), "node"),
-        ByteSize(resources.cap_bytes),
+    let beyond = needed.checked_sub(closest.layout.placement.memory_bytes).filter(|&bytes| bytes > 0);
+    writeln!(
+        text,
+        "The closest plan has {} x {}, and its fullest node needs {}{}:",
         counted(grid.partitions.into(), "partition"),
         counted(grid.stages.into(), "stage"),
         ByteSize(needed),
-        beyond.unwrap_or_default()
-    );
+        beyond.map(|bytes| format!(", {} too much", ByteSize(bytes))).unwrap_or_default()
+    )?;
     memory.iter().try_for_each(|item| writeln!(text, "{item}"))?;
     closest
         .short_of_memory(resources)
         .iter()
-        .try_for_each(|short| writeln!(text, "Whatever the cap, {short}."))?;
+        .try_for_each(|short| writeln!(text, "Whatever the cap, {short}."))
+}
+
+fn describe_disk(text: &mut String, closest: &Candidate) -> fmt::Result {
+    let placement = &closest.layout.placement;
+    if let Some(machine) = placement.overfull {
+        let (cached, free) = (ByteSize(machine.cached_bytes), ByteSize(machine.disk_bytes));
+        writeln!(text, "A machine would cache {cached} of the dataset, and has {free} of free disk.")?;
+    }
     let spilled = closest.cut.stages.iter().map(|stage| stage.budget.disk_bytes).max().unwrap_or(0);
     if spilled > 0 {
         writeln!(
@@ -187,11 +214,5 @@ pub(crate) fn explain(search: &Search, closest: &Candidate) -> Result<Refused> {
             ByteSize(placement.disk_bytes)
         )?;
     }
-    let changes: Vec<String> = Knob::ALL.par_iter().filter_map(|knob| knob.nearest(search)).collect();
-    if changes.is_empty() {
-        text += "No single change to the job file would fit. It needs machines with more memory.";
-    } else {
-        write!(text, "Any one of these would fit:\n  {}", changes.join("\n  "))?;
-    }
-    Ok(Refused(text))
+    Ok(())
 }

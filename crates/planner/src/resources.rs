@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 use stratum_base::ByteSize;
 use stratum_job::{ClusterSpec, Job, PlanSpec};
 
+use crate::cache::Cache;
+
 /// The most nodes offered on a machine when the job gives their cap but not their number.
 const MOST_DEFAULT_NODES_A_MACHINE: u64 = 16;
 
@@ -15,7 +17,7 @@ pub struct Hardware {
     pub cores: u32,
     /// Memory that its nodes' budgets must fit together.
     pub memory_bytes: u64,
-    /// Disk that its nodes' spills must fit together.
+    /// Disk that its tiles and its nodes' spills must fit together.
     pub disk_bytes: u64,
     /// One core's operations a second in dense float32 products, at its best.
     pub core_flops: f64,
@@ -60,6 +62,9 @@ pub struct Resources {
     pub cap_bytes: u64,
     /// The most that one node may spill, if the job limits it.
     pub spill_bytes: Option<u64>,
+    /// What each machine keeps of the dataset.
+    #[serde(default)]
+    pub cache: Cache,
     /// For emulated machines: the one computer whose cores, memory and disk they all share.
     pub host: Option<Hardware>,
 }
@@ -90,19 +95,21 @@ impl Resources {
         Self::separate(job, numbered(&job.cluster, hardware))
     }
 
-    /// The same for machines that do not exist yet: they have room for whatever the job allows a node.
+    /// The same for machines that do not exist yet: they have room for their tiles, and for whatever the job
+    /// allows a node.
     pub fn imagined(job: &Job, hardware: Hardware) -> Self {
         let unless_capped = |cap: Option<ByteSize>, bytes| if cap.is_some() { u64::MAX } else { bytes };
         let memory_bytes = unless_capped(job.cluster.nodes.and(job.cluster.memory), hardware.memory_bytes);
         let disk_bytes = unless_capped(job.cluster.disk, hardware.disk_bytes);
-        Self::alike(job, Hardware { memory_bytes, disk_bytes, ..hardware })
+        Self { cache: Cache::Nothing, ..Self::alike(job, Hardware { memory_bytes, disk_bytes, ..hardware }) }
     }
 
     /// Separate machines, each with its name and its own probe. The job's nodes are dealt to them evenly.
     pub fn separate(job: &Job, probed: Vec<(String, Hardware)>) -> Self {
         let least = probed.iter().map(|(_, hardware)| hardware.overruled_by(&job.cluster).memory_bytes).min();
         let memory_bytes = least.unwrap_or(0).saturating_mul(probed.len() as u64);
-        Self::deal_nodes(job, probed, memory_bytes)
+        let cache = if job.keeps_spare_tiles() { Cache::NeededAndSpare } else { Cache::Needed };
+        Self { cache, ..Self::deal_nodes(job, probed, memory_bytes) }
     }
 
     /// What there would be if the job file were changed to `job`. Added machines are like the first.
@@ -112,7 +119,9 @@ impl Resources {
         }
         let count = job.cluster.machines.map_or(self.machines.len(), |count| count as usize);
         let machines = self.machines.iter().chain(std::iter::repeat(&self.machines[0])).take(count);
-        Self::separate(job, machines.map(|machine| (machine.name.clone(), machine.hardware)).collect())
+        let separate =
+            Self::separate(job, machines.map(|machine| (machine.name.clone(), machine.hardware)).collect());
+        if self.cache == Cache::Nothing { Self { cache: Cache::Nothing, ..separate } } else { separate }
     }
 
     /// How many nodes there may be in all.
@@ -137,6 +146,7 @@ impl Resources {
             machines: (0..).zip(probed).map(machine).collect(),
             cap_bytes: cluster.memory.map_or(memory_bytes / u64::from(nodes.max(1)), |cap| cap.0),
             spill_bytes: cluster.disk.map(|size| size.0),
+            cache: Cache::Nothing,
             host: None,
         }
     }

@@ -1,15 +1,15 @@
 //! Searches the grids, best first: bound each, fit the promising ones, and count only the winners.
 
-use std::cmp::{Reverse, min_by};
+use std::cmp::Reverse;
 use std::collections::HashSet;
 use std::sync::Arc;
 
 use anyhow::Result;
 use rayon::prelude::*;
-use stratum_job::{Job, Stash};
+use stratum_job::Job;
 
 use crate::candidate::Candidate;
-use crate::cuts::{Cutter, NEAR_MISS};
+use crate::cuts::Cutter;
 use crate::grids::{self, Grid};
 use crate::layout::Layout;
 use crate::placement::Placement;
@@ -70,7 +70,7 @@ impl<'a> Search<'a> {
             };
             winner = winner.into_iter().chain(exact).filter(Candidate::fits).min_by(Candidate::compare);
         }
-        let first = winner.map_or_else(|| self.last_resort(&fitted, counted), Ok)?;
+        let first = winner.map_or_else(|| self.last_resort(&fitted[0]), Ok)?;
         fitted.retain(|other| other.grid() != first.grid());
         Ok([first].into_iter().chain(fitted).collect())
     }
@@ -99,31 +99,13 @@ impl<'a> Search<'a> {
         affected.filter_map(|candidate| revise(candidate).transpose()).collect()
     }
 
-    /// Before a job is refused, the splits that miss by less than an estimate's error are counted too.
-    fn last_resort(&self, fitted: &[Candidate<'a>], mut counted: Counted) -> Result<Candidate<'a>> {
-        let mut near = Vec::new();
-        for grid in fitted.iter().take(FINALISTS).map(Candidate::grid) {
-            for hub_degree in self.hub_degrees(grid.partitions) {
-                near.push(Candidate::best_cut(leanest(&self.layouts(grid, &[hub_degree], &counted)?)));
-            }
-        }
-        near.sort_by(|a, b| a.cut.excess().total_cmp(&b.cut.excess()));
-        let worth_counting = near.iter().filter(|it| it.cut.excess() < NEAR_MISS).take(MOST_COUNTS[1]);
-        let mut exact = Vec::new();
-        for candidate in worth_counting {
-            counted.keys.insert(candidate.key());
-            exact.push(self.best_of(candidate.grid(), &[candidate.key().1], &counted)?);
-        }
-        Ok(exact.into_iter().min_by(Candidate::compare).unwrap_or_else(|| near.swap_remove(0)))
-    }
-
     /// Whether some plan fits by estimate, which is far quicker to tell.
     pub fn seems_to_fit(&self) -> bool {
         let mut grids = grids::worth_trying(self);
         grids.sort_by_key(|grid| Reverse(grid.partitions * grid.stages));
         grids.iter().par_bridge().any(|&grid| {
             let layouts = self.layouts(grid, &self.hub_degrees(grid.partitions), &Counted::default());
-            layouts.is_ok_and(|layouts| Candidate::best_cut(leanest(&layouts)).fits())
+            layouts.is_ok_and(|layouts| Candidate::best_cut(Layout::leanest(&layouts)).fits())
         })
     }
 
@@ -132,7 +114,7 @@ impl<'a> Search<'a> {
         let bounded = |grid: Grid| {
             let layouts = self.layouts(grid, &self.hub_degrees(grid.partitions), &Counted::default())?;
             let bounds = layouts.iter().map(|layout| Cutter::new(layout).bound().seconds);
-            let mut lean = Cutter::new(leanest(&layouts));
+            let mut lean = Cutter::new(Layout::leanest(&layouts));
             let strain = (lean.even().time.seconds / lean.bound().seconds).max(1.0);
             let lasting =
                 if self.job.training.staleness == 0 { LASTING_STRAIN[0] } else { LASTING_STRAIN[1] };
@@ -171,26 +153,10 @@ impl<'a> Search<'a> {
     }
 
     fn best_of(&self, grid: Grid, hub_degrees: &[u64], counted: &Counted) -> Result<Candidate<'a>> {
-        let layouts = self.layouts(grid, hub_degrees, counted)?;
-        let mut best = Candidate::best_cut(leanest(&layouts));
-        if !best.fits() {
-            return Ok(best);
-        }
-        // The best lengths of the stages differ little from layout to layout.
-        let lengths = best.cut.lengths();
-        let mut bounded: Vec<_> = layouts.iter().map(|it| (Cutter::new(it).bound().seconds, it)).collect();
-        bounded.sort_by(|a, b| a.0.total_cmp(&b.0));
-        for (bound, layout) in bounded {
-            if bound < best.score {
-                let tried = Candidate::new(layout, Cutter::new(layout).cut(&lengths));
-                best = min_by(best, tried, Candidate::compare);
-            }
-        }
-        let improved = Candidate::new(&best.layout, Cutter::new(&best.layout).improve(best.cut.clone()));
-        Ok(min_by(best, improved, Candidate::compare))
+        Ok(Candidate::best_among(&self.layouts(grid, hub_degrees, counted)?))
     }
 
-    fn hub_degrees(&self, partitions: u32) -> Vec<u64> {
+    pub fn hub_degrees(&self, partitions: u32) -> Vec<u64> {
         let all = self.graph.hub_degrees();
         match self.job.plan.hub_degree {
             Some(pinned) => vec![pinned],
@@ -199,38 +165,36 @@ impl<'a> Search<'a> {
         }
     }
 
+    /// The grid's layouts, with each split as well as it is known.
     fn layouts(&self, grid: Grid, hub_degrees: &[u64], counted: &Counted) -> Result<Vec<Layout<'a>>> {
-        let (Self { job, programs, graph, resources }, Grid { partitions, stages }) = (*self, grid);
-        let placements: Vec<_> =
-            Placement::all(resources, &graph.meta, partitions, stages).into_iter().map(Arc::new).collect();
+        let partitions = grid.partitions;
         let placed = counted.keys.iter().any(|&(known, _)| known == partitions);
+        let estimate = if placed { Care::Placed } else { Care::Rough };
         let mut layouts = Vec::new();
         for &hub_degree in hub_degrees {
-            let estimate = if placed { Care::Placed } else { Care::Rough };
             let care =
                 if counted.keys.contains(&(partitions, hub_degree)) { Care::Counted } else { estimate };
-            let mut split = graph.split(partitions, hub_degree, care)?;
+            let mut split = self.graph.split(partitions, hub_degree, care)?;
             if let Some(lesson) = counted.lesson.as_ref().filter(|_| care != Care::Counted) {
                 split = Arc::new(split.as_uneven_as(lesson));
             }
-            for placement in &placements {
-                for threads in grids::threads_worth_trying(job, placement, split.mean.tiles) {
-                    let (split, placement) = (split.clone(), placement.clone());
-                    layouts.push(Layout { job, programs, graph, split, stages, placement, threads });
-                }
-            }
+            layouts.extend(self.layouts_of(grid, split));
         }
         Ok(layouts)
     }
-}
 
-/// The layout that has the most memory to spare: if it does not fit, no other will.
-fn leanest<'a, 'b>(layouts: &'b [Layout<'a>]) -> &'b Layout<'a> {
-    let shortfall = |layout: &&Layout| {
-        let length = layout.programs.model.layers() / layout.stages as usize;
-        let needed = layout.budget(0, &(0..length), &vec![Stash::Keep; length]).memory_bytes();
-        (i128::from(needed) - i128::from(layout.placement.memory_bytes), Reverse(layout.placement.disk_bytes))
-    };
-    let fewest_threads = layouts.iter().filter(|layout| layout.threads == layouts[0].threads);
-    fewest_threads.min_by_key(shortfall).expect("a grid has a layout")
+    /// One split with every placement and number of threads. The first has the fewest threads.
+    pub fn layouts_of(&self, Grid { partitions, stages }: Grid, split: Arc<Split>) -> Vec<Layout<'a>> {
+        let Self { job, programs, graph, resources } = *self;
+        let mut layouts = Vec::new();
+        for placement in
+            Placement::all(resources, split.footprint, partitions, stages).into_iter().map(Arc::new)
+        {
+            for threads in grids::threads_worth_trying(job, &placement, split.mean.tiles) {
+                let (split, placement) = (split.clone(), placement.clone());
+                layouts.push(Layout { job, programs, graph, split, stages, placement, threads });
+            }
+        }
+        layouts
+    }
 }

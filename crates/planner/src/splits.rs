@@ -7,6 +7,7 @@ use stratum_base::{Partition, TileId};
 use stratum_graph::{Dataset, Direction, Meta};
 use stratum_plan::Counts;
 
+use crate::cache::Footprint;
 use crate::memo::Memo;
 use crate::partition::{self, EDGES, Load, ROWS, TRAFFIC};
 use crate::sample::Sample;
@@ -41,6 +42,7 @@ pub(crate) struct Split {
     /// A partition that none exceeds in any way.
     pub worst: Counts,
     pub counts: Vec<Counts>,
+    pub footprint: Footprint,
     /// Each tile's owner, once counted.
     pub owners: Vec<Partition>,
 }
@@ -59,6 +61,19 @@ impl Split {
             ..tally::combine(self.mean, per_mille, raised)
         };
         Self { worst, ..self.clone() }
+    }
+
+    /// This estimate, if only a `share` of all that it says crosses between partitions really does.
+    pub fn shrunk(&self, share: f64) -> Self {
+        let shrink = |count: u64| (share * count as f64) as u64;
+        let mut worst = tally::combine(self.worst, self.worst, |count, _| shrink(count));
+        worst.tiles = self.worst.tiles;
+        for (flow, whole) in
+            [(&mut worst.forward, self.worst.forward), (&mut worst.backward, self.worst.backward)]
+        {
+            flow.local_edges = whole.local_edges + whole.remote_edges - flow.remote_edges;
+        }
+        Self { worst, hubs: shrink(self.hubs), footprint: self.footprint.shrunk(share), ..self.clone() }
     }
 }
 
@@ -141,7 +156,9 @@ impl<'a> Splits<'a> {
         let (mean, hubs) = self.source.sample().estimate(partitions, hub_degree, owner);
         let mean = Counts { tiles: self.meta.tiles().div_ceil(partitions).into(), ..mean };
         let counts = vec![mean; partitions as usize];
-        Split { partitions, hub_degree, hubs, mean, worst: mean, counts, owners: Vec::new() }
+        let footprint =
+            Footprint::new(&self.meta, mean.tiles, self.meta.edges / u64::from(partitions), mean.mirrors);
+        Split { partitions, hub_degree, hubs, mean, worst: mean, counts, footprint, owners: Vec::new() }
     }
 
     fn place(&self, survey: &Survey, partitions: u32) -> Arc<Vec<Partition>> {
@@ -155,7 +172,18 @@ impl<'a> Splits<'a> {
         let counted = |owners: Vec<Partition>| -> Result<Split> {
             let tally = survey.count(&owners, partitions, hub_degree)?;
             let (mean, worst) = (tally::mean(&tally.counts, 1), tally::worst(&tally.counts));
-            Ok(Split { partitions, hub_degree, hubs: tally.hubs, mean, worst, counts: tally.counts, owners })
+            let edges = survey.most_stored_edges(&owners, partitions);
+            let footprint = Footprint::new(&self.meta, worst.tiles, edges, worst.mirrors);
+            Ok(Split {
+                partitions,
+                hub_degree,
+                hubs: tally.hubs,
+                mean,
+                worst,
+                counts: tally.counts,
+                footprint,
+                owners,
+            })
         };
         let first = counted(self.place(survey, partitions).to_vec())?;
         if self.random_seed.is_some() || self.unevenness(&first) <= 1.0 {

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use stratum_base::{BadInput, Refused, TileId};
-use stratum_graph::{Dataset, Direction, Options, Recipe, TileEdges, testing};
+use stratum_graph::testing::{self, InMemoryGraph};
+use stratum_graph::{Dataset, Direction, Labels, Options, Recipe, TileEdges};
 use stratum_job::{Job, Stash};
 use stratum_model::Model;
 use stratum_plan::{Counts, Plan};
@@ -135,6 +136,28 @@ fn the_survivors_of_a_lost_machine_get_a_plan_that_fits_each() {
         assert!(nodes <= 2 && nodes * prediction.peak_node_bytes <= machine.hardware.memory_bytes);
     }
     assert!(plan.cells.iter().all(|cell| cell.machine < 3) && !plan.stash.contains(&Stash::Spill));
+}
+
+#[test]
+fn tiles_and_their_spare_copies_must_fit_the_disks() {
+    let folder = TempDir::new().unwrap();
+    let ring = (0..20_000).map(|from| (from, (from + 1) % 20_000)).collect();
+    let dataset =
+        testing::dataset(folder.path(), &InMemoryGraph::with_edges(20_000, ring, 256, Labels::Classes(2), 0));
+    let whole_bytes = dataset.meta().copy_bytes(dataset.meta().tiles().into(), dataset.meta().edges, 0);
+    let with_disk = |percent: u64, settings: &str| {
+        let job = job(&format!("cluster.machines = 4; plan.partitions = 4; plan.stages = 1; {settings}"));
+        let resources =
+            Resources::alike(&job, Hardware { disk_bytes: whole_bytes * percent / 100, ..HARDWARE });
+        plan(&job, &Model::for_job(&job, dataset.meta())?, &dataset, &resources)
+    };
+    let refusal = with_disk(45, "").unwrap_err().downcast::<Refused>().unwrap().0;
+    assert!(
+        refusal.contains("A machine would cache") && refusal.contains("spare_tiles = false"),
+        "{refusal}"
+    );
+    assert!(with_disk(45, "cluster.spare_tiles = false").is_ok() && with_disk(90, "").is_ok());
+    assert!(with_disk(20, "cluster.spare_tiles = false").is_err());
 }
 
 /// Hides the numbers and the budget's items, which are not this crate's to fix.

@@ -1,6 +1,7 @@
 //! One machine's partial copy: filling it, repairing it and serving it.
 
 use std::collections::HashMap;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
@@ -30,6 +31,12 @@ impl Depot {
     pub fn new(machine: &str, folder: PathBuf) -> Self {
         let (copy, stocked, at_source) = Default::default();
         Self { machine: machine.to_owned(), folder, copy, stocked, at_source }
+    }
+
+    /// The disk that the cache takes now.
+    pub fn disk_bytes(&self) -> u64 {
+        let files = std::fs::read_dir(&self.folder).into_iter().flatten().flatten();
+        files.filter_map(|file| file.metadata().ok()).map(|file| 512 * file.blocks()).sum()
     }
 
     /// Makes sure that all which a node of `partition` reads is here and intact, and returns the folder.

@@ -175,3 +175,18 @@ fn a_newcomer_gets_a_lost_machines_tiles_without_the_submitter() {
     site.gone.lock().unwrap().push(Some("m2"));
     site.stock(NEWCOMER, 2).unwrap();
 }
+
+#[test]
+fn a_cache_takes_no_more_disk_than_a_plan_charges_for_it() {
+    let site = Site::new(3, 1);
+    site.stock_all();
+    let (meta, Shares { hubs, .. }) = (site.dataset.meta(), &site.shares);
+    for name in site.shares.holders.iter().flatten() {
+        let tiles = site.tiles_in(&Dataset::open(&site.folder.path().join(name)).unwrap());
+        let edges = |way| tiles.iter().map(|&tile| site.dataset.tile_edge_count(tile, way)).sum::<u64>();
+        let charged =
+            meta.copy_bytes(tiles.len() as u64, edges(Direction::In).max(edges(Direction::Out)), *hubs);
+        let taken = site.depots[name].disk_bytes();
+        assert!((charged / 4..=charged).contains(&taken), "{taken} of {charged}");
+    }
+}

@@ -55,6 +55,8 @@ fn file(path: &Path) -> io::Result<Answer> {
 
 fn measure(home: &Home, neighbours: &[SocketAddr]) -> io::Result<Hardware> {
     let mut hardware = Hardware::probe(&home.store.0.0).map_err(io::Error::other)?;
+    // A plan charges for the whole cache, of which a run that resumes has much already.
+    hardware.disk_bytes += home.depot.disk_bytes();
     // If there are no neighbours or one fails, the planner's guess stands.
     if let Some(rate) = link_bytes_per_second(home, neighbours).ok().filter(|&rate| rate > 0.0) {
         hardware.link_bytes_per_second = rate;

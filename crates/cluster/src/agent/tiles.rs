@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use stratum_base::{NodeId, Partition, lock};
 use stratum_protocol::Machine;
-use stratum_supply::{Network, Request, Shares, Whereabouts, is_remote};
+use stratum_supply::{Network, Request, Shares, Whereabouts};
 
 use super::home::Home;
 use crate::assignment::Assignment;
@@ -21,7 +21,7 @@ const SPARE_PAUSE: Duration = Duration::from_secs(5);
 /// The folder from which `node` reads, with all that it needs checked and in place.
 pub fn prepare(home: &Arc<Home>, assignment: &Arc<Assignment>, node: NodeId) -> Result<PathBuf> {
     let (job, plan) = (&assignment.subject.job, &assignment.plan);
-    if home.options.emulated && !is_remote(&job.dataset) {
+    if home.options.emulated && !job.reads_a_bucket() {
         return Ok(job.dataset.clone().into());
     }
     let shares = shares(assignment);
@@ -29,8 +29,7 @@ pub fn prepare(home: &Arc<Home>, assignment: &Arc<Assignment>, node: NodeId) -> 
 
     let machine = plan.cells[node.index()].machine;
     let is_first_here = plan.cells[..node.index()].iter().all(|cell| cell.machine != machine);
-    // A bucket outlives any machine.
-    if is_first_here && job.cluster.spare_tiles.unwrap_or(!is_remote(&job.dataset)) {
+    if is_first_here && job.keeps_spare_tiles() {
         let (home, assignment) = (home.clone(), assignment.clone());
         background("spare tiles", move || {
             let spares = shares.spares_on(&assignment.resources.machines[machine as usize].name);

@@ -212,30 +212,35 @@ impl World {
         }
     }
 
-    fn harm_disk(&mut self, fault: Fault, machine: usize, lasting: Duration) -> Option<()> {
-        let repaired = self
-            .weather
+    /// Whether the last harm to a disk, if any, has left no trace.
+    pub fn harm_is_repaired(&self) -> bool {
+        self.weather
             .harmed_at
-            .is_none_or(|then| self.net.now > then + STALE_REPORTS && self.copies_are_whole());
-        (repaired && !self.weather.destroyed.contains(&machine)).then_some(())?;
-        match fault {
-            RotFile => self.hosts[machine].store.0.rot(&mut self.rng),
+            .is_none_or(|then| self.net.now > then + STALE_REPORTS && self.copies_are_whole())
+    }
+
+    fn harm_disk(&mut self, fault: Fault, machine: usize, lasting: Duration) -> Option<()> {
+        (self.harm_is_repaired() && !self.weather.destroyed.contains(&machine)).then_some(())?;
+        let (machine, store) = match fault {
+            RotFile => (machine, None),
             OldDisk => {
-                let (machine, store) = self
-                    .weather
-                    .old_disk
-                    .take()
-                    .filter(|(machine, _)| !self.weather.destroyed.contains(machine))?;
-                self.swap_disk(machine, store, lasting);
+                let old = self.weather.old_disk.take();
+                let (machine, store) =
+                    old.filter(|(machine, _)| !self.weather.destroyed.contains(machine))?;
+                (machine, Some(store))
             }
-            _ => self.swap_disk(machine, self.new_disk(), lasting),
+            _ => (machine, Some(self.new_disk())),
+        };
+        self.weather.harmed_at = Some(self.net.now);
+        self.checker.harmed(machine);
+        match store {
+            Some(store) => self.swap_disk(machine, store, lasting),
+            None => self.hosts[machine].store.0.rot(&mut self.rng),
         }
         if fault == DestroyMachine {
             self.weather.destroyed.insert(machine);
             self.add_machine(lasting);
         }
-        self.weather.harmed_at = Some(self.net.now);
-        self.checker.forget_starts();
         self.check_nothing_saved_is_lost();
         Some(())
     }

@@ -26,6 +26,7 @@ impl World {
         for id in awake.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.tell_agent(machine, id, NodeEvent::Alive);
         }
+        self.watch_generation();
         let Some(mut running) = self.hosts[machine].agent.take() else { return };
         let (life, order) = (self.hosts[machine].life, running.agent.order_id());
         if order > Ballot::default() {
@@ -136,7 +137,9 @@ impl World {
         }
         let (request, life, mandate) = (coordinator.decide(now), running.life, running.term.0);
         let directives: Vec<_> = self.names.iter().map(|name| coordinator.directive(name)).collect();
-        self.checker.declared(directives[0].standing.saved);
+        if self.checker.declared(directives[0].standing.saved) {
+            self.check_nothing_saved_is_lost();
+        }
         request.into_iter().for_each(|request| self.request(machine, life, mandate, request));
         for (to, directive) in directives.into_iter().enumerate() {
             self.publish(Party::Coordinator(machine), Party::Agent(to), Letter::Directive(directive));

@@ -3,6 +3,9 @@
 //! The agents, coordinators, etcd's founding, the narrator and the store's writes and syncs are the code that
 //! ships. The clock, the network, the disks, etcd and the nodes are models. Nothing but the seed decides a
 //! schedule, so any failure replays: `cargo run -p stratum-simulation -- --replay SEED`.
+//!
+//! It checks promises 1 and 4, and of promise 2 that a restart changes no weight. Its nodes have neither staleness
+//! nor memory, so the rest is for the tests of real ones.
 
 mod checker;
 mod disk;
@@ -25,6 +28,8 @@ pub enum Bug {
     OneCopy,
     /// etcd takes commits from any generation.
     MissingFence,
+    /// The submitter's clock runs at a quarter of its speed.
+    LateStall,
 }
 
 /// Runs one schedule. Fails with the first broken promise. With `trace`, it prints what happens.

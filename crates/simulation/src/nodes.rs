@@ -177,7 +177,7 @@ impl World {
                 host.outbox.entry((generation, epoch, stage as usize)).or_insert(weights.to_le_bytes()),
             )
         });
-        self.checker.finished_epoch(generation, epoch, task.peers.len());
+        self.checker.finished_epoch(generation, epoch, id, task.peers.len());
         host.nodes.entry(id).and_modify(|node| node.task = Some(task));
         let facts = Facts {
             scores: Scores { val_loss: Some((weights >> 60) as f64), ..Scores::default() },

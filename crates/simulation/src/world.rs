@@ -17,7 +17,8 @@ use crate::faults::Weather;
 use crate::host::{Clock, Host};
 use crate::network::{Happening, Input, Letter, Network, Party, up_to};
 
-const TICK: Duration = Duration::from_millis(250);
+/// How often each process wakes by itself.
+pub const TICK: Duration = Duration::from_millis(250);
 
 /// A run that has not finished this long after its last fault never will.
 const PATIENCE: Duration = Duration::from_secs(300);
@@ -256,7 +257,8 @@ impl World {
     fn run_submitter(&mut self, input: Input) {
         let order = self.order().id;
         let Some(Submitter { narrator, clock, .. }) = &mut self.submitter else { return };
-        let (now, ticks) = (clock.read(self.net.now), matches!(input, Input::Tick));
+        let slowness = if self.bug == Some(Bug::LateStall) { 4 } else { 1 };
+        let (now, ticks) = (clock.read(self.net.now) / slowness, matches!(input, Input::Tick));
         match input {
             Input::Letter(Party::Agent(from), Letter::View(view)) => {
                 narrator.hear(now, &self.names[from], view)

@@ -21,6 +21,7 @@ fn planted_bugs_are_caught() {
         (Bug::SkippedSync, "committed when synced on 0 machines"),
         (Bug::OneCopy, "committed when synced on 1 machines"),
         (Bug::MissingFence, "a generation committed after the next had begun"),
+        (Bug::LateStall, "with no stall told"),
     ];
     for (bug, complaint) in bugs {
         let broken = (0..100).find_map(|seed| simulate(seed, Some(bug), false).err());

@@ -1,9 +1,15 @@
 //! The promises, checked against what the models know to be true and not against what the protocol believes.
+//!
+//! This file follows each epoch from its nodes to the log. `copies` looks at the disks, and `stalls` at the clock.
+
+mod copies;
+mod stalls;
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use stratum_base::NodeId;
 use stratum_protocol::agent::{DiskEvent, DiskWork};
 use stratum_protocol::narrator::Event;
 use stratum_protocol::store::{Contents, Disk, Store};
@@ -12,10 +18,8 @@ use stratum_protocol::{Ballot, Epoch, Ledger, Record, Time, Training};
 use crate::disk::SimulatedDisk;
 use crate::faults::Fault;
 use crate::nodes::{INITIAL_WEIGHTS, step};
-use crate::world::{World, index_of};
 
 const COPIES: usize = 2;
-const STALL_TOLD_WITHIN: Duration = Duration::from_secs(10);
 
 /// What schedules did.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -51,13 +55,19 @@ pub struct Checker {
     synced_on: BTreeMap<Epoch, BTreeSet<usize>>,
     /// The most records that each machine has had synced.
     records_on: BTreeMap<usize, u64>,
-    /// How many nodes have yet to finish each epoch of each generation.
-    unfinished: BTreeMap<(Ballot, Epoch), usize>,
+    /// Whether a disk was harmed, and has not been seen repaired.
+    lacks_a_copy: bool,
+    /// The nodes that have yet to finish each epoch of each generation.
+    unfinished: BTreeMap<(Ballot, Epoch), BTreeSet<NodeId>>,
     /// The latest generation in each etcd cluster, and on each machine.
     claimed: BTreeMap<Ballot, Ballot>,
     started: BTreeMap<usize, Ballot>,
     /// The latest epoch declared saved when each generation was claimed.
     floors: BTreeMap<Ballot, Option<Epoch>>,
+    /// The newest generation that nodes have started, their machines, and since when one is unreachable.
+    generation: Ballot,
+    lineup: BTreeSet<usize>,
+    broken_since: Option<Time>,
     committed: Ledger,
     declared: Option<Epoch>,
     stalled: bool,
@@ -144,8 +154,9 @@ impl Checker {
         }
     }
 
-    pub fn finished_epoch(&mut self, generation: Ballot, epoch: Epoch, nodes: usize) {
-        *self.unfinished.entry((generation, epoch)).or_insert(nodes) -= 1;
+    pub fn finished_epoch(&mut self, generation: Ballot, epoch: Epoch, node: NodeId, nodes: usize) {
+        let all = || (0..nodes as u32).map(NodeId).collect();
+        self.unfinished.entry((generation, epoch)).or_insert_with(all).remove(&node);
     }
 
     pub fn claimed(&mut self, charter: Ballot, generation: Ballot) {
@@ -154,6 +165,10 @@ impl Checker {
     }
 
     pub fn started(&mut self, machine: usize, generation: Ballot, base: Epoch) {
+        if generation > self.generation {
+            (self.generation, self.lineup, self.broken_since) = (generation, BTreeSet::new(), None);
+        }
+        self.lineup.extend((generation == self.generation).then_some(machine));
         let earlier = self.started.insert(machine, generation);
         self.require(earlier < Some(generation), || {
             format!("m{machine} started generation {generation:?} after {earlier:?}")
@@ -164,9 +179,10 @@ impl Checker {
         });
     }
 
-    /// A harmed disk may forget its fence.
-    pub fn forget_starts(&mut self) {
-        self.started.clear();
+    /// A harmed disk may have lost a copy, and forgotten its fence.
+    pub fn harmed(&mut self, machine: usize) {
+        self.lacks_a_copy = true;
+        self.started.remove(&machine);
     }
 
     pub fn committed(&mut self, charter: Ballot, generation: Ballot, records: &[Record]) {
@@ -182,14 +198,15 @@ impl Checker {
                 format!("epoch {epoch} was committed when synced on {copies} machines")
             });
             let whole = epoch < self.committed.next_epoch().max(1)
-                || self.unfinished.get(&(generation, epoch)) == Some(&0);
+                || self.unfinished.get(&(generation, epoch)).is_some_and(BTreeSet::is_empty);
             self.require(whole, || format!("epoch {epoch} was committed before every node had finished it"));
         }
         self.committed.extend(records);
     }
 
-    pub fn declared(&mut self, saved: Option<Epoch>) {
-        let Some(epoch) = saved.filter(|_| saved > self.declared) else { return };
+    /// Returns whether this is news.
+    pub fn declared(&mut self, saved: Option<Epoch>) -> bool {
+        let Some(epoch) = saved.filter(|_| saved > self.declared) else { return false };
         let recorded = self.records_on.values().filter(|&&records| records > epoch).count();
         self.require(self.committed.get(epoch).is_some(), || {
             format!("epoch {epoch} was declared saved without a commit")
@@ -198,6 +215,7 @@ impl Checker {
             format!("epoch {epoch} was declared saved with its record synced on {recorded} machines")
         });
         self.declared = saved;
+        true
     }
 
     pub fn told(&mut self, event: &Event, training: &Training) {
@@ -233,75 +251,6 @@ impl Checker {
                 self.finished = true;
             }
             Event::Failed(stall) => self.fail(|| format!("the run failed: {}", stall.reason)),
-        }
-    }
-}
-
-impl World {
-    /// The latest saved epoch or a later one must be on some disk, whenever the power fails.
-    pub fn check_nothing_saved_is_lost(&self) {
-        let Some(saved) = self.checker.declared else { return };
-        let held = |epoch| self.hosts.iter().any(|host| holds_durably(&host.store, epoch));
-        self.checker.require((saved..self.checker.committed.next_epoch()).any(held), || {
-            format!("saved epoch {saved} is lost")
-        });
-    }
-
-    /// Whether every kept epoch has all its copies and its record, and no copy is bad.
-    pub fn copies_are_whole(&self) -> bool {
-        let disks: Vec<_> = self.hosts.iter().map(|host| durable(&host.store)).collect();
-        let Some(latest) = self.checker.committed.latest() else { return false };
-        let copies = |epoch| {
-            disks
-                .iter()
-                .filter(|disk| disk.copies.contains_key(&epoch) && disk.ledger.get(latest.epoch).is_some())
-                .count()
-        };
-        (0..=latest.epoch).filter(|&epoch| latest.keeps(epoch)).all(|epoch| copies(epoch) >= COPIES)
-            && self.hosts.iter().all(|host| host.store.survey(usize::MAX).damaged.is_empty())
-    }
-
-    /// After the last fault, copies must come back to their number and old epochs must go, without being asked.
-    pub fn is_settled(&mut self) -> bool {
-        if !self.is_calm() || self.net.now < self.checker.next_look {
-            return false;
-        }
-        self.checker.next_look = self.net.now + Duration::from_secs(2);
-        let surplus = |latest: &Record| {
-            self.hosts.iter().flat_map(|host| host.store.epochs()).any(|epoch| !latest.keeps(epoch))
-        };
-        self.copies_are_whole() && !self.checker.committed.latest().is_some_and(surplus)
-    }
-
-    /// While a submitter listens, no node may be unreachable for long before it tells of a stall.
-    pub fn check_stalls_are_told(&mut self) {
-        let (now, Some(submitter)) = (self.net.now, &self.submitter) else { return };
-        let lineup: Vec<_> = submitter.narrator.lineup().machines.iter().map(index_of).collect();
-        let training = !self.checker.stalled
-            && self.checker.committed.latest().is_none_or(|latest| !latest.ends(&self.training));
-        if self.checker.stalled {
-            self.checker.last_stall = now;
-        }
-        for (slot, &machine) in lineup.iter().enumerate() {
-            let host = &self.hosts[machine];
-            let since = host.hung.0.max(submitter.born).max(self.checker.last_stall);
-            let hangs_untold =
-                now < host.hung.1 && now >= since + STALL_TOLD_WITHIN && !host.nodes.is_empty();
-            self.checker.require(!(training && hangs_untold), || {
-                format!("the disk of m{machine} hangs, with no stall told")
-            });
-            let down = host.agent.is_none()
-                || now < host.frozen_until
-                || host.nodes.values().any(|node| node.frozen && node.loaded);
-            if !training || !(down || lineup.iter().any(|&other| !self.net.connects(machine, other))) {
-                self.checker.untold_since.remove(&slot);
-                continue;
-            }
-            let untold = now - submitter.born.max(*self.checker.untold_since.entry(slot).or_insert(now));
-            self.checker.tally.longest_untold = self.checker.tally.longest_untold.max(untold);
-            self.checker.require(untold < STALL_TOLD_WITHIN, || {
-                format!("m{machine} has been unreachable for 10 s, with no stall told")
-            });
         }
     }
 }

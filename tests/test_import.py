@@ -245,6 +245,28 @@ def test_a_bad_table_is_named_with_its_row(lab, suffix):
     assert "truncated" in refused(lab, *arguments)
 
 
+def test_a_doubtful_label_in_a_table_is_refused_and_changes_no_task(lab):
+    graph = graphs.messy()
+    vertices, edges = tables_of(graph)
+    labels, row = graph["y"].astype("U8"), np.flatnonzero(graph["train_mask"])[0]
+    for spoilt, words in [
+        (with_value(labels, 0, "NA"), 'began with "NA"'),
+        (with_value(labels, row, "-1"), "has -1 at row"),
+    ]:
+        arguments = table_arguments(lab, vertices | {"label": spoilt}, edges, ".csv")
+        assert words in refused(lab, *arguments)
+    arguments = table_arguments(lab, vertices | {"label ": labels}, edges, ".csv")
+    assert 'two columns called "label"' in refused(lab, *arguments)
+
+
+def test_nan_among_names_is_no_class(lab):
+    graph = graphs.messy()
+    vertices, edges = tables_of(graph)
+    vertices["label"] = with_value(np.array(list("vwxyz"), "U3")[graph["y"]], -1, "nan")
+    vertices["split"] = with_value(vertices["split"], -1, "")
+    assert imported(lab, *table_arguments(lab, vertices, edges, ".csv"))["labels"] == {"classes": 5}
+
+
 @pytest.mark.parametrize("binary_format", [False, True])
 def test_an_ogb_folder_gives_the_same_dataset(lab, binary_format):
     graph, folder = graphs.messy(), lab.fresh("ogbn")

@@ -75,13 +75,21 @@ pub(super) fn read_splits(workspace: &Workspace, source: &Source) -> Result<Vec<
 /// Decides what the labels are, and checks those of the vertices that are in a mask.
 pub(super) fn infer(workspace: &Workspace, source: &Source, splits: &[u8]) -> Result<Labels> {
     let (y, width) = (&source.y, source.y.width() as usize);
-    let fits = |task| survey(workspace, y, splits, task).map(|survey| survey.misfit.is_none());
+    let all = |admits: &(dyn Fn(f32) -> bool + Sync)| {
+        survey(workspace, y, splits, admits).map(|survey| survey.misfit.is_none())
+    };
     let task = match workspace.options.task {
         Some(task) => task,
         None if !y.element.is_float() && width == 1 => Task::Classes,
         None if !y.element.is_float() => Task::MultiLabel,
-        None if source.untyped_labels && width == 1 && fits(Task::Classes)? => Task::Classes,
-        None if fits(Task::MultiLabel)? => Task::MultiLabel,
+        // A -1 or a gap among classes is a mistake to point out, and no sign of regression.
+        None if source.untyped_labels
+            && width == 1
+            && all(&|value| value.is_nan() || value.fract() == 0.0)? =>
+        {
+            Task::Classes
+        }
+        None if all(&|value| Task::MultiLabel.admits(value))? => Task::MultiLabel,
         None => Task::Regression,
     };
     if task == Task::Classes && width != 1 {
@@ -91,11 +99,12 @@ pub(super) fn infer(workspace: &Workspace, source: &Source, splits: &[u8]) -> Re
             y.shape
         );
     }
-    let Survey { misfit, greatest } = survey(workspace, y, splits, task)?;
+    let Survey { misfit, greatest } = survey(workspace, y, splits, &|value| task.admits(value))?;
     if let Some((row, value)) = misfit {
         let (place, demand) = (&y.place, task.demand());
         bad_input!(
-            "{place} has {value} at row {row}, which is in a mask; give it {demand}, or take it out of the masks"
+            "{place} has {value} at row {row}, which is in a mask; give it {demand}, take it out of the masks, \
+             or choose another --task"
         );
     }
     Ok(match task {
@@ -112,18 +121,23 @@ pub(super) fn stored(labels: Labels, value: f32) -> f32 {
 
 #[derive(Default)]
 struct Survey {
-    /// The first label in a mask that the task does not admit, with its row.
+    /// The first label in a mask that is not admitted, with its row.
     misfit: Option<(u64, f32)>,
-    /// The greatest label that it does admit, in a mask or not.
+    /// The greatest label that is admitted, in a mask or not.
     greatest: f32,
 }
 
-fn survey(workspace: &Workspace, y: &Array, splits: &[u8], task: Task) -> Result<Survey> {
+fn survey(
+    workspace: &Workspace,
+    y: &Array,
+    splits: &[u8],
+    admits: &(dyn Fn(f32) -> bool + Sync),
+) -> Result<Survey> {
     let survey_rows = |rows: &Range<u64>| {
         let mut part = Survey::default();
         for (row, values) in rows.clone().zip(y.floats(slice::from_ref(rows))?.chunks(y.width() as usize)) {
             for &value in values {
-                if task.admits(value) {
+                if admits(value) {
                     part.greatest = part.greatest.max(value);
                 } else if splits[row as usize] != 0 {
                     part.misfit.get_or_insert((row, value));

@@ -1,6 +1,7 @@
 //! What import reads. Every kind of source becomes the same arrays on disk, under PyTorch Geometric's names.
 
 mod array;
+mod names;
 mod npy;
 mod ogb;
 mod rows;

@@ -119,6 +119,9 @@ impl Rows {
                 some.join(", ")
             )
         };
+        if self.columns[position + 1..].iter().any(|column| column == name) {
+            bad_input!("{} has two columns called {name:?}; rename or drop one", self.path.display());
+        }
         Ok(position)
     }
 

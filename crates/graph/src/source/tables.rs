@@ -2,15 +2,12 @@
 //!
 //! The ids are written to the dataset as they are read. Memory holds only a hash of each.
 
-use std::collections::HashMap;
-use std::fs::File;
-use std::io::{BufWriter, Write};
 use std::path::PathBuf;
 
 use anyhow::Result;
 use stratum_base::bad_input;
-use xxhash_rust::xxh3::xxh3_128;
 
+use super::names::{Coding, Names};
 use super::rows::{Cell, Rows, Width};
 use super::{Array, ArrayWriter, Source};
 use crate::meta::NAME_FILES;
@@ -226,85 +223,5 @@ impl<'a> LabelColumns<'a> {
         self.write_pending()?;
         self.classes.finish()?;
         self.values.finish(place, self.width.get())
-    }
-}
-
-/// Turns a column into numbers: its own, or if its first value is a name, those of [`Names`].
-struct Coding<'a> {
-    workspace: &'a Workspace<'a>,
-    file_name: &'static str,
-    names: Option<Names>,
-    has_numbers: bool,
-}
-
-impl<'a> Coding<'a> {
-    fn new(workspace: &'a Workspace<'a>, file_name: &'static str) -> Self {
-        Self { workspace, file_name, names: None, has_numbers: false }
-    }
-
-    fn code(&mut self, cell: Cell) -> Result<f64> {
-        let names = match (&mut self.names, cell.number()) {
-            (Some(names), _) => names,
-            (None, Some(number)) => {
-                self.has_numbers |= !number.is_nan();
-                return Ok(number);
-            }
-            (None, None) if self.has_numbers => {
-                bad_input!(
-                    "{:?} is in a column that began with numbers; use only names or only numbers",
-                    cell.text()
-                )
-            }
-            (none, None) => none.insert(Names::new(self.workspace, self.file_name)?),
-        };
-        Ok(names.number(&cell.text())?.into())
-    }
-
-    fn finish(self) -> Result<()> {
-        self.names.map_or(Ok(()), Names::finish)
-    }
-}
-
-/// Numbers names in the order of their first appearance, and lists them in one of the dataset's files.
-struct Names {
-    /// By 96 bits of a name's hash. Among a billion names, two share them with a chance of 10^-11.
-    numbers: HashMap<[u32; 3], u32>,
-    file: BufWriter<File>,
-}
-
-impl Names {
-    fn new(workspace: &Workspace, file_name: &str) -> Result<Self> {
-        Ok(Self { numbers: HashMap::new(), file: BufWriter::new(workspace.create(file_name)?) })
-    }
-
-    fn key(name: &str) -> [u32; 3] {
-        let hash = xxh3_128(name.as_bytes());
-        [0, 32, 64].map(|shift| (hash >> shift) as u32)
-    }
-
-    fn count(&self) -> u32 {
-        self.numbers.len() as u32
-    }
-
-    fn find(&self, name: &str) -> Option<u32> {
-        self.numbers.get(&Self::key(name)).copied()
-    }
-
-    fn number(&mut self, name: &str) -> Result<u32> {
-        if name.is_empty() || name.contains(['\n', '\r']) {
-            bad_input!(
-                "{name:?} cannot be an id or a name; give one that is neither empty nor broken over lines"
-            );
-        }
-        let next = self.count();
-        let number = *self.numbers.entry(Self::key(name)).or_insert(next);
-        if number == next {
-            writeln!(self.file, "{name}")?;
-        }
-        Ok(number)
-    }
-
-    fn finish(mut self) -> Result<()> {
-        Ok(self.file.flush()?)
     }
 }

@@ -27,7 +27,7 @@ pub enum Direction {
 
 impl Direction {
     /// The directions that have a file, in the order of the index.
-    pub(crate) fn stored(meta: &Meta) -> &'static [Self] {
+    pub fn stored(meta: &Meta) -> &'static [Self] {
         if meta.symmetric { &[Self::In] } else { &[Self::In, Self::Out] }
     }
 

@@ -24,6 +24,7 @@ mod prices;
 mod probe;
 mod refusal;
 mod resources;
+mod runners_up;
 mod sample;
 mod search;
 mod splits;
@@ -40,8 +41,9 @@ use stratum_model::Model;
 pub use cache::Cache;
 pub use description::Description;
 pub use placement::Together;
-pub use prediction::{Item, Planned, Prediction, RunnerUp, StageSummary};
+pub use prediction::{Item, Planned, Prediction, StageSummary};
 pub use resources::{Hardware, Machine, Resources};
+pub use runners_up::RunnerUp;
 
 use pool::pool;
 use search::Search;

@@ -10,7 +10,7 @@ use crate::candidate::{BALANCE_AIM, Candidate, TRAFFIC_AIM};
 use crate::cuts::Fitted;
 use crate::placement::Together;
 use crate::resources::Resources;
-use crate::search::FINALISTS;
+use crate::runners_up::{RunnerUp, runners_up};
 
 /// A plan with its prediction, which prints as a page for people and serialises for programs.
 #[derive(Clone, Debug, Serialize)]
@@ -100,19 +100,6 @@ pub struct StageSummary {
     pub spill_bytes: u64,
     /// Its time for a batch, if no other stage is at work.
     pub batch_seconds: f64,
-}
-
-/// A plan that lost. Its counts are mostly estimates.
-#[derive(Clone, Debug, Serialize)]
-pub struct RunnerUp {
-    /// Rows of its grid.
-    pub partitions: u32,
-    /// Columns of its grid.
-    pub stages: u32,
-    /// An epoch's time, if it fits.
-    pub epoch_seconds: Option<f64>,
-    /// Why it lost.
-    pub reason: String,
 }
 
 impl Planned {
@@ -240,7 +227,7 @@ impl Candidate<'_> {
         items
     }
 
-    fn layers_that(&self, way: Stash) -> usize {
+    pub(crate) fn layers_that(&self, way: Stash) -> usize {
         self.cut.stages.iter().flat_map(|stage| &stage.stash).filter(|&&stash| stash == way).count()
     }
 
@@ -259,59 +246,4 @@ impl Candidate<'_> {
         (each.0 < resources.cap_bytes)
             .then(|| format!("{whose} has only {each} of free memory for each of its nodes"))
     }
-
-    /// Cores that are at work at once.
-    fn busy_cores(&self) -> f64 {
-        let (layout, placement) = (&self.layout, &self.layout.placement);
-        let active = layout.in_flight() as f64;
-        let each =
-            f64::from(layout.threads).min((placement.cores_alone / active).max(placement.cores_at_once));
-        each * active * f64::from(layout.split.partitions)
-    }
-
-    fn why_behind(&self, winner: &Self) -> String {
-        if !self.fits() {
-            let needed = self.cut.stages.iter().map(|stage| stage.budget.memory_bytes()).max().unwrap_or(0);
-            return format!("does not fit: a node would need {}", ByteSize(needed));
-        }
-        let mut reasons = Vec::new();
-        for (way, verb) in [(Stash::Recompute, "recomputes"), (Stash::Spill, "spills")] {
-            if self.layers_that(way) > winner.layers_that(way) {
-                reasons.push(format!("{verb} {} of the layers", self.layers_that(way)));
-            }
-        }
-        if self.busy_cores() < 0.97 * winner.busy_cores() {
-            reasons.push(format!(
-                "keeps {:.0} cores busy, not {:.0}",
-                self.busy_cores(),
-                winner.busy_cores()
-            ));
-        }
-        if self.batch_bytes() > 1.03 * winner.batch_bytes() {
-            let bytes = self.batch_bytes() * self.layout.job.training.batches_per_epoch as f64;
-            reasons.push(format!("moves {}", ByteSize(bytes as u64)));
-        }
-        if self.cut.time.link_seconds > winner.cut.time.link_seconds + 0.02 * winner.cut.time.seconds {
-            reasons.push("waits longer for links".into());
-        }
-        if reasons.is_empty() {
-            let close = self.cut.time.seconds < 1.1 * winner.cut.time.seconds;
-            reasons.push(if close { "about as good" } else { "its nodes wait longer for each other" }.into());
-        }
-        reasons.join(", ")
-    }
-}
-
-fn runners_up(winner: &Candidate, others: &[Candidate]) -> Vec<RunnerUp> {
-    let one_stage =
-        others.iter().position(|other| other.grid().stages == 1).filter(|_| winner.grid().stages > 1);
-    let told = others.iter().enumerate().filter(|&(rank, _)| rank + 1 < FINALISTS || Some(rank) == one_stage);
-    let batches = winner.layout.job.training.batches_per_epoch as f64;
-    let summary = |(_, other): (usize, &Candidate)| RunnerUp {
-        partitions: other.grid().partitions,
-        stages: other.grid().stages,
-        epoch_seconds: other.fits().then_some(other.cut.time.seconds * batches),
-        reason: other.why_behind(winner),
-    };
-    told.map(summary).collect()
 }

@@ -32,23 +32,23 @@ pub(crate) struct Survey<'a> {
 #[derive(Default)]
 struct Lists {
     stored: [TileEdges; 2],
-    symmetric: bool,
+    /// How many of them the dataset has.
+    directions: usize,
 }
 
 impl Lists {
     fn read(&mut self, dataset: &Dataset, tile: TileId) -> Result<()> {
-        self.symmetric = dataset.meta().symmetric;
-        let directions = [Direction::In, Direction::Out].into_iter().take(self.distinct());
-        directions.zip(&mut self.stored).try_for_each(|(way, into)| dataset.read_edges(tile, way, into))
+        let directions = Direction::stored(dataset.meta());
+        self.directions = directions.len();
+        directions
+            .iter()
+            .zip(&mut self.stored)
+            .try_for_each(|(&way, into)| dataset.read_edges(tile, way, into))
     }
 
     /// The sources of the edges of the tile's `row`-th vertex, and the destinations if they differ.
     fn of(&self, row: usize) -> impl ExactSizeIterator<Item = &[u32]> + Clone {
-        self.stored[..self.distinct()].iter().map(move |edges| &edges.neighbours[edges.span(row)])
-    }
-
-    fn distinct(&self) -> usize {
-        if self.symmetric { 1 } else { 2 }
+        self.stored[..self.directions].iter().map(move |edges| &edges.neighbours[edges.span(row)])
     }
 }
 

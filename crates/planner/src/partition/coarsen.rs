@@ -5,9 +5,6 @@ use super::{ROWS, TileGraph, plus};
 /// A tie counts if it is this many times what two groups of those sizes would have at random.
 const ABOVE_CHANCE: f64 = 2.0;
 
-/// A group stays below this share of a partition, so that partitions can be filled evenly.
-const LARGEST_SHARE: f64 = 1.0;
-
 /// A level must be smaller than the one before by this factor.
 const LEAST_SHRINKAGE: f64 = 0.97;
 
@@ -20,7 +17,8 @@ pub(super) struct Level {
 
 /// Ever coarser views of `tiles`.
 pub(super) fn levels(tiles: &TileGraph, partitions: u32) -> Vec<Level> {
-    let largest_rows = tiles.total()[ROWS] / f64::from(partitions) * LARGEST_SHARE;
+    // No group outgrows a partition, so that partitions can be filled evenly.
+    let largest_rows = tiles.total()[ROWS] / f64::from(partitions);
     let mut levels: Vec<Level> = Vec::new();
     loop {
         let finer = levels.last().map_or(tiles, |level| &level.graph);

@@ -28,7 +28,7 @@ pub enum Bug {
     OneCopy,
     /// etcd takes commits from any generation.
     MissingFence,
-    /// The submitter's clock runs at a quarter of its speed.
+    /// The submitter tells what it knows only every 15 seconds.
     LateStall,
 }
 

@@ -257,8 +257,7 @@ impl World {
     fn run_submitter(&mut self, input: Input) {
         let order = self.order().id;
         let Some(Submitter { narrator, clock, .. }) = &mut self.submitter else { return };
-        let slowness = if self.bug == Some(Bug::LateStall) { 4 } else { 1 };
-        let (now, ticks) = (clock.read(self.net.now) / slowness, matches!(input, Input::Tick));
+        let (now, ticks) = (clock.read(self.net.now), matches!(input, Input::Tick));
         match input {
             Input::Letter(Party::Agent(from), Letter::View(view)) => {
                 narrator.hear(now, &self.names[from], view)
@@ -266,7 +265,8 @@ impl World {
             Input::Closed(Party::Agent(from)) => narrator.lose(now, &self.names[from]),
             _ => {}
         }
-        let (story, seen) = (narrator.narrate(now), narrator.seen());
+        let dozes = self.bug == Some(Bug::LateStall) && now.as_secs() % 15 > 0;
+        let (story, seen) = (if dozes { Vec::new() } else { narrator.narrate(now) }, narrator.seen());
         self.told = narrator.told();
         for event in story {
             self.log(|| format!("{event:?}"));

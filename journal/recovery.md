@@ -28,6 +28,14 @@ repaired, which is where two copies end.
 At 0b3ef2f, 100,000 schedules broke no promise: 405,961 faults, 107,068 stalls, 1.9 million epochs and 33 simulated
 days in 17 minutes of processor time. The longest that a node was unreachable with no stall told was 9.5 s.
 
+A later reading of the checker found it laxer than the promises. It counted a copy that had ever been synced, and
+afterwards asked for only one. Harm to one disk excused every machine's fence, and a stall's clock began up to a tick
+late. And it held only the log to "nothing is saved in a stall", so a late commit could hide behind a late line. It now
+asks for two copies whenever an epoch is declared saved, a copy is discarded or the power fails, less one until harm is
+repaired. No new commit may be asked for once a node has been unreachable for 10 s. With these checks 20,000 schedules
+passed, the longest untold stall being at most 9.75 s. Staleness, memory and a submitter that is cut off are not
+modelled, and an epoch finished before a fault may still be committed in the seconds before the fault is noticed.
+
 ### What it found
 
 No schedule ever lost a saved epoch or saved a wrong one. All that it found was lateness, hangs and one false line in

@@ -9,6 +9,7 @@ from pathlib import Path
 import numpy as np
 
 from runs import imported
+from standin import save
 
 VERTICES = 200_000
 
@@ -64,9 +65,7 @@ def write(shape: str, out: Path, vertices: int, features: int = 64, classes: int
         "val_mask": (split >= 0.5) & (split < 0.7),
         "test_mask": split >= 0.7,
     }
-    out.mkdir(parents=True, exist_ok=True)
-    for name, array in arrays.items():
-        np.save(out / f"{name}.npy", array)
+    save(out, arrays)
 
 
 def dataset(graph: Path, folder: Path) -> Path:

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import subprocess
 import sys
 from pathlib import Path
 
@@ -33,6 +34,19 @@ def lab(binary, tmp_path):
     lab = Lab(binary, tmp_path)
     yield lab
     lab.close()
+
+
+@pytest.fixture
+def isolated(lab):
+    """A lab whose commands all run in a new network namespace."""
+    if not shutil.which("ip") or subprocess.run(["unshare", "--net", "true"]).returncode != 0:
+        pytest.skip("a network namespace needs root and iproute2")
+    # Slurm resolves no name on a host that has only 127.0.0.1. All of 10.0.0.x becomes local.
+    script = "ip link set lo up && ip address add 10.0.0.1/24 dev lo && echo up && sleep 3600"
+    holder = lab.spawn("unshare", "--net", "sh", "-c", script)
+    holder.wait_for("its loopback was up", holder.log.read_text)
+    lab.prefix = ["nsenter", f"--net=/proc/{holder.pid}/ns/net"]
+    return lab
 
 
 @pytest.fixture(scope="session")

@@ -144,6 +144,24 @@ def test_a_disk_that_hangs_is_reported_and_a_spare_takes_over(lab, job):
     underway.conclude()
 
 
+@pytest.mark.skipif(not shutil.which("nft"), reason="needs nftables")
+def test_a_firewall_on_a_node_is_reported_while_the_mesh_is_joined(isolated, underway):
+    [address] = [e["address"] for e in underway.run.events("node_started") if e["node"] == 5]
+    rule = f"tcp dport {address.split(':')[1]} tcp flags syn drop"
+    chain = f"chain inward {{ type filter hook input priority 0; {rule}; }}"
+    isolated.run("nft", f"table inet wall {{ {chain}; }}")
+    send(underway.pids(node=0), signal.SIGKILL)
+
+    def link_stalls() -> list[dict]:
+        return [stall for stall in underway.run.events("stalled") if 5 in stall["unreachable"]]
+
+    stall = underway.wait_for("the stall", link_stalls)[0]
+    assert f"{address} cannot be reached" in stall["reason"]
+    isolated.run("nft", "delete table inet wall")
+    underway.save_more()
+    underway.conclude()
+
+
 def test_a_copy_that_rots_during_training_is_restored(underway):
     wait_until("surplus copies to go", lambda: len(copies(underway.run, 0)) == 2)
     rotten, good = copies(underway.run, 0)

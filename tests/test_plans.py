@@ -185,6 +185,14 @@ def test_a_refusal_starts_nothing_and_its_suggestions_train(lab):
         assert lab.train(changed.update(**{table: {key: json.loads(value)}})).latest_epoch() == 1
 
 
+def test_encrypted_links_count_against_the_cap(lab):
+    dataset = lab.dataset(graphs.messy())
+    plain, encrypted = (
+        plan_of(lab, lab.job(dataset, **grid(4, 1, tls=tls))) for tls in (False, True)
+    )
+    assert encrypted["peak_node_bytes"] > plain["peak_node_bytes"]
+
+
 def test_a_plan_can_be_had_without_data(lab):
     job = lab.job("nowhere", **grid(8, 2, machines=8, memory="64GB", link_rate="10Gbit/s"))
     plan = json.loads(lab.stratum("plan", job, "--vertices=1e8", "--edges=5e9", "--json").stdout)

@@ -108,3 +108,68 @@ fn custom(spec: &ModelSpec) -> Result<Model> {
     let text = std::fs::read_to_string(path).map_err(|error| refuse(error.to_string()))?;
     Ok(serde_json::from_str(&text).map_err(|error| refuse(error.to_string()))?)
 }
+
+#[cfg(test)]
+mod tests {
+    use stratum_graph::Labels;
+
+    use super::*;
+
+    fn meta() -> Meta {
+        Meta {
+            vertices: 1000,
+            edges: 1000,
+            features: 4,
+            labels: Labels::Classes(2),
+            tile_rows: 256,
+            symmetric: false,
+            weighted: false,
+            edge_types: 2,
+            train: 10,
+            val: 0,
+            test: 0,
+            fingerprint: String::new(),
+        }
+    }
+
+    /// What is said of a small model after `change`, given as a custom one. Nothing if it is accepted.
+    fn complaint(meta: &Meta, change: impl FnOnce(&mut Model)) -> Result<String> {
+        let text = "dataset = 'd'\nrun = 'r'\n[model]\nkind = 'gcn'\nnum_layers = 1\nhidden_channels = 4\n\
+                    [optimizer]\nlr = 0.01\n[training]\nepochs = 1";
+        let (mut job, file) = (Job::parse(text, "job")?, tempfile::NamedTempFile::new()?);
+        let mut model = Model::new(&job.model, meta.features, meta.labels.outputs())?;
+        change(&mut model);
+        serde_json::to_writer(&file, &model)?;
+        (job.model.kind, job.model.graph) = ("custom".into(), Some(file.path().into()));
+        Ok(Model::for_job(&job, meta).err().map_or(String::new(), |error| error.to_string()))
+    }
+
+    #[test]
+    fn two_parameters_of_one_name_are_refused() -> Result<()> {
+        let twins = |model: &mut Model| model.parameters[1].name = model.parameters[0].name.clone();
+        assert!(complaint(&meta(), twins)?.contains("two parameters are named"));
+        Ok(())
+    }
+
+    #[test]
+    fn a_filter_on_edges_refuses_the_type_that_added_loops_have() -> Result<()> {
+        let filter = |model: &mut Model| {
+            for node in &mut model.nodes {
+                if let Op::Aggregate(edges) = &mut node.op {
+                    edges.edge_type = Some(0);
+                }
+            }
+        };
+        assert_eq!(complaint(&Meta { edge_types: 65_535, ..meta() }, filter)?, "");
+        assert!(complaint(&Meta { edge_types: 65_536, ..meta() }, filter)?.contains("below 65535"));
+        Ok(())
+    }
+
+    #[test]
+    fn more_tiles_than_an_exact_sum_holds_are_refused() -> Result<()> {
+        let most = MOST_TERMS * 256;
+        assert_eq!(complaint(&Meta { vertices: most, ..meta() }, |_| ())?, "");
+        assert!(complaint(&Meta { vertices: most + 1, ..meta() }, |_| ())?.contains("exact sums hold"));
+        Ok(())
+    }
+}

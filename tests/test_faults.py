@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import ssl
+import time
 from pathlib import Path
 
 import pytest
@@ -157,6 +158,8 @@ def test_a_firewall_on_a_node_is_reported_while_the_mesh_is_joined(isolated, und
 
     stall = underway.wait_for("the stall", link_stalls)[0]
     assert f"{address} cannot be reached" in stall["reason"]
+    time.sleep(2)  # The nodes are started again meanwhile.
+    assert status(isolated, underway.run)["state"] == "stalled"
     isolated.run("nft", "delete table inet wall")
     underway.save_more()
     underway.conclude()

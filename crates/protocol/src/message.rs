@@ -46,7 +46,9 @@ pub enum Crew {
         /// Where the nodes listen.
         addresses: Vec<(NodeId, SocketAddr)>,
     },
-    /// All were started.
+    /// All were started, and some have yet to reach their peers.
+    Joining,
+    /// All have their links.
     Running,
     /// All have written their predictions.
     Done,
@@ -150,6 +152,8 @@ pub struct Standing {
     pub sequence: u64,
     /// Where it stands.
     pub phase: Phase,
+    /// Whether the nodes run, and all have their links.
+    pub joined: bool,
     /// Whether any of its machines has missed some heartbeats, or says that another has.
     pub uneasy: bool,
     /// What holds it up, or once it runs, what last did.

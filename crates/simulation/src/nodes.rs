@@ -154,6 +154,7 @@ impl World {
                 return;
             }
         }
+        self.tell_agent(machine, id, NodeEvent::Joined(task.generation));
         self.finish_epoch(
             machine,
             id,

@@ -213,7 +213,10 @@ impl Listener {
             Output::Line(line) => match serde_json::from_str(&line) {
                 Ok(Report::Heartbeat) => NodeEvent::Alive,
                 Ok(Report::Ready(address)) => NodeEvent::Ready(address),
-                Ok(Report::Running { .. }) => return self.epoch_began = Instant::now(),
+                Ok(Report::Running { generation }) => {
+                    self.epoch_began = Instant::now();
+                    NodeEvent::Joined(Ballot(generation))
+                }
                 Ok(Report::Epoch(done)) => {
                     let seconds =
                         std::mem::replace(&mut self.epoch_began, Instant::now()).elapsed().as_secs_f64();

@@ -25,6 +25,8 @@ pub enum NodeEvent {
     Alive,
     /// It has loaded, and listens here.
     Ready(SocketAddr),
+    /// It has all its links for this generation.
+    Joined(Ballot),
     /// It has finished an epoch of this generation.
     Vouched(Ballot, Vouch),
     /// It has written this generation's predictions.
@@ -57,6 +59,7 @@ struct Node {
     not_before: Time,
     address: Option<SocketAddr>,
     started: bool,
+    joined: bool,
     predicted: bool,
     strikes: u32,
 }
@@ -116,6 +119,7 @@ impl Nodes {
         let current = self.running.map(|(generation, _)| generation);
         match event {
             NodeEvent::Ready(address) => node.address = Some(address),
+            NodeEvent::Joined(generation) if Some(generation) == current => node.joined = true,
             NodeEvent::Vouched(generation, vouch) if Some(generation) == current => self.vouches.push(vouch),
             NodeEvent::Predicted(generation) if Some(generation) == current => node.predicted = true,
             NodeEvent::Exited { killed, how } => self.fail(id, Cause::Node, &how, !killed, work),
@@ -180,7 +184,9 @@ impl Nodes {
 
     pub fn start(&mut self, generation: Ballot, base: Epoch) {
         (self.running, self.started, self.has_run) = (Some((generation, base)), true, true);
-        self.nodes.values_mut().for_each(|node| (node.started, node.predicted) = (true, false));
+        self.nodes
+            .values_mut()
+            .for_each(|node| (node.started, node.joined, node.predicted) = (true, false, false));
     }
 
     pub fn halt(&mut self, work: &mut Vec<Work>) {
@@ -201,7 +207,11 @@ impl Nodes {
     /// How far the nodes are, given the epoch that the machine could start them from.
     pub fn crew(&self, base: Option<Epoch>) -> Crew {
         if self.running.is_some() {
-            return if self.nodes.values().all(|node| node.predicted) { Crew::Done } else { Crew::Running };
+            return match self.nodes.values().all(|node| node.joined) {
+                _ if self.nodes.values().all(|node| node.predicted) => Crew::Done,
+                true => Crew::Running,
+                false => Crew::Joining,
+            };
         }
         let addresses: Option<Vec<_>> =
             self.nodes.iter().map(|(&id, node)| Some((id, node.address?))).collect();

@@ -167,7 +167,9 @@ impl Agent {
     /// Nodes on a hung disk may be stuck in a write of their own, so their generation ends.
     fn watch_disk(&mut self, now: Time) {
         self.pulse.decide(now, &mut self.work);
-        if let Some(hang) = self.pulse.hang(now).filter(|_| self.crew(now) == Crew::Running) {
+        if let Some(hang) =
+            self.pulse.hang(now).filter(|_| matches!(self.crew(now), Crew::Joining | Crew::Running))
+        {
             let stall = Stall::new(Cause::Disk, format!("the disk of {} refuses writes: {hang}", self.name));
             self.nodes.blame(Stall { machines: vec![self.name.clone()], ..stall.naming(self.own_nodes()) });
         }

@@ -241,7 +241,11 @@ impl Coordinator {
         };
         let stall = self.obstacle.clone().or_else(|| Stall::root_of(self.faults.clone()));
         let (host, sequence) = (self.standing.host.clone(), self.standing.sequence);
+        let has_joined = |machine| {
+            self.current(machine).is_some_and(|report| matches!(report.crew, Crew::Running | Crew::Done))
+        };
         let standing = Standing {
+            joined: matches!(self.state, State::Running(_)) && self.lineup().iter().all(has_joined),
             promise: self.promise.clone(),
             host,
             sequence,

@@ -179,6 +179,9 @@ impl Narrator {
             Phase::Running { .. } if self.first_hand(now).is_some() => {
                 self.tell_stall(self.first_hand(now), events)
             }
+            // Nodes that could not reach each other are started again and again, which is no end to the stall.
+            Phase::Running { .. }
+                if !standing.joined && self.stalls.iter().any(|told| told.cause == Cause::Link) => {}
             Phase::Running { base, released } => {
                 // What held this generation up may have been over before it was seen.
                 let missed = standing.stall.clone().filter(|_| self.running != Some(generation));

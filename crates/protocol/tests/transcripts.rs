@@ -5,6 +5,7 @@ use std::time::Duration;
 use stratum_base::NodeId;
 use stratum_protocol::agent::{DiskEvent, DiskWork, Work};
 use stratum_protocol::coordinator::{Answer, Request};
+use stratum_protocol::narrator::{Event, Narrator, Told};
 use stratum_protocol::store::{Checksum, Contents};
 use stratum_protocol::*;
 
@@ -138,6 +139,47 @@ fn a_machine_that_restarts_during_another_stall_is_named_too() {
     // A loss of power closes no connection, so b's new agent is told of the generation before it has reported.
     scene.one(1, |report| (report.promise.generation, report.has_run) = (generation, false));
     assert_eq!(scene.standing().stall.map(|stall| stall.unreachable), Some(vec![NodeId(0), NodeId(1)]));
+}
+
+/// What is told of these standings, each of the next generation: a stall by its nodes, and its end by none.
+fn story(standings: &[(Phase, bool, &Stall)]) -> Vec<Vec<NodeId>> {
+    let (mut narrator, mut story) = (Narrator::new(NOW, order(), Told::default()), Vec::new());
+    for (generation, &(phase, joined, stall)) in (1..).map(Ballot).zip(standings) {
+        let promise = Promise { generation, lineup: order().first_lineup() };
+        let standing = Standing { promise, phase, joined, stall: Some(stall.clone()), ..Standing::default() };
+        narrator.hear(
+            NOW,
+            &"a".into(),
+            View { order: order().id, standing: Some(standing), ..View::default() },
+        );
+        story.extend(narrator.narrate(NOW).into_iter().map(|event| match event {
+            Event::Stalled(stall) => stall.unreachable,
+            _ => Vec::new(),
+        }));
+    }
+    story
+}
+
+const RUNNING: Phase = Phase::Running { base: 0, released: 0 };
+
+#[test]
+fn a_second_fault_is_told_even_if_it_was_over_before_it_was_seen() {
+    let killed = Stall::new(Cause::Node, "killed").naming([NodeId(0)]);
+    let restarted = Stall::of_restart(&"b".into(), &[NodeId(1)]);
+    let told = story(&[(Phase::Waiting, false, &killed), (RUNNING, false, &restarted)]);
+    assert_eq!(told, [vec![NodeId(0)], vec![NodeId(1)], vec![]]);
+}
+
+#[test]
+fn a_stall_of_links_lasts_until_the_nodes_have_joined() {
+    let cut = Stall::new(Cause::Link, "cut").naming([NodeId(1)]);
+    let tries = [
+        (Phase::Waiting, false, &cut),
+        (RUNNING, false, &cut),
+        (Phase::Waiting, false, &cut),
+        (RUNNING, true, &cut),
+    ];
+    assert_eq!(story(&tries), [vec![NodeId(1)], vec![]]);
 }
 
 /// When an agent whose pulse never ends first says that its disk hangs, if the disk writes until `moves_for`.

@@ -184,7 +184,10 @@ impl Coordinator {
     /// A machine that had run nodes, and now has not, has restarted. It would say so itself, but if another fault
     /// has begun a generation meanwhile, the first directive that it gets makes it drop all that came before.
     pub(super) fn note_restart(&mut self, machine: &Machine, report: &Report) {
-        let restarted = !report.has_run && self.reports.get(machine).is_some_and(|last| last.has_run);
+        if report.has_run {
+            self.have_run.insert(machine.clone());
+        }
+        let restarted = !report.has_run && self.have_run.remove(machine);
         let nodes = self.order.nodes_on(&self.promise.lineup, machine);
         if restarted && !nodes.is_empty() && !self.goal_is_reached() {
             let fault = Stall::of_restart(machine, nodes);

@@ -183,11 +183,12 @@ impl Narrator {
             Phase::Running { .. }
                 if !standing.joined && self.stalls.iter().any(|told| told.cause == Cause::Link) => {}
             Phase::Running { base, released } => {
-                // What held this generation up may have been over before it was seen.
+                // What held this generation up, or one part of that, may have been over before it was seen.
                 let missed = standing.stall.clone().filter(|_| self.running != Some(generation));
                 let went_back = missed.as_ref().is_some_and(|stall| stall.cause == Cause::Redo);
                 let is_behind = went_back && released < self.told.epoch;
-                if is_behind || if self.told.stalled { went_back } else { self.running.is_some() } {
+                let was_watching = self.running.is_some() || !self.stalls.is_empty();
+                if is_behind || was_watching || (self.told.stalled && went_back) {
                     self.tell_stall(missed, events);
                 }
                 self.tell_resumed(if is_behind { base } else { self.told.epoch }, generation, events);

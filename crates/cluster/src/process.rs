@@ -69,6 +69,19 @@ pub fn limit_self(resource: Resource, soft: Option<u64>) -> io::Result<()> {
     Ok(unix::setrlimit(resource, Rlimit { current: soft.into_iter().chain(maximum).min(), maximum })?)
 }
 
+/// Gives freed memory back to the kernel, now and from here on.
+///
+/// A process that plans has an arena of glibc's for each thread. As threads come and go, every arena would in time
+/// keep as much as the hungriest of them had used.
+pub fn give_back_memory() {
+    // SAFETY: both take the allocator's own locks, and touch no memory that is in use.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 128 << 10);
+        libc::malloc_trim(0);
+    }
+}
+
 /// Asks for this process to run before others on a saturated machine, which takes privileges. Its later
 /// threads and its children inherit that. Returns the niceness for nodes, which in any case come after it.
 pub fn take_precedence() -> i32 {

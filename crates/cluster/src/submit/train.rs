@@ -18,6 +18,7 @@ use super::{News, User};
 use crate::assignment::{Assignment, Subject, training};
 use crate::disk::store_at;
 use crate::events::{self, Log};
+use crate::process::give_back_memory;
 use crate::run_folder::{ASSIGNMENT, EVENTS, JOB, KEPT, PLAN, REFERENCE_MACHINE, RunFolder};
 
 /// After a machine has been waited for and no spare has come, the run waits this many times as long again
@@ -147,6 +148,7 @@ impl Run<'_> {
                 usage_due = self.session.clock.now() + Time::from_secs(2);
                 // The report page can do without, and a full disk is no reason to stop.
                 let _ = self.session.write_usage();
+                give_back_memory();
             }
         }
         self.stop()

@@ -73,6 +73,8 @@ def test_a_newcomer_and_the_log_catch_up_on_epochs_that_nobody_remembers(lab):
     saves(10)
     site.underway = Underway(lab, site.underway.job)
     site.underway.save_more(610)
+    site.underway.interrupt()
+    assert "left running" not in site.underway.train.log.read_text()
     site.underway.conclude()
     kept = (site.run.folder / "kept" / "ledger").read_bytes()
     assert kept.count(b"\n") == site.run.latest_epoch() + 1

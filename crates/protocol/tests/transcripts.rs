@@ -182,6 +182,18 @@ fn a_stall_of_links_lasts_until_the_nodes_have_joined() {
     assert_eq!(story(&tries), [vec![NodeId(1)], vec![]]);
 }
 
+#[test]
+fn a_run_that_is_stopped_is_not_over_until_the_last_record_is_known() {
+    let rest = Order { goal: Goal::Rest, ..order() };
+    let mut narrator = Narrator::new(NOW, rest.clone(), Told::default());
+    let standing = Standing { phase: Phase::Finished, saved: Some(0), ..Standing::default() };
+    narrator.hear(NOW, &"a".into(), View { order: rest.id, standing: Some(standing), ..View::default() });
+    assert!(!narrator.is_finished());
+    narrator.recall(&[Record::after(None, None, "w0".into(), Vec::new(), Facts::default())]);
+    assert!(narrator.is_finished());
+    assert_eq!(narrator.succeed(NOW, rest, Told::default()).ledger().next_epoch(), 1);
+}
+
 /// When an agent whose pulse never ends first says that its disk hangs, if the disk writes until `moves_for`.
 fn hang_is_reported_at(moves_for: Time) -> Option<Time> {
     let mut agent = Agent::new(NOW, "a".into(), Contents::default());

@@ -122,7 +122,11 @@ impl<'a> Session<'a> {
 
     /// Follows an order as it is.
     pub fn follow(&mut self, assignment: Assignment, told: Told) {
-        self.narrator = Some(Narrator::new(self.clock.now(), assignment.order.clone(), told));
+        let (now, order) = (self.clock.now(), assignment.order.clone());
+        self.narrator = Some(match self.narrator.take() {
+            Some(earlier) => earlier.succeed(now, order, told),
+            None => Narrator::new(now, order, told),
+        });
         lock(&self.offer).assignment = Some(Arc::new(assignment));
     }
 

@@ -78,6 +78,11 @@ impl Narrator {
         }
     }
 
+    /// Takes up the story of a newer order, with the records that it has. They may take long to read again.
+    pub fn succeed(self, now: Time, order: Order, told: Told) -> Self {
+        Self { ledger: self.ledger, ..Self::new(now, order, told) }
+    }
+
     /// How things stand by one view from each agent that answers: the phase, and what holds the run up.
     pub fn glance(order: Order, views: BTreeMap<Machine, View>) -> (Phase, Option<Stall>) {
         let (mut narrator, now) = (Self::new(Time::ZERO, order, Told::default()), FIRST_ELECTION);
@@ -277,9 +282,11 @@ impl Narrator {
         standing.stall.as_ref().filter(|_| matches!(standing.phase, Phase::Waiting | Phase::Preparing { .. }))
     }
 
-    /// Whether the coordinator has said that the goal is reached.
+    /// Whether the coordinator has said that the goal is reached, and the last epoch's record has come.
     pub fn is_finished(&self) -> bool {
-        self.standing.as_ref().is_some_and(|(_, standing)| standing.phase == Phase::Finished)
+        self.standing.as_ref().is_some_and(|(_, standing)| {
+            standing.phase == Phase::Finished && standing.saved < Some(self.ledger.next_epoch())
+        })
     }
 
     /// The machines that were last said to fill the slots.

@@ -5,6 +5,7 @@
 //! which add in any order. All of Stratum's `unsafe` arithmetic is here, and each piece has a plain twin in
 //! its tests.
 
+mod ahead;
 pub mod binned;
 pub mod checksum;
 pub mod dense;
@@ -18,6 +19,7 @@ pub mod scaled;
 mod self_test;
 pub mod signs;
 
+pub use ahead::Ahead;
 pub use isa::Isa;
 pub use pages::Pages;
 pub use self_test::computes_known_bits;

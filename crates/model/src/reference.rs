@@ -10,11 +10,11 @@ use stratum_graph::{Dataset, Direction, TileEdges, Vertex};
 use stratum_job::{Job, TrainingSpec};
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::neighbours::{Grid, round};
-use stratum_kernels::{entries, maximum};
+use stratum_kernels::{Ahead, entries, maximum};
 
 use crate::ops::{Edges, Loops, Node, Op};
 use crate::rows::{self, Context, Ids, Rows};
-use crate::{Model, Objective, Optimizer, Scores, State, Tape, Weights, diverged, shard};
+use crate::{Model, Objective, Optimizer, Packed, Scores, State, Tape, Weights, diverged, shard};
 
 /// A training run on one machine.
 pub struct Reference<'a> {
@@ -82,7 +82,7 @@ impl<'a> Reference<'a> {
         let last_use = last_uses(nodes);
         let empty = |entries| vec![Block::zeroed(); binned::blocks_for(entries)];
         let mut sums: Vec<_> = model.parameters.iter().map(|parameter| empty(parameter.entries())).collect();
-        let (mut values, mut transposes) = (Vec::<Vec<f32>>::new(), weights.clone());
+        let mut values = Vec::<Vec<f32>>::new();
 
         for (at, node) in nodes.iter().enumerate() {
             let inputs =
@@ -92,7 +92,8 @@ impl<'a> Reference<'a> {
                 let more = self.sum_tiles(sums[param.0].len(), |tile, sums| {
                     let (mut tile_sum, count) =
                         (vec![0.0; weights[param].len()], self.rows(tile).vertices.len());
-                    rows::add_gradient(&node.op, sums, &mut tile_sum, &inputs(tile), count);
+                    rows::add_gradient(&node.op, &mut tile_sum, &inputs(tile), count, &mut Ahead::default());
+                    binned::add(sums, &tile_sum);
                     Ok(())
                 })?;
                 binned::merge(&mut sums[param.0], &more);
@@ -104,11 +105,12 @@ impl<'a> Reference<'a> {
                     _ => self.sum_messages(&mut out, &node.op, &whole, edges)?,
                 }
             } else {
-                transposes.prepare_transpose(model, weights, &node.op);
+                let mut packed = Packed::new(Packed::words_for(model, [node]))?;
+                packed.fill(model, weights, [node]);
                 let (objective, seed) = (&self.objective, self.training.seed);
-                let context = Context { weights, transposes: &transposes, objective, seed, batch };
+                let context = Context { weights, packed: &packed, objective, seed, batch };
                 self.fill_tiles(&mut out, |tile, out| {
-                    rows::compute(node, out, &inputs(tile), &self.rows(tile), &context)
+                    rows::compute(node, out, &inputs(tile), &self.rows(tile), &context, &mut Ahead::default())
                 })?;
             }
             values.push(out);
@@ -116,7 +118,7 @@ impl<'a> Reference<'a> {
                 values[input.0] = Vec::new();
             }
         }
-        let mut gradient = transposes;
+        let mut gradient = weights.clone();
         for (param, _) in model.parameters_of(0..model.layers()) {
             gradient.finish_gradient(param, &sums[param.0]);
         }

@@ -6,19 +6,19 @@ use std::ops::Range;
 
 use anyhow::Result;
 use stratum_graph::{Dataset, Vertex};
-use stratum_kernels::binned::{self, Block};
 use stratum_kernels::random::Stream;
-use stratum_kernels::{dense, entries, signs};
+use stratum_kernels::{Ahead, dense, entries, signs};
 
 use crate::Purpose;
 use crate::objective::Objective;
 use crate::ops::{Degree, Node, Op, Unary};
+use crate::packed::Packed;
 use crate::weights::Weights;
 
 /// Which vertices a block holds.
 #[derive(Clone, Debug)]
 pub enum Ids<'a> {
-    /// A tile's.
+    /// A tile's, or some of them.
     Tile(Range<u32>),
     /// Any others.
     Scattered(&'a [u32]),
@@ -52,6 +52,15 @@ pub struct Rows<'a> {
 }
 
 impl Rows<'_> {
+    /// Some of the rows.
+    pub fn strip(&self, rows: Range<usize>) -> Self {
+        let ids = match &self.ids {
+            Ids::Tile(ids) => Ids::Tile(ids.start + rows.start as u32..ids.start + rows.end as u32),
+            Ids::Scattered(ids) => Ids::Scattered(&ids[rows.clone()]),
+        };
+        Self { dataset: self.dataset, ids, vertices: &self.vertices[rows] }
+    }
+
     pub(crate) fn labels(&self) -> Result<Vec<f32>> {
         let width = self.dataset.meta().labels.width();
         let mut labels = vec![0.0; self.vertices.len() * width];
@@ -65,8 +74,8 @@ impl Rows<'_> {
 pub struct Context<'a> {
     /// The version of the weights in use.
     pub weights: &'a Weights,
-    /// Their transposes, from [`Weights::prepare_transpose`].
-    pub transposes: &'a Weights,
+    /// The matrices among them that are multiplied by.
+    pub packed: &'a Packed,
     /// The loss.
     pub objective: &'a Objective,
     /// The job's seed.
@@ -82,6 +91,7 @@ pub fn compute(
     inputs: &[&[f32]],
     rows: &Rows,
     context: &Context,
+    ahead: &mut Ahead,
 ) -> Result<()> {
     let (width, count) = (node.width, rows.vertices.len());
     let x = inputs.first().copied().unwrap_or_default();
@@ -96,8 +106,7 @@ pub fn compute(
         }
         (&Op::Constant(value), _) => out.fill(value),
         (&Op::MatMul { weight, transposed }, _) => {
-            let matrices = if transposed { context.transposes } else { context.weights };
-            dense::product(out, x, &matrices[weight], width);
+            dense::product(out, x, context.packed.get((weight, transposed)), width, ahead);
         }
         (&Op::Bias(row), _) => {
             pairs(out, x, count)
@@ -191,18 +200,16 @@ fn map(out: &mut [f32], x: &[f32], function: Unary) {
     }
 }
 
-/// Adds one whole tile of `count` vertices to a parameter's gradient. `tile_sum` has the parameter's size.
-pub fn add_gradient(op: &Op, sums: &mut [Block], tile_sum: &mut [f32], inputs: &[&[f32]], count: usize) {
+/// Adds a tile's next `count` vertices to `tile_sum`, its share of a parameter's gradient, which starts at zero.
+pub fn add_gradient(op: &Op, tile_sum: &mut [f32], inputs: &[&[f32]], count: usize, ahead: &mut Ahead) {
     match (op, inputs) {
         (Op::MatrixGradient { transposed: false, .. }, &[left, right])
         | (Op::MatrixGradient { transposed: true, .. }, &[right, left]) => {
-            dense::transposed_product(tile_sum, left, right, right.len() / count);
+            dense::add_transposed_product(tile_sum, left, right, right.len() / count, ahead);
         }
         (Op::RowGradient(_), &[dy]) => {
-            tile_sum.fill(0.0);
             dy.chunks_exact(tile_sum.len()).for_each(|row| entries::update(tile_sum, row, |sum, x| sum + x));
         }
         _ => unreachable!("{op:?} is no parameter's gradient"),
     }
-    binned::add(sums, tile_sum);
 }

@@ -3,14 +3,13 @@
 use std::ops::{Index, IndexMut, Range};
 
 use anyhow::Result;
-use stratum_base::{Corrupt, Diverged};
+use stratum_base::Diverged;
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::random::Stream;
-use stratum_kernels::{checksum, dense};
 
 use crate::Purpose;
 use crate::graph::{Init, Model};
-use crate::ops::{Op, Param};
+use crate::ops::Param;
 
 /// Tensors by [`Param`]. Those of other stages' layers are empty.
 #[derive(Clone, Debug, PartialEq)]
@@ -43,13 +42,6 @@ impl Weights {
         all.filter(|(_, tensor)| !tensor.is_empty())
     }
 
-    /// Takes from `weights` the transpose of the matrix that `op` multiplies by, if it needs one.
-    pub fn prepare_transpose(&mut self, model: &Model, weights: &Weights, op: &Op) {
-        if let &Op::MatMul { weight, transposed: true } = op {
-            dense::transpose(&mut self[weight], &weights[weight], model.parameters[weight.0].as_matrix()[1]);
-        }
-    }
-
     /// Goes on from `last` for `steps` more steps like the one that led there from `before`.
     pub(crate) fn extrapolate(&mut self, before: &Weights, last: &Weights, steps: f32) {
         for (param, last) in last.iter() {
@@ -57,18 +49,6 @@ impl Weights {
                 *entry = last + steps * (last - before);
             }
         }
-    }
-
-    /// Fails if the transpose that `op` has just used no longer holds the same numbers as `weights`.
-    pub fn check_transpose(&self, weights: &Weights, op: &Op) -> Result<()> {
-        if let &Op::MatMul { weight, transposed: true } = op {
-            let intact = checksum::words(&self[weight]) == checksum::words(&weights[weight]);
-            anyhow::ensure!(
-                intact,
-                Corrupt("a matrix of weights changed in memory while it was in use".into())
-            );
-        }
-        Ok(())
     }
 
     /// Rounds a parameter's summed gradient to float32.

@@ -1,17 +1,28 @@
-//! What a pass holds while it works on one block of rows.
+//! What a pass holds while it works on one block of rows, a strip at a time.
 //!
 //! A pass notes a checksum for every block that it leaves in a matrix, and whoever reads the block next, on
 //! this node or after a hand-off, checks it. So a bit that flips while activations wait is caught.
 
+use std::ops::Range;
+
 use anyhow::{Result, ensure};
 use stratum_base::Corrupt;
-use stratum_kernels::checksum::{self, Seal};
+use stratum_kernels::{Ahead, checksum};
 use stratum_plan::{Place, Step};
 
 use crate::pool::Matrix;
 
-fn seal(rows: &[f32]) -> Seal {
-    1 << 32 | Seal::from(checksum::words(rows))
+/// A block's checksum with a bit set above it, or zero if the block holds nothing worth checking.
+pub(crate) type Seal = u64;
+
+fn seal_of(checksum: u32) -> Seal {
+    1 << 32 | Seal::from(checksum)
+}
+
+fn check(noted: Seal, checksum: impl FnOnce() -> u32) -> Result<()> {
+    let intact = noted == 0 || noted == seal_of(checksum());
+    ensure!(intact, Corrupt("activations or their gradients changed in memory while they waited".into()));
+    Ok(())
 }
 
 /// One block of one matrix.
@@ -41,71 +52,106 @@ impl<'a> Held<'a> {
     }
 }
 
-/// One block's rows of the slots that a pass uses, and of its scratch tiles.
+/// A block of a matrix in a pass's hands.
+pub(crate) struct Loan<'a> {
+    slot: usize,
+    width: usize,
+    held: Held<'a>,
+    /// The checksums of its strips so far, as they were found and as they were left.
+    found: u32,
+    left: u32,
+}
+
+impl<'a> Loan<'a> {
+    pub fn new(slot: usize, width: usize, held: Held<'a>) -> Self {
+        Self { slot, width, held, found: 0, left: 0 }
+    }
+
+    fn words(&self, strip: &Range<usize>) -> Range<usize> {
+        strip.start * self.width..strip.end * self.width
+    }
+
+    fn rows(&self, strip: &Range<usize>) -> &[f32] {
+        &self.held.rows().0[self.words(strip)]
+    }
+}
+
+/// One block's rows of the slots that a pass uses, and the scratch for a strip of them.
 pub(crate) struct Block<'a> {
     pub index: usize,
-    /// How many of its rows are vertices.
-    pub count: usize,
-    /// Each with its slot and width.
-    pub slots: Vec<(usize, usize, Held<'a>)>,
+    /// The rows in hand.
+    pub strip: Range<usize>,
+    pub loans: Vec<Loan<'a>>,
     pub scratch: Vec<&'a mut [f32]>,
     pub step: &'a Step,
 }
 
 impl<'a> Block<'a> {
     fn position(&self, slot: usize) -> usize {
-        self.slots.iter().position(|&(held, ..)| held == slot).expect("a pass holds the slots that it uses")
+        self.loans.iter().position(|loan| loan.slot == slot).expect("a pass holds the slots that it uses")
+    }
+
+    /// Where the strip is in a place.
+    fn words(&self, place: Place) -> Range<usize> {
+        match place {
+            Place::Scratch(at) => 0..self.strip.len() * self.step.scratch[at],
+            Place::Slot(slot) => self.loans[self.position(slot)].words(&self.strip),
+        }
     }
 
     pub fn read(&self, place: Place) -> &[f32] {
         match place {
-            Place::Scratch(tile) => &self.scratch[tile][..self.count * self.step.scratch[tile]],
-            Place::Slot(slot) => {
-                let (_, width, held) = &self.slots[self.position(slot)];
-                &held.rows().0[..self.count * width]
-            }
+            Place::Scratch(at) => &self.scratch[at][self.words(place)],
+            Place::Slot(slot) => self.loans[self.position(slot)].rows(&self.strip),
         }
     }
 
     /// Lets `write` fill one place while it reads the others.
     pub fn write(&mut self, place: Place, write: impl FnOnce(&Self, &mut [f32]) -> Result<()>) -> Result<()> {
-        let words = self.read(place).len();
         let out = std::mem::take(self.writable(place));
-        write(self, &mut out[..words])?;
+        write(self, &mut out[self.words(place)])?;
         *self.writable(place) = out;
         Ok(())
     }
 
     fn writable(&mut self, place: Place) -> &mut &'a mut [f32] {
         let position = match place {
-            Place::Scratch(tile) => return &mut self.scratch[tile],
+            Place::Scratch(at) => return &mut self.scratch[at],
             Place::Slot(slot) => self.position(slot),
         };
-        match &mut self.slots[position].2 {
+        match &mut self.loans[position].held {
             Held::Exclusive(rows, _) => rows,
             Held::Shared(..) => unreachable!("a pass has the slots that it writes to itself"),
         }
     }
 
-    /// Checks all that earlier passes left here. This is also what brings it into the cache.
-    pub fn check(&self) -> Result<()> {
-        for (_, width, held) in &self.slots {
-            let (rows, noted) = held.rows();
-            let intact = noted == 0 || noted == seal(&rows[..self.count * width]);
-            ensure!(
-                intact,
-                Corrupt("activations or their gradients changed in memory while they waited".into())
-            );
+    /// Takes a strip in hand, and returns what the one after it will need.
+    pub fn open_strip(&mut self, strip: Range<usize>) -> Ahead {
+        let mut ahead = Ahead::default();
+        for loan in &mut self.loans {
+            if loan.held.rows().1 != 0 {
+                loan.found = loan.found.wrapping_add(checksum::words(loan.rows(&strip)));
+            }
+            ahead.want_after(loan.rows(&strip));
         }
-        Ok(())
+        self.strip = strip;
+        ahead
     }
 
-    /// Notes the checksums of what was written.
-    pub fn seal(self) {
-        for (_, width, held) in self.slots {
-            if let Held::Exclusive(rows, noted) = held {
-                *noted = seal(&rows[..self.count * width]);
+    pub fn close_strip(&mut self) {
+        for loan in self.loans.iter_mut().filter(|loan| matches!(loan.held, Held::Exclusive(..))) {
+            loan.left = loan.left.wrapping_add(checksum::words(loan.rows(&self.strip)));
+        }
+    }
+
+    /// Checks all that earlier steps had left here, and notes the checksums of what was written.
+    pub fn close(self) -> Result<()> {
+        for Loan { held, found, left, .. } in self.loans {
+            check(held.rows().1, || found)?;
+            if let Held::Exclusive(_, noted) = held {
+                *noted = seal_of(left);
             }
         }
+        Ok(())
     }
 }

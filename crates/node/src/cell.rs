@@ -5,7 +5,7 @@
 use anyhow::{Result, ensure};
 use stratum_base::Stage;
 use stratum_graph::Dataset;
-use stratum_model::{Objective, Optimizer, State, Tape, Weights};
+use stratum_model::{Objective, Optimizer, Packed, State, Tape, Weights};
 use stratum_plan::{Demand, Layout, Program};
 
 use crate::control::Setup;
@@ -36,7 +36,7 @@ pub(crate) struct Memory {
     pub sums: Sums,
     /// Batches take these in turn.
     pub gradients: Vec<Weights>,
-    pub transposes: Weights,
+    pub packed: Packed,
     pub grids: Grids,
     /// The finished sums of the rows that other partitions mirror.
     pub hub_sums: Vec<f32>,
@@ -80,7 +80,7 @@ impl Cell {
             objective: Objective::new(meta.labels, training)?,
             sums: Sums::new(model, layers.clone(), &layout)?,
             gradients: (0..layout.gradients).map(|_| zeros()).collect(),
-            transposes: zeros(),
+            packed: Packed::new(layout.packed_words)?,
             grids: Grids::new(&part),
             hub_sums: vec![0.0; layout.hub_words],
             told: vec![0.0; layout.told_words],

@@ -22,7 +22,7 @@ pub(crate) struct Post {
 pub(crate) struct Bench {
     pub post: Post,
     pub scratch: Pages<f32>,
-    pub tile_sum: Pages<f32>,
+    pub trays: Pages<f32>,
     pub blocks: Pages<Block>,
     /// Whether `blocks` holds sums of the pass under way.
     pub has_sums: bool,
@@ -93,7 +93,7 @@ impl Crew {
             Ok(Bench {
                 post: post(layout.wide_sums)?,
                 scratch: Pages::new(layout.scratch_words)?,
-                tile_sum: Pages::new(layout.tile_sum_words)?,
+                trays: Pages::new(layout.tray_words)?,
                 blocks: Pages::new(layout.pass_blocks)?,
                 has_sums: false,
             })

@@ -1,4 +1,4 @@
-//! A pass: row-wise instructions, run from first to last on one block of rows while it is in cache.
+//! A pass: row-wise instructions, run from first to last on one strip of rows while it is in cache.
 
 use std::fs::File;
 use std::io;
@@ -8,13 +8,13 @@ use std::sync::Mutex;
 
 use anyhow::Result;
 use stratum_base::lock;
-use stratum_kernels::binned;
+use stratum_kernels::{Ahead, binned};
 use stratum_model::rows::{self, Context, Rows};
-use stratum_plan::{Instruction, Layout, Step, Work};
+use stratum_plan::{Instruction, Room, Step, Work};
 
-use crate::block::{Block, Held};
+use crate::block::{Block, Held, Loan};
 use crate::collective::{Replicas, split};
-use crate::crew::{Bench, Crew, Post, Queue};
+use crate::crew::{Bench, Crew, Queue};
 use crate::part::Part;
 use crate::spill::{Spill, SpilledTile};
 use crate::sums::Sums;
@@ -37,20 +37,29 @@ impl Prediction {
     }
 }
 
-/// A block's rows of some matrices, each with its slot and width.
-pub(crate) type Lent<'a> = Vec<(usize, usize, Held<'a>)>;
+/// What one instruction keeps while a block's strips go by.
+struct Keeping<'a> {
+    instruction: &'a Instruction,
+    tray: &'a mut [f32],
+    sums: &'a mut [binned::Block],
+    /// How much of the tray is filled.
+    words: usize,
+}
 
 /// One pass over a partition's rows. Any worker may take any block, once.
 pub(crate) struct Pass<'a> {
     pub part: &'a Part,
     pub step: &'a Step,
     pub context: Context<'a>,
+    pub room: Room,
+    /// How many blocks in a row a worker takes, as it fetches the next while it works on one.
+    pub round_tiles: usize,
     pub spill: &'a Spill,
     pub prediction: Option<&'a Prediction>,
     /// How many blocks of sums each instruction adds to.
     pub sum_blocks: Vec<usize>,
     /// What each block holds.
-    pub lent: Vec<Mutex<Lent<'a>>>,
+    pub lent: Vec<Mutex<Vec<Loan<'a>>>>,
 }
 
 impl<'a> Pass<'a> {
@@ -65,39 +74,55 @@ impl<'a> Pass<'a> {
         self.lent[first_block..]
             .iter()
             .zip(blocks)
-            .for_each(|(lent, held)| lock(lent).push((slot, width, held)));
+            .for_each(|(lent, held)| lock(lent).push(Loan::new(slot, width, held)));
     }
 
     /// Runs some blocks on all workers.
     pub fn run(&self, Replicas { crew, generation, .. }: Replicas, blocks: Range<usize>) -> Result<()> {
-        let (threads, blocks) = (blocks.len(), Queue::new(blocks));
-        crew.workers
-            .run(generation, threads, |bench| blocks.drain(generation, |block| self.run_block(bench, block)))
+        let rounds = blocks.clone().step_by(self.round_tiles);
+        let (threads, rounds) = (rounds.len(), Queue::new(rounds));
+        crew.workers.run(generation, threads, |bench| {
+            rounds.drain(generation, |first| {
+                (first..blocks.end.min(first + self.round_tiles)).try_for_each(|at| self.run_block(bench, at))
+            })
+        })
     }
 
     /// Runs one block. Its sums stay on the bench until [`Pass::collect`].
     pub fn run_block(&self, bench: &mut Bench, index: usize) -> Result<()> {
-        let Bench { post, scratch, tile_sum, blocks, has_sums } = bench;
+        let Bench { scratch, trays, blocks, has_sums, .. } = bench;
         let mut sums = split(blocks, self.sum_blocks.iter().copied());
         if !std::mem::replace(has_sums, true) {
             sums.iter_mut().for_each(|sums| binned::clear(sums));
         }
-        let (step, rows) = (self.step, self.part.rows(index));
-        let scratch =
-            split(scratch, step.scratch.iter().map(|&w| Layout::scratch_tile_words(self.part.tile_rows, w)));
-        let slots = std::mem::take(&mut *lock(&self.lent[index]));
-        let mut block = Block { index, count: rows.vertices.len(), slots, scratch, step };
-        block.check()?;
-        for (instruction, sums) in step.instructions.iter().zip(sums) {
-            match instruction.output {
-                Some(place) => {
-                    block.write(place, |block, out| self.produce(instruction, block, &rows, out, post))?
+        let (step, room, rows) = (self.step, &self.room, self.part.rows(index));
+        let mut keepings: Vec<_> = (step.instructions.iter())
+            .zip(split(trays, room.trays.iter().copied()))
+            .zip(sums)
+            .map(|((instruction, tray), sums)| Keeping { instruction, tray, sums, words: 0 })
+            // Only a vertex's owner counts it.
+            .filter(|it| index < self.part.tiles.len() || !it.instruction.counts_vertices())
+            .collect();
+        let (loans, scratch) =
+            (std::mem::take(&mut *lock(&self.lent[index])), split(scratch, room.scratch.iter().copied()));
+        let mut block = Block { index, strip: 0..0, loans, scratch, step };
+
+        keepings.iter_mut().try_for_each(|keeping| self.open(keeping, index))?;
+        for first in (0..rows.vertices.len()).step_by(room.strip_rows) {
+            let strip = first..rows.vertices.len().min(first + room.strip_rows);
+            let (rows, mut ahead) = (rows.strip(strip.clone()), block.open_strip(strip));
+            for keeping in &mut keepings {
+                match keeping.instruction.output {
+                    Some(place) => {
+                        block.write(place, |it, out| self.produce(keeping, it, &rows, out, &mut ahead))?
+                    }
+                    None => self.consume(keeping, &block, &rows, &mut ahead)?,
                 }
-                None => self.consume(instruction, &block, &rows, sums, tile_sum, post)?,
             }
+            block.close_strip();
         }
-        block.seal();
-        Ok(())
+        block.close()?;
+        keepings.into_iter().try_for_each(|keeping| self.close(keeping, index, &rows))
     }
 
     /// Adds every worker's sums to the stage's.
@@ -111,51 +136,78 @@ impl<'a> Pass<'a> {
         }
     }
 
-    fn spilled(&self, value: usize, block: &Block) -> SpilledTile {
-        SpilledTile { batch: self.context.batch.unwrap_or(0), value, block: block.index }
+    fn spilled(&self, value: usize, block: usize) -> SpilledTile {
+        SpilledTile { batch: self.context.batch.unwrap_or(0), value, block }
+    }
+
+    /// Readies a tray for a block's first strip.
+    fn open(&self, keeping: &mut Keeping, block: usize) -> Result<()> {
+        match &keeping.instruction.work {
+            &Work::Unspill(value) => self.spill.read(self.spilled(value, block), keeping.tray)?,
+            Work::Compute(node) => {
+                keeping.words = node.op.gradient_of().map_or(0, |param| self.context.weights[param].len());
+                keeping.tray[..keeping.words].fill(0.0);
+            }
+            _ => {}
+        }
+        Ok(())
     }
 
     fn produce(
         &self,
-        instruction: &Instruction,
+        Keeping { instruction, tray, words, .. }: &mut Keeping,
         block: &Block,
         rows: &Rows,
         out: &mut [f32],
-        post: &mut Post,
+        ahead: &mut Ahead,
     ) -> Result<()> {
-        let inputs: Vec<&[f32]> = instruction.inputs.iter().map(|&place| block.read(place)).collect();
-        match &instruction.work {
-            Work::Compute(node) => rows::compute(node, out, &inputs, rows, &self.context),
-            &Work::Unspill(value) => self.spill.read(self.spilled(value, block), out, post),
-            other => unreachable!("{other:?} has no result"),
+        if let Work::Compute(node) = &instruction.work {
+            let inputs = Vec::from_iter(instruction.inputs.iter().map(|&place| block.read(place)));
+            return rows::compute(node, out, &inputs, rows, &self.context, ahead);
         }
+        out.copy_from_slice(&tray[*words..][..out.len()]);
+        *words += out.len();
+        Ok(())
     }
 
-    fn consume(
+    fn consume(&self, keeping: &mut Keeping, block: &Block, rows: &Rows, ahead: &mut Ahead) -> Result<()> {
+        let Keeping { instruction, tray, sums, words } = keeping;
+        let inputs = Vec::from_iter(instruction.inputs.iter().map(|&place| block.read(place)));
+        match &instruction.work {
+            Work::Compute(node) => {
+                // Each strip fetches its share of the sums that the tray will be added to.
+                let [start, end] =
+                    [block.strip.start, block.strip.end].map(|row| sums.len() * row / self.part.tile_rows);
+                ahead.want(&sums[start..end]);
+                rows::add_gradient(&node.op, &mut tray[..*words], &inputs, block.strip.len(), ahead);
+            }
+            &Work::Emit { embedding } => {
+                if let Some(wanted) = self.prediction.filter(|wanted| wanted.embedding == embedding) {
+                    wanted.write(block.index * self.part.tile_rows + block.strip.start, rows, inputs[0])?;
+                }
+            }
+            _ => {
+                tray[*words..][..inputs[0].len()].copy_from_slice(inputs[0]);
+                *words += inputs[0].len();
+            }
+        }
+        Ok(())
+    }
+
+    /// Does what needs a whole block.
+    fn close(
         &self,
-        instruction: &Instruction,
-        block: &Block,
+        Keeping { instruction, tray, sums, words }: Keeping,
+        block: usize,
         rows: &Rows,
-        sums: &mut [binned::Block],
-        tile_sum: &mut [f32],
-        post: &mut Post,
     ) -> Result<()> {
-        let Context { weights, objective, batch, .. } = self.context;
-        let inputs: Vec<&[f32]> = instruction.inputs.iter().map(|&place| block.read(place)).collect();
-        match (&instruction.work, self.prediction) {
-            (&Work::Spill(value), _) => self.spill.write(self.spilled(value, block), inputs[0], post)?,
-            // Only a vertex's owner counts it.
-            _ if block.index >= self.part.tiles.len() => {}
-            (Work::Compute(node), _) => {
-                let entries = node.op.gradient_of().map_or(0, |param| weights[param].len());
-                rows::add_gradient(&node.op, sums, &mut tile_sum[..entries], &inputs, block.count);
-            }
-            (Work::Loss, _) => objective.add_loss(inputs[0], rows, batch.unwrap_or(0), sums)?,
-            (Work::Score, _) => objective.add_scores(inputs[0], rows, sums)?,
-            (&Work::Emit { embedding }, Some(wanted)) if wanted.embedding == embedding => {
-                wanted.write(block.index * self.part.tile_rows, rows, inputs[0])?;
-            }
-            (Work::Emit { .. } | Work::Unspill(_), _) => {}
+        let Context { objective, batch, .. } = self.context;
+        match instruction.work {
+            Work::Compute(_) => binned::add(sums, &tray[..words]),
+            Work::Spill(value) => self.spill.write(self.spilled(value, block), tray)?,
+            Work::Loss => objective.add_loss(&tray[..words], rows, batch.unwrap_or(0), sums)?,
+            Work::Score => objective.add_scores(&tray[..words], rows, sums)?,
+            Work::Emit { .. } | Work::Unspill(_) => {}
         }
         Ok(())
     }

@@ -11,8 +11,6 @@ use stratum_base::Corrupt;
 use stratum_kernels::checksum;
 use stratum_plan::Layout;
 
-use crate::crew::Post;
-
 /// One block of rows of one spilled value of one batch.
 #[derive(Clone, Copy)]
 pub(crate) struct SpilledTile {
@@ -58,18 +56,20 @@ impl Spill {
         (self.file.as_ref().expect("there is a tile to spill"), offset as u64, self.tile_bytes[tile.value])
     }
 
-    pub fn write(&self, tile: SpilledTile, rows: &[f32], post: &mut Post) -> Result<()> {
+    /// Writes a tile from the start of `tray`, which is aligned and padded for direct I/O.
+    pub fn write(&self, tile: SpilledTile, tray: &[f32]) -> Result<()> {
         let (file, offset, bytes) = self.place(tile);
-        self.checksum(tile).store(checksum::words(rows), Ordering::Relaxed);
-        post.frame_of(rows.len()).copy_from_slice(rows);
-        file.write_all_at(post.frame_of(bytes), offset).context("cannot spill activations")
+        let words = &tray[..bytes / 4];
+        self.checksum(tile).store(checksum::words(words), Ordering::Relaxed);
+        file.write_all_at(bytemuck::cast_slice(words), offset).context("cannot spill activations")
     }
 
-    pub fn read(&self, tile: SpilledTile, rows: &mut [f32], post: &mut Post) -> Result<()> {
+    pub fn read(&self, tile: SpilledTile, tray: &mut [f32]) -> Result<()> {
         let (file, offset, bytes) = self.place(tile);
-        file.read_exact_at(post.frame_of(bytes), offset).context("cannot read spilled activations")?;
-        rows.copy_from_slice(post.frame_of(rows.len()));
-        let intact = self.checksum(tile).load(Ordering::Relaxed) == checksum::words(rows);
+        let words = &mut tray[..bytes / 4];
+        file.read_exact_at(bytemuck::cast_slice_mut(words), offset)
+            .context("cannot read spilled activations")?;
+        let intact = self.checksum(tile).load(Ordering::Relaxed) == checksum::words(words);
         ensure!(intact, Corrupt(format!("spilled activations of batch {} changed on disk", tile.batch)));
         Ok(())
     }

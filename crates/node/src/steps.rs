@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use stratum_base::lock;
 use stratum_model::rows::Context;
 use stratum_model::{Node, Op, diverged};
-use stratum_plan::{Routine, Step};
+use stratum_plan::{Room, Routine, Step};
 
 use crate::block::Held;
 use crate::cell::{Cell, Memory};
@@ -135,17 +135,19 @@ impl<'a> Steps<'a> {
         slots: &mut Slots,
         memory: &mut Memory,
     ) -> Result<()> {
-        let (Cell { setup, part, spill, .. }, run) = (self.cell, self.run);
-        let Memory { state, objective, sums, transposes, grids, hub_sums, .. } = memory;
+        let (Cell { setup, part, layout, spill, .. }, run) = (self.cell, self.run);
+        let Memory { state, objective, sums, packed, grids, hub_sums, .. } = memory;
         let weights = match run.batch {
             Some(_) => state.training_weights(run.version)?,
             None => state.weights(run.version)?,
         };
-        step.nodes().for_each(|node| transposes.prepare_transpose(&setup.model, weights, &node.op));
+        packed.fill(&setup.model, weights, step.nodes());
         let pass = Pass {
             part,
             step,
-            context: Context { weights, transposes, objective, seed: setup.training.seed, batch: run.batch },
+            context: Context { weights, packed, objective, seed: setup.training.seed, batch: run.batch },
+            room: Room::for_step(run.routine, step, &setup.model, part.tile_rows),
+            round_tiles: layout.round_tiles,
             spill,
             prediction: run.prediction,
             sum_blocks: step.instructions.iter().map(|each| sums.blocks_for(&each.work)).collect(),
@@ -171,7 +173,7 @@ impl<'a> Steps<'a> {
             pass.run(self.replicas, 0..part.blocks())?;
         }
         pass.collect(self.replicas.crew, sums);
-        step.nodes().try_for_each(|node| transposes.check_transpose(weights, &node.op))
+        packed.verify(weights)
     }
 
     /// The pass may write over the sums, so those that mirrors need are first copied to `hub_sums`.

@@ -8,10 +8,11 @@ use stratum_graph::{Meta, Vertex};
 use stratum_job::{OptimizerSpec, TrainingSpec};
 use stratum_kernels::Pages;
 use stratum_kernels::binned::{self, Block};
-use stratum_model::{Model, Objective, Optimizer, State};
+use stratum_model::{Model, Objective, Optimizer, Packed, State};
 
 use crate::grid::Counts;
 use crate::program::{Matrices, Program, Routine};
+use crate::room::Room;
 use crate::schedule::in_flight;
 
 /// The stack of each of a node's threads.
@@ -92,10 +93,12 @@ pub struct Layout {
     pub wide_sums: usize,
     /// Words for the scalars of other partitions' vertices that sums are made for.
     pub told_words: usize,
-    /// Words of each thread's scratch tiles.
+    /// Words of each thread's scratch.
     pub scratch_words: usize,
-    /// Words of each thread's room for one tile's gradient of one parameter.
-    pub tile_sum_words: usize,
+    /// Words of each thread's trays.
+    pub tray_words: usize,
+    /// Words for the matrices of weights that one pass multiplies by.
+    pub packed_words: usize,
     /// Each thread's blocks, for the sums of one pass.
     pub pass_blocks: usize,
     /// Blocks for the loss, the scores, or the batches' masses.
@@ -130,11 +133,6 @@ impl Layout {
         let words = (meta.vertices as usize * width / ROUNDS_WANTED).clamp(LEAST_ROUND_WORDS, ROUND_WORDS);
         (words / (width * meta.tile_rows)).clamp(1, meta.tiles() as usize)
     }
-
-    /// Words that a scratch tile takes, so that the next one starts on a cache line.
-    pub fn scratch_tile_words(tile_rows: usize, width: usize) -> usize {
-        (tile_rows * width).next_multiple_of(16)
-    }
 }
 
 impl Demand<'_> {
@@ -153,7 +151,6 @@ impl Demand<'_> {
 
         let on_disk = |width: usize| (4 * tile_rows * width).next_multiple_of(DISK_BLOCK_BYTES);
         let spilled_tile_bytes: Vec<_> = program.spilled.iter().copied().map(on_disk).collect();
-        let frames = spilled_tile_bytes.iter().map(|bytes| bytes / 4).chain([2 * round_rows * width + 1]);
 
         let masses = binned::blocks_for(training.batches_per_epoch as usize);
         let objective =
@@ -161,8 +158,12 @@ impl Demand<'_> {
         let tally_blocks = objective.map_or(0, |objective| objective.score_blocks().max(masses));
         let entries =
             |node: &stratum_model::Node| node.op.gradient_of().map_or(0, |p| model.parameters[p.0].entries());
-        let scratch =
-            |widths: &[usize]| widths.iter().map(|&w| Layout::scratch_tile_words(tile_rows, w)).sum();
+        let rooms = program.routines().into_iter().flat_map(|routine| {
+            routine.steps.iter().map(move |step| Room::for_step(routine, step, model, tile_rows))
+        });
+        let (scratch_words, tray_words) = rooms.fold((0, 0), |(scratch, trays), room| {
+            (room.scratch.iter().sum::<usize>().max(scratch), room.trays.iter().sum::<usize>().max(trays))
+        });
         let blocks = steps().map(|step| step.nodes().map(entries).map(binned::blocks_for).sum()).max();
         let clipped = self.optimizer.clip_grad_norm.is_some();
         // A pass that is fused to an exchange writes new peaks while the exchange reads the old.
@@ -176,12 +177,13 @@ impl Demand<'_> {
                 * counts.mirrored.min(self.hubs).min(64 + 2 * self.hubs / u64::from(self.partitions))
                     as usize,
             round_tiles,
-            frame_words: frames.fold(LEAST_FRAME_WORDS, usize::max),
+            frame_words: LEAST_FRAME_WORDS.max(2 * round_rows * width + 1),
             widest_exchange: width,
             wide_sums: round_rows * width,
             told_words: told * counts.forward.rows_out.max(counts.backward.rows_out) as usize,
-            scratch_words: steps().map(|step| scratch(&step.scratch)).max().unwrap_or(0),
-            tile_sum_words: steps().flat_map(|step| step.nodes().map(entries)).max().unwrap_or(0),
+            scratch_words,
+            tray_words,
+            packed_words: steps().map(|step| Packed::words_for(model, step.nodes())).max().unwrap_or(0),
             pass_blocks: tally_blocks + blocks.unwrap_or(0),
             tally_blocks,
             gradients: if clipped { crate::in_flight(Stage(0), self.stages, training.staleness) } else { 1 },
@@ -221,12 +223,12 @@ impl Demand<'_> {
         Budget { items, disk_bytes: layout.in_flight as u64 * tiles * spilled }
     }
 
-    /// Versions, moments, gradients, transposes and binned sums, and one tensor read from a shard.
+    /// Versions, moments, gradients, packed matrices and binned sums, and one tensor read from a shard.
     fn parameter_bytes(&self, layout: &Layout) -> u64 {
         let (optimizer, staleness) = (self.optimizer, self.training.staleness);
         let others =
             State::forecasts(optimizer, staleness) + Optimizer::moments(optimizer) + layout.gradients;
-        let copies = staleness + 2 + others as u64;
+        let copies = staleness + 1 + others as u64;
         let each = self.model.parameters_of(self.layers.clone()).map(|(_, parameter)| {
             let entries = parameter.entries();
             copies * heap_bytes(4 * entries as u64)
@@ -237,13 +239,14 @@ impl Demand<'_> {
         let names = 512 * copies * self.model.parameters.len() as u64;
         each.sum::<u64>()
             + Pages::<Block>::bytes_for(2 * layout.tally_blocks as u64)
+            + Pages::<f32>::bytes_for(layout.packed_words as u64)
             + 4 * largest as u64
             + names
     }
 
     /// Each of the plan's threads is a pair: one sums and receives while the other sums and sends.
     fn thread_bytes(&self, layout: &Layout) -> u64 {
-        let words = [layout.frame_words, layout.frame_words, layout.scratch_words, layout.tile_sum_words];
+        let words = [layout.frame_words, layout.frame_words, layout.scratch_words, layout.tray_words];
         let labels =
             4 * self.meta.tile_rows * self.meta.labels.outputs() + layout.tally_blocks * size_of::<Block>();
         words.map(|words| Pages::<f32>::bytes_for(words as u64)).iter().sum::<u64>()

@@ -6,10 +6,12 @@ mod compile;
 mod grid;
 mod placement;
 mod program;
+mod room;
 mod schedule;
 
 pub use budget::{Budget, DISK_BLOCK_BYTES, Demand, Layout, STACK_BYTES, TLS_LINK_BYTES};
 pub use grid::{Cell, Counts, Flow, Plan};
 pub use program::{Instruction, Matrices, Place, Program, Routine, RowCost, Step, Work};
+pub use room::Room;
 pub use schedule::{Action, in_flight, schedule};
 pub use stratum_job::Stash;

@@ -1,4 +1,4 @@
-//! Register allocation: gives each value of a straight line of work a slot or a scratch tile.
+//! Register allocation: gives each value of a straight line of work a slot or a scratch strip.
 
 use crate::program::{Instruction, Place, Routine, Step, Work};
 

@@ -13,7 +13,7 @@ use stratum_model::{Node, Op};
 pub enum Place {
     /// A matrix, by its position in [`Routine::slots`].
     Slot(usize),
-    /// One tile of a thread's scratch, by its position in [`Step::scratch`].
+    /// One strip of a thread's scratch, by its position in [`Step::scratch`].
     Scratch(usize),
 }
 
@@ -48,6 +48,18 @@ pub struct Instruction {
     pub output: Option<Place>,
 }
 
+impl Instruction {
+    /// Whether it adds vertices to a total or a prediction, where each must be counted once.
+    pub fn counts_vertices(&self) -> bool {
+        self.output.is_none() && !matches!(self.work, Work::Spill(_))
+    }
+
+    /// What it reads, and what it writes.
+    pub fn places(&self) -> impl Iterator<Item = Place> {
+        self.inputs.iter().copied().chain(self.output)
+    }
+}
+
 /// A pass, or an exchange.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Step {
@@ -55,7 +67,7 @@ pub struct Step {
     pub acquire: Vec<usize>,
     /// Many row-wise instructions, or one that crosses edges.
     pub instructions: Vec<Instruction>,
-    /// The width of each scratch tile.
+    /// The width of each scratch strip.
     pub scratch: Vec<usize>,
     /// Slots that give their matrix back after the step.
     pub release: Vec<usize>,
@@ -124,6 +136,14 @@ pub struct RowCost {
 }
 
 impl Routine {
+    /// The width of a place in one of the steps.
+    pub fn width(&self, step: &Step, place: Place) -> usize {
+        match place {
+            Place::Slot(slot) => self.slots[slot],
+            Place::Scratch(at) => step.scratch[at],
+        }
+    }
+
     fn count(&self, slots: &[usize]) -> Matrices {
         let mut matrices = Matrices::new();
         slots.iter().for_each(|&slot| *matrices.entry(self.slots[slot]).or_default() += 1);
@@ -160,10 +180,7 @@ impl Routine {
         let words = |slots: &[usize]| slots.iter().map(|&slot| self.slots[slot] as u64).sum();
         let mut cost = RowCost { outbound_words: words(&self.outbound), ..RowCost::default() };
         for step in self.steps.iter().filter(|step| step.exchange().is_none()) {
-            let width = |place: Place| match place {
-                Place::Slot(slot) => self.slots[slot] as u64,
-                Place::Scratch(tile) => step.scratch[tile] as u64,
-            };
+            let width = |place| self.width(step, place) as u64;
             let mut touched = Vec::new();
             for Instruction { work, inputs, output } in &step.instructions {
                 for &place in inputs.iter().filter(|place| matches!(place, Place::Slot(_))) {

@@ -9,7 +9,7 @@ use std::path::Path;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use stratum_kernels::dense;
+use stratum_kernels::{Ahead, dense};
 use sysinfo::{MemoryRefreshKind, RefreshKind, System};
 
 use crate::pool::pool;
@@ -86,7 +86,7 @@ fn core_flops() -> Result<f64> {
         let (input, mut output) = (vec![0.5; SIDE * SIDE], vec![0.0; SIDE * SIDE]);
         // They stop one by one, so that the last ones have the machine to themselves.
         least_seconds(16 * (thread.index() + 1) + 32, || {
-            dense::product(black_box(&mut output), &input, &input, SIDE)
+            dense::product(black_box(&mut output), &input, &input, SIDE, &mut Ahead::default())
         })
     });
     Ok(2.0 * SIDE.pow(3) as f64 / seconds.into_iter().fold(f64::INFINITY, f64::min))

@@ -1,0 +1,48 @@
+//! What a thread needs to take a tile through a pass.
+//!
+//! It runs all of the instructions on one *strip* of the tile's rows before the next, so that its scratch
+//! stays in cache. The few instructions that concern the whole tile keep their work in a *tray* meanwhile.
+
+use stratum_model::Model;
+
+use crate::budget::DISK_BLOCK_BYTES;
+use crate::program::{Instruction, Routine, Step, Work};
+
+/// A strip has about this many words of its widest value.
+const STRIP_WORDS: usize = 16 << 10;
+
+/// With fewer rows, a product would spend too long reading its weights.
+const LEAST_STRIP_ROWS: usize = 64;
+
+/// The sizes of a pass's buffers.
+pub struct Room {
+    /// Rows in a strip.
+    pub strip_rows: usize,
+    /// Words for each of [`Step::scratch`], so that the next starts on a cache line.
+    pub scratch: Vec<usize>,
+    /// Words of each instruction's tray, so that the next starts where direct I/O needs it to.
+    pub trays: Vec<usize>,
+}
+
+impl Room {
+    /// The room for one of a routine's steps.
+    pub fn for_step(routine: &Routine, step: &Step, model: &Model, tile_rows: usize) -> Self {
+        let width = |place| routine.width(step, place);
+        let widest = step.instructions.iter().flat_map(Instruction::places).map(width).max().unwrap_or(1);
+        let strip_rows = (STRIP_WORDS / widest.next_power_of_two()).max(LEAST_STRIP_ROWS).min(tile_rows);
+        let tray = |instruction: &Instruction| match &instruction.work {
+            Work::Compute(node) => node.op.gradient_of().map_or(0, |p| model.parameters[p.0].entries()),
+            Work::Emit { .. } => 0,
+            _ => tile_rows * instruction.places().map(width).sum::<usize>(),
+        };
+        Self {
+            strip_rows,
+            scratch: step.scratch.iter().map(|width| (strip_rows * width).next_multiple_of(16)).collect(),
+            trays: step
+                .instructions
+                .iter()
+                .map(|it| tray(it).next_multiple_of(DISK_BLOCK_BYTES / 4))
+                .collect(),
+        }
+    }
+}

@@ -14,6 +14,7 @@ mod isa;
 pub mod maximum;
 pub mod neighbours;
 mod pages;
+pub mod partials;
 pub mod random;
 pub mod scaled;
 mod self_test;

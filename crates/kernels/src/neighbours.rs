@@ -8,8 +8,8 @@ use std::ops::Range;
 use crate::checksum;
 use crate::isa::{Isa, Kernel, Vector, prefetch, vectorized};
 
-/// A term's magnitude is at most 2 to this power, in units of its grid.
-const TERM_BITS: u32 = 25;
+/// A term's magnitude is under 2 to this power, in units of its grid.
+pub(crate) const TERM_BITS: u32 = 25;
 
 /// The most terms whose sum is sure to fit 32 bits. Longer sums are *wide*, and take 64.
 pub const NARROW_TERMS: usize = (1 << (31 - TERM_BITS)) - 1;
@@ -131,40 +131,11 @@ impl Kernel for Gather<'_> {
     }
 }
 
-/// Adds a narrow sum to another that will stay narrow.
-pub fn add_narrow(sum: &mut [i32], part: &[i32]) {
-    vectorized! {
-        for (sum, &x) in sum.iter_mut().zip(part) {
-            *sum = sum.wrapping_add(x);
-        }
-    }
-}
-
 /// Adds a narrow sum to a wide one.
 pub fn add_to_wide(sum: &mut [i64], part: &[i32]) {
     vectorized! {
         for (sum, &x) in sum.iter_mut().zip(part) {
             *sum = sum.wrapping_add(x.into());
-        }
-    }
-}
-
-/// Writes a wide sum as its low words and then its high ones, which need no wider alignment.
-pub fn split_wide(halves: &mut [i32], sum: &[i64]) {
-    let (low, high) = halves.split_at_mut(sum.len());
-    vectorized! {
-        for ((low, high), &x) in low.iter_mut().zip(high).zip(sum) {
-            (*low, *high) = (x as i32, (x >> 32) as i32);
-        }
-    }
-}
-
-/// Adds what [`split_wide`] wrote to a wide sum.
-pub fn add_halves(sum: &mut [i64], halves: &[i32]) {
-    let (low, high) = halves.split_at(sum.len());
-    vectorized! {
-        for ((sum, &low), &high) in sum.iter_mut().zip(low).zip(high) {
-            *sum = sum.wrapping_add(i64::from(high) << 32 | i64::from(low as u32));
         }
     }
 }
@@ -229,14 +200,6 @@ mod tests {
             finish_narrow(&mut sum, grid);
             assert!((sum[0] - 63.0 * peak).abs() <= 1e-5 * peak + 1e-36, "{peak} gave {sum:?}");
         }
-    }
-
-    #[test]
-    fn wide_sums_survive_being_split() {
-        let (sum, mut halves, mut back) = ([-1, 1 << 40, -(5 << 33) + 7], [0; 6], [0; 3]);
-        split_wide(&mut halves, &sum);
-        add_halves(&mut back, &halves);
-        assert_eq!(back, sum);
     }
 
     #[test]

@@ -14,7 +14,9 @@ use crate::generation::Generation;
 
 /// What a thread needs to make or take frames.
 pub(crate) struct Post {
-    pub frame: Pages<i32>,
+    pub frame: Pages<u32>,
+    /// One row of 32-bit sums.
+    pub narrow: Pages<i32>,
     pub wide: Pages<i64>,
 }
 
@@ -88,7 +90,10 @@ pub(crate) struct Crew {
 
 impl Crew {
     pub fn new(layout: &Layout, threads: usize) -> Result<Self> {
-        let post = |sums| Ok(Post { frame: Pages::new(layout.frame_words)?, wide: Pages::new(sums)? });
+        let post = |sums| {
+            let (frame, narrow) = (Pages::new(layout.frame_words)?, Pages::new(layout.widest_exchange)?);
+            Ok(Post { frame, narrow, wide: Pages::new(sums)? })
+        };
         let bench = || {
             Ok(Bench {
                 post: post(layout.wide_sums)?,

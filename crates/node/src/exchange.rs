@@ -5,8 +5,9 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 use bytemuck::Pod;
 use stratum_base::{Corrupt, Partition};
-use stratum_kernels::checksum;
 use stratum_kernels::neighbours::{self as sums, Grid, NARROW_TERMS, Sources};
+use stratum_kernels::partials::{Frame, Size};
+use stratum_kernels::{checksum, scaled};
 use stratum_model::Edges;
 
 use crate::collective::{Replicas, Turn, split};
@@ -17,6 +18,9 @@ use crate::routes::{Lists, Routes};
 
 /// A grid is one byte, so a frame holds those of this many rounds of sums.
 const ROUNDS_OF_GRIDS: usize = 8;
+
+/// How many partial sums ahead the total that one is added to is asked for.
+const ROWS_AHEAD: usize = 3;
 
 /// The grid of every sum that is made here.
 pub(crate) struct Grids {
@@ -32,8 +36,12 @@ impl Grids {
 
     /// Whether every term of the last exchange's owned rows was finite.
     pub fn are_finite(&self) -> bool {
-        self.owned.iter().max().is_none_or(|coarsest| !coarsest.unit().is_nan())
+        are_finite(&self.owned)
     }
+}
+
+fn are_finite(grids: &[Grid]) -> bool {
+    grids.iter().max().is_none_or(|coarsest| !coarsest.unit().is_nan())
 }
 
 /// One aggregation of `x`.
@@ -138,30 +146,30 @@ impl Exchange<'_> {
         self.replicas.deliver(width, |to| mirrored[to.index()].len(), row_for, from)
     }
 
-    /// A frame is a row of words for each narrow sum, two for each wide one, and their checksum.
-    fn send_round(&self, Post { frame, wide }: &mut Post, turn: Turn, grids: &[Grid]) -> Result<()> {
-        let (lists, width) = (&self.routes().remote, self.width);
-        let (mut end, mut check) = (0, 0u32);
-        for list in self.lists_for(&turn, self.round_tiles) {
-            let (terms, row) = (lists.terms(list), &mut frame[end..][..width]);
-            if terms.len() <= NARROW_TERMS {
-                check = check.wrapping_add(self.narrow_sum(row, lists, terms, grids[list]));
-                end += width;
+    fn send_round(&self, Post { frame, narrow, wide }: &mut Post, turn: Turn, grids: &[Grid]) -> Result<()> {
+        let (lists, due) = (&self.routes().remote, self.lists_for(&turn, self.round_tiles));
+        let (narrow, wide) = (&mut narrow[..self.width], &mut wide[..self.width]);
+        let size = |list| Size::for_terms(lists.terms(list).len());
+        let (mut frame, mut check) = (Frame::new(frame, self.width, due.clone().map(size)), 0u32);
+        for list in due {
+            if size(list).is_wide() {
+                check =
+                    check.wrapping_add(self.wide_sum(wide, narrow, lists, lists.terms(list), grids[list]));
+                frame.put_wide(wide);
             } else {
-                check = check.wrapping_add(self.wide_sum(&mut wide[..width], row, lists, terms, grids[list]));
-                sums::split_wide(&mut frame[end..][..2 * width], &wide[..width]);
-                end += 2 * width;
+                check = check.wrapping_add(self.narrow_sum(narrow, lists, lists.terms(list), grids[list]));
+                frame.put_narrow(narrow, size(list));
             }
         }
-        frame[end] = check as i32;
-        turn.send(&frame[..end + usize::from(end > 0)])
+        frame.checksum().into_iter().for_each(|word| *word = check);
+        turn.send(frame.words())
     }
 
     /// Narrow totals build up in place in `out`, and wide ones aside. Integer sums are exact, so the totals'
     /// checksum must be the sum of their parts', or a bit has flipped on the way.
     fn finish_round(
         &self,
-        Post { frame, wide }: &mut Post,
+        Post { frame, wide, .. }: &mut Post,
         first: usize,
         out: &mut [f32],
         grids: &[Grid],
@@ -182,19 +190,19 @@ impl Exchange<'_> {
         }
         for turn in turns {
             let awaited = routes.awaited(turn.partition, rows.clone());
-            let words = width * (awaited.len() + awaited.iter().filter(|sum| sum.is_wide()).count());
-            turn.receive(&mut frame[..words + usize::from(words > 0)])?;
-            let mut rest = &frame[..];
-            for sum in awaited {
-                let (at, part);
-                (at, (part, rest)) = (sum.row() - first, rest.split_at(width << u8::from(sum.is_wide())));
+            let mut frame = Frame::new(frame, width, awaited.iter().map(|sum| sum.size()));
+            turn.receive(frame.words())?;
+            for (index, sum) in awaited.iter().enumerate() {
+                awaited
+                    .get(index + ROWS_AHEAD)
+                    .inspect(|later| scaled::fetch(narrow, later.row() - first, width));
+                let at = sum.row() - first;
                 match &mut wide[at] {
-                    Some(wide) if sum.is_wide() => sums::add_halves(wide, part),
-                    Some(wide) => sums::add_to_wide(wide, part),
-                    None => sums::add_narrow(&mut narrow[at * width..][..width], part),
+                    Some(wide) => frame.add_to_wide(wide, sum.size()),
+                    None => frame.add_to_narrow(&mut narrow[at * width..][..width], sum.size()),
                 }
             }
-            check = check.wrapping_add(if words > 0 { rest[0] as u32 } else { 0 });
+            check = check.wrapping_add(frame.checksum().map_or(0, |word| *word));
         }
         for ((out, wide), &grid) in out.chunks_exact_mut(width).zip(wide).zip(grids) {
             check = check.wrapping_sub(match wide {
@@ -202,8 +210,9 @@ impl Exchange<'_> {
                 None => sums::finish_narrow(out, grid),
             });
         }
+        // A term that is not finite overflows its bits. It is reported as what it is, after the exchange.
         ensure!(
-            check == 0,
+            check == 0 || !are_finite(grids),
             Corrupt("a sum over neighbours disagrees with the checksums of its parts".into())
         );
         Ok(())

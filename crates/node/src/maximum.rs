@@ -40,7 +40,7 @@ impl Exchange<'_> {
                 turn.send(frame)
             },
             owned.chunks_mut(round_rows * self.width).enumerate(),
-            |Bench { post: Post { frame, wide }, .. }, (round, out), turns| {
+            |Bench { post: Post { frame, wide, .. }, .. }, (round, out), turns| {
                 let rows = round * round_rows..round * round_rows + out.len() / self.width;
                 let keys: &mut [u64] = bytemuck::cast_slice_mut(&mut wide[..rows.len() * columns]);
                 for (keys, row) in keys.chunks_exact_mut(columns).zip(rows.clone()) {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 use stratum_base::Partition;
 use stratum_graph::{Direction, Meta, TileEdges};
-use stratum_kernels::neighbours::NARROW_TERMS;
+use stratum_kernels::partials::Size;
 use stratum_model::Loops;
 use stratum_plan::Flow;
 
@@ -15,6 +15,9 @@ use crate::sites::Sites;
 
 /// The type of an added self loop, which passes every filter.
 pub(crate) const EVERY_TYPE: u16 = u16::MAX;
+
+/// The most vertices in a partition, as [`Awaited`] takes one word.
+const MOST_ROWS: u64 = 1 << (32 - Size::CODE_BITS);
 
 /// Lists of local rows to sum, end to end.
 pub(crate) struct Lists {
@@ -74,18 +77,18 @@ impl Lists {
     }
 }
 
-/// A partial sum that another partition sends: an owned row, and whether the sum is wide.
+/// A partial sum that another partition sends: an owned row, and the sum's size.
 #[derive(Clone, Copy, bytemuck::NoUninit)]
 #[repr(transparent)]
 pub(crate) struct Awaited(u32);
 
 impl Awaited {
     pub fn row(self) -> usize {
-        (self.0 >> 1) as usize
+        (self.0 >> Size::CODE_BITS) as usize
     }
 
-    pub fn is_wide(self) -> bool {
-        self.0 & 1 == 1
+    pub fn size(self) -> Size {
+        Size::from_code(self.0)
     }
 }
 
@@ -160,6 +163,7 @@ fn gathered(
     planned: &Flow,
 ) -> Result<(Lists, Vec<Vec<Awaited>>)> {
     let rows = part.owned_rows();
+    ensure!(rows as u64 <= MOST_ROWS, "a partition has {rows} vertices, and can have {MOST_ROWS}");
     let mut local = Lists::with_capacity(part.dataset.meta(), rows, rows + planned.local_edges as usize);
     let mut awaited = vec![Vec::<Awaited>::new(); sites.partitions()];
     let mut terms_from = vec![0; sites.partitions()];
@@ -175,7 +179,7 @@ fn gathered(
             }
             let (sums, terms) = (&mut awaited[site.index()], &mut terms_from[site.index()]);
             *terms = if sums.pop_if(|sum| sum.row() == row as usize).is_some() { *terms + 1 } else { 1 };
-            sums.push(Awaited(row << 1 | u32::from(*terms > NARROW_TERMS)));
+            sums.push(Awaited(row << Size::CODE_BITS | Size::for_terms(*terms).code()));
         }
         local.push(Term { source: row, weight: 1.0, edge_type: EVERY_TYPE });
         local.end_list();

@@ -251,7 +251,8 @@ impl Demand<'_> {
             4 * self.meta.tile_rows * self.meta.labels.outputs() + layout.tally_blocks * size_of::<Block>();
         words.map(|words| Pages::<f32>::bytes_for(words as u64)).iter().sum::<u64>()
             + Pages::<i64>::bytes_for(layout.wide_sums as u64)
-            + Pages::<i64>::bytes_for(layout.widest_exchange as u64)
+            + 2 * Pages::<i64>::bytes_for(layout.widest_exchange as u64)
+            + Pages::<i32>::bytes_for(layout.widest_exchange as u64)
             + Pages::<Block>::bytes_for(layout.pass_blocks as u64)
             + (2 * (STACK_BYTES + (32 << 10)) + labels + 8 * layout.round_tiles * self.meta.tile_rows) as u64
     }

@@ -15,12 +15,12 @@ pub struct Flow {
     pub remote_edges: u64,
     /// Partial sums sent.
     pub rows_out: u64,
-    /// Those of them with over 63 terms, which take 8 bytes a column.
-    pub wide_rows_out: u64,
+    /// The bits that one column of all of them is packed into.
+    pub bits_out: u64,
     /// Partial sums received.
     pub rows_in: u64,
-    /// Those of them with over 63 terms.
-    pub wide_rows_in: u64,
+    /// Likewise.
+    pub bits_in: u64,
 }
 
 /// The size of one partition. A node refuses to load more than its plan counted.

@@ -84,14 +84,15 @@ impl Layout<'_> {
         let peers = u64::from(self.split.partitions - 1);
         let mut bytes = [self.gradient_bytes(work); 2];
         for (way, flow) in [counts.forward, counts.backward].into_iter().enumerate() {
-            let sent = (flow.rows_out, flow.wide_rows_out, counts.mirrored, flow.rows_in);
-            let received = (flow.rows_in, flow.wide_rows_in, counts.mirrors, flow.rows_out);
-            for (bytes, (partial, wide, finished, answers)) in bytes.iter_mut().zip([sent, received]) {
+            let sent = (flow.rows_out, flow.bits_out, counts.mirrored, flow.rows_in);
+            let received = (flow.rows_in, flow.bits_in, counts.mirrors, flow.rows_out);
+            for (bytes, (partial, bits, finished, answers)) in bytes.iter_mut().zip([sent, received]) {
                 *bytes += 4.0 * work.exchanged_words[way] * (partial + finished) as f64;
-                *bytes += 4.0 * work.summed_words[way] * wide as f64;
+                *bytes += work.summed_words[way] * (bits as f64 / 8.0 - 4.0 * partial as f64);
                 *bytes += work.grid_bytes[way] * partial as f64 + work.answered_bytes[way] * answers as f64;
                 // Each peer gets its rounds of sums, grids there and back, and finished rows, unless empty.
                 let of_sums = partial.min(peers * self.rounds(work, &self.split.mean));
+                *bytes += work.frame_padding_bytes[way] * of_sums as f64;
                 let frames = of_sums + 2 * partial.min(peers) + finished.min(peers);
                 *bytes += work.exchanges[way] * (FRAME_OVERHEAD_BYTES * frames) as f64;
             }

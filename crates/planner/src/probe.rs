@@ -9,7 +9,7 @@ use std::path::Path;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use stratum_kernels::{Ahead, dense};
+use stratum_kernels::{Ahead, Pages, dense};
 use sysinfo::{MemoryRefreshKind, RefreshKind, System};
 
 use crate::pool::pool;
@@ -83,12 +83,14 @@ fn least_seconds(trials: usize, mut work: impl FnMut()) -> f64 {
 fn core_flops() -> Result<f64> {
     const SIDE: usize = 256;
     let seconds = pool(CORES_TRIED)?.broadcast(|thread| {
-        let (input, mut output) = (vec![0.5; SIDE * SIDE], vec![0.0; SIDE * SIDE]);
+        let (mut input, mut output) = (Pages::new(SIDE * SIDE)?, Pages::new(SIDE * SIDE)?);
+        input.fill(0.5);
         // They stop one by one, so that the last ones have the machine to themselves.
-        least_seconds(16 * (thread.index() + 1) + 32, || {
+        Ok(least_seconds(16 * (thread.index() + 1) + 32, || {
             dense::product(black_box(&mut output), &input, &input, SIDE, &mut Ahead::default())
-        })
+        }))
     });
+    let seconds = seconds.into_iter().collect::<Result<Vec<_>>>()?;
     Ok(2.0 * SIDE.pow(3) as f64 / seconds.into_iter().fold(f64::INFINITY, f64::min))
 }
 

@@ -10,6 +10,7 @@ use quick_cache::sync::Cache;
 use stratum_graph::Labels;
 use stratum_job::TrainingSpec;
 use stratum_kernels::binned::{self, Block};
+use stratum_kernels::partials::LANES;
 use stratum_model::{Model, Node, Objective, Op, Tape};
 use stratum_plan::{Program, Routine, Stash};
 
@@ -41,8 +42,10 @@ pub(crate) struct Work {
     pub exchanged_words: [f64; 2],
     /// What an edge costs beyond a plain sum, counted in factors.
     pub edge_factors: [f64; 2],
-    /// Those of them that are sums, which may be wide, and not maxima.
+    /// Those of them that are sums, which are packed, and not maxima.
     pub summed_words: [f64; 2],
+    /// What a frame of each of those adds on average: its checksum, and the unused end of its streams.
+    pub frame_padding_bytes: [f64; 2],
     /// What goes ahead of a partial sum, and what its owner answers: the grid, and any scalars.
     pub grid_bytes: [f64; 2],
     pub answered_bytes: [f64; 2],
@@ -72,6 +75,8 @@ impl Work {
             let way = usize::from(node.op.edges().is_some_and(|edges| edges.reversed));
             if !matches!(node.op, Op::Maximum(_)) {
                 self.summed_words[way] += times * node.width as f64;
+                let streams = if node.width < LANES { 1 } else { LANES };
+                self.frame_padding_bytes[way] += times * (4 + 2 * streams) as f64;
                 self.answered_bytes[way] += times * (1 + 4 * told) as f64;
                 self.grid_bytes[way] += times;
             }

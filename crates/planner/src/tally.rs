@@ -4,7 +4,7 @@
 //! Any other edge is summed where its row comes from. All of this can be told from one vertex's own
 //! neighbours, so the same code counts a whole graph exactly and a sample roughly.
 
-use stratum_kernels::neighbours::NARROW_TERMS;
+use stratum_kernels::partials::Size;
 use stratum_plan::{Counts, Flow};
 
 /// One end of an edge. Of two hubs, the greater is the hub end.
@@ -82,7 +82,7 @@ impl Tally {
     fn close_sums(&mut self, home: usize, backward: bool, times: u64) {
         for &site in &self.touched {
             let terms = self.terms[site];
-            let wide = times * u64::from(terms > NARROW_TERMS as u64);
+            let bits = times * u64::from(Size::for_terms(terms as usize).bits());
             let sender = flow(&mut self.counts[site], backward);
             if site == home {
                 sender.local_edges += times * terms;
@@ -90,10 +90,10 @@ impl Tally {
             }
             sender.remote_edges += times * terms;
             sender.rows_out += times;
-            sender.wide_rows_out += wide;
+            sender.bits_out += bits;
             let receiver = flow(&mut self.counts[home], backward);
             receiver.rows_in += times;
-            receiver.wide_rows_in += wide;
+            receiver.bits_in += bits;
         }
     }
 
@@ -116,9 +116,9 @@ pub(crate) fn combine(a: Counts, b: Counts, each: impl Fn(u64, u64) -> u64) -> C
         local_edges: each(a.local_edges, b.local_edges),
         remote_edges: each(a.remote_edges, b.remote_edges),
         rows_out: each(a.rows_out, b.rows_out),
-        wide_rows_out: each(a.wide_rows_out, b.wide_rows_out),
+        bits_out: each(a.bits_out, b.bits_out),
         rows_in: each(a.rows_in, b.rows_in),
-        wide_rows_in: each(a.wide_rows_in, b.wide_rows_in),
+        bits_in: each(a.bits_in, b.bits_in),
     };
     Counts {
         tiles: each(a.tiles, b.tiles),

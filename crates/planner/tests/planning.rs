@@ -86,16 +86,17 @@ fn counted_by_hand(dataset: &Dataset, plan: &Plan) -> Vec<Counts> {
         counts[owner(hub)].mirrored += 1;
     }
     for ((backward, vertex, site), terms) in terms {
-        let (remote, wide) = (u64::from(site != owner(vertex)), u64::from(terms > 63));
+        let remote = u64::from(site != owner(vertex));
+        let bits = if terms > 63 { 64 } else { 26 + (terms as f64).log2().ceil() as u64 };
         for (partition, sums, receives) in [(site, 1, 0), (owner(vertex), 0, 1)] {
             let flow =
                 if backward { &mut counts[partition].backward } else { &mut counts[partition].forward };
             flow.local_edges += sums * terms * (1 - remote);
             flow.remote_edges += sums * terms * remote;
             flow.rows_out += sums * remote;
-            flow.wide_rows_out += sums * remote * wide;
+            flow.bits_out += sums * remote * bits;
             flow.rows_in += receives * remote;
-            flow.wide_rows_in += receives * remote * wide;
+            flow.bits_in += receives * remote * bits;
         }
     }
     counts

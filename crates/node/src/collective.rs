@@ -1,8 +1,4 @@
-//! What a stage's replicas do together. All of it is one all-to-all, in rounds.
-//!
-//! In each round a node sends to the partition one after it, then two after it, and so on, and receives
-//! from one before it, two before it, and so on. The earliest frame not yet delivered is then always being
-//! both written and read, so nothing deadlocks however small the sockets' buffers are.
+//! What a stage's replicas do together.
 
 use std::sync::Mutex;
 
@@ -11,9 +7,10 @@ use bytemuck::Pod;
 use stratum_base::{Partition, lock};
 use stratum_kernels::binned::{self, Block};
 
-use crate::crew::{Bench, Crew, Post, Queue};
-use crate::generation::{Counter, Generation};
-use crate::mesh::{Mesh, Peer};
+use crate::all_to_all::Due;
+use crate::crew::{Bench, Crew};
+use crate::generation::Generation;
+use crate::mesh::Mesh;
 
 /// A stage's replicas, as one of them sees them.
 #[derive(Clone, Copy)]
@@ -23,85 +20,9 @@ pub(crate) struct Replicas<'a> {
     pub generation: &'a Generation,
 }
 
-/// The right to move one frame on one link. It must be used, if only on an empty frame, which is not sent.
-pub(crate) struct Turn<'a> {
-    pub partition: Partition,
-    pub round: usize,
-    peer: &'a Peer,
-    rounds_done: &'a Counter,
-    generation: &'a Generation,
-}
-
-impl Turn<'_> {
-    fn take(self, empty: bool, transfer: impl FnOnce(&Peer, u64) -> Result<()>) -> Result<()> {
-        let round = self.round as u64;
-        self.rounds_done.wait_for(round, self.generation)?;
-        if !empty {
-            transfer(self.peer, round)?;
-        }
-        self.rounds_done.raise(round + 1);
-        Ok(())
-    }
-
-    pub fn send<T: Pod>(self, frame: &[T]) -> Result<()> {
-        self.take(frame.is_empty(), |peer, tag| peer.send(tag, bytemuck::cast_slice(frame)))
-    }
-
-    pub fn receive<T: Pod>(self, frame: &mut [T]) -> Result<()> {
-        self.take(frame.is_empty(), |peer, tag| peer.receive(tag, bytemuck::cast_slice_mut(frame)))
-    }
-}
-
-impl Post {
-    /// The start of the frame's buffer, as `len` of any plain type.
-    pub fn frame_of<T: Pod>(&mut self, len: usize) -> &mut [T] {
-        bytemuck::cast_slice_mut(
-            &mut bytemuck::cast_slice_mut::<_, u8>(&mut self.frame)[..len * size_of::<T>()],
-        )
-    }
-}
-
 impl Replicas<'_> {
     pub fn partitions(self) -> impl ExactSizeIterator<Item = Partition> + Clone {
         (0..self.mesh.replicas.len() as u32).map(Partition)
-    }
-
-    /// Senders call `send` for each of the `rounds_to` each other partition. Meanwhile workers call `receive`
-    /// for each of this partition's `rounds`, with a turn for every other partition, to be used in order.
-    pub fn all_to_all<R>(
-        self,
-        rounds_to: impl Fn(Partition) -> usize,
-        send: impl Fn(&mut Post, Turn) -> Result<()> + Sync,
-        rounds: impl ExactSizeIterator<Item = R> + Send,
-        receive: impl Fn(&mut Bench, R, &mut dyn Iterator<Item = Turn>) -> Result<()> + Sync,
-    ) -> Result<()> {
-        let Self { mesh, crew, generation } = self;
-        let (count, me) = (mesh.replicas.len(), mesh.me.index());
-        let rounds_done: Vec<[Counter; 2]> = self.partitions().map(|_| Default::default()).collect();
-        let turn = |other: usize, round, side: usize| {
-            let (peer, rounds_done) = (mesh.replicas[other].as_ref()?, &rounds_done[other][side]);
-            Some(Turn { partition: Partition(other as u32), round, peer, rounds_done, generation })
-        };
-
-        let rounds_to: Vec<usize> =
-            self.partitions().map(|to| if to == mesh.me { 0 } else { rounds_to(to) }).collect();
-        let order = (0..rounds_to.iter().copied().max().unwrap_or(0))
-            .flat_map(|round| (1..count).map(move |shift| ((me + shift) % count, round)));
-        let sends = Queue::new(
-            order.filter(|&(to, round)| round < rounds_to[to]).filter_map(|(to, round)| turn(to, round, 0)),
-        );
-        let sending = |post: &mut Post| sends.drain(generation, |turn| send(post, turn));
-
-        let (round_count, rounds) = (rounds.len(), Queue::new(rounds.enumerate()));
-        crew.senders.run_beside(generation, rounds_to.iter().sum(), sending, || {
-            _ = crew.workers.run(generation, round_count, |bench| {
-                rounds.drain(generation, |(round, task)| {
-                    let mut turns =
-                        (1..count).filter_map(|shift| turn((me + count - shift) % count, round, 1));
-                    receive(bench, task, &mut turns)
-                })
-            });
-        })
     }
 
     /// Sends each other partition its `count_for` rows of `width`, which `row_for` finds, and fills `from`,
@@ -121,13 +42,13 @@ impl Replicas<'_> {
             .collect();
         self.all_to_all(
             |to| count_for(to).div_ceil(frame_rows),
-            |post, turn| {
-                let first = turn.round * frame_rows;
-                let frame = post.frame_of(width * frame_rows.min(count_for(turn.partition) - first));
+            |post, Due { partition, round }| {
+                let first = round * frame_rows;
+                let frame = post.frame_of(width * frame_rows.min(count_for(partition) - first));
                 for (index, row) in (first..).zip(frame.chunks_exact_mut(width)) {
-                    row.copy_from_slice(row_for(turn.partition, index));
+                    row.copy_from_slice(row_for(partition, index));
                 }
-                turn.send(frame)
+                size_of_val(frame)
             },
             0..rounds,
             |_, round, turns| {
@@ -148,9 +69,10 @@ impl Replicas<'_> {
         let frame_blocks = self.crew.frame_bytes / size_of::<Block>();
         self.all_to_all(
             |to| shares[to.index()].len().div_ceil(frame_blocks),
-            |_, turn| {
-                let frame = shares[turn.partition.index()].chunks(frame_blocks).nth(turn.round);
-                turn.send(frame.unwrap_or_default())
+            |post, Due { partition, round }| {
+                let theirs = shares[partition.index()].chunks(frame_blocks).nth(round).unwrap_or_default();
+                post.frame_of(theirs.len()).copy_from_slice(theirs);
+                size_of_val(theirs)
             },
             own.chunks_mut(frame_blocks),
             |Bench { post, .. }, own, turns| {

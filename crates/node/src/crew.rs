@@ -1,6 +1,5 @@
 //! A node's threads, each with buffers of a fixed size. However many peers there are, these are all.
 
-use std::io;
 use std::sync::{Mutex, MutexGuard};
 
 use anyhow::Result;
@@ -9,15 +8,29 @@ use stratum_base::lock;
 use stratum_kernels::Pages;
 use stratum_kernels::binned::Block;
 use stratum_plan::{Layout, STACK_BYTES};
+use stratum_wire::Bell;
 
 use crate::generation::Generation;
 
-/// What a thread needs to make or take frames.
+/// What a thread needs to make frames, or to take them.
 pub(crate) struct Post {
     pub frame: Pages<u32>,
     /// One row of 32-bit sums.
     pub narrow: Pages<i32>,
     pub wide: Pages<i64>,
+}
+
+impl Post {
+    fn new(layout: &Layout, wide_sums: usize) -> Result<Self> {
+        let (frame, narrow) = (Pages::new(layout.frame_words)?, Pages::new(layout.widest_exchange)?);
+        Ok(Self { frame, narrow, wide: Pages::new(wide_sums)? })
+    }
+
+    /// The start of the frame's buffer, as `len` of any plain type.
+    pub fn frame_of<T: bytemuck::Pod>(&mut self, len: usize) -> &mut [T] {
+        let bytes: &mut [u8] = bytemuck::cast_slice_mut(&mut self.frame);
+        bytemuck::cast_slice_mut(&mut bytes[..len * size_of::<T>()])
+    }
 }
 
 /// What a thread needs for passes, and for receiving.
@@ -30,84 +43,75 @@ pub(crate) struct Bench {
     pub has_sums: bool,
 }
 
-/// Threads that each have a `T`.
-pub(crate) struct Team<T> {
-    pool: ThreadPool,
-    tools: Vec<Mutex<T>>,
+/// All that is one thread's own.
+pub(crate) struct Desk {
+    /// The thread's position in the crew.
+    pub number: usize,
+    pub bench: Bench,
+    /// Where it makes the frames that it sends.
+    pub outbox: Post,
 }
 
-impl<T: Send> Team<T> {
-    fn new(name: &'static str, threads: usize, tools: impl Fn() -> io::Result<T>) -> Result<Self> {
-        let builder = ThreadPoolBuilder::new().num_threads(threads).stack_size(STACK_BYTES);
-        let pool = builder.thread_name(move |index| format!("{name}-{index}")).build()?;
-        Ok(Self { pool, tools: (0..threads).map(|_| tools().map(Mutex::new)).collect::<io::Result<_>>()? })
-    }
-
-    /// Each thread's tools, between runs.
-    pub fn tools(&self) -> impl Iterator<Item = MutexGuard<'_, T>> {
-        self.tools.iter().map(lock)
-    }
-
-    /// Runs `work` once on each of the first `threads` threads, and `meanwhile` on this one.
-    /// An error ends the generation, which stops the other threads too.
-    pub fn run_beside(
-        &self,
-        generation: &Generation,
-        threads: usize,
-        work: impl Fn(&mut T) -> Result<()> + Sync,
-        meanwhile: impl FnOnce(),
-    ) -> Result<()> {
-        self.pool.in_place_scope(|scope| {
-            for tools in self.tools.iter().take(threads) {
-                scope.spawn(|_| _ = work(&mut lock(tools)).inspect_err(|error| generation.fail(error)));
-            }
-            meanwhile();
-        });
-        generation.check()
-    }
-
-    /// Runs `work` on `threads` threads at once, if there are that many. This thread is one of them.
-    pub fn run(
-        &self,
-        generation: &Generation,
-        threads: usize,
-        work: impl Fn(&mut T) -> Result<()> + Sync,
-    ) -> Result<()> {
-        let (own, others) = self.tools.split_last().expect("a team has a thread");
-        let here = || _ = work(&mut lock(own)).inspect_err(|error| generation.fail(error));
-        self.run_beside(generation, threads.saturating_sub(1).min(others.len()), &work, here)
-    }
-}
-
-/// All of a node's threads.
+/// All of a node's threads. The one that calls [`Crew::run`] is among them.
 pub(crate) struct Crew {
-    /// They run passes, and in an exchange they finish this partition's sums.
-    pub workers: Team<Bench>,
-    /// They make and send other partitions' sums. A sender may block, so it never also receives.
-    pub senders: Team<Post>,
+    pool: ThreadPool,
+    desks: Vec<Mutex<Desk>>,
+    /// What wakes each thread from waiting on its links.
+    pub bells: Vec<Bell>,
     pub frame_bytes: usize,
 }
 
 impl Crew {
     pub fn new(layout: &Layout, threads: usize) -> Result<Self> {
-        let post = |sums| {
-            let (frame, narrow) = (Pages::new(layout.frame_words)?, Pages::new(layout.widest_exchange)?);
-            Ok(Post { frame, narrow, wide: Pages::new(sums)? })
-        };
-        let bench = || {
-            Ok(Bench {
-                post: post(layout.wide_sums)?,
+        let desk = |number| {
+            let bench = Bench {
+                post: Post::new(layout, layout.wide_sums)?,
                 scratch: Pages::new(layout.scratch_words)?,
                 trays: Pages::new(layout.tray_words)?,
                 blocks: Pages::new(layout.pass_blocks)?,
                 has_sums: false,
-            })
+            };
+            Ok(Mutex::new(Desk { number, bench, outbox: Post::new(layout, layout.widest_exchange)? }))
         };
-        let (workers, senders) = (
-            Team::new("worker", threads, bench)?,
-            Team::new("sender", threads, || post(layout.widest_exchange))?,
-        );
-        Ok(Self { workers, senders, frame_bytes: 4 * layout.frame_words })
+        let builder = ThreadPoolBuilder::new().num_threads((threads - 1).max(1)).stack_size(STACK_BYTES);
+        Ok(Self {
+            pool: builder.thread_name(|index| format!("worker-{index}")).build()?,
+            desks: (0..threads).map(desk).collect::<Result<_>>()?,
+            bells: (0..threads).map(|_| Bell::new()).collect::<Result<_, _>>()?,
+            frame_bytes: 4 * layout.frame_words,
+        })
+    }
+
+    /// Each thread's desk, between runs.
+    pub fn desks(&self) -> impl Iterator<Item = MutexGuard<'_, Desk>> {
+        self.desks.iter().map(lock)
+    }
+
+    /// Runs `work` on `threads` threads at once, if there are that many.
+    /// An error ends the generation, which stops the other threads too.
+    pub fn run(
+        &self,
+        generation: &Generation,
+        threads: usize,
+        work: impl Fn(&mut Desk) -> Result<()> + Sync,
+    ) -> Result<()> {
+        let work = |desk| _ = work(&mut lock(desk)).inspect_err(|error| generation.fail(error));
+        self.pool.in_place_scope(|scope| {
+            self.desks.iter().take(threads).skip(1).for_each(|desk| scope.spawn(move |_| work(desk)));
+            work(&self.desks[0]);
+        });
+        generation.check()
+    }
+
+    /// Hands `tasks` out to the threads, in order.
+    pub fn share<T>(
+        &self,
+        generation: &Generation,
+        tasks: impl ExactSizeIterator<Item = T> + Send,
+        work: impl Fn(&mut Bench, T) -> Result<()> + Sync,
+    ) -> Result<()> {
+        let (threads, tasks) = (tasks.len(), Queue::new(tasks));
+        self.run(generation, threads, |desk| tasks.drain(generation, |task| work(&mut desk.bench, task)))
     }
 }
 

@@ -10,7 +10,8 @@ use stratum_kernels::partials::{Frame, Size};
 use stratum_kernels::{checksum, scaled};
 use stratum_model::Edges;
 
-use crate::collective::{Replicas, Turn, split};
+use crate::all_to_all::{Due, Turns};
+use crate::collective::{Replicas, split};
 use crate::crew::{Bench, Post};
 use crate::messages::Messages;
 use crate::part::Part;
@@ -81,7 +82,7 @@ impl Exchange<'_> {
         let rounds = owned[..grids.owned.len() * self.width].chunks_mut(round_rows * self.width);
         self.replicas.all_to_all(
             |to| self.part.ranks_of(to).len().div_ceil(self.round_tiles),
-            |post, turn| self.send_round(post, turn, &grids.remote),
+            |post, due| self.make_frame(post, due, &grids.remote),
             rounds.zip(grids.owned.chunks(round_rows)).enumerate(),
             |bench, (round, (out, grids)), turns| {
                 self.finish_round(&mut bench.post, round * round_rows, out, grids, turns)?;
@@ -96,13 +97,13 @@ impl Exchange<'_> {
         let round_rows = tiles * self.part.tile_rows;
         self.replicas.all_to_all(
             |to| self.part.ranks_of(to).len().div_ceil(tiles),
-            |post, turn| {
-                let lists = self.lists_for(&turn, tiles);
+            |post, due| {
+                let lists = self.lists_for(due, tiles);
                 let frame = post.frame_of(lists.len());
                 for (grid, list) in frame.iter_mut().zip(lists) {
                     *grid = self.grid(&routes.remote, routes.remote.terms(list));
                 }
-                turn.send(frame)
+                size_of_val(frame)
             },
             grids.chunks_mut(round_rows).enumerate(),
             |Bench { post, .. }, (round, grids), turns| {
@@ -146,8 +147,8 @@ impl Exchange<'_> {
         self.replicas.deliver(width, |to| mirrored[to.index()].len(), row_for, from)
     }
 
-    fn send_round(&self, Post { frame, narrow, wide }: &mut Post, turn: Turn, grids: &[Grid]) -> Result<()> {
-        let (lists, due) = (&self.routes().remote, self.lists_for(&turn, self.round_tiles));
+    fn make_frame(&self, Post { frame, narrow, wide }: &mut Post, due: Due, grids: &[Grid]) -> usize {
+        let (lists, due) = (&self.routes().remote, self.lists_for(due, self.round_tiles));
         let (narrow, wide) = (&mut narrow[..self.width], &mut wide[..self.width]);
         let size = |list| Size::for_terms(lists.terms(list).len());
         let (mut frame, mut check) = (Frame::new(frame, self.width, due.clone().map(size)), 0u32);
@@ -162,7 +163,7 @@ impl Exchange<'_> {
             }
         }
         frame.checksum().into_iter().for_each(|word| *word = check);
-        turn.send(frame.words())
+        size_of_val(frame.words())
     }
 
     /// Narrow totals build up in place in `out`, and wide ones aside. Integer sums are exact, so the totals'
@@ -173,7 +174,7 @@ impl Exchange<'_> {
         first: usize,
         out: &mut [f32],
         grids: &[Grid],
-        turns: &mut dyn Iterator<Item = Turn>,
+        turns: Turns,
     ) -> Result<()> {
         let (routes, width, rows) = (self.routes(), self.width, first..first + grids.len());
         let mut wide = wide.chunks_exact_mut(width);
@@ -271,10 +272,10 @@ impl Exchange<'_> {
         (if self.edges.reversed { vertex.out_degree } else { vertex.in_degree }) as usize >= NARROW_TERMS
     }
 
-    /// The remote lists of a turn, when each round covers `tiles` tiles.
-    pub fn lists_for(&self, turn: &Turn, tiles: usize) -> Range<usize> {
-        let ranks = self.part.ranks_of(turn.partition);
-        let first = ranks.start + turn.round * tiles;
+    /// The remote lists of a frame, when each round covers `tiles` tiles.
+    pub fn lists_for(&self, due: Due, tiles: usize) -> Range<usize> {
+        let ranks = self.part.ranks_of(due.partition);
+        let first = ranks.start + due.round * tiles;
         self.routes().lists_for(first..ranks.end.min(first + tiles))
     }
 }

@@ -17,7 +17,7 @@ use crate::control::{FaultKind, Report};
 const SILENCE: Duration = Duration::from_secs(6);
 
 /// How often a waiting thread checks that its generation is not over.
-const PATIENCE: Duration = Duration::from_millis(50);
+pub(crate) const PATIENCE: Duration = Duration::from_millis(50);
 
 /// Trouble on the link with a node.
 #[derive(Debug, thiserror::Error)]

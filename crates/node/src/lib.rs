@@ -2,6 +2,7 @@
 //!
 //! Start at `stage`, which follows the schedule, and `exchange`, which is all that crosses cut edges.
 
+mod all_to_all;
 mod block;
 mod cell;
 mod collective;

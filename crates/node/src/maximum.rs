@@ -31,13 +31,13 @@ impl Exchange<'_> {
         };
         self.replicas.all_to_all(
             |to| self.part.ranks_of(to).len().div_ceil(self.round_tiles),
-            |post, turn| {
-                let lists = self.lists_for(&turn, self.round_tiles);
+            |post, due| {
+                let lists = self.lists_for(due, self.round_tiles);
                 let frame = post.frame_of(lists.len() * columns);
                 for (keys, list) in frame.chunks_exact_mut(columns).zip(lists) {
                     find(keys, &routes.remote, routes.remote.terms(list));
                 }
-                turn.send(frame)
+                size_of_val(frame)
             },
             owned.chunks_mut(round_rows * self.width).enumerate(),
             |Bench { post: Post { frame, wide, .. }, .. }, (round, out), turns| {

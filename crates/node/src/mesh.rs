@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use stratum_base::{NodeId, Partition, Stage};
 use stratum_plan::{Plan, STACK_BYTES, TLS_LINK_BYTES};
-use stratum_wire::{FRAME_OVERHEAD_BYTES, Link, Listener, Security, Tripwire};
+use stratum_wire::{FRAME_OVERHEAD_BYTES, Incoming, Link, Listener, Outgoing, Security, Tripwire};
 
 use crate::control::Start;
 use crate::generation::{Generation, HungUp, LinkFailed};
@@ -30,7 +30,7 @@ const _: () = assert!(Link::memory_bytes(true) <= TLS_LINK_BYTES, "the budget mu
 pub(crate) struct Peer {
     node: NodeId,
     machine: u32,
-    link: Link,
+    pub link: Link,
     bytes_sent: AtomicU64,
 }
 
@@ -63,13 +63,25 @@ impl Peer {
 
     /// Receives the next frame, which must have this tag and fill `into`.
     pub fn receive(&self, tag: u64, into: &mut [u8]) -> Result<()> {
-        match self.link.recv(into) {
-            Ok(found) if found == (tag, into.len()) => Ok(()),
-            Ok(found) => {
-                Err(self.failed(format!("frame {found:?} came in place of {:?}", (tag, into.len()))))
-            }
-            Err(error) => Err(self.broke(error)),
-        }
+        self.expect(self.link.recv(into).map_err(|error| self.broke(error))?, (tag, into.len()))
+    }
+
+    /// Goes on sending a frame to a replica, and returns whether it has gone.
+    pub fn try_send(&self, frame: &mut Outgoing, payload: &[u8]) -> Result<bool> {
+        let gone = self.link.try_send(frame, payload).map_err(|error| self.broke(error))?;
+        gone.then(|| self.count(payload));
+        Ok(gone)
+    }
+
+    /// Goes on receiving a frame from a replica, and returns whether it has come.
+    pub fn try_receive(&self, frame: &mut Incoming, tag: u64, into: &mut [u8]) -> Result<bool> {
+        let found = self.link.try_recv(frame, into).map_err(|error| self.broke(error))?;
+        found.map_or(Ok(false), |found| self.expect(found, (tag, into.len())).map(|()| true))
+    }
+
+    fn expect(&self, found: (u64, usize), due: (u64, usize)) -> Result<()> {
+        anyhow::ensure!(found == due, self.failed(format!("frame {found:?} came in place of {due:?}")));
+        Ok(())
     }
 }
 
@@ -133,7 +145,9 @@ impl Door {
             links.remove(&node).map(|link| Peer { node, machine, link, bytes_sent: AtomicU64::new(0) })
         };
         let (previous, next) = (previous.and_then(&mut peer), next.and_then(&mut peer));
-        Ok(Mesh { me: partition, replicas: replicas.map(peer).collect(), previous, next })
+        let replicas = Vec::from_iter(replicas.map(peer));
+        replicas.iter().flatten().try_for_each(|peer| peer.link.stop_blocking())?;
+        Ok(Mesh { me: partition, replicas, previous, next })
     }
 
     fn answer(&mut self, callers: &[NodeId], generation: &Generation) -> Result<BTreeMap<NodeId, Link>> {

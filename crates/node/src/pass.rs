@@ -14,7 +14,7 @@ use stratum_plan::{Instruction, Room, Step, Work};
 
 use crate::block::{Block, Held, Loan};
 use crate::collective::{Replicas, split};
-use crate::crew::{Bench, Crew, Queue};
+use crate::crew::{Bench, Crew};
 use crate::part::Part;
 use crate::spill::{Spill, SpilledTile};
 use crate::sums::Sums;
@@ -79,12 +79,8 @@ impl<'a> Pass<'a> {
 
     /// Runs some blocks on all workers.
     pub fn run(&self, Replicas { crew, generation, .. }: Replicas, blocks: Range<usize>) -> Result<()> {
-        let rounds = blocks.clone().step_by(self.round_tiles);
-        let (threads, rounds) = (rounds.len(), Queue::new(rounds));
-        crew.workers.run(generation, threads, |bench| {
-            rounds.drain(generation, |first| {
-                (first..blocks.end.min(first + self.round_tiles)).try_for_each(|at| self.run_block(bench, at))
-            })
+        crew.share(generation, blocks.clone().step_by(self.round_tiles), |bench, first| {
+            (first..blocks.end.min(first + self.round_tiles)).try_for_each(|at| self.run_block(bench, at))
         })
     }
 
@@ -127,7 +123,8 @@ impl<'a> Pass<'a> {
 
     /// Adds every worker's sums to the stage's.
     pub fn collect(&self, crew: &Crew, sums: &mut Sums) {
-        for mut bench in crew.workers.tools() {
+        for mut desk in crew.desks() {
+            let bench = &mut desk.bench;
             if std::mem::take(&mut bench.has_sums) {
                 let own = split(&mut bench.blocks, self.sum_blocks.iter().copied());
                 let added = self.step.instructions.iter().zip(own).filter(|(_, own)| !own.is_empty());

@@ -46,7 +46,7 @@ pub(crate) fn work(
     let version = start.epoch * cell.setup.training.batches_per_epoch;
     shard::load(&start.shards, &cell.setup.model, version, &mut memory.state)?;
     memory.sums.clear_gradients();
-    cell.crew.workers.tools().for_each(|mut bench| bench.has_sums = false);
+    cell.crew.desks().for_each(|mut desk| desk.bench.has_sums = false);
     generation.reporter.send(&Report::Running { generation: generation.number });
     let mut trainer = Trainer {
         cell,

@@ -17,62 +17,101 @@ const HEADER_BYTES: usize = 20;
 /// What a frame adds to its payload on a plain link.
 pub const FRAME_OVERHEAD_BYTES: u64 = HEADER_BYTES as u64;
 
-/// Sends a frame, in one system call if the socket takes it all.
-pub(crate) fn write(mut stream: impl Write, tag: u64, payload: &[u8]) -> io::Result<()> {
-    let length = u32::try_from(payload.len())
-        .map_err(|_| io::Error::new(ErrorKind::InvalidInput, "a frame holds less than 4 GiB"))?;
-    let mut header = [0; HEADER_BYTES];
-    header[..8].copy_from_slice(&tag.to_le_bytes());
-    header[8..12].copy_from_slice(&length.to_le_bytes());
-    header[12..16].copy_from_slice(&crc32fast::hash(payload).to_le_bytes());
-    let header_crc = crc32fast::hash(&header[..16]);
-    header[16..].copy_from_slice(&header_crc.to_le_bytes());
+/// A frame on its way out. If its stream would block, it can be taken up again with the same payload.
+pub struct Outgoing {
+    header: [u8; HEADER_BYTES],
+    sent: usize,
+}
 
-    let mut unsent = &mut [IoSlice::new(&header), IoSlice::new(payload)][..];
-    while !unsent.is_empty() {
-        match stream.write_vectored(unsent) {
-            Ok(0) => return Err(ErrorKind::WriteZero.into()),
-            Ok(sent) => IoSlice::advance_slices(&mut unsent, sent),
+impl Outgoing {
+    /// A frame of which nothing is sent yet.
+    pub fn new(tag: u64, payload: &[u8]) -> io::Result<Self> {
+        let length = u32::try_from(payload.len())
+            .map_err(|_| io::Error::new(ErrorKind::InvalidInput, "a frame holds less than 4 GiB"))?;
+        let mut header = [0; HEADER_BYTES];
+        header[..8].copy_from_slice(&tag.to_le_bytes());
+        header[8..12].copy_from_slice(&length.to_le_bytes());
+        header[12..16].copy_from_slice(&crc32fast::hash(payload).to_le_bytes());
+        let header_crc = crc32fast::hash(&header[..16]);
+        header[16..].copy_from_slice(&header_crc.to_le_bytes());
+        Ok(Self { header, sent: 0 })
+    }
+
+    /// Sends the rest, in one system call if the socket takes it all.
+    pub(crate) fn write(&mut self, mut stream: impl Write, payload: &[u8]) -> io::Result<()> {
+        while self.sent < HEADER_BYTES + payload.len() {
+            let mut unsent = &mut [IoSlice::new(&self.header), IoSlice::new(payload)][..];
+            IoSlice::advance_slices(&mut unsent, self.sent);
+            match stream.write_vectored(unsent) {
+                Ok(0) => return Err(ErrorKind::WriteZero.into()),
+                Ok(sent) => self.sent += sent,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        stream.flush()
+    }
+}
+
+/// A frame on its way in. If its stream would block, it can be taken up again with the same room.
+#[derive(Default)]
+pub struct Incoming {
+    header: [u8; HEADER_BYTES],
+    header_read: usize,
+    payload_read: usize,
+}
+
+impl Incoming {
+    fn word(&self, at: usize) -> u32 {
+        u32::from_le_bytes(self.header.as_chunks().0[at / 4])
+    }
+
+    /// Receives the rest, of at most `most_bytes`, into the place that `room` gives for its length.
+    pub(crate) fn read<'a>(
+        &mut self,
+        mut stream: impl Read,
+        most_bytes: usize,
+        room: impl FnOnce(usize) -> &'a mut [u8],
+    ) -> io::Result<(u64, usize)> {
+        fill(&mut stream, &mut self.header, &mut self.header_read)?;
+        if crc32fast::hash(&self.header[..16]) != self.word(16) {
+            return Err(invalid("a frame's header fails its checksum".into()));
+        }
+        let (tag, length) = (u64::from(self.word(0)) | u64::from(self.word(4)) << 32, self.word(8) as usize);
+        if length > most_bytes {
+            return Err(invalid(format!(
+                "a frame has {length} bytes, where at most {most_bytes} are expected"
+            )));
+        }
+        let payload = room(length);
+        fill(&mut stream, payload, &mut self.payload_read)?;
+        if crc32fast::hash(payload) != self.word(12) {
+            return Err(invalid("a frame's payload fails its checksum".into()));
+        }
+        Ok((tag, length))
+    }
+}
+
+/// Reads into `buffer` until it is full, keeping count in `filled`.
+fn fill(mut stream: impl Read, buffer: &mut [u8], filled: &mut usize) -> io::Result<()> {
+    while *filled < buffer.len() {
+        match stream.read(&mut buffer[*filled..]) {
+            Ok(0) => return Err(closed()),
+            Ok(read) => *filled += read,
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Err(closed()),
             Err(error) => return Err(error),
         }
     }
     Ok(())
 }
 
-/// Receives a frame of at most `most_bytes` into the place that `room` gives for its length.
-pub(crate) fn read<'a>(
-    mut stream: impl Read,
-    most_bytes: usize,
-    room: impl FnOnce(usize) -> &'a mut [u8],
-) -> io::Result<(u64, usize)> {
-    let mut header = [0; HEADER_BYTES];
-    stream.read_exact(&mut header).map_err(name_closing)?;
-    let word = |at: usize| u32::from_le_bytes([header[at], header[at + 1], header[at + 2], header[at + 3]]);
-    if crc32fast::hash(&header[..16]) != word(16) {
-        return Err(invalid("a frame's header fails its checksum".into()));
-    }
-    let (tag, length) = (u64::from(word(0)) | u64::from(word(4)) << 32, word(8) as usize);
-    if length > most_bytes {
-        return Err(invalid(format!("a frame has {length} bytes, where at most {most_bytes} are expected")));
-    }
-    let payload = room(length);
-    stream.read_exact(payload).map_err(name_closing)?;
-    if crc32fast::hash(payload) != word(12) {
-        return Err(invalid("a frame's payload fails its checksum".into()));
-    }
-    Ok((tag, length))
-}
-
 fn invalid(message: String) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, message)
 }
 
-fn name_closing(error: io::Error) -> io::Error {
-    match error.kind() {
-        ErrorKind::UnexpectedEof => io::Error::new(ErrorKind::UnexpectedEof, "the connection was closed"),
-        _ => error,
-    }
+fn closed() -> io::Error {
+    io::Error::new(ErrorKind::UnexpectedEof, "the connection was closed")
 }
 
 #[cfg(test)]
@@ -87,15 +126,16 @@ mod tests {
 
     fn encode(tag: u64, payload: &[u8]) -> Vec<u8> {
         let mut bytes = Vec::new();
-        write(&mut bytes, tag, payload).unwrap();
+        Outgoing::new(tag, payload).unwrap().write(&mut bytes, payload).unwrap();
         bytes
     }
 
     fn decode(bytes: &[u8]) -> Result<(u64, Vec<u8>), ErrorKind> {
         let mut buffer = [0; MOST_BYTES];
         let room = &mut buffer;
-        let (tag, length) =
-            read(bytes, MOST_BYTES, move |length| &mut room[..length]).map_err(|e| e.kind())?;
+        let (tag, length) = Incoming::default()
+            .read(bytes, MOST_BYTES, move |length| &mut room[..length])
+            .map_err(|e| e.kind())?;
         Ok((tag, buffer[..length].to_vec()))
     }
 

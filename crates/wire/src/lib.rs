@@ -4,6 +4,7 @@
 //! hold the run's [`Credentials`]. With [`Security::tls`] the frames are also encrypted, and safe from someone
 //! who can rewrite packets on the way. Nothing here starts a thread, and a plain link owns no buffer.
 
+mod bell;
 mod credentials;
 mod frame;
 mod handshake;
@@ -12,8 +13,9 @@ mod listener;
 mod tls;
 mod watch;
 
+pub use bell::Bell;
 pub use credentials::{Credentials, PemFiles, SERVER_NAME};
-pub use frame::FRAME_OVERHEAD_BYTES;
+pub use frame::{FRAME_OVERHEAD_BYTES, Incoming, Outgoing};
 pub use link::Link;
 pub use listener::Listener;
 pub use watch::{Tripwire, Watch};

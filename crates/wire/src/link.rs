@@ -10,7 +10,7 @@ use stratum_base::lock;
 
 use crate::handshake::{CHALLENGE_BYTES, Handshake};
 use crate::tls::{self, Session};
-use crate::{Security, Watch, frame};
+use crate::{Incoming, Outgoing, Security, Watch};
 
 /// An authenticated connection. Threads may share it: frames go whole, and both ways at once.
 ///
@@ -66,42 +66,66 @@ impl Link {
 
     /// Sends one frame, waiting while the other end's window is full.
     pub fn send(&self, tag: u64, payload: &[u8]) -> io::Result<()> {
+        self.write(&mut Outgoing::new(tag, payload)?, payload).map_err(name_timeout)
+    }
+
+    /// From now on the link is for [`try_send`](Self::try_send) and [`try_recv`](Self::try_recv) alone.
+    pub fn stop_blocking(&self) -> io::Result<()> {
+        self.socket.set_nonblocking(true)
+    }
+
+    /// Sends as much more of a frame as there is room for, and returns whether that was all of it.
+    /// Until it was, no other frame may be begun.
+    pub fn try_send(&self, frame: &mut Outgoing, payload: &[u8]) -> io::Result<bool> {
+        Ok(unless_blocked(self.write(frame, payload))?.is_some())
+    }
+
+    /// Receives as much more of a frame as has come. Once that is all, it answers as [`recv`](Self::recv) does.
+    pub fn try_recv(&self, frame: &mut Incoming, buffer: &mut [u8]) -> io::Result<Option<(u64, usize)>> {
+        unless_blocked(self.read(frame, buffer.len(), |length| &mut buffer[..length]))
+    }
+
+    pub(crate) fn socket(&self) -> &TcpStream {
+        &self.socket
+    }
+
+    fn write(&self, frame: &mut Outgoing, payload: &[u8]) -> io::Result<()> {
         let _turn = lock(&self.sending);
         match &self.session {
-            None => frame::write(&*self.socket, tag, payload),
-            Some(session) => frame::write(&**session, tag, payload),
+            None => frame.write(&*self.socket, payload),
+            Some(session) => frame.write(&**session, payload),
         }
-        .map_err(name_timeout)
     }
 
     /// Receives one frame straight into `buffer`, and returns its tag and length.
     ///
     /// A frame that is damaged or too long gives `InvalidData`, and a closed connection `UnexpectedEof`.
     pub fn recv(&self, buffer: &mut [u8]) -> io::Result<(u64, usize)> {
-        self.recv_into(buffer.len(), |length| &mut buffer[..length])
+        self.read(&mut Incoming::default(), buffer.len(), |length| &mut buffer[..length])
+            .map_err(name_timeout)
     }
 
     /// Like [`recv`](Self::recv), but allocates room for a payload of up to `most_bytes`.
     pub fn recv_vec(&self, most_bytes: usize) -> io::Result<(u64, Vec<u8>)> {
         let mut payload = Vec::new();
-        let (tag, _) = self.recv_into(most_bytes, |length| {
+        let read = self.read(&mut Incoming::default(), most_bytes, |length| {
             payload = vec![0; length];
             &mut payload
-        })?;
-        Ok((tag, payload))
+        });
+        Ok((read.map_err(name_timeout)?.0, payload))
     }
 
-    fn recv_into<'a>(
+    fn read<'a>(
         &self,
+        frame: &mut Incoming,
         most_bytes: usize,
         room: impl FnOnce(usize) -> &'a mut [u8],
     ) -> io::Result<(u64, usize)> {
         let _turn = lock(&self.receiving);
         match &self.session {
-            None => frame::read(&*self.socket, most_bytes, room),
-            Some(session) => frame::read(&**session, most_bytes, room),
+            None => frame.read(&*self.socket, most_bytes, room),
+            Some(session) => frame.read(&**session, most_bytes, room),
         }
-        .map_err(name_timeout)
     }
 
     /// Makes sending and receiving fail with `TimedOut` after this long without progress. At first they never do.
@@ -148,6 +172,13 @@ fn call(
     let mut connection = security.credentials.tls().client()?;
     tls::finish_handshake(&mut connection, socket)?;
     Ok(Some(connection))
+}
+
+fn unless_blocked<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
+        outcome => outcome.map(Some),
+    }
 }
 
 /// Linux reports a socket's timeout as "would block".

@@ -75,7 +75,8 @@ pub(crate) fn finish_handshake(connection: &mut Connection, mut socket: &TcpStre
 pub(crate) struct Session {
     socket: Arc<TcpStream>,
     connection: Mutex<Connection>,
-    outgoing: Mutex<Vec<u8>>,
+    /// Encrypted bytes, and how many of them the socket has taken.
+    outgoing: Mutex<(Vec<u8>, usize)>,
     incoming: Mutex<(Box<[u8]>, Range<usize>)>,
 }
 
@@ -85,7 +86,7 @@ impl Session {
         Self {
             socket,
             connection: Mutex::new(connection),
-            outgoing: Mutex::new(Vec::with_capacity(BATCH_BYTES + BATCH_BYTES / 64)),
+            outgoing: Mutex::new((Vec::with_capacity(BATCH_BYTES + BATCH_BYTES / 64), 0)),
             incoming: Mutex::new((vec![0; BATCH_BYTES].into(), 0..0)),
         }
     }
@@ -93,15 +94,15 @@ impl Session {
 
 impl Write for &Session {
     fn write_vectored(&mut self, plain: &[io::IoSlice<'_>]) -> io::Result<usize> {
-        let mut outgoing = lock(&self.outgoing);
+        self.flush()?;
+        let (outgoing, sent) = &mut *lock(&self.outgoing);
         outgoing.clear();
+        *sent = 0;
         let mut connection = lock(&self.connection);
         let taken = connection.writer().write_vectored(plain)?;
         while connection.wants_write() {
-            connection.write_tls(&mut *outgoing)?;
+            connection.write_tls(outgoing)?;
         }
-        drop(connection);
-        (&*self.socket).write_all(&outgoing)?;
         Ok(taken)
     }
 
@@ -110,6 +111,14 @@ impl Write for &Session {
     }
 
     fn flush(&mut self) -> io::Result<()> {
+        let (outgoing, sent) = &mut *lock(&self.outgoing);
+        while *sent < outgoing.len() {
+            match (&*self.socket).write(&outgoing[*sent..]) {
+                Ok(more) => *sent += more,
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
         Ok(())
     }
 }

@@ -1,0 +1,214 @@
+//! The all-to-all, in rounds, that everything among a stage's replicas is made of.
+//!
+//! In each round a node sends to the partition one after it, then two after it, and so on, and receives
+//! from one before it, two before it, and so on. Every thread has a hand in both: it holds at most one frame
+//! to send and one round to receive, and sleeps only when neither can move. The earliest frame not yet
+//! delivered is then always being both written and read, so nothing deadlocks however small the sockets'
+//! buffers are.
+
+use std::cell::RefCell;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+use anyhow::Result;
+use bytemuck::Pod;
+use stratum_base::{Partition, lock};
+use stratum_wire::{Incoming, Outgoing};
+
+use crate::collective::Replicas;
+use crate::crew::{Bench, Desk, Post, Queue};
+use crate::generation::PATIENCE;
+use crate::mesh::Peer;
+
+/// While it has a round to work on, a thread makes frames only up to this many rounds beyond it.
+static LEAD_ROUNDS: std::sync::LazyLock<usize> =
+    std::sync::LazyLock::new(|| std::env::var("LEAD").map_or(16, |v| v.parse().unwrap()));
+
+/// One frame's place: the partition at the other end, and the round.
+#[derive(Clone, Copy)]
+pub(crate) struct Due {
+    pub partition: Partition,
+    pub round: usize,
+}
+
+#[derive(Clone, Copy)]
+enum Way {
+    Out,
+    In,
+}
+
+/// Makes a frame at the start of a buffer, and returns its length in bytes. An empty one is not sent.
+type Make<'a> = &'a (dyn Fn(&mut Post, Due) -> usize + Sync);
+
+/// What the threads of one all-to-all share.
+struct Board<'a> {
+    replicas: Replicas<'a>,
+    make: Make<'a>,
+    /// How many rounds each partition is sent.
+    rounds_to: Vec<usize>,
+    /// How far frames have been begun, counting every round of every partition.
+    begun: Mutex<usize>,
+    /// By partition and way, the round whose frame may use the link.
+    turns: Vec<[AtomicUsize; 2]>,
+    /// By thread and way, the ticket of a turn that it sleeps for, or zero.
+    sleepers: Vec<[AtomicUsize; 2]>,
+}
+
+impl<'a> Board<'a> {
+    fn peer(&self, due: Due) -> &'a Peer {
+        self.replicas.mesh.replicas[due.partition.index()].as_ref().expect("a node sends itself nothing")
+    }
+
+    /// Claims the next frame to be made, if it is of a round before `end`.
+    fn claim(&self, end: usize) -> Option<Due> {
+        let (count, me, mut begun) = (self.rounds_to.len(), self.replicas.mesh.me.index(), lock(&self.begun));
+        let end = count * end.min(self.rounds_to.iter().copied().max()?);
+        let due = |at: usize| Due { partition: Partition(((me + at) % count) as u32), round: at / count };
+        let next = (*begun..end).find(|&at| due(at).round < self.rounds_to[due(at).partition.index()])?;
+        *begun = next + 1;
+        Some(due(next))
+    }
+
+    fn ticket(&self, due: Due) -> usize {
+        1 + due.round * self.turns.len() + due.partition.index()
+    }
+
+    fn has_turn(&self, way: Way, due: Due) -> bool {
+        self.turns[due.partition.index()][way as usize].load(SeqCst) == due.round
+    }
+
+    /// Gives the link to the next round's frame.
+    fn pass_turn(&self, way: Way, due: Due) {
+        let next = Due { round: due.round + 1, ..due };
+        self.turns[due.partition.index()][way as usize].store(next.round, SeqCst);
+        let sleeper = self.sleepers.iter().position(|it| it[way as usize].load(SeqCst) == self.ticket(next));
+        sleeper.inspect(|&thread| self.replicas.crew.bells[thread].ring());
+    }
+}
+
+/// One thread's sending, which it goes on with whenever it would otherwise wait.
+struct Porter<'a> {
+    board: &'a Board<'a>,
+    thread: usize,
+    outbox: &'a mut Post,
+    /// The frame in the outbox, with its length.
+    held: Option<(Due, usize, Outgoing)>,
+}
+
+impl Porter<'_> {
+    /// Sends what it can of the held frame. Returns whether the outbox is free.
+    fn push(&mut self) -> Result<bool> {
+        let Some((due, bytes, frame)) = &mut self.held else { return Ok(true) };
+        let (board, due, payload) = (self.board, *due, self.outbox.frame_of(*bytes));
+        if !board.has_turn(Way::Out, due) || (*bytes > 0 && !board.peer(due).try_send(frame, payload)?) {
+            return Ok(false);
+        }
+        board.pass_turn(Way::Out, due);
+        self.held = None;
+        Ok(true)
+    }
+
+    /// Makes and sends one more frame of a round before `end`, if it can. Returns whether it made one.
+    fn advance(&mut self, end: usize) -> Result<bool> {
+        self.board.replicas.generation.check()?;
+        if !self.push()? {
+            return Ok(false);
+        }
+        let Some(due) = self.board.claim(end) else { return Ok(false) };
+        let bytes = (self.board.make)(self.outbox, due);
+        self.held = Some((due, bytes, Outgoing::new(due.round as u64, self.outbox.frame_of(bytes))?));
+        self.push().map(|_| true)
+    }
+
+    /// Sleeps until the held frame may be able to move, or the `awaited` one, which has so many bytes.
+    fn sleep(&self, awaited: Option<(Due, usize)>) -> Result<()> {
+        let (board, tickets) = (self.board, &self.board.sleepers[self.thread]);
+        let held = self.held.as_ref().map(|&(due, bytes, _)| (due, bytes));
+        // A turn that is passed after its ticket shows rings the bell, and one passed before is seen here.
+        let moving = [(Way::In, awaited), (Way::Out, held)].map(|(way, frame)| {
+            tickets[way as usize].store(frame.map_or(0, |(due, _)| board.ticket(due)), SeqCst);
+            frame.filter(|&(due, _)| board.has_turn(way, due))
+        });
+        if moving.iter().flatten().all(|&(_, bytes)| bytes > 0) {
+            let [readable, writable] = moving.map(|frame| Some(&board.peer(frame?.0).link));
+            board.replicas.crew.bells[self.thread].wait(readable, writable, PATIENCE)?;
+        }
+        tickets.iter().for_each(|ticket| ticket.store(0, SeqCst));
+        Ok(())
+    }
+}
+
+/// The right to receive one frame. It must be used, if only on an empty frame, which is never sent.
+pub(crate) struct Turn<'t, 'a> {
+    pub partition: Partition,
+    round: usize,
+    porter: &'t RefCell<Porter<'a>>,
+}
+
+impl Turn<'_, '_> {
+    pub fn receive<T: Pod>(self, frame: &mut [T]) -> Result<()> {
+        let (porter, due) =
+            (&mut *self.porter.borrow_mut(), Due { partition: self.partition, round: self.round });
+        let (board, bytes, mut incoming) =
+            (porter.board, bytemuck::cast_slice_mut(frame), Incoming::default());
+        loop {
+            if board.has_turn(Way::In, due)
+                && (bytes.is_empty()
+                    || board.peer(due).try_receive(&mut incoming, due.round as u64, bytes)?)
+            {
+                board.pass_turn(Way::In, due);
+                return Ok(());
+            }
+            if !porter.advance(usize::MAX)? {
+                porter.sleep(Some((due, bytes.len())))?;
+            }
+        }
+    }
+}
+
+/// A round's turns, one for every other partition, to be used in order.
+pub(crate) type Turns<'i, 't, 'a> = &'i mut dyn Iterator<Item = Turn<'t, 'a>>;
+
+impl Replicas<'_> {
+    /// Calls `make` for each of the `rounds_to` each other partition, and `receive` for each of this one's `rounds`.
+    pub fn all_to_all<R>(
+        self,
+        rounds_to: impl Fn(Partition) -> usize,
+        make: impl Fn(&mut Post, Due) -> usize + Sync,
+        rounds: impl ExactSizeIterator<Item = R> + Send,
+        receive: impl Fn(&mut Bench, R, Turns) -> Result<()> + Sync,
+    ) -> Result<()> {
+        let (count, me) = (self.partitions().len() as u32, self.mesh.me);
+        let rounds_to = Vec::from_iter(self.partitions().map(|to| if to == me { 0 } else { rounds_to(to) }));
+        let threads = rounds.len().max(rounds_to.iter().sum());
+        let board = &Board {
+            replicas: self,
+            make: &make,
+            rounds_to,
+            begun: Mutex::default(),
+            turns: self.partitions().map(|_| Default::default()).collect(),
+            sleepers: self.crew.bells.iter().map(|_| Default::default()).collect(),
+        };
+        let rounds = Queue::new(rounds.enumerate());
+        self.crew.run(self.generation, threads, |Desk { number, bench, outbox }| {
+            let porter = RefCell::new(Porter { board, thread: *number, outbox, held: None });
+            rounds.drain(self.generation, |(round, task)| {
+                while porter.borrow_mut().advance(round + *LEAD_ROUNDS)? {}
+                let turn = |shift| Turn {
+                    partition: Partition((me.0 + count - shift) % count),
+                    round,
+                    porter: &porter,
+                };
+                receive(bench, task, &mut (1..count).map(turn))
+            })?;
+            let mut porter = porter.into_inner();
+            loop {
+                while porter.advance(usize::MAX)? {}
+                if porter.held.is_none() {
+                    return Ok(());
+                }
+                porter.sleep(None)?;
+            }
+        })
+    }
+}

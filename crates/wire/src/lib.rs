@@ -10,6 +10,7 @@ mod frame;
 mod handshake;
 mod link;
 mod listener;
+mod pacing;
 mod tls;
 mod watch;
 

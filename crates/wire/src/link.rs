@@ -5,12 +5,11 @@ use std::net::{SocketAddr, TcpStream};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use socket2::SockRef;
 use stratum_base::lock;
 
 use crate::handshake::{CHALLENGE_BYTES, Handshake};
 use crate::tls::{self, Session};
-use crate::{Incoming, Outgoing, Security, Watch};
+use crate::{Incoming, Outgoing, Security, Watch, pacing};
 
 /// An authenticated connection. Threads may share it: frames go whole, and both ways at once.
 ///
@@ -38,7 +37,7 @@ impl Link {
         timeout: Duration,
     ) -> io::Result<Self> {
         let started = Instant::now();
-        let socket = TcpStream::connect_timeout(&address, timeout)?;
+        let socket = pacing::connect(address, timeout)?;
         socket.set_nodelay(true)?;
         socket.set_read_timeout(Some(
             timeout.saturating_sub(started.elapsed()).max(Duration::from_millis(1)),
@@ -58,7 +57,7 @@ impl Link {
 
     pub(crate) fn established(socket: TcpStream, connection: Option<rustls::Connection>) -> io::Result<Self> {
         Watch::keep_probing(&socket)?;
-        skip_pacing_within_a_host(&socket);
+        let _ = pacing::restore_between_hosts(&socket);
         let socket = Arc::new(socket);
         let session = connection.map(|connection| Box::new(Session::new(socket.clone(), connection)));
         Ok(Self { socket, session, sending: Mutex::new(()), receiving: Mutex::new(()) })
@@ -142,16 +141,6 @@ impl Link {
     /// A handle by which another thread can check on this link, or close it.
     pub fn watch(&self) -> Watch {
         Watch::new(&self.socket)
-    }
-}
-
-/// Where BBR is the default, it paces even loopback, and costs a third of its speed (journal/wire.md).
-fn skip_pacing_within_a_host(socket: &TcpStream) {
-    if let (Ok(here), Ok(there)) = (socket.local_addr(), socket.peer_addr())
-        && (here.ip() == there.ip() || there.ip().is_loopback())
-    {
-        // Reno is the one algorithm that needs no privilege. Without it the link is only slower.
-        let _ = SockRef::from(socket).set_tcp_congestion(b"reno");
     }
 }
 

@@ -14,7 +14,7 @@ use stratum_base::lock;
 
 use crate::handshake::{HELLO_BYTES, Handshake};
 use crate::tls::{self};
-use crate::{Link, Security};
+use crate::{Link, Security, pacing};
 
 /// Beyond this many unfinished handshakes, the oldest caller that has proved nothing makes room.
 const MOST_CALLERS: usize = 128;
@@ -37,6 +37,7 @@ impl Listener {
     /// Listens at `address`. Port 0 lets the kernel choose.
     pub fn bind(address: SocketAddr, security: Security) -> io::Result<Self> {
         let socket = TcpListener::bind(address)?;
+        pacing::start_without(&SockRef::from(&socket));
         SockRef::from(&socket).listen(BACKLOG)?;
         socket.set_nonblocking(true)?;
         Ok(Self { address: socket.local_addr()?, socket, security, callers: Mutex::default() })

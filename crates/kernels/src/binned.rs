@@ -27,14 +27,17 @@ const SPOILED: u32 = 6;
 pub struct Block {
     high: [i64; BLOCK_SUMS],
     low: [i64; BLOCK_SUMS],
-    /// Which bin `low` holds.
+    /// What `high` and `low` add up to, unless a bit has flipped.
+    totals: [i64; 2],
+    /// Which bin `low` holds, and the same again.
     level: u32,
-    padding: [u32; 15],
+    level_copy: u32,
+    padding: [u32; 10],
 }
 
 /// What an integer step in a bin is worth. Bin 0 holds the least float32.
-fn step(bin: u32) -> f64 {
-    f64::from_bits(((1023 - 149 + BIN_BITS * bin as i32) as u64) << 52)
+fn step(bin: u64) -> f64 {
+    f64::from_bits((1023 - 149 + BIN_BITS as u64 * bin) << 52)
 }
 
 /// The least level at which a magnitude, given as bits, rounds to zero in every bin above the two kept.
@@ -51,8 +54,10 @@ impl Block {
     #[inline(always)]
     fn raise(&mut self, level: u32) {
         if level > self.level {
-            self.low = if level == self.level + 1 { self.high } else { [0; BLOCK_SUMS] };
-            self.high = [0; BLOCK_SUMS];
+            (self.low, self.totals[1]) =
+                if level == self.level + 1 { (self.high, self.totals[0]) } else { ([0; BLOCK_SUMS], 0) };
+            (self.high, self.totals[0]) = ([0; BLOCK_SUMS], 0);
+            self.level_copy = self.level_copy.wrapping_add(level - self.level);
             self.level = level;
         }
     }
@@ -62,21 +67,26 @@ impl Block {
     fn add(&mut self, first: usize, terms: &[f32]) {
         self.raise(level_for(terms.iter().fold(0, |most, x| most.max(x.abs().to_bits()))));
         // Adding 1.5 * 2^52 steps rounds to a whole step, and leaves the count of steps in the low bits.
-        let [low_shift, high_shift] = [0, 1].map(|bin| step(self.level + bin) * (3u64 << 51) as f64);
+        let [low_shift, high_shift] =
+            [0, 1].map(|bin| step(u64::from(self.level) + bin) * (3u64 << 51) as f64);
         let steps = |shifted: f64, shift: f64| shifted.to_bits().wrapping_sub(shift.to_bits()) as i64;
+        let [mut high_total, mut low_total] = self.totals;
         for ((high, low), &x) in self.high[first..].iter_mut().zip(&mut self.low[first..]).zip(terms) {
             let shifted = f64::from(x) + high_shift;
             let rest = f64::from(x) - (shifted - high_shift);
-            *high = high.wrapping_add(steps(shifted, high_shift));
-            *low = low.wrapping_add(steps(rest + low_shift, low_shift));
+            let more = [steps(shifted, high_shift), steps(rest + low_shift, low_shift)];
+            (*high, high_total) = (high.wrapping_add(more[0]), high_total.wrapping_add(more[0]));
+            (*low, low_total) = (low.wrapping_add(more[1]), low_total.wrapping_add(more[1]));
         }
+        self.totals = [high_total, low_total];
     }
 
     fn value(&self, sum: usize) -> f64 {
         if self.level >= SPOILED {
             return f64::NAN;
         }
-        self.high[sum] as f64 * step(self.level + 1) + self.low[sum] as f64 * step(self.level)
+        self.high[sum] as f64 * step(u64::from(self.level) + 1)
+            + self.low[sum] as f64 * step(self.level.into())
     }
 }
 
@@ -114,11 +124,25 @@ pub fn merge(blocks: &mut [Block], others: &[Block]) {
             if other.level == block.level {
                 add(&mut block.high, &other.high);
                 add(&mut block.low, &other.low);
+                add(&mut block.totals, &other.totals);
             } else if other.level + 1 == block.level {
                 add(&mut block.low, &other.high);
+                add(&mut block.totals[1..], &other.totals);
             }
         }
     }
+}
+
+/// Whether no bit of the sums has flipped since they were empty.
+pub fn are_intact(blocks: &[Block]) -> bool {
+    let mut intact = true;
+    vectorized! {
+        let total = |sums: &[i64; BLOCK_SUMS]| sums.iter().fold(0, |total: i64, &sum| total.wrapping_add(sum));
+        for block in blocks {
+            intact &= block.totals == [total(&block.high), total(&block.low)] && block.level == block.level_copy;
+        }
+    }
+    intact
 }
 
 /// Forgets every term.
@@ -153,11 +177,23 @@ mod tests {
             let forward = sum_of(terms.iter());
             let mut grouped = sum_of([].iter());
             terms.chunks(3).rev().for_each(|group| merge(&mut grouped, &sum_of(group.iter().rev())));
+            assert!(are_intact(&forward) && are_intact(&grouped));
             for sum in 0..70 {
                 assert_eq!(value(&forward, sum).to_bits(), value(&grouped, sum).to_bits());
                 let plain: f64 = terms.iter().map(|terms| f64::from(terms[sum])).sum();
                 assert!((value(&forward, sum) - plain).abs() <= 2f64.powi(top - 34));
             }
+        }
+    }
+
+    #[test]
+    fn a_bit_that_flips_between_two_terms_is_caught() {
+        for bit in 0..8 * std::mem::offset_of!(Block, padding) {
+            let mut blocks = [Block::zeroed()];
+            add(&mut blocks, &test_numbers(1, BLOCK_SUMS));
+            bytemuck::cast_slice_mut::<_, u8>(&mut blocks)[bit / 8] ^= 1 << (bit % 8);
+            add(&mut blocks, &test_numbers(2, BLOCK_SUMS));
+            assert!(!are_intact(&blocks), "{bit}");
         }
     }
 

@@ -167,9 +167,9 @@ impl Chains {
         // SAFETY: the caller vouches for every pointer, through `ROWS`, `VECTORS` and `depth`.
         unsafe {
             let mut sums = [[V::splat(0.0); VECTORS]; ROWS];
-            for r in (0..ROWS).filter(|_| self.continued) {
-                for v in 0..VECTORS {
-                    sums[r][v] = V::load(out.add(r * stride + v * V::LANES));
+            for (r, sums) in sums.iter_mut().enumerate().filter(|_| self.continued) {
+                for (v, sum) in sums.iter_mut().enumerate() {
+                    *sum = V::load(out.add(r * stride + v * V::LANES));
                 }
             }
             for k in 0..self.depth {

@@ -6,7 +6,7 @@ use crate::neighbours::{Grid, Sources};
 use crate::random::{Stream, test_numbers};
 use crate::{Ahead, binned, checksum, dense, entries};
 
-const KNOWN: [u32; 4] = [167444257, 78554942, 401239238, 3896828167];
+const KNOWN: [u32; 4] = [167444257, 78554942, 3609505821, 3896828167];
 
 /// Whether each kind of kernel gives, on this processor, what it gives on all others.
 pub fn computes_known_bits() -> bool {
@@ -32,7 +32,8 @@ fn fingerprint() -> [u32; 4] {
     entries::dropout(&mut dropped, &product, 0.5, Stream::new(3));
     entries::update(&mut dropped, &x, |a, b| a * libm::expf(100.0 * b - 30.0));
 
-    [checksum::words(&product), checksum::words(&sum), checksum::words(&blocks), checksum::words(&dropped)]
+    let summed = Vec::from_iter((0..WIDTH).map(|sum| binned::value(&blocks, sum)));
+    [checksum::words(&product), checksum::words(&sum), checksum::words(&summed), checksum::words(&dropped)]
 }
 
 #[test]

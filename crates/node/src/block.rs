@@ -1,29 +1,14 @@
 //! What a pass holds while it works on one block of rows, a strip at a time.
-//!
-//! A pass notes a checksum for every block that it leaves in a matrix, and whoever reads the block next, on
-//! this node or after a hand-off, checks it. So a bit that flips while activations wait is caught.
 
 use std::ops::Range;
 
-use anyhow::{Result, ensure};
-use stratum_base::Corrupt;
-use stratum_kernels::{Ahead, checksum};
+use anyhow::Result;
+use stratum_kernels::Ahead;
+use stratum_kernels::checksum::{self, Seal};
 use stratum_plan::{Place, Step};
 
 use crate::pool::Matrix;
-
-/// A block's checksum with a bit set above it, or zero if the block holds nothing worth checking.
-pub(crate) type Seal = u64;
-
-fn seal_of(checksum: u32) -> Seal {
-    1 << 32 | Seal::from(checksum)
-}
-
-fn check(noted: Seal, checksum: impl FnOnce() -> u32) -> Result<()> {
-    let intact = noted == 0 || noted == seal_of(checksum());
-    ensure!(intact, Corrupt("activations or their gradients changed in memory while they waited".into()));
-    Ok(())
-}
+use crate::seals::{check, seal_of};
 
 /// One block of one matrix.
 pub(crate) enum Held<'a> {

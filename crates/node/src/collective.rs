@@ -2,9 +2,9 @@
 
 use std::sync::Mutex;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytemuck::Pod;
-use stratum_base::{Partition, lock};
+use stratum_base::{Corrupt, Partition, lock};
 use stratum_kernels::binned::{self, Block};
 
 use crate::all_to_all::Due;
@@ -63,6 +63,7 @@ impl Replicas<'_> {
 
     /// Makes `blocks` the sum of every replica's. Each adds up one share, and then gives it to the others.
     pub fn all_reduce(self, blocks: &mut [Block]) -> Result<()> {
+        check_sums(blocks)?;
         let (count, total) = (self.mesh.replicas.len(), blocks.len());
         let mut shares = split(blocks, (0..count).map(|p| total * (p + 1) / count - total * p / count));
         let own = std::mem::take(&mut shares[self.mesh.me.index()]);
@@ -84,8 +85,19 @@ impl Replicas<'_> {
                 Ok(())
             },
         )?;
-        self.deliver(1, |_| own.len(), |_, block| &own[block..=block], shares)
+        check_sums(own)?;
+        self.deliver(1, |_| own.len(), |_, block| &own[block..=block], shares)?;
+        check_sums(blocks)
     }
+}
+
+/// Fails if a bit of some sums over vertices has flipped.
+pub(crate) fn check_sums(blocks: &[Block]) -> Result<()> {
+    ensure!(
+        binned::are_intact(blocks),
+        Corrupt("a gradient or a loss changed in memory while it was being summed".into())
+    );
+    Ok(())
 }
 
 /// Cuts consecutive slices of the given lengths from the start of `all`.

@@ -9,13 +9,16 @@ use stratum_kernels::neighbours::{self as sums, Grid, NARROW_TERMS, Sources};
 use stratum_kernels::partials::{Frame, Size};
 use stratum_kernels::{checksum, scaled};
 use stratum_model::Edges;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::all_to_all::{Due, Turns};
 use crate::collective::{Replicas, split};
 use crate::crew::{Bench, Post};
 use crate::messages::Messages;
 use crate::part::Part;
+use crate::pool::Matrix;
 use crate::routes::{Lists, Routes};
+use crate::seals::Blocks;
 
 /// A grid is one byte, so a frame holds those of this many rounds of sums.
 const ROUNDS_OF_GRIDS: usize = 8;
@@ -33,6 +36,10 @@ impl Grids {
     pub fn new(part: &Part) -> Self {
         let remote = part.routes(false).remote.len().max(part.routes(true).remote.len());
         Self { owned: vec![Grid::default(); part.owned_rows()], remote: vec![Grid::default(); remote] }
+    }
+
+    fn digest(&self) -> [u64; 2] {
+        [&self.owned, &self.remote].map(|grids| xxh3_64(bytemuck::cast_slice(grids)))
     }
 
     /// Whether every term of the last exchange's owned rows was finite.
@@ -61,34 +68,43 @@ pub(crate) struct Exchange<'a> {
 
 impl Exchange<'_> {
     /// Fills `out`, mirrors' rows included. No row of `x` leaves this node.
-    pub fn run(&self, out: &mut [f32], grids: &mut Grids) -> Result<()> {
-        let (owned, mirrors) = out.split_at_mut(self.part.first_mirror_row() * self.width);
-        self.sum_owned(owned, grids, |_, _, _| Ok(()))?;
-        self.fill_mirrors(|row| &owned[row * self.width..], mirrors)
+    pub fn run(&self, out: &mut Matrix, grids: &mut Grids) -> Result<()> {
+        let [mut owned, mirrors] = out.sides(self.part);
+        self.sum_owned(owned.reborrow(), grids, |_, _, mut sums| {
+            sums.seal();
+            Ok(())
+        })?;
+        self.fill_and_seal_mirrors(owned.rows, mirrors)
     }
 
     /// Fills the owned rows. As each round of them is finished, `then` gets it with the number of its first.
     pub fn sum_owned<'o>(
         &self,
-        owned: &'o mut [f32],
+        owned: Blocks<'o>,
         grids: &mut Grids,
-        then: impl Fn(&mut Bench, usize, &'o mut [f32]) -> Result<()> + Sync,
+        then: impl Fn(&mut Bench, usize, Blocks<'o>) -> Result<()> + Sync,
     ) -> Result<()> {
         self.find_grids(&mut grids.owned)?;
         self.tell(&grids.owned, 1, &mut grids.remote)?;
+        let digest = grids.digest();
 
         // Partial sums go to their owners, which add them to their own and turn the totals into floats.
         let round_rows = self.round_tiles * self.part.tile_rows;
-        let rounds = owned[..grids.owned.len() * self.width].chunks_mut(round_rows * self.width);
         self.replicas.all_to_all(
             |to| self.part.ranks_of(to).len().div_ceil(self.round_tiles),
             |post, due| self.make_frame(post, due, &grids.remote),
-            rounds.zip(grids.owned.chunks(round_rows)).enumerate(),
-            |bench, (round, (out, grids)), turns| {
-                self.finish_round(&mut bench.post, round * round_rows, out, grids, turns)?;
+            owned.runs(self.round_tiles).zip(grids.owned.chunks(round_rows)).enumerate(),
+            |bench, (round, (mut out, grids)), turns| {
+                out.unseal()?;
+                self.finish_round(&mut bench.post, round * round_rows, out.rows, grids, turns)?;
                 then(bench, round * round_rows, out)
             },
-        )
+        )?;
+        ensure!(
+            grids.digest() == digest,
+            Corrupt("the grids of sums over neighbours changed in memory".into())
+        );
+        Ok(())
     }
 
     /// Each owner learns the coarsest grid that any partition needs for each of its vertices.
@@ -133,18 +149,6 @@ impl Exchange<'_> {
         let row_for =
             |to: Partition, index: usize| &owned[awaited[to.index()][index].row() * width..][..width];
         self.replicas.deliver(width, |to| awaited[to.index()].len(), row_for, from)
-    }
-
-    /// Owners send their hubs' finished sums to the mirrors. `from_row` gives memory that starts with one.
-    pub fn fill_mirrors<'s>(
-        &self,
-        from_row: impl Fn(usize) -> &'s [f32] + Sync,
-        mirrors: &mut [f32],
-    ) -> Result<()> {
-        let (mirrored, width) = (&self.part.mirrored, self.width);
-        let from = split(mirrors, self.part.first_mirrors.windows(2).map(|ends| (ends[1] - ends[0]) * width));
-        let row_for = |to: Partition, index: usize| &from_row(mirrored[to.index()][index] as usize)[..width];
-        self.replicas.deliver(width, |to| mirrored[to.index()].len(), row_for, from)
     }
 
     fn make_frame(&self, Post { frame, narrow, wide }: &mut Post, due: Due, grids: &[Grid]) -> usize {

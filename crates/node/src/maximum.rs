@@ -7,6 +7,7 @@ use stratum_kernels::{maximum, scaled};
 
 use crate::crew::{Bench, Post};
 use crate::exchange::Exchange;
+use crate::pool::Matrix;
 use crate::routes::Lists;
 
 /// How many edges ahead a row is asked for.
@@ -14,11 +15,10 @@ const LOOK_AHEAD: usize = 4;
 
 impl Exchange<'_> {
     /// Fills `out` with the maxima of `x` and their winners' `names`. No row of `x` leaves this node.
-    pub fn maximum(&self, out: &mut [f32], names: &[f32]) -> Result<()> {
+    pub fn maximum(&self, out: &mut Matrix, names: &[f32]) -> Result<()> {
         let (routes, columns) = (self.routes(), self.width / 2);
         let round_rows = self.round_tiles * self.part.tile_rows;
-        let (owned, mirrors) = out.split_at_mut(self.part.first_mirror_row() * self.width);
-        let owned = &mut owned[..self.part.owned_rows() * self.width];
+        let [mut owned, mirrors] = out.sides(self.part);
         let find = |keys: &mut [u64], lists: &Lists, terms: Range<usize>| {
             keys.fill(0);
             let mut ahead = self
@@ -39,9 +39,10 @@ impl Exchange<'_> {
                 }
                 size_of_val(frame)
             },
-            owned.chunks_mut(round_rows * self.width).enumerate(),
-            |Bench { post: Post { frame, wide, .. }, .. }, (round, out), turns| {
-                let rows = round * round_rows..round * round_rows + out.len() / self.width;
+            owned.reborrow().runs(self.round_tiles).enumerate(),
+            |Bench { post: Post { frame, wide, .. }, .. }, (round, mut out), turns| {
+                out.unseal()?;
+                let rows = round * round_rows..round * round_rows + out.rows.len() / self.width;
                 let keys: &mut [u64] = bytemuck::cast_slice_mut(&mut wide[..rows.len() * columns]);
                 for (keys, row) in keys.chunks_exact_mut(columns).zip(rows.clone()) {
                     find(keys, &routes.local, self.local_terms(row));
@@ -55,11 +56,12 @@ impl Exchange<'_> {
                         maximum::merge(&mut keys[(partial.row() - rows.start) * columns..], theirs);
                     }
                 }
-                let finished = out.chunks_exact_mut(self.width).zip(keys.chunks_exact(columns));
+                let finished = out.rows.chunks_exact_mut(self.width).zip(keys.chunks_exact(columns));
                 finished.for_each(|(out, keys)| maximum::finish(out, keys));
+                out.seal();
                 Ok(())
             },
         )?;
-        self.fill_mirrors(|row| &owned[row * self.width..], mirrors)
+        self.fill_and_seal_mirrors(owned.rows, mirrors)
     }
 }

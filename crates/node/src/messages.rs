@@ -5,13 +5,15 @@
 
 use std::ops::Range;
 
-use anyhow::Result;
-use stratum_kernels::maximum;
+use anyhow::{Result, ensure};
+use stratum_base::Corrupt;
 use stratum_kernels::neighbours::Grid;
 use stratum_kernels::scaled::{self, Terms};
+use stratum_kernels::{checksum, maximum};
 use stratum_model::{Attention, Op};
 
 use crate::exchange::{Exchange, Grids};
+use crate::pool::Matrix;
 use crate::routes::{EVERY_TYPE, Lists};
 
 /// The most terms that are worked on at once.
@@ -43,15 +45,18 @@ impl Exchange<'_> {
     /// Fills `out` with the sums of `op`'s messages. `told` is room for other partitions' scalars.
     pub fn sum_messages(
         self,
-        out: &mut [f32],
+        out: &mut Matrix,
         op: &Op,
         [beside, own]: [Columns; 2],
         told: &mut [f32],
         grids: &mut Grids,
     ) -> Result<()> {
         self.tell(own.0, own.1, told)?;
+        let noted = checksum::words(told);
         let messages = Messages { op, beside, own, told: Columns(told, own.1) };
-        Exchange { messages: Some(messages), ..self }.run(out, grids)
+        Exchange { messages: Some(messages), ..self }.run(out, grids)?;
+        ensure!(checksum::words(told) == noted, Corrupt("neighbours' scalars changed in memory".into()));
+        Ok(())
     }
 
     /// The grid that holds a list's terms.

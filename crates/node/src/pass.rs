@@ -122,15 +122,16 @@ impl<'a> Pass<'a> {
     }
 
     /// Adds every worker's sums to the stage's.
-    pub fn collect(&self, crew: &Crew, sums: &mut Sums) {
+    pub fn collect(&self, crew: &Crew, sums: &mut Sums) -> Result<()> {
         for mut desk in crew.desks() {
             let bench = &mut desk.bench;
             if std::mem::take(&mut bench.has_sums) {
                 let own = split(&mut bench.blocks, self.sum_blocks.iter().copied());
-                let added = self.step.instructions.iter().zip(own).filter(|(_, own)| !own.is_empty());
-                added.for_each(|(instruction, own)| sums.merge(&instruction.work, own));
+                let mut added = self.step.instructions.iter().zip(own).filter(|(_, own)| !own.is_empty());
+                added.try_for_each(|(instruction, own)| sums.merge(&instruction.work, own))?;
             }
         }
+        Ok(())
     }
 
     fn spilled(&self, value: usize, block: usize) -> SpilledTile {

@@ -1,6 +1,7 @@
 //! The node's matrices. All are allocated when it starts, and none after.
 
 use std::io;
+use std::mem::take;
 use std::sync::{Arc, Mutex};
 
 use stratum_base::lock;
@@ -8,9 +9,19 @@ use stratum_kernels::Pages;
 use stratum_kernels::checksum::Seal;
 use stratum_plan::Layout;
 
-type Free = Arc<Mutex<Vec<(usize, Pages<f32>)>>>;
+use crate::part::Part;
+use crate::seals::Blocks;
 
-/// The matrices that are not in use, with their widths.
+type Free = Arc<Mutex<Vec<Spare>>>;
+
+/// A matrix that is not in use. It keeps its seals only if they are still to be checked.
+struct Spare {
+    width: usize,
+    rows: Pages<f32>,
+    seals: Option<Vec<Seal>>,
+}
+
+/// The matrices that are not in use.
 pub(crate) struct Pool {
     free: Free,
     blocks: usize,
@@ -22,31 +33,56 @@ pub(crate) struct Matrix {
     pub rows: Pages<f32>,
     /// By block.
     pub seals: Vec<Seal>,
+    /// Whether an exchange has read it since its seals were last checked.
+    pub unchecked: bool,
     home: Free,
 }
 
 impl Pool {
     pub fn new(layout: &Layout, blocks: usize) -> io::Result<Self> {
         let widths = layout.matrices.iter().flat_map(|(&width, &count)| std::iter::repeat_n(width, count));
-        let matrices = widths.map(|width| Ok((width, Pages::resident(layout.rows * width)?)));
-        Ok(Self { free: Arc::new(Mutex::new(matrices.collect::<io::Result<_>>()?)), blocks })
+        let spares =
+            widths.map(|width| Ok(Spare { width, rows: Pages::resident(layout.rows * width)?, seals: None }));
+        Ok(Self { free: Arc::new(Mutex::new(spares.collect::<io::Result<_>>()?)), blocks })
     }
 
-    /// A matrix with stale contents, if one is free.
+    /// A matrix with stale contents, if one is free. Whoever writes over them first checks any seals.
     pub fn take(&self, width: usize) -> Option<Matrix> {
+        self.take_last(|spare| spare.width == width)
+    }
+
+    /// A free matrix whose seals are still to be checked.
+    pub fn take_unchecked(&self) -> Option<Matrix> {
+        self.take_last(|spare| spare.seals.is_some())
+    }
+
+    fn take_last(&self, suits: impl Fn(&Spare) -> bool) -> Option<Matrix> {
         let mut free = lock(&self.free);
-        let position = free.iter().rposition(|(other, _)| *other == width)?;
-        Some(Matrix {
-            width,
-            rows: free.remove(position).1,
-            seals: vec![0; self.blocks],
-            home: self.free.clone(),
+        let position = free.iter().rposition(suits)?;
+        let Spare { width, rows, seals } = free.remove(position);
+        let seals = seals.unwrap_or_else(|| vec![0; self.blocks]);
+        Some(Matrix { width, rows, seals, unchecked: false, home: self.free.clone() })
+    }
+}
+
+impl Matrix {
+    /// The owned tiles, and the mirrors.
+    pub fn sides(&mut self, part: &Part) -> [Blocks<'_>; 2] {
+        let (width, block_words) = (self.width, part.tile_rows * self.width);
+        let (owned, mirrors) =
+            self.rows[..part.used_rows() * width].split_at_mut(part.first_mirror_row() * width);
+        let seals = self.seals.split_at_mut(part.tiles.len());
+        [(&mut owned[..part.owned_rows() * width], seals.0), (mirrors, seals.1)].map(|(rows, seals)| Blocks {
+            rows,
+            seals,
+            block_words,
         })
     }
 }
 
 impl Drop for Matrix {
     fn drop(&mut self) {
-        lock(&self.home).push((self.width, std::mem::take(&mut self.rows)));
+        let (rows, seals) = (take(&mut self.rows), self.unchecked.then(|| take(&mut self.seals)));
+        lock(&self.home).push(Spare { width: self.width, rows, seals });
     }
 }

@@ -7,7 +7,6 @@
 use std::sync::Mutex;
 
 use anyhow::{Result, ensure};
-use stratum_base::lock;
 use stratum_model::rows::Context;
 use stratum_model::{Node, Op, diverged};
 use stratum_plan::{Room, Routine, Step};
@@ -17,8 +16,10 @@ use crate::cell::{Cell, Memory};
 use crate::collective::Replicas;
 use crate::exchange::{Exchange, Grids};
 use crate::messages::Columns;
+use crate::mirrors::HubSums;
 use crate::pass::{Pass, Prediction};
 use crate::pool::Matrix;
+use crate::seals::Blocks;
 use crate::timeline::Timeline;
 
 /// One run of a routine.
@@ -59,11 +60,25 @@ impl<'a> Steps<'a> {
                 (None, Some(node)) => self.exchange_alone(node, step, slots, memory)?,
                 (None, None) => self.pass(None, step, slots, memory)?,
             }
+            for slot in step.read().filter(|_| step.exchange().is_some()) {
+                slots[slot].iter_mut().for_each(|matrix| matrix.unchecked = true);
+            }
             [step]
                 .into_iter()
                 .chain(fused)
                 .flat_map(|step| &step.release)
                 .for_each(|&slot| slots[slot] = None);
+        }
+        self.check_pool()
+    }
+
+    /// Checks the inputs of exchanges that nothing has written over since.
+    fn check_pool(&self) -> Result<()> {
+        let (Replicas { crew, generation, .. }, Cell { pool, part, layout, .. }) = (self.replicas, self.cell);
+        while let Some(mut matrix) = pool.take_unchecked() {
+            for side in matrix.sides(part) {
+                crew.share(generation, side.runs(layout.round_tiles), |_, mut run| run.unseal())?;
+            }
         }
         Ok(())
     }
@@ -115,10 +130,10 @@ impl<'a> Steps<'a> {
             Vec::from_iter(step.read().flat_map(|slot| &slots[slot]).map(|m| Columns(&m.rows, m.width)));
         let exchange = |peaks| self.exchange(node, inputs[0].0, peaks);
         match (&node.op, &inputs[1..]) {
-            (Op::Aggregate(_), &[Columns(peaks, _)]) => exchange(peaks).run(&mut out.rows, grids)?,
-            (Op::Maximum(_), &[Columns(names, _)]) => exchange(&[]).maximum(&mut out.rows, names)?,
+            (Op::Aggregate(_), &[Columns(peaks, _)]) => exchange(peaks).run(&mut out, grids)?,
+            (Op::Maximum(_), &[Columns(names, _)]) => exchange(&[]).maximum(&mut out, names)?,
             (op, &[beside, own, Columns(peaks, _)]) => {
-                exchange(peaks).sum_messages(&mut out.rows, op, [beside, own], told, grids)?
+                exchange(peaks).sum_messages(&mut out, op, [beside, own], told, grids)?
             }
             (other, _) => unreachable!("{other:?} is no exchange"),
         }
@@ -158,9 +173,13 @@ impl<'a> Steps<'a> {
             if exchange.is_some_and(|exchange| exchange.written().any(|written| written == slot)) {
                 sum = Some((slot, matrix));
             } else if step.written().any(|written| written == slot) {
+                matrix.unchecked = false;
                 pass.lend(slot, matrix.width, Held::exclusive(matrix, part.tile_rows), 0);
-            } else if exchange.into_iter().chain([step]).flat_map(Step::read).any(|read| read == slot) {
-                pass.lend(slot, matrix.width, Held::shared(matrix, part.tile_rows), 0);
+            } else {
+                if step.read().any(|read| read == slot) {
+                    matrix.unchecked = false;
+                    pass.lend(slot, matrix.width, Held::shared(matrix, part.tile_rows), 0);
+                }
                 read[slot] = &matrix.rows;
             }
         }
@@ -172,11 +191,10 @@ impl<'a> Steps<'a> {
         } else {
             pass.run(self.replicas, 0..part.blocks())?;
         }
-        pass.collect(self.replicas.crew, sums);
+        pass.collect(self.replicas.crew, sums)?;
         packed.verify(weights)
     }
 
-    /// The pass may write over the sums, so those that mirrors need are first copied to `hub_sums`.
     fn fuse<'p>(
         &self,
         exchange: &Exchange,
@@ -187,30 +205,19 @@ impl<'a> Steps<'a> {
         hub_sums: &mut [f32],
     ) -> Result<()> {
         let (part, width) = (&self.cell.part, out.width);
-        let (hubs, tiles, block_words) = (&part.mirrored_rows, part.tiles.len(), part.tile_rows * width);
-        let (owned, mirrors) = out.rows.split_at_mut(tiles * block_words);
-        let (seals, hub_sums) =
-            (Mutex::new(Vec::from_iter(out.seals.iter_mut().map(Some))), Mutex::new(hub_sums));
-        let lend = |rows: &'p mut [f32], first: usize| {
-            let mut seals = lock(&seals);
-            let blocks = rows.chunks_mut(block_words).zip(seals[first..].iter_mut().filter_map(Option::take));
-            pass.lend(slot, width, blocks.map(|(rows, seal)| Held::Exclusive(rows, seal)), first);
+        let ([owned, mut mirrors], hub_sums) = (out.sides(part), HubSums::new(exchange, hub_sums));
+        let lend = |blocks: Blocks<'p>, first: usize| {
+            let each = blocks.runs(1).map(|block| Held::Exclusive(block.rows, &mut block.seals[0]));
+            pass.lend(slot, width, each, first);
         };
-        let hub_at = |row: usize| hubs.partition_point(|&hub| (hub as usize) < row);
-
-        exchange.sum_owned(owned, grids, |bench, first, sums| {
-            let end = first + sums.len() / width;
-            for at in hub_at(first)..hub_at(end) {
-                lock(&hub_sums)[at * width..][..width]
-                    .copy_from_slice(&sums[(hubs[at] as usize - first) * width..][..width]);
-            }
-            lend(sums, first / part.tile_rows);
-            (first / part.tile_rows..end.div_ceil(part.tile_rows))
-                .try_for_each(|block| pass.run_block(bench, block))
+        exchange.sum_owned(owned, grids, |bench, first_row, sums| {
+            hub_sums.keep(first_row, sums.rows);
+            let (first, count) = (first_row / part.tile_rows, sums.seals.len());
+            lend(sums, first);
+            (first..first + count).try_for_each(|block| pass.run_block(bench, block))
         })?;
-        let hub_sums = &**lock(&hub_sums);
-        exchange.fill_mirrors(|row| &hub_sums[hub_at(row) * width..], mirrors)?;
-        lend(mirrors, tiles);
-        pass.run(self.replicas, tiles..part.blocks())
+        hub_sums.deliver(mirrors.reborrow())?;
+        lend(mirrors, part.tiles.len());
+        pass.run(self.replicas, part.tiles.len()..part.blocks())
     }
 }

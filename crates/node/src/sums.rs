@@ -3,14 +3,13 @@
 use std::io;
 use std::ops::Range;
 
-use anyhow::{Result, ensure};
-use stratum_base::Corrupt;
+use anyhow::Result;
+use stratum_kernels::Pages;
 use stratum_kernels::binned::{self, Block};
-use stratum_kernels::{Pages, checksum};
 use stratum_model::{Model, Param, Weights};
 use stratum_plan::{Layout, Work};
 
-use crate::collective::Replicas;
+use crate::collective::{Replicas, check_sums};
 
 /// What passes add to.
 pub(crate) struct Sums {
@@ -20,8 +19,6 @@ pub(crate) struct Sums {
     gradients: Pages<Block>,
     /// Where each of the stage's parameters is in `gradients`.
     ranges: Vec<(Param, Range<usize>)>,
-    /// What `gradients` adds up to. A gradient waits there for the rest of the backward pass.
-    checksum: u32,
 }
 
 impl Sums {
@@ -32,7 +29,7 @@ impl Sums {
             end += binned::blocks_for(parameter.entries());
             ranges.push((param, start..end));
         }
-        Ok(Self { tally: Pages::new(layout.tally_blocks)?, gradients: Pages::new(end)?, ranges, checksum: 0 })
+        Ok(Self { tally: Pages::new(layout.tally_blocks)?, gradients: Pages::new(end)?, ranges })
     }
 
     fn gradient_range(&self, work: &Work) -> Option<Range<usize>> {
@@ -51,18 +48,16 @@ impl Sums {
     }
 
     /// Adds what one thread's `work` came to.
-    pub fn merge(&mut self, work: &Work, more: &[Block]) {
-        let Some(range) = self.gradient_range(work) else { return binned::merge(&mut self.tally, more) };
-        let sums = &mut self.gradients[range];
-        self.checksum = self.checksum.wrapping_sub(checksum::words(sums));
-        binned::merge(sums, more);
-        self.checksum = self.checksum.wrapping_add(checksum::words(sums));
+    pub fn merge(&mut self, work: &Work, more: &[Block]) -> Result<()> {
+        match self.gradient_range(work) {
+            Some(range) => binned::merge(&mut self.gradients[range], more),
+            None => binned::merge(&mut self.tally, more),
+        }
+        check_sums(more)
     }
 
     /// Adds up all replicas' gradients, rounds them into `gradient`, and starts again from nothing.
     pub fn finish_gradient(&mut self, replicas: Replicas, gradient: &mut Weights) -> Result<()> {
-        let intact = checksum::words(&self.gradients) == self.checksum;
-        ensure!(intact, Corrupt("a gradient changed in memory while it was being summed".into()));
         replicas.all_reduce(&mut self.gradients)?;
         self.ranges
             .iter()
@@ -73,6 +68,5 @@ impl Sums {
 
     pub fn clear_gradients(&mut self) {
         binned::clear(&mut self.gradients);
-        self.checksum = 0;
     }
 }

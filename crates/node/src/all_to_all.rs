@@ -21,8 +21,7 @@ use crate::generation::PATIENCE;
 use crate::mesh::Peer;
 
 /// While it has a round to work on, a thread makes frames only up to this many rounds beyond it.
-static LEAD_ROUNDS: std::sync::LazyLock<usize> =
-    std::sync::LazyLock::new(|| std::env::var("LEAD").map_or(16, |v| v.parse().unwrap()));
+const LEAD_ROUNDS: usize = 8;
 
 /// One frame's place: the partition at the other end, and the round.
 #[derive(Clone, Copy)]
@@ -193,7 +192,7 @@ impl Replicas<'_> {
         self.crew.run(self.generation, threads, |Desk { number, bench, outbox }| {
             let porter = RefCell::new(Porter { board, thread: *number, outbox, held: None });
             rounds.drain(self.generation, |(round, task)| {
-                while porter.borrow_mut().advance(round + *LEAD_ROUNDS)? {}
+                while porter.borrow_mut().advance(round + LEAD_ROUNDS)? {}
                 let turn = |shift| Turn {
                     partition: Partition((me.0 + count - shift) % count),
                     round,

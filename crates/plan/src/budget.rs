@@ -87,7 +87,7 @@ pub struct Layout {
     pub round_tiles: usize,
     /// Words in a frame's buffer. Each thread has one to send from and one to receive into.
     pub frame_words: usize,
-    /// The width of the widest exchange. A sender makes one row of 64-bit sums at a time.
+    /// The width of the widest exchange. A frame is made one row of sums at a time.
     pub widest_exchange: usize,
     /// Each worker's 64-bit sums, for a whole round.
     pub wide_sums: usize,
@@ -244,17 +244,17 @@ impl Demand<'_> {
             + names
     }
 
-    /// Each of the plan's threads is a pair: one sums and receives while the other sums and sends.
+    /// A thread has a frame and a row of sums for each way.
     fn thread_bytes(&self, layout: &Layout) -> u64 {
         let words = [layout.frame_words, layout.frame_words, layout.scratch_words, layout.tray_words];
         let labels =
             4 * self.meta.tile_rows * self.meta.labels.outputs() + layout.tally_blocks * size_of::<Block>();
         words.map(|words| Pages::<f32>::bytes_for(words as u64)).iter().sum::<u64>()
             + Pages::<i64>::bytes_for(layout.wide_sums as u64)
-            + 2 * Pages::<i64>::bytes_for(layout.widest_exchange as u64)
-            + Pages::<i32>::bytes_for(layout.widest_exchange as u64)
+            + Pages::<i64>::bytes_for(layout.widest_exchange as u64)
+            + 2 * Pages::<i32>::bytes_for(layout.widest_exchange as u64)
             + Pages::<Block>::bytes_for(layout.pass_blocks as u64)
-            + (2 * (STACK_BYTES + (32 << 10)) + labels + 8 * layout.round_tiles * self.meta.tile_rows) as u64
+            + (STACK_BYTES + (32 << 10) + labels + 8 * layout.round_tiles * self.meta.tile_rows) as u64
     }
 
     fn graph_bytes(&self, layout: &Layout) -> u64 {

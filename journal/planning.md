@@ -86,6 +86,7 @@ seldom to learn from: once in 95 descents of the cap. So we enumerated every gri
 on, GCNII's residual included, so it can need more than a longer one that ends with the head or just before it. Within a
 family of stashes memory does not fall strictly either, and bisection could end on a way that spills more than it need.
 
+In 150 random jobs, the plan at the tightest cap was then accepted at its own memory and disk.
 Refusing the stand-in took 8.2 to 21.8 s of processor time before, and 8.2 to 23.8 s after (four jobs, one run each).
 This is still no proof. A split is passed over if it would not fit with two thirds of its estimated mirrors, and
 packing gives up on a stage after three lengths that do not fit.

@@ -51,6 +51,14 @@ impl Pool {
         self.take_last(|spare| spare.width == width)
     }
 
+    /// A matrix of each width, or none at all. One that was taken and put back would have lost its seals.
+    pub fn take_all(&self, widths: &[usize]) -> Option<Vec<Matrix>> {
+        let wanted = |width| widths.iter().filter(|&&other| other == width).count();
+        let free = |width| lock(&self.free).iter().filter(|spare| spare.width == width).count();
+        let suffice = widths.iter().all(|&width| free(width) >= wanted(width));
+        widths.iter().map(|&width| suffice.then(|| self.take(width))?).collect()
+    }
+
     /// A free matrix whose seals are still to be checked.
     pub fn take_unchecked(&self) -> Option<Matrix> {
         self.take_last(|spare| spare.seals.is_some())
@@ -85,4 +93,13 @@ impl Drop for Matrix {
         let (rows, seals) = (take(&mut self.rows), self.unchecked.then(|| take(&mut self.seals)));
         lock(&self.home).push(Spare { width: self.width, rows, seals });
     }
+}
+
+#[test]
+fn asking_for_more_than_there_is_loses_no_seals() -> io::Result<()> {
+    let spare = Spare { width: 1, rows: Pages::new(1)?, seals: Some(vec![7]) };
+    let pool = Pool { free: Arc::new(Mutex::new(vec![spare])), blocks: 1 };
+    assert!(pool.take_all(&[1, 1]).is_none() && pool.take_all(&[1, 2]).is_none());
+    assert_eq!(pool.take_all(&[1]).expect("there is one")[0].seals, [7]);
+    Ok(())
 }

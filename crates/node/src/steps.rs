@@ -85,8 +85,8 @@ impl<'a> Steps<'a> {
 
     /// Takes all of a step's matrices from the pool, or none.
     fn acquire(&self, step: &Step, slots: &mut Slots) -> bool {
-        let taken: Option<Vec<Matrix>> =
-            step.acquire.iter().map(|&slot| self.cell.pool.take(self.run.routine.slots[slot])).collect();
+        let widths = Vec::from_iter(step.acquire.iter().map(|&slot| self.run.routine.slots[slot]));
+        let taken = self.cell.pool.take_all(&widths);
         taken
             .map(|taken| {
                 step.acquire.iter().zip(taken).for_each(|(&slot, matrix)| slots[slot] = Some(matrix))

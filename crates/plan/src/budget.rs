@@ -254,7 +254,7 @@ impl Demand<'_> {
             + Pages::<i64>::bytes_for(layout.widest_exchange as u64)
             + 2 * Pages::<i32>::bytes_for(layout.widest_exchange as u64)
             + Pages::<Block>::bytes_for(layout.pass_blocks as u64)
-            + (STACK_BYTES + (32 << 10) + labels + 8 * layout.round_tiles * self.meta.tile_rows) as u64
+            + (STACK_BYTES + (32 << 10) + labels + 16 * layout.round_tiles * self.meta.tile_rows) as u64
     }
 
     fn graph_bytes(&self, layout: &Layout) -> u64 {

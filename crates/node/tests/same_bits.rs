@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, bail};
 use stratum_base::{NodeId, Partition, Stage};
 use stratum_graph::testing::{self, InMemoryGraph};
-use stratum_graph::{Dataset, Direction, TileEdges};
+use stratum_graph::{Dataset, Direction, Labels, TileEdges};
 use stratum_job::Job;
 use stratum_kernels::random::Stream;
 use stratum_model::{Model, Reference, shard};
@@ -48,11 +48,11 @@ fn random_job(dice: &mut Dice) -> Result<Job> {
     Ok(Job::parse(&text, "job")?)
 }
 
-fn random_plan(dice: &mut Dice, dataset: &Dataset, layers: usize) -> Result<Plan> {
+fn random_plan(dice: &mut Dice, dataset: &Dataset, layers: usize, hub_degrees: &[u64]) -> Result<Plan> {
     let partitions = 1 + dice.below(5);
     let owners = (0..dataset.meta().tiles()).map(|_| Partition(dice.below(partitions) as u32)).collect();
     let cuts: Vec<usize> = (0..=layers).filter(|&cut| cut % layers == 0 || dice.below(2) == 0).collect();
-    let hub_degree = dice.pick(&[0, 6, 100, u64::MAX]);
+    let hub_degree = dice.pick(hub_degrees);
     let mut plan = Plan {
         owners,
         hub_degree,
@@ -138,23 +138,59 @@ impl Node {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Case {
+    BuiltIn,
+    Custom,
+    /// Wide layers on tiles of full size, which passes take in several strips.
+    Strips,
+}
+
+/// Full tiles and then a short one, which ends within a strip.
+fn graph_of_full_tiles(dice: &mut Dice, seed: u64) -> InMemoryGraph {
+    let vertices = 16 * 256 + 150;
+    let mut edges = InMemoryGraph::awkward(seed).edges;
+    edges.extend((0..3 * vertices).map(|at| (at % vertices, dice.below(vertices as usize) as u32)));
+    InMemoryGraph::with_edges(vertices, edges, 13, Labels::Classes(5), seed)
+}
+
+/// The share of validation vertices that the nodes' predictions get right. Each vertex must be there once.
+fn accuracy(graph: &InMemoryGraph, files: impl Iterator<Item = PathBuf>) -> Result<f64> {
+    let bytes = files.map(std::fs::read).collect::<Result<Vec<_>, _>>()?.concat();
+    let words = Vec::from_iter(bytes.as_chunks().0.iter().map(|&word| f32::from_le_bytes(word)));
+    let mut records = Vec::from_iter(words.chunks(1 + graph.labels.outputs()));
+    records.sort_by_key(|record| record[0].to_bits());
+    assert!(records.iter().map(|record| record[0].to_bits()).eq(0..graph.y.len() as u32));
+    let hits = (records.iter().zip(&graph.y).zip(&graph.masks[1]))
+        .filter(|&(_, &validates)| validates)
+        .map(|((record, &label), _)| record[1..].iter().all(|&x| x <= record[1 + label as usize]));
+    Ok(hits.clone().filter(|&hit| hit).count() as f64 / hits.count() as f64)
+}
+
 /// Trains, and starts a new generation from a saved epoch while later ones are under way.
-fn check(seed: u64, is_custom: bool, folder: &Path) -> Result<()> {
-    let dice = &mut Dice(Stream::new(seed), 0);
-    let mut graph = InMemoryGraph::awkward(seed);
+fn check(seed: u64, case: Case, folder: &Path) -> Result<()> {
+    let (dice, is_custom) = (&mut Dice(Stream::new(seed), 0), case == Case::Custom);
+    let mut graph =
+        if case == Case::Strips { graph_of_full_tiles(dice, seed) } else { InMemoryGraph::awkward(seed) };
     if is_custom {
         // Pairs of repeated edges straddle the ends of a hub's narrow sums.
         graph.edges.extend_from_within(..);
         graph = graph.weighted(seed).typed(2);
     }
     let dataset = testing::dataset(&folder.join("dataset"), &graph);
-    let job = random_job(dice)?;
+    let mut job = random_job(dice)?;
+    if case == Case::Strips {
+        job.model.hidden_channels = [256, 200, 300, 100][seed as usize % 4];
+        job.model.num_layers = job.model.num_layers.min(2);
+        (job.training.epochs, job.training.batches_per_epoch) = (3, 1);
+    }
     let model = if is_custom {
         custom::random_model(dice, dataset.meta())
     } else {
         Model::for_job(&job, dataset.meta())?
     };
-    let plan = random_plan(dice, &dataset, model.layers())?;
+    let hub_degrees: &[u64] = if case == Case::Strips { &[8, 12] } else { &[0, 6, 100, u64::MAX] };
+    let plan = random_plan(dice, &dataset, model.layers(), hub_degrees)?;
     Credentials::create(&folder.join("credentials"))?;
     let setup = |node| Setup {
         node: NodeId(node as u32),
@@ -210,23 +246,37 @@ fn check(seed: u64, is_custom: bool, folder: &Path) -> Result<()> {
         let writers = (0..plan.stages()).map(|stage| plan.shard_writer(Stage(stage)));
         shards = writers.filter_map(|writer| done[writer.index()].shard.clone()).collect();
     }
+    if case == Case::Strips {
+        let (epoch, task) = (job.training.epochs, Task::Predict { embeddings: false });
+        let order = Order::Start(Start { generation: generation + 1, peers, epoch, shards, task });
+        nodes.iter_mut().try_for_each(|node| node.tell(&order))?;
+        let rows = |report| if let Report::Predicted { rows, .. } = report { Some(rows) } else { None };
+        let files = nodes.iter_mut().map(|node| node.await_report(generation + 1, rows));
+        let found = accuracy(&graph, files.collect::<Result<Vec<_>>>()?.into_iter().flatten())?;
+        assert_eq!(Some(found), reference.evaluate()?.val_score, "seed {seed}");
+    }
     Ok(())
 }
 
-fn check_many(is_custom: bool) {
-    let cases = std::env::var("STRATUM_RANDOM_GRIDS").map_or(24, |cases| cases.parse().unwrap());
+fn check_many(case: Case, usual: u64) {
+    let cases = std::env::var("STRATUM_RANDOM_GRIDS").map_or(usual, |cases| cases.parse().unwrap());
     for seed in 0..cases {
         let folder = tempfile::tempdir().unwrap();
-        check(seed, is_custom, folder.path()).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+        check(seed, case, folder.path()).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
     }
 }
 
 #[test]
 fn every_grid_gives_the_reference_bits() {
-    check_many(false);
+    check_many(Case::BuiltIn, 24);
 }
 
 #[test]
 fn so_it_does_for_maxima_attention_and_weighted_or_typed_edges() {
-    check_many(true);
+    check_many(Case::Custom, 24);
+}
+
+#[test]
+fn so_it_does_for_tiles_of_several_strips_and_predictions_miss_no_row() {
+    check_many(Case::Strips, 4);
 }

@@ -45,3 +45,106 @@ impl Bell {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::thread;
+    use std::time::Instant;
+
+    use socket2::SockRef;
+
+    use super::*;
+    use crate::{Credentials, Incoming, Listener, Outgoing, Security};
+
+    /// No wait that should end early lasts this long.
+    const FOREVER: Duration = Duration::from_secs(60);
+
+    /// Two ends that never block, with the least room to send from that the kernel allows.
+    fn cramped_pair(tls: bool) -> anyhow::Result<[Link; 2]> {
+        let folder = tempfile::tempdir()?;
+        let security = Security { credentials: Credentials::create(&folder.path().join("keys"))?, tls };
+        let listener = Listener::bind(([127, 0, 0, 1], 0).into(), security.clone())?;
+        let address = listener.local_addr();
+        let caller = thread::spawn(move || Link::connect(address, &security, b"", FOREVER));
+        let ends = [listener.accept(FOREVER)?.expect("it was called").0, caller.join().expect("no panic")?];
+        for end in &ends {
+            SockRef::from(end.socket()).set_send_buffer_size(0)?;
+            end.stop_blocking()?;
+        }
+        Ok(ends)
+    }
+
+    fn sleep(bell: &Bell, readable: Option<&Link>, writable: Option<&Link>) {
+        let began = Instant::now();
+        bell.wait(readable, writable, FOREVER).unwrap();
+        assert!(began.elapsed() < FOREVER, "nothing woke the thread");
+    }
+
+    /// Sends and receives each payload at once, on one thread. Returns how often it had to sleep.
+    fn swap(link: &Link, payloads: &[Vec<u8>]) -> io::Result<usize> {
+        let (bell, mut sleeps) = (Bell::new()?, 0);
+        for (tag, payload) in (0..).zip(payloads) {
+            let (mut outgoing, mut incoming) = (Outgoing::new(tag, payload)?, Incoming::default());
+            let (mut room, mut sent, mut received) = (vec![0; payload.len()], false, None);
+            loop {
+                sent = sent || link.try_send(&mut outgoing, payload)?;
+                if received.is_none() {
+                    received = link.try_recv(&mut incoming, &mut room)?;
+                }
+                if sent && received.is_some() {
+                    break;
+                }
+                sleep(&bell, received.is_none().then_some(link), (!sent).then_some(link));
+                sleeps += 1;
+            }
+            assert!(received == Some((tag, payload.len())) && room == *payload);
+        }
+        Ok(sleeps)
+    }
+
+    #[test]
+    fn frames_far_larger_than_the_buffers_cross_both_ways_on_one_thread_an_end() -> anyhow::Result<()> {
+        let payloads = [1, 300_000, 0, 19, 65_516, 65_517, 7]
+            .map(|length| Vec::from_iter((0..length).map(|at| (at % 251) as u8)));
+        for tls in [false, true] {
+            let [left, right] = cramped_pair(tls)?;
+            thread::scope(|scope| {
+                let other = scope.spawn(|| swap(&left, &payloads).unwrap());
+                assert!(swap(&right, &payloads).unwrap() + other.join().unwrap() > 0);
+            });
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn a_frame_that_nobody_reads_stops_midway_and_closing_wakes_its_sender() -> anyhow::Result<()> {
+        let payload = vec![7; 16 << 20];
+        for tls in [false, true] {
+            let ([sender, receiver], mut frame) = (cramped_pair(tls)?, Outgoing::new(0, &payload)?);
+            assert_eq!(receiver.try_recv(&mut Incoming::default(), &mut [])?, None);
+            assert!(!sender.try_send(&mut frame, &payload)?);
+            sender.watch().close();
+            sleep(&Bell::new()?, None, Some(&sender));
+            assert!(sender.try_send(&mut frame, &payload).is_err());
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn early_rings_end_the_next_wait_and_no_other() -> io::Result<()> {
+        let (bell, nap) = (Bell::new()?, Duration::from_millis(20));
+        bell.ring();
+        bell.ring();
+        sleep(&bell, None, None);
+
+        let began = Instant::now();
+        bell.wait(None, None, nap)?;
+        assert!(began.elapsed() >= nap);
+        thread::scope(|scope| {
+            scope.spawn(|| sleep(&bell, None, None));
+            thread::sleep(nap);
+            bell.ring();
+        });
+        Ok(())
+    }
+}

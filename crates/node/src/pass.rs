@@ -46,13 +46,13 @@ struct Keeping<'a> {
     words: usize,
 }
 
-/// One pass over a partition's rows. Any worker may take any block, once.
+/// One pass over a partition's rows. Any thread may take any block, once.
 pub(crate) struct Pass<'a> {
     pub part: &'a Part,
     pub step: &'a Step,
     pub context: Context<'a>,
     pub room: Room,
-    /// How many blocks in a row a worker takes, as it fetches the next while it works on one.
+    /// How many blocks in a row a thread takes, as it fetches the next while it works on one.
     pub round_tiles: usize,
     pub spill: &'a Spill,
     pub prediction: Option<&'a Prediction>,
@@ -77,7 +77,7 @@ impl<'a> Pass<'a> {
             .for_each(|(lent, held)| lock(lent).push(Loan::new(slot, width, held)));
     }
 
-    /// Runs some blocks on all workers.
+    /// Runs some blocks on all threads.
     pub fn run(&self, Replicas { crew, generation, .. }: Replicas, blocks: Range<usize>) -> Result<()> {
         crew.share(generation, blocks.clone().step_by(self.round_tiles), |bench, first| {
             (first..blocks.end.min(first + self.round_tiles)).try_for_each(|at| self.run_block(bench, at))
@@ -121,7 +121,7 @@ impl<'a> Pass<'a> {
         keepings.into_iter().try_for_each(|keeping| self.close(keeping, index, &rows))
     }
 
-    /// Adds every worker's sums to the stage's.
+    /// Adds every thread's sums to the stage's.
     pub fn collect(&self, crew: &Crew, sums: &mut Sums) -> Result<()> {
         for mut desk in crew.desks() {
             let bench = &mut desk.bench;

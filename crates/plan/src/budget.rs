@@ -89,7 +89,7 @@ pub struct Layout {
     pub frame_words: usize,
     /// The width of the widest exchange. A frame is made one row of sums at a time.
     pub widest_exchange: usize,
-    /// Each worker's 64-bit sums, for a whole round.
+    /// Each thread's 64-bit sums, for a whole round.
     pub wide_sums: usize,
     /// Words for the scalars of other partitions' vertices that sums are made for.
     pub told_words: usize,

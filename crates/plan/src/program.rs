@@ -1,8 +1,8 @@
 //! What a stage does for one batch, compiled from the tape.
 //!
-//! A routine alternates *passes*, which run row-wise instructions on one tile at a time, with *exchanges*,
-//! which aggregate. A value that is born and dies within a pass lives in a thread's scratch, in cache. Only
-//! the others take a *slot*: a matrix with a row for every local vertex. Slots are what fills a node.
+//! A routine alternates *passes*, which run row-wise instructions on a strip of a tile at a time, with
+//! *exchanges*, which aggregate. A value that is born and dies within a pass lives in a thread's scratch, in
+//! cache. Only the others take a *slot*: a matrix with a row for every local vertex. Slots fill a node.
 
 use std::collections::BTreeMap;
 

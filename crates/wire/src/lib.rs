@@ -1,8 +1,10 @@
 //! Connections between the processes of a run.
 //!
-//! A [`Link`] is a blocking TCP connection that carries checksummed frames. Both ends always prove that they
+//! A [`Link`] is a TCP connection that carries checksummed frames. Both ends always prove that they
 //! hold the run's [`Credentials`]. With [`Security::tls`] the frames are also encrypted, and safe from someone
 //! who can rewrite packets on the way. Nothing here starts a thread, and a plain link owns no buffer.
+//!
+//! A link blocks, unless it is told to stop. Its frames then move piece by piece, and a [`Bell`] does the waiting.
 
 mod bell;
 mod credentials;

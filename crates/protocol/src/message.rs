@@ -212,6 +212,8 @@ pub struct View {
     pub uneasy: bool,
     /// How etcd looks from there.
     pub etcd: EtcdHealth,
+    /// Rises about once a second while its disk works.
+    pub disk_signs: u64,
     /// How many records it has synced.
     pub synced: u64,
     /// The latest epoch that any coordinator has declared saved.

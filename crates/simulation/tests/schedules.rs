@@ -10,6 +10,14 @@ fn no_schedule_breaks_a_promise() {
     });
 }
 
+/// A machine is paused, and with it its agent's clock, while its disk hangs or its node is frozen.
+#[test]
+fn schedules_that_once_told_a_stall_late_do_so_in_time() {
+    for seed in [28_844, 29_010, 35_761] {
+        simulate(seed, None, false).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+    }
+}
+
 #[test]
 fn a_schedule_replays_from_its_seed() {
     (0..10).for_each(|seed| assert_eq!(simulate(seed, None, false), simulate(seed, None, false)));

@@ -79,7 +79,7 @@ impl Agent {
             witnessed: Ballot::default(),
             peers: Presence::new(now),
             keeper: Keeper::new(contents),
-            pulse: Pulse::ended(now),
+            pulse: Pulse::new(now),
             work: Vec::new(),
         }
     }
@@ -298,6 +298,7 @@ impl Agent {
             fault: fault.map(|fault| (self.promise().generation, fault)),
             uneasy: self.is_uneasy(now),
             etcd,
+            disk_signs: self.pulse.signs,
             synced: self.keeper.synced_records(),
             saved: self.saved,
             records: self.ledger().page(known),

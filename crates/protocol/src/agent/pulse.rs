@@ -17,42 +17,42 @@ const STILL_FOR: Duration = Duration::from_millis(7500);
 const STUCK_FOR: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
-pub(super) enum Pulse {
-    DueAt(Time),
-    UnderWay {
-        since: Time,
-        /// When the disk last finished a write, if that was after the pulse began.
-        moved: Time,
-    },
+pub(super) struct Pulse {
+    /// When the next is due, or when the one under way began.
+    due: Time,
+    /// While one is under way, when it began or the disk has since finished a write.
+    moved: Option<Time>,
+    /// How often the disk has been seen to work.
+    pub signs: u64,
 }
 
 impl Pulse {
-    /// The state after a pulse has ended at `now`.
-    pub fn ended(now: Time) -> Self {
-        Self::DueAt(now + PAUSE)
+    pub fn new(now: Time) -> Self {
+        Self { due: now + PAUSE, moved: None, signs: 0 }
     }
 
     pub fn decide(&mut self, now: Time, work: &mut Vec<Work>) {
-        if matches!(*self, Self::DueAt(due) if now >= due) {
-            *self = Self::UnderWay { since: now, moved: now };
+        if self.moved.is_none() && now >= self.due {
+            (self.due, self.moved) = (now, Some(now));
             work.push(Work::Disk(DiskWork::Pulse));
         }
     }
 
     pub fn on(&mut self, now: Time, event: &DiskEvent) {
-        match (event, &mut *self) {
-            (DiskEvent::Done(DiskWork::Pulse), _) => *self = Self::ended(now),
-            (
-                DiskEvent::Moved | DiskEvent::Fetched(..) | DiskEvent::Done(DiskWork::Write(..)),
-                Self::UnderWay { moved, .. },
-            ) => *moved = now,
-            _ => {}
+        match event {
+            DiskEvent::Done(DiskWork::Pulse) => (self.due, self.moved) = (now + PAUSE, None),
+            DiskEvent::Moved | DiskEvent::Fetched(..) | DiskEvent::Done(DiskWork::Write(..))
+                if self.moved.is_some() =>
+            {
+                self.moved = Some(now)
+            }
+            _ => return,
         }
+        self.signs += 1;
     }
 
     /// What is wrong, if the disk hangs.
     pub fn hang(&self, now: Time) -> Option<String> {
-        let Self::UnderWay { since, moved } = *self else { return None };
-        (now >= moved + STILL_FOR || now >= since + STUCK_FOR).then(|| "it hangs".into())
+        (now >= self.moved? + STILL_FOR || now >= self.due + STUCK_FOR).then(|| "it hangs".into())
     }
 }

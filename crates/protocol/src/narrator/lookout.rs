@@ -17,6 +17,9 @@ const UNEASE: Duration = Duration::from_secs(7);
 /// After a long unease, ease must last this long to count. A second fault may have begun and not yet show.
 const PROBATION: Duration = Duration::from_millis(2500);
 
+/// How long a disk may show no sign of work. Its agent speaks sooner, unless that was itself paused meanwhile.
+const DISK_STILL_FOR: Duration = Duration::from_secs(9);
+
 /// How long the first election may take on machines that all answer.
 pub(super) const FIRST_ELECTION: Duration = Duration::from_secs(30);
 
@@ -27,6 +30,8 @@ pub(super) struct Lookout {
     members_down: Presence<()>,
     /// Where the last coordinator that had the nodes running was.
     coordinator_host: Option<Machine>,
+    /// When each machine's disk last showed a sign of work.
+    disk_moved_at: BTreeMap<Machine, Time>,
     /// When each machine last heard all its peers and nodes, and when that was last known of all.
     easy_at: BTreeMap<Machine, Time>,
     all_easy_at: Time,
@@ -42,6 +47,7 @@ impl Lookout {
             views: Presence::new(now),
             members_down: Presence::new(now),
             coordinator_host: None,
+            disk_moved_at: BTreeMap::new(),
             easy_at: BTreeMap::new(),
             all_easy_at: now,
             coordinator_easy_at: now,
@@ -59,6 +65,9 @@ impl Lookout {
     pub fn hear(&mut self, now: Time, machine: &Machine, view: View) {
         if view.etcd.member_down {
             self.members_down.hear(now, machine, ());
+        }
+        if self.views.get(machine).is_none_or(|last| last.disk_signs != view.disk_signs) {
+            self.disk_moved_at.insert(machine.clone(), now);
         }
         if !view.uneasy {
             self.easy_at.insert(machine.clone(), now);
@@ -83,7 +92,8 @@ impl Lookout {
             lineup.machines.iter().map(|machine| self.easy_at.get(machine).copied().unwrap_or_default());
         let easy = self.all_easy_at.max(self.coordinator_easy_at).max(own.min().unwrap_or_default());
         if easy >= self.all_easy_at + PROBATION {
-            self.probation_until = easy + PROBATION;
+            // Not from `easy`, since the coordinator's word is dated back.
+            self.probation_until = now + PROBATION;
         }
         self.all_easy_at = easy;
         if easy >= self.probation_until {
@@ -105,7 +115,8 @@ impl Lookout {
     ) -> Option<Stall> {
         let faults = || self.views.iter().filter_map(|(_, view)| view.fault.as_ref());
         let fault = || faults().find(|(of, _)| of == generation).map(|(_, fault)| fault.clone());
-        self.views.deafness(now, |view| &view.deaf_to, order, lineup).or_else(fault).or_else(|| {
+        let found = self.views.deafness(now, |view| &view.deaf_to, order, lineup).or_else(fault);
+        found.or_else(|| self.hung_disk(now, order, lineup)).or_else(|| {
             let overdue = now >= self.calm_at + UNEASE && now >= self.all_easy_at + REDIAL / 2;
             let is_uneasy = |machine: &&Machine| self.views.get(machine).is_none_or(|view| view.uneasy);
             let doubted: Vec<_> = lineup.machines.iter().filter(is_uneasy).collect();
@@ -137,6 +148,20 @@ impl Lookout {
                 )),
             }
         })
+    }
+
+    fn hung_disk(&self, now: Time, order: &Order, lineup: &Lineup) -> Option<Stall> {
+        let is_still =
+            |machine| self.disk_moved_at.get(machine).is_some_and(|&moved| now >= moved + DISK_STILL_FOR);
+        let hung =
+            lineup.machines.iter().find(|machine| self.views.get(machine).is_some() && is_still(*machine))?;
+        Some(Stall::of_machines(
+            Cause::Disk,
+            format!("the disk of {hung} hangs"),
+            vec![hung.clone()],
+            order,
+            lineup,
+        ))
     }
 
     fn quiet(&self, now: Time, order: &Order, lineup: &Lineup) -> Option<Stall> {

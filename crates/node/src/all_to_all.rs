@@ -20,8 +20,9 @@ use crate::crew::{Bench, Desk, Post, Queue};
 use crate::generation::PATIENCE;
 use crate::mesh::Peer;
 
-/// While it has a round to work on, a thread makes frames only up to this many rounds beyond it.
-const LEAD_ROUNDS: usize = 8;
+/// A thread makes frames only for this many rounds from the one that it is receiving. Otherwise, on slow links,
+/// some connections run far ahead, and no round can be finished until the others have caught up.
+const LEAD_ROUNDS: usize = 4;
 
 /// One frame's place: the partition at the other end, and the round.
 #[derive(Clone, Copy)]
@@ -162,7 +163,7 @@ impl Turn<'_, '_> {
                 board.pass_turn(Way::In, due);
                 return Ok(());
             }
-            if !porter.advance(usize::MAX)? {
+            if !porter.advance(self.round + LEAD_ROUNDS)? {
                 porter.sleep(Some((due, tried)))?;
             }
         }

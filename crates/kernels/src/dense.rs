@@ -4,16 +4,21 @@
 //! from zero. Blocking and vector width only choose which chains run side by side.
 
 use crate::Ahead;
-use crate::isa::{Isa, Kernel, Vector, prefetch};
+use crate::chains::Chains;
+use crate::isa::{Isa, Kernel, Vector};
 
 /// Packed matrices have a multiple of this many columns, which is whole registers on any processor.
 const COLUMN_MULTIPLE: usize = 16;
 const MOST_VECTORS: usize = 4;
 const MOST_COLUMNS: usize = 64;
-const MOST_ROWS: usize = 12;
 
 /// The inner length of a panel that is packed on the way, which then fits the first-level cache.
 const DEPTH: usize = 64;
+
+/// A transposed left matrix is copied this many entries of a line at a time, into lines of an odd number of
+/// cache lines. Where it lies they are often a power of two apart, and would share a few places in the cache.
+const LEFT_ROWS: usize = 264;
+const LEFT_STRIDE: usize = 272;
 
 /// The words that [`pack`] makes of a matrix of `[inner, columns]`.
 pub fn packed_words(inner: usize, columns: usize) -> usize {
@@ -38,6 +43,12 @@ pub fn add_transposed_product(out: &mut [f32], x: &[f32], y: &[f32], columns: us
 /// The columns of a full panel: as many as leave registers for six rows of chains.
 const fn panel_columns<V: Vector>() -> usize {
     V::LANES * if V::ROOMY { MOST_VECTORS } else { 2 }
+}
+
+/// Each panel's first column, and its padded width.
+fn panels<V: Vector>(columns: usize) -> impl Iterator<Item = (usize, usize)> {
+    let full = panel_columns::<V>();
+    (0..columns).step_by(full).map(move |column| (column, full.min(packed_words(1, columns) - column)))
 }
 
 struct Pack<'a> {
@@ -75,37 +86,50 @@ struct Product<'a, const TRANSPOSED: bool> {
 #[repr(align(64))]
 struct Aligned<const N: usize>([f32; N]);
 
-/// Some rows of the right matrix from `first`, each of `width` columns from `column`, end to end.
+/// Some rows of the right matrix, each of `width` columns from `column`, end to end. They are multiplied by
+/// `left`, which has the output's `rows`.
 #[derive(Clone, Copy)]
 struct Panel<'a> {
     packed: &'a [f32],
-    first: usize,
     column: usize,
     width: usize,
+    left: &'a [f32],
+    left_stride: usize,
+    first_row: usize,
+    rows: usize,
 }
 
 impl<const TRANSPOSED: bool> Product<'_, TRANSPOSED> {
+    /// Checks the shapes, and returns the output's rows.
+    #[inline(always)]
+    fn begin<V: Vector>(&mut self, inner: usize) -> usize {
+        let rows = self.out.len() / self.columns;
+        assert!(inner > 0 && self.left.len() == rows * inner, "the shapes of a product disagree");
+        self.ahead.spread_over(rows / 6 * inner * self.columns.div_ceil(panel_columns::<V>()));
+        rows
+    }
+
     /// Takes every row's chains through `panel`.
     #[inline(always)]
-    fn sweep<V: Vector>(&mut self, panel: Panel, shape: [usize; 2]) {
+    fn sweep<V: Vector>(&mut self, panel: Panel) {
         match panel.width / V::LANES {
-            4 if V::ROOMY => self.sweep_with::<V, 4>(panel, shape),
-            3 if V::ROOMY => self.sweep_with::<V, 3>(panel, shape),
-            1 if V::ROOMY => self.sweep_with::<V, 1>(panel, shape),
-            _ => self.sweep_with::<V, 2>(panel, shape),
+            4 if V::ROOMY => self.sweep_with::<V, 4>(panel),
+            3 if V::ROOMY => self.sweep_with::<V, 3>(panel),
+            1 if V::ROOMY => self.sweep_with::<V, 1>(panel),
+            _ => self.sweep_with::<V, 2>(panel),
         }
     }
 
     #[inline(always)]
-    fn sweep_with<V: Vector, const VECTORS: usize>(&mut self, panel: Panel, shape: [usize; 2]) {
+    fn sweep_with<V: Vector, const VECTORS: usize>(&mut self, panel: Panel) {
         let mut row = 0;
-        while row < shape[0] {
-            row += match shape[0] - row {
-                12.. if V::ROOMY && VECTORS <= 2 => self.block::<V, 12, VECTORS>(row, panel, shape),
-                6.. => self.block::<V, 6, VECTORS>(row, panel, shape),
-                4.. => self.block::<V, 4, VECTORS>(row, panel, shape),
-                2.. => self.block::<V, 2, VECTORS>(row, panel, shape),
-                _ => self.block::<V, 1, VECTORS>(row, panel, shape),
+        while row < panel.rows {
+            row += match panel.rows - row {
+                12.. if V::ROOMY && VECTORS <= 2 => self.block::<V, 12, VECTORS>(row, panel),
+                6.. => self.block::<V, 6, VECTORS>(row, panel),
+                4.. => self.block::<V, 4, VECTORS>(row, panel),
+                2.. => self.block::<V, 2, VECTORS>(row, panel),
+                _ => self.block::<V, 1, VECTORS>(row, panel),
             };
         }
     }
@@ -116,12 +140,11 @@ impl<const TRANSPOSED: bool> Product<'_, TRANSPOSED> {
         &mut self,
         row: usize,
         panel: Panel,
-        [rows, inner]: [usize; 2],
     ) -> usize {
-        let (row_step, inner_step) = if TRANSPOSED { (1, rows) } else { (inner, 1) };
         let depth = panel.packed.len() / (VECTORS * V::LANES);
+        let (row_step, inner_step) = if TRANSPOSED { (1, panel.left_stride) } else { (panel.left_stride, 1) };
         let chains = Chains {
-            left: self.left[row * row_step + panel.first * inner_step..].as_ptr(),
+            left: panel.left[row * row_step..].as_ptr(),
             row_step,
             inner_step,
             right: panel.packed.as_ptr(),
@@ -129,9 +152,12 @@ impl<const TRANSPOSED: bool> Product<'_, TRANSPOSED> {
             continued: TRANSPOSED,
             fetch: self.ahead.take(depth),
         };
-        let (out, width) = (&mut self.out[row * self.columns + panel.column..], self.columns - panel.column);
+        let (out, width) = (
+            &mut self.out[(panel.first_row + row) * self.columns + panel.column..],
+            self.columns - panel.column,
+        );
         if width >= panel.width {
-            // SAFETY: `run` checked the shapes, and the block's rows and columns lie inside them.
+            // SAFETY: `begin` checked the shapes, and the block's rows and columns lie inside them.
             unsafe { chains.run::<V, ROWS, VECTORS>(out.as_mut_ptr(), self.columns) };
             return ROWS;
         }
@@ -148,84 +174,53 @@ impl<const TRANSPOSED: bool> Product<'_, TRANSPOSED> {
     }
 }
 
-/// The innermost loop's operands.
-struct Chains {
-    left: *const f32,
-    row_step: usize,
-    inner_step: usize,
-    right: *const f32,
-    depth: usize,
-    /// Whether the chains start from what the output holds.
-    continued: bool,
-    fetch: (*const u8, usize),
+impl Kernel for Product<'_, false> {
+    #[inline(always)]
+    fn run<V: Vector>(mut self) {
+        let inner = self.right.len() / packed_words(1, self.columns);
+        let (left, right, rows) = (self.left, self.right, self.begin::<V>(inner));
+        for (column, width) in panels::<V>(self.columns) {
+            let packed = &right[column * inner..][..width * inner];
+            self.sweep::<V>(Panel { packed, column, width, left, left_stride: inner, first_row: 0, rows });
+        }
+    }
 }
 
-impl Chains {
+impl Kernel for Product<'_, true> {
     #[inline(always)]
-    unsafe fn run<V: Vector, const ROWS: usize, const VECTORS: usize>(self, out: *mut f32, stride: usize) {
-        const { assert!(ROWS <= MOST_ROWS && VECTORS <= MOST_VECTORS) };
-        // SAFETY: the caller vouches for every pointer, through `ROWS`, `VECTORS` and `depth`.
-        unsafe {
-            let mut sums = [[V::splat(0.0); VECTORS]; ROWS];
-            for (r, sums) in sums.iter_mut().enumerate().filter(|_| self.continued) {
-                for (v, sum) in sums.iter_mut().enumerate() {
-                    *sum = V::load(out.add(r * stride + v * V::LANES));
-                }
-            }
-            for k in 0..self.depth {
-                prefetch(self.fetch.0.wrapping_add(k * self.fetch.1));
-                let mut right = [V::splat(0.0); VECTORS];
-                for (v, right) in right.iter_mut().enumerate() {
-                    *right = V::load(self.right.add((k * VECTORS + v) * V::LANES));
-                }
-                for (r, sums) in sums.iter_mut().enumerate() {
-                    let x = V::splat(*self.left.add(r * self.row_step + k * self.inner_step));
-                    for (sum, &right) in sums.iter_mut().zip(&right) {
-                        *sum = sum.add_product(x, right);
+    fn run<V: Vector>(mut self) {
+        let (mut near, mut panel) =
+            (Aligned([0.0; DEPTH * LEFT_STRIDE]), Aligned([0.0; DEPTH * MOST_COLUMNS]));
+        let (columns, full) = (self.columns, panel_columns::<V>());
+        let all_rows = self.begin::<V>(self.right.len() / columns);
+        for (left, right) in self.left.chunks(DEPTH * all_rows).zip(self.right.chunks(DEPTH * columns)) {
+            for first_row in (0..all_rows).step_by(LEFT_ROWS) {
+                let rows = LEFT_ROWS.min(all_rows - first_row);
+                // With wide registers a step is long enough to hide the misses, and the copy does not pay.
+                let (left, left_stride) = if V::ROOMY {
+                    (&left[first_row..], all_rows)
+                } else {
+                    copy_lines(&mut near.0, LEFT_STRIDE, &left[first_row..], all_rows, rows);
+                    (&near.0[..], LEFT_STRIDE)
+                };
+                for (column, width) in panels::<V>(columns) {
+                    let packed = &mut panel.0[..width * (right.len() / columns)];
+                    // A copy of a known length needs no call.
+                    match columns - column {
+                        rest if rest < full => copy_lines(packed, width, &right[column..], columns, rest),
+                        _ => copy_lines(packed, full, &right[column..], columns, full),
                     }
-                }
-            }
-            for (r, sums) in sums.iter().enumerate() {
-                for (v, sum) in sums.iter().enumerate() {
-                    sum.store(out.add(r * stride + v * V::LANES));
+                    self.sweep::<V>(Panel { packed, column, width, left, left_stride, first_row, rows });
                 }
             }
         }
     }
 }
 
-impl<const TRANSPOSED: bool> Kernel for Product<'_, TRANSPOSED> {
-    #[inline(always)]
-    fn run<V: Vector>(mut self) {
-        let (right, columns, full) = (self.right, self.columns, panel_columns::<V>());
-        let padded = packed_words(1, columns);
-        let (rows, inner) =
-            (self.out.len() / columns, right.len() / if TRANSPOSED { columns } else { padded });
-        assert!(inner > 0 && self.left.len() == rows * inner, "the shapes of a product disagree");
-        self.ahead.spread_over(rows / 6 * inner * padded / full);
-        let panels = (0..columns).step_by(full).map(|column| (column, full.min(padded - column)));
-        if !TRANSPOSED {
-            for (column, width) in panels {
-                let packed = &right[column * inner..][..width * inner];
-                self.sweep::<V>(Panel { packed, first: 0, column, width }, [rows, inner]);
-            }
-            return;
-        }
-        let mut room = Aligned([0.0; DEPTH * MOST_COLUMNS]);
-        for (column, width) in panels {
-            for first in (0..inner).step_by(DEPTH) {
-                let packed = &mut room.0[..width * DEPTH.min(inner - first)];
-                let lines = right[first * columns + column..].chunks(columns);
-                for (to, from) in packed.chunks_exact_mut(width).zip(lines) {
-                    if column + full <= columns {
-                        to[..full].copy_from_slice(&from[..full]);
-                    } else {
-                        to[..columns - column].copy_from_slice(&from[..columns - column]);
-                    }
-                }
-                self.sweep::<V>(Panel { packed, first, column, width }, [rows, inner]);
-            }
-        }
+#[inline(always)]
+fn copy_lines(to: &mut [f32], to_stride: usize, from: &[f32], from_stride: usize, length: usize) {
+    for (to, from) in to.chunks_exact_mut(to_stride).zip(from.chunks(from_stride)) {
+        to[..length].copy_from_slice(&from[..length]);
     }
 }
 
@@ -240,7 +235,8 @@ mod tests {
 
     #[test]
     fn every_instruction_set_gives_the_plain_chain() {
-        let shapes = [(1, 1, 1), (23, 7, 5), (15, 65, 30), (9, 3, 48), (37, 300, 70), (256, 513, 128)];
+        let shapes =
+            [(1, 1, 1), (23, 7, 5), (15, 65, 30), (9, 3, 48), (531, 70, 17), (37, 300, 70), (256, 513, 128)];
         for (isa, (rows, inner, columns)) in Isa::all().flat_map(|isa| shapes.map(|shape| (isa, shape))) {
             let (x, w) = (test_numbers(1, rows * inner), test_numbers(2, inner * columns));
             let chain = |r: usize, c: usize| {

@@ -7,6 +7,7 @@
 
 mod ahead;
 pub mod binned;
+mod chains;
 pub mod checksum;
 pub mod dense;
 pub mod entries;

@@ -1,0 +1,77 @@
+//! The innermost loop of a dense product: a block of chains that all stay in registers.
+
+use crate::isa::{Vector, prefetch};
+
+/// Steps in one turn of the innermost loop, which then counts and fetches less often.
+const UNROLLED: usize = 4;
+
+/// What a block's chains multiply.
+pub(crate) struct Chains {
+    pub left: *const f32,
+    pub row_step: usize,
+    pub inner_step: usize,
+    pub right: *const f32,
+    pub depth: usize,
+    /// Whether the chains start from what the output holds.
+    pub continued: bool,
+    /// Where to prefetch from, and how many bytes further at each step.
+    pub fetch: (*const u8, usize),
+}
+
+impl Chains {
+    #[inline(always)]
+    unsafe fn step<V: Vector, const ROWS: usize, const VECTORS: usize>(
+        &self,
+        sums: &mut [[V; VECTORS]; ROWS],
+        k: usize,
+    ) {
+        // SAFETY: as for `run`, with `k` under `depth`.
+        unsafe {
+            let mut right = [V::splat(0.0); VECTORS];
+            for (v, right) in right.iter_mut().enumerate() {
+                *right = V::load(self.right.add((k * VECTORS + v) * V::LANES));
+            }
+            for (r, sums) in sums.iter_mut().enumerate() {
+                let x = V::splat(*self.left.add(r * self.row_step + k * self.inner_step));
+                for (sum, &right) in sums.iter_mut().zip(&right) {
+                    *sum = sum.add_product(x, right);
+                }
+            }
+        }
+    }
+
+    /// Takes `ROWS` rows of `VECTORS` registers, `stride` apart from `out`, through `depth` steps.
+    #[inline(always)]
+    pub unsafe fn run<V: Vector, const ROWS: usize, const VECTORS: usize>(
+        self,
+        out: *mut f32,
+        stride: usize,
+    ) {
+        // SAFETY: the caller vouches for every pointer, through `ROWS`, `VECTORS` and `depth`.
+        unsafe {
+            let mut sums = [[V::splat(0.0); VECTORS]; ROWS];
+            for (r, sums) in sums.iter_mut().enumerate().filter(|_| self.continued) {
+                for (v, sum) in sums.iter_mut().enumerate() {
+                    *sum = V::load(out.add(r * stride + v * V::LANES));
+                }
+            }
+            for first in (0..self.depth / UNROLLED).map(|group| group * UNROLLED) {
+                prefetch(self.fetch.0.wrapping_add(first * self.fetch.1));
+                if VECTORS > 2 {
+                    prefetch(self.fetch.0.wrapping_add((first + UNROLLED / 2) * self.fetch.1));
+                }
+                for k in 0..UNROLLED {
+                    self.step(&mut sums, first + k);
+                }
+            }
+            for k in self.depth / UNROLLED * UNROLLED..self.depth {
+                self.step(&mut sums, k);
+            }
+            for (r, sums) in sums.iter().enumerate() {
+                for (v, sum) in sums.iter().enumerate() {
+                    sum.store(out.add(r * stride + v * V::LANES));
+                }
+            }
+        }
+    }
+}

@@ -4,6 +4,7 @@ mod custom;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufRead, BufReader, Lines, PipeReader, PipeWriter, Write, pipe};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
@@ -12,7 +13,7 @@ use stratum_graph::testing::{self, InMemoryGraph};
 use stratum_graph::{Dataset, Direction, Labels, TileEdges};
 use stratum_job::Job;
 use stratum_kernels::random::Stream;
-use stratum_model::{Model, Reference, shard};
+use stratum_model::{Init, Model, Reference, shard};
 use stratum_node::control::{EpochDone, Order, Report, Setup, Start, Task};
 use stratum_plan::{Cell, Counts, Plan, Stash};
 use stratum_wire::Credentials;
@@ -167,6 +168,18 @@ fn accuracy(graph: &InMemoryGraph, files: impl Iterator<Item = PathBuf>) -> Resu
     Ok(hits.clone().filter(|&hit| hit).count() as f64 / hits.count() as f64)
 }
 
+/// Fails generation 1 with weights that overflow. Nothing that it leaves in a node may fail the next.
+fn diverge(nodes: &mut [Node], peers: &[SocketAddr], model: &Model, job: &Job, shard: &Path) -> Result<()> {
+    let mut overflowing = model.clone();
+    overflowing.parameters.iter_mut().for_each(|parameter| parameter.init = Init::Constant(f32::MAX));
+    shard::write_initial(shard, &overflowing, job)?;
+    let (peers, shards) = (peers.to_vec(), vec![shard.into()]);
+    let order = Order::Start(Start { generation: 1, peers, epoch: 0, shards, task: Task::Train });
+    nodes.iter_mut().try_for_each(|node| node.tell(&order))?;
+    let fault = |report| matches!(report, Report::Fault { .. }).then_some(());
+    nodes.iter_mut().try_for_each(|node| node.await_report(0, fault))
+}
+
 /// Trains, and starts a new generation from a saved epoch while later ones are under way.
 fn check(seed: u64, case: Case, folder: &Path) -> Result<()> {
     let (dice, is_custom) = (&mut Dice(Stream::new(seed), 0), case == Case::Custom);
@@ -211,7 +224,10 @@ fn check(seed: u64, case: Case, folder: &Path) -> Result<()> {
     let address = |report| if let Report::Ready(address) = report { Some(address) } else { None };
     let peers = nodes.iter_mut().map(|node| node.await_report(0, address)).collect::<Result<Vec<_>>>()?;
 
-    let (mut reference, mut generation) = (Reference::new(&dataset, &model, &job)?, 0);
+    if is_custom {
+        diverge(&mut nodes, &peers, &model, &job, &folder.join("overflowing"))?;
+    }
+    let (mut reference, mut generation) = (Reference::new(&dataset, &model, &job)?, 1);
     let mut shards: Vec<PathBuf> = vec![folder.join("initial")];
     shard::write_initial(&shards[0], &model, &job)?;
     for epoch in 1..=job.training.epochs {

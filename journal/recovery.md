@@ -99,10 +99,43 @@ Finding a stall was easier than naming it. All of these were seen on real proces
 ## A disk that hangs
 
 A review found what no test had: a disk that hangs fails no write, heartbeats go on, and saving stopped in silence. A
-deadline on copies would take a large copy on a slow disk for a hung one. So each agent syncs one byte every 2 s, and
-if that has not ended after 20 s the disk counts as refusing writes: the run stalls, copies go elsewhere, and a spare
-takes over. That misses the 10 s by choice, since a busy disk can take seconds over any sync and a false stall costs an
-epoch. The fault was then added to the simulation as a 27th kind, and 10,000 schedules passed.
+deadline on copies would take a large copy on a slow disk for a hung one. So each agent syncs one byte, and if that
+does not end the disk counts as refusing writes: the run stalls, copies go elsewhere, and a spare takes over.
+
+At first the byte got 20 s (15944dd), since a busy disk can take seconds over any sync and a false stall costs an
+epoch. That was told after 20 to 22 s, and missed the promise. A shorter deadline alone would be wrong: on a loop
+device that stood still for 3.5 s at a time under a heavy writer, four of eight such syncs took 9.7 s or more. So the
+agent also reads the kernel's count of the sectors that the device has written, and a disk hangs when neither has moved
+for 7.5 s. That slow disk raised no stall, and the audit's hung disks were told after 8.4 s at worst. If the device
+moves, the byte gets 30 s.
+
+The simulation's limit for a hung disk was then cut from 30 s to 10. Two schedules in 30,000 failed because its model
+let an agent start on a hung disk, which a real one cannot, and the model was corrected. Two in 40,000 were real: a
+machine that is paused for 4 s skips that time on its own clock. So the submitter also counts, on its clock, how long a
+disk has shown no sign of work. A third had a frozen node on such a machine, where a stale word of the coordinator cut
+the submitter's probation short. After these fixes 100,000 schedules passed.
+
+## A firewall on the nodes' ports
+
+A node waited 120 s for a peer to join, since a starved peer may take long. But a starved peer's kernel still takes a
+connection. So after one vain call of 3 s the node opens a bare connection, and gives up if that is not taken in 4 s.
+It opens only one, and watches it like any link: a try every few seconds by each of 1,000 nodes would fill the peer's
+queue, which looks just like a firewall. With nftables on one node's port the stall came after 7.3 s. It has not been
+tried on 1,000 nodes. Each new generation would have been told as `resumed`, so a stall of links now ends only when
+all nodes have joined.
+
+## A restart that another fault hid
+
+Once in the long run, a machine lost power for a second, a node was killed on another, and only the node was named.
+Dealing just that pair, 80 times, gave 9 such stalls. There were two causes.
+
+- A loss of power closes no connection, so the coordinator took the new agent for the old one and sent it the next
+  generation at once, on which an agent drops its earlier faults unreported. The coordinator now notices for itself
+  that a machine which had run nodes no longer has.
+- I took that for the whole of it, and 1 of the next 20 still failed. A small job recovers in 50 ms, so the submitter
+  may first see the second fault when the nodes already run, and inside a stall it then kept quiet.
+
+With both fixed, all 80 were named.
 
 ## A loss that is not finite is tried twice
 

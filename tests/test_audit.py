@@ -112,6 +112,10 @@ HISTORIES = {
     "the wrong name": ([stalled(8, 0), RESUME], "stalls reported in 10 s"),
     "too many names": ([stalled(8, 0, 2, 3), RESUME], "no healthy node blamed"),
     "no report": ([saved(2, 22)], "no silent stall"),
+    "saving on regardless": (
+        [saved(n, n + 1) for n in range(2, 8)],
+        "nothing saved without a node",
+    ),
     "a stall with no fault": ([STALL, RESUME, stalled(35, 0), resumed(1, 36)], "no false stall"),
 }
 

@@ -11,6 +11,7 @@ from .record import Record
 PROMISES: dict[str, Callable[[Record], Iterator[str]]] = {
     "each epoch once, in order": results.once_and_in_order,
     "the reference's bits": results.same_bits,
+    "the best epoch stays": results.best_kept,
     "bounded staleness": results.staleness_bounded,
     "two durable copies": results.two_copies,
     "bad copies are restored": results.copies_restored,
@@ -20,6 +21,7 @@ PROMISES: dict[str, Callable[[Record], Iterator[str]]] = {
     "a killed node costs no others": results.others_keep_running,
     "carries on by itself": results.carries_on,
     "nothing saved in a stall": stalls.nothing_saved,
+    "nothing saved without a node": stalls.nothing_saved_without,
     "stalls reported in 10 s": stalls.reported,
     "no healthy node blamed": stalls.blames_rightly,
     "no silent stall": stalls.never_silent,

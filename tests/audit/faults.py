@@ -16,7 +16,7 @@ from dataclasses import dataclass
 import psutil
 
 from . import copies, intruder
-from .machines import send
+from .machines import Machine, send
 from .strike import NoTarget, Strike, flip_a_bit, frozen, powered_off, pulsing
 
 #: Time for several epochs, on a busy host too.
@@ -172,6 +172,36 @@ def cut_link(strike):
     strike.announce("may", one, other)
     rules = (f"ip {end} {other.address} drop" for end in ("saddr", "daddr"))
     with one.firewall(strike.table, *rules):
+        yield
+
+
+def _nodes_firewalled(strike: Strike, machine: Machine) -> contextlib.AbstractContextManager:
+    """Drops what the machine's nodes trade with others, while agents still hear each other."""
+    started = (event for event in strike.bed.told if event["event"] == "node_started")
+    addresses = {event["node"]: event["address"] for event in started}.values()
+    ports = ", ".join(address.replace(":", " . ") for address in addresses)
+    rules = "\n".join(
+        f'iifname "eth0" ip {end}addr . tcp {end}port {{ {ports} }} drop' for end in "sd"
+    )
+    return machine.firewall(strike.table, rules, rules.replace("iifname", "oifname"))
+
+
+@fault()
+def firewall_nodes(strike):
+    machine = strike.worker()
+    strike.announce("may", machine)
+    with _nodes_firewalled(strike, machine):
+        yield
+
+
+@fault()
+def firewall_at_start(strike):
+    """A node is killed behind the firewall, so that the next generation has to start through it."""
+    machine = strike.worker(to_kill=True)
+    victim = strike.choose(sorted(strike.bed.nodes(machine).items()))[1]
+    strike.announce("may", machine)
+    with _nodes_firewalled(strike, machine):
+        send([victim], signal.SIGKILL)
         yield
 
 

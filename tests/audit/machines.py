@@ -40,7 +40,7 @@ def lay_network() -> None:
     """Makes the switch that all machines plug into."""
     sh("mount", "-t", "tmpfs", "tmpfs", "/run")
     sh("ip", "link", "add", "switch", "up", "type", "bridge")
-    sh("ip", "address", "add", "10.77.0.254/24", "dev", "switch")
+    sh("ip", "address", "add", "192.0.2.254/24", "dev", "switch")
 
 
 class Disk:
@@ -107,7 +107,7 @@ class Machine:
     """A host with one address and one disk."""
 
     def __init__(self, name: str, number: int, folder: Path):
-        self.name, self.address = name, f"10.77.0.{number}"
+        self.name, self.address = name, f"192.0.2.{number}"
         self.disk = Disk(folder / "disks" / name)
         self.log = folder / f"{name}.log"
         #: The command that the user started here, while it is meant to run.

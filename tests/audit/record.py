@@ -24,6 +24,7 @@ checked too:
 | `repaired` | `ok`, and the `seconds` by which bad copies were seen to be gone |
 | `command` | `name`, `code`, `expected`, `output` |
 | `export` | `epoch`, `weights_sha256` |
+| `kept` | the same, for an old epoch that was asked for by number |
 | `breach` | `promise`, `what`: seen directly, such as a process that ended by itself |
 """
 

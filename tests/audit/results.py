@@ -8,6 +8,7 @@ from itertools import accumulate
 from .record import Record
 
 EXACT_FIELDS = ("weights_sha256", "loss", "val_loss", "val_score", "test_score")
+KILLED_NODE_SECONDS = 15
 
 
 def once_and_in_order(record: Record) -> Iterator[str]:
@@ -33,6 +34,17 @@ def same_bits(record: Record) -> Iterator[str]:
         found = record.epoch_of(export["weights_sha256"])
         if found is None or found < export["epoch"]:
             yield f"an export after epoch {export['epoch']} held the weights of epoch {found}"
+
+
+def best_kept(record: Record) -> Iterator[str]:
+    """The best epoch has the least validation loss, and its weights have outlived every fault."""
+    losses = {e["epoch"]: e["val_loss"] for e in record.events("epoch_saved") if "val_loss" in e}
+    for event in record.events("finished") if losses else []:
+        if losses.get(event["best_epoch"]) != min(losses.values()):
+            yield f"epoch {event['best_epoch']} is called the best, and is not"
+    for note in record.notes["kept"]:
+        if note["epoch"] and record.epoch_of(note["weights_sha256"]) != note["epoch"]:
+            yield f"the export of epoch {note['epoch']} held other weights"
 
 
 def staleness_bounded(record: Record) -> Iterator[str]:
@@ -103,13 +115,16 @@ def commands_answer(record: Record) -> Iterator[str]:
 
 
 def others_keep_running(record: Record) -> Iterator[str]:
-    """When one node is killed and nothing else happens, no other is started again."""
+    """When only one node is killed, no other is started again, and saving soon goes on."""
     for fault in record.faults:
         alone = sum(other.over == fault.over for other in record.faults) == 1
         if fault.kind == "kill_node" and alone:
             for event in record.seen("node_started"):
                 if fault.began < event["time"] < fault.over and event["node"] not in fault.nodes:
                     yield f"{fault}: node {event['node']} was started again"
+            resumes = (e["time"] for e in record.seen("resumed") if e["time"] > fault.began)
+            if next(resumes, float("inf")) > fault.began + KILLED_NODE_SECONDS:
+                yield f"{fault}: not resumed within {KILLED_NODE_SECONDS} s"
 
 
 def carries_on(record: Record) -> Iterator[str]:

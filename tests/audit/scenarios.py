@@ -18,6 +18,10 @@ class Scenario:
     vertices: int = 8_000
     tls: bool = False
     plan: dict = field(default_factory=dict)
+    optimizer: dict = field(default_factory=dict)
+    cap_bytes: int = CAP_BYTES
+    #: Whether the cap is lowered to the very byte that the planner says the job needs.
+    tight: bool = False
     #: Whether the first machine and `stratum train` are never killed, so that a leak can show.
     keeps_elders: bool = False
 
@@ -25,7 +29,7 @@ class Scenario:
         """The job file, but for its places."""
         return {
             "model": {"kind": self.kind, "num_layers": 8, "hidden_channels": 64, "dropout": 0.2},
-            "optimizer": {"kind": "adam", "lr": 0.002, "weight_decay": 1e-4},
+            "optimizer": {"kind": "adam", "lr": 0.002, "weight_decay": 1e-4} | self.optimizer,
             "training": {
                 "epochs": epochs,
                 "staleness": self.staleness,
@@ -35,7 +39,7 @@ class Scenario:
             "cluster": {
                 "nodes": self.partitions * self.stages,
                 "machines": self.machines,
-                "memory": f"{CAP_BYTES // 10**6}MB",
+                "memory": f"{self.cap_bytes}B",
                 "disk": f"{SPILL_BYTES // 10**6}MB",
                 "tls": self.tls,
             },
@@ -50,6 +54,17 @@ SCENARIOS = {
     "spill": Scenario(2, 3, machines=3, spares=1, kind="sage", plan={"stash": "spill"}),
     "flat": Scenario(5, 1, machines=5, kind="gcn", tls=True),
     "pair": Scenario(1, 4, machines=2, staleness=7),
+    "tight": Scenario(
+        2,
+        2,
+        machines=4,
+        spares=1,
+        staleness=3,
+        plan={"threads": 3, "stash": "recompute"},
+        optimizer={"predict_weights": True},
+        tight=True,
+    ),
+    "threads": Scenario(3, 2, machines=3, spares=1, plan={"threads": 4}),
     "soak": Scenario(3, 2, machines=3, spares=1, keeps_elders=True),
     "small": Scenario(3, 2, machines=3, vertices=2_000),
 }

@@ -12,12 +12,11 @@ from collections.abc import Iterator
 
 from .faults import KINDS
 from .observer import Observer
-from .scenarios import CAP_BYTES, SPILL_BYTES
+from .scenarios import SPILL_BYTES
+from .stalls import EPOCHS_THAT_PROVE_RECOVERY
 from .strike import NoTarget, Strike
 from .testbed import ENDLESS_EPOCHS, Testbed, generate, wait_for
 
-#: More than the nodes can have had in hand when a fault struck.
-EPOCHS_THAT_PROVE_RECOVERY = 6
 #: Blips, outages that outlast the ten seconds, and those long enough to lose a machine its place.
 HOLD_SECONDS = [(0.1, 4)] * 4 + [(11, 14)] * 5 + [(25, 35)]
 SECOND_FAULT_CHANCE = 0.3
@@ -34,10 +33,13 @@ class Audit:
     def run(self, seconds: float, rounds: int | None, **cluster) -> None:
         """Deals faults for that long, or for that many rounds."""
         bed = self.bed
-        limits = {"cap_bytes": CAP_BYTES, "spill_bytes": SPILL_BYTES}
-        self.note("setup", seed=self.seed, staleness=bed.scenario.staleness, **limits)
         generate(bed.binary, bed.folder / "dataset", bed.scenario.vertices, self.seed)
         bed.write_job(ENDLESS_EPOCHS, **cluster)
+        if bed.scenario.tight:
+            bed.scenario = dataclasses.replace(bed.scenario, cap_bytes=bed.planned_peak_bytes())
+            bed.write_job(ENDLESS_EPOCHS, **cluster)
+        limits = {"cap_bytes": bed.scenario.cap_bytes, "spill_bytes": SPILL_BYTES}
+        self.note("setup", seed=self.seed, staleness=bed.scenario.staleness, **limits)
         observer = Observer(bed)
         try:
             bed.launch()
@@ -134,6 +136,8 @@ class Audit:
         self._await_train("last train", expected=[0])
         self.note("train", running=False)
         bed.export()
+        for epoch in (0, bed.latest("finished").get("best_epoch") or 0):
+            bed.export_kept(epoch)
         bed.expect("verify", True, "verify", bed.run)
 
     def _await_train(self, name: str, expected: list[int]) -> None:

@@ -1,11 +1,13 @@
 """The promises about stalls. Times are those at which a reader had the news, where known."""
 
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import pairwise, takewhile
 
 from .record import Fault, Record
 
 REPORT_SECONDS = 10
+#: More than the nodes can have had in hand when a fault struck.
+EPOCHS_THAT_PROVE_RECOVERY = 6
 #: Faults that take the log's writer, so that nothing can be told while they last.
 MUTING = ("blackout", "blackout_and_disk_loss", "lose_desk", "kill_submitter")
 #: Faults that do their harm at once, however soon they are healed.
@@ -19,6 +21,17 @@ def nothing_saved(record: Record) -> Iterator[str]:
             stalled = event["event"] == "stalled"
         elif stalled:
             yield f"epoch {event['epoch']} was saved between `stalled` and `resumed`"
+
+
+def nothing_saved_without(record: Record) -> Iterator[str]:
+    """Whatever the log calls a stall: while a node is held away, only epochs in hand are saved."""
+    news = record.seen("epoch_saved", "node_started")
+    for fault in record.faults:
+        if fault.stall == "must" and fault.nodes and not fault.kind.startswith("kill_"):
+            during = (event for event in news if fault.began < event["time"] < fault.healed)
+            saved = list(takewhile(lambda event: event["event"] == "epoch_saved", during))
+            if len(saved) >= EPOCHS_THAT_PROVE_RECOVERY:
+                yield f"{fault}: {len(saved)} epochs were saved, with no node replaced"
 
 
 def reported(record: Record) -> Iterator[str]:

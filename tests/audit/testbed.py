@@ -1,6 +1,7 @@
 """One run as its user has it: `stratum train` at a desk, and an agent on each machine."""
 
 import hashlib
+import json
 import os
 import shutil
 import subprocess
@@ -63,6 +64,9 @@ class Testbed:
         tables["cluster"] |= cluster
         self.job.write_text(tomli_w.dumps({"dataset": "dataset", "run": str(self.run)} | tables))
 
+    def planned_peak_bytes(self) -> int:
+        return json.loads(sh(self.binary, "plan", self.job, "--json"))["peak_node_bytes"]
+
     def launch(self) -> None:
         """Starts the run, hands out its credentials and starts the agents."""
         self.start(self.desk)
@@ -113,6 +117,14 @@ class Testbed:
         if self.expect("export", True, "export", *run, path, at=at):
             found = weights_sha256(load_file(path))
             self.notebook.write("export", epoch=at_least, weights_sha256=found)
+
+    def export_kept(self, epoch: int) -> None:
+        """Exports an old epoch that is promised to stay."""
+        path = self.folder / "export.safetensors"
+        if self.expect(
+            f"export of epoch {epoch}", True, "export", self.run, path, "--epoch", epoch
+        ):
+            self.notebook.write("kept", epoch=epoch, weights_sha256=weights_sha256(load_file(path)))
 
     def _agent_address(self, machine: Machine) -> str:
         agents = (event for event in reversed(self.told) if event.get("role") == "agent")

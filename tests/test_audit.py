@@ -131,3 +131,23 @@ def test_the_checker_tells_histories_apart(tmp_path, history, promise):
         (tmp_path / f"{name}.jsonl").write_text("".join(f"{json.dumps(line)}\n" for line in lines))
     found = breaches(Record(tmp_path))
     assert promise in found if promise else not found
+
+
+@pytest.mark.parametrize(
+    ("nodes", "descriptors", "grows"),
+    [
+        pytest.param([2, 2, 2, 2], [38, 38, 38, 38], False, id="steady"),
+        pytest.param([2, 2, 2, 2], [30, 38, 44, 50], True, id="a leak"),
+        pytest.param([0, 0, 2, 2], [22, 22, 38, 38], False, id="a spare put to work"),
+        pytest.param([2, 0, 0, 2], [38, 22, 22, 50], True, id="a leak at each change of duties"),
+    ],
+)
+def test_the_checker_tells_a_leak_from_more_work(tmp_path, nodes, descriptors, grows):
+    idle = {"machine": "m0", "resident_bytes": 0, "threads": 0, "descriptors": 0}
+    largest = idle | {"role": "agent", "pid": 1, "machine": "m1", "descriptors": 60}
+    with (tmp_path / "notes.jsonl").open("w") as notes:
+        for second in range(0, 4000, 10):
+            agent = idle | {"role": "agent", "pid": 2, "descriptors": descriptors[second // 1000]}
+            rows = [largest, agent, *[idle | {"role": "node", "pid": 3}] * nodes[second // 1000]]
+            print(json.dumps({"time": second, "note": "processes", "all": rows}), file=notes)
+    assert ("no growth" in breaches(Record(tmp_path))) == grows

@@ -90,7 +90,8 @@ def kill_agent(strike):
 
 @fault()
 def freeze_agent(strike):
-    machine = strike.worker()
+    # Its supervisor kills an agent that stays frozen.
+    machine = strike.worker(to_kill=True)
     strike.announce("must", machine)
     with frozen(machine.processes("agent")):
         yield

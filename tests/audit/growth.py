@@ -1,20 +1,24 @@
 """The promise that a long run does not grow in memory, descriptors, threads or disk.
 
 The median over the last quarter of a life is compared with that over the second, which leaves the
-first for warming up.
+first for warming up. An agent needs pipes and threads for each process that it runs, so its own
+life is compared like with like: once for each set of duties, and whole if they are the same in
+both quarters. The largest agent is compared whatever it runs.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
-from statistics import median
+from statistics import median, mode
 
 from .record import Record
 
 SHORTEST_LIFE_SECONDS = 900
+#: In a quarter. Fewer are the moments in which an agent's duties change.
+FEWEST_SAMPLES = 10
 TOLERANCE = 1.1
 #: Noise that no ratio covers. On disk, etcd's log comes and goes in files of 64 MB.
 SLACK = {
-    "resident_bytes": 4e6,
+    "resident_bytes": 2e6,
     "descriptors": 4,
     "threads": 4,
     "disk_bytes": 2e6,
@@ -42,28 +46,36 @@ def summary(record: Record) -> Iterator[str]:
 def _trends(record: Record) -> Iterator[tuple[str, str, float, float]]:
     series = defaultdict(list)
     for note in record.notes["processes"]:
-        for who, rows in _groups(note["all"]).items():
+        for (who, duties), rows in _groups(note["all"]).items():
             for what in ("resident_bytes", "descriptors", "threads"):
-                series[who, what].append((note["time"], max(row[what] for row in rows)))
+                series[who, what].append((note["time"], max(row[what] for row in rows), duties))
     for note in record.notes["disks"]:
         # A spare's disk fills when it is put to work, so machines are not followed one by one.
         etcd = note["etcd_bytes"]
         own = {machine: used - etcd[machine] for machine, used in note["used_bytes"].items()}
-        series["the desk", "disk_bytes"].append((note["time"], own.pop("desk", 0)))
+        series["the desk", "disk_bytes"].append((note["time"], own.pop("desk", 0), ""))
         for what, sizes in (("disk_bytes", own), ("etcd_bytes", etcd)):
-            series["the fullest machine", what].append((note["time"], max([0, *sizes.values()])))
+            fullest = max([0, *sizes.values()])
+            series["the fullest machine", what].append((note["time"], fullest, ""))
     for (who, what), points in series.items():
-        life_seconds, quarter = points[-1][0] - points[0][0], len(points) // 4
-        if life_seconds >= SHORTEST_LIFE_SECONDS:
-            values = [value for _, value in points]
-            early, late = median(values[quarter : 2 * quarter]), median(values[-quarter:])
-            yield f"{who} ({life_seconds / 60:.0f} min)", what, early, late
+        times, values, duties = zip(*points, strict=True)
+        life_seconds, quarter = times[-1] - times[0], len(points) // 4
+        early, late = slice(quarter, 2 * quarter), slice(-quarter, None)
+        long_enough = life_seconds >= SHORTEST_LIFE_SECONDS and quarter >= FEWEST_SAMPLES
+        if long_enough and mode(duties[early]) == mode(duties[late]):
+            name = f"{who} ({life_seconds / 60:.0f} min)"
+            yield name, what, median(values[early]), median(values[late])
 
 
-def _groups(rows: list[dict]) -> dict[str, list[dict]]:
+def _groups(rows: list[dict]) -> dict[tuple[str, str], list[dict]]:
     """Each process alone, and each role together, which goes on when its processes are replaced."""
     groups = defaultdict(list)
     for row in rows:
-        groups[f"{row['role']} {row['pid']} on {row['machine']}"].append(row)
-        groups[f"the largest {row['role']}"].append(row)
+        who, duties = f"{row['role']} {row['pid']} on {row['machine']}", ""
+        if row["role"] == "agent":
+            roles = Counter(other["role"] for other in rows if other["machine"] == row["machine"])
+            duties = ", ".join(f"{roles[role]} {role}" for role in ("node", "etcd", "coordinator"))
+            groups[f"{who} with {duties}", duties].append(row)
+        groups[who, duties].append(row)
+        groups[f"the largest {row['role']}", ""].append(row)
     return groups

@@ -318,6 +318,17 @@ def hung_disk(strike):
 
 
 @fault(alone=True)
+def hung_disk_at_start(strike):
+    """A machine crashes, and its agent is started again on a disk that hangs."""
+    machine = strike.worker(to_kill=True)
+    strike.announce("must", machine)
+    machine.crash()
+    with machine.disk.blocked():
+        strike.bed.start(machine)
+        yield
+
+
+@fault(alone=True)
 def slow_disk(strike):
     machine = strike.worker()
     strike.announce("never", machine, slows=True)

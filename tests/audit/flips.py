@@ -93,7 +93,8 @@ class Experiment:
         else:
             raise Missed(f"no bit could be flipped in {lab.folder}")
         outcome = self._judge(job.run, victim)
-        print(f"{lab.folder.name}: node {victim['node']}, {flipped}: {outcome}", flush=True)
+        told = "".join(f" ({stall['reason']})" for stall in job.run.events("stalled")[:1])
+        print(f"{lab.folder.name}: node {victim['node']}, {flipped}{told}: {outcome}", flush=True)
         if outcome in OUTCOMES[:3]:
             shutil.rmtree(lab.folder)
         return outcome

@@ -1,0 +1,10 @@
+"""The faults. Each is a context manager: it strikes on entry, and is healed on exit.
+
+A fault announces itself just before it strikes, with what the promises then demand: that a stall
+`must` be reported, `may` be, or must `never` be.
+"""
+
+from . import disks, network, nuisances, processes
+from .kinds import KINDS
+
+__all__ = ["KINDS", "disks", "network", "nuisances", "processes"]

@@ -1,0 +1,88 @@
+"""Troubles that must raise no stall."""
+
+import os
+import subprocess
+import time
+
+from .. import intruder
+from ..strike import frozen, powered_off, pulsing
+from .kinds import fault
+
+#: Time for several epochs, on a busy host too.
+UNWATCHED_SECONDS = 10
+
+
+@fault(alone=True)
+def slow_disk(strike):
+    machine = strike.worker()
+    strike.announce("never", machine, slows=True)
+    with pulsing(machine.disk.blocked, 0.3, 0.05):
+        yield
+
+
+@fault(alone=True)
+def slow_machine(strike):
+    """Everything on one machine runs a tenth of the time."""
+    machine = strike.worker()
+    processes = machine.processes()
+    strike.announce("never", machine, slows=True)
+    with pulsing(lambda: frozen(processes), 0.18, 0.02):
+        yield
+
+
+@fault(alone=True)
+def crawling_node(strike):
+    """One node runs for a moment every two seconds, so that no epoch ends."""
+    machine = strike.worker()
+    node = strike.choose(sorted(strike.bed.nodes(machine).items()))[1]
+    strike.announce("never", machine, slows=True)
+    with pulsing(lambda: frozen([node]), 2, 0.02):
+        yield
+
+
+@fault(alone=True)
+def saturate_cpu(strike):
+    """Crowds one machine onto a single core, with eight busy loops."""
+    machine, cores = strike.worker(), sorted(os.sched_getaffinity(0))
+    core = str(strike.choose(cores))
+
+    def pin(allowed: str) -> None:
+        for process in machine.processes():
+            subprocess.run(["taskset", "-apc", allowed, str(process.pid)], capture_output=True)
+
+    strike.announce("never", machine, slows=True)
+    spin = ["taskset", "-c", core, "sh", "-c", "while :; do :; done"]
+    loops = [subprocess.Popen(spin, start_new_session=True) for _ in range(8)]
+    pin(core)
+    yield
+    for loop in loops:
+        loop.kill()
+        loop.wait()
+    pin(",".join(map(str, cores)))
+
+
+@fault(alone=True)
+def second_train(strike):
+    strike.announce("never")
+    strike.bed.expect("second train", False, "train", strike.bed.job)
+    yield
+
+
+@fault(alone=True)
+def strangers(strike):
+    strike.announce("never")
+    for machine in (strike.bed.desk, *strike.bed.machines):
+        for what in intruder.ways_in(machine, strike.random):
+            strike.bed.notebook.write("breach", promise="no stranger gets in", what=what)
+    yield
+
+
+@fault(alone=True, kills_elders=True)
+def lose_desk(strike):
+    """The run goes on without the machine that submitted it."""
+    bed, worker = strike.bed, strike.worker()
+    strike.announce("never", bed.desk)
+    with powered_off(strike, bed.desk):
+        yield
+        time.sleep(UNWATCHED_SECONDS)
+        bed.export(at_least=bed.saved_epoch() + 2, at=worker)

@@ -245,6 +245,17 @@ def test_a_bad_table_is_named_with_its_row(lab, suffix):
     assert "truncated" in refused(lab, *arguments)
 
 
+@pytest.mark.parametrize("spoilt_lines", [[5], [5, 9]])
+def test_an_unclosed_quote_in_an_unused_column_swallows_no_rows(lab, spoilt_lines):
+    arguments = table_arguments(lab, *tables_of(graphs.messy()), ".csv")
+    edges = arguments[-1]
+    lines = enumerate(edges.read_text().splitlines(), start=1)
+    edges.write_text(
+        "".join(line + (',"note\n' if at in spoilt_lines else ",note\n") for at, line in lines)
+    )
+    assert "on line 5 is not closed" in refused(lab, *arguments)
+
+
 def test_a_doubtful_label_in_a_table_is_refused_and_changes_no_task(lab):
     graph = graphs.messy()
     vertices, edges = tables_of(graph)

@@ -4,6 +4,7 @@ mod array;
 mod names;
 mod npy;
 mod ogb;
+mod quotes;
 mod rows;
 mod tables;
 

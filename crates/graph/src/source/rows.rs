@@ -12,6 +12,7 @@ use parquet::record::Field;
 use stratum_base::{BadInput, bad_input};
 
 use super::npy::open_file;
+use super::quotes::CheckedQuotes;
 use crate::workspace::Workspace;
 
 const ROWS_BETWEEN_REPORTS: u64 = 1 << 14;
@@ -75,7 +76,7 @@ impl<'a> Cell<'a> {
 }
 
 enum Reader {
-    Csv(Box<csv::Reader<Box<dyn Read>>>),
+    Csv(Box<csv::Reader<CheckedQuotes<Box<dyn Read>>>>),
     Parquet(SerializedFileReader<File>),
 }
 
@@ -101,6 +102,7 @@ impl Rows {
                 Box::new(file)
             };
             let delimiter = if name.trim_end_matches(".gz").ends_with(".tsv") { b'\t' } else { b',' };
+            let text = CheckedQuotes::new(text, delimiter);
             let mut reader =
                 csv::ReaderBuilder::new().delimiter(delimiter).has_headers(has_header).from_reader(text);
             let header = guarded(path, || reader.headers().cloned())?;

@@ -101,6 +101,19 @@ def test_files_and_folders_that_are_mixed_up(lab):
     assert "it is a folder" in complaint(lab, "predict", run, "logits/")
 
 
+def test_a_run_folder_that_cannot_be_written(lab):
+    job = lab.job(lab.dataset(graphs.directed()), run="/proc/run")  # Not even root may write there.
+    assert "cannot write to /proc" in complaint(lab, "train", job)
+    assert "cannot write to /proc" in complaint(lab, "reference", job, "--run", "/proc/run")
+
+
+def test_a_reference_too_large_for_the_machine_is_refused(lab):
+    job = lab.job(lab.dataset(graphs.directed()), model={"hidden_channels": 4_000_000})
+    message = lab.stratum("reference", job, "--run", job.run, code=3).stderr
+    assert re.search(r"needs at least [\d.]+ [TP]B .* has [\d.]+ .B available", message)
+    assert not job.run.folder.exists()
+
+
 def test_a_graph_that_cannot_be_imagined(lab):
     assert "--edges" in complaint(lab, "plan", lab.job("nowhere"), "--vertices=1e6", "--edges=-4")
 

@@ -21,6 +21,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use stratum_base::BadInput;
 use stratum_protocol::Machine;
 
 use crate::agent::ASSIGNMENT_FILE;
@@ -75,9 +76,10 @@ impl RunFolder {
 
     /// Creates the folder if need be, and becomes its only writer until the file is dropped.
     pub fn lock(&self) -> Result<File> {
-        let open = || disk::create_durably(&self.0).and_then(|()| File::create(self.path(LOCK)));
-        let (file, started) =
-            (open().with_context(|| format!("cannot write to {}", self.0.display()))?, Instant::now());
+        let file = disk::create_durably(&self.0)
+            .and_then(|()| File::create(self.path(LOCK)))
+            .map_err(|error| BadInput(format!("cannot write to {}: {error}", self.0.display())))?;
+        let started = Instant::now();
         loop {
             match file.try_lock() {
                 Err(TryLockError::WouldBlock) if started.elapsed() < LOCK_PATIENCE => {

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Instant;
 
 use anyhow::Result;
-use stratum_base::{bad_input, peak_resident_bytes};
+use stratum_base::{ByteSize, Refused, bad_input, peak_resident_bytes};
 use stratum_job::{ClusterSpec, Job};
 use stratum_model::{Model, Reference, shard};
 use stratum_protocol::store::{Checksum, Manifest, Store};
@@ -21,6 +21,7 @@ use crate::run_folder::{ASSIGNMENT, EVENTS, JOB, REFERENCE_MACHINE, RunFolder};
 pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> Result<Ledger> {
     let dataset = stratum_supply::open(&job.dataset, Need::Everything)?;
     let model = Model::for_job(job, dataset.meta())?;
+    check_memory(&model, dataset.meta().vertices)?;
     let mut reference = Reference::new(&dataset, &model, job)?;
     let folder = RunFolder(dir.into());
     if folder.path(ASSIGNMENT).exists() || folder.has_cluster_machines() {
@@ -63,6 +64,20 @@ pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> 
         log.flush()?;
         facts = train_epoch(&mut reference, job.training.evaluates(record.epoch + 1))?;
     }
+}
+
+fn check_memory(model: &Model, vertices: u64) -> Result<(), Refused> {
+    let needed_bytes = Reference::least_memory_bytes(model, vertices);
+    let available_bytes = stratum_planner::available_memory_bytes();
+    if needed_bytes <= available_bytes {
+        return Ok(());
+    }
+    Err(Refused(format!(
+        "the reference needs at least {} in one process, and this machine has {} available; \
+         use a larger machine, or check a smaller graph or model",
+        ByteSize(needed_bytes),
+        ByteSize(available_bytes)
+    )))
 }
 
 fn train_epoch(reference: &mut Reference, evaluate: bool) -> Result<Facts> {

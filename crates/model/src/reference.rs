@@ -47,6 +47,24 @@ impl<'a> Reference<'a> {
         Ok(this)
     }
 
+    /// A lower bound on the memory that training takes: the weights, their gradient's sums, and the most
+    /// matrices that are held at once.
+    pub fn least_memory_bytes(model: &Model, vertices: u64) -> u64 {
+        let nodes = Tape::new(model).nodes;
+        let mut freed_after = vec![0; nodes.len()];
+        for (at, (node, last_use)) in nodes.iter().zip(last_uses(&nodes)).enumerate() {
+            freed_after[last_use.max(at)] += node.width;
+        }
+        let (mut columns, mut most_columns) = (0, 0);
+        for (node, freed) in nodes.iter().zip(freed_after) {
+            most_columns = most_columns.max(columns + node.width);
+            columns = columns + node.width - freed;
+        }
+        let entries: usize = model.parameters.iter().map(|parameter| parameter.entries()).sum();
+        let parameter_bytes = entries * size_of::<f32>() + binned::blocks_for(entries) * size_of::<Block>();
+        parameter_bytes as u64 + vertices * (most_columns * size_of::<f32>()) as u64
+    }
+
     /// Trains one more epoch, and returns its loss.
     pub fn train_epoch(&mut self) -> Result<f64> {
         let mut total = 0.0;

@@ -42,6 +42,7 @@ pub use cache::Cache;
 pub use description::Description;
 pub use placement::Together;
 pub use prediction::{Item, Planned, Prediction, StageSummary};
+pub use probe::available_memory_bytes;
 pub use resources::{Hardware, Machine, Resources};
 pub use runners_up::RunnerUp;
 

@@ -9,6 +9,7 @@ use std::path::Path;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
+use stratum_base::BadInput;
 use stratum_kernels::{Ahead, Pages, dense};
 use sysinfo::{MemoryRefreshKind, RefreshKind, System};
 
@@ -34,21 +35,21 @@ impl Hardware {
         let folder = folder.ancestors().find(|parent| parent.is_dir()).unwrap_or(Path::new("."));
         let measuring = || format!("measuring the disk of {}", folder.display());
         let disk = rustix::fs::statvfs(folder).with_context(measuring)?;
+        let trial = tempfile::tempfile_in(folder)
+            .map_err(|error| BadInput(format!("cannot write to {}: {error}", folder.display())))?;
         Ok(Self {
             cores: std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32),
             memory_bytes: (available_memory_bytes() as f64 * OFFERED_SHARE) as u64,
             disk_bytes: ((disk.f_bavail * disk.f_frsize) as f64 * OFFERED_SHARE) as u64,
             core_flops: core_flops()?,
-            disk_bytes_per_second: tempfile::tempfile_in(folder)
-                .and_then(|file| disk_bytes_per_second(&file))
-                .with_context(measuring)?,
+            disk_bytes_per_second: disk_bytes_per_second(&trial).with_context(measuring)?,
             link_bytes_per_second: ASSUMED_LINK_BYTES_PER_SECOND,
         })
     }
 }
 
 /// What the kernel could give us now, within a scheduler's cgroup limit if there is one.
-fn available_memory_bytes() -> u64 {
+pub fn available_memory_bytes() -> u64 {
     let memory = RefreshKind::nothing().with_memory(MemoryRefreshKind::nothing().with_ram());
     let system = System::new_with_specifics(memory);
     let membership = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();

@@ -41,6 +41,9 @@ const ROUNDS_WANTED: usize = 128;
 /// The least size of a frame's buffer.
 const LEAST_FRAME_WORDS: usize = 32 << 10;
 
+/// What a pass notes of one block of one matrix, in a list that may be half empty.
+const LOAN_BYTES: usize = 128;
+
 /// All that decides a node's size.
 #[derive(Clone)]
 pub struct Demand<'a> {
@@ -201,7 +204,7 @@ impl Demand<'_> {
             .map(|(&width, &count)| count as u64 * Pages::<f32>::bytes_for(rows * width as u64));
         let held = layout.matrices.values().sum::<usize>() + layout.in_flight * self.program.spilled.len();
         // A checksum for each block, and a pass's list of what each block holds.
-        let checksums = tiles * (8 * held as u64 + 1024);
+        let checksums = tiles * (8 * held + LOAN_BYTES * layout.matrices.values().sum::<usize>()) as u64;
         let training = [
             ("activations", matrices.sum::<u64>() + checksums + 4 * layout.hub_words as u64),
             ("neighbours' scalars", 4 * layout.told_words as u64),

@@ -4,8 +4,8 @@ use crate::cache::Footprint;
 use crate::resources::{Hardware, Machine, Resources};
 
 /// The share of a link's rate that training reaches: every exchange waits for its last connection.
-/// `journal/scale.md` has the measurements.
-const LINK_SHARE: f64 = 0.7;
+/// `journal/all-to-all.md` has the measurements.
+const LINK_SHARE: f64 = 0.8;
 
 /// What the nodes on one machine have in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]

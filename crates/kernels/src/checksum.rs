@@ -6,12 +6,39 @@ use crate::isa::vectorized;
 pub type Seal = u64;
 
 /// The wrapping sum of some 32-bit words. Any one flipped bit changes it.
-///
-/// It is linear, so the checksum of a sum of integer rows is the sum of their checksums.
 pub fn words<T: bytemuck::Pod>(data: &[T]) -> u32 {
     let mut sum = 0u32;
     vectorized! {
         sum = bytemuck::cast_slice::<T, u32>(data).iter().fold(0, |sum, &word| sum.wrapping_add(word));
     }
     sum
+}
+
+/// The exact sum of a row of integers. The checksum of a sum of rows is then the sum of their checksums.
+pub fn narrow(row: &[i32]) -> i64 {
+    let mut sum = 0;
+    vectorized! {
+        // Two sums of 32 bits are quicker than one of 64. The low halves' sum is what the high halves' leaves.
+        for part in row.chunks(1 << 15) {
+            let (all, high) = part.iter().fold((0i32, 0i32), |(all, high), &x| (all.wrapping_add(x), high.wrapping_add(x >> 16)));
+            sum += (i64::from(high) << 16) + i64::from(all.wrapping_sub(high << 16));
+        }
+    }
+    sum
+}
+
+/// The same for a row of 64-bit integers.
+pub fn wide(row: &[i64]) -> i64 {
+    let mut sum = 0;
+    vectorized! {
+        sum = row.iter().fold(0, |sum: i64, &x| sum.wrapping_add(x));
+    }
+    sum
+}
+
+#[test]
+fn narrow_and_wide_rows_of_the_same_integers_agree() {
+    for row in [vec![i32::MIN; 70_000], vec![i32::MAX; 70_000], vec![-1; 70_000], vec![5, -70_000, 1 << 30]] {
+        assert_eq!(narrow(&row), wide(&Vec::from_iter(row.iter().map(|&x| i64::from(x)))));
+    }
 }

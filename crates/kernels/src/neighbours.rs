@@ -65,9 +65,9 @@ pub struct Sources<'a> {
 impl Sources<'_> {
     /// Sets `sum` to that of the rows that `terms` lists, which are at most [`NARROW_TERMS`].
     /// Returns its checksum.
-    pub fn sum(self, sum: &mut [i32], terms: Range<usize>, grid: Grid) -> u32 {
+    pub fn sum(self, sum: &mut [i32], terms: Range<usize>, grid: Grid) -> i64 {
         Isa::chosen().run(Gather { sources: self, sum, terms, scale: grid.scale() });
-        checksum::words(sum)
+        checksum::narrow(sum)
     }
 }
 
@@ -141,8 +141,8 @@ pub fn add_to_wide(sum: &mut [i64], part: &[i32]) {
 }
 
 /// Turns a complete narrow sum, held as the bits of `row`, into floats. Returns the sum's checksum.
-pub fn finish_narrow(row: &mut [f32], grid: Grid) -> u32 {
-    let (unit, check) = (grid.unit(), checksum::words(row));
+pub fn finish_narrow(row: &mut [f32], grid: Grid) -> i64 {
+    let (unit, check) = (grid.unit(), checksum::narrow(bytemuck::cast_slice(row)));
     vectorized! {
         for x in row {
             *x = x.to_bits() as i32 as f32 * unit;
@@ -151,16 +151,15 @@ pub fn finish_narrow(row: &mut [f32], grid: Grid) -> u32 {
     check
 }
 
-/// Turns a complete wide sum into floats. Returns the checksum of its low words.
-pub fn finish_wide(row: &mut [f32], sum: &[i64], grid: Grid) -> u32 {
-    let (unit, mut check) = (grid.unit(), 0);
+/// Turns a complete wide sum into floats. Returns its checksum.
+pub fn finish_wide(row: &mut [f32], sum: &[i64], grid: Grid) -> i64 {
+    let unit = grid.unit();
     vectorized! {
         for (x, &sum) in row.iter_mut().zip(sum) {
             *x = sum as f32 * unit;
         }
-        check = sum.iter().fold(0, |check: i64, &sum| check.wrapping_add(sum));
     }
-    check as u32
+    checksum::wide(sum)
 }
 
 #[cfg(test)]

@@ -5,7 +5,7 @@
 //!
 //! 1. sixteen streams of bits side by side, which hold each row's columns sixteen at a time;
 //! 2. one stream for each row's last few columns, if its width is no multiple of sixteen;
-//! 3. a checksum.
+//! 3. a checksum, of two words.
 //!
 //! A wide sum is two rows of 32 bits: its low words, and then its high ones.
 
@@ -66,7 +66,7 @@ impl<'a> Frame<'a> {
     pub fn new(room: &'a mut [u32], width: usize, sizes: impl Iterator<Item = Size>) -> Self {
         let bits: usize = sizes.map(|size| size.bits() as usize).sum();
         let split = (bits * (width / LANES)).div_ceil(32) * LANES;
-        let words = &mut room[..split + (bits * (width % LANES)).div_ceil(32) + usize::from(bits > 0)];
+        let words = &mut room[..split + (bits * (width % LANES)).div_ceil(32) + 2 * usize::from(bits > 0)];
         Self { words, split, column_bits: 0 }
     }
 
@@ -75,9 +75,14 @@ impl<'a> Frame<'a> {
         self.words
     }
 
-    /// Its last word, unless it is empty.
-    pub fn checksum(&mut self) -> Option<&mut u32> {
-        self.words.last_mut()
+    /// The checksum that it carries, which is zero if it is empty.
+    pub fn checksum(&self) -> i64 {
+        self.words.last_chunk::<2>().map_or(0, |&words| bytemuck::cast(words))
+    }
+
+    /// Sets that.
+    pub fn set_checksum(&mut self, checksum: i64) {
+        self.words.last_chunk_mut::<2>().into_iter().for_each(|words| *words = bytemuck::cast(checksum));
     }
 
     /// Appends a narrow sum.
@@ -193,7 +198,7 @@ mod tests {
                 let numbers = test_numbers(terms as u64, width).into_iter();
                 Vec::from_iter(numbers.map(|x| ((2.0 * x * most as f32) as i64).clamp(-most, most)))
             });
-            let (sizes, mut room) = (terms.map(Size::for_terms), vec![u32::MAX; 24 * width + 1]);
+            let (sizes, mut room) = (terms.map(Size::for_terms), vec![u32::MAX; 24 * width + 2]);
             let mut frame = Frame::new(&mut room, width, sizes.into_iter());
             for (sum, size) in sums.iter().zip(sizes) {
                 match size.is_wide() {
@@ -213,6 +218,6 @@ mod tests {
     #[test]
     fn one_term_takes_26_bits() {
         let mut room = [0; 257];
-        assert_eq!(Frame::new(&mut room, 256, [Size::for_terms(1)].into_iter()).words().len(), 208 + 1);
+        assert_eq!(Frame::new(&mut room, 256, [Size::for_terms(1)].into_iter()).words().len(), 208 + 2);
     }
 }

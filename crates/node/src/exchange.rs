@@ -155,7 +155,7 @@ impl Exchange<'_> {
         let (lists, due) = (&self.routes().remote, self.lists_for(due, self.round_tiles));
         let (narrow, wide) = (&mut narrow[..self.width], &mut wide[..self.width]);
         let size = |list| Size::for_terms(lists.terms(list).len());
-        let (mut frame, mut check) = (Frame::new(frame, self.width, due.clone().map(size)), 0u32);
+        let (mut frame, mut check) = (Frame::new(frame, self.width, due.clone().map(size)), 0i64);
         for list in due {
             if size(list).is_wide() {
                 check =
@@ -166,7 +166,7 @@ impl Exchange<'_> {
                 frame.put_narrow(narrow, size(list));
             }
         }
-        frame.checksum().into_iter().for_each(|word| *word = check);
+        frame.set_checksum(check);
         size_of_val(frame.words())
     }
 
@@ -185,7 +185,7 @@ impl Exchange<'_> {
         let mut wide: Vec<_> =
             rows.clone().map(|row| self.is_wide(row).then(|| wide.next()).flatten()).collect();
         let narrow: &mut [i32] = bytemuck::cast_slice_mut(out);
-        let mut check = 0u32;
+        let mut check = 0i64;
         for (at, narrow) in narrow.chunks_exact_mut(width).enumerate() {
             let terms = self.local_terms(first + at);
             check = check.wrapping_add(match &mut wide[at] {
@@ -207,7 +207,7 @@ impl Exchange<'_> {
                     None => frame.add_to_narrow(&mut narrow[at * width..][..width], sum.size()),
                 }
             }
-            check = check.wrapping_add(frame.checksum().map_or(0, |word| *word));
+            check = check.wrapping_add(frame.checksum());
         }
         for ((out, wide), &grid) in out.chunks_exact_mut(width).zip(wide).zip(grids) {
             check = check.wrapping_sub(match wide {
@@ -224,15 +224,15 @@ impl Exchange<'_> {
     }
 
     /// Sets `sum`, and returns its checksum.
-    fn narrow_sum(&self, sum: &mut [i32], lists: &Lists, terms: Range<usize>, grid: Grid) -> u32 {
+    fn narrow_sum(&self, sum: &mut [i32], lists: &Lists, terms: Range<usize>, grid: Grid) -> i64 {
         if self.is_plain() {
             return Sources { rows: self.x, list: &lists.sources }.sum(sum, terms, grid);
         }
         self.scaled_sum(sum, lists, terms, grid);
-        checksum::words(sum)
+        checksum::narrow(sum)
     }
 
-    /// Sets `sum`, a narrow sum at a time, and returns the checksum of its low words.
+    /// Sets `sum`, a narrow sum at a time, and returns its checksum.
     fn wide_sum(
         &self,
         sum: &mut [i64],
@@ -240,9 +240,9 @@ impl Exchange<'_> {
         lists: &Lists,
         terms: Range<usize>,
         grid: Grid,
-    ) -> u32 {
+    ) -> i64 {
         sum.fill(0);
-        terms.clone().step_by(NARROW_TERMS).fold(0, |check: u32, start| {
+        terms.clone().step_by(NARROW_TERMS).fold(0, |check: i64, start| {
             let more = self.narrow_sum(narrow, lists, start..terms.end.min(start + NARROW_TERMS), grid);
             sums::add_to_wide(sum, narrow);
             check.wrapping_add(more)

@@ -180,7 +180,7 @@ impl Demand<'_> {
                 * counts.mirrored.min(self.hubs).min(64 + 2 * self.hubs / u64::from(self.partitions))
                     as usize,
             round_tiles,
-            frame_words: LEAST_FRAME_WORDS.max(2 * round_rows * width + 1),
+            frame_words: LEAST_FRAME_WORDS.max(2 * round_rows * width + 2),
             widest_exchange: width,
             wide_sums: round_rows * width,
             told_words: told * counts.forward.rows_out.max(counts.backward.rows_out) as usize,

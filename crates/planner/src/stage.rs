@@ -76,7 +76,7 @@ impl Work {
             if !matches!(node.op, Op::Maximum(_)) {
                 self.summed_words[way] += times * node.width as f64;
                 let streams = if node.width < LANES { 1 } else { LANES };
-                self.frame_padding_bytes[way] += times * (4 + 2 * streams) as f64;
+                self.frame_padding_bytes[way] += times * (8 + 2 * streams) as f64;
                 self.answered_bytes[way] += times * (1 + 4 * told) as f64;
                 self.grid_bytes[way] += times;
             }

@@ -106,7 +106,7 @@ At first the byte got 20 s (15944dd), since a busy disk can take seconds over an
 epoch. That was told after 20 to 22 s, and missed the promise. A shorter deadline alone would be wrong: on a loop
 device that stood still for 3.5 s at a time under a heavy writer, four of eight such syncs took 9.7 s or more. So the
 agent also reads the kernel's count of the sectors that the device has written, and a disk hangs when neither has moved
-for 7.5 s. That slow disk raised no stall, and the audit's hung disks were told after 8.4 s at worst. If the device
+for 7.5 s. That slow disk raised no stall, and the audit's hung disks were told after 8.6 s at worst. If the device
 moves, the byte gets 30 s.
 
 The simulation's limit for a hung disk was then cut from 30 s to 10. Two schedules in 30,000 failed because its model

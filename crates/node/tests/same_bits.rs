@@ -145,6 +145,8 @@ enum Case {
     Custom,
     /// Wide layers on tiles of full size, which passes take in several strips.
     Strips,
+    /// Custom models on such tiles.
+    CustomStrips,
 }
 
 /// Full tiles and then a short one, which ends within a strip.
@@ -182,9 +184,10 @@ fn diverge(nodes: &mut [Node], peers: &[SocketAddr], model: &Model, job: &Job, s
 
 /// Trains, and starts a new generation from a saved epoch while later ones are under way.
 fn check(seed: u64, case: Case, folder: &Path) -> Result<()> {
-    let (dice, is_custom) = (&mut Dice(Stream::new(seed), 0), case == Case::Custom);
-    let mut graph =
-        if case == Case::Strips { graph_of_full_tiles(dice, seed) } else { InMemoryGraph::awkward(seed) };
+    let dice = &mut Dice(Stream::new(seed), 0);
+    let is_custom = matches!(case, Case::Custom | Case::CustomStrips);
+    let has_strips = matches!(case, Case::Strips | Case::CustomStrips);
+    let mut graph = if has_strips { graph_of_full_tiles(dice, seed) } else { InMemoryGraph::awkward(seed) };
     if is_custom {
         // Pairs of repeated edges straddle the ends of a hub's narrow sums.
         graph.edges.extend_from_within(..);
@@ -192,17 +195,17 @@ fn check(seed: u64, case: Case, folder: &Path) -> Result<()> {
     }
     let dataset = testing::dataset(&folder.join("dataset"), &graph);
     let mut job = random_job(dice)?;
-    if case == Case::Strips {
+    if has_strips {
         job.model.hidden_channels = [256, 200, 300, 100][seed as usize % 4];
         job.model.num_layers = job.model.num_layers.min(2);
         (job.training.epochs, job.training.batches_per_epoch) = (3, 1);
     }
-    let model = if is_custom {
-        custom::random_model(dice, dataset.meta())
-    } else {
-        Model::for_job(&job, dataset.meta())?
+    let model = match case {
+        Case::Custom => custom::random_model(dice, dataset.meta()),
+        Case::CustomStrips => custom::wide_model(dice, dataset.meta()),
+        Case::BuiltIn | Case::Strips => Model::for_job(&job, dataset.meta())?,
     };
-    let hub_degrees: &[u64] = if case == Case::Strips { &[8, 12] } else { &[0, 6, 100, u64::MAX] };
+    let hub_degrees: &[u64] = if has_strips { &[8, 12] } else { &[0, 6, 100, u64::MAX] };
     let plan = random_plan(dice, &dataset, model.layers(), hub_degrees)?;
     Credentials::create(&folder.join("credentials"))?;
     let setup = |node| Setup {
@@ -262,7 +265,7 @@ fn check(seed: u64, case: Case, folder: &Path) -> Result<()> {
         let writers = (0..plan.stages()).map(|stage| plan.shard_writer(Stage(stage)));
         shards = writers.filter_map(|writer| done[writer.index()].shard.clone()).collect();
     }
-    if case == Case::Strips {
+    if has_strips {
         let (epoch, task) = (job.training.epochs, Task::Predict { embeddings: false });
         let order = Order::Start(Start { generation: generation + 1, peers, epoch, shards, task });
         nodes.iter_mut().try_for_each(|node| node.tell(&order))?;
@@ -295,4 +298,9 @@ fn so_it_does_for_maxima_attention_and_weighted_or_typed_edges() {
 #[test]
 fn so_it_does_for_tiles_of_several_strips_and_predictions_miss_no_row() {
     check_many(Case::Strips, 4);
+}
+
+#[test]
+fn so_it_does_for_maxima_and_attention_on_tiles_of_several_strips() {
+    check_many(Case::CustomStrips, 4);
 }

@@ -1,13 +1,30 @@
 //! Random custom models: every operation on every kind of edges, with values that skip layers or go unused.
 
 use stratum_graph::Meta;
-use stratum_model::{Attention, Builder, Edges, Init, Loops, Model, Op, Unary, Value};
+use stratum_model::{Attention, Builder, Edges, Init, Loops, Model, Op, Tape, Unary, Value};
 
 use crate::Dice;
 
 pub fn random_model(dice: &mut Dice, meta: &Meta) -> Model {
+    with_head_widths(dice, meta, &[1, 5, 16, 100])
+}
+
+/// A model too wide for a full tile to be one strip, whose gradient passes through attention and a maximum.
+pub fn wide_model(dice: &mut Dice, meta: &Meta) -> Model {
+    loop {
+        let model = with_head_widths(dice, meta, &[70, 100]);
+        let nodes = Tape::new(&model).nodes;
+        if nodes.iter().any(|node| matches!(node.op, Op::Route { .. }))
+            && nodes.iter().any(|node| matches!(node.op, Op::Attend(Attention { derivative: true, .. })))
+        {
+            return model;
+        }
+    }
+}
+
+fn with_head_widths(dice: &mut Dice, meta: &Meta, head_widths: &[usize]) -> Model {
     let (heads, mut net) = (dice.pick(&[1, 3]), Builder::default());
-    let width = heads * dice.pick(&[1, 5, 16, 100]);
+    let width = heads * dice.pick(head_widths);
     net.begin_layer("encoder");
     let x = net.push(Op::Features, &[], meta.features);
     let mut values = vec![net.linear(x, "", width)];

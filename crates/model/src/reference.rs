@@ -101,6 +101,8 @@ impl<'a> Reference<'a> {
         let empty = |entries| vec![Block::zeroed(); binned::blocks_for(entries)];
         let mut sums: Vec<_> = model.parameters.iter().map(|parameter| empty(parameter.entries())).collect();
         let mut values = Vec::<Vec<f32>>::new();
+        let mut packed =
+            Packed::new(nodes.iter().map(|node| Packed::words_for(model, [node])).max().unwrap_or(0))?;
 
         for (at, node) in nodes.iter().enumerate() {
             let inputs =
@@ -123,7 +125,6 @@ impl<'a> Reference<'a> {
                     _ => self.sum_messages(&mut out, &node.op, &whole, edges)?,
                 }
             } else {
-                let mut packed = Packed::new(Packed::words_for(model, [node]))?;
                 packed.fill(model, weights, [node]);
                 let (objective, seed) = (&self.objective, self.training.seed);
                 let context = Context { weights, packed: &packed, objective, seed, batch };

@@ -11,7 +11,8 @@ The design gives each destination a grid from its largest term and its degree, w
 
 We left the degree out of the grid: a term is always 25 bits. Then what decides a *partial* sum's width is the number
 of terms in that partial sum, and not the destination's degree. Nearly all partial sums have a few terms, also those
-bound for hubs, so nearly all travel as 32 bits with no packing. Both ends can work the width out from their own
+bound for hubs, so nearly all fit 32 bits, and were later packed into fewer ([all-to-all](all-to-all.md)).
+Both ends can work the width out from their own
 tiles. The price is precision that low-degree vertices could have had (31 bits at degree 1). It was not needed: each
 layer's gradient is within 2.9 times the error of PyG's float32, and usually level with it ([accuracy](accuracy.md)).
 
@@ -19,8 +20,6 @@ Not built, and why:
 
 - *Bins as in ReproBLAS, for neighbours too.* It would save the two rounds that agree on grids, at twice the bytes in
   every partial sum. Grids are 2 bytes against 1,024.
-- *Packing partial sums to 26-28 bits.* It would save 12-19% of their bytes. It is the first thing to try for slow
-  links.
 - *Widths that follow the data*, such as skipping ReLU's zeros. The planner could no longer predict bytes.
 
 ## Within a product: our own kernel

@@ -60,7 +60,7 @@ Bytes that the mean machine sent, over its seconds in exchanges, before passes w
 | **16 x 1, links capped at 1 Gbit/s** | 121 MB/s | 77 MB/s | **64%** |
 
 The bare rate was not measured on the very machines of the first row, and machines differ by up to a factor of two.
-The capped row is the one to trust. The planner takes 70%.
+The capped row is the one to trust.
 
 **Wrong guess: congestion control.** BBR had cost a third on loopback. On capped links, 8 layers took 14.3 s with
 CUBIC, 15.5 s with Reno and no slow start after idling, and 14.8 s with BBR (a quarter of its 32 layers).
@@ -78,8 +78,7 @@ link's rate, where it ran at 60%. Uncapped, the link competes for the cores, and
 | before | 59.2 | 177.9 | 112.2 | 71.6 | 59.1 |
 | fused | 51.9 | 175.3 | 107.2 | 73.7 | 50.7 |
 
-Not tried: receiving from whichever peer is ready, sending a round's hubs as soon as it ends, and packing short sums
-into the 26 or 27 bits that they have. The last would save about an eighth of the bytes.
+The tail had another cause, and the share is now higher: see [all-to-all](all-to-all.md).
 
 ## Still open
 

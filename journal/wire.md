@@ -31,7 +31,8 @@ control was BBR, which paces packets even on loopback. One run of each setting:
 | BBR, socket buffers of 200 kB | 3.10 | 3.43 |
 | Reno, socket buffers of 200 kB | 4.02 | 5.18 |
 
-Links within one host now ask for Reno, which needs no privilege. Links between hosts keep the site's choice.
+Links within one host now use Reno, which needs no privilege. Links between hosts keep the site's choice. Changing
+once connected was not enough ([all-to-all](all-to-all.md)).
 
 ## What TLS costs
 

@@ -1,0 +1,81 @@
+# The all-to-all: threads, slack and bytes
+
+**The problem.** On one host a fifth of the processor's time went on TCP and a seventh was idle. On links capped at
+1 Gbit/s, an epoch ran at 68% of their rate. Each node had T workers, which received and ran passes, and T senders,
+all with blocking sockets (last at 20db065).
+
+All local figures are for GCNII 4 x 256 on the stand-in, at 10 x 1. The Xeon's speed swings by a quarter from one
+minute to the next, and the EPYC's by a tenth, so differences of a few percent mean nothing here.
+
+## Why cores were idle
+
+**Wrong guess: the giant hubs.** We had blamed the fixed order of rounds, and lists of 100,000 terms that hold a link
+up. A trace of every round showed all ten partitions moving evenly, and ending within 25 ms of each other in an
+exchange of 750. Agreeing on grids took 15 ms, and the mirrors up to 20.
+
+Sampling every thread's state showed something else. On the EPYC, with 40 to 55 threads ready to run, they sat on
+only 27 to 30 of the 32 cores. Eighty threads slept and woke 16,000 times a second, and the scheduler did not keep
+up.
+
+| tried | result |
+|---|---|
+| `SCHED_BATCH`, so that a waking thread preempts nobody | 7.10, 7.50, 7.64 s against 7.48, 7.92, 7.84 (EPYC). Inside the noise; not kept. |
+| pinning each thread to a core, from outside | idle rose from 6% to 25%, or 18% with 5 threads a node (Xeon, 22 cores) |
+| **one kind of thread, which never blocks on one thing** (831e547) | half the threads; see below |
+
+Now a thread holds one frame to send and one round to receive, works on whichever can move, and sleeps only if
+neither can. The argument against deadlock is the old one, as the two halves are the old two threads.
+
+**It did not fill the idle cores, and filling them would gain little.** With 30 threads on the EPYC, 22% of the time
+is idle. With 40 or 60 the epoch is no shorter:
+
+| threads a node, rounds of lead | seconds an epoch, three runs (EPYC) |
+|---|---|
+| 3, 4 | 7.41, 6.82, 7.10 |
+| **4, 4** | 7.02, 6.96, 6.54 |
+| 3, 24 | 7.07, 6.82, 6.67 |
+| 4, 24 | 7.13, 6.70, 6.64 |
+| 6, 12 | 7.04, 6.95, 6.91 |
+
+Products there run at about 56 GFLOP/s a thread, half of what we would expect of a core. So we take the 32 virtual
+cores for 16 real ones, where an idle one speeds its twin. That would also explain why an earlier 19% less
+processor time bought nothing. We could not see the host to prove it. What the new threads did buy is control over
+how far sending runs ahead.
+
+## How far to send ahead
+
+Sockets' buffers hold many megabytes, which on a small graph is a whole exchange. Connections then share the link as
+TCP pleases, and no round can be finished until the slowest has caught up, so the computing piles up at the end.
+
+Eight network namespaces behind a bridge, capped both ways; the stand-in at a quarter, 8 x 1; one run each. The rate
+is bytes sent over the whole epoch's time.
+
+| | 1 Gbit/s | | 2.5 Gbit/s | |
+|---|---|---|---|---|
+| before all of this (d407b5e) | 8.59 s | 92 MB/s | | |
+| packed, and a waiting thread sends all it can (605b0e7) | 7.17 s | 96 MB/s | 3.21 s | 214 MB/s |
+| at most 8 rounds ahead | 6.88 s | 100 MB/s | | |
+| **at most 4** (9e1ae4b) | 6.69, 6.64 s | 103, 104 MB/s | 2.98 s | 231 MB/s |
+| at most 2 | 6.62 s | 104 MB/s | | |
+| at most 24, with `TCP_NOTSENT_LOWAT` at 128 KB | 6.74 s | 102 MB/s | | |
+
+On loopback, 4 rounds leave more idle and less kernel time than no limit, and come out level. We kept the limit and
+not the socket option, since it also bounds what waits in the kernel, outside any node's cap.
+
+LINKS
+
+## Packing partial sums
+
+A sum of k terms needs 26 + log2 k bits, and most have one or two. Packing them (20db065) cut the stand-in's exchanges
+from 33.5 to 27.8 GB an epoch, or 17%. The width follows from the graph, so the planner still knows the bytes.
+
+Packing and unpacking take about as much processor time as the smaller copies save, so on one host it is level. On a
+slow link it is the larger part of the gain. Skipping ReLU's zeros might save a third of the forward pass's bytes
+again, but plans could then no longer promise their traffic.
+
+## BBR's timers outlive it
+
+Links within a host changed to Reno once they were established ([wire](wire.md)). A profile with call stacks still
+showed `tcp_write_xmit` arming timers, which is dear in a virtual machine. Connections now start with Reno, and
+those that leave the host change back (254d207). Kernel time fell from 24-26 core-seconds an epoch to 19-23, and
+the function that the timers showed in from 3.2-3.9 to about 1.

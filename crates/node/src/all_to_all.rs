@@ -2,9 +2,11 @@
 //!
 //! In each round a node sends to the partition one after it, then two after it, and so on, and receives
 //! from one before it, two before it, and so on. Every thread has a hand in both: it holds at most one frame
-//! to send and one round to receive, and sleeps only when neither can move. The earliest frame not yet
-//! delivered is then always being both written and read, so nothing deadlocks however small the sockets'
-//! buffers are.
+//! to send and one round to receive, and sleeps only when neither can move.
+//!
+//! A thread begins the earliest frame whose link is not busy, and whoever frees a link looks again before it
+//! sleeps. The earliest frame not yet delivered is then always being both written and read, so nothing
+//! deadlocks however small the sockets' buffers are.
 
 use std::cell::RefCell;
 use std::sync::Mutex;
@@ -20,8 +22,7 @@ use crate::crew::{Bench, Desk, Post, Queue};
 use crate::generation::PATIENCE;
 use crate::mesh::Peer;
 
-/// A thread makes frames only for this many rounds from the one that it is receiving. Otherwise, on slow links,
-/// some connections run far ahead, and no round can be finished until the others have caught up.
+/// Before a round, a thread makes the frames of up to this many rounds from it. While it waits it makes any.
 const LEAD_ROUNDS: usize = 4;
 
 /// One frame's place: the partition at the other end, and the round.
@@ -46,8 +47,10 @@ struct Board<'a> {
     make: Make<'a>,
     /// How many rounds each partition is sent.
     rounds_to: Vec<usize>,
-    /// How far frames have been begun, counting every round of every partition.
-    begun: Mutex<usize>,
+    /// How many of them have been begun.
+    begun: Mutex<Vec<usize>>,
+    /// How many frames in hand make a link busy. It is more than one only if threads outnumber links.
+    busy_frames: usize,
     /// By partition and way, the round whose frame may use the link.
     turns: Vec<[AtomicUsize; 2]>,
     /// By thread and way, the ticket of a turn that it sleeps for, or zero.
@@ -59,14 +62,16 @@ impl<'a> Board<'a> {
         self.replicas.mesh.replicas[due.partition.index()].as_ref().expect("a node sends itself nothing")
     }
 
-    /// Claims the next frame to be made, if it is of a round before `end`.
+    /// Claims the earliest frame whose link is not busy, if it is of a round before `end`.
     fn claim(&self, end: usize) -> Option<Due> {
         let (count, me, mut begun) = (self.rounds_to.len(), self.replicas.mesh.me.index(), lock(&self.begun));
-        let end = count * end.min(self.rounds_to.iter().copied().max()?);
-        let due = |at: usize| Due { partition: Partition(((me + at) % count) as u32), round: at / count };
-        let next = (*begun..end).find(|&at| due(at).round < self.rounds_to[due(at).partition.index()])?;
-        *begun = next + 1;
-        Some(due(next))
+        let is_open = |&to: &usize| {
+            let busy_from = self.turns[to][Way::Out as usize].load(SeqCst) + self.busy_frames;
+            begun[to] < end.min(self.rounds_to[to]).min(busy_from)
+        };
+        let to = (me + 1..count).chain(0..me).filter(is_open).min_by_key(|&to| begun[to])?;
+        begun[to] += 1;
+        Some(Due { partition: Partition(to as u32), round: begun[to] - 1 })
     }
 
     fn ticket(&self, due: Due) -> usize {
@@ -163,7 +168,7 @@ impl Turn<'_, '_> {
                 board.pass_turn(Way::In, due);
                 return Ok(());
             }
-            if !porter.advance(self.round + LEAD_ROUNDS)? {
+            if !porter.advance(usize::MAX)? {
                 porter.sleep(Some((due, tried)))?;
             }
         }
@@ -188,8 +193,9 @@ impl Replicas<'_> {
         let board = &Board {
             replicas: self,
             make: &make,
+            begun: Mutex::new(vec![0; rounds_to.len()]),
+            busy_frames: self.crew.bells.len().div_ceil((rounds_to.len() - 1).max(1)),
             rounds_to,
-            begun: Mutex::default(),
             turns: self.partitions().map(|_| Default::default()).collect(),
             sleepers: self.crew.bells.iter().map(|_| Default::default()).collect(),
         };

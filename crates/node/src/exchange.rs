@@ -14,10 +14,11 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::all_to_all::{Due, Turns};
 use crate::collective::{Replicas, split};
 use crate::crew::{Bench, Post};
+use crate::long_lists::LongSum;
 use crate::messages::Messages;
 use crate::part::Part;
 use crate::pool::Matrix;
-use crate::routes::{Lists, Routes};
+use crate::routes::{List, Lists, Routes};
 use crate::seals::Blocks;
 
 /// A grid is one byte, so a frame holds those of this many rounds of sums.
@@ -87,16 +88,20 @@ impl Exchange<'_> {
         self.find_grids(&mut grids.owned)?;
         self.tell(&grids.owned, 1, &mut grids.remote)?;
         let digest = grids.digest();
+        let long = &self.sum_long_lists(|list| match list {
+            List::Local(row) => grids.owned[row],
+            List::Remote(list) => grids.remote[list],
+        })?;
 
         // Partial sums go to their owners, which add them to their own and turn the totals into floats.
         let round_rows = self.round_tiles * self.part.tile_rows;
         self.replicas.all_to_all(
             |to| self.part.ranks_of(to).len().div_ceil(self.round_tiles),
-            |post, due| self.make_frame(post, due, &grids.remote),
+            |post, due| self.make_frame(post, due, &grids.remote, long),
             owned.runs(self.round_tiles).zip(grids.owned.chunks(round_rows)).enumerate(),
             |bench, (round, (mut out, grids)), turns| {
                 out.unseal()?;
-                self.finish_round(&mut bench.post, round * round_rows, out.rows, grids, turns)?;
+                self.finish_round(&mut bench.post, round * round_rows, out.rows, grids, long, turns)?;
                 then(bench, round * round_rows, out)
             },
         )?;
@@ -151,7 +156,13 @@ impl Exchange<'_> {
         self.replicas.deliver(width, |to| awaited[to.index()].len(), row_for, from)
     }
 
-    fn make_frame(&self, Post { frame, narrow, wide }: &mut Post, due: Due, grids: &[Grid]) -> usize {
+    fn make_frame(
+        &self,
+        Post { frame, narrow, wide }: &mut Post,
+        due: Due,
+        grids: &[Grid],
+        long: &[LongSum],
+    ) -> usize {
         let (lists, due) = (&self.routes().remote, self.lists_for(due, self.round_tiles));
         let (narrow, wide) = (&mut narrow[..self.width], &mut wide[..self.width]);
         let size = |list| Size::for_terms(lists.terms(list).len());
@@ -159,7 +170,7 @@ impl Exchange<'_> {
         for list in due {
             if size(list).is_wide() {
                 check =
-                    check.wrapping_add(self.wide_sum(wide, narrow, lists, lists.terms(list), grids[list]));
+                    check.wrapping_add(self.wide_sum(wide, narrow, List::Remote(list), grids[list], long));
                 frame.put_wide(wide);
             } else {
                 check = check.wrapping_add(self.narrow_sum(narrow, lists, lists.terms(list), grids[list]));
@@ -178,6 +189,7 @@ impl Exchange<'_> {
         first: usize,
         out: &mut [f32],
         grids: &[Grid],
+        long: &[LongSum],
         turns: Turns,
     ) -> Result<()> {
         let (routes, width, rows) = (self.routes(), self.width, first..first + grids.len());
@@ -187,10 +199,9 @@ impl Exchange<'_> {
         let narrow: &mut [i32] = bytemuck::cast_slice_mut(out);
         let mut check = 0i64;
         for (at, narrow) in narrow.chunks_exact_mut(width).enumerate() {
-            let terms = self.local_terms(first + at);
             check = check.wrapping_add(match &mut wide[at] {
-                Some(wide) => self.wide_sum(wide, narrow, &routes.local, terms, grids[at]),
-                None => self.narrow_sum(narrow, &routes.local, terms, grids[at]),
+                Some(wide) => self.wide_sum(wide, narrow, List::Local(first + at), grids[at], long),
+                None => self.narrow_sum(narrow, &routes.local, self.local_terms(first + at), grids[at]),
             });
         }
         for turn in turns {
@@ -232,8 +243,19 @@ impl Exchange<'_> {
         checksum::narrow(sum)
     }
 
-    /// Sets `sum`, a narrow sum at a time, and returns its checksum.
-    fn wide_sum(
+    /// Sets `sum`, from among the `long` ones if it is there, and returns its checksum.
+    fn wide_sum(&self, sum: &mut [i64], narrow: &mut [i32], list: List, grid: Grid, long: &[LongSum]) -> i64 {
+        if let Some(made) = long.iter().find(|made| made.list == list) {
+            sum.copy_from_slice(&made.sum);
+            return made.checksum;
+        }
+        let (lists, terms) = self.terms(list);
+        sum.fill(0);
+        self.add_terms(sum, narrow, lists, terms, grid)
+    }
+
+    /// Adds to `sum`, a narrow sum at a time, and returns the checksum of what it added.
+    pub fn add_terms(
         &self,
         sum: &mut [i64],
         narrow: &mut [i32],
@@ -241,7 +263,6 @@ impl Exchange<'_> {
         terms: Range<usize>,
         grid: Grid,
     ) -> i64 {
-        sum.fill(0);
         terms.clone().step_by(NARROW_TERMS).fold(0, |check: i64, start| {
             let more = self.narrow_sum(narrow, lists, start..terms.end.min(start + NARROW_TERMS), grid);
             sums::add_to_wide(sum, narrow);
@@ -264,6 +285,15 @@ impl Exchange<'_> {
 
     pub fn routes(&self) -> &Routes {
         self.part.routes(self.edges.reversed)
+    }
+
+    /// Where a list's terms are.
+    pub fn terms(&self, list: List) -> (&Lists, Range<usize>) {
+        let Routes { local, remote, .. } = self.routes();
+        match list {
+            List::Local(row) => (local, self.local_terms(row)),
+            List::Remote(list) => (remote, remote.terms(list)),
+        }
     }
 
     pub fn local_terms(&self, row: usize) -> Range<usize> {

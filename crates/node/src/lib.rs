@@ -11,6 +11,7 @@ mod crew;
 mod exchange;
 mod generation;
 mod handoff;
+mod long_lists;
 mod maximum;
 mod mesh;
 mod messages;

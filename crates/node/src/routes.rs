@@ -1,5 +1,6 @@
 //! The sums that a partition makes in one direction, and those that it awaits from others.
 
+use std::cmp::Reverse;
 use std::hash::{Hash, Hasher};
 use std::ops::Range;
 
@@ -8,13 +9,16 @@ use stratum_base::Partition;
 use stratum_graph::{Direction, Meta, TileEdges};
 use stratum_kernels::partials::Size;
 use stratum_model::Loops;
-use stratum_plan::Flow;
+use stratum_plan::{Flow, MOST_LONG_LISTS};
 
 use crate::part::Part;
 use crate::sites::Sites;
 
 /// The type of an added self loop, which passes every filter.
 pub(crate) const EVERY_TYPE: u16 = u16::MAX;
+
+/// A list with this many terms takes about as long as a whole frame of short ones.
+const LONG_TERMS: usize = 4096;
 
 /// The most vertices in a partition, as [`Awaited`] takes one word.
 const MOST_ROWS: u64 = 1 << (32 - Size::CODE_BITS);
@@ -92,12 +96,23 @@ impl Awaited {
     }
 }
 
+/// One of a direction's lists.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum List {
+    /// That of an owned row.
+    Local(usize),
+    /// One for another partition's vertex.
+    Remote(usize),
+}
+
 /// One direction of a partition's edges.
 pub(crate) struct Routes {
     /// A list for each owned vertex: its self loops, its other terms here, and then one added self loop.
     pub local: Lists,
     /// A list for each vertex of another partition that has terms here, by owner and id.
     pub remote: Lists,
+    /// The lists that are summed apart from the rounds, longest first.
+    pub longest: Vec<List>,
     /// The first of `remote` for each tile, by rank, and then their number.
     first_lists: Vec<usize>,
     /// What each partition sends, by row.
@@ -119,7 +134,8 @@ impl Routes {
             "partition {} has {found:?} local edges, remote edges, rows out and rows in, not {planned:?}",
             part.me
         );
-        Ok(Self { local, remote, first_lists, awaited })
+        let longest = longest(&local, &remote);
+        Ok(Self { local, remote, longest, first_lists, awaited })
     }
 
     /// The terms of an owned row that has `own_loops` self loops.
@@ -150,9 +166,17 @@ impl Hash for Routes {
         for Lists { offsets, sources, weights, types } in [&self.local, &self.remote] {
             (offsets, sources, types, weights.as_deref().map(bytemuck::cast_slice::<_, u32>)).hash(hasher);
         }
-        self.first_lists.hash(hasher);
+        (&self.longest, &self.first_lists).hash(hasher);
         self.awaited.iter().for_each(|sums| hasher.write(bytemuck::cast_slice(sums)));
     }
+}
+
+fn longest(local: &Lists, remote: &Lists) -> Vec<List> {
+    let all = (0..local.len()).map(|row| (local.terms(row).len(), List::Local(row)));
+    let all = all.chain((0..remote.len()).map(|list| (remote.terms(list).len(), List::Remote(list))));
+    let mut long = Vec::from_iter(all.filter(|&(terms, _)| terms >= LONG_TERMS));
+    long.sort_by_key(|&(terms, _)| Reverse(terms));
+    long.iter().take(MOST_LONG_LISTS).map(|&(_, list)| list).collect()
 }
 
 /// Goes through the owned vertices as destinations.

@@ -21,6 +21,9 @@ pub const STACK_BYTES: usize = 256 << 10;
 /// Spilled tiles start and end on a multiple of this, as direct I/O requires.
 pub const DISK_BLOCK_BYTES: usize = 4096;
 
+/// The most lists of neighbours that are summed apart from an exchange's rounds.
+pub const MOST_LONG_LISTS: usize = 32;
+
 /// The program and its libraries as mapped, the main stack, a few small threads and the allocator's slack.
 /// Measured: 19 MB in a release build and 25 MB in a debug build.
 const PROCESS_BYTES: u64 = 36 << 20;
@@ -205,11 +208,12 @@ impl Demand<'_> {
         let held = layout.matrices.values().sum::<usize>() + layout.in_flight * self.program.spilled.len();
         // A checksum for each block, and a pass's list of what each block holds.
         let checksums = tiles * (8 * held + LOAN_BYTES * layout.matrices.values().sum::<usize>()) as u64;
+        let long_sums = MOST_LONG_LISTS as u64 * heap_bytes(8 * layout.widest_exchange as u64);
         let training = [
             ("activations", matrices.sum::<u64>() + checksums + 4 * layout.hub_words as u64),
             ("neighbours' scalars", 4 * layout.told_words as u64),
             ("weights and optimizer", self.parameter_bytes(&layout)),
-            ("threads' buffers", self.threads as u64 * self.thread_bytes(&layout)),
+            ("threads' buffers", self.threads as u64 * self.thread_bytes(&layout) + long_sums),
         ];
         // What loading needs is freed before the rest is allocated.
         let loading = self.loading_bytes().saturating_sub(training.iter().map(|(_, bytes)| bytes).sum());

@@ -57,7 +57,7 @@ impl Link {
 
     pub(crate) fn established(socket: TcpStream, connection: Option<rustls::Connection>) -> io::Result<Self> {
         Watch::keep_probing(&socket)?;
-        let _ = pacing::restore_between_hosts(&socket);
+        let _ = pacing::suit_to_the_network(&socket);
         let socket = Arc::new(socket);
         let session = connection.map(|connection| Box::new(Session::new(socket.clone(), connection)));
         Ok(Self { socket, session, sending: Mutex::new(()), receiving: Mutex::new(()) })

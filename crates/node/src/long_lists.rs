@@ -1,0 +1,62 @@
+//! The few longest lists, which are the greatest hubs', are summed before an exchange's rounds.
+//!
+//! In its round, one of them would take one thread many rounds' time, and hold up a link for as long. Here all
+//! threads share them. They also go through them side by side, so a row that is in several is fetched once.
+
+use std::sync::Mutex;
+
+use anyhow::Result;
+use stratum_base::lock;
+use stratum_kernels::neighbours::{Grid, NARROW_TERMS};
+
+use crate::collective::Replicas;
+use crate::crew::{Bench, Post};
+use crate::exchange::Exchange;
+use crate::routes::List;
+
+/// The terms of the longest list that are taken before the others catch up. Their rows stay in cache.
+const SLICE_TERMS: usize = 4 * NARROW_TERMS;
+
+/// How many slices a thread takes at a time.
+const SLICES_A_TASK: usize = 16;
+
+/// One of the lists, and its terms' sum with the checksum.
+pub(crate) struct LongSum {
+    pub list: List,
+    pub sum: Vec<i64>,
+    pub checksum: i64,
+}
+
+impl Exchange<'_> {
+    /// Sums each of [`Routes::longest`](crate::routes::Routes::longest) that a thread has room for.
+    pub fn sum_long_lists(&self, grid_of: impl Fn(List) -> Grid + Sync) -> Result<Vec<LongSum>> {
+        let (longest, width) = (&self.routes().longest, self.width);
+        let longest = &longest[..longest.len().min(self.round_tiles * self.part.tile_rows)];
+        let slices =
+            longest.iter().map(|&list| self.terms(list).1.len().div_ceil(SLICE_TERMS)).max().unwrap_or(0);
+        let empty = |&list| LongSum { list, sum: vec![0; width], checksum: 0 };
+        let totals = Mutex::new(Vec::from_iter(longest.iter().map(empty)));
+
+        let Replicas { crew, generation, .. } = self.replicas;
+        crew.share(generation, (0..slices).step_by(SLICES_A_TASK), |Bench { post, .. }, first| {
+            let Post { narrow, wide, .. } = post;
+            let (sums, mut checksums) = (&mut wide[..longest.len() * width], vec![0i64; longest.len()]);
+            sums.fill(0);
+            for slice in first..slices.min(first + SLICES_A_TASK) {
+                for ((&list, sum), checksum) in longest.iter().zip(sums.chunks_mut(width)).zip(&mut checksums)
+                {
+                    let (lists, terms) = self.terms(list);
+                    let [start, end] = [slice, slice + 1].map(|cut| terms.start + terms.len() * cut / slices);
+                    let more = self.add_terms(sum, &mut narrow[..width], lists, start..end, grid_of(list));
+                    *checksum = checksum.wrapping_add(more);
+                }
+            }
+            for ((total, sum), checksum) in lock(&totals).iter_mut().zip(sums.chunks(width)).zip(checksums) {
+                total.sum.iter_mut().zip(sum).for_each(|(total, &x)| *total = total.wrapping_add(x));
+                total.checksum = total.checksum.wrapping_add(checksum);
+            }
+            Ok(())
+        })?;
+        Ok(std::mem::take(&mut lock(&totals)))
+    }
+}

@@ -26,11 +26,8 @@ fn main() -> std::io::Result<()> {
     }
     let (mut blocks, mut bits) = (Pages::new(binned::blocks_for(tile))?, vec![0; tile / 32]);
 
-    let ahead = &mut stratum_kernels::Ahead::default();
-    time("product", 2 * tile * WIDTH, || dense::product(&mut out, &x, &w, WIDTH, ahead));
-    time("transposed product", 2 * tile * WIDTH, || {
-        dense::add_transposed_product(&mut out, &x, &w, WIDTH, ahead)
-    });
+    time("product", 2 * tile * WIDTH, || dense::product(&mut out, &x, &w, WIDTH));
+    time("transposed product", 2 * tile * WIDTH, || dense::add_transposed_product(&mut out, &x, &w, WIDTH));
     time("matrixmultiply", 2 * tile * WIDTH, || unsafe {
         let n = WIDTH as isize;
         matrixmultiply::sgemm(

@@ -1,8 +1,8 @@
 //! The innermost loop of a dense product: a block of chains that all stay in registers.
 
-use crate::isa::{Vector, prefetch};
+use crate::isa::Vector;
 
-/// Steps in one turn of the innermost loop, which then counts and fetches less often.
+/// Steps in one turn of the innermost loop, which then counts less often.
 const UNROLLED: usize = 4;
 
 /// What a block's chains multiply.
@@ -14,8 +14,6 @@ pub(crate) struct Chains {
     pub depth: usize,
     /// Whether the chains start from what the output holds.
     pub continued: bool,
-    /// Where to prefetch from, and how many bytes further at each step.
-    pub fetch: (*const u8, usize),
 }
 
 impl Chains {
@@ -56,10 +54,6 @@ impl Chains {
                 }
             }
             for first in (0..self.depth / UNROLLED).map(|group| group * UNROLLED) {
-                prefetch(self.fetch.0.wrapping_add(first * self.fetch.1));
-                if VECTORS > 2 {
-                    prefetch(self.fetch.0.wrapping_add((first + UNROLLED / 2) * self.fetch.1));
-                }
                 for k in 0..UNROLLED {
                     self.step(&mut sums, first + k);
                 }

@@ -3,7 +3,6 @@
 //! Each entry is a single chain of fused multiply-adds over the inner index, in ascending order, starting
 //! from zero. Blocking and vector width only choose which chains run side by side.
 
-use crate::Ahead;
 use crate::chains::Chains;
 use crate::isa::{Isa, Kernel, Vector};
 
@@ -31,13 +30,13 @@ pub fn pack(packed: &mut [f32], w: &[f32], columns: usize, transposed: bool) {
 }
 
 /// `out = x w`, for row-major `x` of `[rows, inner]` and a packed `w`.
-pub fn product(out: &mut [f32], x: &[f32], packed: &[f32], columns: usize, ahead: &mut Ahead) {
-    Isa::chosen().run(Product::<false> { out, left: x, right: packed, columns, ahead });
+pub fn product(out: &mut [f32], x: &[f32], packed: &[f32], columns: usize) {
+    Isa::chosen().run(Product::<false> { out, left: x, right: packed, columns });
 }
 
 /// Continues the chains of `out = xᵀ y`, for row-major `x` of `[inner, rows]` and `y` of `[inner, columns]`.
-pub fn add_transposed_product(out: &mut [f32], x: &[f32], y: &[f32], columns: usize, ahead: &mut Ahead) {
-    Isa::chosen().run(Product::<true> { out, left: x, right: y, columns, ahead });
+pub fn add_transposed_product(out: &mut [f32], x: &[f32], y: &[f32], columns: usize) {
+    Isa::chosen().run(Product::<true> { out, left: x, right: y, columns });
 }
 
 /// The columns of a full panel: as many as leave registers for six rows of chains.
@@ -80,7 +79,6 @@ struct Product<'a, const TRANSPOSED: bool> {
     left: &'a [f32],
     right: &'a [f32],
     columns: usize,
-    ahead: &'a mut Ahead,
 }
 
 #[repr(align(64))]
@@ -102,10 +100,9 @@ struct Panel<'a> {
 impl<const TRANSPOSED: bool> Product<'_, TRANSPOSED> {
     /// Checks the shapes, and returns the output's rows.
     #[inline(always)]
-    fn begin<V: Vector>(&mut self, inner: usize) -> usize {
+    fn rows(&self, inner: usize) -> usize {
         let rows = self.out.len() / self.columns;
         assert!(inner > 0 && self.left.len() == rows * inner, "the shapes of a product disagree");
-        self.ahead.spread_over(rows / 6 * inner * self.columns.div_ceil(panel_columns::<V>()));
         rows
     }
 
@@ -150,14 +147,13 @@ impl<const TRANSPOSED: bool> Product<'_, TRANSPOSED> {
             right: panel.packed.as_ptr(),
             depth,
             continued: TRANSPOSED,
-            fetch: self.ahead.take(depth),
         };
         let (out, width) = (
             &mut self.out[(panel.first_row + row) * self.columns + panel.column..],
             self.columns - panel.column,
         );
         if width >= panel.width {
-            // SAFETY: `begin` checked the shapes, and the block's rows and columns lie inside them.
+            // SAFETY: `rows` checked the shapes, and the block's rows and columns lie inside them.
             unsafe { chains.run::<V, ROWS, VECTORS>(out.as_mut_ptr(), self.columns) };
             return ROWS;
         }
@@ -178,7 +174,7 @@ impl Kernel for Product<'_, false> {
     #[inline(always)]
     fn run<V: Vector>(mut self) {
         let inner = self.right.len() / packed_words(1, self.columns);
-        let (left, right, rows) = (self.left, self.right, self.begin::<V>(inner));
+        let (left, right, rows) = (self.left, self.right, self.rows(inner));
         for (column, width) in panels::<V>(self.columns) {
             let packed = &right[column * inner..][..width * inner];
             self.sweep::<V>(Panel { packed, column, width, left, left_stride: inner, first_row: 0, rows });
@@ -192,7 +188,7 @@ impl Kernel for Product<'_, true> {
         let (mut near, mut panel) =
             (Aligned([0.0; DEPTH * LEFT_STRIDE]), Aligned([0.0; DEPTH * MOST_COLUMNS]));
         let (columns, full) = (self.columns, panel_columns::<V>());
-        let all_rows = self.begin::<V>(self.right.len() / columns);
+        let all_rows = self.rows(self.right.len() / columns);
         for (left, right) in self.left.chunks(DEPTH * all_rows).zip(self.right.chunks(DEPTH * columns)) {
             for first_row in (0..all_rows).step_by(LEFT_ROWS) {
                 let rows = LEFT_ROWS.min(all_rows - first_row);
@@ -243,20 +239,18 @@ mod tests {
                 (0..inner).fold(0f32, |s, k| x[r * inner + k].mul_add(w[k * columns + c], s))
             };
             let plain: Vec<f32> = (0..rows * columns).map(|i| chain(i / columns, i % columns)).collect();
-            let ahead = &mut Ahead::default();
-            ahead.want_after(&x);
 
             for (w, transposed) in [(&w, false), (&transposed(&w, columns), true)] {
                 let (mut out, mut packed) = (plain.clone(), vec![f32::NAN; packed_words(inner, columns)]);
                 isa.run(Pack { packed: &mut packed, w, columns, transposed });
                 out.fill(f32::NAN);
-                isa.run(Product::<false> { out: &mut out, left: &x, right: &packed, columns, ahead });
+                isa.run(Product::<false> { out: &mut out, left: &x, right: &packed, columns });
                 assert_eq!(out, plain, "{isa:?}");
             }
 
             let mut out = vec![0.0; plain.len()];
             for (left, right) in transposed(&x, inner).chunks(100 * rows).zip(w.chunks(100 * columns)) {
-                isa.run(Product::<true> { out: &mut out, left, right, columns, ahead });
+                isa.run(Product::<true> { out: &mut out, left, right, columns });
             }
             assert_eq!(out, plain, "{isa:?}");
         }

@@ -5,7 +5,6 @@
 //! which add in any order. All of Stratum's `unsafe` arithmetic is here, and each piece has a plain twin in
 //! its tests.
 
-mod ahead;
 pub mod binned;
 mod chains;
 pub mod checksum;
@@ -21,7 +20,6 @@ pub mod scaled;
 mod self_test;
 pub mod signs;
 
-pub use ahead::Ahead;
 pub use isa::Isa;
 pub use pages::Pages;
 pub use self_test::computes_known_bits;

@@ -4,7 +4,7 @@ use bytemuck::Zeroable;
 
 use crate::neighbours::{Grid, Sources};
 use crate::random::{Stream, test_numbers};
-use crate::{Ahead, binned, checksum, dense, entries};
+use crate::{binned, checksum, dense, entries};
 
 const KNOWN: [u32; 4] = [167444257, 78554942, 3609505821, 3896828167];
 
@@ -19,7 +19,7 @@ fn fingerprint() -> [u32; 4] {
     let mut product = vec![0.0; x.len()];
     let mut packed = vec![0.0; dense::packed_words(WIDTH, WIDTH)];
     dense::pack(&mut packed, &test_numbers(2, x.len()), WIDTH, false);
-    dense::product(&mut product, &x, &packed, WIDTH, &mut Ahead::default());
+    dense::product(&mut product, &x, &packed, WIDTH);
 
     let mut sum = [0; WIDTH];
     Sources { rows: &product, list: &[3, 1, 4, 1, 5, 9] }.sum(&mut sum, 0..6, Grid::holding(8.0));

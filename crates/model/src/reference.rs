@@ -10,7 +10,7 @@ use stratum_graph::{Dataset, Direction, TileEdges, Vertex};
 use stratum_job::{Job, TrainingSpec};
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::neighbours::{Grid, round};
-use stratum_kernels::{Ahead, entries, maximum};
+use stratum_kernels::{entries, maximum};
 
 use crate::ops::{Edges, Loops, Node, Op};
 use crate::rows::{self, Context, Ids, Rows};
@@ -112,7 +112,7 @@ impl<'a> Reference<'a> {
                 let more = self.sum_tiles(sums[param.0].len(), |tile, sums| {
                     let (mut tile_sum, count) =
                         (vec![0.0; weights[param].len()], self.rows(tile).vertices.len());
-                    rows::add_gradient(&node.op, &mut tile_sum, &inputs(tile), count, &mut Ahead::default());
+                    rows::add_gradient(&node.op, &mut tile_sum, &inputs(tile), count);
                     binned::add(sums, &tile_sum);
                     Ok(())
                 })?;
@@ -129,7 +129,7 @@ impl<'a> Reference<'a> {
                 let (objective, seed) = (&self.objective, self.training.seed);
                 let context = Context { weights, packed: &packed, objective, seed, batch };
                 self.fill_tiles(&mut out, |tile, out| {
-                    rows::compute(node, out, &inputs(tile), &self.rows(tile), &context, &mut Ahead::default())
+                    rows::compute(node, out, &inputs(tile), &self.rows(tile), &context)
                 })?;
             }
             values.push(out);

@@ -7,7 +7,7 @@ use std::ops::Range;
 use anyhow::Result;
 use stratum_graph::{Dataset, Vertex};
 use stratum_kernels::random::Stream;
-use stratum_kernels::{Ahead, dense, entries, signs};
+use stratum_kernels::{dense, entries, signs};
 
 use crate::Purpose;
 use crate::objective::Objective;
@@ -91,7 +91,6 @@ pub fn compute(
     inputs: &[&[f32]],
     rows: &Rows,
     context: &Context,
-    ahead: &mut Ahead,
 ) -> Result<()> {
     let (width, count) = (node.width, rows.vertices.len());
     let x = inputs.first().copied().unwrap_or_default();
@@ -106,7 +105,7 @@ pub fn compute(
         }
         (&Op::Constant(value), _) => out.fill(value),
         (&Op::MatMul { weight, transposed }, _) => {
-            dense::product(out, x, context.packed.get((weight, transposed)), width, ahead);
+            dense::product(out, x, context.packed.get((weight, transposed)), width);
         }
         (&Op::Bias(row), _) => {
             pairs(out, x, count)
@@ -201,11 +200,11 @@ fn map(out: &mut [f32], x: &[f32], function: Unary) {
 }
 
 /// Adds a tile's next `count` vertices to `tile_sum`, its share of a parameter's gradient, which starts at zero.
-pub fn add_gradient(op: &Op, tile_sum: &mut [f32], inputs: &[&[f32]], count: usize, ahead: &mut Ahead) {
+pub fn add_gradient(op: &Op, tile_sum: &mut [f32], inputs: &[&[f32]], count: usize) {
     match (op, inputs) {
         (Op::MatrixGradient { transposed: false, .. }, &[left, right])
         | (Op::MatrixGradient { transposed: true, .. }, &[right, left]) => {
-            dense::add_transposed_product(tile_sum, left, right, right.len() / count, ahead);
+            dense::add_transposed_product(tile_sum, left, right, right.len() / count);
         }
         (Op::RowGradient(_), &[dy]) => {
             dy.chunks_exact(tile_sum.len()).for_each(|row| entries::update(tile_sum, row, |sum, x| sum + x));

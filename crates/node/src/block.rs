@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use anyhow::Result;
-use stratum_kernels::Ahead;
 use stratum_kernels::checksum::{self, Seal};
 use stratum_plan::{Place, Step};
 
@@ -110,17 +109,12 @@ impl<'a> Block<'a> {
         }
     }
 
-    /// Takes a strip in hand, and returns what the one after it will need.
-    pub fn open_strip(&mut self, strip: Range<usize>) -> Ahead {
-        let mut ahead = Ahead::default();
-        for loan in &mut self.loans {
-            if loan.held.rows().1 != 0 {
-                loan.found = loan.found.wrapping_add(checksum::words(loan.rows(&strip)));
-            }
-            ahead.want_after(loan.rows(&strip));
+    /// Takes a strip in hand. Its checksums are also what brings it into the cache.
+    pub fn open_strip(&mut self, strip: Range<usize>) {
+        for loan in self.loans.iter_mut().filter(|loan| loan.held.rows().1 != 0) {
+            loan.found = loan.found.wrapping_add(checksum::words(loan.rows(&strip)));
         }
         self.strip = strip;
-        ahead
     }
 
     pub fn close_strip(&mut self) {

@@ -8,7 +8,7 @@ use std::sync::Mutex;
 
 use anyhow::Result;
 use stratum_base::lock;
-use stratum_kernels::{Ahead, binned};
+use stratum_kernels::binned;
 use stratum_model::rows::{self, Context, Rows};
 use stratum_plan::{Instruction, Room, Step, Work};
 
@@ -52,8 +52,6 @@ pub(crate) struct Pass<'a> {
     pub step: &'a Step,
     pub context: Context<'a>,
     pub room: Room,
-    /// How many blocks in a row a thread takes, as it fetches the next while it works on one.
-    pub round_tiles: usize,
     pub spill: &'a Spill,
     pub prediction: Option<&'a Prediction>,
     /// How many blocks of sums each instruction adds to.
@@ -79,9 +77,7 @@ impl<'a> Pass<'a> {
 
     /// Runs some blocks on all threads.
     pub fn run(&self, Replicas { crew, generation, .. }: Replicas, blocks: Range<usize>) -> Result<()> {
-        crew.share(generation, blocks.clone().step_by(self.round_tiles), |bench, first| {
-            (first..blocks.end.min(first + self.round_tiles)).try_for_each(|at| self.run_block(bench, at))
-        })
+        crew.share(generation, blocks, |bench, block| self.run_block(bench, block))
     }
 
     /// Runs one block. Its sums stay on the bench until [`Pass::collect`].
@@ -106,13 +102,12 @@ impl<'a> Pass<'a> {
         keepings.iter_mut().try_for_each(|keeping| self.open(keeping, index))?;
         for first in (0..rows.vertices.len()).step_by(room.strip_rows) {
             let strip = first..rows.vertices.len().min(first + room.strip_rows);
-            let (rows, mut ahead) = (rows.strip(strip.clone()), block.open_strip(strip));
+            let rows = rows.strip(strip.clone());
+            block.open_strip(strip);
             for keeping in &mut keepings {
                 match keeping.instruction.output {
-                    Some(place) => {
-                        block.write(place, |it, out| self.produce(keeping, it, &rows, out, &mut ahead))?
-                    }
-                    None => self.consume(keeping, &block, &rows, &mut ahead)?,
+                    Some(place) => block.write(place, |it, out| self.produce(keeping, it, &rows, out))?,
+                    None => self.consume(keeping, &block, &rows)?,
                 }
             }
             block.close_strip();
@@ -157,27 +152,22 @@ impl<'a> Pass<'a> {
         block: &Block,
         rows: &Rows,
         out: &mut [f32],
-        ahead: &mut Ahead,
     ) -> Result<()> {
         if let Work::Compute(node) = &instruction.work {
             let inputs = Vec::from_iter(instruction.inputs.iter().map(|&place| block.read(place)));
-            return rows::compute(node, out, &inputs, rows, &self.context, ahead);
+            return rows::compute(node, out, &inputs, rows, &self.context);
         }
         out.copy_from_slice(&tray[*words..][..out.len()]);
         *words += out.len();
         Ok(())
     }
 
-    fn consume(&self, keeping: &mut Keeping, block: &Block, rows: &Rows, ahead: &mut Ahead) -> Result<()> {
-        let Keeping { instruction, tray, sums, words } = keeping;
+    fn consume(&self, keeping: &mut Keeping, block: &Block, rows: &Rows) -> Result<()> {
+        let Keeping { instruction, tray, words, .. } = keeping;
         let inputs = Vec::from_iter(instruction.inputs.iter().map(|&place| block.read(place)));
         match &instruction.work {
             Work::Compute(node) => {
-                // Each strip fetches its share of the sums that the tray will be added to.
-                let [start, end] =
-                    [block.strip.start, block.strip.end].map(|row| sums.len() * row / self.part.tile_rows);
-                ahead.want(&sums[start..end]);
-                rows::add_gradient(&node.op, &mut tray[..*words], &inputs, block.strip.len(), ahead);
+                rows::add_gradient(&node.op, &mut tray[..*words], &inputs, block.strip.len());
             }
             &Work::Emit { embedding } => {
                 if let Some(wanted) = self.prediction.filter(|wanted| wanted.embedding == embedding) {

@@ -150,7 +150,7 @@ impl<'a> Steps<'a> {
         slots: &mut Slots,
         memory: &mut Memory,
     ) -> Result<()> {
-        let (Cell { setup, part, layout, spill, .. }, run) = (self.cell, self.run);
+        let (Cell { setup, part, spill, .. }, run) = (self.cell, self.run);
         let Memory { state, objective, sums, packed, grids, hub_sums, .. } = memory;
         let weights = match run.batch {
             Some(_) => state.training_weights(run.version)?,
@@ -162,7 +162,6 @@ impl<'a> Steps<'a> {
             step,
             context: Context { weights, packed, objective, seed: setup.training.seed, batch: run.batch },
             room: Room::for_step(run.routine, step, &setup.model, part.tile_rows),
-            round_tiles: layout.round_tiles,
             spill,
             prediction: run.prediction,
             sum_blocks: step.instructions.iter().map(|each| sums.blocks_for(&each.work)).collect(),

@@ -147,6 +147,16 @@ enum Case {
     Strips,
     /// Custom models on such tiles.
     CustomStrips,
+    /// Either kind of model, where some lists are long enough to be summed before the rounds.
+    LongLists,
+}
+
+/// Several hubs have many thousands of repeated edges, and the greatest has little but loops.
+fn graph_of_long_lists(seed: u64) -> InMemoryGraph {
+    let mut edges = InMemoryGraph::awkward(seed).edges;
+    let at_hubs = Vec::from_iter(edges.iter().copied().filter(|&(from, to)| from == 7 || to == 3));
+    edges.extend(at_hubs.repeat(100).into_iter().chain(std::iter::repeat_n((20, 20), 30_000)));
+    InMemoryGraph { edges, ..InMemoryGraph::awkward(seed) }
 }
 
 /// Full tiles and then a short one, which ends within a strip.
@@ -185,9 +195,13 @@ fn diverge(nodes: &mut [Node], peers: &[SocketAddr], model: &Model, job: &Job, s
 /// Trains, and starts a new generation from a saved epoch while later ones are under way.
 fn check(seed: u64, case: Case, folder: &Path) -> Result<()> {
     let dice = &mut Dice(Stream::new(seed), 0);
-    let is_custom = matches!(case, Case::Custom | Case::CustomStrips);
+    let is_custom = matches!((case, seed % 2), (Case::Custom | Case::CustomStrips, _) | (Case::LongLists, 1));
     let has_strips = matches!(case, Case::Strips | Case::CustomStrips);
-    let mut graph = if has_strips { graph_of_full_tiles(dice, seed) } else { InMemoryGraph::awkward(seed) };
+    let mut graph = match case {
+        Case::Strips | Case::CustomStrips => graph_of_full_tiles(dice, seed),
+        Case::LongLists => graph_of_long_lists(seed),
+        Case::BuiltIn | Case::Custom => InMemoryGraph::awkward(seed),
+    };
     if is_custom {
         // Pairs of repeated edges straddle the ends of a hub's narrow sums.
         graph.edges.extend_from_within(..);
@@ -201,9 +215,9 @@ fn check(seed: u64, case: Case, folder: &Path) -> Result<()> {
         (job.training.epochs, job.training.batches_per_epoch) = (3, 1);
     }
     let model = match case {
-        Case::Custom => custom::random_model(dice, dataset.meta()),
         Case::CustomStrips => custom::wide_model(dice, dataset.meta()),
-        Case::BuiltIn | Case::Strips => Model::for_job(&job, dataset.meta())?,
+        _ if is_custom => custom::random_model(dice, dataset.meta()),
+        _ => Model::for_job(&job, dataset.meta())?,
     };
     let hub_degrees: &[u64] = if has_strips { &[8, 12] } else { &[0, 6, 100, u64::MAX] };
     let plan = random_plan(dice, &dataset, model.layers(), hub_degrees)?;
@@ -303,4 +317,9 @@ fn so_it_does_for_tiles_of_several_strips_and_predictions_miss_no_row() {
 #[test]
 fn so_it_does_for_maxima_and_attention_on_tiles_of_several_strips() {
     check_many(Case::CustomStrips, 4);
+}
+
+#[test]
+fn so_it_does_for_hubs_with_long_lists() {
+    check_many(Case::LongLists, 8);
 }

@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use stratum_base::BadInput;
-use stratum_kernels::{Ahead, Pages, dense};
+use stratum_kernels::{Pages, dense};
 use sysinfo::{MemoryRefreshKind, RefreshKind, System};
 
 use crate::pool::pool;
@@ -88,7 +88,7 @@ fn core_flops() -> Result<f64> {
         input.fill(0.5);
         // They stop one by one, so that the last ones have the machine to themselves.
         Ok(least_seconds(16 * (thread.index() + 1) + 32, || {
-            dense::product(black_box(&mut output), &input, &input, SIDE, &mut Ahead::default())
+            dense::product(black_box(&mut output), &input, &input, SIDE)
         }))
     });
     let seconds = seconds.into_iter().collect::<Result<Vec<_>>>()?;

@@ -81,6 +81,8 @@ impl Optimizer {
     }
 
     /// Applies `batch`'s step to one parameter. `gradient` is scaled by `clip` first.
+    ///
+    /// Returns what it added to the checksums of `weights` and `moments`.
     pub(crate) fn update(
         &self,
         batch: u64,
@@ -89,33 +91,52 @@ impl Optimizer {
         moments: &mut [Weights],
         gradient: &[f32],
         clip: f32,
-    ) {
+    ) -> u32 {
         let spec = &self.spec;
         let (rate, decay) = (self.rate(batch / self.batches_per_epoch), self.decays[param.0]);
         let (shrink, coupled) = match spec.kind {
             OptimizerKind::AdamW => ((1.0 - rate * decay) as f32, 0.0),
             _ => (1.0, decay as f32),
         };
-        let entries = weights.iter_mut().zip(gradient).map(|(w, g)| (g * clip + coupled * *w, w));
+        let slope = |g: f32, w: f32| g * clip + coupled * w;
         match moments {
-            [] => entries.for_each(|(g, w)| *w -= rate as f32 * g),
+            [] => apply([weights], gradient, |[w], g| [w - rate as f32 * slope(g, w)]),
             [velocity] => {
                 let (momentum, share) = (spec.momentum as f32, (1.0 - spec.dampening) as f32);
-                for ((g, w), v) in entries.zip(&mut velocity[param]) {
-                    *v = if batch == 0 { g } else { momentum * *v + share * g };
-                    *w -= rate as f32 * if spec.nesterov { g + momentum * *v } else { *v };
-                }
+                apply([weights, &mut velocity[param]], gradient, |[w, v], g| {
+                    let g = slope(g, w);
+                    let v = if batch == 0 { g } else { momentum * v + share * g };
+                    [w - rate as f32 * if spec.nesterov { g + momentum * v } else { v }, v]
+                })
             }
             [mean, square, ..] => {
                 let (beta1, beta2) = spec.betas;
                 let correction = |beta| 1.0 - libm::pow(beta, (batch + 1) as f64);
                 let (size, root) = ((rate / correction(beta1)) as f32, correction(beta2).sqrt() as f32);
-                for (((g, w), m), v) in entries.zip(&mut mean[param]).zip(&mut square[param]) {
-                    *m += (1.0 - beta1) as f32 * (g - *m);
-                    *v = beta2 as f32 * *v + (1.0 - beta2) as f32 * g * g;
-                    *w = *w * shrink - size * (*m / (v.sqrt() / root + spec.eps as f32));
-                }
+                apply([weights, &mut mean[param], &mut square[param]], gradient, |[w, m, v], g| {
+                    let g = slope(g, w);
+                    let m = m + (1.0 - beta1) as f32 * (g - m);
+                    let v = beta2 as f32 * v + (1.0 - beta2) as f32 * g * g;
+                    [w * shrink - size * (m / (v.sqrt() / root + spec.eps as f32)), m, v]
+                })
             }
         }
     }
+}
+
+/// Replaces each entry of `tensors` by `rule`, and returns the checksum of what it wrote less what it read.
+fn apply<const N: usize>(
+    tensors: [&mut [f32]; N],
+    gradient: &[f32],
+    rule: impl Fn([f32; N], f32) -> [f32; N],
+) -> u32 {
+    let (mut tensors, mut added) = (tensors.map(|tensor| &mut tensor[..gradient.len()]), 0u32);
+    for (at, &g) in gradient.iter().enumerate() {
+        let old: [f32; N] = std::array::from_fn(|n| tensors[n][at]);
+        for ((tensor, old), new) in tensors.iter_mut().zip(old).zip(rule(old, g)) {
+            tensor[at] = new;
+            added = added.wrapping_add(new.to_bits()).wrapping_sub(old.to_bits());
+        }
+    }
+    added
 }

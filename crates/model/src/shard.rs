@@ -108,12 +108,17 @@ pub fn load(paths: &[PathBuf], model: &Model, version: u64, state: &mut State) -
             Corrupt(format!("a shard of version {} was given for version {version}", other.version)).into()
         );
     }
-    state.fill(model, |name, tensor| {
+    let find = |name: &str| {
         let found = shards.iter().find_map(|shard| Some((&shard.tensors, shard.tensors.header.info(name)?)));
-        let (file, info) = found.ok_or_else(|| anyhow!("no shard of version {version} holds {name}"))?;
-        file.read(info, tensor)
-    })?;
+        found.ok_or_else(|| anyhow!("no shard of version {version} holds {name}"))
+    };
+    state.fill(model, |name, tensor| find(name).and_then(|(file, info)| file.read(info, tensor)))?;
     state.seal(model, version);
+    // A bit that flipped before the seal would be vouched for by it.
+    let again = state.tensors(model).try_fold(0u64, |sum, (name, ..)| {
+        find(&name).and_then(|(file, info)| Ok(sum.wrapping_add(tensor_digest(&name, &file.read_new(info)?))))
+    });
+    ensure!(again? == state.digest(), Corrupt("the weights changed in memory while they were loaded".into()));
     Ok(())
 }
 

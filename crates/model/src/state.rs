@@ -15,7 +15,8 @@ use crate::weights::Weights;
 
 /// The weights and optimizer state of a stage, or of the whole model.
 ///
-/// It carries a digest of itself, checked before every step, so a bit that flips in memory is never saved.
+/// It carries a digest of itself, checked before every step, and a checksum takes it through the step to the
+/// next digest. So a bit that flips in memory is never saved.
 #[derive(Clone, Debug)]
 pub struct State {
     version: u64,
@@ -33,6 +34,10 @@ pub(crate) const NEWEST: &str = "weights.0.";
 /// One tensor's term in a digest. Terms add, so stages' digests add up to the whole model's.
 pub(crate) fn tensor_digest(name: &str, tensor: &[f32]) -> u64 {
     xxh3_64_with_seed(bytemuck::cast_slice(tensor), xxh3_64(name.as_bytes()))
+}
+
+fn checksum_of<'a>(sets: impl Iterator<Item = &'a Weights>) -> u32 {
+    sets.map(Weights::checksum).fold(0, u32::wrapping_add)
 }
 
 impl State {
@@ -96,22 +101,47 @@ impl State {
         clip: f32,
     ) -> Result<()> {
         ensure!(batch == self.version, "batch {batch} tried to step weights at version {}", self.version);
+        let carried = self.checksum_of_what_stays();
         self.verify(model)?;
-        let mut next = self.versions.pop_back().expect("there is always a version");
+        let added = self.advance(optimizer, gradient, clip);
+        self.reseal(model, carried.wrapping_add(added))?;
+        let mut stepped = self.moments.iter().chain(self.versions.front());
+        stepped.try_for_each(|tensors| tensors.check_finite(model, "step", optimizer.epoch_of(batch)))
+    }
+
+    /// A step drops the oldest version and forecast, and starts from a copy of the newest version.
+    fn checksum_of_what_stays(&self) -> u32 {
+        let younger = [&self.versions, &self.forecasts].into_iter().flat_map(|all| all.iter().rev().skip(1));
+        checksum_of(younger.chain(self.versions.front()).chain(&self.moments))
+    }
+
+    /// Makes the next version, and returns what that added to the checksum of what stays.
+    fn advance(&mut self, optimizer: &Optimizer, gradient: &Weights, clip: f32) -> u32 {
+        let (mut next, mut added) = (self.versions.pop_back().expect("there is always a version"), 0u32);
         for (param, gradient) in gradient.iter() {
             if let Some(newest) = self.versions.front() {
                 next[param].copy_from_slice(&newest[param]);
             }
-            optimizer.update(batch, param, &mut next[param], &mut self.moments, gradient, clip);
+            let more =
+                optimizer.update(self.version, param, &mut next[param], &mut self.moments, gradient, clip);
+            added = added.wrapping_add(more);
         }
         self.versions.push_front(next);
         if let Some(mut forecast) = self.forecasts.pop_back() {
-            forecast.extrapolate(&self.versions[1], &self.versions[0], self.forecasts.len() as f32);
+            let steps = self.forecasts.len() as f32;
+            added = added.wrapping_add(forecast.extrapolate(&self.versions[1], &self.versions[0], steps));
             self.forecasts.push_front(forecast);
         }
-        self.seal(model, batch + 1);
-        let mut stepped = self.moments.iter().chain(self.versions.front());
-        stepped.try_for_each(|tensors| tensors.check_finite(model, "step", optimizer.epoch_of(batch)))
+        added
+    }
+
+    /// Seals the next version. The checksum comes after the digest, so that no moment is unguarded.
+    fn reseal(&mut self, model: &Model, expected: u32) -> Result<()> {
+        self.seal(model, self.version + 1);
+        let found = checksum_of(self.versions.iter().chain(&self.forecasts).chain(&self.moments));
+        let changed = || Corrupt(format!("the weights changed in memory during step {}", self.version));
+        ensure!(found == expected, changed());
+        Ok(())
     }
 
     /// Fails with [`Corrupt`] if any bit has changed since the last step.
@@ -187,6 +217,31 @@ mod tests {
         let entry = &mut state.versions[1][Param(2)][5];
         *entry = entry.next_up();
         assert!(state.step(&model, &optimizer, 3, &gradient, 1.0).unwrap_err().is::<Corrupt>());
+        Ok(())
+    }
+
+    #[test]
+    fn a_bit_that_flips_during_a_step_is_caught() -> Result<()> {
+        let model = Model::new(&ModelSpec::default(), 3, 2)?;
+        let spec = OptimizerSpec { predict_weights: true, ..OptimizerSpec::default() };
+        let (optimizer, gradient) = (Optimizer::new(&spec, &model, 1)?, Weights::random(&model, 1));
+        let flip = |state: &mut State, set: usize| {
+            let sets = [&mut state.versions, &mut state.forecasts].into_iter().flatten();
+            let entry = &mut sets.chain(&mut state.moments).nth(set).expect("it is held")[Param(2)][5];
+            *entry = f32::from_bits(entry.to_bits() ^ 1);
+        };
+        for (staleness, sets) in [(0, 3), (2, 8)] {
+            for (set, is_early) in (0..sets).flat_map(|set| [(set, true), (set, false)]) {
+                let mut state = State::empty(&model, 0..model.layers(), &spec, staleness);
+                (0..3).try_for_each(|batch| state.step(&model, &optimizer, batch, &gradient, 1.0))?;
+                let carried = state.checksum_of_what_stays();
+                is_early.then(|| flip(&mut state, set));
+                let added = state.advance(&optimizer, &gradient, 1.0);
+                (!is_early).then(|| flip(&mut state, set));
+                let is_dropped = is_early && staleness > 0 && [2, 5].contains(&set);
+                assert_eq!(state.reseal(&model, carried.wrapping_add(added)).is_ok(), is_dropped, "{set}");
+            }
+        }
         Ok(())
     }
 }

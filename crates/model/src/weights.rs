@@ -5,6 +5,7 @@ use std::ops::{Index, IndexMut, Range};
 use anyhow::Result;
 use stratum_base::Diverged;
 use stratum_kernels::binned::{self, Block};
+use stratum_kernels::checksum;
 use stratum_kernels::random::Stream;
 
 use crate::Purpose;
@@ -43,12 +44,21 @@ impl Weights {
     }
 
     /// Goes on from `last` for `steps` more steps like the one that led there from `before`.
-    pub(crate) fn extrapolate(&mut self, before: &Weights, last: &Weights, steps: f32) {
+    /// Returns the checksum of what it wrote.
+    pub(crate) fn extrapolate(&mut self, before: &Weights, last: &Weights, steps: f32) -> u32 {
+        let mut written = 0u32;
         for (param, last) in last.iter() {
             for ((entry, before), last) in self[param].iter_mut().zip(&before[param]).zip(last) {
-                *entry = last + steps * (last - before);
+                let forecast = last + steps * (last - before);
+                (*entry, written) = (forecast, written.wrapping_add(forecast.to_bits()));
             }
         }
+        written
+    }
+
+    /// The checksum of every entry.
+    pub fn checksum(&self) -> u32 {
+        self.iter().fold(0, |sum, (_, tensor)| sum.wrapping_add(checksum::words(tensor)))
     }
 
     /// Rounds a parameter's summed gradient to float32.

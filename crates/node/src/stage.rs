@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use stratum_base::{Stage, peak_resident_bytes};
+use stratum_base::{Corrupt, Stage, peak_resident_bytes};
 use stratum_kernels::binned;
 use stratum_model::{Scores, diverged, shard};
 use stratum_plan::{Action, in_flight, schedule};
@@ -31,6 +31,8 @@ pub(crate) struct Trainer<'a> {
     stashes: VecDeque<Vec<Matrix>>,
     /// With clipping, each unstepped batch's sums of squares for the layers from here on.
     squares: VecDeque<Vec<f64>>,
+    /// The checksums of the gradients that await their step, oldest first.
+    gradient_checksums: VecDeque<u32>,
     /// Epochs that are not yet reported.
     epochs: BTreeMap<u64, EpochDone>,
 }
@@ -56,6 +58,7 @@ pub(crate) fn work(
         courier: Courier::new(mesh.clone(), generation.clone(), cell.part.used_rows()),
         stashes: VecDeque::new(),
         squares: VecDeque::new(),
+        gradient_checksums: VecDeque::new(),
         epochs: BTreeMap::new(),
     };
     let outcome = match start.task {
@@ -228,6 +231,7 @@ impl<'a> Trainer<'a> {
         let (setup, Memory { sums, gradients, .. }) = (&self.cell.setup, &mut *self.memory);
         let lane = (batch % gradients.len() as u64) as usize;
         sums.finish_gradient(self.replicas, &mut gradients[lane])?;
+        self.gradient_checksums.push_back(gradients[lane].checksum());
         gradients[lane].check_finite(&setup.model, "gradient", self.cell.optimizer.epoch_of(batch))?;
         Ok(lane)
     }
@@ -248,6 +252,8 @@ impl<'a> Trainer<'a> {
         let _timer = self.timeline.time("step", batch);
         let Memory { state, gradients, .. } = &mut *self.memory;
         state.step(&setup.model, optimizer, batch, &gradients[lane], clip)?;
+        let intact = self.gradient_checksums.pop_front() == Some(gradients[lane].checksum());
+        ensure!(intact, Corrupt("a gradient changed in memory before its step".into()));
 
         let (epoch, digest) = (optimizer.epoch_of(batch), state.digest());
         if optimizer.epoch_of(batch + 1) > epoch {

@@ -208,6 +208,8 @@ pub struct View {
     pub deaf_to: Vec<Machine>,
     /// What has befallen its own nodes, and in which generation. The coordinator may be unable to hear of it.
     pub fault: Option<(Ballot, Stall)>,
+    /// Whether it has started nodes under that order.
+    pub has_run: bool,
     /// Whether one of those machines, or of its own nodes, has missed some heartbeats.
     pub uneasy: bool,
     /// How etcd looks from there.

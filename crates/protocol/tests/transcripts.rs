@@ -171,6 +171,26 @@ fn a_second_fault_is_told_even_if_it_was_over_before_it_was_seen() {
 }
 
 #[test]
+fn a_wiped_machine_is_named_though_the_coordinator_and_every_witness_restarted_too() {
+    let mut narrator = Narrator::new(NOW, order(), Told::default());
+    let promise = Promise { generation: Ballot(1), lineup: order().first_lineup() };
+    let standing = Some(Standing { promise, phase: RUNNING, joined: true, ..Standing::default() });
+    for machine in &order().machines {
+        let view = View { order: order().id, standing: standing.clone(), has_run: true, ..View::default() };
+        narrator.hear(NOW, machine, view);
+    }
+    assert_eq!(narrator.narrate(NOW), []);
+
+    let [wiped, cycled] =
+        [("a", 0), ("b", 1)].map(|(name, node)| Stall::of_restart(&name.into(), &[NodeId(node)]));
+    let (later, fault) = (NOW + Duration::from_secs(4), Some((Ballot(1), cycled.clone())));
+    narrator.hear(later, &"a".into(), View::default());
+    narrator.hear(later, &"b".into(), View { order: order().id, fault, ..View::default() });
+    assert_eq!(narrator.narrate(later), [cycled, wiped].map(Event::Stalled));
+    assert_eq!(narrator.narrate(later), [], "each is told once");
+}
+
+#[test]
 fn a_stall_of_links_lasts_until_the_nodes_have_joined() {
     let cut = Stall::new(Cause::Link, "cut").naming([NodeId(1)]);
     let tries = [

@@ -296,6 +296,7 @@ impl Agent {
             standing: self.directive.as_ref().map(|(_, directive)| directive.standing.clone()),
             deaf_to: self.deaf_to(now),
             fault: fault.map(|fault| (self.promise().generation, fault)),
+            has_run: self.nodes.has_run(),
             uneasy: self.is_uneasy(now),
             etcd,
             disk_signs: self.pulse.signs,

@@ -1,6 +1,6 @@
 //! What an onlooker can make of the agents' views alone, for when the coordinator is lost or has not noticed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::presence::REDIAL;
@@ -28,6 +28,8 @@ pub(super) struct Lookout {
     pub views: Presence<View>,
     /// The machines whose etcd member has been down lately.
     members_down: Presence<()>,
+    /// The machines that have been seen to run nodes.
+    have_run: BTreeSet<Machine>,
     /// Where the last coordinator that had the nodes running was.
     coordinator_host: Option<Machine>,
     /// When each machine's disk last showed a sign of work.
@@ -46,6 +48,7 @@ impl Lookout {
         Self {
             views: Presence::new(now),
             members_down: Presence::new(now),
+            have_run: BTreeSet::new(),
             coordinator_host: None,
             disk_moved_at: BTreeMap::new(),
             easy_at: BTreeMap::new(),
@@ -62,7 +65,10 @@ impl Lookout {
         self.forgive(now);
     }
 
-    pub fn hear(&mut self, now: Time, machine: &Machine, view: View) {
+    pub fn hear(&mut self, now: Time, order: &Order, machine: &Machine, view: View) {
+        if view.has_run && view.order == order.id {
+            self.have_run.insert(machine.clone());
+        }
         if view.etcd.member_down {
             self.members_down.hear(now, machine, ());
         }
@@ -104,6 +110,17 @@ impl Lookout {
     /// A stall has been told, so the count starts again when it ends.
     pub fn forgive(&mut self, now: Time) {
         (self.all_easy_at, self.calm_at, self.probation_until) = (now, now, now);
+        self.have_run.retain(|machine| self.views.get(machine).is_some_and(|view| view.has_run));
+    }
+
+    /// The lineup's machines that had run nodes, and now have not. One whose disk was wiped cannot say that it
+    /// restarted, and if the coordinator went with it, nobody else may remember.
+    pub fn restarts(&self, order: &Order, lineup: &Lineup) -> Vec<Stall> {
+        let is_blank = |view: &View| !view.has_run && view.order <= order.id;
+        let restarted = lineup.machines.iter().filter(|machine| {
+            self.have_run.contains(*machine) && self.views.get(machine).is_some_and(is_blank)
+        });
+        restarted.map(|machine| Stall::of_restart(machine, order.nodes_on(lineup, machine))).collect()
     }
 
     /// What the agents have found for themselves in the generation of `promise`.

@@ -118,7 +118,7 @@ impl Narrator {
             self.lookout.hear_coordinator(now, standing);
             self.standing = Some((now, standing.clone()));
         }
-        self.lookout.hear(now, machine, view);
+        self.lookout.hear(now, &self.order, machine, view);
     }
 
     /// The machines that no longer remember the next records. Someone must [`recall`](Self::recall) those.
@@ -151,6 +151,11 @@ impl Narrator {
             _ if self.order.goal == Goal::Rest => {}
             Some(standing) => self.tell(now, &standing, &mut events),
             None => self.tell_stall(self.without_coordinator(now), &mut events),
+        }
+        if self.told.stalled && !self.ended && self.order.goal != Goal::Rest {
+            for restart in self.lookout.restarts(&self.order, &self.lineup()) {
+                self.tell_stall(Some(restart), &mut events);
+            }
         }
         if events.iter().any(|event| matches!(event, Event::Resumed(_))) {
             self.lookout.forgive(now);

@@ -4,14 +4,14 @@
 1 Gbit/s, an epoch ran at 68% of their rate. Each node had T workers, which received and ran passes, and T senders,
 all with blocking sockets (last at 20db065).
 
-All local figures are for GCNII 4 x 256 on the stand-in, at 10 x 1. The Xeon's speed swings by a quarter from one
-minute to the next, and the EPYC's by a tenth, so differences of a few percent mean nothing here.
+Figures on one host are for GCNII of width 256 on the stand-in, at 10 x 1. The Xeon's speed swings by a quarter from
+one minute to the next, and the EPYC's by a tenth, so whole runs cannot show a few percent.
 
 ## Why cores were idle
 
-**Wrong guess: the giant hubs.** We had blamed the fixed order of rounds, and lists of 100,000 terms that hold a link
-up. A trace of every round showed all ten partitions moving evenly, and ending within 25 ms of each other in an
-exchange of 750. Agreeing on grids took 15 ms, and the mirrors up to 20.
+We had blamed the fixed order of rounds, and lists of 100,000 terms that hold a link up. A trace of every round seemed
+to acquit them: all ten partitions moved evenly, and ended within 25 ms of each other in an exchange of 750. Agreeing
+on grids took 15 ms, and the mirrors up to 20.
 
 Sampling every thread's state showed something else. On the EPYC, with 40 to 55 threads ready to run, they sat on
 only 27 to 30 of the 32 cores. Eighty threads slept and woke 16,000 times a second, and the scheduler did not keep
@@ -26,21 +26,39 @@ up.
 Now a thread holds one frame to send and one round to receive, works on whichever can move, and sleeps only if
 neither can. The argument against deadlock is the old one, as the two halves are the old two threads.
 
-**It did not fill the idle cores, and filling them would gain little.** With 30 threads on the EPYC, 22% of the time
-is idle. With 40 or 60 the epoch is no shorter:
+**That alone did not fill the idle cores.** On the EPYC, with 4 layers, no number of threads or lead made a difference:
 
-| threads a node, rounds of lead | seconds an epoch, three runs (EPYC) |
+| threads a node, rounds of lead | seconds an epoch, three runs |
 |---|---|
 | 3, 4 | 7.41, 6.82, 7.10 |
-| **4, 4** | 7.02, 6.96, 6.54 |
+| 4, 4 | 7.02, 6.96, 6.54 |
 | 3, 24 | 7.07, 6.82, 6.67 |
 | 4, 24 | 7.13, 6.70, 6.64 |
 | 6, 12 | 7.04, 6.95, 6.91 |
 
-Products there run at about 56 GFLOP/s a thread, half of what we would expect of a core. So we take the 32 virtual
-cores for 16 real ones, where an idle one speeds its twin. That would also explain why an earlier 19% less
-processor time bought nothing. We could not see the host to prove it. What the new threads did buy is control over
-how far sending runs ahead.
+**Wrong guess: so the idle cores are only twins of busy ones, and nothing is to be had.** We stopped there (8766b70).
+On the Xeon that was then 0 to 3% faster than before, with twice the idleness.
+
+## What did fill them
+
+What found it was a better measure. A trial build changes its settings from one epoch to the next, in turn, and each
+epoch is compared with its neighbours. Five turns resolve about 1%, on a host where two runs differ by 20%. The build
+also counted what each sleep waited for: mostly for another thread of the same node to finish with a link.
+
+| 2 layers on the Xeon; each against its own neighbours | time |
+|---|---|
+| **a waiting thread makes any frame,** not only those of the next 4 rounds | -8% |
+| **begin the earliest frame whose link is free,** not simply the earliest | -5% |
+| **sum the longest lists first,** on all threads and side by side | -5% (leaving them out altogether: -6%) |
+| receive a round's frames before its own sums, to free the links sooner | 0 to +3% |
+| send after a round, not before it | -1% |
+| rounds of 2,048 rows, not 1,024 | -1 to -3%; not taken, as it needs 25 MB more of a node's 2 GB |
+| 6 threads a node, not 4 | -3%, and no gain before the other changes; not taken, likewise |
+| `SCHED_BATCH`; prefetching 3 or 12 edges ahead, not 6 | within 1% |
+
+So the first suspects were guilty after all. A giant's list held its link for 13 ms, each other thread soon held a
+frame for that same link, and then the node sent nothing to anybody. The trace could not show it, since it happened to
+all partitions at once. The three changes are 5699edd.
 
 ## How far to send ahead
 
@@ -55,12 +73,13 @@ is bytes sent over the whole epoch's time.
 | before all of this (d407b5e) | 8.59 s | 92 MB/s | | |
 | packed, and a waiting thread sends all it can (605b0e7) | 7.17 s | 96 MB/s | 3.21 s | 214 MB/s |
 | at most 8 rounds ahead | 6.88 s | 100 MB/s | | |
-| **at most 4** (9e1ae4b) | 6.69, 6.64 s | 103, 104 MB/s | 2.98 s | 231 MB/s |
+| at most 4 (9e1ae4b) | 6.69, 6.64 s | 103, 104 MB/s | 2.98 s | 231 MB/s |
 | at most 2 | 6.62 s | 104 MB/s | | |
 | at most 24, with `TCP_NOTSENT_LOWAT` at 128 KB | 6.74 s | 102 MB/s | | |
+| **no limit, with that option between hosts** (5699edd) | 6.63 s | 104 MB/s | 3.05 s | 226 MB/s |
 
-On loopback, 4 rounds leave more idle and less kernel time than no limit, and come out level. We kept the limit and
-not the socket option, since it also bounds what waits in the kernel, outside any node's cap.
+We first kept the limit of 4, as it seemed to cost nothing on one host. It cost 8% there. The socket option holds
+connections together only when the link is what they wait for, and leaves the slack otherwise.
 
 LINKS
 

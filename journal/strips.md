@@ -23,8 +23,7 @@ Variants of one product of 256 x 256 x 256, in C, with weights and output cyclin
   whole tile (a gradient's chains, the loss, a spill) keeps a *tray* meanwhile. The bits are the same, since a chain
   that is stored and taken up again is the same chain.
 - Weights are packed once a pass.
-- A product's inner loop prefetches the next strip of every matrix, and the binned sums. It needs little memory of
-  its own, so that time was going unused.
+- A product's inner loop prefetched the next strip of every matrix, and the binned sums.
 
 Core-seconds an epoch, GCNII 4 x 256 on the stand-in, two runs back to back on the Xeon:
 
@@ -39,6 +38,10 @@ Core-seconds an epoch, GCNII 4 x 256 on the stand-in, two runs back to back on t
 
 **That the products were slow for want of cache.** They did not move. Minutes later the same binary ran them at
 140 GFLOP/s, and then at 100 again: it is the host's other tenants. Most of the gain is in the cheap loops.
+
+**That prefetching during a product would hide the memory's delay.** A product needs little memory, so it seemed
+free. Switched on and off from epoch to epoch, over 14 pairs, it was 0.9% slower, give or take 0.7. It went in
+d8a8b20; 5699edd is the last commit with it. That was on the Xeon alone.
 
 **That what suits AVX-512 suits AVX2.** With strips, the gradient's product became slower there, 24.7 core-seconds
 against 19.1. Its left matrix is read down a column, 1 KB apart, which lands in four sets of the first-level cache.

@@ -47,10 +47,10 @@ also counted what each sleep waited for: mostly for another thread of the same n
 
 | 2 layers on the Xeon; each against its own neighbours | time |
 |---|---|
-| **a waiting thread makes any frame,** not only those of the next 4 rounds | -8% |
+| **a waiting thread makes any frame,** not only those of the next 4 rounds | -8%, give or take 4 |
 | **begin the earliest frame whose link is free,** not simply the earliest | -5% |
 | **sum the longest lists first,** on all threads and side by side | -5% (leaving them out altogether: -6%) |
-| receive a round's frames before its own sums, to free the links sooner | 0 to +3% |
+| receive a round's frames before its own sums, to free the links sooner | +1 to +4% |
 | send after a round, not before it | -1% |
 | rounds of 2,048 rows, not 1,024 | -1 to -3%; not taken, as it needs 25 MB more of a node's 2 GB |
 | 6 threads a node, not 4 | -3%, and no gain before the other changes; not taken, likewise |

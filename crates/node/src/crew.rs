@@ -1,6 +1,8 @@
 //! A node's threads, each with buffers of a fixed size. However many peers there are, these are all.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -11,6 +13,10 @@ use stratum_plan::{Layout, STACK_BYTES};
 use stratum_wire::Bell;
 
 use crate::generation::Generation;
+
+/// How long the calling thread waits for the others before it sleeps. On a small graph, being woken would take
+/// as long as the work.
+const WAKEFUL: Duration = Duration::from_micros(200);
 
 /// What a thread needs to make frames, or to take them.
 pub(crate) struct Post {
@@ -96,9 +102,19 @@ impl Crew {
         work: impl Fn(&mut Desk) -> Result<()> + Sync,
     ) -> Result<()> {
         let work = |desk| _ = work(&mut lock(desk)).inspect_err(|error| generation.fail(error));
+        let (others, finished) = (&self.desks[1..threads.clamp(1, self.desks.len())], &AtomicUsize::new(0));
         self.pool.in_place_scope(|scope| {
-            self.desks.iter().take(threads).skip(1).for_each(|desk| scope.spawn(move |_| work(desk)));
+            for desk in others {
+                scope.spawn(move |_| {
+                    work(desk);
+                    finished.fetch_add(1, Ordering::Relaxed);
+                });
+            }
             work(&self.desks[0]);
+            let began = Instant::now();
+            while finished.load(Ordering::Relaxed) < others.len() && began.elapsed() < WAKEFUL {
+                std::thread::yield_now();
+            }
         });
         generation.check()
     }

@@ -21,8 +21,8 @@ use crate::pool::Matrix;
 use crate::routes::{List, Lists, Routes};
 use crate::seals::Blocks;
 
-/// A grid is one byte, so a frame holds those of this many rounds of sums.
-const ROUNDS_OF_GRIDS: usize = 8;
+/// The rows in a round of grids. They take a byte each, and for fewer it does not pay to wake a thread.
+const GRID_ROUND_ROWS: usize = 8192;
 
 /// How many partial sums ahead the total that one is added to is asked for.
 const ROWS_AHEAD: usize = 3;
@@ -100,8 +100,7 @@ impl Exchange<'_> {
             |post, due| self.make_frame(post, due, &grids.remote, long),
             owned.runs(self.round_tiles).zip(grids.owned.chunks(round_rows)).enumerate(),
             |bench, (round, (mut out, grids)), turns| {
-                out.unseal()?;
-                self.finish_round(&mut bench.post, round * round_rows, out.rows, grids, long, turns)?;
+                self.finish_round(&mut bench.post, round * round_rows, &mut out, grids, long, turns)?;
                 then(bench, round * round_rows, out)
             },
         )?;
@@ -114,7 +113,7 @@ impl Exchange<'_> {
 
     /// Each owner learns the coarsest grid that any partition needs for each of its vertices.
     fn find_grids(&self, grids: &mut [Grid]) -> Result<()> {
-        let (routes, tiles) = (self.routes(), ROUNDS_OF_GRIDS * self.round_tiles);
+        let (routes, tiles) = (self.routes(), GRID_ROUND_ROWS.div_ceil(self.part.tile_rows));
         let round_rows = tiles * self.part.tile_rows;
         self.replicas.all_to_all(
             |to| self.part.ranks_of(to).len().div_ceil(tiles),
@@ -187,7 +186,7 @@ impl Exchange<'_> {
         &self,
         Post { frame, wide, .. }: &mut Post,
         first: usize,
-        out: &mut [f32],
+        out: &mut Blocks,
         grids: &[Grid],
         long: &[LongSum],
         turns: Turns,
@@ -196,14 +195,15 @@ impl Exchange<'_> {
         let mut wide = wide.chunks_exact_mut(width);
         let mut wide: Vec<_> =
             rows.clone().map(|row| self.is_wide(row).then(|| wide.next()).flatten()).collect();
-        let narrow: &mut [i32] = bytemuck::cast_slice_mut(out);
         let mut check = 0i64;
-        for (at, narrow) in narrow.chunks_exact_mut(width).enumerate() {
+        out.overwrite(width, |at, row| {
+            let narrow = bytemuck::cast_slice_mut(row);
             check = check.wrapping_add(match &mut wide[at] {
                 Some(wide) => self.wide_sum(wide, narrow, List::Local(first + at), grids[at], long),
                 None => self.narrow_sum(narrow, &routes.local, self.local_terms(first + at), grids[at]),
             });
-        }
+        })?;
+        let narrow: &mut [i32] = bytemuck::cast_slice_mut(out.rows);
         for turn in turns {
             let awaited = routes.awaited(turn.partition, rows.clone());
             let mut frame = Frame::new(frame, width, awaited.iter().map(|sum| sum.size()));
@@ -220,7 +220,7 @@ impl Exchange<'_> {
             }
             check = check.wrapping_add(frame.checksum());
         }
-        for ((out, wide), &grid) in out.chunks_exact_mut(width).zip(wide).zip(grids) {
+        for ((out, wide), &grid) in out.rows.chunks_exact_mut(width).zip(wide).zip(grids) {
             check = check.wrapping_sub(match wide {
                 Some(wide) => sums::finish_wide(out, wide, grid),
                 None => sums::finish_narrow(out, grid),

@@ -7,6 +7,10 @@
 use anyhow::{Result, ensure};
 use stratum_base::Corrupt;
 use stratum_kernels::checksum::{self, Seal};
+use stratum_kernels::scaled;
+
+/// How many rows ahead one that will be written over is asked for.
+const ROWS_AHEAD: usize = 2;
 
 pub(crate) fn seal_of(checksum: u32) -> Seal {
     1 << 32 | Seal::from(checksum)
@@ -41,6 +45,22 @@ impl<'a> Blocks<'a> {
     pub fn unseal(&mut self) -> Result<()> {
         let mut blocks = self.rows.chunks(self.block_words).zip(&mut *self.seals);
         blocks.try_for_each(|(rows, seal)| check(std::mem::take(seal), || checksum::words(rows)))
+    }
+
+    /// Does the same a row at a time, giving each to `write` with its number. A row is fetched a few rows early,
+    /// so that waiting for it overlaps whatever `write` waits for.
+    pub fn overwrite(&mut self, width: usize, mut write: impl FnMut(usize, &mut [f32])) -> Result<()> {
+        let blocks = self.rows.chunks_mut(self.block_words).zip(&mut *self.seals);
+        for ((rows, seal), first) in blocks.zip((0..).step_by(self.block_words / width)) {
+            let (noted, mut found) = (std::mem::take(seal), 0u32);
+            for (at, row) in (first..).zip(rows.chunks_exact_mut(width)) {
+                scaled::fetch(row, ROWS_AHEAD, width);
+                found = found.wrapping_add(if noted == 0 { 0 } else { checksum::words(row) });
+                write(at, row);
+            }
+            check(noted, || found)?;
+        }
+        Ok(())
     }
 
     pub fn seal(&mut self) {

@@ -120,17 +120,31 @@ HISTORIES = {
 }
 
 
-@pytest.mark.parametrize(("history", "promise"), HISTORIES.values(), ids=HISTORIES)
-def test_the_checker_tells_histories_apart(tmp_path, history, promise):
+def breaches_of(folder: Path, history: list[dict], notes: list[dict]) -> dict:
     files = {
         "events": [saved(1, 1), *history, {"time": 40, "event": "finished"}],
         "reference": [saved(1, 0), saved(2, 0)],
-        "notes": FREEZE,
+        "notes": notes,
     }
     for name, lines in files.items():
-        (tmp_path / f"{name}.jsonl").write_text("".join(f"{json.dumps(line)}\n" for line in lines))
-    found = breaches(Record(tmp_path))
+        (folder / f"{name}.jsonl").write_text("".join(f"{json.dumps(line)}\n" for line in lines))
+    return breaches(Record(folder))
+
+
+@pytest.mark.parametrize(("history", "promise"), HISTORIES.values(), ids=HISTORIES)
+def test_the_checker_tells_histories_apart(tmp_path, history, promise):
+    found = breaches_of(tmp_path, history, FREEZE)
     assert promise in found if promise else not found
+
+
+@pytest.mark.parametrize(
+    ("time", "blamed", "rightly"), [(4, 0, True), (4, 1, False), (9, 0, False)]
+)
+def test_a_second_victim_may_be_named_once_it_is_struck(tmp_path, time, blamed, rightly):
+    second = FREEZE[0] | {"time": time, "id": 2, "machines": ["m0"], "nodes": [0]}
+    notes = [*FREEZE, second, FREEZE[1] | {"id": 2}]
+    found = breaches_of(tmp_path, [stalled(8, blamed, 2, 3), RESUME], notes)
+    assert ("no healthy node blamed" not in found) == rightly
 
 
 @pytest.mark.parametrize(

@@ -61,13 +61,15 @@ def reported(record: Record) -> Iterator[str]:
 
 
 def blames_rightly(record: Record) -> Iterator[str]:
-    """Ten seconds after one machine or node is lost, the latest word names it and no other."""
+    """Ten seconds after one machine or node is lost, the latest word names no healthy node."""
     news = record.seen("stalled", "resumed")
     for fault in _first_blows(record):
         deadline = fault.began + REPORT_SECONDS
         timely = [event for event in news if fault.began <= event["time"] <= deadline]
         if fault.stall == "must" and fault.healed > deadline and timely:
-            innocent = set(timely[-1].get("unreachable", [])) - set(fault.nodes)
+            since = (f for f in record.faults if fault.began <= f.began <= timely[-1]["time"])
+            struck = {node for other in since if other.stall == "must" for node in other.nodes}
+            innocent = set(timely[-1].get("unreachable", [])) - struck
             if innocent:
                 yield f"{fault}: nodes {sorted(innocent)} are blamed too: {timely[-1]['reason']}"
 

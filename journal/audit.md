@@ -1,8 +1,9 @@
 # The independent audit
 
 [docs/promises.md](../docs/promises.md) gives the verdicts. This is how they were reached: the method, every run, what
-was found in the system, and what was wrong with the audit itself. All of it ran on one 32-core host that was busy
-with other work, mostly at a load average of 130 to 260, so the times are not those of a quiet one.
+was found in the system, and what was wrong with the audit itself. There were two rounds. The first ran on one busy 32-core host, mostly at a
+load average of 130 to 260. The second, after its findings were fixed and the engine reworked, was made by a new checker
+on virtual machines of 2 to 8 AMD EPYC cores, with up to three runs on each.
 
 ## The method, and why
 
@@ -23,7 +24,7 @@ catch up with the long run. At 20 Mbit/s an epoch took 2.5 s, too slow for 200 f
 ## What was found
 
 No process, network or disk fault ever produced a wrong hash, a lost epoch or an epoch inside a stall. What broke was
-the telling, the catching of flipped bits, and slow growth.
+the telling, the catching of flipped bits, and slow growth. Findings 1 to 12 are the first round's.
 
 | | found | state |
 |---|---|---|
@@ -34,130 +35,118 @@ the telling, the catching of flipped bits, and slow growth.
 | 5 | Frames damaged by one machine were blamed, fifteen times running, on whichever healthy node hung up next. | fixed |
 | 6 | A machine that held the coordinator and was back within seconds, wiped, was not named. Nor was a one-member etcd that lost its data. | fixed |
 | 7 | One of the first 8 flipped weights was saved as a wrong epoch. So were 1 of 8 flips in the stash, and 2 of 8 in the graph. | fixed by checksums on transposed weights, matrices and edge lists |
-| 8 | Flips in working rows can still be saved: 4 of 152, see [promises.md](../docs/promises.md). | open |
-| 9 | Agents grow by about 1.5 kB an epoch, `train` by 0.8 and the coordinator by 0.4. Nodes do not. | open, and documented |
-| 10 | `train`, each agent and the coordinator keep a thread and a socket for every machine that was ever lost. | open |
-| 11 | A disk that hangs without an error stopped the saving in silence. This one was found by reading, and its fault added afterwards. | told after 20 to 22 s, which misses the 10 |
-| 12 | A machine lost power for a second, and a node was then killed on another. The stall named only the node. | open: seen once, on 43eeab5 |
+| 8 | Flips in working rows can still be saved: 4 of 152. | rarer, and open: 1 of 290 on 8766b70, 1 of 540 on 1159a5d, both in sums at staleness 7 |
+| 9 | Agents grow by about 1.5 kB an epoch, `train` by 0.8 and the coordinator by 0.4. Nodes do not. | fixed: [growth.md](growth.md) |
+| 10 | `train`, each agent and the coordinator keep a thread and a socket for every machine that was ever lost. | fixed: with 12 machines lost in 8 minutes all held |
+| 11 | A disk that hangs without an error stopped the saving in silence. This one was found by reading, and its fault added afterwards. | fixed: told after 22 s at first, and now after 8.5 |
+| 12 | A machine lost power for a second, and a node was then killed on another. The stall named only the node. | fixed |
+| 13 | **Two of 300 flipped weights were saved**, at staleness 7. A step checked all versions and then made a new digest of all, which vouched for a flip between the two. With two batches an epoch the bad version was used and dropped before replicas compared; with one partition there is no replica. | fixed in 636e023: 0 of 1,510 since |
+| 14 | Of two machines, the coordinator's came back wiped while the other lost power, both within 4 s. The stall named only the other. | fixed in 1159a5d |
+| 15 | A flip in rows that are being handed on is blamed on their receiver, at times on another machine. | open |
+| 16 | A node was frozen, and another machine killed 3.9 s later. The stall was told at once, but named the frozen node, which had been replaced at 6.0 s, only at 11.6 s. | open: seen once, on 1159a5d |
+| 17 | After a blackout of real machines, a stall may say for a second that nobody can supply a machine's tiles. | open; it ends by itself |
 
-Fixes 1 and 4 to 7 were checked by running the failing seed again, and 2 and 3 by every later run.
+Fixes 1, 4 to 7, 13 and 14 were checked by running the failing seed again, and the others by every later run. A seed does
+not fix the instant of a flip, so for 13 the evidence is the count, and a unit test.
 
-## The runs
+## The first round
 
-| commit | scenario | seed | minutes | faults | epochs | breaches, by finding |
-|---|---|---|---|---|---|---|
-| cf025fd | flat | 11 | 7 | 17 | 522 | 1, 4 |
-| cf025fd | pair | 12 | 7 | 23 | 663 | 1, 2 |
-| cf025fd | soak | 13 | 8 | 30 | 638 | 4 |
-| 1b12e12 | small, 5 kinds | 5 | 1 | 5 | 183 | none |
-| 43eeab5 | pipeline | 3 | 10 | 30 | 453 | 6 |
-| 43eeab5 | small, 5 kinds | 6 | 2 | 6 | 170 | none |
-| 43eeab5 | spill, 3 kinds | 7 | 2 | 6 | 123 | none |
-| 43eeab5 | small, disks and power | 21 | 8 | 39 | 819 | none |
-| 43eeab5 | small, freezes and cuts | 22 | 8 | 43 | 941 | none |
-| 43eeab5 | pair | 23 | 8 | 29 | 700 | the audit's own, on `verify` |
-| 43eeab5 | soak, the long run | 90 | 91 | 375 | 6,877 | 5, 6, 10, 12 |
-| 85487c6 | pair | 23 | 9 | 29 | 653 | 5, 6 |
-| 85487c6 | soak, 2 kinds | 13 | 2 | 5 | 143 | none |
-| 85487c6 | flat | 11 | 9 | 32 | 569 | 5 |
-| 85487c6 | pipeline, blackout and disk loss | 41 | 5 | 12 | 107 | none |
-| 85487c6 | pair, blackout and disk loss | 42 | 5 | 19 | 174 | none |
-| 50cf980 | pipeline | 3 | 10 | 27 | 405 | none |
-| 50cf980 | flat | 11 | 9 | 32 | 541 | none |
-| 50cf980 | spill | 51 | 10 | 37 | 344 | none |
-| df15b9e | pair | 23 | 9 | 29 | 617 | none |
-| 682a465 | small, hung disks | 61 | 2 | 4 | 64 | 11 |
-| 1a401cc | grid | 101 | 8 | 30 | 468 | none |
-| 1a401cc | pipeline | 102 | 8 | 31 | 333 | 11 |
-| 1a401cc | spill | 103 | 9 | 25 | 359 | none |
-| 1a401cc | flat | 104 | 8 | 35 | 525 | none |
-| 1a401cc | pair | 105 | 8 | 34 | 551 | 11 |
+It dealt 984 faults of 31 kinds in 26 runs, which saved 17,942 epochs, on commits from cf025fd to 1a401cc. The logs of
+five runs on real machines ([real-machines.md](real-machines.md)), with 54 faults, were checked too. Its long run, 91
+minutes and 375 faults on 43eeab5, ended on the reference's bits, and failed twice over: seven stalls did not name their
+victim, and it grew. The largest agent went from 24.0 to 29.5 MB, 43 to 50 descriptors and 32 to 39 threads.
 
-Left out are runs that were cut short or only tried the harness. The first ones, on e13e4d0, found 1 to 4. Another
-process filled the host's memory during six of them: they stalled for two minutes, and four used up the audit's
-patience. A first start of the long run was given up after six minutes, because it lacked the fix for 4. A run on
-85487c6 killed 159 nodes and nothing else in 32 minutes, so that all else lived long. It found 9, and agreed with the
-reference for the 3,166 epochs that the reference had reached when it was stopped.
+## What the second round added
 
-All the faults of the table above:
+Reading the documents afresh showed promises that nothing checked.
+
+- Faults: a firewall on the nodes' ports, also while a generation starts; an agent that starts on a hung disk.
+- Jobs: every node had had one thread, and a cap twenty times its size. Two jobs mend that.
+- "Nothing is saved" had been held only against the system's own word that it was stalled. Now it is also held against
+  the fault.
+- The best epoch and epoch 0 stay; a killed node costs at most 15 s.
+- The allowance for memory was so wide that the known leak, 24.0 to 29.5 MB, passed it. Its slack was halved.
+- The long run's first agent, which is spared so that a leak can show, was killed by its supervisor whenever it was
+  frozen for long. It is no longer frozen alone.
+
+## The runs of the second round
+
+Eighteen rehearsals on earlier builds (569 faults, 11,707 epochs) found nothing in the system, and 331 flips beside them
+saved one wrong epoch, in sums. The product then changed twice more during the audit, so the short runs were made three
+times. Each took 10 to 13 minutes. Seed, faults and epochs:
+
+| scenario | 8766b70 | d8a8b20 | 1159a5d |
+|---|---|---|---|
+| grid | 406: 60, 1,091 | | 428: 46, 1,120 |
+| threads | 405: 51, 834 | 415: 57, 1,090 | 426: 52, 1,097 |
+| pipeline | 403: 43, 713 | 413: 52, 699 | 424: 44, 915 |
+| pair | 401: 49, 1,199 | 416: 48, 913 | 421: 49, 1,080 |
+| tight | 402: 49, 792 | 412: 45, 841 | 422: 53, 1,053; **finding 16** |
+| spill | 404: 43, 538 | 414: 49, 628 | 425: 47, 632 |
+| flat | 407: 48, 857 | 411: 60, 1,076 | 423: 51, 840 |
+| pipeline; hung and slow disks, firewalls | 408: 41, 457 | | 427: 41, 452 |
+| pair; power, disks and etcd's data | 409: 46, 587; **finding 14** | | 409: 47, 570 |
+| pair; power and disks | | | 429: 57, 353 |
+
+The faults on 1159a5d:
 
 | fault | count | reported after, s: median / worst | saving again after healing, s |
 |---|---|---|---|
-| blackout | 21 | - | 3.0 / 7.2 |
-| blackout_and_disk_loss | 36 | - | 3.2 / 6.2 |
-| corrupt_copies | 34 | 0.0 / 0.1 | 0.2 / 1.6 |
-| corrupt_frames | 41 | 0.6 / 1.6 | 0.9 / 16.2 |
-| crawling_node | 12 | - | 1.2 / 2.0 |
-| cut_link | 42 | 5.7 / 6.5 | 1.7 / 4.3 |
-| cut_machine | 36 | 5.7 / 6.4 | 1.7 / 28.3 |
-| cut_one_way | 42 | 6.2 / 6.7 | 1.5 / 4.4 |
-| empty_disk | 28 | 5.7 / 6.0 | 3.5 / 10.5 |
-| erase_etcd | 16 | 0.3 / 0.4 | 0.4 / 2.6 |
-| freeze_agent | 44 | 5.8 / 6.0 | 0.2 / 15.3 |
-| freeze_coordinator | 42 | 5.8 / 6.0 | 0.1 / 3.3 |
-| freeze_etcd_quorum | 39 | 4.9 / 5.3 | 0.1 / 5.2 |
-| freeze_machine | 45 | 5.7 / 6.0 | 0.6 / 27.4 |
-| freeze_node | 40 | 6.0 / 6.1 | 0.3 / 1.2 |
-| full_disk | 39 | 0.2 / 1.8 | 0.6 / 3.1 |
-| hung_disk | 9 | 20.5 / 21.8 | 0.1 / 2.4 |
-| kill_agent | 29 | 0.0 / 0.3 | 0.4 / 6.7 |
-| kill_coordinator | 39 | 0.2 / 0.3 | 0.2 / 2.2 |
-| kill_etcd_member | 35 | 0.3 / 0.3 | 0.2 / 0.9 |
-| kill_machine | 37 | 0.1 / 0.3 | 0.9 / 4.4 |
-| kill_node | 36 | 0.0 / 0.1 | 0.3 / 17.2 |
-| lose_desk | 17 | - | 10.7 / 13.6 |
-| lose_machine | 27 | 5.8 / 6.0 | 18.5 / 29.4 |
-| old_disk | 32 | 5.7 / 6.0 | 1.3 / 7.3 |
-| power_loss | 48 | 5.7 / 6.0 | 2.3 / 7.7 |
-| saturate_cpu | 23 | - | 0.3 / 0.8 |
-| second_train | 24 | - | 0.3 / 0.9 |
-| slow_disk | 23 | - | 0.2 / 1.0 |
-| slow_machine | 21 | - | 0.4 / 1.0 |
-| strangers | 27 | - | 0.3 / 0.6 |
-| all | 984 | | |
+| blackout | 12 | - | 2.1 / 5.1 |
+| blackout_and_disk_loss | 16 | - | 2.4 / 28.3 |
+| corrupt_copies | 12 | 0.0 / 0.1 | 0.3 / 1.9 |
+| corrupt_frames | 11 | 0.4 / 2.0 | 1.2 / 2.1 |
+| crawling_node | 7 | - | 1.3 / 2.1 |
+| cut_link | 12 | 5.6 / 5.8 | 1.3 / 16.0 |
+| cut_machine | 17 | 5.7 / 6.6 | 1.4 / 4.9 |
+| cut_one_way | 10 | 5.9 / 6.5 | 1.5 / 3.2 |
+| empty_disk | 27 | 5.7 / 5.9 | 2.2 / 3.7 |
+| erase_etcd | 12 | 0.3 / 0.4 | 0.2 / 1.1 |
+| firewall_at_start | 20 | 0.0 / 0.1 | 2.0 / 2.7 |
+| firewall_nodes | 24 | 6.4 / 6.6 | 1.5 / 12.3 |
+| freeze_agent | 10 | 5.8 / 5.9 | 0.4 / 1.8 |
+| freeze_coordinator | 10 | 5.9 / 5.9 | 0.2 / 1.2 |
+| freeze_etcd_quorum | 11 | 4.7 / 5.0 | 0.2 / 12.1 |
+| freeze_machine | 14 | 5.7 / 5.8 | 1.2 / 1.6 |
+| freeze_node | 10 | 5.9 / 6.1 | 0.5 / 1.2 |
+| full_disk | 10 | 0.2 / 0.3 | 0.8 / 2.0 |
+| hung_disk | 16 | 8.1 / 8.5 | 1.1 / 2.3 |
+| hung_disk_at_start | 15 | 0.1 / 0.3 | 1.6 / 2.4 |
+| kill_agent | 11 | 0.1 / 0.3 | 0.3 / 1.3 |
+| kill_coordinator | 13 | 0.2 / 0.2 | 0.3 / 0.5 |
+| kill_etcd_member | 12 | 0.3 / 0.3 | 0.2 / 1.5 |
+| kill_machine | 14 | 0.0 / 0.3 | 1.1 / 4.1 |
+| kill_node | 12 | 0.0 / 0.0 | 0.4 / 1.0 |
+| lose_desk | 10 | - | 11.6 / 13.6 |
+| lose_machine | 9 | 5.8 / 6.0 | 25.6 / 32.0 |
+| old_disk | 27 | 5.6 / 6.1 | 2.1 / 8.8 |
+| power_loss | 54 | 5.7 / 6.0 | 1.8 / 4.4 |
+| saturate_cpu | 7 | - | 0.3 / 0.5 |
+| second_train | 7 | - | 0.2 / 0.5 |
+| slow_disk | 16 | - | 0.3 / 0.6 |
+| slow_machine | 8 | - | 0.3 / 0.4 |
+| strangers | 11 | - | 0.3 / 0.4 |
+| all | 487 | | |
 
-A blank means that no stall came, or none could be told. Only faults that struck a healthy run are timed. After
+A dash means that no stall came, or none could be told. Only faults that struck a healthy run are timed. After
 `lose_machine`, and after a long freeze, the time is mostly the 20 s for which a machine is waited for. After
 `lose_desk` it includes the 10 s for which the audit keeps the desk away.
 
-## The long run
-
-It ran on 43eeab5, because 90 minutes had to start early: before the fixes for 5, 6, 7 and 11, and before passes were
-fused. It has not been repeated since. In 91.2 minutes it took 375 faults and saved 6,877 epochs, each with the
-reference's hash, and its 305 exports agreed. The slowest report took 6.6 s. Twelve machines were lost for good. So
-that a leak could show, `train` and the first machine were never killed, which left out blackouts and the erasing of
-etcd. It ended with Ctrl-C and twenty epochs on another grid.
-
-The checker fails it on two counts. Seven stalls did not name their victim (5 and 6, three times each, and 12). And it
-grew (10). Medians of the second quarter and of the last:
-
-| the largest | resident, MB | descriptors | threads |
-|---|---|---|---|
-| node | 19.9, 20.6 | 12, 12 | 5, 5 |
-| agent | 24.0, 29.5 | 43, 50 | 32, 39 |
-| coordinator | 14.8, 16.9 | 17, 24 | 17, 23 |
-| `train` | 23.2, 27.7 | 34, 40 | 17, 23 |
-| etcd | 53.9, 53.1 | 35, 35 | 9, 9 |
-
-The fullest machine's disk went from 4.7 to 6.1 MB, besides a steady 128 MB for etcd.
-
 ## Real machines
 
-Five runs on separate virtual machines ([real-machines.md](real-machines.md)) were dealt their faults by other means.
-Their logs were checked afterwards, with `faults.txt` in place of the observer's notes, so their disks, their memory
-and `status` were not.
+A submitter, four machines and a spare, each a virtual machine with its own disk, trained GCNII 8 x 64 on 40,000 vertices
+with TLS. They lost power singly and all at once, came back with empty and old disks, and were frozen and cut off, also
+one way. The last two runs add a cut link, a split in halves and a firewall on the nodes' ports. In the second a clock
+jumped an hour and back, which raised no stall, and in the third a machine was destroyed. The logs were checked with
+`faults.txt` in place of the observer's notes, so their disks, their memory and `status` were not.
 
-| machines | faults | epochs | breaches |
-|---|---|---|---|
-| 5 | 9: power lost everywhere 3 times, cuts, a freeze, a machine destroyed, the submitter killed | 400 | finding 2, once |
-| 4 | 27: power lost 12 times, 7 empty disks, cuts, freezes, a machine destroyed while the submitter was dead | 400 | finding 6, once |
-| 3 | 12: power lost twice, 2 empty disks, 8 cuts of one link or one way | 150 | none |
-| 50, with 1,000 nodes | 3: a machine destroyed, two cuts | 3 | none |
-| 50, with 1,000 nodes | 3: the coordinator's machine destroyed, two cuts | 3 | none |
+| commit | grid | staleness | faults | epochs | slowest report | breaches |
+|---|---|---|---|---|---|---|
+| 8766b70 | 4 x 2 | 0 | 29, of which 6 hit the idle spare | 345 | 6.0 s | none |
+| d8a8b20 | 2 x 4 | 7 | 11 | 277 | 6.8 s | none |
+| 1159a5d | 4 x 2 | 0 | 17 | 254 | 6.5 s | none |
 
-Both breaches predate their fixes. The slowest report took 7.3 s. After a power loss the next epoch was saved within
-6.0 s. Every hash is the reference's, except that the full-size reference stopped after two epochs, so the third of
-the 1,000-node runs is unchecked.
+Every hash is the reference's, and so was each run's last export. A rehearsal with 14 faults held too.
 
 ## Where the audit was wrong
 
@@ -171,3 +160,7 @@ Each change to a check was reviewed by an author of the system.
 - It took a spare's disk filling, when the spare was put to work, for growth.
 - Turning `flock` off was meant to stand for a missing fence. The second `train` was refused all the same, so it
   showed nothing, and was dropped.
+- It took a spare agent's new pipes and threads, when it was put to work, for growth. An agent is now compared under the
+  same duties. This was changed before the runs above.
+- It called a machine healthy that a second fault had frozen, and failed pipeline 403 for naming it. The same record
+  passes the corrected check.

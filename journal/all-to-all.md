@@ -81,7 +81,15 @@ is bytes sent over the whole epoch's time.
 We first kept the limit of 4, as it seemed to cost nothing on one host. It cost 8% there. The socket option holds
 connections together only when the link is what they wait for, and leaves the slack otherwise.
 
-LINKS
+Then on 8 real machines of 4 virtual cores, with 8 layers, in turns:
+
+| | bare TCP | before (d407b5e's engine) | after (d8a8b20) |
+|---|---|---|---|
+| capped at 1 Gbit/s | 119 MB/s | 16.43, 16.55, 16.52 s; 81% of the link | 13.72, 13.62, 13.41 s; **85%** |
+| uncapped, where the link competes for the cores | 400 MB/s | 5.99 s; 66% | 5.03 s; 68% |
+
+The share is of the whole epoch's time. Most of the gain is the packing's. The 68% above was on 16 machines of 2
+cores, which were not tried again.
 
 ## Packing partial sums
 

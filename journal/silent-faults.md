@@ -42,7 +42,18 @@ The [audit](audit.md) has the shares caught.
 
 ## Cost
 
-CHECKCOST
+A trial build turned the checksums of matrices and partial sums off in every second epoch, and each epoch with them was
+held against its two neighbours. GCNII 4 x 256 on the stand-in, at 10 x 1:
+
+| | pairs | cost |
+|---|---|---|
+| 32-bit checks of sums, on 22 cores | 15 | 2.5% ± 1.0 |
+| 636e023 | 19 | 3.6% ± 0.5 |
+| **82afaa1** | 17 | **2.0% ± 0.5** |
+
+The second checked a round's old rows in one sweep, which only waited for memory. The third checks each row just before
+its sum is made, while the terms are on their way. The weights' digests and the binned sums' totals stayed on
+throughout, and are not in these figures: a whole optimizer step is under 0.1% of the main job, and binned sums 2%.
 
 ## Where it ends
 

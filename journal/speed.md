@@ -1,60 +1,75 @@
 # The main job's speed
 
-The baseline was already about twice as fast as PyG, and **what was tried afterwards gained little.** This page says
-where the time goes, so that the next attempt starts in the right place.
+The baseline (7f3bffa) was about twice as fast as PyG. A first round of tuning cut the processor's time by a fifth and
+the epoch's by nothing. A second found out why, and the job now runs at 2.3 to 2.6 times PyG's speed.
 
 ## Side by side with PyG
 
-One run each, at a93f898, on an Intel Xeon with 32 virtual cores, about 3 of which other work kept busy for both
-sides. Stratum had 44 nodes of 2 GB on 11 emulated machines, and its planner's own plan. Times are medians.
+At 636e023, on an otherwise idle Intel Xeon with 32 virtual cores. Stratum had 44 nodes of 2 GB on 11 emulated
+machines, and its planner's own plan. Times are medians of a run's epochs.
 
 | job | plan | Stratum | PyG | ratio |
 |---|---|---|---|---|
-| stand-in, GCNII 8 x 256 | 10 x 1 | 11.62 s | 23.90 s | 2.06 |
-| stand-in, GCNII 32 x 256 | 10 x 4 | 42.20 s | does not fit | 0.91 of the cost a layer at 8 |
-| no communities, GCNII 4 x 256 | 6 x 1 | 6.54 s | 11.69 s | 1.79 |
-| stand-in, SAGE 4 x 256 | 9 x 1 | 6.45 s | 13.53 s | 2.10 |
-| stand-in, GCNII 8 x 64 | 6 x 1 | 2.42 s | 5.06 s | 2.09 |
-| Cora, GCNII 32 x 64, default cluster | 1 x 1 | 0.046 s | 0.103 s | 2.2 |
-| the same with dropout | 1 x 1 | 0.046 s | 0.196 s | 4.3 |
+| stand-in, GCNII 8 x 256 | 10 x 1 | 8.02 s | 19.70 s | 2.46 |
+| stand-in, GCNII 32 x 256 | 10 x 4 | 33.31 s | does not fit | 1.04 of the cost a layer at 8 |
+| no communities, GCNII 8 x 256 | 7 x 2 | 11.14 s | 19.66 s | 1.76 |
+| stand-in, SAGE 8 x 256 | 9 x 2 | 8.22 s | 19.09 s | 2.32 |
+| stand-in, GCNII 8 x 64 | 5 x 1 | 1.88 s | 4.30 s | 2.29 |
+| Cora, GCNII 32 x 64, default cluster | 1 x 1 | 0.039 s | 0.052 s | 1.3 |
 
-PyG is `pyg_peer.py`, or `benchmarks/pyg_rival.py` for SAGE and Cora. On Cora it is given its best time seen at any
-number of threads; with all 32 it took 0.129 s and 0.93 s. The 32-layer job saved its first epoch after 53.9 s, which
-is an epoch and 12 s. Over 30 epochs at width 64 the slowest took 1.08 times the median; that was not tried at 256.
+The first row is the median of three turns, and the next four are one run each:
 
-On an idle AMD EPYC, taking turns, at 8 layers:
+| | seconds an epoch at 8 layers | | |
+|---|---|---|---|
+| after the first round, d407b5e | 9.54 | 9.56 | 9.17 |
+| 636e023 | 8.03 | 7.61 | 8.02 |
+| PyG | 20.12 | 19.70 | 18.26 |
+| ratio | 2.51 | 2.59 | 2.28 |
 
-| | seconds an epoch, three runs |
-|---|---|
-| baseline, 7f3bffa | 17.13, 15.12, 16.49 |
-| 7ce47b5 | 16.56, 14.26, 16.21 |
-| PyG, after each of those | 33.62, 36.71, 38.06 |
+PyG is `pyg_peer.py`, or `benchmarks/pyg_rival.py` for SAGE and Cora. The host's speed drifts: half an hour earlier
+PyG took 23.4 s, so only figures taken in turns can be compared.
 
-So the ratio there is 2.03 to 2.57, and the gain over the baseline is within the noise. Likewise at 32 layers:
+The 32-layer row is **108 saved epochs an hour**, over 30 epochs, with a build running on four cores for part of them.
+The slowest took 1.07 times the median. The first was saved after 49.7 s, which is an epoch and 16 s.
 
-| | seconds an epoch | processor seconds for the whole run |
+Cora is at 82afaa1: 0.040 and 0.038 s, against 0.048 and 0.055 for PyG in the turns between. **That margin is thin.**
+PyG's best in any run was 0.039 s, and 636e023 took 0.045 to 0.050. The difference was waking threads for a few
+microseconds of work, twice a layer.
+
+On an idle AMD EPYC with AVX2, in turns:
+
+| seconds an epoch | 8 layers | 32 layers |
 |---|---|---|
-| baseline, 7f3bffa | 66.35, 63.78, 59.63 | 4,071, 3,607, 3,407 |
-| 15944dd | 62.63, 58.75, 62.12 | 3,062, 2,848, 2,919 |
+| baseline, 7f3bffa | 15.00, 15.81, 16.30 | 63.57, 61.29, 59.76 |
+| 8766b70 | 11.96, 12.24, 12.66 | 52.56, 53.20, 52.28 |
+| PyG | 31.97, 31.34, 30.91 | |
+EPYCLAST
 
-The work fell by 19%, and the time did not: about 23 cores are busy where 27 were. **That idleness is the first thing
-to explain.** More threads do not fill it, so we suspect the fixed order of rounds. One list of 100,000 terms, for a
-giant hub, holds up every later round on its link, and since fusing a worker that waits there also holds up a pass.
+## Each step
+
+| step | gain | cost |
+|---|---|---|
+| first round (below) | 19% of the processor's time, none of the epoch's | |
+| [passes in strips](strips.md), weights packed once | 7 of 135 core-seconds, mostly in the cheap loops | trays |
+| [packed partial sums](all-to-all.md) | 17% of the bytes; level on one host | the planner counts bits |
+| no pacing timers within a host | about 4 core-seconds | |
+| threads that both send and receive | none by itself | links that do not block |
+| more [checksums](silent-faults.md) | | all of them now take 2% |
+| all of those together (8766b70), against d407b5e | EPYC: 12.59, 12.25, 12.59 s against 13.56, 14.19, 13.46. Xeon: 10.37 and 8.98 against 10.37 and 9.30 | |
+| [keeping links free](all-to-all.md) (5699edd) | Xeon: 7.96 and 8.18 s, around a run of 10.00 without | a phase for the longest lists |
 
 ## Where the time goes
 
-A layer costs about 33 core-seconds on the Xeon, and 14% of the cores' time is idle. Shares of a profile at 7ce47b5:
+On the Xeon a layer costs about 27 core-seconds, and a tenth of the cores' time is idle. Shares of the busy time:
 
 | | share | what limits it |
 |---|---|---|
-| dense products | 27% | The processor. One thread alone does 169 GFLOP/s, and about half that when all are busy, as pairs of virtual cores appear to share one real one. |
-| gathering neighbours' rows | 24% | Memory: about 85 ns an edge, for a row of 1 KB. |
-| TCP on loopback, with its checksums and wake-ups | about 22% | 4.2 GB an exchange, each byte zeroed by the kernel, copied in and copied out. |
-| entry-by-entry work, adding partial sums, binned sums, checksums | the rest | Mostly the first touch of each tile. |
+| gathering neighbours' rows | 29% | Memory. Bare, with 32 threads, a row of 1 KB takes 20 ns from the second-level cache, 55 from the third and 200 from memory. The job averages 80: about 55 for a partition's own vertices and 150 for others'. |
+| dense products | 27% | The processor: 100 to 140 GFLOP/s a thread, where the bare kernel does 140 with all cores busy. |
+| the kernel, nearly all TCP on loopback | 20% | 3.5 GB an exchange, each byte zeroed, copied in and copied out. |
+| packing, adding partial sums, checksums, entry-by-entry work, binned sums | 24% | Mostly first touches. |
 
-On the EPYC, halving the threads to 20 made exchanges only 10% slower. There they wait for memory's bandwidth.
-
-## What was tried
+## The first round
 
 Two layers on 10 x 1, on the idle EPYC, seconds an epoch, three runs each, taking turns:
 
@@ -81,12 +96,11 @@ The left column was d256432 with fusing turned off, which is how 595e4b8 runs; b
 
 ## What is left
 
-The goal of 3 times, a second a layer, is missed: a layer takes 1.3 to 1.45 s. These are estimates, none built:
+The goal of about a second a layer is met on the Xeon, at 1.0, and not on the EPYC. **The goal of 3 times is missed.**
+The profile shows no large item left, only these estimates, none built:
 
-- The four largest hubs each read 60% of a matrix again, about 4 GB an exchange. Summing for them while each tile is
-  in cache would save up to a seventh of an exchange's memory traffic, on graphs that have such hubs.
-- Sending by `vmsplice` would save the kernel's zeroing and one copy, 5% of the profile, but needs credits to know
-  when a buffer is free.
-- Packing short partial sums into 28 bits would save an eighth of the bytes, which matters most on real links
-  ([scale](scale.md)).
+- Sending by `vmsplice` would save the kernel's zeroing and one copy, about 4%, but needs credits to know when a buffer
+  is free.
+- Six threads a node and rounds twice the size measured 3% and 2%. Each needs memory that the fullest node lacks.
+- Hand-offs between stages take 3% of the main job, on one thread each way.
 - The last layer needs only the training vertices' rows: about 6% at 8 layers, and 2% at 32.

@@ -58,7 +58,8 @@ also counted what each sleep waited for: mostly for another thread of the same n
 
 So the first suspects were guilty after all. A giant's list held its link for 13 ms, each other thread soon held a
 frame for that same link, and then the node sent nothing to anybody. The trace could not show it, since it happened to
-all partitions at once. The three changes are 5699edd.
+all partitions at once. The three changes are 5699edd, and 8766b70 has what they replaced. The other rows were
+only ever in the trial build.
 
 ## How far to send ahead
 

@@ -17,7 +17,7 @@ machines, and its planner's own plan. Times are medians of a run's epochs.
 | stand-in, GCNII 8 x 64 | 5 x 1 | 1.88 s | 4.30 s | 2.29 |
 | Cora, GCNII 32 x 64, default cluster | 1 x 1 | 0.039 s | 0.052 s | 1.3 |
 
-The first row is the median of three turns, and the next four are one run each:
+The first row is the median of three turns, the first of them beside a build. The next four are one run each.
 
 | | seconds an epoch at 8 layers | | |
 |---|---|---|---|
@@ -60,7 +60,7 @@ EPYCLAST
 
 ## Where the time goes
 
-On the Xeon a layer costs about 27 core-seconds, and a tenth of the cores' time is idle. Shares of the busy time:
+On the Xeon a layer costs about 28 core-seconds, and a tenth of the cores' time is idle. Shares of the busy time:
 
 | | share | what limits it |
 |---|---|---|

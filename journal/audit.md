@@ -45,6 +45,7 @@ the telling, the catching of flipped bits, and slow growth. Findings 1 to 12 are
 | 15 | A flip in rows that are being handed on is blamed on their receiver, at times on another machine. | open |
 | 16 | A node was frozen, and another machine killed 3.9 s later. The stall was told at once, but named the frozen node, which had been replaced at 6.0 s, only at 11.6 s. | open: seen once, on 1159a5d |
 | 17 | After a blackout of real machines, a stall may say for a second that nobody can supply a machine's tiles. | open; it ends by itself |
+| 18 | A weight whose top exponent bit was flipped made a step overflow. The epoch was redone and came out right, but the stall blamed the learning rate and named no machine. | open: 1 of 120, on 82afaa1 |
 
 Fixes 1, 4 to 7, 13 and 14 were checked by running the failing seed again, and the others by every later run. A seed does
 not fix the instant of a flip, so for 13 the evidence is the count, and a unit test.
@@ -72,21 +73,24 @@ Reading the documents afresh showed promises that nothing checked.
 ## The runs of the second round
 
 Eighteen rehearsals on earlier builds (569 faults, 11,707 epochs) found nothing in the system, and 331 flips beside them
-saved one wrong epoch, in sums. The product then changed twice more during the audit, so the short runs were made three
-times. Each took 10 to 13 minutes. Seed, faults and epochs:
+saved one wrong epoch, in sums. The product then changed three more times during the audit, so the short runs were made
+four times. Each took 10 to 13 minutes. Seed, faults and epochs:
 
-| scenario | 8766b70 | d8a8b20 | 1159a5d |
-|---|---|---|---|
-| grid | 406: 60, 1,091 | | 428: 46, 1,120 |
-| threads | 405: 51, 834 | 415: 57, 1,090 | 426: 52, 1,097 |
-| pipeline | 403: 43, 713 | 413: 52, 699 | 424: 44, 915 |
-| pair | 401: 49, 1,199 | 416: 48, 913 | 421: 49, 1,080 |
-| tight | 402: 49, 792 | 412: 45, 841 | 422: 53, 1,053; **finding 16** |
-| spill | 404: 43, 538 | 414: 49, 628 | 425: 47, 632 |
-| flat | 407: 48, 857 | 411: 60, 1,076 | 423: 51, 840 |
-| pipeline; hung and slow disks, firewalls | 408: 41, 457 | | 427: 41, 452 |
-| pair; power, disks and etcd's data | 409: 46, 587; **finding 14** | | 409: 47, 570 |
-| pair; power and disks | | | 429: 57, 353 |
+| scenario | 8766b70 | d8a8b20 | 1159a5d | 82afaa1 |
+|---|---|---|---|---|
+| grid | 406: 60, 1,091 | | 428: 46, 1,120 | |
+| threads | 405: 51, 834 | 415: 57, 1,090 | 426: 52, 1,097 | 436: 43, 741 |
+| pipeline | 403: 43, 713 | 413: 52, 699 | 424: 44, 915 | 435: 38, 598 |
+| pair | 401: 49, 1,199 | 416: 48, 913 | 421: 49, 1,080 | 431: 49, 949 |
+| tight | 402: 49, 792 | 412: 45, 841 | 422: 53, 1,053; **finding 16** | 433: 53, 772 |
+| spill | 404: 43, 538 | 414: 49, 628 | 425: 47, 632 | 434: 45, 636 |
+| flat | 407: 48, 857 | 411: 60, 1,076 | 423: 51, 840 | 432: 46, 1,082 |
+| pipeline; hung and slow disks, firewalls | 408: 41, 457 | | 427: 41, 452 | |
+| pair; power, disks and etcd's data | 409: 46, 587; **finding 14** | | 409: 47, 570 | |
+| pair; power and disks | | | 429: 57, 353 | |
+
+On 82afaa1, 120 bits each were flipped in weights, stash and sums, on five jobs. Of them 108, 59 and 28 were caught, and
+the rest were harmless. [promises.md](../docs/promises.md) has the larger count, on 1159a5d.
 
 The faults on 1159a5d:
 
@@ -132,6 +136,36 @@ A dash means that no stall came, or none could be told. Only faults that struck 
 `lose_machine`, and after a long freeze, the time is mostly the 20 s for which a machine is waited for. After
 `lose_desk` it includes the 10 s for which the audit keeps the desk away.
 
+## The long runs
+
+All are of the `soak` job. So that a leak could show, `train` and the first machine's agent were never killed, which
+leaves out blackouts, the erasing of etcd and the loss of the desk. Seed 90 is the one that failed in the first round,
+though the new kinds of fault change its schedule. Seed 92 dealt only nine kinds that kill no agent or coordinator. Each
+ended with Ctrl-C and twenty epochs on another grid, and every epoch had the reference's hash. The later commits came
+too late for 90 minutes.
+
+| commit | seed | minutes | faults | epochs | slowest report | breaches |
+|---|---|---|---|---|---|---|
+| 8766b70 | 90 | 90.6 | 378 | 7,879 | 8.3 s | none |
+| 8766b70 | 91 | 90.9 | 358 | 8,399 | 8.6 s | none |
+| 8766b70 | 92 | 80.6 | 381 | 8,666 | 8.7 s | none |
+| d8a8b20 | 93 | 59.0 | 232 | 4,379 | 8.5 s | none |
+| 1159a5d | 94 | 45.8 | 191 | 3,429 | 8.3 s | one false alarm of the check, below |
+
+Medians of the second quarter and of the last, for seed 90; and for seed 91:
+
+| the largest | resident, MB | descriptors | threads |
+|---|---|---|---|
+| node | 18.0, 18.2; 18.2, 18.1 | 13, 13; 13, 13 | 4, 4; 4, 4 |
+| agent | 26.5, 26.6; 27.0, 27.0 | 42, 41; 41, 41 | 31, 31; 31, 31 |
+| coordinator | 14.2, 14.1; 14.1, 14.4 | 14, 14; 14, 14 | 14, 14; 14, 14 |
+| `train` | 18.9, 19.3; 18.4, 18.7 | 30, 30; 30, 30 | 14, 14; 14, 14 |
+| etcd | 52.7, 52.2; 51.8, 54.3 | 34, 33; 33, 34 | 9, 9; 9, 9 |
+
+On disk, in MB, the desk had 1.6, 3.7; 1.6, 3.9, and the fullest machine 6.5, 6.5; 5.0, 6.4, which is the run's history.
+etcd had 128, 128; 128, 128. So "no growth" means within the check's allowance, and not that memory was level to the
+byte.
+
 ## Real machines
 
 A submitter, four machines and a spare, each a virtual machine with its own disk, trained GCNII 8 x 64 on 40,000 vertices
@@ -164,3 +198,5 @@ Each change to a check was reviewed by an author of the system.
   same duties. This was changed before the runs above.
 - It called a machine healthy that a second fault had frozen, and failed pipeline 403 for naming it. The same record
   passes the corrected check.
+- It still does so if the second fault only may stall a run. In seed 94 an agent was frozen, another machine then damaged
+  its frames, and the check failed the run for naming that machine's node, rightly. The check has been left as it is.

@@ -14,6 +14,15 @@ pub fn words<T: bytemuck::Pod>(data: &[T]) -> u32 {
     sum
 }
 
+/// The same for data that may not fill whole words: the wrapping sum of its bytes.
+pub fn bytes<T: bytemuck::Pod>(data: &[T]) -> u32 {
+    let mut sum = 0u32;
+    vectorized! {
+        sum = bytemuck::cast_slice::<T, u8>(data).iter().fold(0, |sum, &byte| sum.wrapping_add(byte.into()));
+    }
+    sum
+}
+
 /// The exact sum of a row of integers. The checksum of a sum of rows is then the sum of their checksums.
 pub fn narrow(row: &[i32]) -> i64 {
     let mut sum = 0;

@@ -29,13 +29,16 @@ pub fn raise(keys: &mut [u64], row: &[f32], weight: f32, name: u32) {
     }
 }
 
-/// Raises `keys` by another partition's.
-pub fn merge(keys: &mut [u64], others: &[u64]) {
+/// Raises `keys` by another partition's. Returns what that added to their wrapping sum.
+pub fn merge(keys: &mut [u64], others: &[u64]) -> i64 {
+    let mut added = 0u64;
     vectorized! {
         for (key, &other) in keys.iter_mut().zip(others) {
-            *key = (*key).max(other);
+            let higher = (*key).max(other);
+            (*key, added) = (higher, added.wrapping_add(higher - *key));
         }
     }
+    added as i64
 }
 
 /// Writes the maxima and then their winners' names. Both are zero where there was no candidate.

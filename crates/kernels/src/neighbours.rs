@@ -29,6 +29,13 @@ impl Grid {
         Self((peak.to_bits() >> 23) as u8)
     }
 
+    /// Makes it the coarser of the two. Returns what that added to its byte, for a checksum to follow.
+    #[inline]
+    pub fn raise(&mut self, other: Self) -> u32 {
+        let before = std::mem::replace(self, other.max(*self));
+        (self.0 - before.0).into()
+    }
+
     fn exponent(self) -> u32 {
         u32::from(self.0).max(TERM_BITS)
     }

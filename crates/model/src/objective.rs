@@ -2,11 +2,12 @@
 //!
 //! A vertex's terms are computed in float64, summed within its tile, and added across tiles in binned sums.
 
-use anyhow::Result;
-use stratum_base::bad_input;
+use anyhow::{Result, ensure};
+use stratum_base::{Corrupt, bad_input};
 use stratum_graph::{Labels, Vertex};
 use stratum_job::{Metric, TrainingSpec};
 use stratum_kernels::binned::{self, Block};
+use stratum_kernels::checksum;
 use stratum_kernels::random::Stream;
 
 use crate::Purpose;
@@ -22,6 +23,8 @@ pub struct Objective {
     batches_per_epoch: u64,
     /// What each of an epoch's batches divides its summed loss by.
     masses: Vec<f64>,
+    /// Of the masses and the class weights, which wait in memory for as long as a run lasts.
+    checksum: u32,
 }
 
 impl Objective {
@@ -49,7 +52,8 @@ impl Objective {
         };
         let shares = Stream::new(training.seed).split(Purpose::Batches as u64);
         let batches_per_epoch = training.batches_per_epoch;
-        Ok(Self { labels, metric, class_weights, shares, batches_per_epoch, masses: Vec::new() })
+        let checksum = checksum::words(&class_weights);
+        Ok(Self { labels, metric, class_weights, shares, batches_per_epoch, masses: Vec::new(), checksum })
     }
 
     /// Which of an epoch's batches takes a vertex's loss, if it is a training vertex.
@@ -84,8 +88,17 @@ impl Objective {
 
     /// Takes the masses of all tiles. Losses and gradients need them.
     pub fn set_masses(&mut self, masses: &[Block]) {
-        self.masses =
-            (0..self.batches_per_epoch as usize).map(|share| binned::value(masses, share)).collect();
+        let masses =
+            Vec::from_iter((0..self.batches_per_epoch as usize).map(|share| binned::value(masses, share)));
+        let change = checksum::words(&masses).wrapping_sub(checksum::words(&self.masses));
+        (self.masses, self.checksum) = (masses, self.checksum.wrapping_add(change));
+    }
+
+    /// Fails with [`Corrupt`] if a bit of what losses are scaled by has flipped.
+    pub fn verify(&self) -> Result<()> {
+        let found = checksum::words(&self.class_weights).wrapping_add(checksum::words(&self.masses));
+        ensure!(found == self.checksum, Corrupt("the scales of the loss changed in memory".into()));
+        Ok(())
     }
 
     /// Adds a tile's loss in `batch` to the first sum of `loss`.
@@ -161,4 +174,19 @@ fn softplus(x: f64) -> f64 {
 pub(crate) fn log_sum_exp(row: &[f32]) -> f64 {
     let most = f64::from(row.iter().copied().fold(f32::MIN, f32::max));
     most + libm::log(row.iter().map(|&x| libm::exp(f64::from(x) - most)).sum())
+}
+
+#[test]
+fn a_flipped_mass_or_class_weight_is_caught() -> Result<()> {
+    let mut objective = Objective::new(Labels::Classes(3), &TrainingSpec::default())?;
+    let mut masses = [bytemuck::Zeroable::zeroed()];
+    for _ in 0..2 {
+        binned::add(&mut masses, &[7.0]);
+        objective.set_masses(&masses);
+        objective.verify()?;
+    }
+    let [mut first, mut second] = [objective.clone(), objective];
+    (first.masses[0], second.class_weights[1]) = (14f64.next_up(), 1f32.next_up());
+    assert!(first.verify().is_err() && second.verify().is_err());
+    Ok(())
 }

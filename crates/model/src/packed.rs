@@ -17,7 +17,14 @@ type Key = (Param, bool);
 /// Room for the matrices that one pass multiplies by.
 pub struct Packed {
     words: Pages<f32>,
-    places: Vec<(Key, Range<usize>)>,
+    places: Vec<Place>,
+}
+
+/// Where one matrix is, and the checksum of the weights that it was made from.
+struct Place {
+    key: Key,
+    words: Range<usize>,
+    checksum: u32,
 }
 
 /// The matrix that a node multiplies by, if any, with its packed size in words.
@@ -43,23 +50,26 @@ impl Packed {
         self.places.clear();
         for node in nodes {
             let Some((key @ (weight, transposed), words)) = matrix_of(model, node) else { continue };
-            let start = self.places.last().map_or(0, |(_, place)| place.end);
+            let start = self.places.last().map_or(0, |place| place.words.end);
             dense::pack(&mut self.words[start..][..words], &weights[weight], node.width, transposed);
-            self.places.push((key, start..start + words));
+            self.places.push(Place {
+                key,
+                words: start..start + words,
+                checksum: checksum::words(&weights[weight]),
+            });
         }
     }
 
     pub(crate) fn get(&self, key: Key) -> &[f32] {
-        let (_, place) = self.places.iter().find(|(held, _)| *held == key).expect("the matrix was packed");
-        &self.words[place.clone()]
+        let place = self.places.iter().find(|place| place.key == key).expect("the matrix was packed");
+        &self.words[place.words.clone()]
     }
 
-    /// Fails if a matrix no longer holds the same numbers as `weights`.
-    pub fn verify(&self, weights: &Weights) -> Result<()> {
-        for ((weight, _), place) in &self.places {
-            let intact = checksum::words(&self.words[place.clone()]) == checksum::words(&weights[*weight]);
-            ensure!(intact, Corrupt("a matrix of weights changed in memory while it was in use".into()));
-        }
+    /// Fails if a matrix no longer holds the numbers that it was made from.
+    pub fn verify(&self) -> Result<()> {
+        let is_intact = |place: &Place| checksum::words(&self.words[place.words.clone()]) == place.checksum;
+        let changed = || Corrupt("a matrix of weights changed in memory while it was in use".into());
+        ensure!(self.places.iter().all(is_intact), changed());
         Ok(())
     }
 }

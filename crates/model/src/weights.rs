@@ -61,11 +61,14 @@ impl Weights {
         self.iter().fold(0, |sum, (_, tensor)| sum.wrapping_add(checksum::words(tensor)))
     }
 
-    /// Rounds a parameter's summed gradient to float32.
-    pub fn finish_gradient(&mut self, param: Param, sums: &[Block]) {
+    /// Rounds a parameter's summed gradient to float32. Returns the checksum of what it wrote.
+    pub fn finish_gradient(&mut self, param: Param, sums: &[Block]) -> u32 {
+        let mut written = 0u32;
         for (index, entry) in self[param].iter_mut().enumerate() {
-            *entry = binned::value(sums, index) as f32;
+            let rounded = binned::value(sums, index) as f32;
+            (*entry, written) = (rounded, written.wrapping_add(rounded.to_bits()));
         }
+        written
     }
 
     /// Each layer's sum of squares, which is zero for the layers that are not held.

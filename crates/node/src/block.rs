@@ -7,7 +7,7 @@ use stratum_kernels::checksum::{self, Seal};
 use stratum_plan::{Place, Step};
 
 use crate::pool::Matrix;
-use crate::seals::{check, seal_of};
+use crate::seals::{Inspection, seal_of};
 
 /// One block of one matrix.
 pub(crate) enum Held<'a> {
@@ -41,14 +41,15 @@ pub(crate) struct Loan<'a> {
     slot: usize,
     width: usize,
     held: Held<'a>,
-    /// The checksums of its strips so far, as they were found and as they were left.
-    found: u32,
+    /// Its strips so far, as they were found.
+    inspection: Inspection,
+    /// Their checksum, as they were left.
     left: u32,
 }
 
 impl<'a> Loan<'a> {
     pub fn new(slot: usize, width: usize, held: Held<'a>) -> Self {
-        Self { slot, width, held, found: 0, left: 0 }
+        Self { slot, width, inspection: Inspection::new(held.rows().1), held, left: 0 }
     }
 
     fn words(&self, strip: &Range<usize>) -> Range<usize> {
@@ -111,8 +112,9 @@ impl<'a> Block<'a> {
 
     /// Takes a strip in hand. Its checksums are also what brings it into the cache.
     pub fn open_strip(&mut self, strip: Range<usize>) {
-        for loan in self.loans.iter_mut().filter(|loan| loan.held.rows().1 != 0) {
-            loan.found = loan.found.wrapping_add(checksum::words(loan.rows(&strip)));
+        for loan in &mut self.loans {
+            let words = loan.words(&strip);
+            loan.inspection.read(&loan.held.rows().0[words]);
         }
         self.strip = strip;
     }
@@ -125,8 +127,8 @@ impl<'a> Block<'a> {
 
     /// Checks all that earlier steps had left here, and notes the checksums of what was written.
     pub fn close(self) -> Result<()> {
-        for Loan { held, found, left, .. } in self.loans {
-            check(held.rows().1, || found)?;
+        for Loan { held, inspection, left, .. } in self.loans {
+            inspection.finish()?;
             if let Held::Exclusive(_, noted) = held {
                 *noted = seal_of(left);
             }

@@ -87,7 +87,25 @@ impl Cell {
         };
         let optimizer = Optimizer::new(&setup.optimizer, model, training.batches_per_epoch)?;
         let spill = Spill::new(&layout, part.blocks(), &setup.outbox.join(format!("spill-{}", setup.node)))?;
-        let (crew, pool) = (Crew::new(&layout, threads)?, Pool::new(&layout, part.blocks())?);
+        let (crew, pool) = (Crew::new(&layout, threads)?, Pool::new(&layout, &part)?);
         Ok((Self { setup, stage, program, layout, optimizer, part, crew, pool, spill }, memory))
+    }
+
+    /// Checks what is only ever read. An epoch is vouched for only after this.
+    pub fn verify_constants(&self, memory: &Memory) -> Result<()> {
+        self.part.verify()?;
+        memory.objective.verify()
+    }
+
+    /// Checks all that a failed generation was using, and would have checked later.
+    ///
+    /// A flipped bit can make a number overflow on another node first. Without this, the learning rate would
+    /// get the blame, and the bad machine none.
+    pub fn inquest(&self, memory: &Memory) -> Result<()> {
+        memory.state.verify(&self.setup.model)?;
+        memory.packed.verify()?;
+        self.verify_constants(memory)?;
+        std::iter::from_fn(|| self.pool.take_unchecked())
+            .try_for_each(|matrix| matrix.verify(0..matrix.used_words()))
     }
 }

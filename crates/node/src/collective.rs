@@ -2,15 +2,16 @@
 
 use std::sync::Mutex;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use bytemuck::Pod;
-use stratum_base::{Corrupt, Partition, lock};
+use stratum_base::{Partition, lock};
 use stratum_kernels::binned::{self, Block};
 
 use crate::all_to_all::Due;
 use crate::crew::{Bench, Crew};
 use crate::generation::Generation;
 use crate::mesh::Mesh;
+use crate::seals::ensure_intact;
 
 /// A stage's replicas, as one of them sees them.
 #[derive(Clone, Copy)]
@@ -27,12 +28,15 @@ impl Replicas<'_> {
 
     /// Sends each other partition its `count_for` rows of `width`, which `row_for` finds, and fills `from`,
     /// which has a slice for each partition, with the rows that they send.
+    ///
+    /// A frame's own checksum ends with its arrival, so `arrived` then gets its rows, with the number of the first.
     pub fn deliver<'r, T: Pod + Send + Sync>(
         self,
         width: usize,
         count_for: impl Fn(Partition) -> usize + Sync,
         row_for: impl Fn(Partition, usize) -> &'r [T] + Sync,
         from: Vec<&mut [T]>,
+        arrived: impl Fn(Partition, usize, &[T]) + Sync,
     ) -> Result<()> {
         let frame_rows = self.crew.frame_bytes / (width * size_of::<T>());
         let rounds = from.iter().map(|rows| rows.len().div_ceil(frame_rows * width)).max().unwrap_or(0);
@@ -54,7 +58,9 @@ impl Replicas<'_> {
             |_, round, turns| {
                 for turn in turns {
                     let frame = lock(&from[turn.partition.index()]).get_mut(round).and_then(Option::take);
-                    turn.receive(frame.unwrap_or_default())?;
+                    let (sender, frame) = (turn.partition, frame.unwrap_or_default());
+                    turn.receive(frame)?;
+                    arrived(sender, round * frame_rows, frame);
                 }
                 Ok(())
             },
@@ -85,19 +91,16 @@ impl Replicas<'_> {
                 Ok(())
             },
         )?;
-        check_sums(own)?;
-        self.deliver(1, |_| own.len(), |_, block| &own[block..=block], shares)?;
+        // Merging trusts a block's level, so those that were sent are checked too.
+        shares.iter().chain([&own]).try_for_each(|share| check_sums(share))?;
+        self.deliver(1, |_| own.len(), |_, block| &own[block..=block], shares, |_, _, _| ())?;
         check_sums(blocks)
     }
 }
 
 /// Fails if a bit of some sums over vertices has flipped.
 pub(crate) fn check_sums(blocks: &[Block]) -> Result<()> {
-    ensure!(
-        binned::are_intact(blocks),
-        Corrupt("a gradient or a loss changed in memory while it was being summed".into())
-    );
-    Ok(())
+    ensure_intact(binned::are_intact(blocks), "a sum over vertices")
 }
 
 /// Cuts consecutive slices of the given lengths from the start of `all`.

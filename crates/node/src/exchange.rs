@@ -4,12 +4,11 @@ use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use bytemuck::Pod;
-use stratum_base::{Corrupt, Partition};
+use stratum_base::Corrupt;
 use stratum_kernels::neighbours::{self as sums, Grid, NARROW_TERMS, Sources};
 use stratum_kernels::partials::{Frame, Size};
 use stratum_kernels::{checksum, scaled};
 use stratum_model::Edges;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::all_to_all::{Due, Turns};
 use crate::collective::{Replicas, split};
@@ -19,7 +18,7 @@ use crate::messages::Messages;
 use crate::part::Part;
 use crate::pool::Matrix;
 use crate::routes::{List, Lists, Routes};
-use crate::seals::Blocks;
+use crate::seals::{Blocks, Checksum, Noted};
 
 /// The rows in a round of grids. They take a byte each, and for fewer it does not pay to wake a thread.
 const GRID_ROUND_ROWS: usize = 8192;
@@ -37,10 +36,6 @@ impl Grids {
     pub fn new(part: &Part) -> Self {
         let remote = part.routes(false).remote.len().max(part.routes(true).remote.len());
         Self { owned: vec![Grid::default(); part.owned_rows()], remote: vec![Grid::default(); remote] }
-    }
-
-    fn digest(&self) -> [u64; 2] {
-        [&self.owned, &self.remote].map(|grids| xxh3_64(bytemuck::cast_slice(grids)))
     }
 
     /// Whether every term of the last exchange's owned rows was finite.
@@ -70,51 +65,43 @@ pub(crate) struct Exchange<'a> {
 impl Exchange<'_> {
     /// Fills `out`, mirrors' rows included. No row of `x` leaves this node.
     pub fn run(&self, out: &mut Matrix, grids: &mut Grids) -> Result<()> {
-        let [mut owned, mirrors] = out.sides(self.part);
-        self.sum_owned(owned.reborrow(), grids, |_, _, mut sums| {
-            sums.seal();
-            Ok(())
-        })?;
-        self.fill_and_seal_mirrors(owned.rows, mirrors)
+        let [mut owned, mirrors] = out.sides();
+        self.sum_owned(owned.reborrow(), grids, |_, _, _| Ok(()))?;
+        self.fill_mirrors(owned.rows, mirrors)
     }
 
-    /// Fills the owned rows. As each round of them is finished, `then` gets it with the number of its first.
+    /// Fills and seals the owned rows. As each round of them is finished, `then` gets it with the number of its first.
     pub fn sum_owned<'o>(
         &self,
         owned: Blocks<'o>,
         grids: &mut Grids,
         then: impl Fn(&mut Bench, usize, Blocks<'o>) -> Result<()> + Sync,
     ) -> Result<()> {
-        self.find_grids(&mut grids.owned)?;
-        self.tell(&grids.owned, 1, &mut grids.remote)?;
-        let digest = grids.digest();
+        let own_grids = self.find_grids(&mut grids.owned)?;
+        let told_grids = self.tell(own_grids.values, 1, &mut grids.remote)?;
         let long = &self.sum_long_lists(|list| match list {
-            List::Local(row) => grids.owned[row],
-            List::Remote(list) => grids.remote[list],
+            List::Local(row) => own_grids.values[row],
+            List::Remote(list) => told_grids.values[list],
         })?;
 
         // Partial sums go to their owners, which add them to their own and turn the totals into floats.
         let round_rows = self.round_tiles * self.part.tile_rows;
         self.replicas.all_to_all(
             |to| self.part.ranks_of(to).len().div_ceil(self.round_tiles),
-            |post, due| self.make_frame(post, due, &grids.remote, long),
-            owned.runs(self.round_tiles).zip(grids.owned.chunks(round_rows)).enumerate(),
+            |post, due| self.make_frame(post, due, told_grids.values, long),
+            owned.runs(self.round_tiles).zip(own_grids.values.chunks(round_rows)).enumerate(),
             |bench, (round, (mut out, grids)), turns| {
                 self.finish_round(&mut bench.post, round * round_rows, &mut out, grids, long, turns)?;
                 then(bench, round * round_rows, out)
             },
         )?;
-        ensure!(
-            grids.digest() == digest,
-            Corrupt("the grids of sums over neighbours changed in memory".into())
-        );
-        Ok(())
+        [own_grids, told_grids].iter().try_for_each(|grids| grids.verify("the grids of sums over neighbours"))
     }
 
     /// Each owner learns the coarsest grid that any partition needs for each of its vertices.
-    fn find_grids(&self, grids: &mut [Grid]) -> Result<()> {
+    fn find_grids<'g>(&self, grids: &'g mut [Grid]) -> Result<Noted<'g, Grid>> {
         let (routes, tiles) = (self.routes(), GRID_ROUND_ROWS.div_ceil(self.part.tile_rows));
-        let round_rows = tiles * self.part.tile_rows;
+        let (round_rows, checksum) = (tiles * self.part.tile_rows, Checksum::default());
         self.replicas.all_to_all(
             |to| self.part.ranks_of(to).len().div_ceil(tiles),
             |post, due| {
@@ -127,32 +114,45 @@ impl Exchange<'_> {
             },
             grids.chunks_mut(round_rows).enumerate(),
             |Bench { post, .. }, (round, grids), turns| {
-                let first = round * round_rows;
-                (first..)
-                    .zip(&mut *grids)
-                    .for_each(|(row, grid)| *grid = self.grid(&routes.local, self.local_terms(row)));
+                let (first, mut check) = (round * round_rows, 0);
+                for (row, grid) in (first..).zip(&mut *grids) {
+                    *grid = Grid::default();
+                    check += grid.raise(self.grid(&routes.local, self.local_terms(row)));
+                }
                 for turn in turns {
                     let awaited = routes.awaited(turn.partition, first..first + grids.len());
                     let theirs = post.frame_of(awaited.len());
                     turn.receive(theirs)?;
                     for (sum, &theirs) in awaited.iter().zip(&*theirs) {
-                        grids[sum.row() - first] = grids[sum.row() - first].max(theirs);
+                        check += grids[sum.row() - first].raise(theirs);
                     }
                 }
+                checksum.add(check);
                 Ok(())
             },
-        )
+        )?;
+        Ok(Noted { values: grids, checksum: checksum.total() })
     }
 
     /// Each owner tells a vertex's grid, or its `width` scalars, to the partitions that sum for the vertex.
-    pub fn tell<T: Pod + Send + Sync>(&self, owned: &[T], width: usize, remote: &mut [T]) -> Result<()> {
+    pub fn tell<'t, T: Pod + Send + Sync>(
+        &self,
+        owned: &[T],
+        width: usize,
+        room: &'t mut [T],
+    ) -> Result<Noted<'t, T>> {
         let (routes, partitions, rows) = (self.routes(), self.replicas.partitions(), self.part.owned_rows());
         let awaited: Vec<_> = partitions.clone().map(|from| routes.awaited(from, 0..rows)).collect();
         let lists = partitions.map(|owner| routes.lists_for(self.part.ranks_of(owner)).len());
-        let from = split(remote, lists.map(|lists| lists * width));
-        let row_for =
-            |to: Partition, index: usize| &owned[awaited[to.index()][index].row() * width..][..width];
-        self.replicas.deliver(width, |to| awaited[to.index()].len(), row_for, from)
+        let (told, checksum) = (&mut room[..routes.remote.len() * width], Checksum::default());
+        self.replicas.deliver(
+            width,
+            |to| awaited[to.index()].len(),
+            |to, index| &owned[awaited[to.index()][index].row() * width..][..width],
+            split(told, lists.map(|lists| lists * width)),
+            |_, _, rows| checksum.add(checksum::bytes(rows)),
+        )?;
+        Ok(Noted { values: told, checksum: checksum.total() })
     }
 
     fn make_frame(
@@ -220,12 +220,12 @@ impl Exchange<'_> {
             }
             check = check.wrapping_add(frame.checksum());
         }
-        for ((out, wide), &grid) in out.rows.chunks_exact_mut(width).zip(wide).zip(grids) {
-            check = check.wrapping_sub(match wide {
-                Some(wide) => sums::finish_wide(out, wide, grid),
-                None => sums::finish_narrow(out, grid),
+        out.fill_and_seal(width, |at, row| {
+            check = check.wrapping_sub(match &wide[at] {
+                Some(wide) => sums::finish_wide(row, wide, grids[at]),
+                None => sums::finish_narrow(row, grids[at]),
             });
-        }
+        });
         // A term that is not finite overflows its bits. It is reported as what it is, after the exchange.
         ensure!(
             check == 0 || !are_finite(grids),

@@ -3,10 +3,12 @@
 //! Matrices leave on a thread of their own. Neighbouring stages in a full pipeline send to each other at the
 //! same moment, and a stage has its optimizer step to take while its gradients travel.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use anyhow::Result;
+use bytemuck::{cast_slice, cast_slice_mut};
 use stratum_base::Stage;
 use stratum_plan::STACK_BYTES;
 
@@ -44,33 +46,46 @@ impl Flow {
 pub(crate) struct Courier {
     mesh: Arc<Mesh>,
     generation: Arc<Generation>,
-    rows: usize,
     under_way: Option<(Flow, JoinHandle<()>)>,
 }
 
-fn frames<'a>(note: &'a [f64], matrices: &'a [Matrix], rows: usize) -> impl Iterator<Item = &'a [u8]> {
-    let matrices = matrices.iter().flat_map(move |matrix| {
-        let bytes: &[u8] = bytemuck::cast_slice(&matrix.rows[..rows * matrix.width]);
-        bytes.chunks(FRAME_BYTES).chain([bytemuck::cast_slice(&matrix.seals)])
-    });
-    std::iter::once(bytemuck::cast_slice(note)).chain(matrices)
+/// The words of each frame of a matrix's rows.
+fn frames(matrix: &Matrix) -> impl Iterator<Item = Range<usize>> + use<> {
+    let (used, frame_words) = (matrix.used_words(), FRAME_BYTES / size_of::<f32>());
+    (0..used).step_by(frame_words).map(move |start| start..used.min(start + frame_words))
+}
+
+/// Rows are checked once they have gone, and before their seals do. A bit that flipped here is then never
+/// blamed on the receiver.
+pub(crate) fn carry(matrix: &Matrix, mut send: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+    for words in frames(matrix) {
+        send(cast_slice(&matrix.rows[words.clone()]))?;
+        matrix.verify(words)?;
+    }
+    send(cast_slice(&matrix.seals))
 }
 
 impl Courier {
-    pub fn new(mesh: Arc<Mesh>, generation: Arc<Generation>, rows: usize) -> Self {
-        Self { mesh, generation, rows, under_way: None }
+    pub fn new(mesh: Arc<Mesh>, generation: Arc<Generation>) -> Self {
+        Self { mesh, generation, under_way: None }
     }
 
     /// Starts sending, if there is a stage that way. The matrices go back to the pool once they are sent.
     pub fn send(&mut self, flow: Flow, tag: u64, note: Vec<f64>, matrices: Vec<Matrix>) -> Result<()> {
         let Some(peer) = flow.receiver(&self.mesh) else { return Ok(()) };
-        frames(&note, &matrices, self.rows).for_each(|frame| peer.count(frame));
+        peer.count(cast_slice(&note));
+        for matrix in &matrices {
+            frames(matrix).for_each(|words| peer.count(cast_slice(&matrix.rows[words])));
+            peer.count(cast_slice(&matrix.seals));
+        }
         self.finish()?;
-        let (mesh, generation, rows) = (self.mesh.clone(), self.generation.clone(), self.rows);
+        let (mesh, generation) = (self.mesh.clone(), self.generation.clone());
         let thread =
             std::thread::Builder::new().name("courier".into()).stack_size(STACK_BYTES).spawn(move || {
                 let peer = flow.receiver(&mesh).expect("it was there above");
-                let sent = frames(&note, &matrices, rows).try_for_each(|frame| peer.send_counted(tag, frame));
+                let send = |frame: &[u8]| peer.send_counted(tag, frame);
+                let sent =
+                    send(cast_slice(&note)).and_then(|()| matrices.iter().try_for_each(|it| carry(it, send)));
                 sent.unwrap_or_else(|error| generation.fail(&error));
             });
         self.under_way = Some((flow, thread?));
@@ -82,22 +97,19 @@ impl Courier {
         if self.under_way() == Some(Flow::Forward) {
             self.finish()?;
         }
-        self.mesh.next.as_ref().map_or(Ok(()), |peer| peer.send(tag, bytemuck::cast_slice(note)))
+        self.mesh.next.as_ref().map_or(Ok(()), |peer| peer.send(tag, cast_slice(note)))
     }
 
     /// Waits for a hand-off's note. With no stage to send one, `note` stays as it is.
     pub fn receive_note(&self, flow: Flow, tag: u64, note: &mut [f64]) -> Result<()> {
-        flow.sender(&self.mesh).map_or(Ok(()), |peer| peer.receive(tag, bytemuck::cast_slice_mut(note)))
+        flow.sender(&self.mesh).map_or(Ok(()), |peer| peer.receive(tag, cast_slice_mut(note)))
     }
 
     /// Receives one of the matrices that follow a note.
     pub fn receive(&self, flow: Flow, tag: u64, matrix: &mut Matrix) -> Result<()> {
         let peer = flow.sender(&self.mesh).expect("only a stage with a neighbour has inbound matrices");
-        let bytes: &mut [u8] = bytemuck::cast_slice_mut(&mut matrix.rows[..self.rows * matrix.width]);
-        bytes
-            .chunks_mut(FRAME_BYTES)
-            .chain([bytemuck::cast_slice_mut(&mut matrix.seals)])
-            .try_for_each(|frame| peer.receive(tag, frame))
+        frames(matrix).try_for_each(|words| peer.receive(tag, cast_slice_mut(&mut matrix.rows[words])))?;
+        peer.receive(tag, cast_slice_mut(&mut matrix.seals))
     }
 
     /// Which way the last hand-off went, unless it is known to have been sent.

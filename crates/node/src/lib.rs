@@ -9,6 +9,8 @@ mod collective;
 pub mod control;
 mod crew;
 mod exchange;
+#[cfg(test)]
+mod flipped_bits;
 mod generation;
 mod handoff;
 mod long_lists;

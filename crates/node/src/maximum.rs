@@ -3,12 +3,13 @@
 use std::ops::Range;
 
 use anyhow::Result;
-use stratum_kernels::{maximum, scaled};
+use stratum_kernels::{checksum, maximum, scaled};
 
 use crate::crew::{Bench, Post};
 use crate::exchange::Exchange;
 use crate::pool::Matrix;
 use crate::routes::Lists;
+use crate::seals::ensure_intact;
 
 /// How many edges ahead a row is asked for.
 const LOOK_AHEAD: usize = 4;
@@ -18,7 +19,7 @@ impl Exchange<'_> {
     pub fn maximum(&self, out: &mut Matrix, names: &[f32]) -> Result<()> {
         let (routes, columns) = (self.routes(), self.width / 2);
         let round_rows = self.round_tiles * self.part.tile_rows;
-        let [mut owned, mirrors] = out.sides(self.part);
+        let [mut owned, mirrors] = out.sides();
         let find = |keys: &mut [u64], lists: &Lists, terms: Range<usize>| {
             keys.fill(0);
             let mut ahead = self
@@ -44,8 +45,10 @@ impl Exchange<'_> {
                 out.unseal()?;
                 let rows = round * round_rows..round * round_rows + out.rows.len() / self.width;
                 let keys: &mut [u64] = bytemuck::cast_slice_mut(&mut wide[..rows.len() * columns]);
+                let mut check = 0i64;
                 for (keys, row) in keys.chunks_exact_mut(columns).zip(rows.clone()) {
                     find(keys, &routes.local, self.local_terms(row));
+                    check = check.wrapping_add(checksum::wide(bytemuck::cast_slice(keys)));
                 }
                 for turn in turns {
                     let awaited = routes.awaited(turn.partition, rows.clone());
@@ -53,15 +56,16 @@ impl Exchange<'_> {
                         bytemuck::cast_slice_mut(&mut frame[..awaited.len() * self.width]);
                     turn.receive(theirs)?;
                     for (partial, theirs) in awaited.iter().zip(theirs.chunks_exact(columns)) {
-                        maximum::merge(&mut keys[(partial.row() - rows.start) * columns..], theirs);
+                        let keys = &mut keys[(partial.row() - rows.start) * columns..];
+                        check = check.wrapping_add(maximum::merge(keys, theirs));
                     }
                 }
-                let finished = out.rows.chunks_exact_mut(self.width).zip(keys.chunks_exact(columns));
-                finished.for_each(|(out, keys)| maximum::finish(out, keys));
-                out.seal();
-                Ok(())
+                out.fill_and_seal(self.width, |at, row| {
+                    maximum::finish(row, &keys[at * columns..][..columns])
+                });
+                ensure_intact(checksum::wide(bytemuck::cast_slice(keys)) == check, "a partial maximum")
             },
         )?;
-        self.fill_and_seal_mirrors(owned.rows, mirrors)
+        self.fill_mirrors(owned.rows, mirrors)
     }
 }

@@ -5,11 +5,10 @@
 
 use std::ops::Range;
 
-use anyhow::{Result, ensure};
-use stratum_base::Corrupt;
+use anyhow::Result;
+use stratum_kernels::maximum;
 use stratum_kernels::neighbours::Grid;
 use stratum_kernels::scaled::{self, Terms};
-use stratum_kernels::{checksum, maximum};
 use stratum_model::{Attention, Op};
 
 use crate::exchange::{Exchange, Grids};
@@ -51,12 +50,10 @@ impl Exchange<'_> {
         told: &mut [f32],
         grids: &mut Grids,
     ) -> Result<()> {
-        self.tell(own.0, own.1, told)?;
-        let noted = checksum::words(told);
-        let messages = Messages { op, beside, own, told: Columns(told, own.1) };
+        let told = self.tell(own.0, own.1, told)?;
+        let messages = Messages { op, beside, own, told: Columns(told.values, own.1) };
         Exchange { messages: Some(messages), ..self }.run(out, grids)?;
-        ensure!(checksum::words(told) == noted, Corrupt("neighbours' scalars changed in memory".into()));
-        Ok(())
+        told.verify("neighbours' scalars")
     }
 
     /// The grid that holds a list's terms.

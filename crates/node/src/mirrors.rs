@@ -2,28 +2,23 @@
 
 use std::sync::Mutex;
 
-use anyhow::{Result, ensure};
-use stratum_base::{Corrupt, Partition, lock};
+use anyhow::Result;
+use stratum_base::lock;
 use stratum_kernels::checksum;
 
 use crate::collective::{Replicas, split};
 use crate::exchange::Exchange;
 use crate::part::Part;
-use crate::seals::Blocks;
+use crate::seals::{Blocks, Checksum, ensure_intact, seal_of};
 
 impl Exchange<'_> {
-    /// Fills `mirrors` from their owners' `owned` rows.
-    pub fn fill_and_seal_mirrors(&self, owned: &[f32], mut mirrors: Blocks) -> Result<()> {
-        self.fill_mirrors(|row| &owned[row * self.width..], mirrors.reborrow())?;
-        let Replicas { crew, generation, .. } = self.replicas;
-        crew.share(generation, mirrors.runs(self.round_tiles), |_, mut run| {
-            run.seal();
-            Ok(())
-        })
+    /// Fills `mirrors` from their owners' `owned` rows, and seals them.
+    pub fn fill_mirrors(&self, owned: &[f32], mirrors: Blocks) -> Result<()> {
+        self.fill_mirrors_from(|row| &owned[row * self.width..], mirrors)
     }
 
     /// `from_row` gives memory that starts with an owned row.
-    fn fill_mirrors<'s>(
+    fn fill_mirrors_from<'s>(
         &self,
         from_row: impl Fn(usize) -> &'s [f32] + Sync,
         mut mirrors: Blocks,
@@ -31,10 +26,27 @@ impl Exchange<'_> {
         let (Replicas { crew, generation, .. }, Part { mirrored, first_mirrors, .. }) =
             (self.replicas, self.part);
         crew.share(generation, mirrors.reborrow().runs(self.round_tiles), |_, mut run| run.unseal())?;
-        let from = split(mirrors.rows, first_mirrors.windows(2).map(|ends| (ends[1] - ends[0]) * self.width));
-        let row_for =
-            |to: Partition, index: usize| &from_row(mirrored[to.index()][index] as usize)[..self.width];
-        self.replicas.deliver(self.width, |to| mirrored[to.index()].len(), row_for, from)
+        let (Blocks { rows, seals, block_words }, width) = (mirrors, self.width);
+        let checksums = Vec::from_iter(seals.iter().map(|_| Checksum::default()));
+        self.replicas.deliver(
+            width,
+            |to| mirrored[to.index()].len(),
+            |to, index| &from_row(mirrored[to.index()][index] as usize)[..width],
+            split(rows, first_mirrors.windows(2).map(|ends| (ends[1] - ends[0]) * width)),
+            // Rows are sealed as they come, since the last partition's may be long in coming.
+            |owner, first, rows| {
+                let start = (first_mirrors[owner.index()] + first) * width;
+                let (head, rest) = rows.split_at(rows.len().min(block_words - start % block_words));
+                let pieces = [head].into_iter().chain(rest.chunks(block_words));
+                checksums
+                    .iter()
+                    .skip(start / block_words)
+                    .zip(pieces)
+                    .for_each(|(sum, piece)| sum.add(checksum::words(piece)));
+            },
+        )?;
+        seals.iter_mut().zip(checksums).for_each(|(seal, checksum)| *seal = seal_of(checksum.total()));
+        Ok(())
     }
 }
 
@@ -71,11 +83,8 @@ impl<'a> HubSums<'a> {
     /// Sends them, and fills `mirrors` with what other partitions kept.
     pub fn deliver(self, mirrors: Blocks) -> Result<()> {
         let (copies, total) = &*lock(&self.kept);
-        self.exchange.fill_mirrors(|row| &copies[self.position(row) * self.exchange.width..], mirrors)?;
-        ensure!(
-            checksum::words(copies) == *total,
-            Corrupt("a hub's sum changed in memory while it waited".into())
-        );
-        Ok(())
+        self.exchange
+            .fill_mirrors_from(|row| &copies[self.position(row) * self.exchange.width..], mirrors)?;
+        ensure_intact(checksum::words(copies) == *total, "a hub's sum")
     }
 }

@@ -2,15 +2,17 @@
 
 use std::io;
 use std::mem::take;
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
+use anyhow::Result;
 use stratum_base::lock;
 use stratum_kernels::Pages;
 use stratum_kernels::checksum::Seal;
 use stratum_plan::Layout;
 
 use crate::part::Part;
-use crate::seals::Blocks;
+use crate::seals::{Blocks, Inspection};
 
 type Free = Arc<Mutex<Vec<Spare>>>;
 
@@ -21,10 +23,19 @@ struct Spare {
     seals: Option<Vec<Seal>>,
 }
 
+/// Which of a matrix's rows are used. If the last owned tile is short, a gap lies before the mirrors.
+#[derive(Clone, Copy)]
+struct Extent {
+    tile_rows: usize,
+    owned_rows: usize,
+    first_mirror_row: usize,
+    used_rows: usize,
+}
+
 /// The matrices that are not in use.
 pub(crate) struct Pool {
     free: Free,
-    blocks: usize,
+    extent: Extent,
 }
 
 /// A row for every local vertex. It goes back to its pool when dropped, however a generation ends.
@@ -35,15 +46,22 @@ pub(crate) struct Matrix {
     pub seals: Vec<Seal>,
     /// Whether an exchange has read it since its seals were last checked.
     pub unchecked: bool,
+    extent: Extent,
     home: Free,
 }
 
 impl Pool {
-    pub fn new(layout: &Layout, blocks: usize) -> io::Result<Self> {
+    pub fn new(layout: &Layout, part: &Part) -> io::Result<Self> {
         let widths = layout.matrices.iter().flat_map(|(&width, &count)| std::iter::repeat_n(width, count));
         let spares =
             widths.map(|width| Ok(Spare { width, rows: Pages::resident(layout.rows * width)?, seals: None }));
-        Ok(Self { free: Arc::new(Mutex::new(spares.collect::<io::Result<_>>()?)), blocks })
+        let extent = Extent {
+            tile_rows: part.tile_rows,
+            owned_rows: part.owned_rows(),
+            first_mirror_row: part.first_mirror_row(),
+            used_rows: part.used_rows(),
+        };
+        Ok(Self { free: Arc::new(Mutex::new(spares.collect::<io::Result<_>>()?)), extent })
     }
 
     /// A matrix with stale contents, if one is free. Whoever writes over them first checks any seals.
@@ -68,23 +86,44 @@ impl Pool {
         let mut free = lock(&self.free);
         let position = free.iter().rposition(suits)?;
         let Spare { width, rows, seals } = free.remove(position);
-        let seals = seals.unwrap_or_else(|| vec![0; self.blocks]);
-        Some(Matrix { width, rows, seals, unchecked: false, home: self.free.clone() })
+        let extent = self.extent;
+        let seals = seals.unwrap_or_else(|| vec![0; extent.used_rows.div_ceil(extent.tile_rows)]);
+        Some(Matrix { width, rows, seals, unchecked: false, extent, home: self.free.clone() })
     }
 }
 
 impl Matrix {
+    /// How many words there are up to the last mirror.
+    pub fn used_words(&self) -> usize {
+        self.extent.used_rows * self.width
+    }
+
     /// The owned tiles, and the mirrors.
-    pub fn sides(&mut self, part: &Part) -> [Blocks<'_>; 2] {
-        let (width, block_words) = (self.width, part.tile_rows * self.width);
-        let (owned, mirrors) =
-            self.rows[..part.used_rows() * width].split_at_mut(part.first_mirror_row() * width);
-        let seals = self.seals.split_at_mut(part.tiles.len());
-        [(&mut owned[..part.owned_rows() * width], seals.0), (mirrors, seals.1)].map(|(rows, seals)| Blocks {
+    pub fn sides(&mut self) -> [Blocks<'_>; 2] {
+        let Extent { tile_rows, owned_rows, first_mirror_row, used_rows } = self.extent;
+        let (width, block_words) = (self.width, tile_rows * self.width);
+        let (owned, mirrors) = self.rows[..used_rows * width].split_at_mut(first_mirror_row * width);
+        let seals = self.seals.split_at_mut(first_mirror_row / tile_rows);
+        [(&mut owned[..owned_rows * width], seals.0), (mirrors, seals.1)].map(|(rows, seals)| Blocks {
             rows,
             seals,
             block_words,
         })
+    }
+
+    /// Checks the blocks whose last word is among `words`.
+    pub fn verify(&self, words: Range<usize>) -> Result<()> {
+        let Extent { tile_rows, owned_rows, first_mirror_row, used_rows } = self.extent;
+        for block in words.start / (tile_rows * self.width)..words.end.div_ceil(tile_rows * self.width) {
+            let first = block * tile_rows;
+            let end = (first + tile_rows).min(if first < first_mirror_row { owned_rows } else { used_rows });
+            if words.contains(&(end * self.width - 1)) {
+                Inspection::new(self.seals[block])
+                    .read(&self.rows[first * self.width..end * self.width])
+                    .finish()?;
+            }
+        }
+        Ok(())
     }
 }
 
@@ -98,8 +137,27 @@ impl Drop for Matrix {
 #[test]
 fn asking_for_more_than_there_is_loses_no_seals() -> io::Result<()> {
     let spare = Spare { width: 1, rows: Pages::new(1)?, seals: Some(vec![7]) };
-    let pool = Pool { free: Arc::new(Mutex::new(vec![spare])), blocks: 1 };
+    let extent = Extent { tile_rows: 1, owned_rows: 1, first_mirror_row: 1, used_rows: 1 };
+    let pool = Pool { free: Arc::new(Mutex::new(vec![spare])), extent };
     assert!(pool.take_all(&[1, 1]).is_none() && pool.take_all(&[1, 2]).is_none());
     assert_eq!(pool.take_all(&[1]).expect("there is one")[0].seals, [7]);
+    Ok(())
+}
+
+#[test]
+fn every_used_word_is_checked_once_however_a_matrix_is_cut() -> io::Result<()> {
+    let spare = Spare { width: 3, rows: Pages::new(3 * 16)?, seals: None };
+    let extent = Extent { tile_rows: 4, owned_rows: 5, first_mirror_row: 8, used_rows: 14 };
+    let pool = Pool { free: Arc::new(Mutex::new(vec![spare])), extent };
+    let mut matrix = pool.take(3).expect("there is one");
+    matrix.sides().iter_mut().for_each(|side| side.fill_and_seal(3, |_, _| ()));
+    let used = matrix.used_words();
+    for (word, step) in (0..used).flat_map(|word| [1, 5, 12, used].map(|step| (word, step))) {
+        matrix.rows[word] = 1.0;
+        let cuts = (0..used).step_by(step).map(|start| start..used.min(start + step));
+        let alarms = cuts.filter(|words| matrix.verify(words.clone()).is_err()).count();
+        assert_eq!(alarms, usize::from(!(5..8).contains(&(word / 3))), "{word} {step}");
+        matrix.rows[word] = 0.0;
+    }
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use stratum_base::{Corrupt, Stage, peak_resident_bytes};
+use stratum_base::{Stage, peak_resident_bytes};
 use stratum_kernels::binned;
 use stratum_model::{Scores, diverged, shard};
 use stratum_plan::{Action, in_flight, schedule};
@@ -17,6 +17,7 @@ use crate::handoff::{Courier, Flow};
 use crate::mesh::Mesh;
 use crate::pass::Prediction;
 use crate::pool::Matrix;
+use crate::seals::ensure_intact;
 use crate::steps::{Run, Steps};
 use crate::timeline::Timeline;
 
@@ -55,7 +56,7 @@ pub(crate) fn work(
         memory,
         replicas: Replicas { mesh, crew: &cell.crew, generation },
         timeline: &Timeline::new(cell.setup.training.trace),
-        courier: Courier::new(mesh.clone(), generation.clone(), cell.part.used_rows()),
+        courier: Courier::new(mesh.clone(), generation.clone()),
         stashes: VecDeque::new(),
         squares: VecDeque::new(),
         gradient_checksums: VecDeque::new(),
@@ -66,7 +67,12 @@ pub(crate) fn work(
         Task::Predict { embeddings } => trainer.predict(start.epoch, embeddings),
     };
     // The next generation needs the matrices that the courier holds.
-    outcome.inspect_err(|error| generation.fail(error)).and(trainer.courier.finish())
+    let outcome = outcome.inspect_err(|error| generation.fail(error)).and(trainer.courier.finish());
+    drop(trainer);
+    if let Some(Err(finding)) = outcome.is_err().then(|| cell.inquest(memory)) {
+        generation.reporter.fault(None, &finding);
+    }
+    outcome
 }
 
 impl<'a> Trainer<'a> {
@@ -230,8 +236,7 @@ impl<'a> Trainer<'a> {
         let _timer = self.timeline.time("reduce", batch);
         let (setup, Memory { sums, gradients, .. }) = (&self.cell.setup, &mut *self.memory);
         let lane = (batch % gradients.len() as u64) as usize;
-        sums.finish_gradient(self.replicas, &mut gradients[lane])?;
-        self.gradient_checksums.push_back(gradients[lane].checksum());
+        self.gradient_checksums.push_back(sums.finish_gradient(self.replicas, &mut gradients[lane])?);
         gradients[lane].check_finite(&setup.model, "gradient", self.cell.optimizer.epoch_of(batch))?;
         Ok(lane)
     }
@@ -251,9 +256,9 @@ impl<'a> Trainer<'a> {
         };
         let _timer = self.timeline.time("step", batch);
         let Memory { state, gradients, .. } = &mut *self.memory;
-        state.step(&setup.model, optimizer, batch, &gradients[lane], clip)?;
-        let intact = self.gradient_checksums.pop_front() == Some(gradients[lane].checksum());
-        ensure!(intact, Corrupt("a gradient changed in memory before its step".into()));
+        let stepped = state.step(&setup.model, optimizer, batch, &gradients[lane], clip);
+        ensure_intact(self.gradient_checksums.pop_front() == Some(gradients[lane].checksum()), "a gradient")?;
+        stepped?;
 
         let (epoch, digest) = (optimizer.epoch_of(batch), state.digest());
         if optimizer.epoch_of(batch + 1) > epoch {
@@ -283,7 +288,7 @@ impl<'a> Trainer<'a> {
     }
 
     fn report(&mut self, epoch: u64) -> Result<()> {
-        self.cell.part.verify()?;
+        self.cell.verify_constants(self.memory)?;
         let Replicas { mesh, generation, .. } = self.replicas;
         let mut done = self.epochs.remove(&epoch).context("an epoch was reported before its step")?;
         done.loss = done.loss.map(|total| total / self.cell.setup.training.batches_per_epoch as f64);

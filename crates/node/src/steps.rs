@@ -55,14 +55,15 @@ impl<'a> Steps<'a> {
             ensure!(self.acquire(step, slots), "the budget lacks a matrix");
             let _timer = step.exchange().is_some().then(|| timeline.time("exchange", tag));
             let fused = steps.next_if(|next| self.can_fuse(step, next, memory) && self.acquire(next, slots));
-            match (fused, step.exchange()) {
-                (Some(pass), _) => self.pass(Some(step), pass, slots, memory)?,
-                (None, Some(node)) => self.exchange_alone(node, step, slots, memory)?,
-                (None, None) => self.pass(None, step, slots, memory)?,
-            }
+            let outcome = match (fused, step.exchange()) {
+                (Some(pass), _) => self.pass(Some(step), pass, slots, memory),
+                (None, Some(node)) => self.exchange_alone(node, step, slots, memory),
+                (None, None) => self.pass(None, step, slots, memory),
+            };
             for slot in step.read().filter(|_| step.exchange().is_some()) {
                 slots[slot].iter_mut().for_each(|matrix| matrix.unchecked = true);
             }
+            outcome?;
             [step]
                 .into_iter()
                 .chain(fused)
@@ -74,9 +75,9 @@ impl<'a> Steps<'a> {
 
     /// Checks the inputs of exchanges that nothing has written over since.
     fn check_pool(&self) -> Result<()> {
-        let (Replicas { crew, generation, .. }, Cell { pool, part, layout, .. }) = (self.replicas, self.cell);
+        let (Replicas { crew, generation, .. }, Cell { pool, layout, .. }) = (self.replicas, self.cell);
         while let Some(mut matrix) = pool.take_unchecked() {
-            for side in matrix.sides(part) {
+            for side in matrix.sides() {
                 crew.share(generation, side.runs(layout.round_tiles), |_, mut run| run.unseal())?;
             }
         }
@@ -191,7 +192,7 @@ impl<'a> Steps<'a> {
             pass.run(self.replicas, 0..part.blocks())?;
         }
         pass.collect(self.replicas.crew, sums)?;
-        packed.verify(weights)
+        packed.verify()
     }
 
     fn fuse<'p>(
@@ -204,7 +205,7 @@ impl<'a> Steps<'a> {
         hub_sums: &mut [f32],
     ) -> Result<()> {
         let (part, width) = (&self.cell.part, out.width);
-        let ([owned, mut mirrors], hub_sums) = (out.sides(part), HubSums::new(exchange, hub_sums));
+        let ([owned, mut mirrors], hub_sums) = (out.sides(), HubSums::new(exchange, hub_sums));
         let lend = |blocks: Blocks<'p>, first: usize| {
             let each = blocks.runs(1).map(|block| Held::Exclusive(block.rows, &mut block.seals[0]));
             pass.lend(slot, width, each, first);

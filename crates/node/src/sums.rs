@@ -57,13 +57,17 @@ impl Sums {
     }
 
     /// Adds up all replicas' gradients, rounds them into `gradient`, and starts again from nothing.
-    pub fn finish_gradient(&mut self, replicas: Replicas, gradient: &mut Weights) -> Result<()> {
+    /// Returns the checksum of `gradient`.
+    pub fn finish_gradient(&mut self, replicas: Replicas, gradient: &mut Weights) -> Result<u32> {
         replicas.all_reduce(&mut self.gradients)?;
-        self.ranges
+        let rounded = self
+            .ranges
             .iter()
-            .for_each(|(param, range)| gradient.finish_gradient(*param, &self.gradients[range.clone()]));
+            .map(|(param, range)| gradient.finish_gradient(*param, &self.gradients[range.clone()]));
+        let checksum = rounded.fold(0, u32::wrapping_add);
+        check_sums(&self.gradients)?;
         self.clear_gradients();
-        Ok(())
+        Ok(checksum)
     }
 
     pub fn clear_gradients(&mut self) {

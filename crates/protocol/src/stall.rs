@@ -120,6 +120,10 @@ impl Stall {
     /// One stall for several: the root cause's, naming everyone but those whom only an echo names.
     pub fn root_of(mut stalls: Vec<Stall>) -> Option<Self> {
         const MOST_REASONS: usize = 3;
+        // A flipped bit can make any number overflow.
+        if stalls.iter().any(|stall| stall.cause == Cause::Corrupt) {
+            stalls.retain(|stall| stall.cause != Cause::Diverged);
+        }
         stalls.sort_by_key(|stall| (stall.cause, stall.cause == Cause::Link && stall.unreachable.is_empty()));
         let mut stalls = stalls.into_iter();
         let mut root = stalls.next()?;
@@ -141,4 +145,11 @@ pub fn listed<T: Display>(names: impl IntoIterator<Item = T>) -> String {
         Some(last) if names.is_empty() => last,
         Some(last) => format!("{} and {last}", names.join(", ")),
     }
+}
+
+#[test]
+fn an_overflow_beside_a_flipped_bit_is_its_echo() {
+    let flipped = Stall::new(Cause::Corrupt, "a weight changed").naming([NodeId(3)]);
+    let overflow = Stall::new(Cause::Diverged, "the loss is not finite");
+    assert_eq!(Stall::root_of(vec![overflow, flipped.clone()]), Some(flipped));
 }

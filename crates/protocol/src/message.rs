@@ -210,6 +210,10 @@ pub struct View {
     pub fault: Option<(Ballot, Stall)>,
     /// Whether it has started nodes under that order.
     pub has_run: bool,
+    /// Each node whose present process has been started, and the generation in which it first was.
+    pub started: Vec<(NodeId, Ballot)>,
+    /// Its nodes that have missed some heartbeats.
+    pub quiet: Vec<NodeId>,
     /// Whether one of those machines, or of its own nodes, has missed some heartbeats.
     pub uneasy: bool,
     /// How etcd looks from there.

@@ -1,30 +1,17 @@
 //! The protocol's main exchanges, message by message. Two machines, `a` and `b`, have one replica each.
 
+mod common;
+
 use std::time::Duration;
 
 use stratum_base::NodeId;
 use stratum_protocol::agent::{DiskEvent, DiskWork, Work};
 use stratum_protocol::coordinator::{Answer, Request};
-use stratum_protocol::narrator::{Event, Narrator, Told};
+use stratum_protocol::narrator::{Narrator, Told};
 use stratum_protocol::store::{Checksum, Contents};
 use stratum_protocol::*;
 
-const NOW: Time = Time::ZERO;
-
-fn order() -> Order {
-    Order {
-        id: Ballot(1),
-        goal: Goal::Train(Training { epochs: 9, patience: None, keep: Some(1), redo_lost: false }),
-        copies: 2,
-        stages: 1,
-        slots: vec![vec![NodeId(0)], vec![NodeId(1)]],
-        machines: vec!["a".into(), "b".into()],
-        others: Vec::new(),
-        reported: None,
-        replace_after: Duration::from_secs(20),
-        recent_records: Ledger::RECENT,
-    }
-}
+use self::common::{NOW, order};
 
 /// A coordinator, and the reports that it was last given.
 struct Scene {
@@ -127,82 +114,6 @@ fn replicas_that_differ_end_the_generation_before_anything_is_copied() {
 }
 
 #[test]
-fn a_machine_that_restarts_during_another_stall_is_named_too() {
-    let mut scene = Scene::running();
-    scene.both(|_, report| report.has_run = true);
-    let killed = Stall::new(Cause::Node, "killed").naming([NodeId(0)]);
-    let Some(Request::Claim(generation)) = scene.one(0, |report| report.faults = vec![killed.clone()]) else {
-        panic!("no claim")
-    };
-    scene.coordinator.answer(NOW, Answer::Claimed(Vec::new()));
-
-    // A loss of power closes no connection, so b's new agent is told of the generation before it has reported.
-    scene.one(1, |report| (report.promise.generation, report.has_run) = (generation, false));
-    assert_eq!(scene.standing().stall.map(|stall| stall.unreachable), Some(vec![NodeId(0), NodeId(1)]));
-}
-
-/// What is told of these standings, each of the next generation: a stall by its nodes, and its end by none.
-fn story(standings: &[(Phase, bool, &Stall)]) -> Vec<Vec<NodeId>> {
-    let (mut narrator, mut story) = (Narrator::new(NOW, order(), Told::default()), Vec::new());
-    for (generation, &(phase, joined, stall)) in (1..).map(Ballot).zip(standings) {
-        let promise = Promise { generation, lineup: order().first_lineup() };
-        let standing = Standing { promise, phase, joined, stall: Some(stall.clone()), ..Standing::default() };
-        narrator.hear(
-            NOW,
-            &"a".into(),
-            View { order: order().id, standing: Some(standing), ..View::default() },
-        );
-        story.extend(narrator.narrate(NOW).into_iter().map(|event| match event {
-            Event::Stalled(stall) => stall.unreachable,
-            _ => Vec::new(),
-        }));
-    }
-    story
-}
-
-const RUNNING: Phase = Phase::Running { base: 0, released: 0 };
-
-#[test]
-fn a_second_fault_is_told_even_if_it_was_over_before_it_was_seen() {
-    let killed = Stall::new(Cause::Node, "killed").naming([NodeId(0)]);
-    let restarted = Stall::of_restart(&"b".into(), &[NodeId(1)]);
-    let told = story(&[(Phase::Waiting, false, &killed), (RUNNING, false, &restarted)]);
-    assert_eq!(told, [vec![NodeId(0)], vec![NodeId(1)], vec![]]);
-}
-
-#[test]
-fn a_wiped_machine_is_named_though_the_coordinator_and_every_witness_restarted_too() {
-    let mut narrator = Narrator::new(NOW, order(), Told::default());
-    let promise = Promise { generation: Ballot(1), lineup: order().first_lineup() };
-    let standing = Some(Standing { promise, phase: RUNNING, joined: true, ..Standing::default() });
-    for machine in &order().machines {
-        let view = View { order: order().id, standing: standing.clone(), has_run: true, ..View::default() };
-        narrator.hear(NOW, machine, view);
-    }
-    assert_eq!(narrator.narrate(NOW), []);
-
-    let [wiped, cycled] =
-        [("a", 0), ("b", 1)].map(|(name, node)| Stall::of_restart(&name.into(), &[NodeId(node)]));
-    let (later, fault) = (NOW + Duration::from_secs(4), Some((Ballot(1), cycled.clone())));
-    narrator.hear(later, &"a".into(), View::default());
-    narrator.hear(later, &"b".into(), View { order: order().id, fault, ..View::default() });
-    assert_eq!(narrator.narrate(later), [cycled, wiped].map(Event::Stalled));
-    assert_eq!(narrator.narrate(later), [], "each is told once");
-}
-
-#[test]
-fn a_stall_of_links_lasts_until_the_nodes_have_joined() {
-    let cut = Stall::new(Cause::Link, "cut").naming([NodeId(1)]);
-    let tries = [
-        (Phase::Waiting, false, &cut),
-        (RUNNING, false, &cut),
-        (Phase::Waiting, false, &cut),
-        (RUNNING, true, &cut),
-    ];
-    assert_eq!(story(&tries), [vec![NodeId(1)], vec![]]);
-}
-
-#[test]
 fn a_run_that_is_stopped_is_not_over_until_the_last_record_is_known() {
     let rest = Order { goal: Goal::Rest, ..order() };
     let mut narrator = Narrator::new(NOW, rest.clone(), Told::default());
@@ -218,9 +129,7 @@ fn a_run_that_is_stopped_is_not_over_until_the_last_record_is_known() {
 fn hang_is_reported_at(moves_for: Time) -> Option<Time> {
     let mut agent = Agent::new(NOW, "a".into(), Contents::default());
     (0..200).map(|tick| HEARTBEAT * tick).find(|&now| {
-        if now < moves_for {
-            agent.on_disk(now, DiskEvent::Moved);
-        }
+        agent.on_odometer(now, now < moves_for);
         agent.decide(now);
         agent.report(now).disk_trouble.is_some()
     })
@@ -234,6 +143,18 @@ fn a_disk_that_stands_still_is_reported_within_ten_seconds_and_one_that_moves_is
         assert!((moves_for + SILENCE..moves_for + seconds(9)).contains(&reported), "{reported:?}");
     }
     assert!(hang_is_reported_at(Time::MAX) >= Some(seconds(30)));
+}
+
+#[test]
+fn what_a_disk_wrote_before_a_pause_is_no_sign_that_it_still_moves() {
+    let mut agent = Agent::new(NOW, "a".into(), Contents::default());
+    let mut signs_at = |now| {
+        agent.decide(now);
+        agent.on_odometer(now, true);
+        agent.view(now, 0, EtcdHealth::default()).disk_signs
+    };
+    // However long a pause is, the agent's clock counts a second of it.
+    assert_eq!([1, 2, 4, 5].map(|beats| signs_at(HEARTBEAT * beats)), [0, 1, 1, 2]);
 }
 
 #[test]

@@ -159,7 +159,8 @@ impl World {
             }),
             HangDisk => {
                 let lasting = 3 * lasting;
-                host.hung = (self.net.now, host.hung.1.max(self.net.now + lasting));
+                let since = if self.net.now < host.hung.1 { host.hung.0 } else { self.net.now };
+                host.hung = (since, host.hung.1.max(self.net.now + lasting));
                 self.weather.calm_from = self.weather.calm_from.max(host.hung.1);
             }
             FullDisk => {

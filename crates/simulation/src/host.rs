@@ -61,6 +61,7 @@ pub struct RunningAgent {
     /// When each machine's coordinator was last heard.
     coordinators: BTreeMap<usize, Time>,
     submitter_knows: u64,
+    odometer_read_at: Time,
     pub etcd_answers: bool,
     pub mandate: Option<(Mandate, Time)>,
 }
@@ -89,6 +90,7 @@ impl World {
             beats,
             coordinators,
             submitter_knows: 0,
+            odometer_read_at: self.net.now,
             etcd_answers: false,
             mandate: None,
         });
@@ -106,7 +108,13 @@ impl World {
         let Some(running) = &mut host.agent else { return };
         let (now, mut order) = (running.clock.read(self.net.now), Ballot::default());
         match input {
-            Input::Tick => self.govern(machine),
+            Input::Tick => {
+                // A device is written to until it hangs. Every other machine has no odometer, as under NFS.
+                let last = std::mem::replace(&mut running.odometer_read_at, self.net.now);
+                let has_moved = last < host.hung.0 || self.net.now >= host.hung.1;
+                running.agent.on_odometer(now, has_moved && machine.is_multiple_of(2));
+                self.govern(machine);
+            }
             Input::Letter(Party::Agent(from), Letter::Beat(beat)) => {
                 running.founder.hear(now, &beat.charter);
                 running.agent.peers().hear(now, &self.names[from], ());

@@ -268,6 +268,9 @@ impl World {
         let dozes = self.bug == Some(Bug::LateStall) && now.as_secs() % 15 > 0;
         let (story, seen) = (if dozes { Vec::new() } else { narrator.narrate(now) }, narrator.seen());
         self.told = narrator.told();
+        if !story.is_empty() {
+            self.check_victims_are_named();
+        }
         for event in story {
             self.log(|| format!("{event:?}"));
             if matches!(event, Event::Stalled(_)) && !self.weather.is_harsh {
@@ -277,6 +280,7 @@ impl World {
         }
         if ticks {
             self.check_stalls_are_told();
+            self.check_victims_are_named();
             self.recall_for_submitter();
             let follow = Letter::Follow(order, seen);
             (0..self.hosts.len())

@@ -181,14 +181,10 @@ impl Loop {
             }
         }
         if now >= self.rounds_due {
-            // After a pause, what the disk has written may be seconds old, and says nothing of it now.
-            let is_prompt = now < self.rounds_due + HEARTBEAT;
             self.rounds_due = now + HEARTBEAT;
             self.home.check_still_there()?;
             self.post.sweep(now);
-            if self.odometer.has_moved() && is_prompt {
-                self.agent.on_disk(now, DiskEvent::Moved);
-            }
+            self.agent.on_odometer(now, self.odometer.has_moved());
         }
         if now >= self.beats_due {
             self.choose_addressees(now);

@@ -58,7 +58,8 @@ struct Node {
     spawned: bool,
     not_before: Time,
     address: Option<SocketAddr>,
-    started: bool,
+    /// The first generation in which this process was started.
+    started: Option<Ballot>,
     joined: bool,
     predicted: bool,
     strikes: u32,
@@ -174,7 +175,9 @@ impl Nodes {
     /// `suspects` computed something wrong in the last generation, so nothing that they hold is trusted.
     pub fn begin_generation(&mut self, suspects: &[NodeId], work: &mut Vec<Work>) {
         self.halt(work);
-        for (id, node) in self.nodes.iter_mut().filter(|(id, node)| node.started && suspects.contains(id)) {
+        for (id, node) in
+            self.nodes.iter_mut().filter(|(id, node)| node.started.is_some() && suspects.contains(id))
+        {
             *node = Node::default();
             work.push(Work::Kill(*id));
         }
@@ -184,9 +187,9 @@ impl Nodes {
 
     pub fn start(&mut self, generation: Ballot, base: Epoch) {
         (self.running, self.started, self.has_run) = (Some((generation, base)), true, true);
-        self.nodes
-            .values_mut()
-            .for_each(|node| (node.started, node.joined, node.predicted) = (true, false, false));
+        for node in self.nodes.values_mut() {
+            (node.started, node.joined, node.predicted) = (node.started.or(Some(generation)), false, false);
+        }
     }
 
     pub fn halt(&mut self, work: &mut Vec<Work>) {
@@ -226,8 +229,14 @@ impl Nodes {
         !self.started && self.faults.is_empty()
     }
 
-    pub fn any_quiet(&self, now: Time, span: Duration) -> bool {
-        self.nodes.values().any(|node| node.heard.is_some_and(|heard| now >= heard + span))
+    /// Those that have not been heard for `span`.
+    pub fn quiet(&self, now: Time, span: Duration) -> Vec<NodeId> {
+        let is_quiet = |node: &Node| node.heard.is_some_and(|heard| now >= heard + span);
+        self.nodes.iter().filter(|(_, node)| is_quiet(node)).map(|(&id, _)| id).collect()
+    }
+
+    pub fn started(&self) -> Vec<(NodeId, Ballot)> {
+        self.nodes.iter().filter_map(|(&id, node)| Some((id, node.started?))).collect()
     }
 
     pub fn has_run(&self) -> bool {

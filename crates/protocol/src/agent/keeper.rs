@@ -40,7 +40,7 @@ pub enum DiskWork {
     Pulse,
 }
 
-/// How a piece of work ended, or other news of the disk.
+/// How a piece of work ended.
 #[derive(Clone, Debug, PartialEq)]
 pub enum DiskEvent {
     /// The work is done.
@@ -53,8 +53,6 @@ pub enum DiskEvent {
     Mended(Ledger),
     /// These old records have come.
     Recalled(Vec<Record>),
-    /// The device has finished a write, for whichever process.
-    Moved,
     /// This disk failed at the work, or at a node's.
     Refused(Option<DiskWork>, String),
     /// The bytes that the work needed were bad or could not be had.
@@ -231,7 +229,7 @@ impl Keeper {
                 self.checked.remove(&epoch);
             }
             DiskEvent::Done(DiskWork::Probe) => self.trouble = None,
-            DiskEvent::Done(_) | DiskEvent::Mended(_) | DiskEvent::Recalled(_) | DiskEvent::Moved => {}
+            DiskEvent::Done(_) | DiskEvent::Mended(_) | DiskEvent::Recalled(_) => {}
             DiskEvent::Fetched(epoch, weights_sha256) => {
                 self.busy.remove(&epoch);
                 self.damaged.remove(&epoch);

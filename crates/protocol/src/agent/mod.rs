@@ -150,6 +150,11 @@ impl Agent {
         }
     }
 
+    /// Takes in whether the device has finished any write since the last call. Call it once a heartbeat.
+    pub fn on_odometer(&mut self, now: Time, has_moved: bool) {
+        self.pulse.on_odometer(now, has_moved);
+    }
+
     /// What to do now. Call it after each batch of input, and a few times a second.
     pub fn decide(&mut self, now: Time) -> Vec<Work> {
         self.peers.expire(now);
@@ -235,7 +240,9 @@ impl Agent {
     fn is_uneasy(&self, now: Time) -> bool {
         let hears =
             |machine: &Machine| *machine == self.name || self.peers.heard_within(now, machine, REDIAL);
-        self.order.is_none() || !self.lineup().machines.iter().all(hears) || self.nodes.any_quiet(now, REDIAL)
+        self.order.is_none()
+            || !self.lineup().machines.iter().all(hears)
+            || !self.nodes.quiet(now, REDIAL).is_empty()
     }
 
     fn deaf_to(&self, now: Time) -> Vec<Machine> {
@@ -297,6 +304,8 @@ impl Agent {
             deaf_to: self.deaf_to(now),
             fault: fault.map(|fault| (self.promise().generation, fault)),
             has_run: self.nodes.has_run(),
+            started: self.nodes.started(),
+            quiet: self.nodes.quiet(now, REDIAL),
             uneasy: self.is_uneasy(now),
             etcd,
             disk_signs: self.pulse.signs,

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::{DiskEvent, DiskWork, Work};
-use crate::Time;
+use crate::{HEARTBEAT, Time};
 
 const PAUSE: Duration = Duration::from_secs(1);
 
@@ -22,13 +22,14 @@ pub(super) struct Pulse {
     due: Time,
     /// While one is under way, when it began or the disk has since finished a write.
     moved: Option<Time>,
+    odometer_read_at: Time,
     /// How often the disk has been seen to work.
     pub signs: u64,
 }
 
 impl Pulse {
     pub fn new(now: Time) -> Self {
-        Self { due: now + PAUSE, moved: None, signs: 0 }
+        Self { due: now + PAUSE, moved: None, odometer_read_at: now, signs: 0 }
     }
 
     pub fn decide(&mut self, now: Time, work: &mut Vec<Work>) {
@@ -40,15 +41,26 @@ impl Pulse {
 
     pub fn on(&mut self, now: Time, event: &DiskEvent) {
         match event {
-            DiskEvent::Done(DiskWork::Pulse) => (self.due, self.moved) = (now + PAUSE, None),
-            DiskEvent::Moved | DiskEvent::Fetched(..) | DiskEvent::Done(DiskWork::Write(..))
-                if self.moved.is_some() =>
-            {
-                self.moved = Some(now)
+            DiskEvent::Done(DiskWork::Pulse) => {
+                (self.due, self.moved, self.signs) = (now + PAUSE, None, self.signs + 1)
             }
-            _ => return,
+            DiskEvent::Fetched(..) | DiskEvent::Done(DiskWork::Write(..)) => self.note_movement(now),
+            _ => {}
         }
-        self.signs += 1;
+    }
+
+    /// After a pause, what the device has written may be seconds old, and says nothing of it now.
+    pub fn on_odometer(&mut self, now: Time, has_moved: bool) {
+        let is_prompt = now < std::mem::replace(&mut self.odometer_read_at, now) + 2 * HEARTBEAT;
+        if has_moved && is_prompt {
+            self.note_movement(now);
+        }
+    }
+
+    fn note_movement(&mut self, now: Time) {
+        if let Some(moved) = &mut self.moved {
+            (*moved, self.signs) = (now, self.signs + 1);
+        }
     }
 
     /// What is wrong, if the disk hangs.

@@ -181,36 +181,6 @@ impl Coordinator {
         }
     }
 
-    /// A machine that had run nodes, and now has not, has restarted. It would say so itself, but if another fault
-    /// has begun a generation meanwhile, the first directive that it gets makes it drop all that came before.
-    pub(super) fn note_restart(&mut self, machine: &Machine, report: &Report) {
-        if report.has_run {
-            self.have_run.insert(machine.clone());
-        }
-        let restarted = !report.has_run && self.have_run.remove(machine);
-        let nodes = self.order.nodes_on(&self.promise.lineup, machine);
-        if restarted && !nodes.is_empty() && !self.goal_is_reached() {
-            let fault = Stall::of_restart(machine, nodes);
-            match self.state {
-                State::Running(_) => self.end_generation(),
-                State::Between(_) | State::Preparing(_) => {}
-                State::Finished | State::Failed => return,
-            }
-            self.note(fault);
-        }
-    }
-
-    /// A machine that came back with an empty disk cannot say that it restarted, but only it has run no nodes.
-    pub(super) fn note_silent_restarts(&mut self) {
-        let took_over = self.faults.iter().any(|fault| fault.cause == Cause::Coordinator);
-        let is_blank = |machine: &&Machine| self.reports.get(machine).is_some_and(|report| !report.has_run);
-        for machine in
-            self.lineup().iter().filter(|_| took_over).filter(is_blank).cloned().collect::<Vec<_>>()
-        {
-            self.note(Stall::of_restart(&machine, self.order.nodes_on(&self.promise.lineup, &machine)));
-        }
-    }
-
     pub(super) fn note(&mut self, mut fault: Stall) {
         if let (Cause::Link, &[peer]) = (fault.cause, &*fault.unreachable) {
             let hosts =

@@ -8,7 +8,7 @@ mod diagnosis;
 mod recovery;
 mod saving;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -92,8 +92,6 @@ pub struct Coordinator {
     faults: Vec<Stall>,
     obstacle: Option<Stall>,
     unfit_since: BTreeMap<Machine, Time>,
-    /// The machines whose last report said that they had started nodes.
-    have_run: BTreeSet<Machine>,
     setbacks: Setbacks,
     request: Option<Request>,
     etcd_failed: Option<(Time, Time)>,
@@ -125,7 +123,6 @@ impl Coordinator {
             faults: Vec::new(),
             obstacle: None,
             unfit_since: BTreeMap::new(),
-            have_run: BTreeSet::new(),
             setbacks: Setbacks::default(),
             request: None,
             etcd_failed: None,
@@ -147,7 +144,6 @@ impl Coordinator {
         if self.reports.get(machine).is_none() && report.promise.generation > self.last_promise.generation {
             self.last_promise = report.promise.clone();
         }
-        self.note_restart(machine, &report);
         self.note_history(&report);
         self.reports.hear(now, machine, report);
     }

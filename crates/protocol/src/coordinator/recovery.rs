@@ -34,7 +34,6 @@ impl Coordinator {
     pub(super) fn prepare(&mut self) -> Option<Request> {
         self.state = State::Preparing(None);
         self.recall_saved();
-        self.note_silent_restarts();
         let wait = match self.learn_ledger() {
             Ok(()) if self.ledger.latest().is_none() && self.order.goal != Goal::Rest => {
                 return self.commit_initial();

@@ -1,24 +1,15 @@
 //! What an onlooker can make of the agents' views alone, for when the coordinator is lost or has not noticed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::roll::Roll;
+use super::vigil::{Signs, Vigil};
 use crate::presence::REDIAL;
 use crate::{
-    Cause, Lineup, Machine, Order, Phase, Presence, Promise, SILENCE, Stall, Standing, Time, View, listed,
+    Ballot, Cause, Lineup, Machine, Order, Phase, Presence, Promise, SILENCE, Stall, Standing, Time, View,
+    listed,
 };
-
-/// How long a machine may go without being known to be well. Its views turn uneasy 2 s after a fault.
-///
-/// Every watcher starts its count afresh when it is itself replaced, so only this one holds when faults follow
-/// one another.
-const UNEASE: Duration = Duration::from_secs(7);
-
-/// After a long unease, ease must last this long to count. A second fault may have begun and not yet show.
-const PROBATION: Duration = Duration::from_millis(2500);
-
-/// How long a disk may show no sign of work. Its agent speaks sooner, unless that was itself paused meanwhile.
-const DISK_STILL_FOR: Duration = Duration::from_secs(9);
 
 /// How long the first election may take on machines that all answer.
 pub(super) const FIRST_ELECTION: Duration = Duration::from_secs(30);
@@ -28,19 +19,14 @@ pub(super) struct Lookout {
     pub views: Presence<View>,
     /// The machines whose etcd member has been down lately.
     members_down: Presence<()>,
-    /// The machines that have been seen to run nodes.
-    have_run: BTreeSet<Machine>,
+    pub roll: Roll,
     /// Where the last coordinator that had the nodes running was.
     coordinator_host: Option<Machine>,
-    /// When each machine's disk last showed a sign of work.
-    disk_moved_at: BTreeMap<Machine, Time>,
-    /// When each machine last heard all its peers and nodes, and when that was last known of all.
+    /// When each machine last heard all its peers and nodes, and when the coordinator last knew that of all.
     easy_at: BTreeMap<Machine, Time>,
-    all_easy_at: Time,
     coordinator_easy_at: Time,
-    /// The same as `all_easy_at`, but for ease that is on probation.
-    calm_at: Time,
-    probation_until: Time,
+    /// Of all the machines together, for when one fault takes over from another.
+    vigil: Vigil,
 }
 
 impl Lookout {
@@ -48,32 +34,28 @@ impl Lookout {
         Self {
             views: Presence::new(now),
             members_down: Presence::new(now),
-            have_run: BTreeSet::new(),
+            roll: Roll::default(),
             coordinator_host: None,
-            disk_moved_at: BTreeMap::new(),
             easy_at: BTreeMap::new(),
-            all_easy_at: now,
             coordinator_easy_at: now,
-            calm_at: now,
-            probation_until: now,
+            vigil: Vigil::new(now),
         }
     }
 
     /// As if these views had been heard all along, and no others.
-    pub fn settle(&mut self, now: Time, views: BTreeMap<Machine, View>) {
-        self.views = Presence::settled(now, views);
-        self.forgive(now);
+    pub fn settle(&mut self, now: Time, order: &Order, lineup: &Lineup, views: BTreeMap<Machine, View>) {
+        let has_run = |view: &View| view.has_run || view.synced > order.reported.unwrap_or(0) + 1;
+        if views.values().any(has_run) {
+            self.roll = Roll::presume(now, order, lineup);
+            views.iter().for_each(|(machine, view)| self.roll.hear(now, order, machine, view));
+        }
+        (self.views, self.vigil) = (Presence::settled(now, views), Vigil::new(now));
     }
 
     pub fn hear(&mut self, now: Time, order: &Order, machine: &Machine, view: View) {
-        if view.has_run && view.order == order.id {
-            self.have_run.insert(machine.clone());
-        }
+        self.roll.hear(now, order, machine, &view);
         if view.etcd.member_down {
             self.members_down.hear(now, machine, ());
-        }
-        if self.views.get(machine).is_none_or(|last| last.disk_signs != view.disk_signs) {
-            self.disk_moved_at.insert(machine.clone(), now);
         }
         if !view.uneasy {
             self.easy_at.insert(machine.clone(), now);
@@ -96,31 +78,15 @@ impl Lookout {
         self.members_down.expire(now);
         let own =
             lineup.machines.iter().map(|machine| self.easy_at.get(machine).copied().unwrap_or_default());
-        let easy = self.all_easy_at.max(self.coordinator_easy_at).max(own.min().unwrap_or_default());
-        if easy >= self.all_easy_at + PROBATION {
-            // Not from `easy`, since the coordinator's word is dated back.
-            self.probation_until = now + PROBATION;
-        }
-        self.all_easy_at = easy;
-        if easy >= self.probation_until {
-            self.calm_at = easy;
-        }
+        let beats = self.coordinator_easy_at.max(own.min().unwrap_or_default());
+        let disk = self.roll.advance(now, lineup, self.coordinator_easy_at);
+        self.vigil.observe(now, Signs { beats, disk });
     }
 
-    /// A stall has been told, so the count starts again when it ends.
-    pub fn forgive(&mut self, now: Time) {
-        (self.all_easy_at, self.calm_at, self.probation_until) = (now, now, now);
-        self.have_run.retain(|machine| self.views.get(machine).is_some_and(|view| view.has_run));
-    }
-
-    /// The lineup's machines that had run nodes, and now have not. One whose disk was wiped cannot say that it
-    /// restarted, and if the coordinator went with it, nobody else may remember.
-    pub fn restarts(&self, order: &Order, lineup: &Lineup) -> Vec<Stall> {
-        let is_blank = |view: &View| !view.has_run && view.order <= order.id;
-        let restarted = lineup.machines.iter().filter(|machine| {
-            self.have_run.contains(*machine) && self.views.get(machine).is_some_and(is_blank)
-        });
-        restarted.map(|machine| Stall::of_restart(machine, order.nodes_on(lineup, machine))).collect()
+    /// A stall has been told, so the count starts again when it ends, in `generation`.
+    pub fn forgive(&mut self, now: Time, generation: Ballot) {
+        self.vigil = Vigil::new(now);
+        self.roll.forgive(now, generation);
     }
 
     /// What the agents have found for themselves in the generation of `promise`.
@@ -133,15 +99,19 @@ impl Lookout {
         let faults = || self.views.iter().filter_map(|(_, view)| view.fault.as_ref());
         let fault = || faults().find(|(of, _)| of == generation).map(|(_, fault)| fault.clone());
         let found = self.views.deafness(now, |view| &view.deaf_to, order, lineup).or_else(fault);
-        found.or_else(|| self.hung_disk(now, order, lineup)).or_else(|| {
-            let overdue = now >= self.calm_at + UNEASE && now >= self.all_easy_at + REDIAL / 2;
+        found.or_else(|| self.overdue(now, order, lineup))
+    }
+
+    /// What is wrong, as far as that shows, once the run has not been known to be well for too long.
+    fn overdue(&self, now: Time, order: &Order, lineup: &Lineup) -> Option<Stall> {
+        let unanswered = |at_all| Stall::root_of(self.roll.unanswered(now, order, lineup, at_all));
+        let vague = || {
             let is_uneasy = |machine: &&Machine| self.views.get(machine).is_none_or(|view| view.uneasy);
-            let doubted: Vec<_> = lineup.machines.iter().filter(is_uneasy).collect();
-            let vague = || {
-                Stall::new(Cause::Link, format!("heartbeats to or from {} keep failing", listed(&doubted)))
-            };
-            overdue.then(|| self.quiet(now, order, lineup).unwrap_or_else(vague))
-        })
+            let doubted = listed(lineup.machines.iter().filter(is_uneasy));
+            Stall::new(Cause::Link, format!("heartbeats to or from {doubted} keep failing"))
+        };
+        unanswered(false)
+            .or_else(|| self.vigil.is_overdue(now).then(|| unanswered(true).unwrap_or_else(vague)))
     }
 
     /// Why no coordinator is heard: machines that are gone or cut off, etcd, or the coordinator itself.
@@ -167,21 +137,7 @@ impl Lookout {
         })
     }
 
-    fn hung_disk(&self, now: Time, order: &Order, lineup: &Lineup) -> Option<Stall> {
-        let is_still =
-            |machine| self.disk_moved_at.get(machine).is_some_and(|&moved| now >= moved + DISK_STILL_FOR);
-        let hung =
-            lineup.machines.iter().find(|machine| self.views.get(machine).is_some() && is_still(*machine))?;
-        Some(Stall::of_machines(
-            Cause::Disk,
-            format!("the disk of {hung} hangs"),
-            vec![hung.clone()],
-            order,
-            lineup,
-        ))
-    }
-
-    fn quiet(&self, now: Time, order: &Order, lineup: &Lineup) -> Option<Stall> {
+    pub fn quiet(&self, now: Time, order: &Order, lineup: &Lineup) -> Option<Stall> {
         let quiet = lineup.machines.iter().filter(|machine| !self.views.heard_within(now, machine, REDIAL));
         Stall::of_silence(quiet.cloned().collect(), order, lineup)
     }

@@ -1,6 +1,8 @@
 //! Turns the agents' views into the run's story: each epoch once and in order, and none inside a stall.
 
 mod lookout;
+mod roll;
+mod vigil;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -87,16 +89,17 @@ impl Narrator {
     pub fn glance(order: Order, views: BTreeMap<Machine, View>) -> (Phase, Option<Stall>) {
         let (mut narrator, now) = (Self::new(Time::ZERO, order, Told::default()), FIRST_ELECTION);
         views.iter().for_each(|(machine, view)| narrator.hear(now, machine, view.clone()));
-        narrator.lookout.settle(now, views);
-        match narrator.standing.as_ref().map(|(_, standing)| (standing.phase, standing.stall.clone())) {
-            None => (
-                Phase::Waiting,
-                narrator.without_coordinator(now).map(|stall| narrator.lookout.locate(stall)),
-            ),
+        let (order, lineup) = (narrator.order.clone(), narrator.lineup());
+        narrator.lookout.settle(now, &order, &lineup, views);
+        let (phase, stall) = match narrator.standing.as_ref().map(|(_, it)| (it.phase, it.stall.clone())) {
+            None => (Phase::Waiting, narrator.without_coordinator(now).map(|it| narrator.lookout.locate(it))),
+            Some((Phase::Finished, _)) => return (Phase::Finished, None),
             Some((phase @ Phase::Running { .. }, _)) => (phase, narrator.first_hand(now)),
-            Some((Phase::Finished, _)) => (Phase::Finished, None),
             Some((phase, stall)) => (phase, stall.or_else(|| narrator.first_hand(now))),
-        }
+        };
+        let victims = narrator.lookout.roll.victims(now, &order, &lineup).into_iter();
+        let victims = victims.chain(narrator.lookout.quiet(now, &order, &lineup));
+        (phase, stall.map(|stall| stall.naming(victims.flat_map(|victim| victim.unreachable))))
     }
 
     /// The records that it remembers.
@@ -152,14 +155,7 @@ impl Narrator {
             Some(standing) => self.tell(now, &standing, &mut events),
             None => self.tell_stall(self.without_coordinator(now), &mut events),
         }
-        if self.told.stalled && !self.ended && self.order.goal != Goal::Rest {
-            for restart in self.lookout.restarts(&self.order, &self.lineup()) {
-                self.tell_stall(Some(restart), &mut events);
-            }
-        }
-        if events.iter().any(|event| matches!(event, Event::Resumed(_))) {
-            self.lookout.forgive(now);
-        }
+        self.tell_victims(now, &mut events);
         self.ledger.forget(self.order.recent_records, self.told.epoch);
         events
     }
@@ -201,11 +197,11 @@ impl Narrator {
                 if is_behind || was_watching || (self.told.stalled && went_back) {
                     self.tell_stall(missed, events);
                 }
-                self.tell_resumed(if is_behind { base } else { self.told.epoch }, generation, events);
+                self.tell_resumed(now, if is_behind { base } else { self.told.epoch }, generation, events);
                 self.tell_epochs(saved, events);
             }
             Phase::Finished => {
-                self.tell_resumed(self.told.epoch, self.running.unwrap_or(generation), events);
+                self.tell_resumed(now, self.told.epoch, self.running.unwrap_or(generation), events);
                 if self.tell_epochs(saved, events) {
                     let last = self.ledger.get(saved).cloned();
                     self.ended = last.is_some();
@@ -229,18 +225,34 @@ impl Narrator {
         self.told.epoch >= saved
     }
 
-    fn tell_resumed(&mut self, epoch: Epoch, generation: Ballot, events: &mut Vec<Event>) {
+    fn tell_resumed(&mut self, now: Time, epoch: Epoch, generation: Ballot, events: &mut Vec<Event>) {
+        self.tell_victims(now, events);
         if self.told.stalled || (self.told.anything && self.running != Some(generation)) {
             events.push(Event::Resumed(epoch));
+        }
+        if self.told.stalled {
+            self.lookout.forgive(now, generation);
         }
         (self.told.anything, self.told.stalled, self.running) = (true, false, Some(generation));
         self.stalls.clear();
     }
 
+    /// In a stall, names every victim that it has not named yet.
+    fn tell_victims(&mut self, now: Time, events: &mut Vec<Event>) {
+        if self.told.stalled && !self.ended && self.order.goal != Goal::Rest {
+            for victim in self.lookout.roll.victims(now, &self.order, &self.lineup()) {
+                self.tell_stall(Some(victim).filter(|victim| !self.has_named(victim)), events);
+            }
+        }
+    }
+
+    fn has_named(&self, stall: &Stall) -> bool {
+        stall.unreachable.iter().all(|node| self.stalls.iter().any(|told| told.unreachable.contains(node)))
+    }
+
     /// Tells of a stall, unless all that it says has been told.
     fn tell_stall(&mut self, stall: Option<Stall>, events: &mut Vec<Event>) {
         let Some(stall) = stall.map(|stall| self.lookout.locate(stall)) else { return };
-        let named = |node| self.stalls.iter().any(|told| told.unreachable.contains(node));
         let is_echo = stall.cause >= Cause::Coordinator;
         let explained =
             self.stalls.iter().any(|told| told.cause == stall.cause || is_echo && told.cause != Cause::Link);
@@ -249,7 +261,7 @@ impl Narrator {
             self.stalls.iter().any(|told| told.cause <= Cause::Cut && told.machines.contains(machine))
         };
         let is_aspect = stall.cause == Cause::Cut && stall.machines.iter().any(blamed);
-        if !is_aspect && (!explained || !stall.unreachable.iter().all(named)) {
+        if !is_aspect && (!explained || !self.has_named(&stall)) {
             self.told.stalled = true;
             self.stalls.push(stall.clone());
             events.push(Event::Stalled(stall));

@@ -1,9 +1,11 @@
 //! The promises, checked against what the models know to be true and not against what the protocol believes.
 //!
-//! This file follows each epoch from its nodes to the log. `copies` looks at the disks, and `stalls` at the clock.
+//! This file follows each epoch from its nodes to the log. `copies` looks at the disks, `stalls` at the clock, and
+//! `victims` at whom a stall names.
 
 mod copies;
 mod stalls;
+mod victims;
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,8 +34,10 @@ pub struct Tally {
     pub stalls: u64,
     /// Simulated time.
     pub time: Duration,
-    /// The longest that a node was unreachable with no stall told.
+    /// The longest that a run was held up with no stall told.
     pub longest_untold: Duration,
+    /// The longest that a victim went unnamed.
+    pub longest_unnamed: Duration,
 }
 
 impl Tally {
@@ -43,7 +47,9 @@ impl Tally {
         other.faults.iter().for_each(|(kind, count)| *self.faults.entry(kind.clone()).or_default() += count);
         let (epochs, stalls, time) =
             (self.epochs + other.epochs, self.stalls + other.stalls, self.time + other.time);
-        Self { epochs, stalls, time, longest_untold: self.longest_untold.max(other.longest_untold), ..self }
+        let longest_untold = self.longest_untold.max(other.longest_untold);
+        let longest_unnamed = self.longest_unnamed.max(other.longest_unnamed);
+        Self { epochs, stalls, time, longest_untold, longest_unnamed, ..self }
     }
 }
 
@@ -72,10 +78,9 @@ pub struct Checker {
     declared: Option<Epoch>,
     stalled: bool,
     finished: bool,
-    /// Since when each slot's nodes have been unreachable with no stall told.
-    untold_since: BTreeMap<usize, Time>,
-    /// When a stall was last seen to be open.
-    last_stall: Time,
+    /// Since when the run has been held up with no stall told.
+    untold_since: Option<Time>,
+    victims: victims::Victims,
     next_look: Time,
 }
 
@@ -220,6 +225,7 @@ impl Checker {
 
     pub fn told(&mut self, event: &Event, training: &Training) {
         let last = self.tally.epochs;
+        self.victims.told(event);
         match event {
             Event::Saved(Record { epoch, weights_sha256, .. }) => {
                 self.require(*epoch == last + 1 && !self.stalled, || {
@@ -231,7 +237,7 @@ impl Checker {
                 );
                 self.tally.epochs += 1;
             }
-            Event::Stalled(_) => (self.stalled, self.untold_since) = (true, BTreeMap::new()),
+            Event::Stalled(_) => (self.stalled, self.untold_since) = (true, None),
             Event::Resumed(epoch) => {
                 self.require(*epoch == last, || {
                     format!("the log resumed from epoch {epoch} after epoch {last}")

@@ -6,7 +6,7 @@ use stratum_protocol::{Record, Time};
 
 use crate::world::{TICK, World, index_of};
 
-const STALL_TOLD_WITHIN: Duration = Duration::from_secs(10);
+pub const STALL_TOLD_WITHIN: Duration = Duration::from_secs(10);
 
 impl World {
     /// Whether the nodes of `machine` are dead, frozen, or cut off from some of `lineup`.
@@ -18,35 +18,31 @@ impl World {
             || lineup.iter().any(|&other| !self.net.connects(machine, other))
     }
 
-    /// While a submitter listens, no node may be unreachable for long before it tells of a stall.
+    pub(super) fn disk_hangs(&self, machine: usize) -> bool {
+        self.net.now < self.hosts[machine].hung.1 && !self.hosts[machine].nodes.is_empty()
+    }
+
+    /// Whether epochs are still to be committed.
+    pub(super) fn is_training(&self) -> bool {
+        self.checker.committed.latest().is_none_or(|latest| !latest.ends(&self.training))
+    }
+
+    /// While a submitter listens, the run may not be held up for long before it tells of a stall.
+    ///
+    /// There is one clock, from the first fault until nothing is wrong any more. No later fault restarts it.
     pub fn check_stalls_are_told(&mut self) {
         let (now, Some(submitter)) = (self.net.now, &self.submitter) else { return };
         let lineup: Vec<_> = submitter.narrator.lineup().machines.iter().map(index_of).collect();
-        let training = !self.checker.stalled
-            && self.checker.committed.latest().is_none_or(|latest| !latest.ends(&self.training));
-        if self.checker.stalled {
-            self.checker.last_stall = now;
-        }
-        for (slot, &machine) in lineup.iter().enumerate() {
-            let host = &self.hosts[machine];
-            let since = host.hung.0.max(submitter.born).max(self.checker.last_stall);
-            let hangs_untold =
-                now < host.hung.1 && now >= since + STALL_TOLD_WITHIN && !host.nodes.is_empty();
-            self.checker.require(!(training && hangs_untold), || {
-                format!("the disk of m{machine} hangs, with no stall told")
-            });
-            if !training || !self.is_unreachable(machine, &lineup) {
-                self.checker.untold_since.remove(&slot);
-                continue;
-            }
-            // It may have been so since just after the last look.
-            let since = *self.checker.untold_since.entry(slot).or_insert(now.saturating_sub(TICK));
-            let untold = now - submitter.born.max(since);
-            self.checker.tally.longest_untold = self.checker.tally.longest_untold.max(untold);
-            self.checker.require(untold < STALL_TOLD_WITHIN, || {
-                format!("m{machine} has been unreachable for 10 s, with no stall told")
-            });
-        }
+        let is_ill = |&machine: &usize| self.is_unreachable(machine, &lineup) || self.disk_hangs(machine);
+        let ill = lineup.iter().copied().find(is_ill).filter(|_| !self.checker.stalled && self.is_training());
+        let Some(machine) = ill else { return self.checker.untold_since = None };
+        // It may have been so since just after the last look.
+        let since = *self.checker.untold_since.get_or_insert(now.saturating_sub(TICK));
+        let untold = now - submitter.born.max(since);
+        self.checker.tally.longest_untold = self.checker.tally.longest_untold.max(untold);
+        self.checker.require(untold < STALL_TOLD_WITHIN, || {
+            format!("the run has been held up for 10 s, now by m{machine}, with no stall told")
+        });
     }
 
     /// Notes since when the newest generation has had an unreachable node, whether or not anybody listens.

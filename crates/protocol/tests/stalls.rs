@@ -1,0 +1,170 @@
+//! When a stall is told, and whom it names, from the views of two machines.
+
+mod common;
+
+use std::time::Duration;
+
+use stratum_base::NodeId;
+use stratum_protocol::narrator::{Event, Narrator, Told};
+use stratum_protocol::*;
+
+use self::common::{NOW, order};
+
+/// What is told of these standings, each of the next generation: a stall by its nodes, and its end by none.
+fn story(standings: &[(Phase, bool, &Stall)]) -> Vec<Vec<NodeId>> {
+    let (mut narrator, mut story) = (Narrator::new(NOW, order(), Told::default()), Vec::new());
+    for (generation, &(phase, joined, stall)) in (1..).map(Ballot).zip(standings) {
+        let promise = Promise { generation, lineup: order().first_lineup() };
+        let standing = Standing { promise, phase, joined, stall: Some(stall.clone()), ..Standing::default() };
+        narrator.hear(
+            NOW,
+            &"a".into(),
+            View { order: order().id, standing: Some(standing), ..View::default() },
+        );
+        story.extend(narrator.narrate(NOW).into_iter().map(|event| match event {
+            Event::Stalled(stall) => stall.unreachable,
+            _ => Vec::new(),
+        }));
+    }
+    story
+}
+
+const RUNNING: Phase = Phase::Running { base: 0, released: 0 };
+
+#[test]
+fn a_second_fault_is_told_even_if_it_was_over_before_it_was_seen() {
+    let killed = Stall::new(Cause::Node, "killed").naming([NodeId(0)]);
+    let restarted = Stall::of_restart(&"b".into(), &[NodeId(1)]);
+    let told = story(&[(Phase::Waiting, false, &killed), (RUNNING, false, &restarted)]);
+    assert_eq!(told, [vec![NodeId(0)], vec![NodeId(1)], vec![]]);
+}
+
+#[test]
+fn a_wiped_machine_is_named_though_the_coordinator_and_every_witness_restarted_too() {
+    let mut narrator = Narrator::new(NOW, order(), Told::default());
+    let promise = Promise { generation: Ballot(1), lineup: order().first_lineup() };
+    let standing = Some(Standing { promise, phase: RUNNING, joined: true, ..Standing::default() });
+    for (slot, machine) in order().machines.iter().enumerate() {
+        narrator.hear(NOW, machine, View { standing: standing.clone(), ..at_work(slot) });
+    }
+    assert_eq!(narrator.narrate(NOW), []);
+
+    let [wiped, cycled] =
+        [("a", 0), ("b", 1)].map(|(name, node)| Stall::of_restart(&name.into(), &[NodeId(node)]));
+    let (later, fault) = (NOW + Duration::from_secs(4), Some((Ballot(1), cycled.clone())));
+    narrator.hear(later, &"a".into(), View::default());
+    narrator.hear(later, &"b".into(), View { order: order().id, fault, ..View::default() });
+    assert_eq!(narrator.narrate(later), [cycled, wiped].map(Event::Stalled));
+    assert_eq!(narrator.narrate(later), [], "each is told once");
+}
+
+#[test]
+fn a_stall_of_links_lasts_until_the_nodes_have_joined() {
+    let cut = Stall::new(Cause::Link, "cut").naming([NodeId(1)]);
+    let tries = [
+        (Phase::Waiting, false, &cut),
+        (RUNNING, false, &cut),
+        (Phase::Waiting, false, &cut),
+        (RUNNING, true, &cut),
+    ];
+    assert_eq!(story(&tries), [vec![NodeId(1)], vec![]]);
+}
+
+/// The view of a machine whose node has run since the first generation.
+fn at_work(slot: usize) -> View {
+    let started = vec![(NodeId(slot as u32), Ballot(1))];
+    View { order: order().id, has_run: true, started, ..View::default() }
+}
+
+/// When each stall is told in a minute, and its nodes. At each second, `befall` changes or drops a healthy view.
+fn stalls(befall: impl Fn(f64, usize, View) -> Option<View>) -> Vec<(f64, Vec<NodeId>)> {
+    let (mut narrator, mut told) = (Narrator::new(NOW, order(), Told::default()), Vec::new());
+    for beat in 0..120 {
+        let (now, sequence) = (HEARTBEAT * beat, u64::from(beat));
+        let promise = Promise { generation: Ballot(1), lineup: order().first_lineup() };
+        // This coordinator notices nothing, and vouches for nobody.
+        let standing = Standing { promise, sequence, phase: RUNNING, uneasy: true, ..Standing::default() };
+        for (slot, machine) in order().machines.iter().enumerate() {
+            let view = View { standing: Some(standing.clone()), disk_signs: sequence / 2, ..at_work(slot) };
+            befall(now.as_secs_f64(), slot, view)
+                .into_iter()
+                .for_each(|view| narrator.hear(now, machine, view));
+        }
+        told.extend(narrator.narrate(now).into_iter().filter_map(|event| match event {
+            Event::Stalled(stall) => Some((now.as_secs_f64(), stall.unreachable)),
+            _ => None,
+        }));
+    }
+    told
+}
+
+/// From second 5 on, the disk shows no sign.
+fn hung(view: View) -> View {
+    View { disk_signs: view.disk_signs.min(5), ..view }
+}
+
+/// The view once a coordinator has ended the generation for `stall`.
+fn halted(view: View, stall: Stall) -> View {
+    let standing = view.standing.map(|it| Standing { phase: Phase::Waiting, stall: Some(stall), ..it });
+    View { standing, ..view }
+}
+
+#[test]
+fn a_hung_disk_is_told_in_time_though_its_machine_and_the_coordinator_die_meanwhile() {
+    let told =
+        stalls(|second, slot, view| (second < 10.5).then(|| if slot == 0 { hung(view) } else { view }));
+    assert_eq!(told[0], (14.0, vec![NodeId(0)]));
+}
+
+#[test]
+fn a_fault_that_takes_over_from_one_that_heals_does_not_restart_the_clock() {
+    let freeze_then_hang = stalls(|second, slot, view| match slot {
+        0 => (!(5.5..10.5).contains(&second)).then_some(view),
+        _ => Some(View { disk_signs: view.disk_signs.min(10), ..view }),
+    });
+    let hang_then_freeze = stalls(|second, slot, view| match slot {
+        0 => Some(if second < 11.0 { hung(view) } else { view }),
+        _ => (second < 11.0).then_some(view),
+    });
+    assert!(freeze_then_hang[0].0 < 15.0 && hang_then_freeze[0].0 < 15.0);
+}
+
+#[test]
+fn slow_disks_and_an_epoch_that_never_ends_are_no_stall() {
+    let rare_signs = |slot, view: View| View { disk_signs: (view.disk_signs + 3 * slot as u64) / 8, ..view };
+    assert_eq!(stalls(|_, slot, view| Some(rare_signs(slot, view))), []);
+}
+
+#[test]
+fn a_node_that_is_replaced_while_another_machine_is_dead_is_named_at_once() {
+    let dead = Stall::of_silence(vec!["b".into()], &order(), &order().first_lineup()).expect("b is silent");
+    let told = stalls(|second, slot, view| match (second, slot) {
+        (..9.0, _) => Some(view),
+        (_, 1) => None,
+        (..11.0, _) => Some(halted(view, dead.clone())),
+        _ => Some(halted(View { started: Vec::new(), ..view }, dead.clone())),
+    });
+    assert_eq!(told[..2], [(9.0, vec![NodeId(1)]), (11.0, vec![NodeId(0)])]);
+}
+
+#[test]
+fn a_machine_that_restarts_during_another_stall_is_named_too() {
+    let killed = Stall::new(Cause::Node, "killed").naming([NodeId(0)]);
+    let told = stalls(|second, slot, view| match (second, slot) {
+        (..5.0, _) => Some(view),
+        (6.0.., 1) => Some(halted(View { has_run: false, started: Vec::new(), ..view }, killed.clone())),
+        _ => Some(halted(view, killed.clone())),
+    });
+    assert_eq!(told, [(5.0, vec![NodeId(0)]), (6.0, vec![NodeId(1)])]);
+}
+
+#[test]
+fn a_glance_names_both_of_two_machines_that_restarted() {
+    let promise = Promise { generation: Ballot(2), lineup: order().first_lineup() };
+    let standing = Some(Standing { promise, ..Standing::default() });
+    let view = View { order: order().id, standing, synced: 7, ..View::default() };
+    let view = halted(view, Stall::of_restart(&"a".into(), &[NodeId(0)]));
+    let (_, stall) =
+        Narrator::glance(order(), order().machines.into_iter().map(|it| (it, view.clone())).collect());
+    assert_eq!(stall.map(|stall| stall.unreachable), Some(vec![NodeId(0), NodeId(1)]));
+}

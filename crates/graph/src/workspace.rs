@@ -188,7 +188,7 @@ fn check_replaceable(destination: &Path) -> Result<()> {
 
 fn is_part_of_a_dataset(name: &OsStr) -> bool {
     let edges = [Direction::In, Direction::Out].map(Direction::file_name);
-    let tables = [Table::Vertices, Table::Features, Table::Labels, Table::Ranking].map(Table::file_name);
+    let tables = Table::ALL.map(Table::file_name);
     [&[MANIFEST_FILE, INDEX_FILE][..], &edges, &tables, &NAME_FILES].concat().iter().any(|own| *own == name)
 }
 

@@ -8,7 +8,7 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use safetensors::Dtype;
 use safetensors::tensor::{Metadata, TensorInfo, TensorView};
 use sha2::{Digest, Sha256};
@@ -66,6 +66,8 @@ struct Shard {
     tensors: Tensors,
     version: u64,
     digest: u64,
+    /// Each tensor's term in `digest`, by name.
+    terms: BTreeMap<String, u64>,
 }
 
 impl Shard {
@@ -74,12 +76,14 @@ impl Shard {
             let tensors = Tensors::open(path)?;
             let seal = tensors.header.metadata().as_ref().and_then(|keys| keys.get(SEAL)?.split_once(' '));
             let (version, digest) = seal.context("it has no digest")?;
-            let (version, digest, mut found) = (version.parse()?, digest.parse()?, 0u64);
+            let (version, digest, mut terms) = (version.parse()?, digest.parse()?, BTreeMap::new());
             for (name, info) in tensors.header.tensors() {
-                found = found.wrapping_add(tensor_digest(&name, &tensors.read_new(info)?));
+                let term = tensor_digest(&name, &tensors.read_new(info)?);
+                terms.insert(name, term);
             }
+            let found = terms.values().copied().fold(0, u64::wrapping_add);
             ensure!(found == digest, "its tensors do not match its digest");
-            Ok(Self { tensors, version, digest })
+            Ok(Self { tensors, version, digest, terms })
         };
         open().map_err(|error| Corrupt(format!("shard {} is bad: {error}", path.display())).into())
     }
@@ -108,17 +112,22 @@ pub fn load(paths: &[PathBuf], model: &Model, version: u64, state: &mut State) -
             Corrupt(format!("a shard of version {} was given for version {version}", other.version)).into()
         );
     }
-    let find = |name: &str| {
-        let found = shards.iter().find_map(|shard| Some((&shard.tensors, shard.tensors.header.info(name)?)));
-        found.ok_or_else(|| anyhow!("no shard of version {version} holds {name}"))
-    };
-    state.fill(model, |name, tensor| find(name).and_then(|(file, info)| file.read(info, tensor)))?;
+    fill(&shards, model, version, state)
+}
+
+/// What is read here is held to the terms that [`Shard::open`] found. The state's own seal would vouch for a bit
+/// that had flipped on the way.
+fn fill(shards: &[Shard], model: &Model, version: u64, state: &mut State) -> Result<()> {
+    let mut expected = 0u64;
+    state.fill(model, |name, tensor| {
+        let found = shards.iter().find_map(|shard| Some((shard, shard.tensors.header.info(name)?)));
+        let (shard, info) = found.with_context(|| format!("no shard of version {version} holds {name}"))?;
+        expected = expected.wrapping_add(shard.terms[name]);
+        shard.tensors.read(info, tensor)
+    })?;
     state.seal(model, version);
-    // A bit that flipped before the seal would be vouched for by it.
-    let again = state.tensors(model).try_fold(0u64, |sum, (name, ..)| {
-        find(&name).and_then(|(file, info)| Ok(sum.wrapping_add(tensor_digest(&name, &file.read_new(info)?))))
-    });
-    ensure!(again? == state.digest(), Corrupt("the weights changed in memory while they were loaded".into()));
+    let changed = || Corrupt("the weights changed in memory while they were loaded".into());
+    ensure!(state.digest() == expected, changed());
     Ok(())
 }
 
@@ -223,6 +232,18 @@ mod tests {
         }
         assert_eq!(digest(&parts[0])?.wrapping_add(digest(&parts[1])?), digest(&whole[0])?);
         assert_eq!(Snapshot::read(&parts)?.sha256(), Snapshot::read(&whole)?.sha256());
+        Ok(())
+    }
+
+    #[test]
+    fn a_bit_that_flips_after_the_shard_was_checked_is_caught() -> Result<()> {
+        let folder = tempfile::tempdir()?;
+        let (model, [path]) = written(folder.path())?;
+        let (shards, mut bytes) = ([Shard::open(&path)?], std::fs::read(&path)?);
+        *bytes.last_mut().expect("it has tensors") ^= 1;
+        std::fs::write(&path, bytes)?;
+        let mut state = State::empty(&model, 0..4, &OptimizerSpec::default(), 1);
+        assert!(fill(&shards, &model, 0, &mut state).unwrap_err().is::<Corrupt>());
         Ok(())
     }
 

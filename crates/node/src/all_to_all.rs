@@ -125,19 +125,16 @@ impl Porter<'_> {
         self.push().map(|_| true)
     }
 
-    /// Sleeps until the held frame may be able to move, or the `awaited` one.
-    ///
-    /// Each comes with whether its socket will tell. That is so of the awaited one only once it has been tried,
-    /// since an encrypted link may have read it along with the frame before.
-    fn sleep(&self, awaited: Option<(Due, bool)>) -> Result<()> {
+    /// Sleeps until the held frame may be able to move, or the `awaited` one, which has so many bytes.
+    fn sleep(&self, awaited: Option<(Due, usize)>) -> Result<()> {
         let (board, tickets) = (self.board, &self.board.sleepers[self.thread]);
-        let held = self.held.as_ref().map(|&(due, bytes, _)| (due, bytes > 0));
+        let held = self.held.as_ref().map(|&(due, bytes, _)| (due, bytes));
         // A turn that is passed after its ticket shows rings the bell, and one passed before is seen here.
         let moving = [(Way::In, awaited), (Way::Out, held)].map(|(way, frame)| {
             tickets[way as usize].store(frame.map_or(0, |(due, _)| board.ticket(due)), SeqCst);
             frame.filter(|&(due, _)| board.has_turn(way, due))
         });
-        if moving.iter().flatten().all(|&(_, socket_tells)| socket_tells) {
+        if moving.iter().flatten().all(|&(_, bytes)| bytes > 0) {
             let [readable, writable] = moving.map(|frame| Some(&board.peer(frame?.0).link));
             board.replicas.crew.bells[self.thread].wait(readable, writable, PATIENCE)?;
         }
@@ -160,8 +157,7 @@ impl Turn<'_, '_> {
         let (board, bytes, mut incoming) =
             (porter.board, bytemuck::cast_slice_mut(frame), Incoming::default());
         loop {
-            let tried = board.has_turn(Way::In, due);
-            if tried
+            if board.has_turn(Way::In, due)
                 && (bytes.is_empty()
                     || board.peer(due).try_receive(&mut incoming, due.round as u64, bytes)?)
             {
@@ -169,7 +165,7 @@ impl Turn<'_, '_> {
                 return Ok(());
             }
             if !porter.advance(usize::MAX)? {
-                porter.sleep(Some((due, tried)))?;
+                porter.sleep(Some((due, bytes.len())))?;
             }
         }
     }

@@ -31,6 +31,9 @@ impl Bell {
         writable: Option<&Link>,
         timeout: Duration,
     ) -> io::Result<()> {
+        if readable.is_some_and(Link::has_read_ahead) {
+            return Ok(());
+        }
         let links = [(readable, PollFlags::IN), (writable, PollFlags::OUT)];
         let sockets =
             links.into_iter().filter_map(|(link, wanted)| Some(PollFd::new(link?.socket(), wanted)));
@@ -126,6 +129,22 @@ mod tests {
             sender.watch().close();
             sleep(&Bell::new()?, None, Some(&sender));
             assert!(sender.try_send(&mut frame, &payload).is_err());
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn a_frame_that_came_along_with_the_one_before_ends_the_wait() -> anyhow::Result<()> {
+        for tls in [false, true] {
+            let ([sender, receiver], bell) = (cramped_pair(tls)?, Bell::new()?);
+            for tag in [0, 1] {
+                assert!(sender.try_send(&mut Outgoing::new(tag, b"hi")?, b"hi")?);
+            }
+            for tag in [0, 1] {
+                sleep(&bell, Some(&receiver), None);
+                assert_eq!(receiver.try_recv(&mut Incoming::default(), &mut [0; 2])?, Some((tag, 2)));
+            }
+            assert!(!receiver.has_read_ahead(), "the next wait would spin");
         }
         Ok(())
     }

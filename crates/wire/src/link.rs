@@ -88,6 +88,11 @@ impl Link {
         &self.socket
     }
 
+    /// Whether there is data to receive of which the socket no longer tells.
+    pub(crate) fn has_read_ahead(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| session.has_read_ahead())
+    }
+
     fn write(&self, frame: &mut Outgoing, payload: &[u8]) -> io::Result<()> {
         let _turn = lock(&self.sending);
         match &self.session {

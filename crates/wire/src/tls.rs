@@ -90,6 +90,12 @@ impl Session {
             incoming: Mutex::new((vec![0; BATCH_BYTES].into(), 0..0)),
         }
     }
+
+    /// Whether it has taken more from the socket than has been read from it.
+    pub fn has_read_ahead(&self) -> bool {
+        let (_, unread) = &*lock(&self.incoming);
+        unread.start < unread.end || !lock(&self.connection).wants_read()
+    }
 }
 
 impl Write for &Session {

@@ -52,6 +52,15 @@ TLS is optional, and authentication is not. The options:
 
 Only the third was built. Without TLS it does not protect against someone who can rewrite packets on the path.
 
+A second reading found that it did not quite do so with TLS either. Nothing tied the greeting to the session that
+followed it, and all nodes' certificates are alike. So someone on the path could swap two callers' sessions, or lead a
+call to another node, and partial sums would be taken for another partition's if their sizes happened to agree. The
+caller now repeats the handshake's digest inside TLS, and a node's greeting names whom it calls. A test for each makes
+the attack.
+
+Whoever has recorded a hello can send it again, and hold a slot for 30 seconds with it, and so all 128. That is left,
+since someone on the path can as well drop the packets.
+
 Handshakes advance inside `accept` by `poll`, since a thread for each would take address space from a capped node.
 With 400 strangers holding connections open, a true caller still gets in.
 

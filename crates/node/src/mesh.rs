@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use serde::{Deserialize, Serialize};
 use stratum_base::{NodeId, Partition, Stage};
 use stratum_plan::{Plan, STACK_BYTES, TLS_LINK_BYTES};
 use stratum_wire::{FRAME_OVERHEAD_BYTES, Incoming, Link, Listener, Outgoing, Security, Tripwire};
@@ -103,6 +104,14 @@ impl Mesh {
     }
 }
 
+/// What a caller says. All nodes hold the same credentials, so only `to` keeps a call from being led to another.
+#[derive(Serialize, Deserialize)]
+struct Greeting {
+    generation: u64,
+    from: NodeId,
+    to: NodeId,
+}
+
 /// Where a node makes and takes calls.
 pub(crate) struct Door {
     pub listener: Listener,
@@ -135,7 +144,7 @@ impl Door {
                     higher.iter().map(|&peer| Ok((peer, call(me, peer, start, &security, generation)?)));
                 called.collect::<Result<BTreeMap<_, _>>>().inspect_err(|error| generation.fail(error))
             })?;
-            let answered = self.answer(&lower, generation).inspect_err(|error| generation.fail(error));
+            let answered = self.answer(me, &lower, generation).inspect_err(|error| generation.fail(error));
             Ok(calls.join().expect("a panic ends the process")?.into_iter().chain(answered?).collect())
         })?;
         lower.iter().try_for_each(|peer| generation.watch(*peer, links[peer].watch()))?;
@@ -150,7 +159,12 @@ impl Door {
         Ok(Mesh { me: partition, replicas, previous, next })
     }
 
-    fn answer(&mut self, callers: &[NodeId], generation: &Generation) -> Result<BTreeMap<NodeId, Link>> {
+    fn answer(
+        &mut self,
+        me: NodeId,
+        callers: &[NodeId],
+        generation: &Generation,
+    ) -> Result<BTreeMap<NodeId, Link>> {
         let (number, began) = (generation.number, Instant::now());
         // Generations that failed while joining would otherwise each leave their links behind.
         self.answered.retain(|&(theirs, _), _| theirs >= number);
@@ -159,8 +173,11 @@ impl Door {
         {
             generation.check()?;
             anyhow::ensure!(began.elapsed() < JOIN_TIMEOUT, LinkFailed(absent, "it never called".into()));
-            if let Some((link, greeting)) = self.listener.accept(Duration::from_millis(50))? {
-                self.answered.extend(serde_json::from_slice(&greeting).map(|caller| (caller, link)));
+            if let Some((link, greeting)) = self.listener.accept(Duration::from_millis(50))?
+                && let Ok(Greeting { generation, from, to }) = serde_json::from_slice(&greeting)
+                && to == me
+            {
+                self.answered.insert((generation, from), link);
             }
         }
         let links =
@@ -179,8 +196,8 @@ fn call(
     security: &Security,
     generation: &Generation,
 ) -> Result<Link> {
-    let (greeting, began) = (serde_json::to_vec(&(generation.number, me))?, Instant::now());
-    let (address, mut tripwire) = (start.peers[peer.index()], None);
+    let greeting = serde_json::to_vec(&Greeting { generation: generation.number, from: me, to: peer })?;
+    let (address, mut tripwire, began) = (start.peers[peer.index()], None, Instant::now());
     loop {
         generation.check()?;
         match Link::connect(address, security, &greeting, CALL_TIMEOUT) {
@@ -246,18 +263,31 @@ mod tests {
     }
 
     #[test]
+    fn a_call_that_was_meant_for_another_node_is_hung_up_on() -> Result<()> {
+        let (mut door, generation) = (door()?, generation(1));
+        let (address, security) = (door.listener.local_addr(), door.security.clone());
+        std::thread::scope(|scope| {
+            let answering = scope.spawn(|| door.answer(NodeId(2), &[NodeId(0)], &generation).is_ok());
+            assert!(call_at(address, &security)?.recv(&mut []).is_err());
+            generation.end();
+            assert!(!answering.join().expect("it does not panic"));
+            Ok(())
+        })
+    }
+
+    #[test]
     fn a_peer_that_is_only_slow_is_waited_for_and_a_half_joined_generation_leaves_no_link() -> Result<()> {
         let mut door = door()?;
         let (address, security) = (door.listener.local_addr(), door.security.clone());
         let caller = std::thread::spawn(move || call_at(address, &security));
         std::thread::sleep(CALL_TIMEOUT + 2 * TRIPWIRE_TIMEOUT);
-        let link = door.answer(&[NodeId(0)], &generation(1))?.remove(&NodeId(0));
+        let link = door.answer(NodeId(1), &[NodeId(0)], &generation(1))?.remove(&NodeId(0));
         caller.join().expect("it does not panic")?;
 
         door.answered.extend(link.map(|link| ((1, NodeId(0)), link)));
         let next = generation(2);
         next.end();
-        assert!(door.answer(&[NodeId(0)], &next).is_err() && door.answered.is_empty());
+        assert!(door.answer(NodeId(1), &[NodeId(0)], &next).is_err() && door.answered.is_empty());
         Ok(())
     }
 }

@@ -72,6 +72,8 @@ impl Credentials {
             let token = hex::decode(fs::read_to_string(dir.join(TOKEN_FILE))?.trim())?;
             ensure!(token.len() == TOKEN_BYTES, "the token is cut short");
             let token = hmac::Key::new(hmac::HMAC_SHA256, &token);
+            // Only a machine that runs etcd needs it, but any may come to, days into the run.
+            read_authority_key(dir)?;
             let tls = TlsConfigs::load(&PemFiles::within(dir))?;
             Ok(Self(Arc::new(Secrets { dir: dir.to_owned(), token, tls })))
         };
@@ -100,7 +102,7 @@ impl Credentials {
 
     /// Writes into `dir` an identity that is also good for `hosts`, which are names or IP addresses.
     pub fn certify(&self, hosts: &[String], dir: &Path) -> Result<PemFiles> {
-        let key = KeyPair::from_pem(&fs::read_to_string(self.dir().join(AUTHORITY_KEY_FILE))?)?;
+        let key = read_authority_key(self.dir())?;
         let files = PemFiles::within(dir);
         fs::create_dir_all(dir)?;
         write_identity(&files, &fs::read_to_string(self.pem_files().ca)?, key, hosts)?;
@@ -142,6 +144,11 @@ fn create_once(dir: &Path, fill: impl FnOnce(&Path) -> Result<()>) -> Result<Cre
         return Err(error.context(format!("cannot write credentials to {}", dir.display())));
     }
     Credentials::load(dir)
+}
+
+fn read_authority_key(dir: &Path) -> Result<KeyPair> {
+    let pem = fs::read_to_string(dir.join(AUTHORITY_KEY_FILE)).context(AUTHORITY_KEY_FILE)?;
+    KeyPair::from_pem(&pem).context(AUTHORITY_KEY_FILE)
 }
 
 fn authority() -> CertificateParams {

@@ -5,16 +5,20 @@
 //! 3. The caller sends its *greeting*.
 //!
 //! Each message ends with an HMAC of everything said so far. So a stranger gets no answer and has nothing
-//! allocated for it, and a recorded conversation is of no use against a fresh nonce.
+//! allocated for it, and a recorded conversation gets no further than the fresh nonce.
+//!
+//! If TLS follows, the caller's first words in it are a *digest* of this handshake. Otherwise someone on the way
+//! could join one caller's greeting to another's session.
 
 use std::io::{self, ErrorKind};
 
+use ring::digest::{Digest, SHA256, digest};
 use ring::hmac;
 use ring::rand::{SecureRandom, SystemRandom};
 
 use crate::Security;
 
-const VERSION: &[u8; 8] = b"stratum1";
+const VERSION: &[u8; 8] = b"stratum2";
 const NONCE_BYTES: usize = 16;
 const SEAL_BYTES: usize = 32;
 
@@ -69,6 +73,11 @@ impl Handshake {
         self.record(body);
         hmac::verify(self.security.credentials.token(), &self.said, seal).map_err(|_| stranger())?;
         Ok(body)
+    }
+
+    /// Stands for all that has been said, nonces included.
+    pub fn digest(&self) -> Digest {
+        digest(&SHA256, &self.said)
     }
 
     fn seal(&mut self, body: &[u8]) -> Vec<u8> {

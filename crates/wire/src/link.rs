@@ -46,7 +46,7 @@ impl Link {
             ErrorKind::UnexpectedEof => io::Error::new(
                 ErrorKind::ConnectionAborted,
                 format!(
-                    "{address} hung up: it has stopped, or has other credentials or another `tls` setting"
+                    "{address} hung up: it has stopped, or has other credentials, version or `tls` setting"
                 ),
             ),
             _ => name_timeout(error),
@@ -163,9 +163,7 @@ fn call(
     if !security.tls {
         return Ok(None);
     }
-    let mut connection = security.credentials.tls().client()?;
-    tls::finish_handshake(&mut connection, socket)?;
-    Ok(Some(connection))
+    tls::call(security.credentials.tls().client()?, socket, handshake.digest().as_ref()).map(Some)
 }
 
 fn unless_blocked<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {

@@ -13,8 +13,7 @@ use socket2::SockRef;
 use stratum_base::lock;
 
 use crate::handshake::{HELLO_BYTES, Handshake};
-use crate::tls::{self};
-use crate::{Link, Security, pacing};
+use crate::{Link, Security, pacing, tls};
 
 /// Beyond this many unfinished handshakes, the oldest caller that has proved nothing makes room.
 const MOST_CALLERS: usize = 128;
@@ -186,7 +185,9 @@ impl Caller {
                     }
                     self.awaiting = Awaiting::Tls(Box::new(security.credentials.tls().server()?));
                 }
-                Awaiting::Tls(connection) => return tls::finish_handshake(connection, &self.socket),
+                Awaiting::Tls(connection) => {
+                    return tls::answer(connection, &self.socket, self.handshake.digest().as_ref());
+                }
             }
         }
     }

@@ -63,8 +63,33 @@ impl TlsConfigs {
     }
 }
 
-/// Drives TLS's own handshake to its end, or until a non-blocking `socket` would block.
-pub(crate) fn finish_handshake(connection: &mut Connection, mut socket: &TcpStream) -> io::Result<()> {
+/// Makes a caller's session, whose first words are the `digest` of the handshake before it.
+pub(crate) fn call(mut connection: Connection, socket: &TcpStream, digest: &[u8]) -> io::Result<Connection> {
+    finish_handshake(&mut connection, socket)?;
+    connection.writer().write_all(digest)?;
+    finish_handshake(&mut connection, socket)?;
+    Ok(connection)
+}
+
+/// Takes the other end of [`call`] as far as a non-blocking `socket` allows. It can be taken up again.
+pub(crate) fn answer(connection: &mut Connection, mut socket: &TcpStream, digest: &[u8]) -> io::Result<()> {
+    finish_handshake(connection, socket)?;
+    while connection.process_new_packets().map_err(invalid)?.plaintext_bytes_to_read() < digest.len() {
+        if connection.read_tls(&mut socket)? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    let mut theirs = vec![0; digest.len()];
+    connection.reader().read_exact(&mut theirs)?;
+    if theirs == digest { Ok(()) } else { Err(invalid("the session belongs to another handshake")) }
+}
+
+fn invalid(error: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, error)
+}
+
+/// Drives TLS's own handshake to its end, and sends what is waiting.
+fn finish_handshake(connection: &mut Connection, mut socket: &TcpStream) -> io::Result<()> {
     while connection.is_handshaking() || connection.wants_write() {
         connection.complete_io(&mut socket)?;
     }
@@ -140,9 +165,7 @@ impl Read for &Session {
             }
             if unread.start < unread.end {
                 unread.start += connection.read_tls(&mut &buffer[unread.clone()])?;
-                connection
-                    .process_new_packets()
-                    .map_err(|e| io::Error::new(io::ErrorKind::InvalidData, e))?;
+                connection.process_new_packets().map_err(invalid)?;
             } else {
                 drop(connection);
                 match (&*self.socket).read(buffer)? {

@@ -2,8 +2,8 @@
 
 mod common;
 
-use std::io::{ErrorKind, Read, Write};
-use std::net::TcpStream;
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::thread;
 use std::time::Duration;
@@ -84,6 +84,44 @@ fn strangers_learn_nothing_and_hold_up_nobody() {
 }
 
 #[test]
+fn one_callers_greeting_cannot_be_joined_to_anothers_session() {
+    const HANDSHAKE_BYTES: [u64; 3] = [59, 48, 32 + 1];
+    let pass = |from: &TcpStream, mut to: &TcpStream, bytes| drop(io::copy(&mut from.take(bytes), &mut to));
+    let security = security(true);
+    let (listener, meddler) = (listen(&security), TcpListener::bind("127.0.0.1:0").unwrap());
+    let address = meddler.local_addr().unwrap();
+    for swap in [0, 1] {
+        thread::scope(|scope| {
+            let meddling = scope.spawn(|| {
+                let ends = [b"a", b"b"].map(|greeting| {
+                    let security = &security;
+                    scope.spawn(move || drop(Link::connect(address, security, greeting, PATIENCE)));
+                    let near = meddler.accept().unwrap().0;
+                    let far = TcpStream::connect(listener.local_addr()).unwrap();
+                    let ways = [(&near, &far), (&far, &near), (&near, &far)];
+                    ways.into_iter().zip(HANDSHAKE_BYTES).for_each(|((from, to), n)| pass(from, to, n));
+                    (near, far)
+                });
+                thread::scope(|relays| {
+                    for (near, far) in [0, 1].map(|caller| (&ends[caller].0, &ends[caller ^ swap].1)) {
+                        relays.spawn(move || pass(far, near, u64::MAX));
+                        relays.spawn(move || {
+                            pass(near, far, u64::MAX);
+                            far.shutdown(Shutdown::Write).ok();
+                        });
+                    }
+                });
+            });
+            let mut admitted = 0;
+            while !meddling.is_finished() {
+                admitted += listener.accept(Duration::from_millis(10)).unwrap().iter().count();
+            }
+            assert_eq!(admitted, [2, 0][swap]);
+        });
+    }
+}
+
+#[test]
 fn a_crowd_of_callers_all_get_in() {
     let security = security(true);
     let listener = listen(&security);
@@ -113,6 +151,18 @@ fn credentials_are_private_and_made_once() {
         assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{path:?}");
     }
     join(&listen(&Security { credentials: made, tls: true }), &Security { credentials: again, tls: true });
+}
+
+#[test]
+fn credentials_that_lack_any_file_are_refused_at_once() {
+    let dir = tempfile::tempdir().unwrap();
+    let (made, aside) = (dir.path().join("made"), dir.path().join("aside"));
+    Credentials::create(&made).unwrap();
+    for path in Vec::from_iter(made.read_dir().unwrap().map(|entry| entry.unwrap().path())) {
+        std::fs::rename(&path, &aside).unwrap();
+        assert!(Credentials::load(&made).is_err(), "{path:?}");
+        std::fs::rename(&aside, &path).unwrap();
+    }
 }
 
 #[test]

@@ -36,7 +36,7 @@ Each later round of flips found what the last had left:
 - **A digest that is made afresh blesses whatever is there.** A step checked the old digest, did its work, and made a
   new one. At staleness 7 that window is a fair share of a small job's time, and a flip in an old version was used
   once and dropped before replicas compared. 2 of 300 flipped weights were saved so. 636e023 carries a checksum
-  across the step, and reads shards a second time after loading.
+  across the step, and holds loaded weights to the digests found when their shard was opened.
 
 The [audit](audit.md) has the shares caught.
 

@@ -4,6 +4,7 @@ import hashlib
 import itertools
 import os
 import random
+import shutil
 import signal
 import socket
 import ssl
@@ -85,6 +86,18 @@ def test_a_changed_job_is_refused_by_name(lab, job):
         job.tables = dict(original)
         assert name in lab.stratum("train", job.update(**change), code=2).stderr
     assert job.run.history() == history
+
+
+def test_predictions_follow_a_dataset_that_has_moved(lab, job):
+    first = shutil.copytree(job.tables["dataset"], lab.fresh("dataset"))
+    run = lab.train(job.update(dataset=str(first)))
+    lab.stratum("predict", run, before := lab.fresh("logits", ".npy"))
+    first.rename(lab.folder / "moved")
+    after = lab.fresh("logits", ".npy")
+    for wrong in ([], ["--dataset", lab.dataset(graphs.undirected())]):
+        assert "--dataset" in lab.stratum("predict", run, after, *wrong, code=2).stderr
+    lab.stratum("predict", run, after, "--dataset", "moved")
+    assert after.read_bytes() == before.read_bytes()
 
 
 @pytest.mark.parametrize("stop", [signal.SIGINT, signal.SIGTERM])

@@ -1,6 +1,7 @@
 """A run's folder: its history, its saved weights, and its predictions."""
 
 import json
+import os
 import tempfile
 from dataclasses import dataclass
 from functools import cached_property
@@ -108,10 +109,10 @@ class Run:
         They are computed on the cluster. Name a `.npy` file as `out` to keep them, mapped from
         there instead of held in memory.
         """
-        options = [*self._choose(epoch), *flags({"embeddings": embeddings})]
+        options = flags({"embeddings": embeddings, "dataset": os.fspath(self.dataset)})
         with tempfile.TemporaryDirectory() as folder:
             path = out or Path(folder, "rows.npy")
-            execute("predict", self.path, path, *options)
+            execute("predict", self.path, path, *self._choose(epoch), *options)
             values = np.load(path, mmap_mode="r" if out else None)
         return Predictions(self.dataset, values)
 

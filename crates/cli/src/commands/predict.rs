@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use stratum_base::say;
-use stratum_cluster::submit::predict;
+use stratum_cluster::submit::{Question, predict};
 
 use crate::arguments::{file, folder};
 use crate::progress::Progress;
@@ -24,12 +24,15 @@ pub struct Args {
     /// Write what the head is given, instead of what it gives.
     #[arg(long)]
     embeddings: bool,
+    /// The dataset's folder or bucket [default: where it was when the run last trained]
+    #[arg(long)]
+    dataset: Option<String>,
 }
 
 /// Runs the command.
-pub fn run(args: Args) -> Result<()> {
-    let epoch =
-        Progress::new(0)?.show(|user| predict(&args.run, &args.out, args.epoch, args.embeddings, user))?;
-    say(format_args!("wrote {} with the weights of epoch {epoch}", args.out.display()));
+pub fn run(Args { run, out, epoch, embeddings, dataset }: Args) -> Result<()> {
+    let question = Question { epoch, embeddings, dataset };
+    let epoch = Progress::new(0)?.show(|user| predict(&run, &out, question, user))?;
+    say(format_args!("wrote {} with the weights of epoch {epoch}", out.display()));
     Ok(())
 }

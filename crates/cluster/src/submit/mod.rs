@@ -17,7 +17,7 @@ use stratum_planner::Prediction;
 use stratum_protocol::narrator::Event;
 
 pub use self::muster::check_machines;
-pub use self::predict::predict;
+pub use self::predict::{Question, predict};
 pub use self::train::train;
 
 /// What the user should be told.

@@ -7,7 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use stratum_base::{BadInput, bad_input};
-use stratum_job::Launcher;
+use stratum_job::{Job, Launcher};
 use stratum_protocol::narrator::{Event, Told};
 use stratum_protocol::{Epoch, Goal};
 use stratum_supply::Need;
@@ -18,7 +18,7 @@ use super::session::Session;
 use super::train::failure;
 use super::{News, User};
 use crate::archive::{Place, latest_saved};
-use crate::assignment::Assignment;
+use crate::assignment::{Assignment, Subject};
 use crate::disk;
 use crate::net::Query;
 use crate::run_folder::RunFolder;
@@ -26,8 +26,19 @@ use crate::run_folder::RunFolder;
 /// A `.npy` header is padded to this, which leaves room for any shape.
 const HEADER_BYTES: usize = 128;
 
-/// Writes each vertex's output under `epoch`'s weights, or the latest's, or else its embedding. Returns the epoch.
-pub fn predict(run: &Path, out: &Path, epoch: Option<Epoch>, embeddings: bool, user: &User) -> Result<Epoch> {
+/// What to predict, and from what.
+pub struct Question {
+    /// The epoch whose weights are used, if not the latest.
+    pub epoch: Option<Epoch>,
+    /// Whether to stop before the head.
+    pub embeddings: bool,
+    /// Where the dataset is, if it has moved.
+    pub dataset: Option<String>,
+}
+
+/// Writes each vertex's output or embedding, and returns the epoch whose weights gave them.
+pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Result<Epoch> {
+    let Question { epoch, embeddings, dataset } = question;
     let folder = RunFolder(std::path::absolute(run)?);
     let Some(mut assignment) = folder.assignment() else {
         bad_input!(
@@ -35,12 +46,7 @@ pub fn predict(run: &Path, out: &Path, epoch: Option<Epoch>, embeddings: bool, u
             run.display()
         );
     };
-    let job = assignment.subject.job.clone();
-    if job.cluster.launcher == Launcher::Local
-        && *stratum_supply::open(&job.dataset, Need::Structure)?.meta() != assignment.subject.dataset
-    {
-        bad_input!("the dataset in {} is no longer the one that the run was trained on", job.dataset);
-    }
+    let job = Job { dataset: find_dataset(&assignment.subject, dataset)?, ..assignment.subject.job.clone() };
     let epoch = latest_saved(&Place { run: run.into(), join: None }, epoch)?.epoch;
     if sbatch::is_needed(&job.cluster) {
         return sbatch::submit("predict", &job.cluster, &folder, user).map(|()| epoch);
@@ -61,6 +67,7 @@ pub fn predict(run: &Path, out: &Path, epoch: Option<Epoch>, embeddings: bool, u
             );
             assignment = found.assignment.unwrap_or(assignment);
         }
+        assignment.subject.job.dataset = job.dataset.clone();
         assignment.order.goal = Goal::Predict(epoch);
         session.issue(Assignment { embeddings, ..assignment }, Told::default());
         await_pass(&mut session)?;
@@ -68,6 +75,23 @@ pub fn predict(run: &Path, out: &Path, epoch: Option<Epoch>, embeddings: bool, u
         if job.cluster.launcher == Launcher::Local { Ok(()) } else { session.dismiss_agents() }
     })?;
     Ok(epoch)
+}
+
+/// Where the run's dataset is: at `given`, or else where it was. Real machines may hold all that they need of it.
+fn find_dataset(Subject { job, dataset, .. }: &Subject, given: Option<String>) -> Result<String> {
+    let location = match given {
+        Some(url) if stratum_supply::is_remote(&url) => url,
+        Some(path) => std::path::absolute(path)?.to_string_lossy().into_owned(),
+        None if job.cluster.launcher == Launcher::Local => job.dataset.clone(),
+        None => return Ok(job.dataset.clone()),
+    };
+    match stratum_supply::open(&location, Need::Structure) {
+        Ok(found) if found.meta() == dataset => Ok(location),
+        Ok(_) => {
+            bad_input!("{location} is not the dataset that the run was trained on; name that with --dataset")
+        }
+        Err(error) => bad_input!("{error:#}. If the dataset has moved, name it with --dataset"),
+    }
 }
 
 fn await_pass(session: &mut Session) -> Result<()> {

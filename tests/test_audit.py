@@ -111,6 +111,7 @@ HISTORIES = {
     "a late report": ([stalled(12.5, 2, 3), RESUME], "stalls reported in 10 s"),
     "the wrong name": ([stalled(8, 0), RESUME], "stalls reported in 10 s"),
     "too many names": ([stalled(8, 0, 2, 3), RESUME], "no healthy node blamed"),
+    "a false cause": ([STALL | {"cause": "disk"}, RESUME], "a stall's cause is true"),
     "no report": ([saved(2, 22)], "no silent stall"),
     "saving on regardless": (
         [saved(n, n + 1) for n in range(2, 8)],
@@ -137,14 +138,36 @@ def test_the_checker_tells_histories_apart(tmp_path, history, promise):
     assert promise in found if promise else not found
 
 
+def with_a_second(time: float, **changes) -> list[dict]:
+    second = FREEZE[0] | {"time": time, "id": 2, "machines": ["m0"], "nodes": [0]} | changes
+    return [*FREEZE, second, FREEZE[1] | {"id": 2}]
+
+
 @pytest.mark.parametrize(
-    ("time", "blamed", "rightly"), [(4, 0, True), (4, 1, False), (9, 0, False)]
+    ("notes", "blamed", "rightly"),
+    [
+        (with_a_second(4), 0, True),
+        (with_a_second(4), 1, False),
+        (with_a_second(9), 0, False),
+        (with_a_second(4, kind="corrupt_frames", stall="may"), 0, True),
+        (with_a_second(4, kind="corrupt_frames", stall="may"), 1, False),
+        (with_a_second(4, kind="kill_etcd_member", stall="may"), 0, False),
+    ],
 )
-def test_a_second_victim_may_be_named_once_it_is_struck(tmp_path, time, blamed, rightly):
-    second = FREEZE[0] | {"time": time, "id": 2, "machines": ["m0"], "nodes": [0]}
-    notes = [*FREEZE, second, FREEZE[1] | {"id": 2}]
+def test_a_second_victim_may_be_named_once_it_is_struck(tmp_path, notes, blamed, rightly):
     found = breaches_of(tmp_path, [stalled(8, blamed, 2, 3), RESUME], notes)
     assert ("no healthy node blamed" not in found) == rightly
+
+
+@pytest.mark.parametrize(("named_at", "in_time"), [(18, True), (19.5, False)])
+def test_a_second_victim_must_be_named_in_time(tmp_path, named_at, in_time):
+    found = breaches_of(tmp_path, [STALL, stalled(named_at, 0, 2, 3), RESUME], with_a_second(9))
+    assert ("a second victim is named" not in found) == in_time
+
+
+def test_silence_counts_after_the_healing_too(tmp_path):
+    blip = [FREEZE[0], FREEZE[1] | {"time": 4}, FREEZE[2]]
+    assert "no silent stall" in breaches_of(tmp_path, [saved(2, 14)], blip)
 
 
 @pytest.mark.parametrize(

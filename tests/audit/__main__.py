@@ -10,7 +10,7 @@ from . import checker, flips
 from .faults import KINDS
 from .machines import sh
 from .scenarios import SCENARIOS
-from .schedule import Audit
+from .schedule import HARSH, USUAL, Audit
 from .testbed import Testbed
 
 #: Ways to break the system from outside, each of which the checker must notice.
@@ -23,12 +23,13 @@ def parse() -> argparse.Namespace:
     run = commands.add_parser("run", help="train under faults, then check the record (needs root)")
     run.add_argument("--minutes", type=float, default=10)
     run.add_argument("--rounds", type=int, help="stop after this many rounds of faults")
-    run.add_argument("--faults", nargs="+", choices=KINDS, default=list(KINDS), metavar="KIND")
+    run.add_argument("--faults", nargs="+", choices=KINDS, metavar="KIND")
+    run.add_argument("--harsh", action="store_true", help="more kinds, and most faults in pairs")
     run.add_argument("--patience", type=float, default=120, help="seconds to wait for a recovery")
     run.add_argument("--sabotage", choices=SABOTAGES)
     run.set_defaults(action=run_faults)
-    flip = commands.add_parser("flip", help="flip bits in nodes' memory, one bit in each run")
-    flip.add_argument("--targets", nargs="+", choices=flips.TARGETS, default=flips.TARGETS)
+    flip = commands.add_parser("flip", help="flip bits in nodes' memory and spill files")
+    flip.add_argument("--targets", nargs="+", choices=flips.TARGETS, help="default: all that apply")
     flip.add_argument("--trials", type=int, default=20, help="for each target")
     flip.add_argument("--at-once", type=int, default=2)
     flip.set_defaults(action=run_flips)
@@ -70,7 +71,8 @@ def run_faults(options: argparse.Namespace) -> int:
     environment = without_fsync(folder) if options.sabotage == "skip-fsync" else {}
     bed = Testbed(options.binary, folder, SCENARIOS[options.scenario], environment)
     cluster = {"copies": 1} if options.sabotage == "one-copy" else {}
-    audit = Audit(bed, options.seed, options.faults, options.patience)
+    kinds = options.faults or [k for k in KINDS if options.harsh or not KINDS[k].harsh]
+    audit = Audit(bed, options.seed, kinds, HARSH if options.harsh else USUAL, options.patience)
     audit.run(60 * options.minutes, options.rounds, **cluster)
     code = checker.report([folder])
     if code == 0:
@@ -83,8 +85,11 @@ def run_faults(options: argparse.Namespace) -> int:
 def run_flips(options: argparse.Namespace) -> int:
     options.folder.mkdir(parents=True)
     scenario = SCENARIOS[options.scenario]
-    experiment = flips.Experiment(options.binary, options.folder, scenario, options.seed)
-    return flips.report(experiment, options.targets, options.trials, options.at_once)
+    spills = scenario.plan.get("stash") == "spill"
+    targets = options.targets or [target for target in flips.TARGETS if spills or target != "spill"]
+    where = (options.binary, options.folder)
+    experiment = flips.Experiment(*where, scenario, options.seed, options.trials)
+    return flips.report(experiment, targets, options.at_once)
 
 
 if __name__ == "__main__":

@@ -84,6 +84,17 @@ class Disk:
         finally:
             sh("fsfreeze", "--unfreeze", self.folder)
 
+    @contextlib.contextmanager
+    def filled(self) -> Iterator[None]:
+        path = self.folder / "filler"
+        with path.open("wb") as filler:
+            for step_bytes in (1 << 26, 1 << 20, 1 << 12):
+                with contextlib.suppress(OSError):
+                    while True:
+                        os.posix_fallocate(filler.fileno(), path.stat().st_size, step_bytes)
+        yield
+        path.unlink()
+
     def back_up(self) -> None:
         with self.blocked():
             sh("cp", "--sparse=always", self.image, self.old_image)
@@ -168,6 +179,9 @@ class Machine:
 
     def unplugged(self, table: str) -> contextlib.AbstractContextManager:
         return self.firewall(table, 'iifname "eth0" drop', 'oifname "eth0" drop')
+
+    def cut_from(self, other: "Machine", table: str) -> contextlib.AbstractContextManager:
+        return self.firewall(table, *(f"ip {end}addr {other.address} drop" for end in "sd"))
 
 
 def role_of(process: psutil.Process) -> str | None:

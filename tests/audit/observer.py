@@ -70,7 +70,11 @@ class Observer:
     def _every(self, seconds: float, look: Callable[[], None]) -> None:
         def loop():
             while True:
-                look()
+                try:
+                    look()
+                except Exception as error:
+                    # A thread that ended here would leave a record in which nothing goes wrong.
+                    self.note("breach", promise="the audit sees all", what=repr(error))
                 time.sleep(seconds)
 
         threading.Thread(target=loop, daemon=True).start()
@@ -127,14 +131,13 @@ def _describe(machine: Machine) -> list[dict]:
                     "limit_bytes": process.rlimit(psutil.RLIMIT_AS)[0],
                     "descriptors": process.num_fds(),
                     "threads": process.num_threads(),
-                    "spill_bytes": _writable_bytes(process),
+                    "spill_bytes": sum(path.stat().st_size for path in spill_files(process.pid)),
                 }
             )
     return rows
 
 
-def _writable_bytes(process: psutil.Process) -> int:
-    """The size of the files that it has open for both writing and reading, named or not."""
-    links = Path(f"/proc/{process.pid}/fd").iterdir()
-    both = (link for link in links if link.lstat().st_mode & 0o600 == 0o600 and link.is_file())
-    return sum(link.stat().st_size for link in both)
+def spill_files(pid: int) -> list[Path]:
+    """The files that a process has open for both writing and reading, named or not."""
+    links = Path(f"/proc/{pid}/fd").iterdir()
+    return [link for link in links if link.lstat().st_mode & 0o600 == 0o600 and link.is_file()]

@@ -25,6 +25,7 @@ checked too:
 | `command` | `name`, `code`, `expected`, `output` |
 | `export` | `epoch`, `weights_sha256` |
 | `kept` | the same, for an old epoch that was asked for by number |
+| `charted` | `steps` that TensorBoard reads at the end |
 | `breach` | `promise`, `what`: seen directly, such as a process that ended by itself |
 """
 

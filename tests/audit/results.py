@@ -114,6 +114,13 @@ def commands_answer(record: Record) -> Iterator[str]:
             yield f"status at {note['asked']:.1f}: epoch {epoch}, after {highest[told - 1]}"
 
 
+def charted_once(record: Record) -> Iterator[str]:
+    epochs = [event["epoch"] for event in record.events("epoch_saved")]
+    for note in record.notes["charted"]:
+        if note["steps"] != epochs:
+            yield f"it has {len(note['steps'])} steps for {len(epochs)} epochs, or other ones"
+
+
 def others_keep_running(record: Record) -> Iterator[str]:
     """When only one node is killed, no other is started again, and saving soon goes on."""
     for fault in record.faults:

@@ -19,13 +19,25 @@ from .testbed import ENDLESS_EPOCHS, Testbed, generate, wait_for
 
 #: Blips, outages that outlast the ten seconds, and those long enough to lose a machine its place.
 HOLD_SECONDS = [(0.1, 4)] * 4 + [(11, 14)] * 5 + [(25, 35)]
-SECOND_FAULT_CHANCE = 0.3
+
+
+@dataclasses.dataclass(frozen=True)
+class Overlap:
+    """How often a fault is given a second, and how long that is held at most."""
+
+    chance: float
+    hold_seconds: float
+
+
+USUAL, HARSH = Overlap(0.3, 8), Overlap(1, 20)
 
 
 class Audit:
-    def __init__(self, bed: Testbed, seed: int, kinds: list[str], patience_seconds: float):
+    def __init__(
+        self, bed: Testbed, seed: int, kinds: list[str], overlap: Overlap, patience_seconds: float
+    ):
         self.bed, self.seed, self.note = bed, seed, bed.notebook.write
-        self.patience_seconds = patience_seconds
+        self.overlap, self.patience_seconds = overlap, patience_seconds
         spared = bed.scenario.keeps_elders
         self.kinds = [kind for kind in kinds if not (spared and KINDS[kind].kills_elders)]
         self._ids = itertools.count(1)
@@ -70,9 +82,9 @@ class Audit:
         """One fault, and at times a second: during it, or during the recovery from it."""
         pause, hold = chance.uniform(0, 1), chance.uniform(*chance.choice(HOLD_SECONDS))
         mates = [k for k in self.kinds if not KINDS[k].alone and not KINDS[k].destroys]
-        paired = mates and not KINDS[kind].alone and chance.random() < SECOND_FAULT_CHANCE
+        paired = mates and not KINDS[kind].alone and chance.random() < self.overlap.chance
         mate = chance.choice(mates) if paired else None
-        mate_hold, at_once = chance.uniform(0.1, 8), chance.random() < 0.5
+        mate_hold, at_once = chance.uniform(0.1, self.overlap.hold_seconds), chance.random() < 0.5
         taken: list = []
         time.sleep(pause)
         with self._strike(kind, chance, taken):
@@ -138,6 +150,7 @@ class Audit:
         bed.export()
         for epoch in (0, bed.latest("finished").get("best_epoch") or 0):
             bed.export_kept(epoch)
+        bed.read_charts()
         bed.expect("verify", True, "verify", bed.run)
 
     def _await_train(self, name: str, expected: list[int]) -> None:

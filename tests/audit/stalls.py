@@ -11,7 +11,24 @@ EPOCHS_THAT_PROVE_RECOVERY = 6
 #: Faults that take the log's writer, so that nothing can be told while they last.
 MUTING = ("blackout", "blackout_and_disk_loss", "lose_desk", "kill_submitter")
 #: Faults that do their harm at once, however soon they are healed.
-LASTING = ("kill_", "power_loss", "empty_disk", "old_disk", "lose_machine", "corrupt_copies")
+LASTING = (
+    "kill_",
+    "power_loss",
+    "empty_disk",
+    "old_disk",
+    "lose_machine",
+    "corrupt_copies",
+    "corrupt_files",
+)
+#: Faults that need not stall a run, but do come between their machine's nodes and their work.
+HINDERING = ("corrupt_frames", "cut_link", "firewall_", "full_disk", "hung_disk")
+#: What must be in the name of a fault for a stall to have this cause. The desk has the dataset.
+GROUNDS = {
+    "disk": ("full_disk", "hung_disk"),
+    "corrupt": ("corrupt",),
+    "dataset": (),
+    "diverged": (),
+}
 
 
 def nothing_saved(record: Record) -> Iterator[str]:
@@ -60,6 +77,18 @@ def reported(record: Record) -> Iterator[str]:
             yield f"{fault}: `status` did not say so within {REPORT_SECONDS} s"
 
 
+def later_victims_named(record: Record) -> Iterator[str]:
+    """A fault that strikes a troubled run is named in time too, unless it is named already."""
+    news, first = record.seen("stalled", "resumed"), list(_first_blows(record))
+    for fault in record.faults:
+        deadline = fault.began + REPORT_SECONDS
+        if fault.stall == "must" and fault.healed > deadline and fault not in first:
+            standing = [event for event in news if event["time"] < fault.began][-1:]
+            words = standing + [e for e in news if fault.began <= e["time"] <= deadline]
+            if not any(word["event"] == "stalled" and _names(word, fault) for word in words):
+                yield f"{fault}: not named by {[word.get('reason') for word in words]}"
+
+
 def blames_rightly(record: Record) -> Iterator[str]:
     """Ten seconds after one machine or node is lost, the latest word names no healthy node."""
     news = record.seen("stalled", "resumed")
@@ -68,25 +97,34 @@ def blames_rightly(record: Record) -> Iterator[str]:
         timely = [event for event in news if fault.began <= event["time"] <= deadline]
         if fault.stall == "must" and fault.healed > deadline and timely:
             since = (f for f in record.faults if fault.began <= f.began <= timely[-1]["time"])
-            struck = {node for other in since if other.stall == "must" for node in other.nodes}
+            struck = {node for other in since if _harms_nodes(other) for node in other.nodes}
             innocent = set(timely[-1].get("unreachable", [])) - struck
             if innocent:
                 yield f"{fault}: nodes {sorted(innocent)} are blamed too: {timely[-1]['reason']}"
 
 
 def never_silent(record: Record) -> Iterator[str]:
-    """Whatever the fault, ten seconds never pass without either a saved epoch or a stall."""
+    """Unless a machine is slowed, ten seconds never pass without a saved epoch or a stall."""
     marks = record.seen("epoch_saved", "stalled", "resumed") + record.notes["train"]
     marks.sort(key=lambda mark: mark["time"])
     for before, after in pairwise(marks):
         if before.get("event") not in ("epoch_saved", "resumed"):
             continue
-        faults = [f for f in record.faults if f.began < after["time"] and f.healed > before["time"]]
+        faults = [f for f in record.faults if f.began < after["time"] and f.over > before["time"]]
         if not faults or any(fault.slows or fault.kind == "kill_submitter" for fault in faults):
             continue
-        since = max(before["time"], faults[0].began)
-        if min(after["time"], max(f.healed for f in faults)) - since > REPORT_SECONDS:
-            yield f"{faults[0]}: {after['time'] - since:.1f} s with no epoch and no stall"
+        seconds = after["time"] - max(before["time"], faults[0].began)
+        if seconds > REPORT_SECONDS:
+            yield f"{faults[0]}: {seconds:.1f} s with no epoch and no stall"
+
+
+def causes_true(record: Record) -> Iterator[str]:
+    """A cause that asks the user to act is given only when a fault of that sort was dealt."""
+    for stall in record.events("stalled") if record.faults else []:
+        if (sorts := GROUNDS.get(stall.get("cause"))) is not None:
+            dealt = (f.kind for f in record.faults if f.began <= stall["time"] <= f.over)
+            if not any(sort in kind for kind in dealt for sort in sorts):
+                yield f"at {stall['time']:.1f}, `{stall['cause']}`: {stall['reason']}"
 
 
 def never_false(record: Record) -> Iterator[str]:
@@ -118,7 +156,7 @@ def recovery_seconds(record: Record) -> Iterator[tuple[Fault, float]]:
 
 
 def _first_blows(record: Record) -> Iterator[Fault]:
-    """The faults that struck a healthy run. The others are covered by `never_silent`."""
+    """The faults that struck a healthy run. The others have `later_victims_named`."""
     news = record.seen("stalled", "resumed")
     for fault in record.faults:
         earlier = [event["event"] for event in news if event["time"] < fault.began]
@@ -130,6 +168,11 @@ def _first_blows(record: Record) -> Iterator[Fault]:
 
 def _alone_until(record: Record, fault: Fault) -> float:
     return min([fault.over] + [other.began for other in record.faults if other.began > fault.began])
+
+
+def _harms_nodes(fault: Fault) -> bool:
+    """A machine that only loses its coordinator or its member of etcd still has healthy nodes."""
+    return fault.stall == "must" or fault.kind.startswith(HINDERING)
 
 
 def _names(stall: dict, fault: Fault) -> bool:

@@ -49,6 +49,10 @@ class Strike:
     def worker(self, to_kill: bool = False) -> Machine:
         return self.choose([machine for machine in self.free(to_kill) if self.bed.nodes(machine)])
 
+    def two_workers(self) -> tuple[Machine, Machine]:
+        one = self.worker()
+        return one, self.choose([m for m in self.free() if m is not one and self.bed.nodes(m)])
+
     def announce(self, stall: str, *machines: Machine, nodes=None, slows=False) -> None:
         self.taken.extend(machines)
         everyone = [node for machine in machines for node in self.bed.nodes(machine)]

@@ -12,6 +12,7 @@ from pathlib import Path
 import psutil
 import tomli_w
 from safetensors.numpy import load_file
+from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 
 from .machines import Machine, lay_network, sh
 from .record import Notebook
@@ -125,6 +126,12 @@ class Testbed:
             f"export of epoch {epoch}", True, "export", self.run, path, "--epoch", epoch
         ):
             self.notebook.write("kept", epoch=epoch, weights_sha256=weights_sha256(load_file(path)))
+
+    def read_charts(self) -> None:
+        """Writes the run's page, and notes what TensorBoard finds."""
+        self.expect("report", True, "report", self.run)
+        board = EventAccumulator(str(self.run / "tensorboard"), {"scalars": 0}).Reload()
+        self.notebook.write("charted", steps=[point.step for point in board.Scalars("loss/train")])
 
     def _agent_address(self, machine: Machine) -> str:
         agents = (event for event in reversed(self.told) if event.get("role") == "agent")

@@ -1,7 +1,5 @@
 """Faults of power and of disks."""
 
-import contextlib
-import os
 import signal
 import time
 
@@ -88,18 +86,25 @@ def corrupt_copies(strike):
     copies.await_repair(strike.bed, damaged, began)
 
 
+@fault(destroys=True, harsh=True)
+def corrupt_files(strike):
+    """A machine comes back with a bit flipped in some of its files: ledger, tiles or any other."""
+    machine = strike.worker(to_kill=True)
+    strike.announce("must", machine)
+    machine.crash()
+    for path in machine.disk.files():
+        if strike.random.random() < 0.5:
+            flip_a_bit(path, strike.random)
+    yield
+    strike.bed.start(machine)
+
+
 @fault()
 def full_disk(strike):
     machine = strike.worker()
     strike.announce("may", machine)
-    path = machine.disk.folder / "filler"
-    with path.open("wb") as filler:
-        for step_bytes in (1 << 26, 1 << 20, 1 << 12):
-            with contextlib.suppress(OSError):
-                while True:
-                    os.posix_fallocate(filler.fileno(), path.stat().st_size, step_bytes)
-    yield
-    path.unlink()
+    with machine.disk.filled():
+        yield
 
 
 @fault(alone=True)

@@ -16,6 +16,8 @@ class Kind:
     alone: bool = False
     #: It ends every process of some role, which would hide a leak.
     kills_elders: bool = False
+    #: It is dealt only when asked for.
+    harsh: bool = False
 
 
 KINDS: dict[str, Kind] = {}

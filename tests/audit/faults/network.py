@@ -27,11 +27,9 @@ def cut_one_way(strike):
 
 @fault()
 def cut_link(strike):
-    one = strike.worker()
-    other = strike.choose([m for m in strike.free() if m is not one and strike.bed.nodes(m)])
+    one, other = strike.two_workers()
     strike.announce("may", one, other)
-    rules = (f"ip {end} {other.address} drop" for end in ("saddr", "daddr"))
-    with one.firewall(strike.table, *rules):
+    with one.cut_from(other, strike.table):
         yield
 
 

@@ -1,0 +1,63 @@
+"""Faults that are not healed until the run has found a way to go on in spite of them."""
+
+from ..stalls import EPOCHS_THAT_PROVE_RECOVERY
+from ..strike import NoTarget, Strike
+from ..testbed import wait_for
+from .kinds import fault
+
+#: A lost machine is waited for 20 s, and a newcomer twice that again, before the plan is changed.
+PATIENCE_SECONDS = 120
+
+
+def _await_epochs(strike: Strike) -> None:
+    goal = strike.bed.saved_epoch() + EPOCHS_THAT_PROVE_RECOVERY
+    if not wait_for(lambda: strike.bed.saved_epoch() >= goal, PATIENCE_SECONDS):
+        what = f"{strike.kind} was not got round in {PATIENCE_SECONDS} s"
+        strike.bed.notebook.write("breach", promise="carries on by itself", what=what)
+
+
+def _need_a_spare(strike: Strike) -> None:
+    if all(map(strike.bed.nodes, strike.bed.machines)):
+        raise NoTarget
+
+
+@fault(alone=True, harsh=True)
+def cut_machine_for_good(strike):
+    """A spare takes over, or else the survivors share the work, if two are left for the copies."""
+    machine = strike.worker()
+    if len(strike.bed.machines) < 3:
+        raise NoTarget
+    strike.announce("must", machine)
+    with machine.unplugged(strike.table):
+        _await_epochs(strike)
+        yield
+
+
+@fault(alone=True, harsh=True)
+def cut_link_for_good(strike):
+    _need_a_spare(strike)
+    one, other = strike.two_workers()
+    strike.announce("may", one, other)
+    with one.cut_from(other, strike.table):
+        _await_epochs(strike)
+        yield
+
+
+@fault(alone=True, harsh=True)
+def full_disk_for_good(strike):
+    _need_a_spare(strike)
+    machine = strike.worker()
+    strike.announce("may", machine)
+    with machine.disk.filled():
+        _await_epochs(strike)
+        yield
+
+
+@fault(alone=True, harsh=True)
+def hung_disk_for_good(strike):
+    _need_a_spare(strike)
+    machine = strike.worker()
+    strike.announce("may", machine)
+    with machine.disk.blocked():
+        _await_epochs(strike)
+        yield

@@ -9,7 +9,7 @@ use crate::ops::Param;
 use crate::weights::Weights;
 
 /// An optimizer's settings, bound to a model.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Optimizer {
     spec: OptimizerSpec,
     /// By [`Param`].

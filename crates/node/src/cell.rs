@@ -5,6 +5,7 @@
 use anyhow::{Result, ensure};
 use stratum_base::Stage;
 use stratum_graph::Dataset;
+use stratum_job::TrainingSpec;
 use stratum_model::{Objective, Optimizer, Packed, State, Tape, Weights};
 use stratum_plan::{Demand, Layout, Program};
 
@@ -13,6 +14,7 @@ use crate::crew::Crew;
 use crate::exchange::Grids;
 use crate::part::Part;
 use crate::pool::Pool;
+use crate::seals::ensure_intact;
 use crate::spill::Spill;
 use crate::sums::Sums;
 
@@ -27,6 +29,8 @@ pub(crate) struct Cell {
     pub crew: Crew,
     pub pool: Pool,
     pub spill: Spill,
+    /// Second copies of what every epoch obeys. A bit that flipped in it would spoil all the rest of a run.
+    twins: (Program, Optimizer, TrainingSpec),
 }
 
 /// The part that training writes to.
@@ -88,11 +92,15 @@ impl Cell {
         let optimizer = Optimizer::new(&setup.optimizer, model, training.batches_per_epoch)?;
         let spill = Spill::new(&layout, part.blocks(), &setup.outbox.join(format!("spill-{}", setup.node)))?;
         let (crew, pool) = (Crew::new(&layout, threads)?, Pool::new(&layout, &part)?);
-        Ok((Self { setup, stage, program, layout, optimizer, part, crew, pool, spill }, memory))
+        let twins = (program.clone(), optimizer.clone(), training.clone());
+        Ok((Self { setup, stage, program, layout, optimizer, part, crew, pool, spill, twins }, memory))
     }
 
     /// Checks what is only ever read. An epoch is vouched for only after this.
     pub fn verify_constants(&self, memory: &Memory) -> Result<()> {
+        let (program, optimizer, training) = &self.twins;
+        let agree = (program, optimizer, training) == (&self.program, &self.optimizer, &self.setup.training);
+        ensure_intact(agree, "the job")?;
         self.part.verify()?;
         memory.objective.verify()
     }

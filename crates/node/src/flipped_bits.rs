@@ -155,3 +155,13 @@ fn a_sender_finds_its_own_flipped_rows_and_withholds_their_seals() -> Result<()>
     assert!(error.unwrap_err().is::<Corrupt>());
     Ok(())
 }
+
+#[test]
+fn a_flipped_seed_is_caught_before_its_epoch_is_vouched_for() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let (mut cell, memory) = lone_cell(folder.path(), "gcnii", Stash::Keep)?;
+    cell.verify_constants(&memory)?;
+    cell.setup.training.seed ^= 1;
+    assert!(cell.verify_constants(&memory).unwrap_err().is::<Corrupt>());
+    Ok(())
+}

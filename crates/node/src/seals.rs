@@ -1,6 +1,6 @@
-//! Checksums on the blocks of a matrix, which catch a bit that flips while activations wait.
+//! Checksums that catch a bit that flips while a value waits, for the network or for its turn.
 //!
-//! Whatever writes a block seals it, and the next pass that reads it checks, as do both ends of a
+//! Whatever writes a block of a matrix seals it, and the next pass that reads it checks, as do both ends of a
 //! hand-off. An exchange reads rows in no order, so it cannot check as it goes. Its inputs are checked when
 //! their memory is next written, which must fetch them anyway, and at the latest when the routine ends.
 
@@ -8,9 +8,11 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use anyhow::{Result, ensure};
 use bytemuck::Pod;
+use serde::Serialize;
 use stratum_base::Corrupt;
 use stratum_kernels::checksum::{self, Seal};
 use stratum_kernels::scaled;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// How many rows ahead one that will be written over is asked for.
 const ROWS_AHEAD: usize = 2;
@@ -74,6 +76,24 @@ impl<T: Pod> Noted<'_, T> {
     }
 }
 
+/// A few numbers that wait through other batches' work, with their digest.
+pub(crate) struct Guarded<T> {
+    value: T,
+    digest: u64,
+}
+
+impl<T: Serialize> Guarded<T> {
+    pub fn new(value: T) -> Self {
+        Self { digest: xxh3_64(&serde_json::to_vec(&value).expect("it is plain data")), value }
+    }
+
+    pub fn take(self) -> Result<T> {
+        let found = Self::new(self.value);
+        ensure_intact(found.digest == self.digest, "a batch's results")?;
+        Ok(found.value)
+    }
+}
+
 /// Consecutive blocks of a matrix, up to their last used row, with their seals.
 pub(crate) struct Blocks<'a> {
     pub rows: &'a mut [f32],
@@ -126,4 +146,11 @@ impl<'a> Blocks<'a> {
             *seal = seal_of(checksums.fold(0, u32::wrapping_add));
         }
     }
+}
+
+#[test]
+fn a_guarded_number_cannot_change_unseen() {
+    let mut loss = Guarded::new(0.1f64);
+    loss.value = loss.value.next_up();
+    assert!(loss.take().is_err() && Guarded::new(f64::NAN).take().is_ok());
 }

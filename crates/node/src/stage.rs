@@ -17,7 +17,7 @@ use crate::handoff::{Courier, Flow};
 use crate::mesh::Mesh;
 use crate::pass::Prediction;
 use crate::pool::Matrix;
-use crate::seals::ensure_intact;
+use crate::seals::{Guarded, ensure_intact};
 use crate::steps::{Run, Steps};
 use crate::timeline::Timeline;
 
@@ -31,11 +31,11 @@ pub(crate) struct Trainer<'a> {
     /// The stashes of the batches in flight, oldest first.
     stashes: VecDeque<Vec<Matrix>>,
     /// With clipping, each unstepped batch's sums of squares for the layers from here on.
-    squares: VecDeque<Vec<f64>>,
+    squares: VecDeque<Guarded<Vec<f64>>>,
     /// The checksums of the gradients that await their step, oldest first.
     gradient_checksums: VecDeque<u32>,
     /// Epochs that are not yet reported.
-    epochs: BTreeMap<u64, EpochDone>,
+    epochs: BTreeMap<u64, Guarded<EpochDone>>,
 }
 
 /// Does the task of a generation, from its saved epoch.
@@ -89,27 +89,32 @@ impl<'a> Trainer<'a> {
                 Action::Forward(batch) => self.forward(batch)?,
                 Action::Backward(batch) => self.backward(batch)?,
                 Action::Step(batch) => self.step(batch)?,
-                Action::Evaluate(epoch) => self.epoch(epoch).scores = self.evaluate(epoch, None)?,
+                Action::Evaluate(epoch) => {
+                    let scores = self.evaluate(epoch, None)?;
+                    self.record(epoch, |done| done.scores = scores)?;
+                }
                 Action::Report(epoch) => self.report(epoch)?,
             }
-            self.charge(action);
+            self.charge(action)?;
         }
         Ok(())
     }
 
     /// Counts an action's bytes and seconds toward its own epoch, as a pipeline works on several at once.
-    fn charge(&mut self, action: Action) {
+    fn charge(&mut self, action: Action) -> Result<()> {
         let epoch = match action {
             Action::Forward(batch) | Action::Backward(batch) | Action::Step(batch) => {
                 self.cell.optimizer.epoch_of(batch)
             }
             Action::Evaluate(epoch) => epoch,
             // That epoch is gone, so a wait for saving goes to the next action's.
-            Action::Report(_) => return,
+            Action::Report(_) => return Ok(()),
         };
-        let (mesh, timeline, done) = (self.replicas.mesh, self.timeline, self.epoch(epoch));
-        mesh.move_bytes_sent(&mut done.bytes_sent);
-        timeline.move_seconds(&mut done.seconds);
+        let (mesh, timeline) = (self.replicas.mesh, self.timeline);
+        self.record(epoch, |done| {
+            mesh.move_bytes_sent(&mut done.bytes_sent);
+            timeline.move_seconds(&mut done.seconds);
+        })
     }
 
     fn is_last(&self) -> bool {
@@ -120,9 +125,13 @@ impl<'a> Trainer<'a> {
         self.cell.setup.optimizer.clip_grad_norm.is_some()
     }
 
-    fn epoch(&mut self, epoch: u64) -> &mut EpochDone {
-        let generation = self.replicas.generation.number;
-        self.epochs.entry(epoch).or_insert_with(|| EpochDone { generation, epoch, ..EpochDone::default() })
+    /// Adds to what will be reported of an epoch.
+    fn record(&mut self, epoch: u64, add: impl FnOnce(&mut EpochDone)) -> Result<()> {
+        let blank = EpochDone { generation: self.replicas.generation.number, epoch, ..EpochDone::default() };
+        let mut done = self.epochs.remove(&epoch).map_or(Ok(blank), Guarded::take)?;
+        add(&mut done);
+        self.epochs.insert(epoch, Guarded::new(done));
+        Ok(())
     }
 
     /// Finds what each batch's loss is divided by.
@@ -192,17 +201,21 @@ impl<'a> Trainer<'a> {
     }
 
     /// A batch's run of a routine. Its passes look their version up, and fail if it is not the one held.
-    fn batch_run(&mut self, routine: &'a stratum_plan::Routine, name: &'static str, batch: u64) -> Run<'a> {
+    fn batch_run(
+        &mut self,
+        routine: &'a stratum_plan::Routine,
+        name: &'static str,
+        batch: u64,
+    ) -> Result<Run<'a>> {
         let (version, epoch) =
             (self.cell.setup.training.version_used_by(batch), self.cell.optimizer.epoch_of(batch));
-        let age = &mut self.epoch(epoch).oldest_version_age;
-        *age = (batch - version).max(*age);
-        Run { routine, name, version, batch: Some(batch), epoch, prediction: None }
+        self.record(epoch, |done| done.oldest_version_age = done.oldest_version_age.max(batch - version))?;
+        Ok(Run { routine, name, version, batch: Some(batch), epoch, prediction: None })
     }
 
     fn forward(&mut self, batch: u64) -> Result<()> {
         binned::clear(&mut self.memory.sums.tally);
-        let run = self.batch_run(&self.cell.program.forward, "forward", batch);
+        let run = self.batch_run(&self.cell.program.forward, "forward", batch)?;
         let [outbound, stash] = self.perform(run, Flow::Forward, &mut [], Vec::new())?;
         self.stashes.push_back(stash);
         self.send(Flow::Forward, batch, Vec::new(), outbound)?;
@@ -211,14 +224,14 @@ impl<'a> Trainer<'a> {
             self.replicas.all_reduce(tally)?;
             let loss = self.memory.objective.mean_loss(batch, tally);
             ensure!(loss.is_finite(), diverged(model, "the loss", model.layers() - 1, run.epoch));
-            *self.epoch(run.epoch).loss.get_or_insert(0.0) += loss;
+            self.record(run.epoch, |done| *done.loss.get_or_insert(0.0) += loss)?;
         }
         Ok(())
     }
 
     fn backward(&mut self, batch: u64) -> Result<()> {
         let model = &self.cell.setup.model;
-        let run = self.batch_run(&self.cell.program.backward, "backward", batch);
+        let run = self.batch_run(&self.cell.program.backward, "backward", batch)?;
         let stash = self.stashes.pop_front().context("a backward pass has no stash")?;
         let mut squares = vec![0.0; if self.clips() { model.layers() } else { 0 }];
         let [outbound, _] = self.perform(run, Flow::Backward, &mut squares, stash)?;
@@ -226,7 +239,7 @@ impl<'a> Trainer<'a> {
             let gradient = self.finish_gradient(batch)?;
             let own = self.memory.gradients[gradient].squares_by_layer(model);
             squares.iter_mut().zip(own).for_each(|(square, own)| *square += own);
-            self.squares.push_back(squares.clone());
+            self.squares.push_back(Guarded::new(squares.clone()));
         }
         self.send(Flow::Backward, batch, squares, outbound)
     }
@@ -247,7 +260,7 @@ impl<'a> Trainer<'a> {
             None => (self.finish_gradient(batch)?, 1.0),
             // The first stage has every layer's squares, and its factor is passed down the line.
             Some(squares) => {
-                let mut clip = [f64::from(optimizer.clip_factor(&squares))];
+                let mut clip = [f64::from(optimizer.clip_factor(&squares.take()?))];
                 let _timer = self.timeline.time_with("wait", batch, self.neighbours(Flow::Forward)[0]);
                 self.courier.receive_note(Flow::Forward, batch, &mut clip)?;
                 self.courier.send_note(batch, &clip)?;
@@ -265,8 +278,7 @@ impl<'a> Trainer<'a> {
             let name = format!("shard-{}-{epoch}-{stage}", self.replicas.generation.number);
             let shard = (setup.plan.shard_writer(*stage) == setup.node).then(|| setup.outbox.join(name));
             shard.iter().try_for_each(|path| shard::write(path, &setup.model, state))?;
-            let done = self.epoch(epoch);
-            (done.digest, done.shard) = (digest, shard);
+            self.record(epoch, |done| (done.digest, done.shard) = (digest, shard))?;
         }
         Ok(())
     }
@@ -290,7 +302,7 @@ impl<'a> Trainer<'a> {
     fn report(&mut self, epoch: u64) -> Result<()> {
         self.cell.verify_constants(self.memory)?;
         let Replicas { mesh, generation, .. } = self.replicas;
-        let mut done = self.epochs.remove(&epoch).context("an epoch was reported before its step")?;
+        let mut done = self.epochs.remove(&epoch).context("an epoch was reported before its step")?.take()?;
         done.loss = done.loss.map(|total| total / self.cell.setup.training.batches_per_epoch as f64);
         (done.peak_bytes, done.spans) = (peak_resident_bytes()?, self.timeline.take_spans());
         generation.reporter.send(&Report::Epoch(done));

@@ -5,6 +5,7 @@ mod common;
 use std::time::Duration;
 
 use stratum_base::NodeId;
+use stratum_protocol::agent::{NodeEvent, Work};
 use stratum_protocol::narrator::{Event, Narrator, Told};
 use stratum_protocol::*;
 
@@ -156,6 +157,27 @@ fn a_machine_that_restarts_during_another_stall_is_named_too() {
         _ => Some(halted(view, killed.clone())),
     });
     assert_eq!(told, [(5.0, vec![NodeId(0)]), (6.0, vec![NodeId(1)])]);
+}
+
+#[test]
+fn tiles_that_are_missed_for_a_moment_are_no_stall_and_ones_that_stay_missing_are() {
+    let mut agent = Agent::new(NOW, "a".into(), Default::default());
+    agent.follow(NOW, order());
+    let blamed_at = (0..40).map(|beat| HEARTBEAT * beat).find(|&now| {
+        assert!(agent.decide(now).contains(&Work::Spawn(NodeId(0))));
+        let reason = "nobody answers".into();
+        agent.on_node(
+            now,
+            NodeId(0),
+            NodeEvent::Fault { generation: None, cause: Cause::Dataset, peer: None, reason },
+        );
+        !agent.report(now).faults.is_empty()
+    });
+    assert_eq!(blamed_at, Some(Duration::from_secs(5)));
+
+    // What was missed while the submitter was away is not held against one that has just come.
+    let missing = Stall::new(Cause::Dataset, "no tiles").naming([NodeId(0)]);
+    assert_eq!(stalls(|_, _, view| Some(halted(view, missing.clone()))), [(6.0, vec![NodeId(0)])]);
 }
 
 #[test]

@@ -15,6 +15,9 @@ const RESPAWN: Duration = Duration::from_millis(500);
 /// A node that fails by itself this often, with no epoch saved in between, will not do better next time.
 const MOST_STRIKES: u32 = 5;
 
+/// Those who supply tiles may be starting too, as after a blackout. This long, their absence is no fault.
+const SUPPLY_PATIENCE: Duration = Duration::from_secs(5);
+
 /// Enough to find the root of a stall in.
 const MOST_FAULTS: usize = 64;
 
@@ -57,6 +60,8 @@ struct Node {
     heard: Option<Time>,
     spawned: bool,
     not_before: Time,
+    /// When it was first tried to start this process.
+    wanted_since: Option<Time>,
     address: Option<SocketAddr>,
     /// The first generation in which this process was started.
     started: Option<Ballot>,
@@ -109,6 +114,7 @@ impl Nodes {
                 );
             } else if needed && !node.spawned && now >= node.not_before && node.strikes < MOST_STRIKES {
                 (node.spawned, node.not_before) = (true, now + RESPAWN);
+                node.wanted_since.get_or_insert(now);
                 work.push(Work::Spawn(id));
             }
         }
@@ -124,6 +130,12 @@ impl Nodes {
             NodeEvent::Vouched(generation, vouch) if Some(generation) == current => self.vouches.push(vouch),
             NodeEvent::Predicted(generation) if Some(generation) == current => node.predicted = true,
             NodeEvent::Exited { killed, how } => self.fail(id, Cause::Node, &how, !killed, work),
+            NodeEvent::Fault { cause: Cause::Dataset, .. }
+                if node.wanted_since.is_some_and(|since| now < since + SUPPLY_PATIENCE) =>
+            {
+                (node.spawned, node.heard) = (false, None);
+                work.push(Work::Kill(id));
+            }
             NodeEvent::Fault { generation, cause, peer, reason }
                 if generation.is_none() || generation == current =>
             {

@@ -59,6 +59,8 @@ pub struct Narrator {
     running: Option<Ballot>,
     /// What has been told of the present stall.
     stalls: Vec<Stall>,
+    /// Whether the submitter, who supplies tiles, has been here long enough for machines to have got them.
+    has_supplied: bool,
     ended: bool,
 }
 
@@ -76,6 +78,7 @@ impl Narrator {
             told,
             running: None,
             stalls: Vec::new(),
+            has_supplied: false,
             ended: false,
         }
     }
@@ -144,6 +147,7 @@ impl Narrator {
     /// What there is to tell now.
     pub fn narrate(&mut self, now: Time) -> Vec<Event> {
         self.lookout.advance(now, &self.lineup());
+        self.has_supplied = now >= self.born + SILENCE;
         let mut events = Vec::new();
         match self.live_standing(now) {
             _ if self.ended => {}
@@ -252,6 +256,7 @@ impl Narrator {
 
     /// Tells of a stall, unless all that it says has been told.
     fn tell_stall(&mut self, stall: Option<Stall>, events: &mut Vec<Event>) {
+        let stall = stall.filter(|stall| stall.cause != Cause::Dataset || self.has_supplied);
         let Some(stall) = stall.map(|stall| self.lookout.locate(stall)) else { return };
         let is_echo = stall.cause >= Cause::Coordinator;
         let explained =

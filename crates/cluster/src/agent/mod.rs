@@ -10,7 +10,7 @@ mod serve;
 mod start;
 mod tiles;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
@@ -30,7 +30,7 @@ use crate::assignment::Assignment;
 use crate::disk::Odometer;
 use crate::net::{
     Beat, Caller, Contact, Follow, Gossip, Letter, Mail, Part, Post, Query, Role, Rota, Service, Sight,
-    Started,
+    Started, wanted,
 };
 use crate::process::{Pulse, TICK, background, limit_self};
 
@@ -197,16 +197,13 @@ impl Loop {
             && self.submitters.iter().any(|(_, (_, follow))| dismisses(follow))))
     }
 
-    /// The lineup is wanted, and so is any machine that is heard here or by another.
     fn choose_addressees(&mut self, now: Time) {
         let lineup = self.agent.lineup().machines;
-        let heard = || self.beats.iter().map(|(machine, _)| machine);
         let is_spare = |machine: &&Machine| !lineup.is_empty() && !lineup.contains(machine);
-        self.spares = heard().filter(is_spare).cloned().collect();
-        let hearsay = self.beats.iter().flat_map(|(_, beat)| &beat.spares);
-        let wanted: BTreeSet<_> =
-            lineup.iter().chain(heard()).chain(hearsay).chain([&self.home.name]).collect();
-        self.addressees = self.rota.choose(now, &lock(&self.home.roster), |machine| wanted.contains(machine));
+        self.spares = self.beats.iter().map(|(machine, _)| machine).filter(is_spare).cloned().collect();
+        let wanted = wanted(&lineup, self.beats.iter().map(|(machine, beat)| (machine, &*beat.spares)));
+        let is_wanted = |machine: &Machine| *machine == self.home.name || wanted.contains(machine);
+        self.addressees = self.rota.choose(now, &lock(&self.home.roster), is_wanted);
     }
 
     fn write_letters(&mut self, now: Time) {

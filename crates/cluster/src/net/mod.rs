@@ -18,7 +18,7 @@ pub use self::ports::{Interface, Reserved, resolve};
 pub use self::post::Post;
 pub use self::query::{Answer, Client, Query, bytes_answer, json_answer};
 pub use self::roster::{Contact, Gossip, Roster};
-pub use self::rota::Rota;
+pub use self::rota::{Rota, wanted};
 
 /// Control traffic is small, and an agent must be heard before it knows the job, so it always uses TLS.
 pub fn secured(credentials: &Credentials) -> Security {

@@ -3,7 +3,7 @@
 //! One that is lost cannot be told from one that is cut off, so those who are neither needed nor heard are not
 //! given up on. They take turns.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stratum_protocol::{Machine, SILENCE, Time};
@@ -19,6 +19,14 @@ const TURN: Duration = SILENCE;
 /// Each contact, and when it was first known.
 #[derive(Debug, Default)]
 pub struct Rota(BTreeMap<Machine, (Contact, Time)>);
+
+/// Who is worth writing to: the lineup, each machine that is heard here, and the spares that those hear.
+pub fn wanted<'a>(
+    lineup: &'a [Machine],
+    heard: impl Iterator<Item = (&'a Machine, &'a [Machine])>,
+) -> BTreeSet<&'a Machine> {
+    heard.flat_map(|(machine, spares)| spares.iter().chain([machine])).chain(lineup).collect()
+}
 
 impl Rota {
     /// Those who are `wanted`, those whose contact is new, and one of the others.
@@ -48,8 +56,6 @@ impl Rota {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
 
     #[test]

@@ -1,6 +1,5 @@
 //! The submitter's line to the agents: its port, their sights, and the order that it has issued.
 
-use std::collections::BTreeSet;
 use std::io::{self, Cursor, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::mpsc::{self, Receiver};
@@ -23,7 +22,7 @@ use crate::assignment::Assignment;
 use crate::disk::{Folder, store_at};
 use crate::net::{
     Answer, Caller, Client, Contact, Follow, Interface, Letter, Mail, Open, Post, Query, Role, Roster, Rota,
-    Sight, bytes_answer, json_answer, open_office, resolve, secured,
+    Sight, bytes_answer, json_answer, open_office, resolve, secured, wanted,
 };
 use crate::process::{Clock, gather};
 use crate::run_folder::{CREDENTIALS, KEPT, ROSTER, RunFolder};
@@ -198,8 +197,7 @@ impl<'a> Session<'a> {
         let (now, order, done) = (self.clock.now(), self.order_id(), self.done);
         let seen = self.narrator.as_ref().map(Narrator::seen);
         let (lineup, roster) = (self.lineup().machines, &lock(&self.offer).roster);
-        let heard = self.sights.iter().flat_map(|(machine, sight)| sight.spares.iter().chain([machine]));
-        let wanted: BTreeSet<_> = lineup.iter().chain(heard).collect();
+        let wanted = wanted(&lineup, self.sights.iter().map(|(machine, sight)| (machine, &*sight.spares)));
         // Until there is an order, any machine may be needed.
         let is_wanted = |machine: &Machine| self.narrator.is_none() || wanted.contains(machine);
         for (machine, contact) in self.rota.choose(now, roster, is_wanted) {

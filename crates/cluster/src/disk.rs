@@ -137,6 +137,9 @@ fn unless(harmless: ErrorKind, error: io::Error) -> io::Result<()> {
 }
 
 #[cfg(test)]
+mod lost_history;
+
+#[cfg(test)]
 mod tests {
     use stratum_protocol::store::{Checksum, Manifest, shard_path};
     use stratum_protocol::{Facts, Ledger, Record};
@@ -144,7 +147,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_long_ledger_is_read_in_pieces_from_any_epoch_and_mended_up_to_its_damage() -> io::Result<()> {
+    fn a_long_ledger_is_read_in_pieces_from_any_epoch_and_mended_with_nothing_lost_but_its_damage()
+    -> io::Result<()> {
         let folder = tempfile::tempdir()?;
         let store = store_at(folder.path());
         let next = |previous: Option<&Record>| {
@@ -167,8 +171,9 @@ mod tests {
         bytes[middle] ^= 1;
         store.0.write("ledger", &bytes)?;
         let good = bytes[..middle].iter().filter(|&&byte| byte == b'\n').count();
-        assert_eq!(store.mend_records()?.next_epoch(), good as u64);
-        store.record(&records[good..])?;
+        assert_eq!(store.mend_records(&[])?.latest(), records.last());
+        assert!(store.records_from(good as u64)?[0].epoch > good as u64);
+        store.mend_records(&records[good - 5..good + 5])?;
         bytes[middle] ^= 1;
         assert_eq!(store.0.read("ledger")?, bytes);
         Ok(())
@@ -219,8 +224,8 @@ mod tests {
             bad.truncate(rng.usize(..4 * good.len()));
             store.0.remove(file).and_then(|()| store.0.write(file, &bad))?;
             let found = store.survey(usize::MAX);
-            assert!(records.starts_with(found.ledger.since(0)));
-            assert_eq!(found.ledger.next_epoch() == 2 && found.copies.contains_key(&1), bad == good);
+            assert!(found.ledger.since(0).iter().all(|record| *record == records[record.epoch as usize]));
+            assert_eq!(found.ledger.since(0) == records && found.copies.contains_key(&1), bad == good);
             store.0.remove(file).and_then(|()| store.0.write(file, &good))?;
         }
         Ok(())

@@ -104,7 +104,7 @@ impl Record {
     }
 }
 
-/// The records of epochs 0, 1, 2 and so on, but for old ones that have been forgotten.
+/// The records of epochs 0, 1, 2 and so on, but for old ones that have been forgotten or lost.
 ///
 /// No decision needs those: the latest record says which epoch is the best, and which are kept.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -126,7 +126,7 @@ impl Ledger {
         }
     }
 
-    /// Takes in another ledger's [`page`](Self::page) from epoch `from`, passing over what that one has forgotten.
+    /// Takes in another ledger's [`page`](Self::page) from epoch `from`, passing over what that one lacks.
     pub fn adopt(&mut self, from: Epoch, page: &[Record]) {
         let next = self.next_epoch();
         self.0.extend(page.iter().filter(|record| from <= next && record.epoch >= next).cloned());

@@ -120,7 +120,7 @@ fn a_run_that_is_stopped_is_not_over_until_the_last_record_is_known() {
     let standing = Standing { phase: Phase::Finished, saved: Some(0), ..Standing::default() };
     narrator.hear(NOW, &"a".into(), View { order: rest.id, standing: Some(standing), ..View::default() });
     assert!(!narrator.is_finished());
-    narrator.recall(&[Record::after(None, None, "w0".into(), Vec::new(), Facts::default())]);
+    narrator.recall(&"a".into(), 0, &[Record::after(None, None, "w0".into(), Vec::new(), Facts::default())]);
     assert!(narrator.is_finished());
     assert_eq!(narrator.succeed(NOW, rest, Told::default()).ledger().next_epoch(), 1);
 }

@@ -250,7 +250,8 @@ impl World {
         let answers =
             |host: &&Host| host.agent.is_some() && self.net.now >= host.frozen_until.max(host.hung.1);
         if let Some(host) = self.rng.choice(sources).map(|machine| &self.hosts[machine]).filter(answers) {
-            narrator.recall(&host.store.records_from(narrator.ledger().next_epoch()).unwrap_or_default());
+            let from = narrator.ledger().next_epoch();
+            narrator.recall(&host.name, from, &host.store.records_from(from).unwrap_or_default());
         }
     }
 

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use stratum_base::{Corrupt, bad_input};
 use stratum_model::shard::Snapshot;
 use stratum_protocol::agent::{DiskEvent, DiskWork, Supply, Wanted};
@@ -124,14 +124,22 @@ fn complete_records(
     ledger: &Ledger,
     store: &Store<Folder>,
 ) -> Result<()> {
-    let mut stored = store.mend_records()?;
+    let mut stored = store.mend_records(ledger.since(0))?;
     while stored.next_epoch() < ledger.next_epoch() {
         let next = stored.next_epoch();
-        let recall =
-            || sources.values().find_map(|holder| holder.json(&Query::Epoch(Wanted::Records(next))).ok());
+        let ask = |holder: &Holder| holder.json::<Vec<Record>>(&Query::Epoch(Wanted::Records(next))).ok();
+        let recall = || {
+            let has_next = |page: &Vec<Record>| page.first().is_some_and(|first| first.epoch == next);
+            sources.values().filter_map(ask).find(has_next).or_else(|| sources.values().find_map(ask))
+        };
         let page = ledger.get(next).map(|_| ledger.page(next)).or_else(recall);
-        let page = page.with_context(|| format!("no machine that answers has the record of epoch {next}"))?;
-        stored.extend(page.iter().filter(|record| record.epoch < ledger.next_epoch()));
+        let mut page =
+            page.with_context(|| format!("no machine that answers has the record of epoch {next}"))?;
+        // Only the first record may follow a gap, since another source may have what this one lacks further on.
+        page.retain(|record| record.epoch < ledger.next_epoch());
+        stored.adopt(next, &page[..page.len().min(1)]);
+        stored.extend(&page);
+        ensure!(stored.next_epoch() > next, "the record of epoch {next} is lost");
         store.record(stored.since(next))?;
         stored.forget(Ledger::RECENT, Epoch::MAX);
     }
@@ -150,9 +158,12 @@ pub(super) fn declared(archive: &Archive) -> Result<Option<Epoch>> {
     Ok(views.values().map(|view| view.saved).fold(logged, Option::max))
 }
 
-/// The longest ledger. They can differ in nothing else.
+/// The longest ledger, and of those the fullest. They can differ in nothing else.
 pub(super) fn longest(contents: &BTreeMap<Machine, Contents>) -> Option<&Ledger> {
-    contents.values().map(|contents| &contents.ledger).max_by_key(|ledger| ledger.next_epoch())
+    contents
+        .values()
+        .map(|contents| &contents.ledger)
+        .max_by_key(|ledger| (ledger.next_epoch(), ledger.since(0).len()))
 }
 
 fn choose(archive: &Archive, epoch: Option<Epoch>) -> Result<(Record, Vec<Machine>)> {

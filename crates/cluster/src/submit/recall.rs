@@ -22,7 +22,7 @@ const PATIENCE: Duration = HEARTBEAT;
 /// The machines that are being read, each on a thread of its own, so that none can hold up the telling of a stall.
 #[derive(Default)]
 pub struct Recall {
-    streams: BTreeMap<Machine, Receiver<Vec<Record>>>,
+    streams: BTreeMap<Machine, Receiver<(Epoch, Vec<Record>)>>,
     ask_at: Time,
 }
 
@@ -30,8 +30,9 @@ impl Recall {
     /// Hands the narrator what has come, and asks for what it still lacks.
     pub fn serve(&mut self, now: Time, narrator: &mut Narrator, client: &Arc<Client>, roster: &Roster) {
         let known = narrator.ledger().next_epoch();
-        self.streams.retain(|_, pages| {
-            let end = (0..MOST_PAGES).try_for_each(|_| pages.try_recv().map(|page| narrator.recall(&page)));
+        self.streams.retain(|machine, pages| {
+            let take = |_| pages.try_recv().map(|(from, page)| narrator.recall(machine, from, &page));
+            let end = (0..MOST_PAGES).try_for_each(take);
             end != Err(TryRecvError::Disconnected)
         });
         let next = narrator.ledger().next_epoch();
@@ -49,13 +50,13 @@ impl Recall {
 }
 
 /// A machine's records from `epoch` on, until it has no more.
-fn stream(client: Arc<Client>, address: SocketAddr, mut epoch: Epoch) -> Receiver<Vec<Record>> {
+fn stream(client: Arc<Client>, address: SocketAddr, mut epoch: Epoch) -> Receiver<(Epoch, Vec<Record>)> {
     let (sender, pages) = mpsc::sync_channel(MOST_PAGES);
     background("recall", move || -> Option<()> {
         loop {
             let page: Vec<Record> = client.json(address, &Query::Epoch(Wanted::Records(epoch))).ok()?;
-            epoch = page.last()?.epoch + 1;
-            sender.send(page).ok()?;
+            let from = std::mem::replace(&mut epoch, page.last()?.epoch + 1);
+            sender.send((from, page)).ok()?;
         }
     });
     pages

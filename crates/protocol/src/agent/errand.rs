@@ -68,11 +68,11 @@ impl DiskWork {
                 Ok(weights_sha256) => return DiskEvent::Fetched(*epoch, weights_sha256),
                 Err(failure) => store.abandon(*epoch).map_err(Failure::Disk).and(Err(failure)),
             },
-            Self::Recall(epoch, holders) => match recall(supply, *epoch, holders) {
-                Some(records) => return DiskEvent::Recalled(records),
+            Self::Recall(epoch, holders) => match recall(supply, *epoch, holders).next() {
+                Some(records) => return DiskEvent::Recalled(*epoch, records),
                 None => Err(Failure::Data(io::ErrorKind::NotFound.into())),
             },
-            Self::MendRecords => match store.mend_records() {
+            Self::MendRecords(patches) => match store.mend_records(patches) {
                 Ok(ledger) => return DiskEvent::Mended(ledger),
                 Err(error) => Err(Failure::Disk(error)),
             },
@@ -80,8 +80,10 @@ impl DiskWork {
                 Ok(manifest) => return DiskEvent::Checked(*epoch, manifest.shards.len()),
                 Err(error) => Err(Failure::Data(error)),
             },
-            Self::CheckRecords(synced) if store.records_are_intact(*synced) => Ok(()),
-            Self::CheckRecords(_) => Err(Failure::Data(io::ErrorKind::InvalidData.into())),
+            Self::CheckRecords(synced, holders) => match flaws(store, supply, *synced, holders) {
+                Some(patches) => return DiskEvent::Flawed(patches),
+                None => Ok(()),
+            },
             Self::Discard(epoch) => store.discard(*epoch).map_err(Failure::Disk),
             Self::Pulse => {
                 store.pulse();
@@ -102,9 +104,25 @@ fn write<D: Disk>(store: &Store<D>, promise: Option<&Promise>, records: &[Record
     if records.is_empty() { Ok(()) } else { store.record(records) }
 }
 
-fn recall(supply: &impl Supply, epoch: Epoch, holders: &[Machine]) -> Option<Vec<Record>> {
-    let ask = |holder| serde_json::from_slice(&supply.ask(Some(holder), Wanted::Records(epoch)).ok()?).ok();
-    holders.iter().find_map(ask)
+/// The records from `epoch` on, by one holder after another.
+fn recall(supply: &impl Supply, epoch: Epoch, holders: &[Machine]) -> impl Iterator<Item = Vec<Record>> {
+    holders.iter().filter_map(move |holder| {
+        serde_json::from_slice(&supply.ask(Some(holder), Wanted::Records(epoch)).ok()?).ok()
+    })
+}
+
+/// What to mend the files with, if they are damaged or a gap can be filled. A gap that nobody can fill stays.
+fn flaws<D: Disk>(
+    store: &Store<D>,
+    supply: &impl Supply,
+    synced: u64,
+    holders: &[Machine],
+) -> Option<Vec<Record>> {
+    let Some(gaps) = store.gaps_in_records(synced) else { return Some(Vec::new()) };
+    let fill =
+        |gap| recall(supply, gap, holders).find(|page| page.first().is_some_and(|first| first.epoch == gap));
+    Some(gaps.into_iter().filter_map(fill).flatten().collect::<Vec<_>>())
+        .filter(|patches| !patches.is_empty())
 }
 
 fn fetch<D: Disk>(

@@ -22,8 +22,8 @@ const SCRUB_ROUND: Duration = Duration::from_secs(5);
 pub enum DiskWork {
     /// Syncs the fence and the records, of which either may be missing.
     Write(Option<Promise>, Vec<Record>),
-    /// Writes the ledger anew, up to its first bad record.
-    MendRecords,
+    /// Writes the ledger anew, without its bad lines, and with those of these records that fill a gap.
+    MendRecords(Vec<Record>),
     /// Gets some records, from this epoch on, off the disk of any of these machines.
     Recall(Epoch, Vec<Machine>),
     /// Gets an epoch and syncs it. Outboxes are those of the generation.
@@ -32,8 +32,8 @@ pub enum DiskWork {
     Check(Epoch),
     /// Removes a copy.
     Discard(Epoch),
-    /// Reads the fence and this many records back.
-    CheckRecords(u64),
+    /// Reads the fence and this many records back, and asks these machines for any that are missing.
+    CheckRecords(u64, Vec<Machine>),
     /// Finds out whether the disk takes writes again.
     Probe,
     /// Syncs a few bytes, only to see that it ends.
@@ -51,8 +51,10 @@ pub enum DiskEvent {
     Checked(Epoch, usize),
     /// The ledger is mended, and this is what the disk holds.
     Mended(Ledger),
-    /// These old records have come.
-    Recalled(Vec<Record>),
+    /// The fence's file or the ledger's must be mended, and other machines had these of its missing records.
+    Flawed(Vec<Record>),
+    /// These old records have come, from this epoch on.
+    Recalled(Epoch, Vec<Record>),
     /// This disk failed at the work, or at a node's.
     Refused(Option<DiskWork>, String),
     /// The bytes that the work needed were bad or could not be had.
@@ -203,8 +205,7 @@ impl Keeper {
             }
             None => {
                 (self.scrubbing, self.scrub_at) = (Epoch::MAX, now + SCRUB_ROUND);
-                let synced = self.synced_records();
-                work.extend((synced > 0).then_some(Work::Disk(DiskWork::CheckRecords(synced))));
+                work.extend(self.scribe.check().map(Work::Disk));
             }
         }
     }
@@ -229,7 +230,7 @@ impl Keeper {
                 self.checked.remove(&epoch);
             }
             DiskEvent::Done(DiskWork::Probe) => self.trouble = None,
-            DiskEvent::Done(_) | DiskEvent::Mended(_) | DiskEvent::Recalled(_) => {}
+            DiskEvent::Done(_) | DiskEvent::Mended(_) | DiskEvent::Flawed(_) | DiskEvent::Recalled(..) => {}
             DiskEvent::Fetched(epoch, weights_sha256) => {
                 self.busy.remove(&epoch);
                 self.damaged.remove(&epoch);

@@ -2,7 +2,10 @@
 
 use super::keeper::RETRY;
 use super::{DiskEvent, DiskWork};
-use crate::{Ballot, Directive, Ledger, Promise, Time};
+use crate::{Ballot, Directive, Ledger, Promise, Record, Time};
+
+/// How many machines one check asks for the records that are missing here.
+const ASKED_FOR_GAPS: usize = 3;
 
 #[derive(Debug)]
 pub(super) struct Scribe {
@@ -15,6 +18,9 @@ pub(super) struct Scribe {
     writing: bool,
     /// Whether the files have been found damaged since the write under way began.
     distrust_write: bool,
+    /// Records that others had, for gaps in the file, and how many machines have had their turn to be asked.
+    patches: Vec<Record>,
+    asked: usize,
     /// When other machines may next be asked for records. `None` while they are being asked.
     recall_at: Option<Time>,
 }
@@ -28,6 +34,8 @@ impl Scribe {
             ledger,
             writing: false,
             distrust_write: false,
+            patches: Vec::new(),
+            asked: 0,
             recall_at: Some(Time::ZERO),
         }
     }
@@ -44,7 +52,12 @@ impl Scribe {
     pub fn write(&mut self) -> Option<DiskWork> {
         let task = match self.synced_records {
             _ if self.writing => return None,
-            None => DiskWork::MendRecords,
+            None => {
+                let mut patches = [&std::mem::take(&mut self.patches), self.ledger.since(0)].concat();
+                patches.sort_by_key(|patch| patch.epoch);
+                patches.dedup_by_key(|patch| patch.epoch);
+                DiskWork::MendRecords(patches)
+            }
             Some(synced) if synced == self.ledger.next_epoch() && self.fence_is_synced() => return None,
             Some(synced) => DiskWork::Write(
                 (!self.fence_is_synced()).then(|| self.fence.clone()),
@@ -53,6 +66,17 @@ impl Scribe {
         };
         (self.writing, self.distrust_write) = (true, false);
         Some(task)
+    }
+
+    /// Reads the files back, if anything is synced.
+    pub fn check(&mut self) -> Option<DiskWork> {
+        let machines = &self.fence.lineup.machines;
+        let turn = machines.iter().cycle().skip(self.asked).take(ASKED_FOR_GAPS.min(machines.len()));
+        self.asked = (self.asked + ASKED_FOR_GAPS) % machines.len().max(1);
+        Some(DiskWork::CheckRecords(
+            self.synced_records.filter(|&synced| synced > 0)?,
+            turn.cloned().collect(),
+        ))
     }
 
     /// Asks for the next records that the coordinator no longer remembers, once the last are on the disk.
@@ -71,7 +95,8 @@ impl Scribe {
             DiskEvent::Done(DiskWork::Write(promise, records)) => {
                 self.synced_generation =
                     promise.as_ref().map_or(self.synced_generation, |new| new.generation);
-                self.synced_records = self.synced_records.map(|synced| synced + records.len() as u64);
+                self.synced_records =
+                    self.synced_records.map(|synced| records.last().map_or(synced, |last| last.epoch + 1));
                 self.writing = false;
             }
             // If the file now ends before the records that are remembered, the rest must come from others.
@@ -80,15 +105,16 @@ impl Scribe {
                 self.ledger.extend(remembered.since(on_disk.next_epoch()));
                 (self.writing, self.synced_records) = (false, Some(on_disk.next_epoch()));
             }
-            DiskEvent::Recalled(records) => {
-                self.ledger.extend(records);
+            DiskEvent::Recalled(from, records) => {
+                self.ledger.adopt(*from, records);
                 self.recall_at = Some(now);
             }
             // A failed write may have left half a line.
-            DiskEvent::Refused(Some(DiskWork::Write(..) | DiskWork::MendRecords), _) => {
+            DiskEvent::Refused(Some(DiskWork::Write(..) | DiskWork::MendRecords(_)), _) => {
                 (self.writing, self.synced_records) = (false, None);
             }
-            DiskEvent::Unavailable(DiskWork::CheckRecords(_), _) => {
+            DiskEvent::Flawed(patches) => {
+                self.patches.clone_from(patches);
                 (self.synced_generation, self.synced_records) = (Ballot::default(), None);
                 self.distrust_write = true;
             }

@@ -1,6 +1,7 @@
 //! The ledger's file: every record since epoch 0, one a line.
 //!
-//! It grows with the run, so it is only ever read a piece at a time.
+//! It grows with the run, so it is only ever read a piece at a time. A bad line leaves a gap and no more: the
+//! latest record says all that a decision needs, so history that is lost must not take later records with it.
 
 use std::io::{self, ErrorKind};
 
@@ -10,38 +11,48 @@ use crate::{Epoch, Ledger, Promise, Record};
 /// About 200 records.
 const PIECE_BYTES: usize = 64 << 10;
 
-/// How far the file's lines are good.
-struct Extent {
-    good_bytes: u64,
-    is_whole: bool,
-}
+/// The most gaps that are looked for at a time.
+const MOST_GAPS: usize = 8;
 
 impl<D: Disk> Store<D> {
-    /// Makes `records` durable: as the whole ledger if they start at epoch 0, and else at its end.
+    /// Makes `records` durable: as the whole ledger if they start at epoch 0 or there is none, and else at its end.
     pub fn record(&self, records: &[Record]) -> io::Result<()> {
         let lines: Vec<u8> = records.iter().flat_map(seal).collect();
-        if records.first().is_some_and(|first| first.epoch == 0) {
-            return self.replace(LEDGER, |draft| self.0.write(draft, &lines));
+        if records.first().is_none_or(|first| first.epoch > 0) {
+            match self.0.append(LEDGER, &lines) {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                appended => return appended.and_then(|()| self.0.sync(LEDGER)),
+            }
         }
-        self.0.append(LEDGER, &lines)?;
-        self.0.sync(LEDGER)
+        self.replace(LEDGER, |draft| self.0.write(draft, &lines))
     }
 
-    /// Writes the file anew up to its first bad record, and returns the ledger that it then holds.
-    pub fn mend_records(&self) -> io::Result<Ledger> {
-        let mut ledger = Ledger::default();
-        let Extent { good_bytes, .. } = self.read_into(&mut ledger)?;
+    /// Writes the file anew without its bad lines, and with those of `patches` that fill a gap. They must be in
+    /// order. Returns the ledger that it then holds.
+    pub fn mend_records(&self, patches: &[Record]) -> io::Result<Ledger> {
+        let (mut ledger, mut piece) = (Ledger::default(), Vec::new());
         self.replace(LEDGER, |draft| {
             self.0.write(draft, &[])?;
-            (0..good_bytes).step_by(PIECE_BYTES).try_for_each(|offset| {
-                let length = PIECE_BYTES.min((good_bytes - offset) as usize);
-                self.0.append(draft, &self.0.read_part(LEDGER, offset, length)?)
-            })
+            self.walk_records(|record| {
+                let before = |epoch| patches.partition_point(|patch| patch.epoch < epoch);
+                for record in
+                    patches[before(ledger.next_epoch())..before(record.epoch)].iter().chain([&record])
+                {
+                    piece.extend(seal(record));
+                    remember(&mut ledger, record);
+                }
+                if piece.len() < PIECE_BYTES {
+                    Ok(())
+                } else {
+                    self.0.append(draft, &std::mem::take(&mut piece))
+                }
+            })?;
+            self.0.append(draft, &piece)
         })?;
         Ok(ledger)
     }
 
-    /// Some of the records from `epoch` on, of which the first is that epoch's.
+    /// Some of the records from `epoch` on, of which the first is that epoch's unless it is lost here.
     pub fn records_from(&self, epoch: Epoch) -> io::Result<Vec<Record>> {
         const LARGEST_STEP: u32 = 40;
         // A piece may begin in the middle of a line, which then fails its checksum like any bad one.
@@ -51,49 +62,63 @@ impl<D: Disk> Store<D> {
             offset += u64::from(first.is_some_and(|first| first.epoch <= epoch)) << step;
         }
         let piece = self.piece(offset)?;
-        let records = lines(&piece).filter_map(unseal::<Record>).skip_while(|record| record.epoch != epoch);
+        let records = lines(&piece).filter_map(unseal::<Record>).skip_while(|record| record.epoch < epoch);
         let records: Vec<_> = records.collect();
         if records.is_empty() { Err(ErrorKind::NotFound.into()) } else { Ok(records) }
     }
 
-    /// Whether the ledger's file and the fence's can still be read, with at least `synced` records.
-    pub fn records_are_intact(&self, synced: u64) -> bool {
-        let mut good_lines = 0;
-        let _ = self.walk(|line| checked(line).inspect(|_| good_lines += 1).is_some());
-        good_lines >= synced && self.load::<Promise>(PROMISE).is_ok()
+    /// The first epoch of each gap in the ledger. `None` if its file or the fence's is damaged, or if it ends
+    /// before `synced` records.
+    pub fn gaps_in_records(&self, synced: u64) -> Option<Vec<Epoch>> {
+        self.load::<Promise>(PROMISE).ok()?;
+        let (mut lines, mut gaps, mut next) = (0, Vec::new(), 0);
+        // Counting is much faster than parsing, and nearly always enough.
+        self.walk(|line| checked(line).map(|_| lines += 1).ok_or(ErrorKind::InvalidData.into())).ok()?;
+        if lines >= synced {
+            return Some(gaps);
+        }
+        let note = |record: Record| {
+            gaps.extend((record.epoch > next && gaps.len() < MOST_GAPS).then_some(next));
+            next = record.epoch + 1;
+            Ok(())
+        };
+        (self.walk_records(note).ok()? && next >= synced).then_some(gaps)
     }
 
-    /// The ledger up to the first bad record, and whether there was no bad one.
+    /// The ledger's good records, and whether the file has nothing else.
     pub(super) fn ledger(&self) -> (Ledger, bool) {
         let mut ledger = Ledger::default();
-        let intact = self.read_into(&mut ledger).is_ok_and(|extent| extent.is_whole);
-        (ledger, intact)
+        let intact = self.walk_records(|record| {
+            remember(&mut ledger, &record);
+            Ok(())
+        });
+        (ledger, intact.unwrap_or(false))
     }
 
-    fn read_into(&self, ledger: &mut Ledger) -> io::Result<Extent> {
-        self.walk(|line| {
-            let record = unseal::<Record>(line).filter(|record| record.epoch == ledger.next_epoch());
-            ledger.extend(&record);
-            ledger.forget(Ledger::RECENT, Epoch::MAX);
-            record.is_some()
-        })
+    /// Shows `take` each good record that is later than the last, and returns whether the file has nothing else.
+    fn walk_records(&self, mut take: impl FnMut(Record) -> io::Result<()>) -> io::Result<bool> {
+        let (mut next, mut all_good) = (0, true);
+        let is_whole = self.walk(|line| {
+            let record = unseal::<Record>(line).filter(|record| record.epoch >= next);
+            all_good &= record.is_some();
+            next = record.as_ref().map_or(next, |record| record.epoch + 1);
+            record.map_or(Ok(()), &mut take)
+        })?;
+        Ok(is_whole && all_good)
     }
 
-    /// Shows `is_good` one line after another, until it finds one that is not.
-    fn walk(&self, mut is_good: impl FnMut(&[u8]) -> bool) -> io::Result<Extent> {
-        let mut good_bytes = 0;
+    /// Shows `take` one line after another, and returns whether the last was finished.
+    fn walk(&self, mut take: impl FnMut(&[u8]) -> io::Result<()>) -> io::Result<bool> {
+        let mut offset = 0;
         loop {
-            let piece = self.piece(good_bytes)?;
-            let whole_lines = piece.iter().rposition(|&byte| byte == b'\n').map(|last| &piece[..=last]);
-            let Some(whole_lines) = whole_lines else {
-                return Ok(Extent { good_bytes, is_whole: piece.is_empty() });
+            let piece = self.piece(offset)?;
+            let end = match piece.iter().rposition(|&byte| byte == b'\n') {
+                Some(last) => last + 1,
+                None if piece.len() == PIECE_BYTES => PIECE_BYTES,
+                None => return Ok(piece.is_empty()),
             };
-            for line in lines(whole_lines) {
-                if !is_good(line) {
-                    return Ok(Extent { good_bytes, is_whole: false });
-                }
-                good_bytes += line.len() as u64;
-            }
+            lines(&piece[..end]).try_for_each(&mut take)?;
+            offset += end as u64;
         }
     }
 
@@ -104,6 +129,11 @@ impl<D: Disk> Store<D> {
             piece => piece,
         }
     }
+}
+
+fn remember(ledger: &mut Ledger, record: &Record) {
+    ledger.adopt(0, std::slice::from_ref(record));
+    ledger.forget(Ledger::RECENT, Epoch::MAX);
 }
 
 fn lines(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {

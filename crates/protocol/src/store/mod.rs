@@ -96,7 +96,7 @@ impl Manifest {
 pub struct Contents {
     /// The fence.
     pub promise: Promise,
-    /// The records up to the first bad one, with the old ones forgotten.
+    /// The good records, with the old ones forgotten.
     pub ledger: Ledger,
     /// Whether the ledger's file holds those records and nothing else.
     pub ledger_intact: bool,

@@ -27,7 +27,9 @@ impl World {
         let copies = |epoch| {
             disks
                 .iter()
-                .filter(|disk| disk.copies.contains_key(&epoch) && disk.ledger.get(latest.epoch).is_some())
+                .filter(|disk| {
+                    disk.copies.contains_key(&epoch) && disk.ledger.since(0).len() as u64 > latest.epoch
+                })
                 .count()
         };
         (0..=latest.epoch).filter(|&epoch| latest.keeps(epoch)).all(|epoch| copies(epoch) >= COPIES)

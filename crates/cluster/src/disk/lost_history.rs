@@ -1,0 +1,117 @@
+//! An old line of the ledger that has rotted on every machine holds nobody up, and one that has not is restored.
+
+use std::io;
+use std::time::Duration;
+
+use stratum_protocol::agent::{DiskWork, Supply, Wanted, Work};
+use stratum_protocol::narrator::{Narrator, Told};
+use stratum_protocol::store::{Disk, Store};
+use stratum_protocol::*;
+use tempfile::TempDir;
+
+use super::{Folder, store_at};
+
+const RECORDS: u64 = 1000;
+const ROTTEN: Epoch = 10;
+
+/// A machine's store.
+struct Site(Store<Folder>, #[expect(dead_code, reason = "dropping it removes the store")] TempDir);
+
+impl Site {
+    fn empty() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        Self(store_at(folder.path()), folder)
+    }
+
+    fn with_history(rotten: bool) -> Self {
+        let next = |previous: Option<&Record>| {
+            Record::after(previous, Some(2), "w".into(), Vec::new(), Facts::default())
+        };
+        let records = std::iter::successors(Some(next(None)), |last| Some(next(Some(last))));
+        let site = Self::empty();
+        site.0.record(&records.take(RECORDS as usize).collect::<Vec<_>>()).unwrap();
+        if rotten {
+            let lines = String::from_utf8(site.0.0.read("ledger").unwrap()).unwrap();
+            let lines = lines.replace(&format!("\"epoch\":{ROTTEN},"), "\"epoch\":11,");
+            site.0.0.write("ledger", lines.as_bytes()).unwrap();
+        }
+        site
+    }
+
+    /// Runs an agent for 20 seconds beside `other`, and returns how many records it has then synced.
+    fn run_beside(&self, other: &Site) -> u64 {
+        let mut agent = Agent::new(Time::ZERO, "a".into(), self.0.recover());
+        agent.follow(Time::ZERO, order());
+        let promise = Promise { generation: Ballot(1), lineup: order().first_lineup() };
+        let (standing, chores) = (
+            Standing { promise, ..Standing::default() },
+            Chores { recall: vec!["b".into()], ..Chores::default() },
+        );
+        let directive = Directive { standing, chores, known: RECORDS, ..Directive::default() };
+        for now in (0..40).map(|beat| HEARTBEAT * beat) {
+            agent.obey(now, directive.clone());
+            for work in agent.decide(now) {
+                match work {
+                    Work::Disk(DiskWork::Pulse) => {}
+                    Work::Disk(task) => agent.on_disk(now, task.run(&self.0, other)),
+                    _ => {}
+                }
+            }
+        }
+        agent.report(Time::ZERO).synced
+    }
+}
+
+impl Supply for Site {
+    fn ask(&self, _: Option<&Machine>, wanted: Wanted) -> io::Result<Vec<u8>> {
+        wanted.read(&self.0)
+    }
+
+    fn weights_sha256(&self, _: &[String]) -> io::Result<String> {
+        unreachable!("no epoch is fetched")
+    }
+}
+
+fn order() -> Order {
+    Order {
+        id: Ballot(1),
+        goal: Goal::Rest,
+        copies: 2,
+        stages: 1,
+        slots: vec![Vec::new(); 2],
+        machines: vec!["a".into(), "b".into()],
+        others: Vec::new(),
+        reported: None,
+        replace_after: Duration::from_secs(20),
+        recent_records: Ledger::RECENT,
+    }
+}
+
+#[test]
+fn machines_keep_and_catch_up_with_the_records_after_a_line_that_all_have_lost() {
+    let rotten = Site::with_history(true);
+    assert_eq!(Site::with_history(true).run_beside(&rotten), RECORDS);
+    assert_eq!(Site::empty().run_beside(&rotten), RECORDS);
+}
+
+#[test]
+fn a_line_that_another_machine_has_is_restored() {
+    let (rotten, sound) = (Site::with_history(true), Site::with_history(false));
+    rotten.run_beside(&sound);
+    assert!(rotten.0.0.read("ledger").unwrap() == sound.0.0.read("ledger").unwrap());
+}
+
+#[test]
+fn the_submitter_passes_over_a_record_only_once_every_machine_lacks_it() {
+    let (rotten, mut narrator) =
+        (Site::with_history(true), Narrator::new(Time::ZERO, order(), Told::default()));
+    for machine in &order().machines {
+        let records = rotten.0.records_from(RECORDS - 1).unwrap();
+        narrator.hear(Time::ZERO, machine, View { records, ..View::default() });
+    }
+    let next_after = ["a", "a", "b"].map(|machine| {
+        narrator.recall(&machine.into(), 0, &rotten.0.records_from(0).unwrap());
+        narrator.ledger().next_epoch()
+    });
+    assert_eq!(next_after, [ROTTEN, ROTTEN, ROTTEN + 2]);
+}

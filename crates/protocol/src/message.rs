@@ -204,6 +204,8 @@ pub struct View {
     pub order: Ballot,
     /// What its coordinator last said, unless that has been lost.
     pub standing: Option<Standing>,
+    /// The latest lineup that it knows. This is on its disk, and so is known before there is a coordinator.
+    pub lineup: Lineup,
     /// The lineup's machines that it does not hear.
     pub deaf_to: Vec<Machine>,
     /// What has befallen its own nodes, and in which generation. The coordinator may be unable to hear of it.

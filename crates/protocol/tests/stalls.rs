@@ -181,6 +181,38 @@ fn tiles_that_are_missed_for_a_moment_are_no_stall_and_ones_that_stay_missing_ar
 }
 
 #[test]
+fn a_machine_that_is_not_ready_for_the_start_does_not_say_that_it_restarted() {
+    let causes_after = |phases: &[Phase]| {
+        let mut agent = Agent::new(NOW, "a".into(), Default::default());
+        agent.follow(NOW, order());
+        for &phase in phases {
+            let promise = Promise { generation: Ballot(1), lineup: order().first_lineup() };
+            agent.obey(
+                NOW,
+                Directive {
+                    standing: Standing { promise, phase, ..Standing::default() },
+                    ..Directive::default()
+                },
+            );
+            agent.decide(NOW);
+        }
+        agent.report(NOW).faults.iter().map(|fault| fault.cause).collect::<Vec<_>>()
+    };
+    assert_eq!(causes_after(&[Phase::Preparing { base: 0 }, RUNNING]), [Cause::Link]);
+    assert_eq!(causes_after(&[RUNNING]), [Cause::Machine]);
+}
+
+#[test]
+fn a_machine_that_was_replaced_long_ago_is_not_missed_while_there_is_no_coordinator() {
+    let lineup =
+        Lineup { since: Ballot(1), machines: vec!["a".into(), "c".into()], ..order().first_lineup() };
+    let view = View { order: order().id, lineup: lineup.clone(), ..View::default() };
+    let (_, stall) =
+        Narrator::glance(order(), lineup.machines.into_iter().map(|it| (it, view.clone())).collect());
+    assert_eq!(stall.map(|stall| (stall.cause, stall.unreachable)), Some((Cause::Etcd, Vec::new())));
+}
+
+#[test]
 fn a_glance_names_both_of_two_machines_that_restarted() {
     let promise = Promise { generation: Ballot(2), lineup: order().first_lineup() };
     let standing = Some(Standing { promise, ..Standing::default() });

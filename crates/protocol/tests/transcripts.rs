@@ -113,6 +113,52 @@ fn replicas_that_differ_end_the_generation_before_anything_is_copied() {
     assert_eq!(scene.standing().stall.map(|stall| stall.cause), Some(Cause::Corrupt));
 }
 
+/// The lineups that follow one another in five minutes, if no link to the nodes on `walled` ever works.
+fn lineups_with_a_firewall_on(walled: &str) -> Vec<Vec<Machine>> {
+    let mut coordinator = Coordinator::new(NOW, "a".into(), order(), 0);
+    let initial = Record::after(None, None, "w0".into(), Vec::new(), Facts::default());
+    let mut lineups = Vec::new();
+    for now in (0..600).map(|beat| HEARTBEAT * beat) {
+        for machine in ["a", "b", "c"].map(Machine::from) {
+            let Standing { promise, phase, .. } = coordinator.directive(&machine).standing;
+            let nodes = order().nodes_on(&promise.lineup, &machine).to_vec();
+            let is_cut =
+                matches!(phase, Phase::Running { .. }) && promise.lineup.machines.contains(&walled.into());
+            let cut = Stall {
+                machines: vec![machine.clone()],
+                ..Stall::new(Cause::Link, "cut").naming([NodeId(1)])
+            };
+            let report = Report {
+                order: order().id,
+                crew: Crew::Ready {
+                    base: 0,
+                    addresses: nodes.iter().map(|&node| (node, ([127, 0, 0, 1], 1).into())).collect(),
+                },
+                faults: Vec::from_iter((is_cut && nodes == [NodeId(0)]).then_some(cut)),
+                copies: [0].into(),
+                known: 1,
+                synced: 1,
+                promise,
+                ..Report::default()
+            };
+            coordinator.hear(now, &machine, report);
+        }
+        if let Some(Request::Claim(_)) = coordinator.decide(now) {
+            coordinator.answer(now, Answer::Claimed(vec![initial.clone()]));
+        }
+        lineups.push(coordinator.directive(&"a".into()).standing.promise.lineup.machines);
+    }
+    lineups.dedup();
+    lineups
+}
+
+#[test]
+fn a_machine_whose_nodes_are_firewalled_gives_way_to_a_spare_even_after_a_wrong_guess() {
+    let lineup = |names: [&str; 2]| names.map(Machine::from).to_vec();
+    assert_eq!(lineups_with_a_firewall_on("b"), [["a", "b"], ["a", "c"]].map(lineup));
+    assert_eq!(lineups_with_a_firewall_on("a"), [["a", "b"], ["a", "c"], ["b", "c"]].map(lineup));
+}
+
 #[test]
 fn a_run_that_is_stopped_is_not_over_until_the_last_record_is_known() {
     let rest = Order { goal: Goal::Rest, ..order() };

@@ -143,7 +143,8 @@ impl Nodes {
                     Cause::Diverged => self.blame(Stall::new(cause, reason)),
                     Cause::Link => {
                         let reason = format!("node {id} on {} gave up: {reason}", self.machine);
-                        self.blame(Stall::new(cause, reason).naming(peer));
+                        let machines = Vec::from_iter(peer.map(|_| self.machine.clone()));
+                        self.blame(Stall { machines, ..Stall::new(cause, reason).naming(peer) });
                     }
                     _ => {
                         let own_fault = !matches!(cause, Cause::Disk | Cause::Dataset);

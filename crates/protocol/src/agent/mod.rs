@@ -56,6 +56,8 @@ pub struct Agent {
     order: Option<Order>,
     /// The latest directive of the promised generation, and when it came.
     directive: Option<(Time, Directive)>,
+    /// The last generation that this process was asked to prepare for. If another runs, it began before this did.
+    prepared_for: Ballot,
     coordinator_knows: u64,
     saved: Option<Epoch>,
     witnessed: Ballot,
@@ -74,6 +76,7 @@ impl Agent {
             name,
             order: None,
             directive: None,
+            prepared_for: Ballot::default(),
             coordinator_knows: 0,
             saved: None,
             witnessed: Ballot::default(),
@@ -116,6 +119,9 @@ impl Agent {
             self.keeper.promise(directive.standing.promise.clone());
             let wrong = directive.standing.stall.as_ref().filter(|stall| stall.cause == Cause::Corrupt);
             self.nodes.begin_generation(wrong.map_or(&[], |stall| &stall.unreachable), &mut self.work);
+        }
+        if matches!(directive.standing.phase, Phase::Preparing { .. }) {
+            self.prepared_for = *generation;
         }
         if self.keeper.learn(&directive.records) {
             self.nodes.forgive();
@@ -199,6 +205,10 @@ impl Agent {
                         shards: self.keeper.shards_of(base),
                         peers,
                     });
+                } else if self.nodes.is_untouched() && self.prepared_for == self.promise().generation {
+                    let reason =
+                        format!("{} had lost touch with the others when its nodes were to start", self.name);
+                    self.nodes.blame(Stall::new(Cause::Link, reason));
                 } else if self.nodes.is_untouched() {
                     self.confess_restart();
                 }
@@ -301,6 +311,7 @@ impl Agent {
         View {
             order: self.order_id(),
             standing: self.directive.as_ref().map(|(_, directive)| directive.standing.clone()),
+            lineup: self.lineup(),
             deaf_to: self.deaf_to(now),
             fault: fault.map(|fault| (self.promise().generation, fault)),
             has_run: self.nodes.has_run(),

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use super::links::BrokenLinks;
 use super::{Coordinator, State};
 use crate::presence::REDIAL;
-use crate::{Ballot, Cause, Machine, Report, SILENCE, Stall, listed};
+use crate::{Ballot, Cause, Machine, Report, SILENCE, Stall};
 
 /// A broken link is most often the echo of a death that is about to be reported, and that names the right node.
 const ECHO: Duration = Duration::from_millis(250);
@@ -30,6 +31,7 @@ pub(super) struct Setbacks {
     diverged: bool,
     /// Whether a spare has been tried in place of a machine that kept failing.
     swapped: bool,
+    links: BrokenLinks,
 }
 
 impl Coordinator {
@@ -65,6 +67,10 @@ impl Coordinator {
             return;
         }
         self.end_generation();
+        if root == Cause::Link {
+            faults = faults.into_iter().map(|fault| self.with_both_ends(fault)).collect();
+            self.judge_links(&mut faults);
+        }
         faults.iter().for_each(|fault| self.note(fault.clone()));
         Stall::root_of(faults).into_iter().for_each(|root| self.judge(root));
     }
@@ -90,6 +96,33 @@ impl Coordinator {
             }
             _ => {}
         }
+    }
+
+    /// Gives a spare the slot of a machine whose nodes cannot reach the others, although its agent can.
+    fn judge_links(&mut self, faults: &mut [Stall]) {
+        let links = &mut self.setbacks.links;
+        faults.iter().for_each(|fault| links.note(self.now, &fault.machines));
+        // The last to be noted is the one that is told, and it names the node at the far end.
+        faults.sort_by_key(|fault| fault.machines.last().map(|far_end| links.count(far_end)));
+        if let Some(spare) = self.spare()
+            && let Some(suspect) =
+                self.setbacks.links.take_suspect(self.now, self.order.replace_after, &self.promise.lineup)
+        {
+            self.replace(&suspect, spare);
+        }
+    }
+
+    /// Adds to the fault of a link the machine at its far end.
+    fn with_both_ends(&self, mut fault: Stall) -> Stall {
+        if let (Cause::Link, &[peer], [_]) = (fault.cause, &*fault.unreachable, &*fault.machines) {
+            let hosts =
+                |machine: &&Machine| self.order.nodes_on(&self.promise.lineup, machine).contains(&peer);
+            if let Some(host) = self.lineup().iter().find(hosts) {
+                fault.reason = format!("{} (node {peer} is on {host})", fault.reason);
+                fault.machines.push(host.clone());
+            }
+        }
+        fault
     }
 
     /// Whether a machine has missed heartbeats, and so is about to be named for what the nodes have felt.
@@ -181,13 +214,8 @@ impl Coordinator {
         }
     }
 
-    pub(super) fn note(&mut self, mut fault: Stall) {
-        if let (Cause::Link, &[peer]) = (fault.cause, &*fault.unreachable) {
-            let hosts =
-                |machine: &&Machine| self.order.nodes_on(&self.promise.lineup, machine).contains(&peer);
-            fault.machines = self.lineup().iter().filter(hosts).cloned().collect();
-            fault.reason = format!("{} (node {peer} is on {})", fault.reason, listed(&fault.machines));
-        }
+    pub(super) fn note(&mut self, fault: Stall) {
+        let fault = self.with_both_ends(fault);
         if !self.faults.contains(&fault) {
             self.faults.truncate(MOST_FAULTS - 1);
             self.faults.insert(0, fault);

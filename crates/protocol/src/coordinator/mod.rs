@@ -5,6 +5,7 @@
 
 mod copies;
 mod diagnosis;
+mod links;
 mod recovery;
 mod saving;
 

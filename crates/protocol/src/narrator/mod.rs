@@ -296,9 +296,15 @@ impl Narrator {
         self.lookout.without_coordinator(now, &self.order, &self.promise(), waited)
     }
 
-    /// The newest generation that has been heard from.
+    /// The newest generation that has been heard from, or with none, the lineup that the agents remember.
     fn promise(&self) -> Promise {
-        let first = || Promise { generation: Ballot::default(), lineup: self.order.first_lineup() };
+        let first = || {
+            let known = self.lookout.views.iter().map(|(_, view)| &view.lineup);
+            let newest =
+                known.filter(|lineup| lineup.order == self.order.id).max_by_key(|lineup| lineup.since);
+            let lineup = newest.cloned().unwrap_or_else(|| self.order.first_lineup());
+            Promise { generation: Ballot::default(), lineup }
+        };
         self.standing.as_ref().map_or_else(first, |(_, standing)| standing.promise.clone())
     }
 

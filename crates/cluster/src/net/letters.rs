@@ -34,6 +34,7 @@ pub struct Caller {
 
 /// A sender's whole state, as it concerns the receiver.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "it is boxed whole")]
 pub enum Letter {
     /// From each agent to every other, and to the address that it was told to join.
     Beat(Beat),

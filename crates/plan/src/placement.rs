@@ -45,66 +45,89 @@ impl Listing {
     /// Cuts the lines into steps. A place is reused as soon as its value is dead, most recent first, so a
     /// pass mostly writes over what it has just read.
     pub fn allocate(self) -> Routine {
-        // The line after which each register is dead.
+        let places = vec![None; self.widths.len()];
+        let mut allocator = Allocator { widths: &self.widths, ends: self.ends(), places, slots: Vec::new() };
+        let mut steps = Vec::from_iter(allocator.take_in(self.inbound.iter().chain(&self.from_stash)));
+        let mut first = 0;
+        for lines in self.lines.chunk_by(|a, b| !a.crosses_edges() && !b.crosses_edges()) {
+            steps.push(allocator.step(first, lines));
+            first += lines.len();
+        }
+        let [inbound, from_stash, outbound, to_stash] =
+            [&self.inbound, &self.from_stash, &self.outbound, &self.to_stash].map(|registers| {
+                registers.iter().filter_map(|register| allocator.places[register.0]?.slot()).collect()
+            });
+        Routine { slots: allocator.slots, inbound, from_stash, steps, outbound, to_stash }
+    }
+
+    /// The line after which each register is dead.
+    fn ends(&self) -> Vec<Option<usize>> {
         let mut ends = vec![None; self.widths.len()];
         for (at, line) in self.lines.iter().enumerate() {
             line.inputs.iter().chain(&line.output).for_each(|register| ends[register.0] = Some(at));
         }
         self.outbound.iter().chain(&self.to_stash).for_each(|register| ends[register.0] = Some(usize::MAX));
+        ends
+    }
+}
 
-        let (mut slots, mut places) = (Vec::new(), vec![None; self.widths.len()]);
+/// The places given out so far. All but `slots` are by register.
+struct Allocator<'a> {
+    widths: &'a [usize],
+    ends: Vec<Option<usize>>,
+    places: Vec<Option<Place>>,
+    /// The width of each.
+    slots: Vec<usize>,
+}
+
+impl Allocator<'_> {
+    /// Gives a slot to each value that the routine starts with. Any that it never reads get a step to release them.
+    fn take_in<'r>(&mut self, registers: impl Iterator<Item = &'r Register>) -> Option<Step> {
         let mut unused = Vec::new();
-        for register in self.inbound.iter().chain(&self.from_stash) {
-            places[register.0] = Some(Place::Slot(slots.len()));
-            unused.extend(ends[register.0].is_none().then_some(slots.len()));
-            slots.push(self.widths[register.0]);
+        for register in registers {
+            self.places[register.0] = Some(Place::Slot(self.slots.len()));
+            unused.extend(self.ends[register.0].is_none().then_some(self.slots.len()));
+            self.slots.push(self.widths[register.0]);
         }
-        let slots_of = |registers: &[Register], places: &[Option<Place>]| -> Vec<usize> {
-            registers.iter().filter_map(|register| places[register.0]?.slot()).collect()
-        };
-        let (inbound, from_stash) = (slots_of(&self.inbound, &places), slots_of(&self.from_stash, &places));
+        (!unused.is_empty()).then(|| Step { release: unused, ..Step::default() })
+    }
 
-        let mut steps =
-            Vec::from_iter((!unused.is_empty()).then(|| Step { release: unused, ..Step::default() }));
-        let mut first = 0;
-        for lines in self.lines.chunk_by(|a, b| !a.crosses_edges() && !b.crosses_edges()) {
-            let (mut step, mut free) = (Step::default(), Vec::<(Place, usize)>::new());
-            for (at, line) in (first..).zip(lines) {
-                if let Some(Register(output)) = line.output {
-                    let (width, lasts) = (self.widths[output], ends[output] >= Some(first + lines.len()));
-                    let needs_slot = lasts || line.crosses_edges();
-                    let suits =
-                        |&(place, w): &(Place, usize)| w == width && place.slot().is_some() == needs_slot;
-                    places[output] = Some(match free.iter().rposition(suits) {
-                        Some(position) => free.remove(position).0,
-                        None if needs_slot => {
-                            step.acquire.push(slots.len());
-                            slots.push(width);
-                            Place::Slot(slots.len() - 1)
-                        }
-                        None => {
-                            step.scratch.push(width);
-                            Place::Scratch(step.scratch.len() - 1)
-                        }
-                    });
-                }
-                let place =
-                    |register: &Register| places[register.0].expect("a value is written before it is read");
-                let (inputs, output) =
-                    (line.inputs.iter().map(place).collect(), line.output.as_ref().map(place));
-                step.instructions.push(Instruction { work: line.work.clone(), inputs, output });
-                for register in line.inputs.iter().chain(&line.output) {
-                    if ends[register.0].take_if(|end| *end == at).is_some() {
-                        free.push((place(register), self.widths[register.0]));
-                    }
+    /// The step of `lines`, which begin at line `first`.
+    fn step(&mut self, first: usize, lines: &[Line]) -> Step {
+        let (mut step, mut free) = (Step::default(), Vec::<(Place, usize)>::new());
+        for (at, line) in (first..).zip(lines) {
+            if let Some(Register(output)) = line.output {
+                let (width, lasts) = (self.widths[output], self.ends[output] >= Some(first + lines.len()));
+                let needs_slot = lasts || line.crosses_edges();
+                let suits = |&(place, w): &(Place, usize)| w == width && place.slot().is_some() == needs_slot;
+                self.places[output] = Some(match free.iter().rposition(suits) {
+                    Some(position) => free.remove(position).0,
+                    None => self.new_place(&mut step, width, needs_slot),
+                });
+            }
+            let place =
+                |register: &Register| self.places[register.0].expect("a value is written before it is read");
+            let (inputs, output) = (line.inputs.iter().map(place).collect(), line.output.as_ref().map(place));
+            step.instructions.push(Instruction { work: line.work.clone(), inputs, output });
+            for register in line.inputs.iter().chain(&line.output) {
+                if self.ends[register.0].take_if(|end| *end == at).is_some() {
+                    free.push((place(register), self.widths[register.0]));
                 }
             }
-            step.release = free.iter().filter_map(|(place, _)| place.slot()).collect();
-            steps.push(step);
-            first += lines.len();
         }
-        let (outbound, to_stash) = (slots_of(&self.outbound, &places), slots_of(&self.to_stash, &places));
-        Routine { slots, inbound, from_stash, steps, outbound, to_stash }
+        step.release = free.iter().filter_map(|(place, _)| place.slot()).collect();
+        step
+    }
+
+    fn new_place(&mut self, step: &mut Step, width: usize, needs_slot: bool) -> Place {
+        if needs_slot {
+            step.acquire.push(self.slots.len());
+            self.slots.push(width);
+            Place::Slot(self.slots.len() - 1)
+        } else {
+            step.scratch.push(width);
+            Place::Scratch(step.scratch.len() - 1)
+        }
     }
 }
 

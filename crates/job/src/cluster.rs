@@ -48,7 +48,7 @@ pub struct ClusterSpec {
     pub listen: Option<String>,
     /// The ports that `stratum train` and the agents that it launches may listen on. Left out: any.
     pub ports: Option<Ports>,
-    /// Whether nodes encrypt what they send to other machines. All other traffic always is.
+    /// Whether nodes encrypt what they send one another. All other traffic always is.
     pub tls: bool,
     /// The site's own etcd, to use in place of the bundled one.
     pub etcd: Option<EtcdSpec>,

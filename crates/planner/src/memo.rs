@@ -4,6 +4,8 @@ use std::collections::HashMap;
 use std::hash::Hash;
 use std::sync::{Arc, Mutex};
 
+use stratum_base::lock;
+
 /// Results that are dear to compute, by what they depend on.
 pub(crate) struct Memo<K, V>(Mutex<HashMap<K, Arc<V>>>);
 
@@ -20,11 +22,10 @@ impl<K: Eq + Hash, V> Memo<K, V> {
     }
 
     pub fn try_get<E>(&self, key: K, compute: impl FnOnce(&K) -> Result<V, E>) -> Result<Arc<V>, E> {
-        let known = || self.0.lock().expect("nothing panics under the lock");
-        if let Some(value) = known().get(&key) {
+        if let Some(value) = lock(&self.0).get(&key) {
             return Ok(value.clone());
         }
         let value = Arc::new(compute(&key)?);
-        Ok(known().entry(key).or_insert(value).clone())
+        Ok(lock(&self.0).entry(key).or_insert(value).clone())
     }
 }

@@ -15,6 +15,7 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use serde::Deserialize;
+use stratum_base::lock;
 use subtle::ConstantTimeEq;
 
 use crate::snapshot::{Observer, Snapshot};
@@ -50,8 +51,7 @@ impl Server {
         let view = |media_type: &'static str, render: fn(&Snapshot) -> Result<String>| {
             let observer = observer.clone();
             get(move || async move {
-                let mut observer = observer.lock().expect("a panic ends the process");
-                respond(media_type, observer.look().and_then(|snapshot| render(&snapshot)))
+                respond(media_type, lock(&observer).look().and_then(|snapshot| render(&snapshot)))
             })
         };
         let router = Router::new()

@@ -98,6 +98,14 @@ def test_predictions_are_the_pyg_modules(job):
     np.testing.assert_allclose(run.predict("e.npy", embeddings=True)[7], embeddings[7], atol=1e-5)
 
 
+def test_a_run_finds_its_dataset_after_a_move_and_from_another_folder(job, monkeypatch):
+    before = job.train(progress=False).predict()
+    Path(job.dataset).rename("moved")
+    run = replace(job, dataset="moved").open()
+    monkeypatch.chdir("runs")
+    np.testing.assert_array_equal(run.predict()[7], before.values[7])
+
+
 def test_each_kind_of_failure_has_its_class(job):
     with pytest.raises(stratum.BadInputError, match="edge_index"):
         stratum.Dataset.from_arrays("bad", **graphs.messy() | {"edge_index": [[0], [400]]})

@@ -75,9 +75,8 @@ class Job:
         """Writes the job file, for `stratum train` or a scheduler's script."""
         path = Path(path).absolute()
         path.parent.mkdir(parents=True, exist_ok=True)
-        is_url = "://" in os.fspath(self.dataset)
         tables = {
-            "dataset": self.dataset if is_url else Path(self.dataset),
+            "dataset": self._dataset_location(),
             "run": Path(self.run),
             "model": self.model.table(self.dataset, path),
             "optimizer": self.optimizer,
@@ -117,11 +116,15 @@ class Job:
     def reference(self, run: PathLike) -> Run:
         """Trains in one plain process, into `run`. A cluster gives exactly the same weights."""
         execute("reference", self._save_beside(run), "--run", run)
-        return Run(Path(run).absolute(), self.dataset, self.model)
+        return Run(Path(run).absolute(), self._dataset_location(), self.model)
 
     def open(self) -> Run:
         """The job's run as it is now, which another process may be training."""
-        return Run(Path(self.run).absolute(), self.dataset, self.model)
+        return Run(Path(self.run).absolute(), self._dataset_location(), self.model)
+
+    def _dataset_location(self) -> PathLike:
+        """A bucket's URL, or a path that stays good if the working directory changes."""
+        return self.dataset if "://" in os.fspath(self.dataset) else Path(self.dataset).absolute()
 
     def _save_beside(self, run: PathLike) -> Path:
         return self.save(f"{Path(run)}.toml")

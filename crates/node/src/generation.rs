@@ -16,6 +16,9 @@ use crate::control::{FaultKind, Report};
 /// A link whose packets go unacknowledged for this long is cut.
 const SILENCE: Duration = Duration::from_secs(6);
 
+/// A link that makes no headway for this long is given up too. One cut can hold up two links, one after the other.
+const STUCK: Duration = Duration::from_millis(3400);
+
 /// How often a waiting thread checks that its generation is not over.
 pub(crate) const PATIENCE: Duration = Duration::from_millis(50);
 
@@ -112,10 +115,14 @@ impl Generation {
 
     /// Fails the generation if the network has swallowed one of its links.
     pub fn check_links(&self) {
-        let cut =
-            lock(&self.links).iter().find(|(_, link)| link.silent_for() >= SILENCE).map(|&(peer, _)| peer);
-        if let Some(peer) = cut {
-            self.fail(&LinkFailed(peer, format!("nothing was acknowledged for {SILENCE:?}")).into());
+        let failure = |(peer, link): &mut (NodeId, Watch)| {
+            let silent = (link.silent_for() >= SILENCE).then_some(SILENCE);
+            let span = silent.or((link.stuck_for() >= STUCK).then_some(STUCK))?;
+            Some(LinkFailed(*peer, format!("next to nothing was acknowledged for {span:?}")))
+        };
+        let failed = lock(&self.links).iter_mut().find_map(failure);
+        if let Some(failed) = failed {
+            self.fail(&failed.into());
         }
     }
 

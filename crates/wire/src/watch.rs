@@ -7,17 +7,33 @@ use std::io;
 use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::os::fd::AsRawFd;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use socket2::{SockRef, TcpKeepalive};
 
+/// A link that has got this much through is not stuck.
+const HEADWAY_BYTES: u64 = 64 << 10;
+
+/// A link that has something to send is held up if it has sent nothing for this long.
+const PAUSE_MILLISECONDS: u32 = 250;
+
+/// Only loss makes the kernel wait this long for an acknowledgement.
+const BACKED_OFF_MICROSECONDS: u32 = 1_000_000;
+
+/// A link that is merely congested waits this long only after four losses in a row.
+const LONG_WAIT: Duration = Duration::from_secs(2);
+
 /// Checks on a [`Link`](crate::Link) from another thread, without keeping it open.
 #[derive(Clone, Debug)]
-pub struct Watch(Weak<TcpStream>);
+pub struct Watch {
+    socket: Weak<TcpStream>,
+    /// Since when every look has found it held up, and how many bytes had been acknowledged by then.
+    held_up: Option<(Instant, u64)>,
+}
 
 impl Watch {
     pub(crate) fn new(socket: &Arc<TcpStream>) -> Self {
-        Self(Arc::downgrade(socket))
+        Self { socket: Arc::downgrade(socket), held_up: None }
     }
 
     /// Has the kernel probe an idle connection, so that an end that only waits also notices a cut.
@@ -29,7 +45,7 @@ impl Watch {
 
     /// Closes the link, so that any thread in `send` or `recv` returns with an error.
     pub fn close(&self) {
-        if let Some(socket) = self.0.upgrade() {
+        if let Some(socket) = self.socket.upgrade() {
             // This fails only if the connection is closed already.
             let _ = socket.shutdown(Shutdown::Both);
         }
@@ -39,13 +55,33 @@ impl Watch {
     ///
     /// One lost packet on an idle link can show as 3 seconds, so take no less than 5 as a cut.
     pub fn silent_for(&self) -> Duration {
-        match self.0.upgrade().and_then(|socket| tcp_info(&socket)) {
+        match self.info() {
             // A single probe may just be in flight.
             Some(info) if info.tcpi_retransmits > 0 || info.tcpi_probes > 1 => {
                 Duration::from_millis(info.tcpi_last_ack_recv.into())
             }
             _ => Duration::ZERO,
         }
+    }
+
+    /// How long the link has made next to no headway, though it has bytes to send and the peer has room for them.
+    /// It is zero unless the kernel is in for a long wait. Look at least once a second.
+    ///
+    /// After a short cut the kernel's estimates of a link can be so far off that it only trickles, for tens of
+    /// seconds. It is never silent, and a new connection would do better.
+    pub fn stuck_for(&mut self) -> Duration {
+        let info = self.info().filter(is_held_up);
+        self.held_up = info.map(|info| info.tcpi_bytes_acked).map(|bytes| {
+            let ongoing = self.held_up.filter(|&(_, before)| bytes < before + HEADWAY_BYTES);
+            ongoing.unwrap_or((Instant::now(), bytes))
+        });
+        self.held_up
+            .filter(|_| info.as_ref().is_some_and(waits_long))
+            .map_or(Duration::ZERO, |(since, _)| since.elapsed())
+    }
+
+    fn info(&self) -> Option<libc::tcp_info> {
+        tcp_info(&*self.socket.upgrade()?)
     }
 }
 
@@ -65,6 +101,18 @@ impl Tripwire {
     pub fn watch(&self) -> Watch {
         Watch::new(&self.0)
     }
+}
+
+fn is_held_up(info: &libc::tcp_info) -> bool {
+    let could_send =
+        (info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0) && info.tcpi_snd_wnd >= info.tcpi_snd_mss;
+    let is_backed_off = info.tcpi_retransmits > 0 || info.tcpi_rto >= BACKED_OFF_MICROSECONDS;
+    could_send && (is_backed_off || info.tcpi_last_data_sent >= PAUSE_MILLISECONDS)
+}
+
+fn waits_long(info: &libc::tcp_info) -> bool {
+    Duration::from_micros(info.tcpi_rto.into()).max(Duration::from_millis(info.tcpi_last_data_sent.into()))
+        >= LONG_WAIT
 }
 
 fn tcp_info(socket: &TcpStream) -> Option<libc::tcp_info> {

@@ -16,10 +16,11 @@ fn succeeds(program: &str, arguments: &[&str]) -> bool {
 }
 
 #[test]
-fn a_cut_makes_idle_and_busy_links_silent() {
+fn a_cut_makes_idle_and_busy_links_silent_and_a_trickle_makes_one_stuck() {
     let namespace = std::fs::read_link("/proc/self/ns/net").unwrap();
     if std::env::var_os(OUTER_NAMESPACE).is_some_and(|outer| outer != namespace) {
-        return cut_and_watch();
+        cut_and_watch();
+        return trickle_and_watch();
     }
     if !succeeds("unshare", &["--net", "sh", "-c", "ip link set lo up && nft list ruleset"]) {
         return eprintln!("skipped: needs root, iproute2 and nftables");
@@ -51,4 +52,27 @@ fn cut_and_watch() {
         thread::sleep(Duration::from_millis(50));
     }
     eprintln!("noticed after {:?}", cut.elapsed());
+}
+
+/// One packet in a while gets through and is acknowledged, as when the kernel's pacing has collapsed.
+fn trickle_and_watch() {
+    assert!(succeeds("nft", &["delete table inet cut"]));
+    assert!(succeeds("ip", &["link", "set", "lo", "mtu", "1500"]));
+    let [(sender, receiver), _] = pairs();
+    let limit = "meta length > 500 limit rate over 15/minute burst 2 packets drop";
+    let rule =
+        format!("table inet slow {{ chain inward {{ type filter hook input priority 0; {limit}; }}; }}");
+    assert!(succeeds("ip", &["link", "set", "lo", "gso_max_segs", "1"]) && succeeds("nft", &[&rule]));
+    let (mut watch, began) = (sender.watch(), Instant::now());
+    thread::scope(|scope| {
+        scope.spawn(|| sender.send(0, &vec![0; 1 << 20]));
+        scope.spawn(|| receiver.recv(&mut vec![0; 1 << 20]));
+        let mut is_stuck = false;
+        while !is_stuck && began.elapsed() < 6 * SILENCE {
+            thread::sleep(Duration::from_millis(500));
+            is_stuck = watch.stuck_for() >= SILENCE;
+        }
+        [&sender, &receiver].iter().for_each(|link| link.watch().close());
+        assert!(is_stuck, "the trickle went unnoticed");
+    });
 }

@@ -48,8 +48,10 @@ fn a_peer_that_does_not_read_is_not_silent_and_closing_unblocks() {
             let receiver = scope.spawn(|| left.recv(&mut []));
             thread::sleep(Duration::from_secs(3));
             let silence = left.watch().silent_for();
-            left.watch().close();
-            assert_eq!(silence, Duration::ZERO);
+            let mut watch = left.watch();
+            let stuck = watch.stuck_for() + watch.stuck_for();
+            watch.close();
+            assert_eq!((silence, stuck), (Duration::ZERO, Duration::ZERO));
             assert!(sender.join().unwrap().is_err() && receiver.join().unwrap().is_err());
         });
     }

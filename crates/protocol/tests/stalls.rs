@@ -182,8 +182,8 @@ fn tiles_that_are_missed_for_a_moment_are_no_stall_and_ones_that_stay_missing_ar
 
 #[test]
 fn a_machine_that_is_not_ready_for_the_start_does_not_say_that_it_restarted() {
-    let causes_after = |phases: &[Phase]| {
-        let mut agent = Agent::new(NOW, "a".into(), Default::default());
+    let causes_after = |name: &str, phases: &[Phase]| {
+        let mut agent = Agent::new(NOW, name.into(), Default::default());
         agent.follow(NOW, order());
         for &phase in phases {
             let promise = Promise { generation: Ballot(1), lineup: order().first_lineup() };
@@ -198,8 +198,9 @@ fn a_machine_that_is_not_ready_for_the_start_does_not_say_that_it_restarted() {
         }
         agent.report(NOW).faults.iter().map(|fault| fault.cause).collect::<Vec<_>>()
     };
-    assert_eq!(causes_after(&[Phase::Preparing { base: 0 }, RUNNING]), [Cause::Link]);
-    assert_eq!(causes_after(&[RUNNING]), [Cause::Machine]);
+    assert_eq!(causes_after("a", &[Phase::Preparing { base: 0 }, RUNNING]), [Cause::Link]);
+    assert_eq!(causes_after("a", &[RUNNING]), [Cause::Machine]);
+    assert_eq!(causes_after("spare", &[Phase::Preparing { base: 0 }, RUNNING]), []);
 }
 
 #[test]

@@ -190,7 +190,10 @@ fn choose(archive: &Archive, epoch: Option<Epoch>) -> Result<(Record, Vec<Machin
     }
     let found = ledger.get(epoch).map(|record| (record.clone(), holders(&contents, record)));
     let Some(found) = found.filter(|(_, holders)| !holders.is_empty() || latest.keeps(epoch)) else {
-        let best = latest.best_epoch().map(|best| format!("{best} (the best)"));
+        let best = latest
+            .best_epoch()
+            .filter(|&best| best < latest.kept_from)
+            .map(|best| format!("{best} (the best)"));
         let kept =
             ["0".into()].into_iter().chain(best).chain([format!("{} to {}", latest.kept_from, latest.epoch)]);
         bad_input!(

@@ -95,7 +95,7 @@ impl Agent {
             (self.order, self.directive) = (Some(order), None);
             self.peers.expect_anew(now);
             if self.promise().lineup.order == self.order_id() {
-                self.confess_restart();
+                self.confess_absence();
             }
         }
     }
@@ -205,12 +205,8 @@ impl Agent {
                         shards: self.keeper.shards_of(base),
                         peers,
                     });
-                } else if self.nodes.is_untouched() && self.prepared_for == self.promise().generation {
-                    let reason =
-                        format!("{} had lost touch with the others when its nodes were to start", self.name);
-                    self.nodes.blame(Stall::new(Cause::Link, reason));
                 } else if self.nodes.is_untouched() {
-                    self.confess_restart();
+                    self.confess_absence();
                 }
                 self.nodes.release(released, &mut self.work);
             }
@@ -228,10 +224,15 @@ impl Agent {
         })
     }
 
-    fn confess_restart(&mut self) {
-        let nodes = self.own_nodes();
-        if !nodes.is_empty() {
-            self.nodes.blame(Stall::of_restart(&self.name, &nodes));
+    /// The promised generation goes without this machine's nodes, if it has any.
+    fn confess_absence(&mut self) {
+        let (name, nodes) = (&self.name, self.own_nodes());
+        match self.prepared_for == self.promise().generation {
+            _ if nodes.is_empty() => {}
+            true => {
+                self.nodes.blame(Stall::new(Cause::Link, format!("{name} lost touch just before the start")))
+            }
+            false => self.nodes.blame(Stall::of_restart(name, &nodes)),
         }
     }
 

@@ -94,6 +94,24 @@ fn an_epoch_is_vouched_for_then_copied_then_committed_then_recorded_and_only_the
 }
 
 #[test]
+fn a_disk_that_fills_between_its_copy_and_the_record_has_another_machine_stand_in() {
+    let mut scene = Scene::running();
+    let spare = Report { copies: [].into(), ..scene.reports[0].clone() };
+    scene.coordinator.hear(NOW, &"c".into(), spare);
+    scene.both(|node, report| vouches(node.0, 7)(report));
+    scene.both(|_, report| holds_a_copy(report));
+    scene.coordinator.answer(NOW, Answer::Committed);
+    scene.one(0, holds_the_record);
+    let Some(Request::Claim(_)) = scene.one(1, |report| report.disk_trouble = Some("full".into())) else {
+        panic!("no claim")
+    };
+    scene.coordinator.answer(NOW, Answer::Claimed(Vec::new()));
+    scene.coordinator.decide(NOW);
+    let fetch = scene.coordinator.directive(&"c".into()).chores.fetch;
+    assert_eq!(fetch.iter().map(|(epoch, _)| *epoch).collect::<Vec<_>>(), [1]);
+}
+
+#[test]
 fn nothing_is_committed_once_a_machine_is_unreachable() {
     let mut scene = Scene::running();
     scene.both(|node, report| vouches(node.0, 7)(report));

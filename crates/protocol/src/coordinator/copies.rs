@@ -33,7 +33,7 @@ impl Coordinator {
                 self.assign_copies(epoch, &source);
             } else if safe.as_ref().is_some_and(|safe| !safe.keeps(epoch)) {
                 self.discard_where(epoch, |_| true);
-            } else if holders.len() >= self.order.copies {
+            } else if self.copies_lacking(epoch) == 0 {
                 self.trim(epoch, safe.as_ref());
             } else if !holders.is_empty() {
                 self.assign_copies(epoch, &source);
@@ -47,9 +47,15 @@ impl Coordinator {
         self.ledger.get(saved).filter(|_| self.holders(saved).count() >= self.order.copies)
     }
 
+    /// A copy does not count if its disk refuses the record that must lie beside it.
+    fn copies_lacking(&self, epoch: Epoch) -> usize {
+        let counts = |(_, report): &(_, &Report)| report.disk_trouble.is_none() || report.synced > epoch;
+        self.order.copies.saturating_sub(self.holders(epoch).filter(counts).count())
+    }
+
     /// Asks enough sound machines to fetch `epoch` to bring it up to its number of copies.
     pub(super) fn assign_copies(&mut self, epoch: Epoch, source: &Source) {
-        let lacking = self.order.copies.saturating_sub(self.holders(epoch).count());
+        let lacking = self.copies_lacking(epoch);
         let sound = self
             .reports
             .iter()

@@ -45,7 +45,9 @@ def summary(record: Record) -> Iterator[str]:
 
 def _trends(record: Record) -> Iterator[tuple[str, str, float, float]]:
     series = defaultdict(list)
-    for note in record.notes["processes"]:
+    # Fewer machines have larger nodes, so only the last plan's processes are compared.
+    planned = max((note["time"] for note in record.notes["replanned"]), default=0)
+    for note in (note for note in record.notes["processes"] if note["time"] >= planned):
         for (who, duties), rows in _groups(note["all"]).items():
             for what in ("resident_bytes", "descriptors", "threads"):
                 series[who, what].append((note["time"], max(row[what] for row in rows), duties))

@@ -14,6 +14,7 @@ checked too:
 | `fault` | `id`, `kind`, `machines`, `nodes`, `stall` (must, may, never), `slows` |
 | `healed` | `id` |
 | `recovered` | `ok`: whether new epochs came in time, once all faults were healed |
+| `replanned` | none: a machine was kept away, with no spare, until the others trained without it |
 | `train` | `running` |
 | `seen` | `event`: a line of the log, when it first could be read |
 | `terminal` | `line` that `stratum train` printed |

@@ -16,20 +16,26 @@ def _await_epochs(strike: Strike) -> None:
         strike.bed.notebook.write("breach", promise="carries on by itself", what=what)
 
 
+def _has_a_spare(strike: Strike) -> bool:
+    return not all(map(strike.bed.nodes, strike.bed.machines))
+
+
 def _need_a_spare(strike: Strike) -> None:
-    if all(map(strike.bed.nodes, strike.bed.machines)):
+    if not _has_a_spare(strike):
         raise NoTarget
 
 
 @fault(alone=True, harsh=True)
 def cut_machine_for_good(strike):
     """A spare takes over, or else the survivors share the work, if two are left for the copies."""
-    machine = strike.worker()
+    machine, keeps_its_plan = strike.worker(), _has_a_spare(strike)
     if len(strike.bed.machines) < 3:
         raise NoTarget
     strike.announce("must", machine)
     with machine.unplugged(strike.table):
         _await_epochs(strike)
+        if not keeps_its_plan:
+            strike.bed.notebook.write("replanned")
         yield
 
 

@@ -30,8 +30,10 @@ takes over an agent's remembered records, gaps and all. A machine that lags is t
 in pieces of 64 kB, found by bisection. `train` does the same on a thread. The simulation draws the number of
 remembered records from 1 to 32, so that its short runs take these paths.
 
-The price: an agent can no longer rewrite a rotten old line from memory. It cuts its file there, and catches up from
-another machine. If that line is bad on every machine at once, the run says that the epoch is lost.
+The price: an agent can no longer rewrite a rotten old line from memory. At first it cut its file there and caught up
+from another machine, so a line that was bad on every machine took all later records with it. Now a bad line only leaves
+a gap. The scrubber asks three machines a round for it, and whoever catches up passes over it. The submitter does so only
+once every machine has said that it lacks the record, since the log has no second chance.
 
 One thing went wrong. A coordinator used to take as long as `train` to page through the ledger, and Ctrl-C relied on
 that without saying so. Now `train` keeps its records from one order to the next, and waits for the last.

@@ -135,7 +135,7 @@ Dealing just that pair, 80 times, gave 9 such stalls. There were two causes.
 - I took that for the whole of it, and 1 of the next 20 still failed. A small job recovers in 50 ms, so the submitter
   may first see the second fault when the nodes already run, and inside a stall it then kept quiet.
 
-With both fixed, all 80 were named.
+With both fixed, all 80 were named. The first fix has since given way to one rule: [telling.md](telling.md).
 
 ## A loss that is not finite is tried twice
 

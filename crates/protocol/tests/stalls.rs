@@ -131,6 +131,18 @@ fn a_fault_that_takes_over_from_one_that_heals_does_not_restart_the_clock() {
 }
 
 #[test]
+fn a_machine_that_wakes_is_not_taken_for_a_hung_disk_nor_one_that_blinks_in_a_stall_for_a_victim() {
+    let dead = Stall::of_silence(vec!["b".into()], &order(), &order().first_lineup()).expect("b is silent");
+    let told = stalls(|second, slot, view| match (second, slot) {
+        (..5.0, _) => Some(view),
+        (..20.0, 1) | (20.5..22.0, 0) => None,
+        (..21.0, 1) => Some(halted(View { disk_signs: 4, ..view }, dead.clone())),
+        _ => Some(halted(view, dead.clone())),
+    });
+    assert_eq!(told, [(5.0, vec![NodeId(1)])]);
+}
+
+#[test]
 fn slow_disks_and_an_epoch_that_never_ends_are_no_stall() {
     let rare_signs = |slot, view: View| View { disk_signs: (view.disk_signs + 3 * slot as u64) / 8, ..view };
     assert_eq!(stalls(|_, slot, view| Some(rare_signs(slot, view))), []);

@@ -27,6 +27,8 @@ pub(super) struct Lookout {
     coordinator_easy_at: Time,
     /// Of all the machines together, for when one fault takes over from another.
     vigil: Vigil,
+    /// Whether a stall has been told. That is all that the common vigil is for, so it then accuses nobody.
+    is_stalled: bool,
 }
 
 impl Lookout {
@@ -39,6 +41,7 @@ impl Lookout {
             easy_at: BTreeMap::new(),
             coordinator_easy_at: now,
             vigil: Vigil::new(now),
+            is_stalled: false,
         }
     }
 
@@ -73,7 +76,8 @@ impl Lookout {
         }
     }
 
-    pub fn advance(&mut self, now: Time, lineup: &Lineup) {
+    pub fn advance(&mut self, now: Time, lineup: &Lineup, is_stalled: bool) {
+        self.is_stalled = is_stalled;
         self.views.expire(now);
         self.members_down.expire(now);
         let own =
@@ -110,8 +114,9 @@ impl Lookout {
             let doubted = listed(lineup.machines.iter().filter(is_uneasy));
             Stall::new(Cause::Link, format!("heartbeats to or from {doubted} keep failing"))
         };
-        unanswered(false)
-            .or_else(|| self.vigil.is_overdue(now).then(|| unanswered(true).unwrap_or_else(vague)))
+        unanswered(false).or_else(|| {
+            self.vigil.is_overdue(now).then(|| unanswered(!self.is_stalled).unwrap_or_else(vague))
+        })
     }
 
     /// Why no coordinator is heard: machines that are gone or cut off, etcd, or the coordinator itself.

@@ -3,12 +3,16 @@
 //! It is kept where the stall is told, and for each machine by itself, so no other fault can delay or hide a name.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use stratum_base::NodeId;
 
 use super::vigil::{Signs, Vigil};
 use crate::presence::REDIAL;
 use crate::{Ballot, Cause, Lineup, Machine, Order, Phase, Stall, Time, View, listed};
+
+/// A disk is only said to hang if it has shown no sign for this long while its machine was heard.
+const SEEN_STILL_FOR: Duration = Duration::from_secs(6);
 
 /// What one machine has answered.
 #[derive(Debug)]
@@ -18,6 +22,7 @@ struct Entry {
     signs: Signs,
     vigil: Vigil,
     disk_signs: Option<u64>,
+    disk_seen_still: Duration,
     quiet: Vec<NodeId>,
     /// As in its last view.
     started: Vec<(NodeId, Ballot)>,
@@ -27,12 +32,13 @@ struct Entry {
 
 impl Entry {
     fn new(now: Time) -> Self {
-        let (disk_signs, quiet, started, lost) = Default::default();
+        let (disk_signs, disk_seen_still, quiet, started, lost) = Default::default();
         Self {
             heard_at: now,
             signs: Signs::at(now),
             vigil: Vigil::new(now),
             disk_signs,
+            disk_seen_still,
             quiet,
             started,
             lost,
@@ -46,7 +52,10 @@ impl Entry {
         if lacks_beats && (self.quiet.is_empty() || now >= self.heard_at + REDIAL) {
             Stall::of_silence(vec![machine.clone()], order, lineup)
         } else if self.vigil.signs.lack_disk(now) {
-            Some(blame(Cause::Disk, format!("the disk of {machine} hangs")))
+            Some(match self.disk_seen_still >= SEEN_STILL_FOR {
+                true => blame(Cause::Disk, format!("the disk of {machine} hangs")),
+                false => blame(Cause::Link, format!("there is no word that the disk of {machine} works")),
+            })
         } else {
             let reason = || format!("node {} on {machine} is silent", listed(&self.quiet));
             lacks_beats.then(|| Stall { unreachable: self.quiet.clone(), ..blame(Cause::Node, reason()) })
@@ -73,12 +82,13 @@ impl Roll {
 
     pub fn hear(&mut self, now: Time, order: &Order, machine: &Machine, view: &View) {
         let entry = self.entries.entry(machine.clone()).or_insert_with(|| Entry::new(now));
+        entry.disk_seen_still += (now - entry.heard_at).min(REDIAL / 2);
         (entry.heard_at, entry.quiet) = (now, view.quiet.clone());
         if view.quiet.is_empty() {
             entry.signs.beats = now;
         }
         if entry.disk_signs.replace(view.disk_signs) != Some(view.disk_signs) {
-            entry.signs.disk = now;
+            (entry.signs.disk, entry.disk_seen_still) = (now, Duration::ZERO);
         }
         let started = if view.order == order.id { view.started.clone() } else { Vec::new() };
         let before = std::mem::replace(&mut entry.started, started);

@@ -1,0 +1,64 @@
+# Telling a stall in time, and naming its victims
+
+## One clock
+
+In the simulation (seed 48690 on 69d1ef6) a disk hung, its agent and the coordinator's machine died 5.5 s later, and the
+stall was told after 11.2 s. The submitter watched a disk only while its machine was heard, so the second fault handed
+the matter to a watcher that began its count afresh. The checker restarted its clock too, and passed it.
+
+| option | why, or why not |
+|---|---|
+| Shorter timeouts | Two of 5 s would fit, but not three, and a busy host would stall for nothing. |
+| A stall whenever no epoch comes for 10 s | An epoch may take minutes. |
+| One clock at the submitter, which only signs of life move | Taken (6d4151e). No watcher that can fail stands between a fault and the word. |
+
+The checker now has one clock for the whole run, from the first fault until nothing is wrong. My first version failed it
+in 5 schedules of 30,000. In four, a disk that had hung came back just as another fault began, so the end of any lapse
+now counts only when later signs confirm it. In the fifth, a `resumed` that only marked a restart reset the clock.
+
+One chain is left on purpose. Two disks that each stand still for 5 s, one after the other, are just what slow disks look
+like where there is no odometer, and a false stall costs an epoch.
+
+On real machines the first version said that a disk hung when its machine woke from a pause, before the disk could show
+a sign. Now that word needs 6 s of stillness while the machine is heard.
+
+## One rule for names
+
+A node was frozen, another machine was killed 3.9 s later, and the node was named after 11.6 s. Each watcher showed only
+its gravest finding, so the dead machine hid the node. Restarts had been hidden in the same way three times, and had
+three patches. Now each view says in which generation each node's process first ran, and the submitter names a node
+whose process changes, goes, or is not answered for. The coordinator keeps no such list any more. The simulation holds
+every dead, frozen or disk-bound node to being named in 10 s.
+
+## Two silences that no unreachable node explained
+
+The audit found both, once it timed a silence past its fault's healing.
+
+**A link that trickles.** After a cut of 2 to 3 s, a run could go 17 s with no epoch and no stall. With BBR, the first
+acknowledgement gives a round trip of seconds and a rate of some 10 kbit/s, and the link trickles while it is never
+silent. Six bare TCP connections in a namespace, cut 60 times, were held up for as much as 48 s. So a link also fails
+when it has bytes to send, the peer has room, and under 64 kB get through:
+
+| for how long | cuts | longest time with neither headway nor failure |
+|---|---|---|
+| 6 s | 60 | 10.1 s, as one cut held up two links in turn |
+| 3.4 s | 120 | 7.7 s |
+| 3.4 s, and only while the kernel waits 2 s or more | 140 | 7.6 s |
+
+The last was taken, since a link that is only congested then needs four losses in a row to fail, as it did before.
+
+**A disk that fills between a copy and its record.** The copy counted, so no other was made, and the record could not be
+written, so the epoch was never saved. Such a copy no longer counts. The simulation now fails a run that is silent for
+16 s with nothing slowed, which without the fix is 2 schedules in 4,000.
+
+## A spare for a firewalled machine
+
+One failed link does not say which end is at fault. The coordinator counts the ends of all that fail with no epoch saved,
+and after the usual wait replaces a machine that is in three of four. If that was the wrong end, the next failure shows
+up the right one, and the healthy machine is by then the spare. It stops after two swaps.
+
+## What I got wrong
+
+A machine that lost touch just before a start used to say that it had restarted. My fix for that forgot that an idle
+spare never starts nodes either, and ended every generation. The simulation fails a quarter of its schedules on that,
+but I had run it before the change and not after.

@@ -161,6 +161,18 @@ fn a_node_that_is_replaced_while_another_machine_is_dead_is_named_at_once() {
 }
 
 #[test]
+fn a_process_that_is_dropped_by_a_machine_which_gave_up_its_slot_is_no_victim() {
+    let (mut narrator, killed) =
+        (Narrator::new(NOW, order(), Told::default()), Stall::new(Cause::Node, "killed").naming([NodeId(0)]));
+    narrator.hear(NOW, &"replaced".into(), at_work(1));
+    narrator.hear(NOW, &"replaced".into(), View { started: Vec::new(), ..at_work(1) });
+    let promise = Promise { generation: Ballot(2), lineup: order().first_lineup() };
+    let view = View { standing: Some(Standing { promise, ..Standing::default() }), ..at_work(0) };
+    narrator.hear(NOW, &"a".into(), halted(view, killed.clone()));
+    assert_eq!(narrator.narrate(NOW), [Event::Stalled(killed)]);
+}
+
+#[test]
 fn a_machine_that_restarts_during_another_stall_is_named_too() {
     let killed = Stall::new(Cause::Node, "killed").naming([NodeId(0)]);
     let told = stalls(|second, slot, view| match (second, slot) {

@@ -146,8 +146,11 @@ impl Roll {
 
     /// Every victim: the processes that have gone, and those that have not been answered for.
     pub fn victims(&self, now: Time, order: &Order, lineup: &Lineup) -> Vec<Stall> {
-        let mut victims: Vec<_> =
-            self.entries.values().flat_map(|entry| entry.lost.values()).cloned().collect();
+        // A machine that has given up its slot drops its processes, which are nobody's loss.
+        let loss = |(machine, node): (&Machine, &NodeId)| self.entries.get(machine)?.lost.get(node).cloned();
+        let places = lineup.machines.iter().zip(&order.slots);
+        let places = places.flat_map(|(machine, nodes)| nodes.iter().map(move |node| (machine, node)));
+        let mut victims: Vec<_> = places.filter_map(loss).collect();
         victims.dedup();
         victims.extend(self.unanswered(now, order, lineup, false));
         victims

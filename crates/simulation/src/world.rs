@@ -277,10 +277,11 @@ impl World {
             if matches!(event, Event::Stalled(_)) && !self.weather.is_harsh {
                 self.checker.fail(|| format!("slowness alone raised {event:?}"));
             }
-            self.checker.told(&event, &self.training);
+            self.checker.told(self.net.now, &event, &self.training);
         }
         if ticks {
             self.check_stalls_are_told();
+            self.check_there_is_news();
             self.check_victims_are_named();
             self.recall_for_submitter();
             let follow = Letter::Follow(order, seen);

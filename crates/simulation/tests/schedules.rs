@@ -11,9 +11,18 @@ fn no_schedule_breaks_a_promise() {
 }
 
 /// A machine is paused, and with it its agent's clock, while its disk hangs or its node is frozen.
+/// Or one fault takes over from another.
 #[test]
 fn schedules_that_once_told_a_stall_late_do_so_in_time() {
-    for seed in [28_844, 29_010, 35_761] {
+    for seed in [28_844, 29_010, 35_761, 48_690, 651, 6677, 9663] {
+        simulate(seed, None, false).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+    }
+}
+
+/// A disk fills after it has taken its copy of an epoch, and before it has the record.
+#[test]
+fn schedules_that_once_stopped_saving_in_silence_go_on() {
+    for seed in [30_463, 33_289] {
         simulate(seed, None, false).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
     }
 }

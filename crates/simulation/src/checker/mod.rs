@@ -80,6 +80,8 @@ pub struct Checker {
     finished: bool,
     /// Since when the run has been held up with no stall told.
     untold_since: Option<Time>,
+    /// When there was last an epoch, a stall or an excuse for neither.
+    news_at: Time,
     victims: victims::Victims,
     next_look: Time,
 }
@@ -223,7 +225,8 @@ impl Checker {
         true
     }
 
-    pub fn told(&mut self, event: &Event, training: &Training) {
+    pub fn told(&mut self, now: Time, event: &Event, training: &Training) {
+        self.news_at = now;
         let last = self.tally.epochs;
         self.victims.told(event);
         match event {

@@ -8,6 +8,9 @@ use crate::world::{TICK, World, index_of};
 
 pub const STALL_TOLD_WITHIN: Duration = Duration::from_secs(10);
 
+/// A run may be held up for less than 10 s, and then take some more to start its nodes and finish an epoch.
+const LONGEST_SILENCE: Duration = Duration::from_secs(16);
+
 impl World {
     /// Whether the nodes of `machine` are dead, frozen, or cut off from some of `lineup`.
     fn is_unreachable(&self, machine: usize, lineup: &[usize]) -> bool {
@@ -42,6 +45,18 @@ impl World {
         self.checker.tally.longest_untold = self.checker.tally.longest_untold.max(untold);
         self.checker.require(untold < STALL_TOLD_WITHIN, || {
             format!("the run has been held up for 10 s, now by m{machine}, with no stall told")
+        });
+    }
+
+    /// Once a run has begun, it saves epochs or says that it is stalled, even if no node is unreachable.
+    pub fn check_there_is_news(&mut self) {
+        let (now, Some(submitter)) = (self.net.now, &self.submitter) else { return };
+        let is_slow = now < self.net.congested_until || self.hosts.iter().any(|host| now < host.slow_until);
+        if is_slow || !self.told.anything || self.checker.stalled || !self.is_training() {
+            self.checker.news_at = now;
+        }
+        self.checker.require(now < self.checker.news_at.max(submitter.born) + LONGEST_SILENCE, || {
+            format!("{LONGEST_SILENCE:?} have passed with no epoch and with no stall told")
         });
     }
 

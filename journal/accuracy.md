@@ -41,6 +41,9 @@ PyG's error as at least 2.4e-7.
 
 The integer sums are as good as float32, and better at hubs, where PyG's running sum rounds thousands of times.
 
+All rows were measured again at 5ae1bea, and each group's worst was the same. The margin under the README's 1e-6 is thin
+only for SAGE on Cora, at 9.8e-7, and for the GAT with huge scores.
+
 ## The one large error was not ours
 
 GIN on the directed graph had a gradient error of 7.9e-3, and weights 9.0e-6 off: only just inside the limit. PyG's

@@ -26,7 +26,8 @@ The first row is the median of three turns, the first of them beside a build. Th
 | PyG | 20.12 | 19.70 | 18.26 |
 | ratio | 2.51 | 2.59 | 2.28 |
 
-PyG is `pyg_peer.py`, or `benchmarks/pyg_rival.py` for SAGE and Cora. The host's speed drifts: half an hour earlier
+PyG is the design's own tuned script, `pyg_peer.py`, which is not in the repository, or
+`benchmarks/pyg_rival.py` for SAGE and Cora. The host's speed drifts: half an hour earlier
 PyG took 23.4 s, so only figures taken in turns can be compared.
 
 The 32-layer row is **108 saved epochs an hour**, over 30 epochs, with a build running on four cores for part of them.

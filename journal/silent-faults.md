@@ -12,13 +12,19 @@ partition there is nobody to compare with at all.
 | the same, during a step | a checksum of what the step read and wrote | after the new digest is made |
 | packed weights | the same sum of words as their source | after each pass |
 | gradients and losses being summed | running totals in each block | when a thread hands them in, and around adding the replicas' |
-| a finished gradient | a checksum | after its step |
-| every matrix that a pass or an exchange writes | a checksum for each tile, which travels with hand-offs | by the next pass that reads it |
+| a finished gradient | a checksum, taken as it is rounded | after its step |
+| every matrix that a pass or an exchange writes | a checksum for each tile, taken as its rows are finished or arrive | by the next pass that reads it, and at both ends of a hand-off |
 | a matrix that an exchange has read | the same | before it is written over, or when the routine ends |
 | spilled tiles | a checksum in memory | when read back |
 | partial sums | the total's 64-bit checksum must be the sum of its parts' | each round of an exchange |
-| grids, hubs' sums, attention's scalars | a checksum | when the exchange ends |
-| edge lists, vertex records | a digest made at loading | before each epoch is vouched for |
+| partial maxima, grids | a checksum that follows each change | when the round or the exchange ends |
+| hubs' sums, attention's scalars | a checksum | when the exchange ends |
+| an epoch's loss and scores, clipping's squares | a digest | whenever they are next used |
+| edge lists, vertex records, the loss's scales | a digest made at loading | before each epoch is vouched for |
+| the stage's program, the optimizer's settings, the seed | a second copy | the same |
+
+The rule is that no value waits unguarded, for the network or for its turn. Its checksum is taken when it is made, and
+checked after its last use.
 
 ## Wrong guesses
 
@@ -37,27 +43,46 @@ Each later round of flips found what the last had left:
   new one. At staleness 7 that window is a fair share of a small job's time, and a flip in an old version was used
   once and dropped before replicas compared. 2 of 300 flipped weights were saved so. 636e023 carries a checksum
   across the step, and holds loaded weights to the digests found when their shard was opened.
+- **The same mistake was in five more places** (302f279, eca9a00). Grids got their digest only after two all-to-alls,
+  and mirrors' rows their seal only once the last partition's had come. Partial maxima, finished sums and a loss that
+  awaited its report had none. The last was shown by a flip, and the others by reading. One flip in 270 "among sums" had
+  got through before. Which of these it hit is not known.
+
+## Who is blamed
+
+Catching a flip is not enough: a machine that keeps being blamed is replaced, so it must be the right one.
+
+- Rows that flipped just before a hand-off were found by the receiver, which blamed itself. The sender now checks each
+  tile right after sending it, while it is in cache, and sends the seals last.
+- A flipped exponent in one replica's weight makes every replica's step overflow, and the first to speak blamed the
+  learning rate. Now every node checks its weights and seals whenever a generation fails, and what it finds outranks
+  an overflow.
+- A flip in a frame of partial sums, between its packing and its CRC, is still found by the receiver alone. So is one
+  in a frame that has half arrived, which looks like damage on the link.
 
 The [audit](audit.md) has the shares caught.
 
 ## Cost
 
-A trial build turned the checksums of matrices and partial sums off in every second epoch, and each epoch with them was
-held against its two neighbours. GCNII 4 x 256 on the stand-in, at 10 x 1:
+A trial build, which was not kept, turned checks off in every second epoch, and each epoch with them was held against its
+two neighbours. GCNII 4 x 256 on the stand-in, at 10 x 1:
 
-| | pairs | cost |
-|---|---|---|
-| 32-bit checks of sums, on 22 cores | 15 | 2.5% ± 1.0 |
-| 636e023 | 19 | 3.6% ± 0.5 |
-| **82afaa1** | 17 | **2.0% ± 0.5** |
+| | checks turned off | pairs | cost |
+|---|---|---|---|
+| 32-bit checks of sums, on 22 Xeon cores | of matrices and sums | 15 | 2.5% ± 1.0 |
+| 636e023, Xeon | the same | 19 | 3.6% ± 0.5 |
+| 82afaa1, Xeon | the same | 17 | 2.0% ± 0.5 |
+| **eca9a00**, EPYC | all but two | 48 | **2.1% ± 0.4** |
 
 The second checked a round's old rows in one sweep, which only waited for memory. The third checks each row just before
-its sum is made, while the terms are on their way. The weights' digests and the binned sums' totals stayed on
-throughout, and are not in these figures: a whole optimizer step is under 0.1% of the main job, and binned sums 2%.
+its sum is made, while the terms are on their way. The last is of six runs, whose own means went from 0.7% to 3.5%. The two
+that stayed on are the digest made at each step, which is under 0.1% of the main job, and the binned sums' running totals,
+which are a small part of a kernel that takes 2%. With one stage there is no hand-off, so the sender's check is not in it.
 
 ## Where it ends
 
-Nothing is computed twice, so a processor that multiplies wrongly goes unseen. So does a bit that flips in a thread's
-scratch or trays during the milliseconds that one tile takes, in a partial maximum, or in a grid before its exchange
-has begun. Recomputing a sample of tiles on another machine would catch a processor that is often wrong. It is not
-built.
+Nothing is computed twice, so a processor that passes its test at the start and later multiplies wrongly goes unseen.
+So does a bit that flips in a thread's scratch or trays during the milliseconds that one tile takes, and the audit has
+seen that save a wrong epoch. Those buffers change with every instruction, so a checksum before and after each would
+leave the instruction itself open. They are a few hundred kB a thread. Comparing mirrors' rows with their owners', or
+recomputing a sample of tiles on another machine, would catch a processor that is often wrong. Neither is built.

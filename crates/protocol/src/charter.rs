@@ -120,9 +120,9 @@ impl Founder {
             return settled || outlook.lineup.iter().chain(outlook.others).all(is_present);
         }
         let abandoned = |seat: &Seat| !is_present(&seat.machine) && !outlook.lineup.contains(&seat.machine);
-        let short = self.charter.seats.len() < SEATS || self.charter.seats.iter().any(abandoned);
-        let could_be_whole =
-            rank == 0 && settled && outlook.etcd_answers && short && outlook.present.len() >= SEATS;
+        // Founding costs the epoch in progress, so seats are added as soon as machines are back, and not later on.
+        let short = self.charter.seats.len() < SEATS || settled && self.charter.seats.iter().any(abandoned);
+        let could_be_whole = rank == 0 && outlook.etcd_answers && short && outlook.present.len() >= SEATS;
         let hopeless = 2 * outlook.lost_members > self.charter.seats.len()
             && now >= self.hopeful_since + HEARTBEAT * self.vain_attempts;
         // Members that are there and do not answer are most likely starved, and new ones would be too.

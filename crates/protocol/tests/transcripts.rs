@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use stratum_base::NodeId;
 use stratum_protocol::agent::{DiskEvent, DiskWork, Work};
+use stratum_protocol::charter::{Charter, Founder, Outlook, Seat};
 use stratum_protocol::coordinator::{Answer, Request};
 use stratum_protocol::narrator::{Narrator, Told};
 use stratum_protocol::store::{Checksum, Contents};
@@ -175,6 +176,20 @@ fn a_machine_whose_nodes_are_firewalled_gives_way_to_a_spare_even_after_a_wrong_
     let lineup = |names: [&str; 2]| names.map(Machine::from).to_vec();
     assert_eq!(lineups_with_a_firewall_on("b"), [["a", "b"], ["a", "c"]].map(lineup));
     assert_eq!(lineups_with_a_firewall_on("a"), [["a", "b"], ["a", "c"], ["b", "c"]].map(lineup));
+}
+
+#[test]
+fn etcd_gets_its_three_seats_back_as_soon_as_the_machines_return() {
+    let seat = |name: &str| Seat { machine: name.into(), life: 0, peer_address: ([0; 4], 0).into() };
+    let (present, mut founder) = (&["a", "b", "c"].map(seat), Founder::new(NOW, "a".into()));
+    founder.hear(NOW, &Charter { id: Ballot(1), seats: vec![seat("c")] });
+    let (lineup, generation) = (&order().machines, Ballot(1));
+    founder.decide(
+        NOW,
+        Outlook { present, lineup, others: &[], etcd_answers: true, lost_members: 0, generation },
+        0,
+    );
+    assert_eq!(founder.charter().seats, present);
 }
 
 #[test]

@@ -3,28 +3,34 @@
 use rayon::prelude::*;
 use stratum_simulation::{Bug, simulate};
 
-#[test]
-fn no_schedule_breaks_a_promise() {
-    (0..1000).into_par_iter().for_each(|seed| {
+fn assert_kept(seeds: impl IntoParallelIterator<Item = u64>) {
+    seeds.into_par_iter().for_each(|seed| {
         simulate(seed, None, false).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
     });
+}
+
+#[test]
+fn no_schedule_breaks_a_promise() {
+    assert_kept(0..1000);
 }
 
 /// A machine is paused, and with it its agent's clock, while its disk hangs or its node is frozen.
 /// Or one fault takes over from another.
 #[test]
 fn schedules_that_once_told_a_stall_late_do_so_in_time() {
-    for seed in [28_844, 29_010, 35_761, 48_690, 651, 6677, 9663] {
-        simulate(seed, None, false).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
-    }
+    assert_kept([28_844, 29_010, 35_761, 48_690, 651, 6677, 9663]);
 }
 
 /// A disk fills after it has taken its copy of an epoch, and before it has the record.
 #[test]
 fn schedules_that_once_stopped_saving_in_silence_go_on() {
-    for seed in [30_463, 33_289] {
-        simulate(seed, None, false).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
-    }
+    assert_kept([30_463, 33_289]);
+}
+
+/// The nodes are started again before any stall is seen, or a coordinator that was paused vouches for a dead machine.
+#[test]
+fn schedules_that_once_left_a_victim_unnamed_name_it() {
+    assert_kept([50_341, 131_893, 62_089]);
 }
 
 #[test]

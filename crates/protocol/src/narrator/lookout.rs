@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::roll::Roll;
-use super::vigil::{Signs, Vigil};
+use super::vigil::{LAPSE, Signs, Vigil};
 use crate::presence::REDIAL;
 use crate::{
     Ballot, Cause, Lineup, Machine, Order, Phase, Presence, Promise, SILENCE, Stall, Standing, Time, View,
@@ -25,6 +25,8 @@ pub(super) struct Lookout {
     /// When each machine last heard all its peers and nodes, and when the coordinator last knew that of all.
     easy_at: BTreeMap<Machine, Time>,
     coordinator_easy_at: Time,
+    /// When a coordinator was last heard, and since when without a lapse.
+    coordinator_heard: (Time, Time),
     /// Of all the machines together, for when one fault takes over from another.
     vigil: Vigil,
     /// Whether a stall has been told. That is all that the common vigil is for, so it then accuses nobody.
@@ -40,6 +42,7 @@ impl Lookout {
             coordinator_host: None,
             easy_at: BTreeMap::new(),
             coordinator_easy_at: now,
+            coordinator_heard: (now, now),
             vigil: Vigil::new(now),
             is_stalled: false,
         }
@@ -71,7 +74,11 @@ impl Lookout {
         if matches!(standing.phase, Phase::Running { .. }) {
             self.coordinator_host.clone_from(&standing.host);
         }
-        if !standing.uneasy {
+        let (last, since) = self.coordinator_heard;
+        let since = if now >= last + REDIAL { now } else { since };
+        self.coordinator_heard = (now, since);
+        // One that wakes from a pause takes the reports that waited for it as fresh.
+        if !standing.uneasy && now >= since + LAPSE {
             self.coordinator_easy_at = now.saturating_sub(REDIAL);
         }
     }

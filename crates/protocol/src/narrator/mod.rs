@@ -151,7 +151,9 @@ impl Narrator {
             Some(standing) => self.tell(now, &standing, &mut events),
             None => self.tell_stall(self.without_coordinator(now), &mut events),
         }
-        self.tell_victims(now, &mut events);
+        if self.told.stalled && !self.ended && self.order.goal != Goal::Rest {
+            self.tell_victims(now, &mut events);
+        }
         self.ledger.forget(self.order.recent_records, self.told.epoch);
         events
     }
@@ -222,7 +224,10 @@ impl Narrator {
     }
 
     fn tell_resumed(&mut self, now: Time, epoch: Epoch, generation: Ballot, events: &mut Vec<Event>) {
-        self.tell_victims(now, events);
+        // The nodes may have been started again before anybody said why.
+        if self.told.stalled || self.running.is_some_and(|running| running != generation) {
+            self.tell_victims(now, events);
+        }
         if self.told.stalled || (self.told.anything && self.running != Some(generation)) {
             events.push(Event::Resumed(epoch));
         }
@@ -233,12 +238,10 @@ impl Narrator {
         self.stalls.clear();
     }
 
-    /// In a stall, names every victim that it has not named yet.
+    /// Names every victim that the present stall has not named yet.
     fn tell_victims(&mut self, now: Time, events: &mut Vec<Event>) {
-        if self.told.stalled && !self.ended && self.order.goal != Goal::Rest {
-            for victim in self.lookout.roll.victims(now, &self.order, &self.lineup()) {
-                self.tell_stall(Some(victim).filter(|victim| !self.has_named(victim)), events);
-            }
+        for victim in self.lookout.roll.victims(now, &self.order, &self.lineup()) {
+            self.tell_stall(Some(victim).filter(|victim| !self.has_named(victim)), events);
         }
     }
 

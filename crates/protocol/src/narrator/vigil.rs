@@ -12,7 +12,7 @@ use crate::{HEARTBEAT, Time};
 const PATIENCE: Duration = Duration::from_secs(7);
 
 /// After a lapse this long, ease must last as long to count. A second fault may have begun and not yet show.
-const LAPSE: Duration = Duration::from_millis(2500);
+pub(super) const LAPSE: Duration = Duration::from_millis(2500);
 
 /// When each kind of sign last came.
 #[derive(Clone, Copy, Debug, Default)]

@@ -135,7 +135,7 @@ def _naming(machine: str, stalls: list[dict]) -> str:
 
 
 def report(experiment: Experiment, targets: list[str], at_once: int) -> int:
-    """Prints the table, and returns the exit code: corrupted weights must never be saved."""
+    """Prints the table, and returns the exit code: corrupted weights must be caught, and named."""
     firsts = range(0, experiment.trials, FLIPS_PER_SERIES)
     work = [(target, first) for first in firsts for target in targets]
     counts = {target: Counter[str]() for target in targets}
@@ -147,4 +147,4 @@ def report(experiment: Experiment, targets: list[str], at_once: int) -> int:
     for target, count in counts.items():
         print(f"| {target} | {' | '.join(str(count[outcome]) for outcome in OUTCOMES)} |")
     state = counts.get("weights", Counter()) + counts.get("moments", Counter())
-    return int(any(state[outcome] for outcome in (WRONG, FAILED)))
+    return int(not set(state) <= {NAMED, HARMLESS})

@@ -27,10 +27,11 @@ fn schedules_that_once_stopped_saving_in_silence_go_on() {
     assert_kept([30_463, 33_289]);
 }
 
-/// The nodes are started again before any stall is seen, or a coordinator that was paused vouches for a dead machine.
+/// The nodes are started again before any stall is seen, a coordinator that was paused vouches for a dead machine,
+/// or one that is cut off never hears of a restart.
 #[test]
 fn schedules_that_once_left_a_victim_unnamed_name_it() {
-    assert_kept([50_341, 131_893, 62_089]);
+    assert_kept([50_341, 131_893, 62_089, 154_232]);
 }
 
 #[test]

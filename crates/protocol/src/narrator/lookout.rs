@@ -7,8 +7,7 @@ use super::roll::Roll;
 use super::vigil::{LAPSE, Signs, Vigil};
 use crate::presence::REDIAL;
 use crate::{
-    Ballot, Cause, Lineup, Machine, Order, Phase, Presence, Promise, SILENCE, Stall, Standing, Time, View,
-    listed,
+    Cause, Lineup, Machine, Order, Phase, Presence, Promise, SILENCE, Stall, Standing, Time, View, listed,
 };
 
 /// How long the first election may take on machines that all answer.
@@ -94,10 +93,10 @@ impl Lookout {
         self.vigil.observe(now, Signs { beats, disk });
     }
 
-    /// A stall has been told, so the count starts again when it ends, in `generation`.
-    pub fn forgive(&mut self, now: Time, generation: Ballot) {
+    /// A stall has been told, so the count starts again when it ends.
+    pub fn forgive(&mut self, now: Time) {
         self.vigil = Vigil::new(now);
-        self.roll.forgive(now, generation);
+        self.roll.forgive(now);
     }
 
     /// What the agents have found for themselves in the generation of `promise`.

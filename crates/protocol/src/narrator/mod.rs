@@ -1,5 +1,6 @@
 //! Turns the agents' views into the run's story: each epoch once and in order, and none inside a stall.
 
+mod glance;
 mod lookout;
 mod recall;
 mod roll;
@@ -8,7 +9,7 @@ mod vigil;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use self::lookout::{FIRST_ELECTION, Lookout};
+use self::lookout::Lookout;
 use crate::{
     Ballot, Cause, Epoch, Goal, Ledger, Lineup, Machine, Order, Phase, Promise, Record, SILENCE, Seen, Stall,
     Standing, Time, View,
@@ -92,23 +93,6 @@ impl Narrator {
         Self { ledger: self.ledger, ..Self::new(now, order, told) }
     }
 
-    /// How things stand by one view from each agent that answers: the phase, and what holds the run up.
-    pub fn glance(order: Order, views: BTreeMap<Machine, View>) -> (Phase, Option<Stall>) {
-        let (mut narrator, now) = (Self::new(Time::ZERO, order, Told::default()), FIRST_ELECTION);
-        views.iter().for_each(|(machine, view)| narrator.hear(now, machine, view.clone()));
-        let (order, lineup) = (narrator.order.clone(), narrator.lineup());
-        narrator.lookout.settle(now, &order, &lineup, views);
-        let (phase, stall) = match narrator.standing.as_ref().map(|(_, it)| (it.phase, it.stall.clone())) {
-            None => (Phase::Waiting, narrator.without_coordinator(now).map(|it| narrator.lookout.locate(it))),
-            Some((Phase::Finished, _)) => return (Phase::Finished, None),
-            Some((phase @ Phase::Running { .. }, _)) => (phase, narrator.first_hand(now)),
-            Some((phase, stall)) => (phase, stall.or_else(|| narrator.first_hand(now))),
-        };
-        let victims = narrator.lookout.roll.victims(now, &order, &lineup).into_iter();
-        let victims = victims.chain(narrator.lookout.quiet(now, &order, &lineup));
-        (phase, stall.map(|stall| stall.naming(victims.flat_map(|victim| victim.unreachable))))
-    }
-
     /// The records that it remembers.
     pub fn ledger(&self) -> &Ledger {
         &self.ledger
@@ -183,6 +167,12 @@ impl Narrator {
             Phase::Running { .. } if self.first_hand(now).is_some() => {
                 self.tell_stall(self.first_hand(now), events)
             }
+            // A coordinator that does not hear everybody may never learn that its generation has lost a node.
+            Phase::Running { .. }
+                if standing.uneasy && self.running == Some(generation) && self.has_victims(now) =>
+            {
+                self.tell_victims(now, events)
+            }
             // Nodes that could not reach each other are started again and again, which is no end to the stall.
             Phase::Running { .. }
                 if !standing.joined && self.stalls.iter().any(|told| told.cause == Cause::Link) => {}
@@ -232,8 +222,9 @@ impl Narrator {
             events.push(Event::Resumed(epoch));
         }
         if self.told.stalled {
-            self.lookout.forgive(now, generation);
+            self.lookout.forgive(now);
         }
+        self.lookout.roll.resumed_in = generation;
         (self.told.anything, self.told.stalled, self.running) = (true, false, Some(generation));
         self.stalls.clear();
     }
@@ -243,6 +234,10 @@ impl Narrator {
         for victim in self.lookout.roll.victims(now, &self.order, &self.lineup()) {
             self.tell_stall(Some(victim).filter(|victim| !self.has_named(victim)), events);
         }
+    }
+
+    fn has_victims(&self, now: Time) -> bool {
+        !self.lookout.roll.victims(now, &self.order, &self.lineup()).is_empty()
     }
 
     fn has_named(&self, stall: &Stall) -> bool {

@@ -67,7 +67,7 @@ impl Entry {
 pub(super) struct Roll {
     entries: BTreeMap<Machine, Entry>,
     /// The generation in which training last resumed.
-    resumed_in: Ballot,
+    pub resumed_in: Ballot,
 }
 
 impl Roll {
@@ -127,8 +127,7 @@ impl Roll {
     }
 
     /// Training has resumed, so all that befell the nodes before is over.
-    pub fn forgive(&mut self, now: Time, generation: Ballot) {
-        self.resumed_in = generation;
+    pub fn forgive(&mut self, now: Time) {
         for entry in self.entries.values_mut() {
             entry.vigil = Vigil::new(now);
             entry.lost.clear();

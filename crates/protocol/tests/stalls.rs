@@ -238,6 +238,18 @@ fn a_machine_that_was_replaced_long_ago_is_not_missed_while_there_is_no_coordina
 }
 
 #[test]
+fn a_stall_of_etcd_names_a_spare_that_has_just_fallen_silent() {
+    let (mut narrator, later) = (Narrator::new(NOW, order(), Told::default()), NOW + SILENCE);
+    narrator.hear(NOW, &"spare".into(), View::default());
+    let promise = Promise { generation: Ballot(2), lineup: order().first_lineup() };
+    let view = View { standing: Some(Standing { promise, ..Standing::default() }), ..at_work(0) };
+    narrator.hear(later, &"a".into(), halted(view, Stall::new(Cause::Etcd, "no quorum")));
+    assert!(
+        matches!(&narrator.narrate(later)[..], [Event::Stalled(stall)] if stall.machines == ["spare".into()])
+    );
+}
+
+#[test]
 fn a_glance_names_both_of_two_machines_that_restarted() {
     let promise = Promise { generation: Ballot(2), lineup: order().first_lineup() };
     let standing = Some(Standing { promise, ..Standing::default() });

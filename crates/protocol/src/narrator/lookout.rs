@@ -19,6 +19,8 @@ pub(super) struct Lookout {
     /// The machines whose etcd member has been down lately.
     members_down: Presence<()>,
     pub roll: Roll,
+    /// The spares that have just fallen silent. If one had a seat in etcd, that is founded afresh without it.
+    spares_lost: Vec<Machine>,
     /// Where the last coordinator that had the nodes running was.
     coordinator_host: Option<Machine>,
     /// When each machine last heard all its peers and nodes, and when the coordinator last knew that of all.
@@ -38,6 +40,7 @@ impl Lookout {
             views: Presence::new(now),
             members_down: Presence::new(now),
             roll: Roll::default(),
+            spares_lost: Vec::new(),
             coordinator_host: None,
             easy_at: BTreeMap::new(),
             coordinator_easy_at: now,
@@ -86,6 +89,11 @@ impl Lookout {
         self.is_stalled = is_stalled;
         self.views.expire(now);
         self.members_down.expire(now);
+        let is_lost_spare = |machine: &&Machine| {
+            !lineup.machines.contains(machine) && !self.views.heard_within(now, machine, REDIAL)
+        };
+        self.spares_lost =
+            self.roll.heard_since(now.saturating_sub(2 * SILENCE)).filter(is_lost_spare).cloned().collect();
         let own =
             lineup.machines.iter().map(|machine| self.easy_at.get(machine).copied().unwrap_or_default());
         let beats = self.coordinator_easy_at.max(own.min().unwrap_or_default());
@@ -163,6 +171,11 @@ impl Lookout {
         if matches!(stall.cause, Cause::Coordinator | Cause::Etcd) && !down.is_empty() {
             stall.reason = format!("{}; etcd has lost its member on {}", stall.reason, listed(&down));
             stall.machines.extend(down);
+            stall.machines.dedup();
+        }
+        if matches!(stall.cause, Cause::Coordinator | Cause::Etcd) && !self.spares_lost.is_empty() {
+            stall.reason = format!("{}; {} fell silent just before", stall.reason, listed(&self.spares_lost));
+            stall.machines.extend(self.spares_lost.iter().cloned());
             stall.machines.dedup();
         }
         stall

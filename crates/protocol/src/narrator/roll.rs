@@ -126,6 +126,10 @@ impl Roll {
         oldest.disk
     }
 
+    pub fn heard_since(&self, time: Time) -> impl Iterator<Item = &Machine> {
+        self.entries.iter().filter(move |(_, entry)| entry.heard_at >= time).map(|(machine, _)| machine)
+    }
+
     /// Training has resumed, so all that befell the nodes before is over.
     pub fn forgive(&mut self, now: Time) {
         for entry in self.entries.values_mut() {

@@ -18,7 +18,7 @@ fn no_schedule_breaks_a_promise() {
 /// Or one fault takes over from another.
 #[test]
 fn schedules_that_once_told_a_stall_late_do_so_in_time() {
-    assert_kept([28_844, 29_010, 35_761, 48_690, 651, 6677, 9663]);
+    assert_kept([28_844, 29_010, 35_761, 48_690, 651, 6677, 9663, 181_084]);
 }
 
 /// A disk fills after it has taken its copy of an epoch, and before it has the record.

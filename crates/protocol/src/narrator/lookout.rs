@@ -94,9 +94,15 @@ impl Lookout {
         };
         self.spares_lost =
             self.roll.heard_since(now.saturating_sub(2 * SILENCE)).filter(is_lost_spare).cloned().collect();
-        let own =
-            lineup.machines.iter().map(|machine| self.easy_at.get(machine).copied().unwrap_or_default());
-        let beats = self.coordinator_easy_at.max(own.min().unwrap_or_default());
+        let easy_at = |machine| {
+            let own = self.easy_at.get(machine).copied().unwrap_or_default();
+            if self.views.heard_within(now, machine, REDIAL / 2) {
+                own
+            } else {
+                own.max(self.coordinator_easy_at)
+            }
+        };
+        let beats = lineup.machines.iter().map(easy_at).min().unwrap_or_default();
         let disk = self.roll.advance(now, lineup, self.coordinator_easy_at);
         self.vigil.observe(now, Signs { beats, disk });
     }

@@ -81,6 +81,25 @@ impl Counter {
     }
 }
 
+/// Whether a link that is stuck is worth giving up. On a congested network links stick in every epoch, and new ones
+/// would do no better. So it is only once a whole epoch has been saved in which none did.
+#[derive(Default)]
+struct Congestion {
+    saved: Option<u64>,
+    has_stuck: bool,
+    is_ruled_out: bool,
+}
+
+impl Congestion {
+    /// Takes in the last saved epoch, and whether any link is stuck now.
+    fn note(&mut self, saved: u64, is_stuck: bool) {
+        if self.saved.replace(saved).is_some_and(|before| before < saved) {
+            self.is_ruled_out = !std::mem::take(&mut self.has_stuck);
+        }
+        self.has_stuck |= is_stuck;
+    }
+}
+
 /// What a generation's threads share with those that listen to the agent.
 pub(crate) struct Generation {
     pub number: u64,
@@ -89,6 +108,7 @@ pub(crate) struct Generation {
     pub saved: Counter,
     over: AtomicBool,
     links: Mutex<Vec<(NodeId, Watch)>>,
+    congestion: Mutex<Congestion>,
 }
 
 impl Generation {
@@ -99,6 +119,7 @@ impl Generation {
             saved: Counter::default(),
             over: AtomicBool::new(false),
             links: Mutex::default(),
+            congestion: Mutex::default(),
         }
     }
 
@@ -115,12 +136,16 @@ impl Generation {
 
     /// Fails the generation if the network has swallowed one of its links.
     pub fn check_links(&self) {
+        let (mut congestion, mut is_any_stuck) = (lock(&self.congestion), false);
         let failure = |(peer, link): &mut (NodeId, Watch)| {
             let silent = (link.silent_for() >= SILENCE).then_some(SILENCE);
-            let span = silent.or((link.stuck_for() >= STUCK).then_some(STUCK))?;
+            let stuck_for = link.stuck_for();
+            is_any_stuck |= !stuck_for.is_zero();
+            let span = silent.or((congestion.is_ruled_out && stuck_for >= STUCK).then_some(STUCK))?;
             Some(LinkFailed(*peer, format!("next to nothing was acknowledged for {span:?}")))
         };
         let failed = lock(&self.links).iter_mut().find_map(failure);
+        congestion.note(*lock(&self.saved.value), is_any_stuck);
         if let Some(failed) = failed {
             self.fail(&failed.into());
         }
@@ -137,5 +162,21 @@ impl Generation {
     pub fn end(&self) {
         self.over.store(true, Ordering::SeqCst);
         lock(&self.links).drain(..).for_each(|(_, link)| link.close());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stuck_links_are_borne_until_an_epoch_has_been_saved_without_any() {
+        let mut congestion = Congestion::default();
+        let looks = [(7, false), (7, true), (8, false), (8, false), (9, false), (9, true), (10, false)];
+        let ruled_out = looks.map(|(saved, is_stuck)| {
+            congestion.note(saved, is_stuck);
+            congestion.is_ruled_out
+        });
+        assert_eq!(ruled_out, [false, false, false, false, true, true, false]);
     }
 }

@@ -250,6 +250,16 @@ fn a_stall_of_etcd_names_a_spare_that_has_just_fallen_silent() {
 }
 
 #[test]
+fn connections_that_all_close_are_given_time_to_be_dialled_again() {
+    let mut narrator = Narrator::new(NOW, order(), Told::default());
+    let promise = Promise { generation: Ballot(1), lineup: order().first_lineup() };
+    let standing = Some(Standing { promise, phase: RUNNING, ..Standing::default() });
+    narrator.hear(NOW, &"a".into(), View { standing, ..at_work(0) });
+    narrator.lose(NOW, &"a".into());
+    assert_eq!([0, 3, 4].map(|beats| narrator.narrate(HEARTBEAT * beats).len()), [0, 0, 1]);
+}
+
+#[test]
 fn a_glance_names_both_of_two_machines_that_restarted() {
     let promise = Promise { generation: Ballot(2), lineup: order().first_lineup() };
     let standing = Some(Standing { promise, ..Standing::default() });

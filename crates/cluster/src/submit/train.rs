@@ -18,6 +18,7 @@ use super::{News, User};
 use crate::assignment::{Assignment, Subject, training};
 use crate::disk::store_at;
 use crate::events::{self, Log};
+use crate::net::Part;
 use crate::process::give_back_memory;
 use crate::run_folder::{ASSIGNMENT, EVENTS, JOB, KEPT, PLAN, REFERENCE_MACHINE, RunFolder};
 
@@ -124,12 +125,7 @@ impl Run<'_> {
         let mut usage_due = Time::ZERO;
         while !self.session.user.has_interrupted() {
             let story = self.session.pump()?;
-            for (machine, sight) in self.session.sights.iter() {
-                sight
-                    .processes
-                    .iter()
-                    .for_each(|process| self.log.add(&events::Event::started(machine, process)));
-            }
+            self.log_processes();
             story.iter().for_each(|event| self.log.add(&logged(event)));
             let written = self.log.flush().context("cannot write events.jsonl");
             for event in story {
@@ -152,6 +148,18 @@ impl Run<'_> {
             }
         }
         self.stop()
+    }
+
+    /// A machine that comes back may load nodes before it learns that they have moved. Those are left out.
+    fn log_processes(&mut self) {
+        let (assignment, lineup) = (self.session.assignment(), self.session.lineup());
+        for (machine, sight) in self.session.sights.iter() {
+            let nodes = assignment.order.nodes_on(&lineup, machine);
+            let has_moved = |part| matches!(part, Part::Node(node) if !nodes.contains(&node));
+            for process in sight.processes.iter().filter(|process| !has_moved(process.part)) {
+                self.log.add(&events::Event::started(machine, process));
+            }
+        }
     }
 
     fn shrink_if_overdue(&mut self) -> Result<()> {

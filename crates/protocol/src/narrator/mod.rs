@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use self::lookout::Lookout;
+use crate::presence::REDIAL;
 use crate::{
     Ballot, Cause, Epoch, Goal, Ledger, Lineup, Machine, Order, Phase, Promise, Record, SILENCE, Seen, Stall,
     Standing, Time, View,
@@ -147,7 +148,9 @@ impl Narrator {
         let (heard, standing) = self.standing.as_ref()?;
         let led = self.lookout.views.iter().any(|(_, view)| view.standing.is_some());
         self.leaderless_since = (!led).then(|| self.leaderless_since.unwrap_or(now));
-        if now >= *heard + SILENCE || self.leaderless_since.is_some_and(|since| now >= since + AFTERSHOCK) {
+        // If every connection has closed at once, they are most likely being dialled again.
+        let grace = if self.lookout.views.iter().next().is_some() { AFTERSHOCK } else { REDIAL };
+        if now >= *heard + SILENCE || self.leaderless_since.is_some_and(|since| now >= since + grace) {
             self.given_up_at = Some(position(standing));
         }
         (self.given_up_at < Some(position(standing))).then(|| standing.clone())

@@ -1,5 +1,6 @@
 """The promises about stalls. Times are those at which a reader had the news, where known."""
 
+import re
 from collections.abc import Iterator
 from itertools import pairwise, takewhile
 
@@ -179,4 +180,4 @@ def _names(stall: dict, fault: Fault) -> bool:
     if fault.stall == "must" and fault.nodes:
         return bool(set(fault.nodes) & set(stall["unreachable"]))
     culprits = [*fault.machines, *(word for word in ("etcd", "coordinator") if word in fault.kind)]
-    return any(name in stall.get("machines", []) or name in stall["reason"] for name in culprits)
+    return bool({*culprits} & {*stall.get("machines", []), *re.findall(r"[\w-]+", stall["reason"])})

@@ -22,6 +22,18 @@ like where there is no odometer, and a false stall costs an epoch.
 On real machines the first version said that a disk hung when its machine woke from a pause, before the disk could show
 a sign. Now that word needs 6 s of stillness while the machine is heard.
 
+Longer runs of the checker found four more ways to be late or to miss a name, all fixed: a restart that no stall
+announced, a paused coordinator that vouched for a dead machine, one that was cut off and never heard of a restart, and
+a lapse that the coordinator's back-dated word split in two.
+
+**The checker is stricter than the system.** On de53155, 8 of 200,000 schedules fail it, and it has not been loosened.
+
+| seeds | what happens |
+|---|---|
+| 52187, 78008, 132072, 143930, 183788 | One disk hangs and comes back by itself, just as another hangs. |
+| 97877, 127428 | A cut of about 3 s heals, just as a disk hangs. |
+| 126862 | It seems that a coordinator wakes from a long freeze and asks to commit an epoch from before it, while another machine is down. It was not traced further. |
+
 ## One rule for names
 
 A node was frozen, another machine was killed 3.9 s later, and the node was named after 11.6 s. Each watcher showed only
@@ -45,7 +57,10 @@ when it has bytes to send, the peer has room, and under 64 kB get through:
 | 3.4 s | 120 | 7.7 s |
 | 3.4 s, and only while the kernel waits 2 s or more | 140 | 7.6 s |
 
-The last was taken, since a link that is only congested then needs four losses in a row to fail, as it did before.
+I took the last, and believed that a link which is only congested would then fail no sooner than before. That was wrong.
+With 224 connections sharing 50 Mbit/s on real machines, it ended every generation, and nothing was saved in 70 s. So
+the rule now applies only after a whole epoch in which none of the node's links stuck. The price is that a short cut in
+a generation's first epoch can still be followed by a silence.
 
 **A disk that fills between a copy and its record.** The copy counted, so no other was made, and the record could not be
 written, so the epoch was never saved. Such a copy no longer counts. The simulation now fails a run that is silent for
@@ -55,7 +70,8 @@ written, so the epoch was never saved. Such a copy no longer counts. The simulat
 
 One failed link does not say which end is at fault. The coordinator counts the ends of all that fail with no epoch saved,
 and after the usual wait replaces a machine that is in three of four. If that was the wrong end, the next failure shows
-up the right one, and the healthy machine is by then the spare. It stops after two swaps.
+up the right one, and the healthy machine is by then the spare. It stops after two swaps. On real processes, four
+firewalls that stayed each had eight more epochs saved within 32 s, of which 20 are the wait.
 
 ## What I got wrong
 

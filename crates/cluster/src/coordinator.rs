@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use stratum_protocol::coordinator::{Answer, Request};
-use stratum_protocol::{Coordinator, Machine, Order};
+use stratum_protocol::{Coordinator, Machine, Order, SILENCE};
 use stratum_wire::{Credentials, Listener};
 
 use crate::etcd::{Etcd, Target, carry_out};
@@ -68,6 +68,10 @@ pub fn run() -> Result<()> {
     let mut coordinator = Coordinator::new(clock.now(), briefing.machine, briefing.order, fastrand::u32(..));
     loop {
         let now = clock.now();
+        // After such a pause it knows nothing true, and might commit an epoch while a machine is long gone.
+        if clock.has_slept_for(SILENCE) {
+            return Ok(());
+        }
         if let Some(request) = coordinator.decide(now) {
             let _ = transactions.send((directions.etcd.clone(), request));
         }

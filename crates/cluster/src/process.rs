@@ -100,19 +100,26 @@ pub fn be_nice(command: &mut Command, niceness: i32) {
 pub struct Clock {
     last: Instant,
     lived: Time,
+    longest_gap: Duration,
 }
 
 impl Clock {
     /// Starts at zero.
     pub fn new() -> Self {
-        Self { last: Instant::now(), lived: Time::ZERO }
+        Self { last: Instant::now(), lived: Time::ZERO, longest_gap: Duration::ZERO }
     }
 
     /// Must be read more than once a second.
     pub fn now(&mut self) -> Time {
         let last = std::mem::replace(&mut self.last, Instant::now());
         self.lived += (self.last - last).min(Duration::from_secs(1));
+        self.longest_gap = self.longest_gap.max(self.last - last);
         self.lived
+    }
+
+    /// Whether two readings have ever been `span` apart.
+    pub fn has_slept_for(&self, span: Duration) -> bool {
+        self.longest_gap >= span
     }
 }
 

@@ -126,6 +126,10 @@ impl World {
 
     pub fn run_coordinator(&mut self, machine: usize, input: Input) {
         let Some(running) = &mut self.hosts[machine].coordinator else { return };
+        // The real one ends by itself after such a pause, without waiting for its agent to wake and end it.
+        if self.net.now >= running.clock.last + SILENCE {
+            return self.kill_coordinator(machine);
+        }
         let (now, coordinator) = (running.clock.read(self.net.now), &mut running.coordinator);
         match input {
             Input::Letter(Party::Agent(from), Letter::Report(report)) => {

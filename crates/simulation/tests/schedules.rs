@@ -52,3 +52,9 @@ fn planted_bugs_are_caught() {
         assert!(broken.as_ref().is_some_and(|broken| broken.contains(complaint)), "{bug:?} gave {broken:?}");
     }
 }
+
+/// A coordinator wakes from a long freeze, and hears of a finished epoch before its agent has woken.
+#[test]
+fn a_schedule_that_once_asked_for_a_late_commit_does_not() {
+    assert_kept([126_862]);
+}

@@ -90,7 +90,7 @@ impl Government {
                 self.coordinator.iter_mut().for_each(|running| running.heard = now)
             }
             Input::Coordinator(_, Output::Exit(exit)) => {
-                if self.coordinator.take().is_some() && !exit.killed {
+                if self.coordinator.take().is_some() && !exit.killed && exit.code != Some(0) {
                     self.coordinators.1 = now + HEARTBEAT;
                     self.complain(format!("the coordinator {}", exit.how));
                 }

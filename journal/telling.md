@@ -32,7 +32,7 @@ a lapse that the coordinator's back-dated word split in two.
 |---|---|
 | 52187, 78008, 132072, 143930, 183788 | One disk hangs and comes back by itself, just as another hangs. |
 | 97877, 127428 | A cut of about 3 s heals, just as a disk hangs. |
-| 126862 | It seems that a coordinator wakes from a long freeze and asks to commit an epoch from before it, while another machine is down. It was not traced further. |
+| 126862 | A coordinator woke from a freeze of 24 s just before its agent, which would have ended it. Its clock skips pauses, so it missed nobody, and asked to commit a finished epoch while another machine was down. Nothing was saved, but only because its etcd was gone too. Fixed in b7440ff: after a pause of 6 s a coordinator ends by itself. |
 
 ## One rule for names
 

@@ -3,11 +3,59 @@
 Emulated machines share a kernel, a page cache and a clock. A missing `fsync` cannot hurt them, and a dead one
 answers with a reset where a real one says nothing. So the faults were tried again on separate virtual machines.
 
-Each had 2 cores of an AMD EPYC, 8 GB and its own disk. Agents were started by hand, and only the submitter had the
-dataset. A *power loss* kills every process without closing its connections, and drops what was not synced.
-Times come from `events.jsonl`, against the moment at which the fault was ordered.
+Each had AMD EPYC cores and its own disk. Agents were started by hand, and only the submitter had the dataset. A
+*power loss* kills every process without closing its connections, and drops what was not synced.
 
-## The small job
+## The audit, at `b7440ff`
+
+The earlier runs, below, checked only the log. This one recorded what [the audit](audit.md) records on one host, and gave
+it to the same checker: events as a reader got them, the terminal, `status` twice a second, an export after each
+recovery, `/proc` every 3 s, and the disks after each blackout. It was made by someone who had not written the system.
+
+Four jobs of 8 x 64 on 20,000 vertices shared a submitter, four machines and a spare, of 4 cores each, for 22 minutes.
+They met one schedule of 71 faults, so their 282 are not independent; 241 of those hit a machine that held nodes.
+Machines were killed, frozen, cut off (also one way, by one link and in halves) and deprived of power, and came back with
+empty and old disks. Single processes were killed and frozen, a disk hung, and one machine was destroyed and replaced.
+About a quarter of the faults came on top of another. Each run ended with Ctrl-C and twenty epochs on another grid.
+
+| job | staleness | faults | epochs |
+|---|---|---|---|
+| GCNII, 4 x 2, TLS | 0 | 70 | 963 |
+| GCNII, 2 x 4, two batches | 7 | 71 | 1,202 |
+| GraphSAGE, 2 x 2, spilling | 0 | 71 | 609 |
+| GCN, 4 x 3, TLS | 7 | 70 | 1,931 |
+
+| promise | seen |
+|---|---|
+| two durable copies | after all 28 blackouts; nothing that was announced was ever lost |
+| the reference's bits | all 4,705 epochs, and 192 exports |
+| the cap of 400 MB | every node ran under that limit, and the largest reached 62 MB |
+| a stall is told in 10 s | 99 timed: median 5.5 s; worst 8.3 s for a hung disk, and 6.6 s for all else |
+| training carries on | the next epoch 1.4 s after the healing in the median, and 34 s at worst |
+
+Machines sent each other their clocks twenty times a second, and a fault is timed from the last that arrived. One that
+lands before six new epochs counts as a second fault, and is not timed. Of those, the 22 that held nodes away for over
+10 s were all named in time.
+
+**One check failed.** The GraphSAGE run "never recovered" from its last blackout. Its record was closed 37 s after the
+power came back, with four of the six epochs saved, and three more followed before Ctrl-C. The audit on one host
+would have waited 120 s. The run was so late because of the first of these, which are all open:
+
+1. **After a blackout a run can go back to the machines that it began with.** It then names one that was destroyed and
+   replaced nine minutes before, and waits 20 s for it. That followed 6 of the 12 blackouts after the loss. The cause is not known.
+2. In three of those stalls a node on a healthy machine "failed: Is a directory". It needed no action, and is unexplained.
+3. After the submitter loses power, `plan.json` can be empty until the next plan is made.
+4. `export` calls an epoch `corrupt` when both its holders are merely away. That was the one export that failed.
+
+Rehearsals on `eca9a00`, `5c61c5b` and `de53155` had 446 faults. They found a machine that woke from a pause being said to have a hung disk, and
+a returning spare that logged nodes which ran elsewhere. Both were fixed before `b7440ff`. The recording was wrong too, and
+was mended before the run above: one machine's clock had drifted by 0.13 s, so that a stall seemed to come before its fault, and
+nodes were credited to a machine after their processes had gone. The auditor on one host reviewed both changes.
+
+## The small job, earlier
+
+From here on, machines had 2 cores and 8 GB. Times come from `events.jsonl`, against the moment at which the fault
+was ordered.
 
 GCNII 8 x 64 with dropout and Adam, on the stand-in at a tenth of its size, with epochs of 1.5 to 3 s. Every epoch
 is compared with `stratum reference`. That ran on an AMD machine, and its first 64 epochs also on an Intel one,
@@ -47,6 +95,10 @@ neighbour's quarter.
 Both runs saved the same three hashes as every other plan. The Intel reference was run for the first two, and agrees.
 No stall was raised outside these faults, in these runs or in those of [docs/scaling.md](../docs/scaling.md), except
 for the two machines that really vanished.
+
+A third run, at `82afaa1`, lost one of etcd's machines in the second of its two epochs. That was reported after 5.9 s,
+and the run resumed 43 s after the loss. It had the reference's two hashes, and no other stall. Under limits of 2 GB, the
+kernel saw at most 276 MB in a node, 672 MB in an agent and 26 MB in the coordinator.
 
 ## What these machines showed that one host had not
 

@@ -78,16 +78,39 @@ link's rate, where it ran at 60%. Uncapped, the link competes for the cores, and
 | before | 59.2 | 177.9 | 112.2 | 71.6 | 59.1 |
 | fused | 51.9 | 175.3 | 107.2 | 73.7 | 50.7 |
 
-The tail had another cause, and the share is now higher: see [all-to-all](all-to-all.md).
+The tail had another cause, and the share is now higher: see [all-to-all](all-to-all.md). That page's job on 8 capped
+machines was run again at `b7440ff`, on four cores of each. It took 13.38, 13.61 and 13.44 s an epoch, which is **85%** of
+the bare 120 MB/s, with the same hashes.
+
+## How bad a network may be
+
+The rule that gives up a trickling link ([telling](telling.md)) was suspected of ending healthy generations. So two
+builds ran side by side, with no faults, each as 32 x 1 on the same 8 machines. That is 224 connections a machine, with
+BBR and packets of up to 60 kB. Epochs and stalls, from one try each:
+
+| each machine's link | seconds | without the rule (`82afaa1`) | with it (`c50cb7e`) |
+|---|---|---|---|
+| 100 ms round trip, 2% loss | 80 | 11, 0 | 8, 1 |
+| the same, 5% loss | 70 | 7, 0 | 6, 0 |
+| 200 Mbit/s | 40 | 13, 0 | 13, 0 |
+| 100 Mbit/s | 45 | 6, 0 | 6, 0 |
+| 50 Mbit/s | 70 | 2, 5 | **0, 11** |
+
+Since `94f94f5` the rule holds only after an epoch in which no link stuck. At 50 Mbit/s it then fired once, but the older
+limit of 6 s ended the next eleven generations, while the build beside it had no stall. Started cold, it saved nothing in
+two minutes and the other saved five epochs. That looked like a regression. But each alone at 25 Mbit/s saved nothing in
+75 s, with 7 and 9 stalls, so the limit is an old one. We think that whichever run trips first is starved by the other.
 
 ## Still open
 
+- **Under about 30 kB/s a connection, a run never gets going.** A new connection goes unacknowledged for 6 s, and is taken
+  for cut. Doubling that limit after each such failure was not tried.
 - **Mirrors' features are scattered.** With 974M edges each machine has 220,000 mirrors, whose rows are fetched and
   read one by one. They take 1.6 GB of sparse pages for a share of 140 MB, a newcomer needs a minute to get them,
   and with the page cache squeezed the first stage took 50 s an epoch longer than the others. The planner prices
   none of it. They should be stored side by side.
 - **The first epoch of a generation on 1,000 nodes is slow:** 94, 95, 94 and 108 s, against 68 and 71 for a later
-  one. On 250 nodes the difference is 3 s. We suspect that each of its 25,000 connections has to warm up, and have
+  one, and 100 and 102 s with the present exchange. On 250 nodes the difference is 3 s. We suspect that each of its 25,000 connections has to warm up, and have
   not shown it.
 - **The disk probe is far too hopeful.** It writes 4 MB and finds 1 to 4 GB/s. One machine that spills every layer
   was predicted at 43 s and took 85, so the planner's best one-stage plan was not the best. State `disk_rate`.

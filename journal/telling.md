@@ -26,7 +26,8 @@ Longer runs of the checker found four more ways to be late or to miss a name, al
 announced, a paused coordinator that vouched for a dead machine, one that was cut off and never heard of a restart, and
 a lapse that the coordinator's back-dated word split in two.
 
-**The checker is stricter than the system.** On de53155, 8 of 200,000 schedules fail it, and it has not been loosened.
+**The checker is stricter than the system.** On de53155, 8 of 200,000 schedules failed it, and on b7440ff the first seven
+below still do. It has not been loosened.
 
 | seeds | what happens |
 |---|---|

@@ -58,6 +58,26 @@ def test_a_newcomer_takes_the_place_of_a_lost_machine(lab):
     lab.stratum("export", site.run, lab.fresh("weights"))
 
 
+def test_a_machine_that_was_replaced_is_not_missed_after_a_blackout(lab):
+    site = Site(lab, replace_after_seconds=5)
+    before = len(site.run.events())
+    site.agents["d"] = site.join("d", site.address)
+    site.destroy("a")
+    site.underway.await_recovery(before)
+    for process in (site.underway.train, *(site.agents[name] for name in "bcd")):
+        process.kill()
+    wait_until("the power to be off", lambda: not lab.processes())
+
+    # One machine alone elects no coordinator, so only its disk can tell of the replacement.
+    before = len(site.run.events("stalled"))
+    site.agents["b"] = site.join("b", site.address)
+    site.underway = Underway(lab, site.underway.job)
+    site.underway.wait_for("the stall", lambda: site.run.events("stalled")[before:])
+    site.agents |= {name: site.join(name, site.agent_address("b")) for name in "cd"}
+    site.underway.save_more()
+    assert not any("a" in stall["machines"] for stall in site.run.events("stalled")[before:])
+
+
 def test_a_newcomer_and_the_log_catch_up_on_epochs_that_nobody_remembers(lab):
     site = Site(lab)
     site.underway.train.kill()
@@ -109,6 +129,19 @@ def test_a_kept_epoch_that_no_machine_has_is_told_of(lab):
         shutil.rmtree(next(lab.folder.glob(f"{name}/*/epochs")) / "000000", ignore_errors=True)
     site.underway.interrupt()
     assert "older epochs: 0" in site.underway.train.log.read_text()
+
+
+def test_an_epoch_whose_holders_are_away_is_not_called_corrupt(lab):
+    site = Site(lab)
+    holders = [name for name in "abc" if any(lab.folder.glob(f"{name}/*/epochs/000000"))]
+    site.underway.train.kill()
+    for name in holders:
+        site.agents[name].terminate()
+    for name in holders:
+        site.agents[name].finish()
+    failure = lab.stratum("export", site.run, lab.fresh("weights"), "--epoch", 0, code=1).stderr
+    assert "try again" in failure
+    assert "corrupt" not in failure
 
 
 def test_with_no_newcomer_the_run_shrinks_onto_the_survivors(lab):

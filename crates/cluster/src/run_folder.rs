@@ -107,11 +107,12 @@ impl RunFolder {
         serde_json::from_slice(&fs::read(self.path(name)).ok()?).ok()
     }
 
-    /// Replaces a JSON file. None is synced, since the machines hold all that cannot be made again.
+    /// Replaces a JSON file. Those that change often are not synced, since the agents tell all of it again.
     pub fn write(&self, name: &str, value: &impl Serialize) -> Result<()> {
-        let json = serde_json::to_vec(value)?;
-        disk::replace(&self.path(name), |draft| Ok(File::create(draft)?.write_all(&json)?))
-            .with_context(|| format!("cannot write {}", self.path(name).display()))
+        let (json, path) = (serde_json::to_vec(value)?, self.path(name));
+        let replace = if [NODES, ROSTER].contains(&name) { disk::replace } else { disk::replace_durably };
+        replace(&path, |draft: &Path| Ok(File::create(draft)?.write_all(&json)?))
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 
     /// What the agents were last given. Emulated machines have it too, should this folder's file be lost.

@@ -104,7 +104,7 @@ impl Nodes {
         self.spawned += 1;
         self.nodes.insert(node, Node { serial: self.spawned, process: None, address: None });
         let (home, reporter) = (self.home.clone(), self.reporter(node, self.spawned));
-        background("prepare", move || match set_up(&home, &assignment, node) {
+        background("prepare", move || match set_up(&home, &assignment, node, reporter.serial) {
             Ok(setup) => reporter.send(News::Prepared(Box::new(setup))),
             Err(error) => reporter.send(News::Event(fault(None, &error))),
         });
@@ -166,7 +166,7 @@ impl Nodes {
 }
 
 /// Gets all that a node needs onto this machine. It may take long, and the node is not missed meanwhile.
-fn set_up(home: &Arc<Home>, assignment: &Arc<Assignment>, node: NodeId) -> Result<Setup> {
+fn set_up(home: &Arc<Home>, assignment: &Arc<Assignment>, node: NodeId, serial: u64) -> Result<Setup> {
     let job = &assignment.subject.job;
     Ok(Setup {
         node,
@@ -176,7 +176,7 @@ fn set_up(home: &Arc<Home>, assignment: &Arc<Assignment>, node: NodeId) -> Resul
         training: job.training.clone(),
         dataset: super::tiles::prepare(home, assignment, node)?,
         fingerprint: assignment.subject.dataset.fingerprint.clone(),
-        outbox: home.outbox.clear_for(node)?,
+        outbox: home.outbox.clear_for(node, serial)?,
         credentials: home.credentials.dir().into(),
         tls: job.cluster.tls,
         listen: home.interface.bind_ip(),

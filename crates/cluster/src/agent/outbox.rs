@@ -1,12 +1,14 @@
 //! Where nodes leave shards, predictions and spans until others have fetched them. Nothing here is synced.
 
+use std::collections::BTreeMap;
 use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
-use stratum_base::{Corrupt, NodeId, Stage};
+use stratum_base::{Corrupt, NodeId, Stage, lock};
 use stratum_model::shard;
 use stratum_node::control::{EpochDone, Span};
 use stratum_protocol::store::Checksum;
@@ -21,13 +23,15 @@ const MOST_TRACE_BYTES: u64 = 64 << 20;
 pub struct Outbox {
     dir: PathBuf,
     made: bool,
+    /// The latest start of each node that has had its folder cleared.
+    cleared_for: Mutex<BTreeMap<NodeId, u64>>,
 }
 
 impl Outbox {
     /// An empty outbox. If the disk refuses it, that is reported when a node is to start.
     pub fn new(dir: PathBuf) -> Self {
         let made = disk::remove(&dir).and_then(|()| fs::create_dir(&dir)).is_ok();
-        Self { dir, made }
+        Self { dir, made, cleared_for: Mutex::default() }
     }
 
     /// False once something else has removed it.
@@ -35,10 +39,15 @@ impl Outbox {
         !self.made || self.dir.exists()
     }
 
-    /// An empty folder for a node that is about to start.
-    pub fn clear_for(&self, node: NodeId) -> io::Result<PathBuf> {
-        let dir = self.dir.join(format!("node-{node}"));
-        disk::remove(&dir).and_then(|()| fs::create_dir_all(&dir)).map(|()| dir)
+    /// An empty folder for a node that is about to start. Starts have rising `serial` numbers, and one that was given
+    /// up may still come here late. It must leave its successor's folder alone.
+    pub fn clear_for(&self, node: NodeId, serial: u64) -> io::Result<PathBuf> {
+        let (dir, mut cleared_for) = (self.dir.join(format!("node-{node}")), lock(&self.cleared_for));
+        if cleared_for.get(&node) < Some(&serial) {
+            cleared_for.insert(node, serial);
+            disk::remove(&dir).and_then(|()| fs::create_dir_all(&dir))?;
+        }
+        Ok(dir)
     }
 
     pub fn shard_path(&self, generation: Ballot, epoch: Epoch, stage: usize) -> PathBuf {
@@ -118,4 +127,17 @@ fn trace_event(node: NodeId, stages: u32, span: &Span) -> Value {
     let id = crc32fast::hash(format!("{partition} {from} {to} {batch}").as_bytes());
     (event["bind_id"], event[end]) = (format!("{id:#x}").into(), true.into());
     event
+}
+
+#[test]
+fn a_start_that_was_given_up_leaves_its_successors_folder_alone() -> io::Result<()> {
+    let folder = tempfile::tempdir()?;
+    let outbox = Outbox::new(folder.path().join("outbox"));
+    let shard = outbox.clear_for(NodeId(0), 2)?.join("shard");
+    fs::write(&shard, [])?;
+    outbox.clear_for(NodeId(0), 1)?;
+    assert!(shard.exists());
+    outbox.clear_for(NodeId(0), 3)?;
+    assert!(!shard.exists());
+    Ok(())
 }

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use stratum_base::{Corrupt, bad_input};
 use stratum_model::shard::Snapshot;
 use stratum_protocol::agent::{DiskEvent, DiskWork, Supply, Wanted};
@@ -43,12 +43,26 @@ pub fn export(place: &Place, out: &Path, epoch: Option<Epoch>) -> Result<Epoch> 
         let attempts = (0..ATTEMPTS).take_while(|_| epoch.is_none());
         let mut newer =
             attempts.map_while(|_| newest_copy(&archive).filter(|&(newest, _)| newest >= record.epoch));
-        newer.find_map(|(newest, holder)| download_if_saved(&archive, newest, holder, &store)).ok_or(error)
+        let found = newer.find_map(|(newest, holder)| download_if_saved(&archive, newest, holder, &store));
+        found.ok_or_else(|| absence(&archive, &record).filter(|_| error.is::<Corrupt>()).unwrap_or(error))
     })?;
     let paths: Vec<_> =
         (0..manifest.shards.len()).map(|stage| store.0.path(shard_path(manifest.epoch, stage))).collect();
     disk::replace_durably(out, |draft| Snapshot::read(&paths)?.export(draft))?;
     Ok(manifest.epoch)
+}
+
+/// An epoch is not known to be corrupt while a machine that took a copy of it is away.
+fn absence(archive: &Archive, Record { epoch, machines, .. }: &Record) -> Option<anyhow::Error> {
+    let present = archive.ask_all::<BTreeSet<Epoch>>(Query::Epochs, PROMPT);
+    let known = archive.silent.iter().chain(archive.holders.keys());
+    let away = Vec::from_iter(known.filter(|it| machines.contains(it) && !present.contains_key(*it)));
+    (!away.is_empty()).then(|| {
+        anyhow!(
+            "no machine that answers has a good copy of epoch {epoch}; try again with {} back",
+            listed(away)
+        )
+    })
 }
 
 fn newest_copy(archive: &Archive) -> Option<(Epoch, Machine)> {

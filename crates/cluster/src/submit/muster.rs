@@ -108,8 +108,15 @@ impl Session<'_> {
         let standing = self.standing().filter(|standing| standing.promise.lineup.order == view.order);
         let is_live =
             standing.is_some_and(|standing| !matches!(standing.phase, Phase::Finished | Phase::Failed));
-        if let (Some(assignment), Some(standing), false) = (&mut assignment, standing, is_live) {
-            assignment.readdress(&standing.promise.lineup.machines);
+        // After a blackout there is no coordinator yet, but the agents' disks know who has replaced whom.
+        let lineups = self
+            .sights
+            .iter()
+            .map(|(_, sight)| &sight.view.lineup)
+            .chain(standing.map(|it| &it.promise.lineup));
+        let lineup = lineups.filter(|lineup| lineup.order == view.order).max_by_key(|lineup| lineup.since);
+        if let (Some(assignment), Some(lineup), false) = (&mut assignment, lineup, is_live) {
+            assignment.readdress(&lineup.machines);
         }
         Ok(Found { assignment, is_live })
     }

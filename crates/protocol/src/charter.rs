@@ -20,6 +20,9 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// How long each agent leaves the founding to the one before it.
 const TURN: Duration = Duration::from_secs(3);
 
+/// How long the loss of a member is told of, so that onlookers hear of it.
+const MOURNING: Duration = Duration::from_secs(1);
+
 /// An agent, as one that could run a member.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Seat {
@@ -67,6 +70,7 @@ pub struct Founder {
     hopeful_since: Time,
     vain_attempts: u32,
     needed_since: Option<Time>,
+    member_lost_at: Option<Time>,
 }
 
 impl Founder {
@@ -79,12 +83,23 @@ impl Founder {
             hopeful_since: now,
             vain_attempts: 0,
             needed_since: None,
+            member_lost_at: None,
         }
     }
 
     /// The charter in force.
     pub fn charter(&self) -> &Charter {
         &self.charter
+    }
+
+    /// This machine has a seat, but no member.
+    pub fn lose_member(&mut self, now: Time) {
+        self.member_lost_at = Some(now);
+    }
+
+    /// Whether that was so a moment ago, under any charter. The loss of a sole member brings a new one at once.
+    pub fn has_just_lost_member(&self) -> bool {
+        self.member_lost_at.is_some()
     }
 
     /// Takes in another agent's charter.
@@ -97,6 +112,7 @@ impl Founder {
 
     /// Founds a new cluster, if one is needed and it falls to this agent. `tiebreak` must be random.
     pub fn decide(&mut self, now: Time, outlook: Outlook, tiebreak: u32) {
+        self.member_lost_at.take_if(|lost| now >= *lost + MOURNING);
         if outlook.etcd_answers {
             (self.hopeful_since, self.vain_attempts) = (now, 0);
         }

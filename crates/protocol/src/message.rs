@@ -182,7 +182,7 @@ pub struct Directive {
 pub struct EtcdHealth {
     /// Whether it answered the last call.
     pub answers: bool,
-    /// Whether the machine should have a member, and that is dead or silent.
+    /// Whether the machine should have a member, and that is silent, dead, or has only just been replaced.
     pub member_down: bool,
 }
 

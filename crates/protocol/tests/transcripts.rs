@@ -132,8 +132,8 @@ fn replicas_that_differ_end_the_generation_before_anything_is_copied() {
     assert_eq!(scene.standing().stall.map(|stall| stall.cause), Some(Cause::Corrupt));
 }
 
-/// The lineups that follow one another in five minutes, if no link to the nodes on `walled` ever works.
-fn lineups_with_a_firewall_on(walled: &str) -> Vec<Vec<Machine>> {
+/// The lineups that follow one another in five minutes, if node 0 meets `fault` whenever `bad` has a slot.
+fn lineups_despite(bad: &str, fault: &Stall) -> Vec<Vec<Machine>> {
     let mut coordinator = Coordinator::new(NOW, "a".into(), order(), 0);
     let initial = Record::after(None, None, "w0".into(), Vec::new(), Facts::default());
     let mut lineups = Vec::new();
@@ -141,19 +141,16 @@ fn lineups_with_a_firewall_on(walled: &str) -> Vec<Vec<Machine>> {
         for machine in ["a", "b", "c"].map(Machine::from) {
             let Standing { promise, phase, .. } = coordinator.directive(&machine).standing;
             let nodes = order().nodes_on(&promise.lineup, &machine).to_vec();
-            let is_cut =
-                matches!(phase, Phase::Running { .. }) && promise.lineup.machines.contains(&walled.into());
-            let cut = Stall {
-                machines: vec![machine.clone()],
-                ..Stall::new(Cause::Link, "cut").naming([NodeId(1)])
-            };
+            let fails =
+                matches!(phase, Phase::Running { .. }) && promise.lineup.machines.contains(&bad.into());
+            let fault = Stall { machines: vec![machine.clone()], ..fault.clone() };
             let report = Report {
                 order: order().id,
                 crew: Crew::Ready {
                     base: 0,
                     addresses: nodes.iter().map(|&node| (node, ([127, 0, 0, 1], 1).into())).collect(),
                 },
-                faults: Vec::from_iter((is_cut && nodes == [NodeId(0)]).then_some(cut)),
+                faults: Vec::from_iter((fails && nodes == [NodeId(0)]).then_some(fault)),
                 copies: [0].into(),
                 known: 1,
                 synced: 1,
@@ -174,8 +171,28 @@ fn lineups_with_a_firewall_on(walled: &str) -> Vec<Vec<Machine>> {
 #[test]
 fn a_machine_whose_nodes_are_firewalled_gives_way_to_a_spare_even_after_a_wrong_guess() {
     let lineup = |names: [&str; 2]| names.map(Machine::from).to_vec();
-    assert_eq!(lineups_with_a_firewall_on("b"), [["a", "b"], ["a", "c"]].map(lineup));
-    assert_eq!(lineups_with_a_firewall_on("a"), [["a", "b"], ["a", "c"], ["b", "c"]].map(lineup));
+    let cut = Stall::new(Cause::Link, "cut").naming([NodeId(1)]);
+    assert_eq!(lineups_despite("b", &cut), [["a", "b"], ["a", "c"]].map(lineup));
+    assert_eq!(lineups_despite("a", &cut), [["a", "b"], ["a", "c"], ["b", "c"]].map(lineup));
+}
+
+#[test]
+fn a_machine_whose_disk_takes_the_probe_but_never_an_epoch_gives_way_to_a_spare() {
+    let full = Stall::new(Cause::Disk, "full").naming([NodeId(0)]);
+    assert_eq!(lineups_despite("a", &full), [["a", "b"], ["c", "b"]].map(|names| names.map(Machine::from)));
+}
+
+#[test]
+fn the_loss_of_a_sole_member_is_told_of_though_etcd_is_founded_afresh_at_once() {
+    let present = &[Seat { machine: "a".into(), life: 0, peer_address: ([0; 4], 0).into() }];
+    let (mut founder, lineup, generation) = (Founder::new(NOW, "a".into()), &order().machines, Ballot(1));
+    let lost = Outlook { present, lineup, others: &[], etcd_answers: false, lost_members: 1, generation };
+    founder.hear(NOW, &Charter { id: Ballot(1), seats: present.to_vec() });
+    founder.lose_member(HEARTBEAT);
+    founder.decide(HEARTBEAT, lost, 0);
+    assert!(founder.charter().id > Ballot(1) && founder.has_just_lost_member());
+    founder.decide(SILENCE, Outlook { etcd_answers: true, lost_members: 0, ..lost }, 0);
+    assert!(!founder.has_just_lost_member());
 }
 
 #[test]

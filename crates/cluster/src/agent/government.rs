@@ -82,6 +82,9 @@ impl Government {
         match input {
             Input::Member((charter, membership, complaint)) => {
                 self.membership = (charter, membership);
+                if membership == Membership::Lost {
+                    self.founder.lose_member(now);
+                }
                 complaint.into_iter().for_each(|complaint| self.complain(complaint));
             }
             Input::Election(election) => self.election = election,
@@ -213,8 +216,8 @@ impl Government {
     }
 
     pub fn etcd_health(&self) -> EtcdHealth {
-        let member_down =
-            matches!(self.member(), Membership::Lost | Membership::Running { silent: true, .. });
+        let member_down = self.founder.has_just_lost_member()
+            || matches!(self.member(), Membership::Lost | Membership::Running { silent: true, .. });
         EtcdHealth { answers: self.election.answers && self.election_is_current(), member_down }
     }
 

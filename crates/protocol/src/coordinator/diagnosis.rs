@@ -1,11 +1,12 @@
 //! Finding faults, and ending the generation for them.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::links::BrokenLinks;
 use super::{Coordinator, State};
 use crate::presence::REDIAL;
-use crate::{Ballot, Cause, Machine, Report, SILENCE, Stall};
+use crate::{Ballot, Cause, Machine, Report, SILENCE, Stall, Time};
 
 /// A broken link is most often the echo of a death that is about to be reported, and that names the right node.
 const ECHO: Duration = Duration::from_millis(250);
@@ -32,6 +33,8 @@ pub(super) struct Setbacks {
     /// Whether a spare has been tried in place of a machine that kept failing.
     swapped: bool,
     links: BrokenLinks,
+    /// When each machine's disk first ended a generation.
+    refusing_since: BTreeMap<Machine, Time>,
 }
 
 impl Coordinator {
@@ -94,7 +97,17 @@ impl Coordinator {
                 self.faults = vec![fault];
                 self.enter(State::Failed);
             }
+            (Cause::Disk, Some((bad, spare))) => self.judge_disk(&bad, spare),
             _ => {}
+        }
+    }
+
+    /// A disk with room for the probe, but not for an epoch's work, is never unfit for long. Only an epoch clears it.
+    fn judge_disk(&mut self, bad: &Machine, spare: Machine) {
+        let since = *self.setbacks.refusing_since.entry(bad.clone()).or_insert(self.now);
+        if self.informed && self.lineup().contains(bad) && self.now >= since + self.order.replace_after {
+            self.setbacks.refusing_since.remove(bad);
+            self.replace(bad, spare);
         }
     }
 

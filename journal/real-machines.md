@@ -54,7 +54,7 @@ nodes were credited to a machine after their processes had gone. The auditor on 
 
 ## The small job, earlier
 
-From here on, machines had 2 cores and 8 GB. Times come from `events.jsonl`, against the moment at which the fault
+From here on, machines had 2 cores and 8 GB unless it says otherwise. Times come from `events.jsonl`, against the moment at which the fault
 was ordered.
 
 GCNII 8 x 64 with dropout and Adam, on the stand-in at a tenth of its size, with epochs of 1.5 to 3 s. Every epoch
@@ -99,6 +99,16 @@ for the two machines that really vanished.
 A third run, at `82afaa1`, lost one of etcd's machines in the second of its two epochs. That was reported after 5.9 s,
 and the run resumed 43 s after the loss. It had the reference's two hashes, and no other stall. Under limits of 2 GB, the
 kernel saw at most 276 MB in a node, 672 MB in an agent and 26 MB in the coordinator.
+
+A fourth, at `b7440ff`, put the same grid on 25 machines of 4 cores, with one spare. Its faults all fell in the second
+of two epochs, and both epochs had the reference's hash. Each stall named just the machines that were struck, and there
+was no other. The largest node reached 327 MB.
+
+| fault | reported after | resumed after its end |
+|---|---|---|
+| the machine with the coordinator and a member of etcd is destroyed | 5.8 s | 53 s |
+| one link is cut for 12 s | 5.8 s | 0.5 s |
+| a machine is frozen for 12 s | 5.7 s | 0.6 s |
 
 ## What these machines showed that one host had not
 

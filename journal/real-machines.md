@@ -6,50 +6,51 @@ answers with a reset where a real one says nothing. So the faults were tried aga
 Each had AMD EPYC cores and its own disk. Agents were started by hand, and only the submitter had the dataset. A
 *power loss* kills every process without closing its connections, and drops what was not synced.
 
-## The audit, at `b7440ff`
+## The audit
 
 The earlier runs, below, checked only the log. This one recorded what [the audit](audit.md) records on one host, and gave
 it to the same checker: events as a reader got them, the terminal, `status` twice a second, an export after each
 recovery, `/proc` every 3 s, and the disks after each blackout. It was made by someone who had not written the system.
 
 Four jobs of 8 x 64 on 20,000 vertices shared a submitter, four machines and a spare, of 4 cores each, for 22 minutes.
-They met one schedule of 71 faults, so their 282 are not independent; 241 of those hit a machine that held nodes.
+They met one schedule of 71 faults, so their faults are not independent.
 Machines were killed, frozen, cut off (also one way, by one link and in halves) and deprived of power, and came back with
 empty and old disks. Single processes were killed and frozen, a disk hung, and one machine was destroyed and replaced.
 About a quarter of the faults came on top of another. Each run ended with Ctrl-C and twenty epochs on another grid.
 
-| job | staleness | faults | epochs |
-|---|---|---|---|
-| GCNII, 4 x 2, TLS | 0 | 70 | 963 |
-| GCNII, 2 x 4, two batches | 7 | 71 | 1,202 |
-| GraphSAGE, 2 x 2, spilling | 0 | 71 | 609 |
-| GCN, 4 x 3, TLS | 7 | 70 | 1,931 |
+The jobs were GCNII on 4 x 2 with TLS and GraphSAGE on 2 x 2, spilling, both at staleness 0, and GCNII on 2 x 4 and GCN on
+4 x 3 with TLS, both at staleness 7. The same schedule was run again after the fixes that it led to.
 
-| promise | seen |
-|---|---|
-| two durable copies | after all 28 blackouts; nothing that was announced was ever lost |
-| the reference's bits | all 4,705 epochs, and 192 exports |
-| the cap of 400 MB | every node ran under that limit, and the largest reached 62 MB |
-| a stall is told in 10 s | 99 timed: median 5.5 s; worst 8.3 s for a hung disk, and 6.6 s for all else |
-| training carries on | the next epoch 1.4 s after the healing in the median, and 34 s at worst |
+| | `b7440ff` | `f66a9a5` |
+|---|---|---|
+| faults, counted by job; those on a machine that held nodes | 282; 241 | 284; 242 |
+| blackouts that left the announced epoch on two disks | 28 of 28 | 28 of 28 |
+| epochs and exports, all with the reference's bits | 4,705 and 192 | 4,338 and 198 |
+| the largest node, under a limit of 400 MB | 62 MB | 62 MB |
+| stalls timed; median | 99; 5.5 s | 96; 5.6 s |
+| the worst for a hung disk; for all else | 8.3 s; 6.6 s | 8.3 s; 6.5 s |
+| from the healing to the next epoch: median; worst | 1.4 s; 34 s | 1.4 s; 11 s |
+| checks that failed | **one** | none |
 
 Machines sent each other their clocks twenty times a second, and a fault is timed from the last that arrived. One that
-lands before six new epochs counts as a second fault, and is not timed. Of those, the 22 that held nodes away for over
+lands before six new epochs counts as a second fault, and is not timed. Of those, the 22 and 26 that held nodes away for over
 10 s were all named in time.
 
-**One check failed.** The GraphSAGE run "never recovered" from its last blackout. Its record was closed 37 s after the
+**The check that failed.** The GraphSAGE run "never recovered" from its last blackout. Its record was closed 37 s after the
 power came back, with four of the six epochs saved, and three more followed before Ctrl-C. The audit on one host
-would have waited 120 s. The run was so late because of the first of these, which are all open:
+would have waited 120 s. The run was so late because of the first of these four faults, which no check looks for:
 
-1. **After a blackout a run can go back to the machines that it began with.** It then names one that was destroyed and
-   replaced nine minutes before, and waits 20 s for it. That followed 6 of the 12 blackouts after the loss. The cause is not known.
-2. In three of those stalls a node on a healthy machine "failed: Is a directory". It needed no action, and is unexplained.
-3. After the submitter loses power, `plan.json` can be empty until the next plan is made.
-4. `export` calls an epoch `corrupt` when both its holders are merely away. That was the one export that failed.
+1. **After a blackout a run could go back to the machines that it began with.** It then named one that was destroyed and
+   replaced nine minutes before, and waited 20 s for it. That followed 6 of the 12 blackouts after the loss.
+2. In three of those stalls a node on a healthy machine "failed: Is a directory". It needed no action.
+3. After the submitter lost power, `plan.json` was empty until the next plan was made.
+4. `export` called an epoch `corrupt` when both its holders were merely away. That was the one export that failed.
+
+`1cf2c15` mends all four. The first three did not recur, and no export failed, so the fourth was not put to the test.
 
 Rehearsals on `eca9a00`, `5c61c5b` and `de53155` had 446 faults. They found a machine that woke from a pause being said to have a hung disk, and
 a returning spare that logged nodes which ran elsewhere. Both were fixed before `b7440ff`. The recording was wrong too, and
-was mended before the run above: one machine's clock had drifted by 0.13 s, so that a stall seemed to come before its fault, and
+was mended before the runs above: one machine's clock had drifted by 0.13 s, so that a stall seemed to come before its fault, and
 nodes were credited to a machine after their processes had gone. The auditor on one host reviewed both changes.
 
 ## The small job, earlier

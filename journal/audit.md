@@ -59,10 +59,14 @@ second's.
 | 25 | A `train` that came back after a power loss called all machines unreachable, 1 time in 3. | fixed in de53155 |
 | 26 | A machine that came back logged nodes that had moved to a spare. | fixed in de53155 |
 | 27 | A cut of 3.9 s, and another 0.7 s after it, were told 10.3 s after the first. Seen once, on 6d4151e. | **open**, and among the promise's ends |
-| 28 | On two machines etcd's only member was killed. The stall was told after 0.3 s, but named the coordinator's machine, which was healthy. | **open**: pair 935 |
-| 29 | A plan for the survivors had one node, and its disk stayed full. The run stalled and resumed 64 times in 120 s, and no spare took over. It went on when space was freed. | **open**: flat 914 |
+| 28 | On two machines etcd's only member was killed. The stall was told after 0.3 s, but named the coordinator's machine, which was healthy. | pair 935; fixed in f66a9a5 |
+| 29 | A plan for the survivors had one node, and its disk stayed full. The run stalled and resumed 64 times in 120 s, and no spare took over. It went on when space was freed. | flat 914; fixed in f66a9a5 |
 | 30 | With no fault of the network, a run stood for 3.2 s and then stalled for a link, naming nobody. It passed the checks, as it came while a recovery was awaited. | **open**: tight 916; cause unknown, perhaps the rule for links that trickle |
-| 31 | After a blackout a run can go back to its first machines, and wait 20 s for one that is long gone. | **open**: [real-machines.md](real-machines.md) has it, with three smaller ones |
+| 31 | After a blackout a run can go back to its first machines, and wait 20 s for one that is long gone. | fixed in 1cf2c15, with three smaller ones: [real-machines.md](real-machines.md) |
+| 32 | In a plan for one machine, that machine was cut off and replaced. On its return two healthy ones were called unreachable. No epoch was lost or wrong. | **open**: found by the author of the fix for 29 |
+| 33 | A flipped exponent among a node's working floats made a step overflow. The epoch was redone rightly, but the learning rate was blamed and no machine named. | **open**: 1 of 120 in the stash, on f66a9a5 |
+| 34 | **Under TLS, frames were damaged while a generation started. After `resumed` the run was silent for 120 s**, and `status` said `training`, until a node gave up on a peer that "never called". Then it went on, with the right bits. | **open**: flat 944, on f66a9a5; perhaps a handshake that waits for bytes that never come |
+| 35 | Two runs just long enough for the check of growth failed it. In flat 944 the largest etcd went from 49 to 57 MB, having varied from 44 to 60. In flat 914 the desk's disk went from 1.2 to 4.6 MB as the run ended, and was watched for three more minutes while the reference caught up. | **open**: neither looks like a leak, but that was not shown, and the check is unchanged |
 
 ## The earlier rounds
 
@@ -96,46 +100,46 @@ The faults of all runs on it:
 
 | fault | count | reported after, s: median / worst | saving again after healing, s |
 |---|---|---|---|
-| blackout | 22 | - | 2.3 / 8.8 |
-| blackout_and_disk_loss | 23 | - | 3.8 / 29.5 |
-| corrupt_copies | 27 | 0.0 / 0.1 | 0.4 / 2.5 |
+| blackout | 29 | - | 3.4 / 81.3 |
+| blackout_and_disk_loss | 30 | - | 5.5 / 75.3 |
+| corrupt_copies | 55 | 0.0 / 0.1 | 0.3 / 2.5 |
 | corrupt_files | 2 | 0.2 / 0.3 | 3.2 / 3.2 |
-| corrupt_frames | 51 | 0.4 / 2.5 | 1.4 / 3.4 |
-| crawling_node | 27 | - | 1.5 / 2.6 |
-| cut_link | 38 | 5.7 / 5.9 | 1.4 / 3.7 |
+| corrupt_frames | 89 | 0.5 / 2.5 | 1.3 / 13.7 |
+| crawling_node | 55 | - | 1.4 / 2.6 |
+| cut_link | 73 | 5.7 / 6.0 | 1.4 / 3.7 |
 | cut_link_for_good | 4 | 5.7 / 5.7 | 0.4 / 0.7 |
-| cut_machine | 45 | 5.8 / 7.7 | 1.4 / 4.2 |
+| cut_machine | 80 | 5.8 / 7.7 | 1.5 / 5.1 |
 | cut_machine_for_good | 4 | 5.8 / 5.9 | 0.1 / 0.4 |
-| cut_one_way | 32 | 6.0 / 6.5 | 1.4 / 29.5 |
-| empty_disk | 27 | 5.6 / 6.0 | 3.7 / 7.1 |
-| erase_etcd | 22 | 0.3 / 0.4 | 0.3 / 2.9 |
-| firewall_at_start | 44 | 0.0 / 0.1 | 1.4 / 2.7 |
-| firewall_nodes | 39 | 4.2 / 4.6 | 1.0 / 5.2 |
-| freeze_agent | 49 | 5.8 / 5.9 | 0.2 / 24.7 |
-| freeze_coordinator | 42 | 5.7 / 6.0 | 0.3 / 1.7 |
-| freeze_etcd_quorum | 41 | 4.8 / 5.3 | 0.7 / 22.5 |
-| freeze_machine | 39 | 5.8 / 6.0 | 1.0 / 2.6 |
-| freeze_node | 45 | 5.9 / 6.1 | 0.3 / 12.3 |
-| full_disk | 38 | 0.2 / 1.2 | 0.7 / 2.3 |
+| cut_one_way | 69 | 6.1 / 6.6 | 1.4 / 29.5 |
+| empty_disk | 54 | 5.6 / 6.0 | 5.2 / 7.1 |
+| erase_etcd | 29 | 0.4 / 0.4 | 0.3 / 2.9 |
+| firewall_at_start | 83 | 0.0 / 0.1 | 1.3 / 3.4 |
+| firewall_nodes | 82 | 4.2 / 6.3 | 1.1 / 7.4 |
+| freeze_agent | 92 | 5.8 / 6.0 | 0.2 / 24.7 |
+| freeze_coordinator | 82 | 5.7 / 6.0 | 0.2 / 21.7 |
+| freeze_etcd_quorum | 83 | 4.8 / 5.3 | 0.4 / 22.5 |
+| freeze_machine | 78 | 5.7 / 6.0 | 1.0 / 18.6 |
+| freeze_node | 83 | 5.9 / 6.1 | 0.3 / 12.3 |
+| full_disk | 74 | 0.2 / 11.1 | 0.5 / 2.8 |
 | full_disk_for_good | 3 | 2.6 / 19.9 | 0.3 / 0.7 |
-| hung_disk | 28 | 8.2 / 8.6 | 0.5 / 2.4 |
-| hung_disk_at_start | 27 | 0.0 / 0.3 | 0.9 / 2.4 |
+| hung_disk | 55 | 8.1 / 8.6 | 0.4 / 4.5 |
+| hung_disk_at_start | 56 | 0.0 / 0.4 | 0.8 / 4.0 |
 | hung_disk_for_good | 4 | 8.0 / 8.2 | 0.3 / 0.5 |
-| kill_agent | 45 | 0.0 / 0.3 | 0.3 / 18.3 |
-| kill_coordinator | 43 | 0.2 / 0.3 | 0.2 / 23.8 |
-| kill_etcd_member | 34 | 0.3 / 0.3 | 0.3 / 2.2 |
-| kill_machine | 43 | 0.1 / 0.4 | 1.0 / 4.2 |
-| kill_node | 42 | 0.0 / 0.1 | 0.2 / 3.8 |
-| lose_desk | 23 | - | 11.1 / 13.5 |
-| lose_machine | 28 | 5.7 / 6.1 | 19.0 / 30.5 |
-| old_disk | 30 | 5.5 / 6.0 | 0.8 / 3.6 |
-| power_loss | 43 | 5.7 / 6.0 | 2.6 / 6.9 |
-| saturate_cpu | 31 | - | 0.3 / 0.8 |
-| second_train | 28 | - | 0.2 / 0.5 |
-| slow_disk | 29 | - | 0.3 / 0.9 |
-| slow_machine | 26 | - | 0.4 / 0.9 |
-| strangers | 29 | - | 0.2 / 0.6 |
-| all | 1197 | | |
+| kill_agent | 90 | 0.0 / 0.3 | 0.2 / 18.3 |
+| kill_coordinator | 69 | 0.2 / 0.3 | 0.3 / 23.8 |
+| kill_etcd_member | 72 | 0.3 / 0.3 | 0.3 / 2.2 |
+| kill_machine | 81 | 0.0 / 0.4 | 0.9 / 4.2 |
+| kill_node | 76 | 0.0 / 0.1 | 0.3 / 3.8 |
+| lose_desk | 31 | - | 11.7 / 14.4 |
+| lose_machine | 55 | 5.7 / 6.1 | 21.8 / 33.9 |
+| old_disk | 57 | 5.5 / 6.0 | 1.6 / 9.8 |
+| power_loss | 78 | 5.6 / 6.0 | 2.4 / 7.3 |
+| saturate_cpu | 58 | - | 0.3 / 1.0 |
+| second_train | 55 | - | 0.2 / 0.5 |
+| slow_disk | 57 | - | 0.3 / 0.9 |
+| slow_machine | 54 | - | 0.4 / 1.0 |
+| strangers | 57 | - | 0.2 / 0.7 |
+| all | 2238 | | |
 
 A dash means that no stall came, or none could be told. Only faults that struck a healthy run are timed. After
 `lose_machine`, and after a long freeze, the time is mostly the 20 s for which a machine is waited for. After
@@ -147,17 +151,49 @@ noted, in the hope of naming an escape's buffer. The one escape there hit a poin
 flips in the matrices' pool got through. The other three were gradients at staleness 7, and one of them lay in a mapping
 that seems to hold only matrices.
 
+**f66a9a5** had 12 to 17 minutes of faults a run, and 120 flips each in weights, stash and sums, of which 111, 73 and 44 were caught
+and the rest harmless. Seeds 935 and 914 are those of findings 28 and 29. A seed does not fix where the coordinator sits or
+when a disk fills, so the regression tests say more for those fixes than these two runs do.
+
+| scenario | seed | faults | epochs | slowest report | breaches |
+|---|---|---|---|---|---|
+| flat, harsh | 914 | 42 | 2,349 | 8.4 s | no growth |
+| flat | 944 | 52 | 1,189 | 5.9 s | no silent stall; no growth |
+| grid | 941 | 63 | 990 | 6.0 s | none |
+| pair | 935 | 45 | 1,075 | 8.0 s | none |
+| pair | 945 | 53 | 1,153 | 6.1 s | none |
+| pipeline | 942 | 55 | 747 | 8.3 s | none |
+| pipeline, harsh | 952 | 40 | 523 | 8.0 s | none |
+| soak | 97 | 65 | 1,938 | 8.7 s | none |
+| spill | 943 | 53 | 638 | 8.2 s | none |
+| threads | 947 | 55 | 1,254 | 6.0 s | none |
+| tight | 946 | 56 | 912 | 8.1 s | none |
+
 ## The long runs
 
-In the `soak` job `train` and the first machine's agent are never killed, so that a leak can show. That leaves out
-blackouts, the erasing of etcd and the loss of the desk, which `pipeline`, at staleness 7, has. Seed 90 failed in the
-first round, and seed 94 met a false alarm of the checker in the second.
+All are of b7440ff. In the `soak` job `train` and the first machine's agent are never killed, so that a leak can show.
+That leaves out blackouts, the erasing of etcd and the loss of the desk, which `pipeline`, at staleness 7, has.
+Seed 90 failed in the first round, and seed 94 met a false alarm of the checker in the second.
 
 | job | seed | minutes | faults | epochs | slowest report | breaches |
 |---|---|---|---|---|---|---|
+| soak | 90 | 91.9 | 383 | 7,897 | 8.6 s | none |
+| soak | 95 | 91.6 | 357 | 8,258 | 8.4 s | none |
+| pipeline | 96 | 92.2 | 301 | 4,553 | 8.1 s | none |
 | soak | 94 | 46.7 | 192 | 3,457 | 8.3 s | none |
 
-The three runs of 91 minutes have not ended yet.
+Medians of the second quarter and of the last, for seed 90; and for seed 95:
+
+| the largest | resident, MB | descriptors | threads |
+|---|---|---|---|
+| node | 19.2, 19.2; 19.1, 18.8 | 13, 13; 13, 13 | 4, 4; 4, 4 |
+| agent | 27.7, 27.9; 27.0, 27.8 | 41, 41; 41, 41 | 31, 30; 31, 30 |
+| coordinator | 15.2, 15.2; 15.6, 15.1 | 14, 14; 14, 14 | 14, 14; 14, 14 |
+| `train` | 20.6, 21.1; 20.4, 20.7 | 30, 30; 30, 30 | 14, 14; 14, 14 |
+| etcd | 52.2, 54.3; 52.4, 54.3 | 34, 34; 33, 33 | 9, 9; 9, 9 |
+
+On disk, in MB, the desk had 1.6, 3.7; 1.7, 3.8, and the fullest machine 4.9, 6.1; 4.9, 6.3, which is the run's history.
+So "no growth" means within the check's allowance, and not that memory was level to the byte.
 
 ## Where the audit was wrong
 

@@ -62,7 +62,7 @@ second's.
 | 28 | On two machines etcd's only member was killed. The stall was told after 0.3 s, but named the coordinator's machine, which was healthy. | pair 935; fixed in f66a9a5 |
 | 29 | A plan for the survivors had one node, and its disk stayed full. The run stalled and resumed 64 times in 120 s, and no spare took over. It went on when space was freed. | flat 914; fixed in f66a9a5 |
 | 30 | With no fault of the network, a run stood for 3.2 s and then stalled for a link, naming nobody. It passed the checks, as it came while a recovery was awaited. | **open**: tight 916; cause unknown, perhaps the rule for links that trickle |
-| 31 | After a blackout a run can go back to its first machines, and wait 20 s for one that is long gone. | fixed in 1cf2c15, with three smaller ones: [real-machines.md](real-machines.md) |
+| 31 | After a blackout a run can go back to earlier machines, and wait 20 s for one that is long gone. In the long run at staleness 7, where three were, it twice took over 70 s and a `redo` stall, and lost no epoch. | fixed in 1cf2c15, with three smaller ones: [real-machines.md](real-machines.md) |
 | 32 | In a plan for one machine, that machine was cut off and replaced. On its return two healthy ones were called unreachable. No epoch was lost or wrong. | **open**: found by the author of the fix for 29 |
 | 33 | A flipped exponent among a node's working floats made a step overflow. The epoch was redone rightly, but the learning rate was blamed and no machine named. | **open**: 1 of 120 in the stash, on f66a9a5 |
 | 34 | **Under TLS, frames were damaged while a generation started. After `resumed` the run was silent for 120 s**, and `status` said `training`, until a node gave up on a peer that "never called". Then it went on, with the right bits. | **open**: flat 944, on f66a9a5; perhaps a handshake that waits for bytes that never come |

@@ -22,6 +22,9 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// After a vain try, how long the peer's kernel gets to take a connection. Both are within the 10 s for a stall.
 const TRIPWIRE_TIMEOUT: Duration = Duration::from_secs(4);
 
+/// How long a peer that has just taken a call may need to say so.
+const RECEIPT_TIMEOUT: Duration = Duration::from_secs(7);
+
 /// How long a peer that can be reached may take to join a generation. It may be starved of the processor.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -176,6 +179,7 @@ impl Door {
             if let Some((link, greeting)) = self.listener.accept(Duration::from_millis(50))?
                 && let Ok(Greeting { generation, from, to }) = serde_json::from_slice(&greeting)
                 && to == me
+                && link.send(generation, &[]).is_ok()
             {
                 self.answered.insert((generation, from), link);
             }
@@ -201,7 +205,11 @@ fn call(
     loop {
         generation.check()?;
         match Link::connect(address, security, &greeting, CALL_TIMEOUT) {
-            Ok(link) => return generation.watch(peer, link.watch()).map(|()| link),
+            Ok(link) => {
+                generation.watch(peer, link.watch())?;
+                let lost = |error| LinkFailed(peer, format!("it did not take the call: {error}"));
+                return Ok(await_receipt(link).map_err(lost)?);
+            }
             Err(error) if is_timeout(&error) && began.elapsed() < JOIN_TIMEOUT => {}
             Err(error) => return Err(LinkFailed(peer, error.to_string()).into()),
         }
@@ -212,6 +220,14 @@ fn call(
             generation.watch(peer, tripwire.insert(laid).watch())?;
         }
     }
+}
+
+/// The caller has a handshake's last word. If that is damaged, the peer goes on waiting for a call, and only the
+/// lack of its receipt shows it.
+fn await_receipt(link: Link) -> std::io::Result<Link> {
+    link.set_timeout(Some(RECEIPT_TIMEOUT))?;
+    link.recv(&mut [])?;
+    link.set_timeout(None).map(|()| link)
 }
 
 fn is_timeout(error: &std::io::Error) -> bool {
@@ -268,7 +284,8 @@ mod tests {
         let (address, security) = (door.listener.local_addr(), door.security.clone());
         std::thread::scope(|scope| {
             let answering = scope.spawn(|| door.answer(NodeId(2), &[NodeId(0)], &generation).is_ok());
-            assert!(call_at(address, &security)?.recv(&mut []).is_err());
+            let error = call_at(address, &security).err().expect("the caller learns of it at once");
+            assert!(error.to_string().contains("did not take the call"), "{error}");
             generation.end();
             assert!(!answering.join().expect("it does not panic"));
             Ok(())

@@ -65,7 +65,7 @@ second's.
 | 31 | After a blackout a run can go back to earlier machines, and wait 20 s for one that is long gone. In the long run at staleness 7, where three were, it twice took over 70 s and a `redo` stall, and lost no epoch. | fixed in 1cf2c15, with three smaller ones: [real-machines.md](real-machines.md) |
 | 32 | In a plan for one machine, that machine was cut off and replaced. On its return two healthy ones were called unreachable. No epoch was lost or wrong. | **open**: found by the author of the fix for 29 |
 | 33 | A flipped exponent among a node's working floats made a step overflow. The epoch was redone rightly, but the learning rate was blamed and no machine named. | **open**: 1 of 120 in the stash, on f66a9a5 |
-| 34 | **Under TLS, frames were damaged while a generation started. After `resumed` the run was silent for 120 s**, and `status` said `training`, until a node gave up on a peer that "never called". Then it went on, with the right bits. | **open**: flat 944, on f66a9a5; perhaps a handshake that waits for bytes that never come |
+| 34 | **Under TLS, frames were damaged while a generation started. After `resumed` the run was silent for 120 s**, and `status` said `training`, until a node gave up on a peer that "never called". Then it went on, with the right bits. | flat 944, on f66a9a5. A caller could not tell that its last word had been lost. d217050 gives a call a receipt, whose lack ended a generation 5 times in its author's short runs with damaged frames. **The audit has not been repeated on it.** |
 | 35 | Two runs just long enough for the check of growth failed it. In flat 944 the largest etcd went from 49 to 57 MB, having varied from 44 to 60. In flat 914 the desk's disk went from 1.2 to 4.6 MB as the run ended, and was watched for three more minutes while the reference caught up. | **open**: neither looks like a leak, but that was not shown, and the check is unchanged |
 
 ## The earlier rounds

@@ -55,6 +55,14 @@ And later, when other tenants were taking its cores, most of all in the first tw
 
 The last and quietest turn gives 2.73 times PyG's speed, and 76 saved epochs an hour.
 
+After more guards against flipped bits were added, f66a9a5 took 32.7 s an epoch at 32 layers on the idle Xeon, over 5
+epochs, which is 110 an hour. PyG was not timed again on an idle host. On the EPYC, in turns, with the same hashes:
+
+| seconds an epoch | 32 layers |
+|---|---|
+| before the guards, 69d1ef6 | 49.31, 45.07, 42.57 |
+| b7440ff | 46.46, 47.31, 43.05 |
+
 ## Each step
 
 | step | gain | cost |

@@ -51,7 +51,7 @@ would have waited 120 s. The run was so late because of the first of these four 
 Rehearsals on `eca9a00`, `5c61c5b` and `de53155` had 446 faults. They found a machine that woke from a pause being said to have a hung disk, and
 a returning spare that logged nodes which ran elsewhere. Both were fixed before `b7440ff`. The recording was wrong too, and
 was mended before the runs above: one machine's clock had drifted by 0.13 s, so that a stall seemed to come before its fault, and
-nodes were credited to a machine after their processes had gone. The auditor on one host reviewed both changes.
+nodes were credited to a machine after their processes had gone. Someone else reviewed both changes.
 
 ## The small job, earlier
 

@@ -35,7 +35,8 @@ The slowest took 1.07 times the median. The first was saved after 49.7 s, which 
 
 Cora is at 82afaa1: 0.040 and 0.038 s, against 0.048 and 0.055 for PyG in the turns between. **That margin is thin.**
 PyG's best in any run was 0.039 s, and 636e023 took 0.045 to 0.050. The difference was waking threads for a few
-microseconds of work, twice a layer.
+microseconds of work, twice a layer. **On 8 threads PyG is faster than Stratum.** Later, on the idle host, d217050 took
+0.040 and 0.039 s, and PyG 0.029 and 0.028 on 8 threads, or 0.042 and 0.052 on all 32.
 
 On an idle AMD EPYC with AVX2, in turns:
 

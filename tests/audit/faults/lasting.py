@@ -49,21 +49,20 @@ def cut_link_for_good(strike):
         yield
 
 
-@fault(alone=True, harsh=True)
-def full_disk_for_good(strike):
+def _bad_disk_for_good(strike: Strike, spoil):
     _need_a_spare(strike)
     machine = strike.worker()
     strike.announce("may", machine)
-    with machine.disk.filled():
+    with spoil(machine.disk):
         _await_epochs(strike)
         yield
+
+
+@fault(alone=True, harsh=True)
+def full_disk_for_good(strike):
+    yield from _bad_disk_for_good(strike, lambda disk: disk.filled())
 
 
 @fault(alone=True, harsh=True)
 def hung_disk_for_good(strike):
-    _need_a_spare(strike)
-    machine = strike.worker()
-    strike.announce("may", machine)
-    with machine.disk.blocked():
-        _await_epochs(strike)
-        yield
+    yield from _bad_disk_for_good(strike, lambda disk: disk.blocked())

@@ -71,7 +71,8 @@ def run_faults(options: argparse.Namespace) -> int:
     environment = without_fsync(folder) if options.sabotage == "skip-fsync" else {}
     bed = Testbed(options.binary, folder, SCENARIOS[options.scenario], environment)
     cluster = {"copies": 1} if options.sabotage == "one-copy" else {}
-    kinds = options.faults or [k for k in KINDS if options.harsh or not KINDS[k].harsh]
+    deck = [k for k in KINDS if not KINDS[k].aimed and (options.harsh or not KINDS[k].harsh)]
+    kinds = options.faults or deck
     audit = Audit(bed, options.seed, kinds, HARSH if options.harsh else USUAL, options.patience)
     audit.run(60 * options.minutes, options.rounds, **cluster)
     code = checker.report([folder])

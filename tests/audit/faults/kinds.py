@@ -16,8 +16,10 @@ class Kind:
     alone: bool = False
     #: It ends every process of some role, which would hide a leak.
     kills_elders: bool = False
-    #: It is dealt only when asked for.
+    #: It is dealt only in a harsh audit, or when asked for.
     harsh: bool = False
+    #: It aims at one narrow moment, and is dealt only when asked for by name.
+    aimed: bool = False
 
 
 KINDS: dict[str, Kind] = {}

@@ -2,10 +2,17 @@
 
 import contextlib
 import signal
+import time
 
 from ..machines import Machine, send
 from ..strike import Strike
+from ..testbed import wait_for
 from .kinds import fault
+
+#: Too short for a missed heartbeat, and long enough for TCP to back off.
+SHORT_CUT_SECONDS = (1, 4)
+RESUME_SECONDS = 15
+TCP_HEADER_BYTES, IP_HEADER_BYTES = 32, 20
 
 
 @fault()
@@ -33,15 +40,20 @@ def cut_link(strike):
         yield
 
 
-def _nodes_firewalled(strike: Strike, machine: Machine) -> contextlib.AbstractContextManager:
-    """Drops what the machine's nodes trade with others, while agents still hear each other."""
+def _rules_for_nodes(strike: Strike, way: str, action: str) -> str:
+    """Rules for the packets between nodes, which leave agents and etcd alone."""
     started = (event for event in strike.bed.told if event["event"] == "node_started")
     addresses = {event["node"]: event["address"] for event in started}.values()
     ports = ", ".join(address.replace(":", " . ") for address in addresses)
-    rules = "\n".join(
-        f'iifname "eth0" ip {end}addr . tcp {end}port {{ {ports} }} drop' for end in "sd"
+    return "\n".join(
+        f'{way} "eth0" ip {end}addr . tcp {end}port {{ {ports} }} {action}' for end in "sd"
     )
-    return machine.firewall(strike.table, rules, rules.replace("iifname", "oifname"))
+
+
+def _nodes_firewalled(strike: Strike, machine: Machine) -> contextlib.AbstractContextManager:
+    """Drops what the machine's nodes trade with others, while agents still hear each other."""
+    rules = (_rules_for_nodes(strike, way, "drop") for way in ("iifname", "oifname"))
+    return machine.firewall(strike.table, *rules)
 
 
 @fault()
@@ -72,3 +84,27 @@ def corrupt_frames(strike):
     rule = f'oifname "eth0" meta length > 250 numgen random mod 100 0 @th,{bit},8 set 0xa5'
     with machine.firewall(strike.table, outgoing=rule):
         yield
+
+
+@fault(alone=True, aimed=True)
+def corrupt_frames_at_start(strike):
+    """Nodes' packets are damaged so often that generations keep starting, and calls are hit."""
+    machine, byte = strike.worker(), TCP_HEADER_BYTES + strike.random.randrange(24)
+    strike.announce("may", machine)
+    has_that_byte = f"tcp doff {TCP_HEADER_BYTES // 4} meta length > {IP_HEADER_BYTES + byte}"
+    damage = f"{has_that_byte} numgen random mod 12 0 @th,{8 * byte},8 set 0xa5"
+    with machine.firewall(strike.table, outgoing=_rules_for_nodes(strike, "oifname", damage)):
+        yield
+
+
+@fault(alone=True, aimed=True)
+def cut_link_at_start(strike):
+    """A node is killed, and a link is cut for a moment in the next generation's first epoch."""
+    bed, (one, other) = strike.bed, strike.two_workers()
+    victim, before = strike.choose(sorted(bed.nodes(one).items()))[1], bed.latest("resumed")
+    strike.announce("may", one, other)
+    send([victim], signal.SIGKILL)
+    wait_for(lambda: bed.latest("resumed") != before, RESUME_SECONDS)
+    with one.cut_from(other, strike.table):
+        time.sleep(strike.random.uniform(*SHORT_CUT_SECONDS))
+    yield

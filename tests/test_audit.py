@@ -188,3 +188,35 @@ def test_the_checker_tells_a_leak_from_more_work(tmp_path, nodes, descriptors, g
             rows = [largest, agent, *[idle | {"role": "node", "pid": 3}] * nodes[second // 1000]]
             print(json.dumps({"time": second, "note": "processes", "all": rows}), file=notes)
     assert ("no growth" in breaches(Record(tmp_path))) == grows
+
+
+@pytest.mark.parametrize(
+    ("replaced_at", "leak_bytes_a_second", "grows"),
+    [
+        pytest.param(range(0, 2000, 100), 0, False, id="young members, and then an old one"),
+        pytest.param(range(0, 2000, 100), 10_000, True, id="the same with a leak"),
+        pytest.param(range(0, 4000, 100), 10_000, True, id="a leak that outlives members"),
+        pytest.param([0], 10_000, True, id="a leak in one member"),
+    ],
+)
+def test_the_checker_tells_a_leak_from_an_etcd_that_fills_out(
+    tmp_path, replaced_at, leak_bytes_a_second, grows
+):
+    member = {"role": "etcd", "machine": "m0", "threads": 0, "descriptors": 0}
+    with (tmp_path / "notes.jsonl").open("w") as notes:
+        for second in range(0, 4000, 10):
+            born = max(time for time in replaced_at if time <= second)
+            size = 40e6 + 60_000 * min(second - born, 300) + leak_bytes_a_second * second
+            rows = [member | {"pid": born, "resident_bytes": size}]
+            print(json.dumps({"time": second, "note": "processes", "all": rows}), file=notes)
+    assert ("no growth" in breaches(Record(tmp_path))) == grows
+
+
+@pytest.mark.parametrize(("filled_at", "grows"), [(2500, True), (3990, False)])
+def test_a_disk_counts_while_the_run_lasts(tmp_path, filled_at, grows):
+    disks = {"note": "disks", "etcd_bytes": {"desk": 0}}
+    sizes = {second: 1e6 if second < filled_at else 5e6 for second in range(0, 6000, 10)}
+    notes = [disks | {"time": time, "used_bytes": {"desk": size}} for time, size in sizes.items()]
+    for name, lines in (("notes", notes), ("events", [{"time": 4000, "event": "finished"}])):
+        (tmp_path / f"{name}.jsonl").write_text("".join(f"{json.dumps(line)}\n" for line in lines))
+    assert ("no growth" in breaches(Record(tmp_path))) == grows

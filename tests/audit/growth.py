@@ -3,9 +3,12 @@
 The median over the last quarter of a life is compared with that over the second, which leaves the
 first for warming up. An agent needs pipes and threads for each process that it runs, so its own
 life is compared like with like: once for each set of duties, and whole if they are the same in
-both quarters. The largest agent is compared whatever it runs.
+both quarters. The largest agent is compared whatever it runs. A member of etcd fills out for its
+first five minutes, and faults keep replacing it, so the largest is compared once for each class of
+age, and whole if the oldest is of the same class in both quarters.
 """
 
+from bisect import bisect
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from statistics import median, mode
@@ -26,6 +29,8 @@ SLACK = {
 }
 #: A run's history is part of its result, so each epoch may leave this much on a disk.
 HISTORY_BYTES_PER_EPOCH = 1000
+#: Where each class of age begins.
+ETCD_AGES_SECONDS = (0, 30, 60, 120, 300)
 
 
 def none(record: Record) -> Iterator[str]:
@@ -45,13 +50,18 @@ def summary(record: Record) -> Iterator[str]:
 
 def _trends(record: Record) -> Iterator[tuple[str, str, float, float]]:
     series = defaultdict(list)
+    born: dict[int, float] = {}
     # Fewer machines have larger nodes, so only the last plan's processes are compared.
     planned = max((note["time"] for note in record.notes["replanned"]), default=0)
-    for note in (note for note in record.notes["processes"] if note["time"] >= planned):
-        for (who, duties), rows in _groups(note["all"]).items():
+    for note in record.notes["processes"]:
+        now = note["time"]
+        aged = [r | {"age_seconds": now - born.setdefault(r["pid"], now)} for r in note["all"]]
+        for (who, duties), rows in _groups(aged if now >= planned else []).items():
             for what in ("resident_bytes", "descriptors", "threads"):
-                series[who, what].append((note["time"], max(row[what] for row in rows), duties))
-    for note in record.notes["disks"]:
+                series[who, what].append((now, max(row[what] for row in rows), duties))
+    # The observer looks on after the run's end, for as long as the reference needs to catch up.
+    ended = record.log[-1]["time"] if record.log else float("inf")
+    for note in (note for note in record.notes["disks"] if note["time"] <= ended):
         # A spare's disk fills when it is put to work, so machines are not followed one by one.
         etcd = note["etcd_bytes"]
         own = {machine: used - etcd[machine] for machine, used in note["used_bytes"].items()}
@@ -79,5 +89,14 @@ def _groups(rows: list[dict]) -> dict[tuple[str, str], list[dict]]:
             duties = ", ".join(f"{roles[role]} {role}" for role in ("node", "etcd", "coordinator"))
             groups[f"{who} with {duties}", duties].append(row)
         groups[who, duties].append(row)
-        groups[f"the largest {row['role']}", ""].append(row)
+        largest = f"the largest {row['role']}"
+        if row["role"] == "etcd":
+            groups[f"{largest} {_age_class([row])}", ""].append(row)
+        members = [other for other in rows if other["role"] == row["role"] == "etcd"]
+        groups[largest, _age_class(members) if members else ""].append(row)
     return groups
+
+
+def _age_class(rows: list[dict]) -> str:
+    oldest = max(row["age_seconds"] for row in rows)
+    return f"aged {ETCD_AGES_SECONDS[bisect(ETCD_AGES_SECONDS, oldest) - 1]} s and up"

@@ -3,9 +3,11 @@
 The median over the last quarter of a life is compared with that over the second, which leaves the
 first for warming up. An agent needs pipes and threads for each process that it runs, so its own
 life is compared like with like: once for each set of duties, and whole if they are the same in
-both quarters. The largest agent is compared whatever it runs. A member of etcd fills out for its
-first five minutes, and faults keep replacing it, so the largest is compared once for each class of
-age, and whole if the oldest is of the same class in both quarters.
+both quarters. The largest agent is compared whatever it runs.
+
+A member of etcd fills out for its first five minutes, and faults keep replacing it. So the largest
+is also compared once for each class of age, and its memory is compared whole only if the oldest
+member is of the same class in both quarters.
 """
 
 from bisect import bisect
@@ -31,6 +33,10 @@ SLACK = {
 HISTORY_BYTES_PER_EPOCH = 1000
 #: Where each class of age begins.
 ETCD_AGES_SECONDS = (0, 30, 60, 120, 300)
+LARGEST_ETCD = "the largest etcd"
+
+#: Who, what, for how many seconds it was watched, and each time with its value and duties.
+Series = tuple[str, str, float, list[tuple[float, float, str]]]
 
 
 def none(record: Record) -> Iterator[str]:
@@ -49,19 +55,34 @@ def summary(record: Record) -> Iterator[str]:
 
 
 def _trends(record: Record) -> Iterator[tuple[str, str, float, float]]:
+    for who, what, life_seconds, points in (*_of_processes(record), *_of_disks(record)):
+        quarter = len(points) // 4
+        if life_seconds >= SHORTEST_LIFE_SECONDS and quarter >= FEWEST_SAMPLES:
+            _, values, duties = zip(*points, strict=True)
+            early, late = slice(quarter, 2 * quarter), slice(-quarter, None)
+            if mode(duties[early]) == mode(duties[late]):
+                name = f"{who} ({life_seconds / 60:.0f} min)"
+                yield name, what, median(values[early]), median(values[late])
+
+
+def _of_processes(record: Record) -> Iterator[Series]:
     series = defaultdict(list)
-    born: dict[int, float] = {}
-    # Fewer machines have larger nodes, so only the last plan's processes are compared.
-    planned = max((note["time"] for note in record.notes["replanned"]), default=0)
-    for note in record.notes["processes"]:
-        now = note["time"]
-        aged = [r | {"age_seconds": now - born.setdefault(r["pid"], now)} for r in note["all"]]
-        for (who, duties), rows in _groups(aged if now >= planned else []).items():
+    for time, rows in _samples(record):
+        for (who, duties), group in _groups(rows).items():
             for what in ("resident_bytes", "descriptors", "threads"):
-                series[who, what].append((now, max(row[what] for row in rows), duties))
+                by_age = (who, what) == (LARGEST_ETCD, "resident_bytes")
+                like = _age_class(group) if by_age else duties
+                series[who, what].append((time, max(row[what] for row in group), like))
+    for (who, what), points in series.items():
+        life = series[LARGEST_ETCD, what] if who.startswith(LARGEST_ETCD) else points
+        yield who, what, life[-1][0] - life[0][0], points
+
+
+def _of_disks(record: Record) -> Iterator[Series]:
+    series, notes = defaultdict(list), record.notes["disks"]
     # The observer looks on after the run's end, for as long as the reference needs to catch up.
-    ended = record.log[-1]["time"] if record.log else float("inf")
-    for note in (note for note in record.notes["disks"] if note["time"] <= ended):
+    ended = max((event["time"] for event in record.events("finished")), default=float("inf"))
+    for note in (note for note in notes if note["time"] <= ended):
         # A spare's disk fills when it is put to work, so machines are not followed one by one.
         etcd = note["etcd_bytes"]
         own = {machine: used - etcd[machine] for machine, used in note["used_bytes"].items()}
@@ -70,13 +91,19 @@ def _trends(record: Record) -> Iterator[tuple[str, str, float, float]]:
             fullest = max([0, *sizes.values()])
             series["the fullest machine", what].append((note["time"], fullest, ""))
     for (who, what), points in series.items():
-        times, values, duties = zip(*points, strict=True)
-        life_seconds, quarter = times[-1] - times[0], len(points) // 4
-        early, late = slice(quarter, 2 * quarter), slice(-quarter, None)
-        long_enough = life_seconds >= SHORTEST_LIFE_SECONDS and quarter >= FEWEST_SAMPLES
-        if long_enough and mode(duties[early]) == mode(duties[late]):
-            name = f"{who} ({life_seconds / 60:.0f} min)"
-            yield name, what, median(values[early]), median(values[late])
+        yield who, what, notes[-1]["time"] - notes[0]["time"], points
+
+
+def _samples(record: Record) -> Iterator[tuple[float, list[dict]]]:
+    """The processes at each time, with their ages."""
+    # Fewer machines have larger nodes, so only the last plan's processes are compared.
+    planned = max((note["time"] for note in record.notes["replanned"]), default=0)
+    born: dict[tuple[int, str], float] = {}
+    for note in record.notes["processes"]:
+        now, rows = note["time"], {(row["pid"], row["machine"]): row for row in note["all"]}
+        born = {key: born.get(key, now) for key in rows}
+        if now >= planned:
+            yield now, [row | {"age_seconds": now - born[key]} for key, row in rows.items()]
 
 
 def _groups(rows: list[dict]) -> dict[tuple[str, str], list[dict]]:
@@ -88,12 +115,10 @@ def _groups(rows: list[dict]) -> dict[tuple[str, str], list[dict]]:
             roles = Counter(other["role"] for other in rows if other["machine"] == row["machine"])
             duties = ", ".join(f"{roles[role]} {role}" for role in ("node", "etcd", "coordinator"))
             groups[f"{who} with {duties}", duties].append(row)
-        groups[who, duties].append(row)
-        largest = f"the largest {row['role']}"
         if row["role"] == "etcd":
-            groups[f"{largest} {_age_class([row])}", ""].append(row)
-        members = [other for other in rows if other["role"] == row["role"] == "etcd"]
-        groups[largest, _age_class(members) if members else ""].append(row)
+            groups[f"{LARGEST_ETCD} {_age_class([row])}", ""].append(row)
+        groups[who, duties].append(row)
+        groups[f"the largest {row['role']}", ""].append(row)
     return groups
 
 

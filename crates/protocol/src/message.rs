@@ -222,6 +222,8 @@ pub struct View {
     pub etcd: EtcdHealth,
     /// Rises about once a second while its disk works.
     pub disk_signs: u64,
+    /// Whether its device has been seen to count writes. Then the signs go on however slow it is.
+    pub has_odometer: bool,
     /// How many records it has synced.
     pub synced: u64,
     /// The latest epoch that any coordinator has declared saved.

@@ -321,6 +321,7 @@ impl Agent {
             uneasy: self.is_uneasy(now),
             etcd,
             disk_signs: self.pulse.signs,
+            has_odometer: self.pulse.has_odometer,
             synced: self.keeper.synced_records(),
             saved: self.saved,
             records: self.ledger().page(known),

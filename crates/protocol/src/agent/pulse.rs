@@ -25,11 +25,13 @@ pub(super) struct Pulse {
     odometer_read_at: Time,
     /// How often the disk has been seen to work.
     pub signs: u64,
+    /// Whether the odometer has ever moved.
+    pub has_odometer: bool,
 }
 
 impl Pulse {
     pub fn new(now: Time) -> Self {
-        Self { due: now + PAUSE, moved: None, odometer_read_at: now, signs: 0 }
+        Self { due: now + PAUSE, moved: None, odometer_read_at: now, signs: 0, has_odometer: false }
     }
 
     pub fn decide(&mut self, now: Time, work: &mut Vec<Work>) {
@@ -52,6 +54,7 @@ impl Pulse {
     /// After a pause, what the device has written may be seconds old, and says nothing of it now.
     pub fn on_odometer(&mut self, now: Time, has_moved: bool) {
         let is_prompt = now < std::mem::replace(&mut self.odometer_read_at, now) + 2 * HEARTBEAT;
+        self.has_odometer |= has_moved;
         if has_moved && is_prompt {
             self.note_movement(now);
         }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::roll::Roll;
+use super::spell::{Spell, Symptoms};
 use super::vigil::{LAPSE, Signs, Vigil};
 use crate::presence::REDIAL;
 use crate::{
@@ -30,6 +31,8 @@ pub(super) struct Lookout {
     coordinator_heard: (Time, Time),
     /// Of all the machines together, for when one fault takes over from another.
     vigil: Vigil,
+    spell: Spell,
+    born: Time,
     /// Whether a stall has been told. That is all that the common vigil is for, so it then accuses nobody.
     is_stalled: bool,
 }
@@ -46,6 +49,8 @@ impl Lookout {
             coordinator_easy_at: now,
             coordinator_heard: (now, now),
             vigil: Vigil::new(now),
+            spell: Spell::default(),
+            born: now,
             is_stalled: false,
         }
     }
@@ -105,11 +110,25 @@ impl Lookout {
         let beats = lineup.machines.iter().map(easy_at).min().unwrap_or_default();
         let disk = self.roll.advance(now, lineup, self.coordinator_easy_at);
         self.vigil.observe(now, Signs { beats, disk });
+        self.follow_spell(now, lineup, disk);
+    }
+
+    /// A stall ends the spell, unless it was told for that and the disk has yet to move.
+    fn follow_spell(&mut self, now: Time, lineup: &Lineup, disks_worked_at: Time) {
+        if self.is_stalled && !self.spell.is_overdue {
+            return self.spell = Spell::default();
+        }
+        let views = || lineup.machines.iter().filter_map(|machine| Some((machine, self.views.get(machine)?)));
+        let device_stands_still =
+            views().any(|(machine, view)| view.has_odometer && self.roll.lacks_disk(now, machine));
+        // At the start all are uneasy, until they have met.
+        let misses_beats = now >= self.born + REDIAL && views().any(|(_, view)| view.uneasy);
+        self.spell.observe(now, Symptoms { disks_worked_at, device_stands_still, misses_beats });
     }
 
     /// A stall has been told, so the count starts again when it ends.
     pub fn forgive(&mut self, now: Time) {
-        self.vigil = Vigil::new(now);
+        (self.vigil, self.spell) = (Vigil::new(now), Spell::default());
         self.roll.forgive(now);
     }
 
@@ -134,9 +153,8 @@ impl Lookout {
             let doubted = listed(lineup.machines.iter().filter(is_uneasy));
             Stall::new(Cause::Link, format!("heartbeats to or from {doubted} keep failing"))
         };
-        unanswered(false).or_else(|| {
-            self.vigil.is_overdue(now).then(|| unanswered(!self.is_stalled).unwrap_or_else(vague))
-        })
+        let is_overdue = self.vigil.is_overdue(now) || self.spell.is_overdue;
+        unanswered(false).or_else(|| is_overdue.then(|| unanswered(!self.is_stalled).unwrap_or_else(vague)))
     }
 
     /// Why no coordinator is heard: machines that are gone or cut off, etcd, or the coordinator itself.

@@ -4,6 +4,7 @@ mod glance;
 mod lookout;
 mod recall;
 mod roll;
+mod spell;
 mod vigil;
 
 use std::collections::BTreeMap;

@@ -126,6 +126,10 @@ impl Roll {
         oldest.disk
     }
 
+    pub fn lacks_disk(&self, now: Time, machine: &Machine) -> bool {
+        self.entries.get(machine).is_some_and(|entry| entry.signs.lack_disk(now))
+    }
+
     pub fn heard_since(&self, time: Time) -> impl Iterator<Item = &Machine> {
         self.entries.iter().filter(move |(_, entry)| entry.heard_at >= time).map(|(machine, _)| machine)
     }

@@ -9,7 +9,7 @@ use crate::presence::REDIAL;
 use crate::{HEARTBEAT, Time};
 
 /// How long there may be no assurance. Views turn uneasy 2 s after a fault, so that is 9 s after it.
-const PATIENCE: Duration = Duration::from_secs(7);
+pub(super) const PATIENCE: Duration = Duration::from_secs(7);
 
 /// After a lapse this long, ease must last as long to count. A second fault may have begun and not yet show.
 pub(super) const LAPSE: Duration = Duration::from_millis(2500);
@@ -60,7 +60,7 @@ impl Vigil {
 
     /// The end of a lapse counts only once later signs show that no other fault had begun meanwhile.
     ///
-    /// One lapse of a disk after another is not added up, though, for that is what a slow disk looks like.
+    /// One lapse of a disk after another is not added up here, for that is what a slow disk looks like.
     pub fn observe(&mut self, now: Time, Signs { beats, disk }: Signs) {
         if beats >= self.signs.beats + LAPSE {
             self.back_at = Some(now);

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use stratum_protocol::coordinator::{Answer, Request};
-use stratum_protocol::{Coordinator, Machine, Order, SILENCE};
+use stratum_protocol::{Coordinator, Machine, Order};
 use stratum_wire::{Credentials, Listener};
 
 use crate::etcd::{Etcd, Target, carry_out};
@@ -43,7 +43,7 @@ enum Input {
     Dismissed,
 }
 
-/// Coordinates until stdin closes.
+/// Coordinates until stdin closes, or it wakes from a long pause.
 pub fn run() -> Result<()> {
     exit_on_panic();
     let (briefing, mut directions): (Briefing, Directions) =
@@ -66,12 +66,7 @@ pub fn run() -> Result<()> {
     };
     let (mut post, mut clock, mut pulse) = (Post::new(security, &caller), Clock::new(), Pulse::default());
     let mut coordinator = Coordinator::new(clock.now(), briefing.machine, briefing.order, fastrand::u32(..));
-    loop {
-        let now = clock.now();
-        // After such a pause it knows nothing true, and might commit an epoch while a machine is long gone.
-        if clock.has_slept_for(SILENCE) {
-            return Ok(());
-        }
+    while let Some(now) = clock.now_unless_overslept() {
         if let Some(request) = coordinator.decide(now) {
             let _ = transactions.send((directions.etcd.clone(), request));
         }
@@ -94,6 +89,7 @@ pub fn run() -> Result<()> {
             }
         }
     }
+    Ok(())
 }
 
 fn read_line<T: DeserializeOwned>() -> Option<T> {

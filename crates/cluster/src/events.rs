@@ -186,6 +186,16 @@ impl Log {
         }
     }
 
+    /// Announces the processes of a machine whose slot has `nodes`.
+    ///
+    /// One that comes back may load nodes before it learns that they have moved. Those are left out.
+    pub(crate) fn add_processes(&mut self, machine: &Machine, nodes: &[NodeId], processes: &[Started]) {
+        let has_moved = |part| matches!(part, Part::Node(node) if !nodes.contains(&node));
+        for process in processes.iter().filter(|process| !has_moved(process.part)) {
+            self.add(&Event::started(machine, process));
+        }
+    }
+
     /// Writes what has been added.
     pub fn flush(&mut self) -> io::Result<()> {
         if self.unwritten.is_empty() {
@@ -231,6 +241,22 @@ mod tests {
         log.flush()?;
         assert_eq!(Story::read(&path)?.saved(), Some(2));
         assert_eq!(std::fs::read_to_string(&path)?.lines().count(), 2);
+        Ok(())
+    }
+
+    #[test]
+    fn a_process_is_announced_once_and_a_node_that_has_moved_not_at_all() -> io::Result<()> {
+        let folder = tempfile::tempdir()?;
+        let path = folder.path().join("events.jsonl");
+        let processes = [Part::Service(Service::Agent), Part::Node(NodeId(0)), Part::Node(NodeId(1))]
+            .map(|part| Started { part, pid: 1, address: ([0; 4], 0).into() });
+        let (mut log, machine) = (Log::open(&path)?, "a".into());
+        (0..2).for_each(|_| log.add_processes(&machine, &[NodeId(1)], &processes));
+        log.flush()?;
+
+        let lines = std::fs::read_to_string(&path)?;
+        let logged = lines.lines().map(serde_json::from_str).collect::<Result<Vec<Event>, _>>()?;
+        assert_eq!(logged, [0, 2].map(|index| Event::started(&machine, &processes[index])));
         Ok(())
     }
 }

@@ -95,31 +95,27 @@ pub fn be_nice(command: &mut Command, niceness: i32) {
     unsafe { command.pre_exec(move || Ok(unix::setpriority_process(None, niceness)?)) };
 }
 
-/// Time as a loop lives it. After being frozen, a process would otherwise accuse everyone else of silence.
+/// The protocol's clock, which skips pauses, driven by this machine's.
 #[derive(Debug)]
 pub struct Clock {
-    last: Instant,
-    lived: Time,
-    longest_gap: Duration,
+    origin: Instant,
+    lived: stratum_protocol::Clock,
 }
 
 impl Clock {
     /// Starts at zero.
     pub fn new() -> Self {
-        Self { last: Instant::now(), lived: Time::ZERO, longest_gap: Duration::ZERO }
+        Self { origin: Instant::now(), lived: stratum_protocol::Clock::new(Duration::ZERO) }
     }
 
     /// Must be read more than once a second.
     pub fn now(&mut self) -> Time {
-        let last = std::mem::replace(&mut self.last, Instant::now());
-        self.lived += (self.last - last).min(Duration::from_secs(1));
-        self.longest_gap = self.longest_gap.max(self.last - last);
-        self.lived
+        self.lived.read(self.origin.elapsed())
     }
 
-    /// Whether two readings have ever been `span` apart.
-    pub fn has_slept_for(&self, span: Duration) -> bool {
-        self.longest_gap >= span
+    /// See [`stratum_protocol::Clock::read_unless_overslept`].
+    pub fn now_unless_overslept(&mut self) -> Option<Time> {
+        self.lived.read_unless_overslept(self.origin.elapsed())
     }
 }
 

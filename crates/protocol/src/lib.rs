@@ -11,6 +11,7 @@
 
 pub mod agent;
 pub mod charter;
+mod clock;
 pub mod coordinator;
 mod ledger;
 mod message;
@@ -23,6 +24,7 @@ pub mod store;
 use std::time::Duration;
 
 pub use agent::Agent;
+pub use clock::Clock;
 pub use coordinator::Coordinator;
 pub use ledger::{Facts, Ledger, Record, Scores};
 pub use message::*;

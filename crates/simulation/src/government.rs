@@ -4,16 +4,18 @@ use std::time::Duration;
 
 use stratum_protocol::agent::NodeEvent;
 use stratum_protocol::charter::{Outlook, Seat};
-use stratum_protocol::{Ballot, Coordinator, Machine, SILENCE, Time};
+use stratum_protocol::{Ballot, Clock, Coordinator, Machine, SILENCE, Time};
 
 use crate::etcd::Mandate;
-use crate::host::{Clock, RunningAgent};
+use crate::host::RunningAgent;
 use crate::network::{Beat, Happening, Input, Letter, Party};
 use crate::world::World;
 
 pub struct RunningCoordinator {
     coordinator: Coordinator,
     clock: Clock,
+    /// When its agent last heard from it.
+    heard_at: Time,
     pub life: u64,
     term: (Mandate, Ballot),
     pub frozen_until: Time,
@@ -96,7 +98,7 @@ impl World {
         if self.hosts[machine]
             .coordinator
             .as_ref()
-            .is_some_and(|running| Some(running.term) != term || self.net.now >= running.clock.last + SILENCE)
+            .is_some_and(|running| Some(running.term) != term || self.net.now >= running.heard_at + SILENCE)
         {
             self.kill_coordinator(machine);
         }
@@ -113,6 +115,7 @@ impl World {
             self.hosts[machine].coordinator = Some(RunningCoordinator {
                 coordinator,
                 clock: Clock::new(self.net.now),
+                heard_at: self.net.now,
                 life,
                 term,
                 frozen_until: Time::ZERO,
@@ -126,11 +129,11 @@ impl World {
 
     pub fn run_coordinator(&mut self, machine: usize, input: Input) {
         let Some(running) = &mut self.hosts[machine].coordinator else { return };
-        // The real one ends by itself after such a pause, without waiting for its agent to wake and end it.
-        if self.net.now >= running.clock.last + SILENCE {
+        let Some(now) = running.clock.read_unless_overslept(self.net.now) else {
             return self.kill_coordinator(machine);
-        }
-        let (now, coordinator) = (running.clock.read(self.net.now), &mut running.coordinator);
+        };
+        running.heard_at = self.net.now;
+        let coordinator = &mut running.coordinator;
         match input {
             Input::Letter(Party::Agent(from), Letter::Report(report)) => {
                 coordinator.hear(now, &self.names[from], report)

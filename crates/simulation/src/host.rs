@@ -8,7 +8,7 @@ use stratum_base::NodeId;
 use stratum_protocol::agent::{DiskEvent, DiskWork, Supply, Wanted, Work};
 use stratum_protocol::charter::Founder;
 use stratum_protocol::store::Store;
-use stratum_protocol::{Agent, Ballot, Epoch, EtcdHealth, Machine, Presence, SILENCE, Time};
+use stratum_protocol::{Agent, Ballot, Clock, Epoch, EtcdHealth, Machine, Presence, SILENCE, Time};
 
 use crate::disk::SimulatedDisk;
 use crate::etcd::Mandate;
@@ -16,24 +16,6 @@ use crate::government::RunningCoordinator;
 use crate::network::{Beat, Happening, Input, Letter, Party, up_to};
 use crate::nodes::{INITIAL_WEIGHTS, Node, read_weights};
 use crate::world::{World, index_of};
-
-/// A process's clock, which skips its own pauses as the real one does.
-#[derive(Debug)]
-pub struct Clock {
-    pub last: Time,
-    lived: Time,
-}
-
-impl Clock {
-    pub fn new(now: Time) -> Self {
-        Self { last: now, lived: Time::ZERO }
-    }
-
-    pub fn read(&mut self, now: Time) -> Time {
-        self.lived += (now - std::mem::replace(&mut self.last, now)).min(Duration::from_secs(1));
-        self.lived
-    }
-}
 
 pub struct Host {
     pub name: Machine,

@@ -7,14 +7,14 @@ use fastrand::Rng;
 use stratum_base::NodeId;
 use stratum_protocol::narrator::{Event, Narrator, Told};
 use stratum_protocol::store::Store;
-use stratum_protocol::{Ballot, Goal, Machine, Order, Time, Training};
+use stratum_protocol::{Ballot, Clock, Goal, Machine, Order, Time, Training};
 
 use crate::Bug;
 use crate::checker::{Checker, Tally};
 use crate::disk::SimulatedDisk;
 use crate::etcd::Cluster;
 use crate::faults::Weather;
-use crate::host::{Clock, Host};
+use crate::host::Host;
 use crate::network::{Happening, Input, Letter, Network, Party, up_to};
 
 /// How often each process wakes by itself.

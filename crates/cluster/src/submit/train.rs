@@ -18,7 +18,6 @@ use super::{News, User};
 use crate::assignment::{Assignment, Subject, training};
 use crate::disk::store_at;
 use crate::events::{self, Log};
-use crate::net::Part;
 use crate::process::give_back_memory;
 use crate::run_folder::{ASSIGNMENT, EVENTS, JOB, KEPT, PLAN, REFERENCE_MACHINE, RunFolder};
 
@@ -150,15 +149,11 @@ impl Run<'_> {
         self.stop()
     }
 
-    /// A machine that comes back may load nodes before it learns that they have moved. Those are left out.
     fn log_processes(&mut self) {
         let (assignment, lineup) = (self.session.assignment(), self.session.lineup());
         for (machine, sight) in self.session.sights.iter() {
             let nodes = assignment.order.nodes_on(&lineup, machine);
-            let has_moved = |part| matches!(part, Part::Node(node) if !nodes.contains(&node));
-            for process in sight.processes.iter().filter(|process| !has_moved(process.part)) {
-                self.log.add(&events::Event::started(machine, process));
-            }
+            self.log.add_processes(machine, nodes, &sight.processes);
         }
     }
 

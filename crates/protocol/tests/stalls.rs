@@ -131,6 +131,19 @@ fn a_fault_that_takes_over_from_one_that_heals_does_not_restart_the_clock() {
 }
 
 #[test]
+fn a_disk_that_hangs_as_another_comes_back_or_a_short_cut_heals_does_not_restart_the_clock() {
+    let hangs_after = |first: fn(f64, View) -> View| {
+        stalls(|second, slot, view| match slot {
+            0 => Some(if second < 8.5 { first(second, view) } else { view }),
+            _ => Some(View { disk_signs: view.disk_signs.min(8), ..view }),
+        })
+    };
+    let after_a_hang = hangs_after(|_, view| View { has_odometer: true, ..hung(view) });
+    let after_a_cut = hangs_after(|second, view| View { uneasy: second >= 7.0, ..view });
+    assert_eq!([&after_a_hang[0], &after_a_cut[0]], [&(14.0, vec![NodeId(1)]); 2]);
+}
+
+#[test]
 fn a_machine_that_wakes_is_not_taken_for_a_hung_disk_nor_one_that_blinks_in_a_stall_for_a_victim() {
     let dead = Stall::of_silence(vec!["b".into()], &order(), &order().first_lineup()).expect("b is silent");
     let told = stalls(|second, slot, view| match (second, slot) {

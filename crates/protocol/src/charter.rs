@@ -4,6 +4,7 @@
 //! and so catches up before it votes. When there is no quorum left to join, the agents found a new cluster, and
 //! the run goes on from their ledgers and promises.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -52,6 +53,8 @@ pub struct Outlook<'a> {
     pub lineup: &'a [Machine],
     /// The other machines that the order names.
     pub others: &'a [Machine],
+    /// How many machines must hold an epoch.
+    pub copies: usize,
     /// Whether etcd answers any of those present.
     pub etcd_answers: bool,
     /// How many of those present have a seat in this charter, but have lost their member.
@@ -119,14 +122,24 @@ impl Founder {
         let mut seats = outlook.present.to_vec();
         seats.sort_by_key(|seat| (!outlook.lineup.contains(&seat.machine), seat.machine.clone()));
         let rank = seats.iter().position(|seat| seat.machine == self.me).unwrap_or(0) as u32;
-        // A few machines that are cut off must not come back with a charter that unseats everyone else's.
-        let is_needed = 2 * seats.len() >= outlook.lineup.len() && self.is_needed(now, outlook, rank);
+        let is_needed = self.are_enough(outlook) && self.is_needed(now, outlook, rank);
         self.needed_since = is_needed.then(|| self.needed_since.unwrap_or(now));
         // Agents may rank each other differently, so none waits for another for ever.
         if self.needed_since.is_some_and(|since| now >= since + TURN * rank) {
             seats.truncate(if seats.len() >= SEATS { SEATS } else { 1 });
             self.hear(now, &Charter { id: self.charter.id.max(outlook.generation).next(tiebreak), seats });
         }
+    }
+
+    /// A few machines that are cut off must not come back with a charter that unseats everyone else's.
+    ///
+    /// Half of a small lineup may be too few to save an epoch, while the absent ones and their spares go on.
+    fn are_enough(&self, Outlook { present, lineup, others, copies, .. }: Outlook) -> bool {
+        let seated = self.charter.seats.iter().map(|seat| &seat.machine);
+        let known: BTreeSet<_> = lineup.iter().chain(others).chain(seated).collect();
+        let is_absent = |machine: &&Machine| present.iter().all(|seat| seat.machine != **machine);
+        2 * present.len() >= lineup.len()
+            && (present.len() >= copies || known.into_iter().filter(is_absent).count() < copies)
     }
 
     fn is_needed(&self, now: Time, outlook: Outlook, rank: u32) -> bool {

@@ -186,7 +186,8 @@ fn a_machine_whose_disk_takes_the_probe_but_never_an_epoch_gives_way_to_a_spare(
 fn the_loss_of_a_sole_member_is_told_of_though_etcd_is_founded_afresh_at_once() {
     let present = &[Seat { machine: "a".into(), life: 0, peer_address: ([0; 4], 0).into() }];
     let (mut founder, lineup, generation) = (Founder::new(NOW, "a".into()), &order().machines, Ballot(1));
-    let lost = Outlook { present, lineup, others: &[], etcd_answers: false, lost_members: 1, generation };
+    let lost =
+        Outlook { present, lineup, others: &[], copies: 2, etcd_answers: false, lost_members: 1, generation };
     founder.hear(NOW, &Charter { id: Ballot(1), seats: present.to_vec() });
     founder.lose_member(HEARTBEAT);
     founder.decide(HEARTBEAT, lost, 0);
@@ -203,10 +204,28 @@ fn etcd_gets_its_three_seats_back_as_soon_as_the_machines_return() {
     let (lineup, generation) = (&order().machines, Ballot(1));
     founder.decide(
         NOW,
-        Outlook { present, lineup, others: &[], etcd_answers: true, lost_members: 0, generation },
+        Outlook { present, lineup, others: &[], copies: 2, etcd_answers: true, lost_members: 0, generation },
         0,
     );
     assert_eq!(founder.charter().seats, present);
+}
+
+#[test]
+fn a_machine_that_is_alone_founds_no_etcd_while_a_spare_may_have_taken_its_place() {
+    let seat = |name: &str| Seat { machine: name.into(), life: 0, peer_address: ([0; 4], 0).into() };
+    let founds = |present: &[Seat], seats: &[Seat], others: &[Machine]| {
+        let (mut founder, lineup, generation) = (Founder::new(NOW, "a".into()), &order().machines, Ballot(1));
+        founder.hear(NOW, &Charter { id: Ballot(1), seats: seats.to_vec() });
+        let outlook =
+            Outlook { present, lineup, others, copies: 2, etcd_answers: false, lost_members: 0, generation };
+        founder.decide(10 * SILENCE, outlook, 0);
+        founder.charter().id > Ballot(1)
+    };
+    let (all, spare) = (["a", "b", "c"].map(seat), ["c".into()]);
+    assert!(!founds(&all[..1], &all[1..2], &spare), "the order names a spare");
+    assert!(!founds(&all[..1], &all, &[]), "a spare came later, and has a seat");
+    assert!(founds(&all[..1], &all[1..2], &[]), "there is no spare, and a coordinator must ask for one");
+    assert!(founds(&[seat("a"), seat("d")], &all, &spare), "a new machine has come");
 }
 
 #[test]

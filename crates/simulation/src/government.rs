@@ -82,6 +82,7 @@ impl World {
             present: &everyone().map(seat).collect::<Vec<_>>(),
             lineup: &running.agent.lineup().machines,
             others: &self.orders[&own.order].others,
+            copies: self.orders[&own.order].copies,
             etcd_answers: agreeing().any(|beat| beat.etcd_answers),
             // An agent that has only just heard of the charter has not lost its member, but has yet to start it.
             lost_members: agreeing()

@@ -144,6 +144,7 @@ impl Government {
             present: &everyone.iter().map(|beat| beat.seat.clone()).collect::<Vec<_>>(),
             lineup: &agent.lineup().machines,
             others: &assignment.order.others,
+            copies: assignment.order.copies,
             etcd_answers: agreeing().any(|beat| beat.etcd_answers),
             lost_members: agreeing().filter(|beat| beat.member == Membership::Lost).count(),
             generation: agent.promise().generation,

@@ -18,6 +18,9 @@ const LAST_SAVES: Duration = Duration::from_secs(1);
 const BACK_OFF: Duration = Duration::from_millis(100);
 const MOST_BACK_OFF: Duration = Duration::from_secs(2);
 
+/// Goes before the advice on a first overflow, which may have nothing to do with the job.
+const SECOND_TRY: &str = "a bad machine can cause an overflow, so this is tried once more. If it comes again";
+
 /// Enough to name everyone in a stall.
 const MOST_FAULTS: usize = 256;
 
@@ -73,6 +76,9 @@ impl Coordinator {
         if root == Cause::Link {
             faults = faults.into_iter().map(|fault| self.with_both_ends(fault)).collect();
             self.judge_links(&mut faults);
+        }
+        for fault in faults.iter_mut().filter(|it| it.cause == Cause::Diverged && !self.setbacks.diverged) {
+            fault.reason = format!("{SECOND_TRY}: {}", fault.reason);
         }
         faults.iter().for_each(|fault| self.note(fault.clone()));
         Stall::root_of(faults).into_iter().for_each(|root| self.judge(root));

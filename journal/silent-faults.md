@@ -22,6 +22,7 @@ partition there is nobody to compare with at all.
 | an epoch's loss and scores, clipping's squares | a digest | whenever they are next used |
 | edge lists, vertex records, the loss's scales | a digest made at loading | before each epoch is vouched for |
 | the stage's program, the optimizer's settings, the seed | a second copy | the same |
+| the processor | each kind of kernel on known numbers, on every thread (0.4 ms) | the same, and when a node starts |
 
 The rule is that no value waits unguarded, for the network or for its turn. Its checksum is taken when it is made, and
 checked after its last use.
@@ -56,7 +57,8 @@ Catching a flip is not enough: a machine that keeps being blamed is replaced, so
   tile right after sending it, while it is in cache, and sends the seals last.
 - A flipped exponent in one replica's weight makes every replica's step overflow, and the first to speak blamed the
   learning rate. Now every node checks its weights and seals whenever a generation fails, and what it finds outranks
-  an overflow.
+  an overflow. A flip that no check sees can still overflow, so the first overflow's message says that it is tried again,
+  and why.
 - A flip in a frame of partial sums, between its packing and its CRC, is still found by the receiver alone. So is one
   in a frame that has half arrived, which looks like damage on the link.
 
@@ -81,7 +83,8 @@ which are a small part of a kernel that takes 2%. With one stage there is no han
 
 ## Where it ends
 
-Nothing is computed twice, so a processor that passes its test at the start and later multiplies wrongly goes unseen.
+A processor that goes wrong and stays wrong fails its test before the epoch is vouched for, if a thread is then on the bad
+core and the test's numbers show the fault. No real work is computed twice, so one that errs only now and then goes unseen.
 So does a bit that flips in a thread's scratch or trays during the milliseconds that one tile takes, and the audit has
 seen that save a wrong epoch. Those buffers change with every instruction, so a checksum before and after each would
 leave the instruction itself open. They are a few hundred kB a thread. Comparing mirrors' rows with their owners', or

@@ -1,4 +1,4 @@
-//! A node proves that its processor computes known bits before it joins a run.
+//! A node proves that its processor computes known bits before it joins a run, and before it vouches for an epoch.
 
 use bytemuck::Zeroable;
 

@@ -3,7 +3,7 @@
 //! It is built once and outlives generations, so recovery reloads only weights.
 
 use anyhow::{Result, ensure};
-use stratum_base::Stage;
+use stratum_base::{Corrupt, Stage};
 use stratum_graph::Dataset;
 use stratum_job::TrainingSpec;
 use stratum_model::{Objective, Optimizer, Packed, State, Tape, Weights};
@@ -12,11 +12,14 @@ use stratum_plan::{Demand, Layout, Program};
 use crate::control::Setup;
 use crate::crew::Crew;
 use crate::exchange::Grids;
+use crate::generation::Generation;
 use crate::part::Part;
 use crate::pool::Pool;
 use crate::seals::ensure_intact;
 use crate::spill::Spill;
 use crate::sums::Sums;
+
+const WRONG_ARITHMETIC: &str = "this processor does not compute the known bits";
 
 /// The part of a cell that never changes.
 pub(crate) struct Cell {
@@ -50,7 +53,7 @@ pub(crate) struct Memory {
 
 impl Cell {
     pub fn load(setup: Setup) -> Result<(Self, Memory)> {
-        ensure!(stratum_kernels::computes_known_bits(), "this processor does not compute the known bits");
+        ensure!(stratum_kernels::computes_known_bits(), WRONG_ARITHMETIC);
         let Setup { plan, model, training, .. } = &setup;
         let (partition, stage) = plan.cell_of(setup.node);
         let (layers, threads) = (plan.layers[stage.index()].clone(), plan.cells[setup.node.index()].threads);
@@ -105,6 +108,14 @@ impl Cell {
         memory.objective.verify()
     }
 
+    /// Has every thread compute known bits again, as a processor can go bad in the middle of a run.
+    pub fn verify_arithmetic(&self, generation: &Generation) -> Result<()> {
+        self.crew.run(generation, usize::MAX, |_| {
+            ensure!(stratum_kernels::computes_known_bits(), Corrupt(WRONG_ARITHMETIC.into()));
+            Ok(())
+        })
+    }
+
     /// Checks all that a failed generation was using, and would have checked later.
     ///
     /// A flipped bit can make a number overflow on another node first. Without this, the learning rate would
@@ -113,7 +124,6 @@ impl Cell {
         memory.state.verify(&self.setup.model)?;
         memory.packed.verify()?;
         self.verify_constants(memory)?;
-        std::iter::from_fn(|| self.pool.take_unchecked())
-            .try_for_each(|matrix| matrix.verify(0..matrix.used_words()))
+        self.pool.unchecked().try_for_each(|matrix| matrix.verify(0..matrix.used_words()))
     }
 }

@@ -165,3 +165,24 @@ fn a_flipped_seed_is_caught_before_its_epoch_is_vouched_for() -> Result<()> {
     assert!(cell.verify_constants(&memory).unwrap_err().is::<Corrupt>());
     Ok(())
 }
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn a_thread_that_begins_to_round_wrongly_is_caught_before_its_epoch_is_vouched_for() -> Result<()> {
+    const ROUND_DOWN: u32 = 0x3f80;
+    let folder = tempfile::tempdir()?;
+    let (cell, _) = lone_cell(folder.path(), "gcnii", Stash::Keep)?;
+    let reports = Arc::new(Mutex::new(Vec::new()));
+    let generation = Generation::new(1, Reporter(reports.clone()));
+    cell.verify_arithmetic(&generation)?;
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            // SAFETY: this changes only how floats are rounded, on a thread that ends here.
+            unsafe { std::arch::asm!("ldmxcsr [{}]", in(reg) &ROUND_DOWN) };
+            assert!(cell.verify_arithmetic(&generation).is_err());
+        });
+    });
+    let report = serde_json::from_slice(&lock(&reports))?;
+    assert!(matches!(report, Report::Fault { kind: FaultKind::Corrupt, .. }));
+    Ok(())
+}

@@ -49,20 +49,43 @@ pub(crate) struct Courier {
     under_way: Option<(Flow, JoinHandle<()>)>,
 }
 
-/// The words of each frame of a matrix's rows.
-fn frames(matrix: &Matrix) -> impl Iterator<Item = Range<usize>> + use<> {
-    let (used, frame_words) = (matrix.used_words(), FRAME_BYTES / size_of::<f32>());
-    (0..used).step_by(frame_words).map(move |start| start..used.min(start + frame_words))
+/// What one frame carries of a matrix.
+enum Frame {
+    Rows(Range<usize>),
+    Seals,
+}
+
+impl Frame {
+    /// A matrix's frames, in the order in which they travel.
+    fn all(matrix: &Matrix) -> impl Iterator<Item = Self> + use<> {
+        matrix.pieces(FRAME_BYTES / size_of::<f32>()).map(Frame::Rows).chain([Frame::Seals])
+    }
+
+    fn of<'a>(&self, matrix: &'a Matrix) -> &'a [u8] {
+        match self {
+            Frame::Rows(words) => cast_slice(&matrix.rows[words.clone()]),
+            Frame::Seals => cast_slice(&matrix.seals),
+        }
+    }
+
+    fn of_mut(self, matrix: &mut Matrix) -> &mut [u8] {
+        match self {
+            Frame::Rows(words) => cast_slice_mut(&mut matrix.rows[words]),
+            Frame::Seals => cast_slice_mut(&mut matrix.seals),
+        }
+    }
 }
 
 /// Rows are checked once they have gone, and before their seals do. A bit that flipped here is then never
 /// blamed on the receiver.
 pub(crate) fn carry(matrix: &Matrix, mut send: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
-    for words in frames(matrix) {
-        send(cast_slice(&matrix.rows[words.clone()]))?;
-        matrix.verify(words)?;
+    for frame in Frame::all(matrix) {
+        send(frame.of(matrix))?;
+        if let Frame::Rows(words) = frame {
+            matrix.verify(words)?;
+        }
     }
-    send(cast_slice(&matrix.seals))
+    Ok(())
 }
 
 impl Courier {
@@ -75,8 +98,7 @@ impl Courier {
         let Some(peer) = flow.receiver(&self.mesh) else { return Ok(()) };
         peer.count(cast_slice(&note));
         for matrix in &matrices {
-            frames(matrix).for_each(|words| peer.count(cast_slice(&matrix.rows[words])));
-            peer.count(cast_slice(&matrix.seals));
+            Frame::all(matrix).for_each(|frame| peer.count(frame.of(matrix)));
         }
         self.finish()?;
         let (mesh, generation) = (self.mesh.clone(), self.generation.clone());
@@ -108,8 +130,7 @@ impl Courier {
     /// Receives one of the matrices that follow a note.
     pub fn receive(&self, flow: Flow, tag: u64, matrix: &mut Matrix) -> Result<()> {
         let peer = flow.sender(&self.mesh).expect("only a stage with a neighbour has inbound matrices");
-        frames(matrix).try_for_each(|words| peer.receive(tag, cast_slice_mut(&mut matrix.rows[words])))?;
-        peer.receive(tag, cast_slice_mut(&mut matrix.seals))
+        Frame::all(matrix).try_for_each(|frame| peer.receive(tag, frame.of_mut(matrix)))
     }
 
     /// Which way the last hand-off went, unless it is known to have been sent.

@@ -77,9 +77,9 @@ impl Pool {
         widths.iter().map(|&width| suffice.then(|| self.take(width))?).collect()
     }
 
-    /// A free matrix whose seals are still to be checked.
-    pub fn take_unchecked(&self) -> Option<Matrix> {
-        self.take_last(|spare| spare.seals.is_some())
+    /// The free matrices whose seals are still to be checked. Each comes back without them.
+    pub fn unchecked(&self) -> impl Iterator<Item = Matrix> {
+        std::iter::from_fn(|| self.take_last(|spare| spare.seals.is_some()))
     }
 
     fn take_last(&self, suits: impl Fn(&Spare) -> bool) -> Option<Matrix> {
@@ -96,6 +96,12 @@ impl Matrix {
     /// How many words there are up to the last mirror.
     pub fn used_words(&self) -> usize {
         self.extent.used_rows * self.width
+    }
+
+    /// Cuts the used words into pieces of at most `words`.
+    pub fn pieces(&self, words: usize) -> impl ExactSizeIterator<Item = Range<usize>> + use<> {
+        let used = self.used_words();
+        (0..used).step_by(words).map(move |start| start..used.min(start + words))
     }
 
     /// The owned tiles, and the mirrors.
@@ -154,8 +160,7 @@ fn every_used_word_is_checked_once_however_a_matrix_is_cut() -> io::Result<()> {
     let used = matrix.used_words();
     for (word, step) in (0..used).flat_map(|word| [1, 5, 12, used].map(|step| (word, step))) {
         matrix.rows[word] = 1.0;
-        let cuts = (0..used).step_by(step).map(|start| start..used.min(start + step));
-        let alarms = cuts.filter(|words| matrix.verify(words.clone()).is_err()).count();
+        let alarms = matrix.pieces(step).filter(|words| matrix.verify(words.clone()).is_err()).count();
         assert_eq!(alarms, usize::from(!(5..8).contains(&(word / 3))), "{word} {step}");
         matrix.rows[word] = 0.0;
     }

@@ -300,8 +300,9 @@ impl<'a> Trainer<'a> {
     }
 
     fn report(&mut self, epoch: u64) -> Result<()> {
-        self.cell.verify_constants(self.memory)?;
         let Replicas { mesh, generation, .. } = self.replicas;
+        self.cell.verify_constants(self.memory)?;
+        self.cell.verify_arithmetic(generation)?;
         let mut done = self.epochs.remove(&epoch).context("an epoch was reported before its step")?.take()?;
         done.loss = done.loss.map(|total| total / self.cell.setup.training.batches_per_epoch as f64);
         (done.peak_bytes, done.spans) = (peak_resident_bytes()?, self.timeline.take_spans());

@@ -75,13 +75,11 @@ impl<'a> Steps<'a> {
 
     /// Checks the inputs of exchanges that nothing has written over since.
     fn check_pool(&self) -> Result<()> {
-        let (Replicas { crew, generation, .. }, Cell { pool, layout, .. }) = (self.replicas, self.cell);
-        while let Some(mut matrix) = pool.take_unchecked() {
-            for side in matrix.sides() {
-                crew.share(generation, side.runs(layout.round_tiles), |_, mut run| run.unseal())?;
-            }
-        }
-        Ok(())
+        let (Replicas { crew, generation, .. }, Cell { pool, layout, part, .. }) = (self.replicas, self.cell);
+        pool.unchecked().try_for_each(|matrix| {
+            let rounds = matrix.pieces(layout.round_tiles * part.tile_rows * matrix.width);
+            crew.share(generation, rounds, |_, words| matrix.verify(words))
+        })
     }
 
     /// Takes all of a step's matrices from the pool, or none.

@@ -14,7 +14,6 @@
 //! ```
 
 use std::fs::{self, File, TryLockError};
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -107,12 +106,17 @@ impl RunFolder {
         serde_json::from_slice(&fs::read(self.path(name)).ok()?).ok()
     }
 
-    /// Replaces a JSON file. Those that change often are not synced, since the agents tell all of it again.
-    pub fn write(&self, name: &str, value: &impl Serialize) -> Result<()> {
-        let (json, path) = (serde_json::to_vec(value)?, self.path(name));
-        let replace = if [NODES, ROSTER].contains(&name) { disk::replace } else { disk::replace_durably };
-        replace(&path, |draft: &Path| Ok(File::create(draft)?.write_all(&json)?))
+    /// Replaces a JSON file, and leaves it whole even if the power is lost.
+    pub fn write_durably(&self, name: &str, value: &impl Serialize) -> Result<()> {
+        let path = self.path(name);
+        disk::replace_durably(&path, as_json(value))
             .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Replaces a JSON file without waiting for the disk. It is for what the agents will tell again.
+    pub fn write(&self, name: &str, value: &impl Serialize) -> Result<()> {
+        let path = self.path(name);
+        disk::replace(&path, as_json(value)).with_context(|| format!("cannot write {}", path.display()))
     }
 
     /// What the agents were last given. Emulated machines have it too, should this folder's file be lost.
@@ -120,4 +124,9 @@ impl RunFolder {
         let from_machine = |name: Machine| store_at(self.machine(name.as_str())).load(ASSIGNMENT_FILE).ok();
         self.read(ASSIGNMENT).or_else(|| self.machines().into_iter().find_map(from_machine))
     }
+}
+
+/// Fills a draft with `value`.
+fn as_json(value: &impl Serialize) -> impl FnOnce(&Path) -> Result<()> {
+    move |draft| Ok(fs::write(draft, serde_json::to_vec(value)?)?)
 }

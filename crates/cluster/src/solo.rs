@@ -30,10 +30,8 @@ pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> 
     let (_lock, store) = (folder.lock()?, store_at(folder.machine(REFERENCE_MACHINE)));
     [&store.0.0, &folder.path(EVENTS)].into_iter().try_for_each(|earlier| disk::remove(earlier))?;
     fs::create_dir_all(&store.0.0)?;
-    folder.write(
-        JOB,
-        &Job { cluster: ClusterSpec { copies: Some(1), ..ClusterSpec::default() }, ..job.clone() },
-    )?;
+    let cluster = ClusterSpec { copies: Some(1), ..ClusterSpec::default() };
+    folder.write_durably(JOB, &Job { cluster, ..job.clone() })?;
     let (mut log, training) = (Log::open(&folder.path(EVENTS))?, training(job, false));
     let (mut ledger, mut facts) = (Ledger::default(), Facts::default());
     loop {

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use stratum_base::{Corrupt, bad_input};
 use stratum_model::shard::Snapshot;
 use stratum_protocol::agent::{DiskEvent, DiskWork, Supply, Wanted};
@@ -44,7 +44,7 @@ pub fn export(place: &Place, out: &Path, epoch: Option<Epoch>) -> Result<Epoch> 
         let mut newer =
             attempts.map_while(|_| newest_copy(&archive).filter(|&(newest, _)| newest >= record.epoch));
         let found = newer.find_map(|(newest, holder)| download_if_saved(&archive, newest, holder, &store));
-        found.ok_or_else(|| absence(&archive, &record).filter(|_| error.is::<Corrupt>()).unwrap_or(error))
+        found.ok_or_else(|| unless_away(error, &archive, &record))
     })?;
     let paths: Vec<_> =
         (0..manifest.shards.len()).map(|stage| store.0.path(shard_path(manifest.epoch, stage))).collect();
@@ -53,16 +53,17 @@ pub fn export(place: &Place, out: &Path, epoch: Option<Epoch>) -> Result<Epoch> 
 }
 
 /// An epoch is not known to be corrupt while a machine that took a copy of it is away.
-fn absence(archive: &Archive, Record { epoch, machines, .. }: &Record) -> Option<anyhow::Error> {
+fn unless_away(error: Error, archive: &Archive, Record { epoch, machines, .. }: &Record) -> Error {
+    if !error.is::<Corrupt>() {
+        return error;
+    }
     let present = archive.ask_all::<BTreeSet<Epoch>>(Query::Epochs, PROMPT);
     let known = archive.silent.iter().chain(archive.holders.keys());
     let away = Vec::from_iter(known.filter(|it| machines.contains(it) && !present.contains_key(*it)));
-    (!away.is_empty()).then(|| {
-        anyhow!(
-            "no machine that answers has a good copy of epoch {epoch}; try again with {} back",
-            listed(away)
-        )
-    })
+    if away.is_empty() {
+        return error;
+    }
+    anyhow!("no machine that answers has a good copy of epoch {epoch}; try again with {} back", listed(away))
 }
 
 fn newest_copy(archive: &Archive) -> Option<(Epoch, Machine)> {

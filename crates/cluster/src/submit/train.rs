@@ -43,7 +43,7 @@ pub fn train(job: &Job, redo_lost: bool, user: &User) -> Result<Ledger> {
     });
     let planned = planned.transpose()?;
     let _lock = early_lock.map_or_else(|| claim(&folder, &subject), Ok)?;
-    folder.write(JOB, job)?;
+    folder.write_durably(JOB, job)?;
     let log = Log::open(&folder.path(EVENTS))?;
     let mut run = Run { session: Session::open(job, folder, user)?, log, dataset, needs_machine: None };
     match planned {
@@ -84,10 +84,10 @@ impl Run<'_> {
     fn issue(&mut self, assignment: Assignment, prediction: Option<Prediction>) -> Result<()> {
         if let Some(prediction) = prediction {
             (self.session.user.tell)(News::Planned(&prediction));
-            self.session.folder.write(PLAN, &prediction)?;
+            self.session.folder.write_durably(PLAN, &prediction)?;
         }
         self.session.issue(assignment, self.log.story().told);
-        self.session.folder.write(ASSIGNMENT, &self.session.assignment())
+        self.session.folder.write_durably(ASSIGNMENT, &self.session.assignment())
     }
 
     /// Follows machines that are already at this job, and gives any others a new order.
@@ -100,7 +100,7 @@ impl Run<'_> {
                     self.session
                         .user
                         .note("the machines are already training this job, and are followed from here");
-                    self.session.folder.write(ASSIGNMENT, &theirs)?;
+                    self.session.folder.write_durably(ASSIGNMENT, &theirs)?;
                     self.session.offer_initial(subject.initial_shard()?);
                     self.session.follow(theirs, self.log.story().told);
                     return Ok(());

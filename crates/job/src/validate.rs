@@ -172,9 +172,10 @@ impl Job {
         at_least_one("plan.stages", self.plan.stages)?;
         at_least_one("plan.threads", self.plan.threads)?;
         let (partitions, stages) = (self.plan.partitions.unwrap_or(1), self.plan.stages.unwrap_or(1));
+        // A custom model's depth is in its graph's file, so the planner checks that.
         let layers = self.model.num_layers + 2;
         require(
-            stages as usize <= layers,
+            self.model.graph.is_some() || stages as usize <= layers,
             "plan.stages",
             format!("can be at most {layers}, one for each graph layer, the encoder and the head; lower it"),
         )?;

@@ -105,3 +105,9 @@ fn what_would_be_ignored_or_could_never_run_is_refused_by_name() {
         assert!(complaint(text).contains(words), "{}", complaint(text));
     }
 }
+
+#[test]
+fn a_custom_models_stages_are_not_held_to_num_layers() {
+    let text = format!("{START}kind = \"custom\"\ngraph = \"deep.json\"\n[plan]\nstages = 9");
+    assert_eq!(Job::parse(&text, "job.toml").unwrap().plan.stages, Some(9));
+}

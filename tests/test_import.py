@@ -299,3 +299,10 @@ def test_an_ogb_folder_gives_the_same_dataset(lab, binary_format):
         write("raw/node-label", graph["y"])
     assert imported(lab, folder) == imported(lab, lab.source(graph))
     assert '["time"]; choose one' in refused(lab, folder, "--split", "species")
+
+
+def test_a_split_is_chosen_only_in_an_ogb_folder(lab):
+    source = lab.source(graphs.weighted())
+    assert "drop --split" in refused(lab, source, "--split", "time")
+    tables = lab.stratum("import", "a.csv", "d", "--edges", "b.csv", "--split", "fold", code=2)
+    assert "cannot be used with '--split" in tables.stderr

@@ -36,7 +36,7 @@ pub struct Args {
     #[arg(long)]
     undirected: bool,
     /// Which of an OGB folder's splits to use, if it has several.
-    #[arg(long)]
+    #[arg(long, conflicts_with = "edges")]
     split: Option<String>,
     #[command(flatten)]
     limits: Limits,

@@ -70,6 +70,9 @@ impl Source {
             return ogb::open(workspace, path, workspace.options.ogb_split);
         }
         let mut arrays = npy::Arrays::open(path)?;
+        if workspace.options.ogb_split.is_some() {
+            bad_input!("{} is no OGB folder, so its masks are the split; drop --split", path.display());
+        }
         let ends = split_edge_index(&arrays.get(workspace, "edge_index")?)?;
         let (x, y) = (require_matrix(arrays.get(workspace, "x")?)?, arrays.get(workspace, "y")?);
         let train = Some(arrays.get(workspace, MASKS[0])?);

@@ -13,8 +13,10 @@ use crate::table::{STACK_ROWS, Table};
 /// The name of the manifest inside a dataset's folder.
 pub(crate) const MANIFEST_FILE: &str = "meta.json";
 
-/// The files that give a dataset's numbers their names, one name a line.
-pub(crate) const NAME_FILES: [&str; 3] = ["ids.txt", "classes.txt", "edge_types.txt"];
+// The files that give a dataset's numbers their names, one name a line.
+pub(crate) const IDS_FILE: &str = "ids.txt";
+pub(crate) const CLASSES_FILE: &str = "classes.txt";
+pub(crate) const EDGE_TYPES_FILE: &str = "edge_types.txt";
 /// No manifest is longer.
 pub(crate) const MAX_MANIFEST_BYTES: u64 = 1 << 16;
 /// The most features or outputs that a vertex may have.

@@ -20,7 +20,7 @@ use crate::table::{STACK_ROWS, Table, checksum};
 use crate::{Dataset, Direction, Meta, TileEdges};
 
 /// The files that every copy has whole.
-pub const HEADER_FILES: [&str; 2] = [MANIFEST_FILE, INDEX_FILE];
+const HEADER_FILES: [&str; 2] = [MANIFEST_FILE, INDEX_FILE];
 /// Parts are fetched in batches of at most this size, unless one alone is larger.
 const BATCH_BYTES: u64 = 8 << 20;
 const BATCH_PARTS: usize = 2048;
@@ -143,11 +143,16 @@ impl Part {
 
 /// Somewhere to copy a dataset from. Nothing that it returns is trusted.
 pub trait Origin {
-    /// The whole of one of [`HEADER_FILES`].
+    /// The whole of the manifest or of the index, which every copy has.
     fn header_file(&self, name: &str) -> Result<Vec<u8>>;
 
     /// The bytes of one batch of parts, joined. `copy` is the dataset that they are for.
     fn parts(&self, copy: &Dataset, parts: &[Part]) -> Result<Vec<u8>>;
+
+    /// What the dataset there says about itself.
+    fn describe(&self) -> Result<Meta> {
+        parse_meta(&self.header_file(MANIFEST_FILE)?)
+    }
 }
 
 impl Origin for Dataset {
@@ -177,11 +182,6 @@ pub fn batches<'a>(dataset: &'a Dataset, mut parts: &'a [Part]) -> impl Iterator
         (batch, parts) = parts.split_at_checked(fitting.count().max(1))?;
         Some(batch)
     })
-}
-
-/// The description in a manifest's bytes.
-pub fn parse_meta(manifest: &[u8]) -> Result<Meta> {
-    Ok(Manifest::parse(manifest).context(MANIFEST_FILE)?.meta)
 }
 
 /// A folder that holds some of a dataset. Threads and processes may read it while it is being filled.
@@ -261,6 +261,10 @@ impl PartialCopy {
         let hubs = self.dataset.hubs(hub_degree)?.into_iter().map(|(id, _)| id);
         Ok(hubs.filter(|&id| is_neighbour[id as usize / 64] >> (id % 64) & 1 == 1).collect())
     }
+}
+
+fn parse_meta(manifest: &[u8]) -> Result<Meta> {
+    Ok(Manifest::parse(manifest).context(MANIFEST_FILE)?.meta)
 }
 
 /// Makes the files of a copy that has no parts yet.

@@ -12,7 +12,7 @@ use stratum_base::{ByteSize, bad_input};
 
 use crate::Options;
 use crate::adjacency::{Direction, INDEX_FILE};
-use crate::meta::{MANIFEST_FILE, NAME_FILES};
+use crate::meta::{CLASSES_FILE, EDGE_TYPES_FILE, IDS_FILE, MANIFEST_FILE};
 use crate::table::Table;
 
 /// The memory that justifies one more thread. A thread uses up to a third of it; the rest is left for the
@@ -189,7 +189,8 @@ fn check_replaceable(destination: &Path) -> Result<()> {
 fn is_part_of_a_dataset(name: &OsStr) -> bool {
     let edges = [Direction::In, Direction::Out].map(Direction::file_name);
     let tables = Table::ALL.map(Table::file_name);
-    [&[MANIFEST_FILE, INDEX_FILE][..], &edges, &tables, &NAME_FILES].concat().iter().any(|own| *own == name)
+    let others = [MANIFEST_FILE, INDEX_FILE, IDS_FILE, CLASSES_FILE, EDGE_TYPES_FILE];
+    edges.iter().chain(&tables).chain(&others).any(|own| *own == name)
 }
 
 /// Locks a hidden folder on the destination's file system, and clears what a killed import left in it.

@@ -11,7 +11,7 @@ use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
 use stratum_base::{BadInput, bad_input};
-use stratum_graph::partial::{HEADER_FILES, Origin, Part, parse_meta};
+use stratum_graph::partial::{Origin, Part};
 use stratum_graph::{Dataset, Meta};
 use tokio::runtime::Runtime;
 
@@ -46,7 +46,7 @@ impl Bucket {
 
     /// The dataset's description. Failing to get it is the user's to fix.
     pub fn meta(&self) -> Result<Meta, BadInput> {
-        self.header_file(HEADER_FILES[0]).and_then(|manifest| parse_meta(&manifest)).map_err(|error| {
+        self.describe().map_err(|error| {
             BadInput(format!(
                 "there is no readable dataset at {}: {}. Upload a folder made by `stratum import`, and check \
                  AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY",

@@ -127,6 +127,11 @@ impl Rows {
         Ok(position)
     }
 
+    /// The same for an option that may be repeated.
+    pub fn all_columns(&self, names: &[String], flag: &str) -> Result<Vec<usize>> {
+        names.iter().map(|name| self.column(name, flag)).collect()
+    }
+
     /// Visits every row. A [`BadInput`] from `visit` is given the file and the row's number.
     pub fn for_each(self, workspace: &Workspace, mut visit: impl FnMut(&[Cell]) -> Result<()>) -> Result<()> {
         let (path, mut row) = (&self.path, 0);

@@ -10,7 +10,7 @@ use stratum_base::bad_input;
 use super::names::{Coding, Names};
 use super::rows::{Cell, Rows, Width};
 use super::{Array, ArrayWriter, Source};
-use crate::meta::NAME_FILES;
+use crate::meta::{CLASSES_FILE, EDGE_TYPES_FILE, IDS_FILE};
 use crate::workspace::Workspace;
 
 /// Two CSV or Parquet files, and which of their columns mean what.
@@ -40,7 +40,7 @@ pub struct Tables {
 
 impl Tables {
     pub(crate) fn open(&self, workspace: &Workspace) -> Result<Source> {
-        let (mut ids, edges) = (Names::new(workspace, NAME_FILES[0])?, Rows::open(&self.edges, true)?);
+        let (mut ids, edges) = (Names::new(workspace, IDS_FILE)?, Rows::open(&self.edges, true)?);
         let (x, y, masks) = self.read_vertices(workspace, &mut ids)?;
         let (ends, edge_weight, edge_type) = self.read_edges(workspace, edges, &ids)?;
         ids.finish()?;
@@ -54,21 +54,10 @@ impl Tables {
 
     fn read_vertices(&self, workspace: &Workspace, ids: &mut Names) -> Result<(Array, Array, [Array; 3])> {
         let rows = Rows::open(&self.vertices, true)?;
-        let find_all = |names: &[String], flag| names.iter().map(|name| rows.column(name, flag)).collect();
         let id = rows.column(&self.id_column, "--id-column")?;
         let split = rows.column(&self.split_column, "--split-column")?;
-        let labels: Result<Vec<_>> = find_all(&self.label_columns, "--label-column");
-        let (labels, mut features) = (labels?, find_all(&self.feature_columns, "--feature-column")?);
-        if features.is_empty() {
-            // pandas writes its index as a column without a name, or with this one.
-            let is_data = |at: &usize| !matches!(rows.columns[*at].as_str(), "" | "__index_level_0__");
-            let unused =
-                (0..rows.columns.len()).filter(|at| ![id, split].contains(at) && !labels.contains(at));
-            features = unused.filter(is_data).collect();
-        }
-        if features.is_empty() {
-            bad_input!("{} has no column of features; add one, even if it is all ones", rows.path.display());
-        }
+        let labels = rows.all_columns(&self.label_columns, "--label-column")?;
+        let features = self.find_features(&rows, &[&[id, split], &labels[..]].concat())?;
 
         let (mut x, mut y) =
             (Features::new(workspace, &rows, features)?, LabelColumns::new(workspace, labels)?);
@@ -91,6 +80,21 @@ impl Tables {
         Ok((x, y.finish(&place("labels"))?, [mask(0)?, mask(1)?, mask(2)?]))
     }
 
+    /// The columns that are named as features, or else all but those that are `taken`.
+    fn find_features(&self, rows: &Rows, taken: &[usize]) -> Result<Vec<usize>> {
+        if !self.feature_columns.is_empty() {
+            return rows.all_columns(&self.feature_columns, "--feature-column");
+        }
+        // pandas writes its index as a column without a name, or with this one.
+        let is_data = |at: &usize| !matches!(rows.columns[*at].as_str(), "" | "__index_level_0__");
+        let unused: Vec<_> =
+            (0..rows.columns.len()).filter(|at| !taken.contains(at) && is_data(at)).collect();
+        if unused.is_empty() {
+            bad_input!("{} has no column of features; add one, even if it is all ones", rows.path.display());
+        }
+        Ok(unused)
+    }
+
     fn read_edges(
         &self,
         workspace: &Workspace,
@@ -104,7 +108,7 @@ impl Tables {
         let kind = self.type_column.as_ref().map(|name| rows.column(name, "--type-column")).transpose()?;
         let (mut sources, mut targets) = (ArrayWriter::new(workspace)?, ArrayWriter::new(workspace)?);
         let (mut weights, mut kinds) = (ArrayWriter::new(workspace)?, ArrayWriter::new(workspace)?);
-        let mut kind_names = Coding::new(workspace, NAME_FILES[2]);
+        let mut kind_names = Coding::new(workspace, EDGE_TYPES_FILE);
         rows.for_each(workspace, |cells| {
             for (column, ends) in [(from, &mut sources), (to, &mut targets)] {
                 let name = cells[column].text();
@@ -116,18 +120,11 @@ impl Tables {
                 };
                 ends.extend(&[vertex])?;
             }
-            if let Some(cell) = weight.map(|column| cells[column]) {
-                let Some(weight) = cell.number() else {
-                    bad_input!("the weight {:?} must be a number", cell.text())
-                };
-                weights.extend(&[weight as f32])?;
+            if let Some(column) = weight {
+                weights.extend(&[parse_weight(cells[column])?])?;
             }
-            if let Some(cell) = kind.map(|column| cells[column]) {
-                let kind = kind_names.code(cell)?;
-                if kind.fract() != 0.0 {
-                    bad_input!("the type {:?} must be a name or a whole number", cell.text());
-                }
-                kinds.extend(&[kind as i64])?;
+            if let Some(column) = kind {
+                kinds.extend(&[parse_type(cells[column], &mut kind_names)?])?;
             }
             Ok(())
         })?;
@@ -139,6 +136,19 @@ impl Tables {
             kind.map(|_| kinds.finish(&place("types"), 1)).transpose()?,
         ))
     }
+}
+
+fn parse_weight(cell: Cell) -> Result<f32> {
+    let Some(weight) = cell.number() else { bad_input!("the weight {:?} must be a number", cell.text()) };
+    Ok(weight as f32)
+}
+
+fn parse_type(cell: Cell, names: &mut Coding) -> Result<i64> {
+    let kind = names.code(cell)?;
+    if kind.fract() != 0.0 {
+        bad_input!("the type {:?} must be a name or a whole number", cell.text());
+    }
+    Ok(kind as i64)
 }
 
 /// The position of a vertex's mask in [`super::MASKS`].
@@ -194,7 +204,7 @@ struct LabelColumns<'a> {
 
 impl<'a> LabelColumns<'a> {
     fn new(workspace: &'a Workspace<'a>, columns: Vec<usize>) -> Result<Self> {
-        let (classes, values) = (Coding::new(workspace, NAME_FILES[1]), ArrayWriter::new(workspace)?);
+        let (classes, values) = (Coding::new(workspace, CLASSES_FILE), ArrayWriter::new(workspace)?);
         Ok(Self { columns, classes, values, width: Width::default(), pending_rows: 0 })
     }
 

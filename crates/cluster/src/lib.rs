@@ -20,7 +20,7 @@ mod etcd;
 mod events;
 mod net;
 mod process;
-mod run_folder;
+pub mod run_folder;
 mod solo;
 pub mod status;
 pub mod submit;

@@ -28,38 +28,45 @@ use crate::assignment::Assignment;
 use crate::disk::{self, store_at};
 use crate::process::TICK;
 
+/// The log of events.
 pub const EVENTS: &str = "events.jsonl";
+/// The job.
 pub const JOB: &str = "job.json";
+/// The plan's prediction.
 pub const PLAN: &str = "plan.json";
+/// The nodes' use of memory, links and time.
 pub const NODES: &str = "nodes.json";
+/// The timeline.
 pub const TRACE: &str = "trace.json";
-pub const ASSIGNMENT: &str = "assignment.json";
-pub const CREDENTIALS: &str = "credentials";
-pub const MACHINES: &str = "machines";
-pub const ROSTER: &str = "roster.json";
-pub const KEPT: &str = "kept";
+pub(crate) const ASSIGNMENT: &str = "assignment.json";
+pub(crate) const CREDENTIALS: &str = "credentials";
+pub(crate) const MACHINES: &str = "machines";
+pub(crate) const ROSTER: &str = "roster.json";
+pub(crate) const KEPT: &str = "kept";
 const LOCK: &str = "lock";
 
 /// The one machine of a reference's folder.
-pub const REFERENCE_MACHINE: &str = "reference";
+pub(crate) const REFERENCE_MACHINE: &str = "reference";
 
 /// A command that has just been stopped, or a `status`, lets go of the lock within this.
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 
+/// A run's folder, which need not exist yet.
 #[derive(Clone, Debug)]
 pub struct RunFolder(pub PathBuf);
 
 impl RunFolder {
+    /// The full path of something in the folder.
     pub fn path(&self, name: impl AsRef<Path>) -> PathBuf {
         self.0.join(name)
     }
 
-    pub fn machine(&self, name: &str) -> PathBuf {
+    pub(crate) fn machine(&self, name: &str) -> PathBuf {
         self.path(MACHINES).join(name)
     }
 
     /// The emulated machines that have a folder.
-    pub fn machines(&self) -> Vec<Machine> {
+    pub(crate) fn machines(&self) -> Vec<Machine> {
         let entries = fs::read_dir(self.path(MACHINES)).into_iter().flatten().flatten();
         let folders = entries.filter(|entry| entry.path().is_dir());
         let mut names: Vec<_> =
@@ -69,12 +76,12 @@ impl RunFolder {
     }
 
     /// Whether any of those is a cluster's, and not a reference's.
-    pub fn has_cluster_machines(&self) -> bool {
+    pub(crate) fn has_cluster_machines(&self) -> bool {
         self.machines().iter().any(|name| name.as_str() != REFERENCE_MACHINE)
     }
 
     /// Creates the folder if need be, and becomes its only writer until the file is dropped.
-    pub fn lock(&self) -> Result<File> {
+    pub(crate) fn lock(&self) -> Result<File> {
         let file = disk::create_durably(&self.0)
             .and_then(|()| File::create(self.path(LOCK)))
             .map_err(|error| BadInput(format!("cannot write to {}: {error}", self.0.display())))?;
@@ -96,7 +103,7 @@ impl RunFolder {
     }
 
     /// Whether a command is running the run from here.
-    pub fn is_locked(&self) -> bool {
+    pub(crate) fn is_locked(&self) -> bool {
         File::open(self.path(LOCK))
             .is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
     }
@@ -107,20 +114,20 @@ impl RunFolder {
     }
 
     /// Replaces a JSON file, and leaves it whole even if the power is lost.
-    pub fn write_durably(&self, name: &str, value: &impl Serialize) -> Result<()> {
+    pub(crate) fn write_durably(&self, name: &str, value: &impl Serialize) -> Result<()> {
         let path = self.path(name);
         disk::replace_durably(&path, as_json(value))
             .with_context(|| format!("cannot write {}", path.display()))
     }
 
     /// Replaces a JSON file without waiting for the disk. It is for what the agents will tell again.
-    pub fn write(&self, name: &str, value: &impl Serialize) -> Result<()> {
+    pub(crate) fn write(&self, name: &str, value: &impl Serialize) -> Result<()> {
         let path = self.path(name);
         disk::replace(&path, as_json(value)).with_context(|| format!("cannot write {}", path.display()))
     }
 
     /// What the agents were last given. Emulated machines have it too, should this folder's file be lost.
-    pub fn assignment(&self) -> Option<Assignment> {
+    pub(crate) fn assignment(&self) -> Option<Assignment> {
         let from_machine = |name: Machine| store_at(self.machine(name.as_str())).load(ASSIGNMENT_FILE).ok();
         self.read(ASSIGNMENT).or_else(|| self.machines().into_iter().find_map(from_machine))
     }

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use stratum_base::NodeId;
+use stratum_cluster::run_folder::EVENTS;
 use stratum_protocol::{Cause, Epoch, Facts, Stall};
 
 /// An `epoch_saved` event.
@@ -94,7 +95,7 @@ pub(crate) struct History {
 
 impl History {
     pub fn new(run: &Path) -> Self {
-        Self { log: run.join("events.jsonl"), ..Self::default() }
+        Self { log: run.join(EVENTS), ..Self::default() }
     }
 
     pub fn has_log(&self) -> bool {

@@ -5,9 +5,10 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
+use stratum_cluster::run_folder::{JOB, PLAN};
 
 use crate::history::{SCALARS, Saved};
-use crate::snapshot::{Snapshot, read};
+use crate::snapshot::Snapshot;
 use crate::timeline::latest_spans;
 
 const TEMPLATE: &str = include_str!("../page/index.html");
@@ -29,7 +30,7 @@ const LISTED_EPOCHS: usize = 8;
 impl Snapshot<'_> {
     /// Writes `report.html` in the run's folder, and returns its path.
     pub fn write_page(&self) -> Result<PathBuf> {
-        let path = self.run.join("report.html");
+        let path = self.run.path("report.html");
         std::fs::write(&path, self.page(false))
             .with_context(|| format!("cannot write {}", path.display()))?;
         Ok(path)
@@ -53,14 +54,14 @@ impl Snapshot<'_> {
         curves.insert("epoch", column(&|saved| Some(saved.epoch as f64)));
         curves.insert("time", column(&|saved| Some(saved.time)));
         // Only these tables: the rest of a job may name buckets and hosts, and pages get passed around.
-        let job: Value = read(self.run, "job.json").unwrap_or_default();
+        let job: Value = self.run.read(JOB).unwrap_or_default();
         json!({
             "live": live,
             "name": self.name(),
             "time": self.time,
             "status": self.status,
             "job": { "model": job["model"], "optimizer": job["optimizer"], "training": job["training"] },
-            "plan": read::<Value>(self.run, "plan.json"),
+            "plan": self.run.read::<Value>(PLAN),
             "curves": curves,
             "latest": epochs[epochs.len().saturating_sub(LISTED_EPOCHS)..],
             "outages": self.history.outages,

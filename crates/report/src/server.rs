@@ -35,8 +35,9 @@ impl Server {
     pub fn bind(observer: Observer, address: SocketAddr) -> Result<Self> {
         let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
         listener.set_nonblocking(true)?;
-        let path = observer.run.join("report.token");
-        let token = token(&observer.run, &path).with_context(|| format!("cannot use {}", path.display()))?;
+        let path = observer.run.path("report.token");
+        let token =
+            token(&observer.run.0, &path).with_context(|| format!("cannot use {}", path.display()))?;
         Ok(Self { observer, listener, token })
     }
 

@@ -1,14 +1,14 @@
 //! All that a run's folder says at one moment.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::SystemTime;
 
 use anyhow::Result;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use stratum_base::{NodeId, Partition, Stage, bad_input};
 use stratum_cluster::archive::Place;
+use stratum_cluster::run_folder::{EVENTS, NODES, RunFolder};
 use stratum_cluster::status::{State, Status, status};
 
 use crate::history::History;
@@ -31,14 +31,14 @@ pub(crate) struct Node {
 /// Watches one run.
 #[derive(Debug)]
 pub struct Observer {
-    pub(crate) run: PathBuf,
+    pub(crate) run: RunFolder,
     history: History,
 }
 
 /// A run at one moment.
 #[derive(Debug)]
 pub struct Snapshot<'a> {
-    pub(crate) run: &'a Path,
+    pub(crate) run: &'a RunFolder,
     /// In Unix seconds.
     pub(crate) time: f64,
     pub(crate) status: Status,
@@ -52,28 +52,28 @@ impl Observer {
     pub fn new(run: &Path) -> Result<Self> {
         if !History::new(run).has_log() {
             bad_input!(
-                "{} holds no run, as it has no events.jsonl: name the `run` folder of a job",
+                "{} holds no run, as it has no {EVENTS}: name the `run` folder of a job",
                 run.display()
             );
         }
         let run = run.canonicalize()?;
-        Ok(Self { history: History::new(&run), run })
+        Ok(Self { history: History::new(&run), run: RunFolder(run) })
     }
 
     /// Looks at the run again.
     pub fn look(&mut self) -> Result<Snapshot<'_>> {
-        let status = status(&Place { run: self.run.clone(), join: None })?;
+        let status = status(&Place { run: self.run.0.clone(), join: None })?;
         self.history.catch_up()?;
         let (run, history, time) =
             (&self.run, &self.history, SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64());
-        Ok(Snapshot { run, time, status, history, nodes: read(run, "nodes.json").unwrap_or_default() })
+        Ok(Snapshot { run, time, status, history, nodes: run.read(NODES).unwrap_or_default() })
     }
 }
 
 impl Snapshot<'_> {
     /// The name of the run's folder.
     pub(crate) fn name(&self) -> String {
-        self.run.file_name().unwrap_or_default().to_string_lossy().into_owned()
+        self.run.0.file_name().unwrap_or_default().to_string_lossy().into_owned()
     }
 
     /// Time in all stalls so far. One that was never seen to end counts only while the run is stalled.
@@ -93,9 +93,4 @@ impl Snapshot<'_> {
         }
         traffic
     }
-}
-
-/// One of the run's JSON files, if it is there.
-pub(crate) fn read<T: DeserializeOwned>(run: &Path, name: &str) -> Option<T> {
-    serde_json::from_slice(&std::fs::read(run.join(name)).ok()?).ok()
 }

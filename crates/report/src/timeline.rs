@@ -4,9 +4,9 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
-use std::path::Path;
 
 use serde::Deserialize;
+use stratum_cluster::run_folder::{RunFolder, TRACE};
 
 /// About 40 bytes each on the page.
 const MOST_SPANS: usize = 40_000;
@@ -31,8 +31,8 @@ struct Arguments {
 }
 
 /// The latest spans, each before those within it. The file has one event a line, so it is never held whole.
-pub(crate) fn latest_spans(run: &Path) -> Vec<Span> {
-    let Ok(file) = File::open(run.join("trace.json")) else { return Vec::new() };
+pub(crate) fn latest_spans(run: &RunFolder) -> Vec<Span> {
+    let Ok(file) = File::open(run.path(TRACE)) else { return Vec::new() };
     let mut latest = BinaryHeap::new();
     for line in BufReader::new(file).lines().map_while(Result::ok) {
         if let Ok(TraceEvent { ts, dur, pid, tid, cat, args }) =

@@ -67,6 +67,11 @@ pub struct Diverged(pub String);
 #[error("{0}")]
 pub struct Corrupt(pub String);
 
+/// Whether a job's `dataset` names a bucket, and not a folder.
+pub fn is_bucket(location: &str) -> bool {
+    location.contains("://")
+}
+
 /// Returns early with a [`BadInput`], formatted like `format!`.
 #[macro_export]
 macro_rules! bad_input {

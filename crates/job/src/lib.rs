@@ -39,7 +39,7 @@ pub struct Job {
 impl Job {
     /// Whether the dataset is in a bucket, and not in a folder.
     pub fn reads_a_bucket(&self) -> bool {
-        self.dataset.contains("://")
+        stratum_base::is_bucket(&self.dataset)
     }
 
     /// Whether tiles that only one machine needs are also cached on a second. A bucket outlives any machine.

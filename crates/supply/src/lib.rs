@@ -14,7 +14,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use stratum_base::TileId;
+use stratum_base::{TileId, is_bucket};
 use stratum_graph::Dataset;
 use stratum_graph::partial::{Part, PartialCopy, batches};
 
@@ -32,14 +32,9 @@ pub enum Need {
     Everything,
 }
 
-/// Whether a job's `dataset` names a bucket, which nodes cannot read in place.
-pub fn is_remote(location: &str) -> bool {
-    location.contains("://")
-}
-
 /// Opens a job's `dataset`. What is needed of a remote one is first copied into the user's cache.
 pub fn open(location: &str, need: Need) -> Result<Dataset> {
-    if !is_remote(location) {
+    if !is_bucket(location) {
         return Dataset::open(Path::new(location));
     }
     let bucket = Bucket::open(location)?;

@@ -6,11 +6,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
+use stratum_base::is_bucket;
 use stratum_graph::Dataset;
 use stratum_graph::partial::{Origin, Part, Unwritable};
 
 use crate::bucket::Bucket;
-use crate::is_remote;
 
 /// Whoever takes this long to fail is probably gone, and is asked last from then on.
 const SLOW_FAILURE: Duration = Duration::from_secs(2);
@@ -144,7 +144,7 @@ impl<'a> Errand<'a> {
     fn location(&self) -> Result<&dyn Origin> {
         let location = self.whereabouts.location;
         let opened = self.location.get_or_init(|| {
-            if is_remote(location) {
+            if is_bucket(location) {
                 return Ok(Box::new(Bucket::open(location)?));
             }
             Ok(Box::new(

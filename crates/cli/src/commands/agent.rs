@@ -1,15 +1,14 @@
 //! `stratum agent`.
 
 use std::path::{PathBuf, absolute};
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use anyhow::Result;
-use signal_hook::consts::{SIGINT, SIGTERM};
 use stratum_base::say;
 use stratum_cluster::agent::{self, Options};
 use stratum_cluster::supervisor::supervise;
 use stratum_job::Ports;
+
+use crate::signals::interruption;
 
 /// Joins this machine to a run, and keeps its processes alive until it is stopped.
 #[derive(clap::Args)]
@@ -70,9 +69,6 @@ pub fn run(args: Args) -> Result<()> {
         inherit,
         emulated: false,
     };
-    let stop = Arc::new(AtomicBool::new(false));
-    for signal in [SIGINT, SIGTERM] {
-        signal_hook::flag::register(signal, stop.clone())?;
-    }
+    let stop = interruption()?;
     supervise(&options, &stop, &|note| say(note))
 }

@@ -1,17 +1,16 @@
 //! `stratum import`, and what `stratum generate` shares with it.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
-use signal_hook::consts::{SIGINT, SIGTERM};
 use stratum_base::{ByteSize, say};
 use stratum_graph::{Meta, Options, Progress, Tables, Task};
 
 use crate::output::print;
+use crate::signals::interruption;
 
 const BAR_LENGTH: u64 = 1000;
 
@@ -142,10 +141,7 @@ pub fn make_dataset(
     limits: &Limits,
     make: impl FnOnce(Options) -> Result<Meta>,
 ) -> Result<()> {
-    let (started, interrupted) = (Instant::now(), Arc::new(AtomicBool::new(false)));
-    for signal in [SIGINT, SIGTERM] {
-        signal_hook::flag::register(signal, Arc::clone(&interrupted))?;
-    }
+    let (started, interrupted) = (Instant::now(), interruption()?);
     let style = ProgressStyle::with_template("{elapsed:>4} {bar:30} {percent:>3}% {msg}")?;
     let bar = ProgressBar::new(BAR_LENGTH).with_style(style);
     let show = |Progress { step, done }: Progress| {

@@ -80,7 +80,7 @@ pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Resul
 /// Where the run's dataset is: at `given`, or else where it was. Real machines may hold all that they need of it.
 fn find_dataset(Subject { job, dataset, .. }: &Subject, given: Option<String>) -> Result<String> {
     let location = match given {
-        Some(url) if stratum_supply::is_remote(&url) => url,
+        Some(url) if stratum_base::is_bucket(&url) => url,
         Some(path) => std::path::absolute(path)?.to_string_lossy().into_owned(),
         None if job.cluster.launcher == Launcher::Local => job.dataset.clone(),
         None => return Ok(job.dataset.clone()),

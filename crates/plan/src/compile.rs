@@ -9,8 +9,8 @@ use std::ops::Range;
 use stratum_model::{Model, Node, Op, Tape, Value};
 
 use crate::Stash;
-use crate::placement::{Listing, Register};
 use crate::program::{Program, Routine, Work};
+use crate::registers::{Listing, Register};
 
 impl Program {
     /// The program of the stage that holds `layers`. `stash` has an entry for every layer of the model.

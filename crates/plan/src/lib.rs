@@ -4,8 +4,8 @@
 mod budget;
 mod compile;
 mod grid;
-mod placement;
 mod program;
+mod registers;
 mod room;
 mod schedule;
 

@@ -17,6 +17,16 @@ pub enum Place {
     Scratch(usize),
 }
 
+impl Place {
+    /// The slot, if this is one.
+    pub fn slot(self) -> Option<usize> {
+        match self {
+            Place::Slot(slot) => Some(slot),
+            Place::Scratch(_) => None,
+        }
+    }
+}
+
 /// What an instruction does. Numbers are positions in [`Program::spilled`].
 #[derive(Clone, Debug, PartialEq)]
 pub enum Work {
@@ -183,13 +193,12 @@ impl Routine {
             let width = |place| self.width(step, place) as u64;
             let mut touched = Vec::new();
             for Instruction { work, inputs, output } in &step.instructions {
-                for &place in inputs.iter().filter(|place| matches!(place, Place::Slot(_))) {
+                for &place in inputs.iter().filter(|place| place.slot().is_some()) {
                     cost.streamed_words += if touched.contains(&place) { 0 } else { width(place) };
                     touched.push(place);
                 }
                 touched.extend(*output);
-                cost.streamed_words +=
-                    output.filter(|place| matches!(place, Place::Slot(_))).map_or(0, width);
+                cost.streamed_words += output.filter(|place| place.slot().is_some()).map_or(0, width);
                 let Work::Compute(node) = work else { continue };
                 match node.op {
                     Op::MatMul { .. } => cost.product_flops += 2 * width(inputs[0]) * node.width as u64,

@@ -103,7 +103,7 @@ impl Layout<'_> {
     /// The bytes that a node sends to the neighbouring stages, and receives from them. A matrix takes a frame
     /// or more, another for its tiles' checksums, and a share of one for the note before it.
     pub fn handed_bytes(&self, work: &Work, counts: &Counts) -> [f64; 2] {
-        let rows = self.rows(counts);
+        let rows = self.graph.rows(counts);
         let tiles = rows.div_ceil(self.graph.meta.tile_rows as u64);
         let beside = size_of::<Seal>() as u64 * tiles + 3 * FRAME_OVERHEAD_BYTES;
         [0, 1]
@@ -118,7 +118,7 @@ impl Layout<'_> {
     }
 
     fn effort(&self, work: &Work, counts: &Counts) -> Effort {
-        let rows = self.rows(counts) as f64;
+        let rows = self.graph.rows(counts) as f64;
         let [sent, received] = self.exchanged_bytes(work, counts);
         let row = PRICES.product_flop * work.product_flops
             + PRICES.entry_word * work.entry_words
@@ -186,7 +186,7 @@ impl Layout<'_> {
     /// A batch's time. A pipeline runs as fast as the slowest of: its runs of stages that take turns, and
     /// whatever its stages share.
     pub fn time(&self, stages: &[StageTime]) -> Time {
-        let mut runs = vec![Time::default(); self.in_flight() as usize];
+        let mut runs = vec![Time::default(); self.in_flight()];
         for (stage, time) in (0..).map(Stage).zip(stages) {
             let run = &mut runs[in_flight(stage, self.stages, self.job.training.staleness) - 1];
             *run = run.plus(time.alone);

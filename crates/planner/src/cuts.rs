@@ -52,6 +52,16 @@ impl Cut {
         self.stages.iter().map(|stage| stage.excess).fold(0.0, f64::max)
     }
 
+    /// The fullest node's memory.
+    pub fn peak_node_bytes(&self) -> u64 {
+        self.stages.iter().map(|stage| stage.budget.memory_bytes()).max().unwrap_or(0)
+    }
+
+    /// The most that any node spills.
+    pub fn peak_spill_bytes(&self) -> u64 {
+        self.stages.iter().map(|stage| stage.budget.disk_bytes).max().unwrap_or(0)
+    }
+
     pub fn lengths(&self) -> Vec<usize> {
         self.stages.iter().map(|stage| stage.layers.len()).collect()
     }

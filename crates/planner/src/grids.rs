@@ -104,7 +104,6 @@ pub(crate) fn threads_worth_trying(job: &Job, placement: &Placement, tiles: u64)
         return [pinned].into();
     }
     let in_flight = job.training.staleness.saturating_add(1) as f64;
-    let share = (placement.cores_alone / in_flight).max(placement.cores_at_once);
-    let most = share.ceil().min(tiles as f64) as u32;
+    let most = placement.cores_for_each(in_flight).ceil().min(tiles as f64) as u32;
     [most, most / 2, most / 4, 1].into_iter().filter(|&threads| threads > 0).collect()
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use stratum_base::Stage;
 use stratum_job::Job;
-use stratum_plan::{Budget, Counts, Demand, Stash};
+use stratum_plan::{Budget, Demand, Stash, in_flight};
 
 use crate::placement::Placement;
 use crate::splits::{Split, Splits};
@@ -49,13 +49,8 @@ impl Layout<'_> {
     }
 
     /// How many stages can be at work at once.
-    pub fn in_flight(&self) -> u64 {
-        self.job.training.staleness.saturating_add(1).min(self.stages.into())
-    }
-
-    /// The rows that a partition computes, mirrors included.
-    pub fn rows(&self, counts: &Counts) -> u64 {
-        counts.tiles * self.graph.meta.tile_rows as u64 + counts.mirrors
+    pub fn in_flight(&self) -> usize {
+        in_flight(Stage(0), self.stages, self.job.training.staleness)
     }
 
     /// The bytes that a batch would move if the vertices were hashed over as many nodes.

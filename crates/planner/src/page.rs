@@ -6,13 +6,7 @@ use stratum_base::ByteSize;
 use stratum_plan::Stash;
 
 use crate::placement::Together;
-use crate::prediction::{Item, Planned, Prediction, StageSummary};
-
-impl Display for Planned {
-    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        self.prediction.fmt(f)
-    }
-}
+use crate::prediction::{Item, Prediction, StageSummary};
 
 impl Display for Prediction {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {

@@ -152,6 +152,11 @@ impl Placement {
         Self { crowding: fullest * f64::from(placement.machines) / cells, ..placement }
     }
 
+    /// The cores for each node at work, if `stages` work at once.
+    pub fn cores_for_each(&self, stages: f64) -> f64 {
+        (self.cores_alone / stages).max(self.cores_at_once)
+    }
+
     /// Returns what is left of a disk that holds `cached_bytes` of tiles.
     fn cache(&mut self, cached_bytes: u64, disk_bytes: u64) -> u64 {
         if cached_bytes > disk_bytes {

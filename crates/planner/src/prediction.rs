@@ -12,13 +12,12 @@ use crate::placement::Together;
 use crate::resources::Resources;
 use crate::runners_up::{RunnerUp, runners_up};
 
-/// A plan with its prediction, which prints as a page for people and serialises for programs.
-#[derive(Clone, Debug, Serialize)]
+/// A plan with its prediction.
+#[derive(Clone, Debug)]
 pub struct Planned {
     /// What the nodes follow.
     pub plan: Plan,
     /// What to expect of it.
-    #[serde(flatten)]
     pub prediction: Prediction,
 }
 
@@ -115,7 +114,6 @@ impl Prediction {
         let time = winner.cut.time.scaled(batches);
         let moved = winner.bytes_moved_by_machine();
         let (total, busiest) = (moved.iter().sum::<f64>(), moved.iter().copied().fold(0.0, f64::max));
-        let (by_stage, memory) = (winner.stage_summaries(), winner.fullest_node());
         let disks = resources.machines.iter().map(|machine| machine.hardware.disk_bytes_per_second);
         let mut prediction = Self {
             partitions: split.partitions,
@@ -136,11 +134,11 @@ impl Prediction {
             gradient_bytes: (winner.gradient_bytes() * batches) as u64,
             naive_bytes: (layout.naive_batch_bytes() * batches) as u64,
             busiest_machine_ratio: (busiest * f64::from(layout.placement.machines) / total).max(1.0),
-            peak_node_bytes: memory.iter().map(|item| item.bytes).sum(),
+            peak_node_bytes: winner.cut.peak_node_bytes(),
             cap_bytes: resources.cap_bytes,
-            memory,
-            peak_spill_bytes: by_stage.iter().map(|stage| stage.spill_bytes).max().unwrap_or(0),
-            by_stage,
+            memory: winner.fullest_node(),
+            peak_spill_bytes: winner.cut.peak_spill_bytes(),
+            by_stage: winner.stage_summaries(),
             runners_up: runners_up(winner, others),
             warnings: Vec::new(),
         };

@@ -182,7 +182,7 @@ pub(crate) fn explain(search: &Search, closest: &Candidate) -> Result<Refused> {
 
 fn describe_memory(text: &mut String, closest: &Candidate, resources: &Resources) -> fmt::Result {
     let (grid, memory) = (closest.grid(), closest.fullest_node());
-    let needed: u64 = memory.iter().map(|item| item.bytes).sum();
+    let needed = closest.cut.peak_node_bytes();
     let beyond = needed.checked_sub(closest.layout.placement.memory_bytes).filter(|&bytes| bytes > 0);
     writeln!(
         text,
@@ -205,7 +205,7 @@ fn describe_disk(text: &mut String, closest: &Candidate) -> fmt::Result {
         let (cached, free) = (ByteSize(machine.cached_bytes), ByteSize(machine.disk_bytes));
         writeln!(text, "A machine would cache {cached} of the dataset, and has {free} of free disk.")?;
     }
-    let spilled = closest.cut.stages.iter().map(|stage| stage.budget.disk_bytes).max().unwrap_or(0);
+    let spilled = closest.cut.peak_spill_bytes();
     if spilled > 0 {
         writeln!(
             text,

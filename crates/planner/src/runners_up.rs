@@ -25,15 +25,13 @@ impl Candidate<'_> {
     fn busy_cores(&self) -> f64 {
         let (layout, placement) = (&self.layout, &self.layout.placement);
         let active = layout.in_flight() as f64;
-        let each =
-            f64::from(layout.threads).min((placement.cores_alone / active).max(placement.cores_at_once));
+        let each = f64::from(layout.threads).min(placement.cores_for_each(active));
         each * active * f64::from(layout.split.partitions)
     }
 
     fn why_behind(&self, winner: &Self) -> String {
         if !self.fits() {
-            let needed = self.cut.stages.iter().map(|stage| stage.budget.memory_bytes()).max().unwrap_or(0);
-            return format!("does not fit: a node would need {}", ByteSize(needed));
+            return format!("does not fit: a node would need {}", ByteSize(self.cut.peak_node_bytes()));
         }
         let mut reasons = Vec::new();
         for (way, verb) in [(Stash::Recompute, "recomputes"), (Stash::Spill, "spills")] {

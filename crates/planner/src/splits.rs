@@ -130,6 +130,11 @@ impl<'a> Splits<'a> {
         *self.naive.get(nodes, |_| self.source.sample().naive_rows(nodes))
     }
 
+    /// The rows that a partition computes, mirrors included.
+    pub fn rows(&self, counts: &Counts) -> u64 {
+        counts.tiles * self.meta.tile_rows as u64 + counts.mirrors
+    }
+
     /// The thresholds worth trying. The last splits no vertex.
     pub fn hub_degrees(&self) -> Vec<u64> {
         let sample = self.source.sample();
@@ -196,7 +201,7 @@ impl<'a> Splits<'a> {
 
     fn load(&self, counts: &Counts) -> Load {
         let mut load = [0; 3];
-        load[ROWS] = counts.tiles * self.meta.tile_rows as u64 + counts.mirrors;
+        load[ROWS] = self.rows(counts);
         for flow in [counts.forward, counts.backward] {
             load[EDGES] += flow.local_edges + flow.remote_edges;
             load[TRAFFIC] += flow.rows_out + flow.rows_in + counts.mirrors + counts.mirrored;

@@ -40,12 +40,12 @@ pub(crate) struct Work {
     pub exchanges: [f64; 2],
     pub widest_exchange: Option<usize>,
     pub exchanged_words: [f64; 2],
-    /// What an edge costs beyond a plain sum, counted in factors.
-    pub edge_factors: [f64; 2],
     /// Those of them that are sums, which are packed, and not maxima.
     pub summed_words: [f64; 2],
     /// What a frame of each of those adds on average: its checksum, and the unused end of its streams.
     pub frame_padding_bytes: [f64; 2],
+    /// What an edge costs beyond a plain sum, counted in factors.
+    pub edge_factors: [f64; 2],
     /// What goes ahead of a partial sum, and what its owner answers: the grid, and any scalars.
     pub grid_bytes: [f64; 2],
     pub answered_bytes: [f64; 2],

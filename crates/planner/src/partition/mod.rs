@@ -9,7 +9,7 @@ mod refine;
 
 use stratum_base::Partition;
 
-use refine::Placement;
+use refine::Deal;
 
 /// What a tile adds to its partition, by [`ROWS`], [`EDGES`] and [`TRAFFIC`].
 pub(crate) type Load = [f64; 3];
@@ -69,18 +69,18 @@ fn plus(a: Load, b: Load) -> Load {
 pub(crate) fn split(tiles: &TileGraph, partitions: u32) -> Vec<Partition> {
     let levels = coarsen::levels(tiles, partitions);
     let coarsest = levels.last().map_or(tiles, |level| &level.graph);
-    let mut owners = Placement::start(coarsest, partitions);
+    let mut owners = Deal::start(coarsest, partitions);
     for level in levels.iter().rev() {
-        let placed = Placement::new(&level.graph, partitions, owners).refined();
+        let placed = Deal::new(&level.graph, partitions, owners).refined();
         owners = level.group_of.iter().map(|&group| placed[group as usize]).collect();
     }
-    Placement::new(tiles, partitions, owners).finished()
+    Deal::new(tiles, partitions, owners).finished()
 }
 
 /// Evens out `owners` again, given each partition's load that its tiles do not explain, such as mirrors.
 pub(crate) fn rebalance(tiles: &TileGraph, owners: &[Partition], unexplained: &[Load]) -> Vec<Partition> {
     let owners = owners.iter().map(|owner| owner.0).collect();
-    Placement::new(tiles, unexplained.len() as u32, owners).burdened(unexplained).finished()
+    Deal::new(tiles, unexplained.len() as u32, owners).burdened(unexplained).finished()
 }
 
 /// Deals the tiles like shuffled cards.

@@ -1,4 +1,4 @@
-//! Improves a placement one move at a time.
+//! Improves a deal one move at a time.
 //!
 //! One cost covers both aims: the ties that are cut, plus a weighted square of each partition's
 //! distance from the mean in each kind of load.
@@ -18,7 +18,7 @@ const MOST_SWEEPS: usize = 8;
 const STRANGERS: usize = 16;
 
 /// The members of a graph, each in a partition.
-pub(super) struct Placement<'a> {
+pub(super) struct Deal<'a> {
     graph: &'a TileGraph,
     owners: Vec<u32>,
     loads: Vec<Load>,
@@ -28,7 +28,7 @@ pub(super) struct Placement<'a> {
     pull: Vec<f64>,
 }
 
-impl<'a> Placement<'a> {
+impl<'a> Deal<'a> {
     pub fn new(graph: &'a TileGraph, partitions: u32, owners: Vec<u32>) -> Self {
         let loads = graph.loads_by_owner(owners.iter().copied(), partitions);
         let mean = graph.total().map(|total| (total / f64::from(partitions)).max(f64::MIN_POSITIVE));
@@ -54,19 +54,19 @@ impl<'a> Placement<'a> {
     }
 
     fn packed(graph: &'a TileGraph, partitions: u32) -> Self {
-        let mut placement = Self::new(graph, partitions, Vec::new());
-        placement.owners = vec![0; graph.loads.len()];
-        let size = |member: usize| (0..3).map(|kind| graph.loads[member][kind] / placement.mean[kind]).sum();
+        let mut deal = Self::new(graph, partitions, Vec::new());
+        deal.owners = vec![0; graph.loads.len()];
+        let size = |member: usize| (0..3).map(|kind| graph.loads[member][kind] / deal.mean[kind]).sum();
         let mut members: Vec<(f64, usize)> = (0..graph.loads.len()).map(|m| (size(m), m)).collect();
         members.sort_by(|a, b| b.0.total_cmp(&a.0));
         for (_, member) in members {
             let load = graph.loads[member];
-            let crowding = |partition: usize| placement.crowding(placement.loads[partition], load);
+            let crowding = |partition: usize| deal.crowding(deal.loads[partition], load);
             let emptiest = least_by(0..partitions as usize, crowding).unwrap_or(0);
-            placement.owners[member] = emptiest as u32;
-            placement.loads[emptiest] = plus(placement.loads[emptiest], load);
+            deal.owners[member] = emptiest as u32;
+            deal.loads[emptiest] = plus(deal.loads[emptiest], load);
         }
-        placement
+        deal
     }
 
     /// Adds load that stays where it is.
@@ -80,7 +80,7 @@ impl<'a> Placement<'a> {
         self.owners
     }
 
-    /// Refines a placement of single tiles until its rows are as even as tiles allow.
+    /// Refines a deal of single tiles until its rows are as even as tiles allow.
     pub fn finished(mut self) -> Vec<Partition> {
         for weights in FIRMER {
             self.weights = weights;

@@ -130,13 +130,3 @@ impl Allocator<'_> {
         }
     }
 }
-
-impl Place {
-    /// The slot, if this is one.
-    pub fn slot(self) -> Option<usize> {
-        match self {
-            Place::Slot(slot) => Some(slot),
-            Place::Scratch(_) => None,
-        }
-    }
-}

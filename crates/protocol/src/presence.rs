@@ -95,6 +95,11 @@ impl<T> Presence<T> {
         self.present.get(machine).is_some_and(|heard| now < heard.last + span)
     }
 
+    /// Whether `machine` has been heard without a gap for the last `span`.
+    pub fn heard_throughout(&self, now: Time, machine: &Machine, span: Duration) -> bool {
+        self.lately(now, machine).is_some_and(|heard| now >= heard.since + span)
+    }
+
     fn lately(&self, now: Time, machine: &Machine) -> Option<&Heard<T>> {
         self.present.get(machine).filter(|_| self.heard_within(now, machine, REDIAL))
     }
@@ -132,7 +137,7 @@ impl<T> Presence<T> {
         };
         let silence =
             Stall::of_silence(lineup.machines.iter().filter(is_silent).cloned().collect(), order, lineup);
-        let is_steady = |machine| self.lately(now, machine).is_some_and(|heard| now >= heard.since + REDIAL);
+        let is_steady = |machine| self.heard_throughout(now, machine, REDIAL);
         pairs.retain(|&(listener, speaker)| is_steady(listener) && is_steady(speaker));
         silence.or_else(|| Stall::of_cuts(&pairs, order, lineup))
     }

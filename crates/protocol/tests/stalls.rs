@@ -156,6 +156,22 @@ fn a_machine_that_wakes_is_not_taken_for_a_hung_disk_nor_one_that_blinks_in_a_st
 }
 
 #[test]
+fn a_coordinator_that_returns_from_a_cut_is_not_believed_that_the_others_were_away() {
+    let silence = |name: &str| Stall::of_silence(vec![name.into()], &order(), &order().first_lineup());
+    let told = stalls(|second, slot, view| match (second, slot) {
+        (..5.0, _) => Some(view),
+        (..20.0, 0) => None,
+        (..20.0, _) => Some(halted(view, silence("a")?)),
+        _ => Some(halted(view, silence("b")?)),
+    });
+    assert_eq!(told, [(5.0, vec![NodeId(0)])]);
+
+    let only_the_coordinator_misses_it =
+        stalls(|second, _, view| Some(if second < 9.0 { view } else { halted(view, silence("b")?) }));
+    assert_eq!(only_the_coordinator_misses_it, [(9.0, vec![NodeId(1)])]);
+}
+
+#[test]
 fn slow_disks_and_an_epoch_that_never_ends_are_no_stall() {
     let rare_signs = |slot, view: View| View { disk_signs: (view.disk_signs + 3 * slot as u64) / 8, ..view };
     assert_eq!(stalls(|_, slot, view| Some(rare_signs(slot, view))), []);

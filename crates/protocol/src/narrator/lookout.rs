@@ -185,6 +185,12 @@ impl Lookout {
         Stall::of_silence(quiet.cloned().collect(), order, lineup)
     }
 
+    /// Whether `stall` says only that machines are silent, and they have been heard here all along.
+    pub fn refutes(&self, now: Time, stall: &Stall, order: &Order, lineup: &Lineup) -> bool {
+        Stall::of_silence(stall.machines.clone(), order, lineup).as_ref() == Some(stall)
+            && stall.machines.iter().all(|machine| self.views.heard_throughout(now, machine, SILENCE))
+    }
+
     /// Adds to a stall of the coordinator or of etcd where they ran.
     pub fn locate(&self, mut stall: Stall) -> Stall {
         if let (Cause::Coordinator, Some(host)) = (stall.cause, &self.coordinator_host) {

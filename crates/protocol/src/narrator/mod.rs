@@ -165,7 +165,7 @@ impl Narrator {
         }
         match standing.phase {
             Phase::Waiting | Phase::Preparing { .. } => {
-                let stalls = standing.stall.iter().cloned().chain(self.first_hand(now));
+                let stalls = self.verdict(now, standing).into_iter().chain(self.first_hand(now));
                 stalls.for_each(|stall| self.tell_stall(Some(stall), events));
             }
             Phase::Running { .. } if self.first_hand(now).is_some() => {
@@ -182,7 +182,7 @@ impl Narrator {
                 if !standing.joined && self.stalls.iter().any(|told| told.cause == Cause::Link) => {}
             Phase::Running { base, released } => {
                 // What held this generation up, or one part of that, may have been over before it was seen.
-                let missed = standing.stall.clone().filter(|_| self.running != Some(generation));
+                let missed = self.verdict(now, standing).filter(|_| self.running != Some(generation));
                 let went_back = missed.as_ref().is_some_and(|stall| stall.cause == Cause::Redo);
                 let is_behind = went_back && released < self.told.epoch;
                 let was_watching = self.running.is_some() || !self.stalls.is_empty();
@@ -205,6 +205,13 @@ impl Narrator {
                 events.extend(standing.stall.clone().map(Event::Failed));
             }
         }
+    }
+
+    /// What the coordinator blames. One that was cut off misses all the others, which adds nothing to a stall.
+    fn verdict(&self, now: Time, standing: &Standing) -> Option<Stall> {
+        let is_refuted =
+            |stall: &Stall| self.lookout.refutes(now, stall, &self.order, &standing.promise.lineup);
+        standing.stall.clone().filter(|stall| !(self.told.stalled && is_refuted(stall)))
     }
 
     /// Tells of the epochs up to `saved`, and returns whether their records were all there.

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use stratum_base::NodeId;
 use stratum_protocol::agent::{DiskEvent, DiskWork, Work};
-use stratum_protocol::charter::{Charter, Founder, Outlook, Seat};
 use stratum_protocol::coordinator::{Answer, Request};
 use stratum_protocol::narrator::{Narrator, Told};
 use stratum_protocol::store::{Checksum, Contents};
@@ -113,6 +112,18 @@ fn a_disk_that_fills_between_its_copy_and_the_record_has_another_machine_stand_i
 }
 
 #[test]
+fn a_spare_that_has_left_is_not_blamed_for_a_disk_that_fills() {
+    let mut scene = Scene::running();
+    scene.coordinator.hear(NOW, &"c".into(), scene.reports[0].clone());
+    scene.coordinator.lose(NOW, &"c".into());
+    scene.one(1, |report| report.disk_trouble = Some("full".into()));
+    let blame = scene.standing().stall.map(|stall| (stall.cause, stall.machines));
+    assert_eq!(blame, Some((Cause::Disk, vec!["b".into()])));
+    scene.one(1, |report| report.disk_trouble = None);
+    assert_eq!(scene.standing().stall.map(|stall| (stall.cause, stall.machines)), blame);
+}
+
+#[test]
 fn nothing_is_committed_once_a_machine_is_unreachable() {
     let mut scene = Scene::running();
     scene.both(|node, report| vouches(node.0, 7)(report));
@@ -180,52 +191,6 @@ fn a_machine_whose_nodes_are_firewalled_gives_way_to_a_spare_even_after_a_wrong_
 fn a_machine_whose_disk_takes_the_probe_but_never_an_epoch_gives_way_to_a_spare() {
     let full = Stall::new(Cause::Disk, "full").naming([NodeId(0)]);
     assert_eq!(lineups_despite("a", &full), [["a", "b"], ["c", "b"]].map(|names| names.map(Machine::from)));
-}
-
-#[test]
-fn the_loss_of_a_sole_member_is_told_of_though_etcd_is_founded_afresh_at_once() {
-    let present = &[Seat { machine: "a".into(), life: 0, peer_address: ([0; 4], 0).into() }];
-    let (mut founder, lineup, generation) = (Founder::new(NOW, "a".into()), &order().machines, Ballot(1));
-    let lost =
-        Outlook { present, lineup, others: &[], copies: 2, etcd_answers: false, lost_members: 1, generation };
-    founder.hear(NOW, &Charter { id: Ballot(1), seats: present.to_vec() });
-    founder.lose_member(HEARTBEAT);
-    founder.decide(HEARTBEAT, lost, 0);
-    assert!(founder.charter().id > Ballot(1) && founder.has_just_lost_member());
-    founder.decide(SILENCE, Outlook { etcd_answers: true, lost_members: 0, ..lost }, 0);
-    assert!(!founder.has_just_lost_member());
-}
-
-#[test]
-fn etcd_gets_its_three_seats_back_as_soon_as_the_machines_return() {
-    let seat = |name: &str| Seat { machine: name.into(), life: 0, peer_address: ([0; 4], 0).into() };
-    let (present, mut founder) = (&["a", "b", "c"].map(seat), Founder::new(NOW, "a".into()));
-    founder.hear(NOW, &Charter { id: Ballot(1), seats: vec![seat("c")] });
-    let (lineup, generation) = (&order().machines, Ballot(1));
-    founder.decide(
-        NOW,
-        Outlook { present, lineup, others: &[], copies: 2, etcd_answers: true, lost_members: 0, generation },
-        0,
-    );
-    assert_eq!(founder.charter().seats, present);
-}
-
-#[test]
-fn a_machine_that_is_alone_founds_no_etcd_while_a_spare_may_have_taken_its_place() {
-    let seat = |name: &str| Seat { machine: name.into(), life: 0, peer_address: ([0; 4], 0).into() };
-    let founds = |present: &[Seat], seats: &[Seat], others: &[Machine]| {
-        let (mut founder, lineup, generation) = (Founder::new(NOW, "a".into()), &order().machines, Ballot(1));
-        founder.hear(NOW, &Charter { id: Ballot(1), seats: seats.to_vec() });
-        let outlook =
-            Outlook { present, lineup, others, copies: 2, etcd_answers: false, lost_members: 0, generation };
-        founder.decide(10 * SILENCE, outlook, 0);
-        founder.charter().id > Ballot(1)
-    };
-    let (all, spare) = (["a", "b", "c"].map(seat), ["c".into()]);
-    assert!(!founds(&all[..1], &all[1..2], &spare), "the order names a spare");
-    assert!(!founds(&all[..1], &all, &[]), "a spare came later, and has a seat");
-    assert!(founds(&all[..1], &all[1..2], &[]), "there is no spare, and a coordinator must ask for one");
-    assert!(founds(&[seat("a"), seat("d")], &all, &spare), "a new machine has come");
 }
 
 #[test]

@@ -207,7 +207,10 @@ impl Coordinator {
         let able = self.reports.iter().filter(|(_, report)| report.disk_trouble.is_none()).count();
         (able < self.order.copies).then(|| {
             let mut faults = self.disk_faults(self.reports.iter().map(|(machine, _)| machine));
-            faults.extend(Stall::of_silence(self.absent(), &self.order, &self.promise.lineup));
+            // A machine without a slot may have left long ago, and is not to blame for a disk that fails now.
+            let mut absent = self.absent();
+            absent.retain(|machine| faults.is_empty() || self.lineup().contains(machine));
+            faults.extend(Stall::of_silence(absent, &self.order, &self.promise.lineup));
             faults
         })
     }

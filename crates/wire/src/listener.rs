@@ -15,11 +15,14 @@ use stratum_base::lock;
 use crate::handshake::{HELLO_BYTES, Handshake};
 use crate::{Link, Security, pacing, tls};
 
-/// Beyond this many unfinished handshakes, the oldest caller that has proved nothing makes room.
+/// Beyond this many unfinished handshakes, the oldest caller that may be a stranger makes room.
 const MOST_CALLERS: usize = 128;
 
 /// Generous, since a caller on a saturated machine is no stranger.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Anyone can repeat a recorded hello, so it vouches for its caller only this long.
+const HELLO_CREDIT: Duration = Duration::from_secs(3);
 
 /// Every node of a stage calls at the same moment.
 const BACKLOG: i32 = 4096;
@@ -74,9 +77,8 @@ impl Listener {
                             return Ok(Some(accepted));
                         }
                     }
-                    Err(error) if error.kind() == ErrorKind::WouldBlock && !caller.is_late() => {
-                        callers.push_back(caller)
-                    }
+                    Err(_) if caller.is_late() || callers.iter().any(|other| caller.echoes(other)) => {}
+                    Err(error) if error.kind() == ErrorKind::WouldBlock => callers.push_back(caller),
                     Err(_) => {}
                 }
             }
@@ -113,7 +115,7 @@ impl Listener {
                 Err(error) => return Err(error),
             };
             if callers.len() == MOST_CALLERS {
-                let unproved = callers.iter().enumerate().filter(|(_, caller)| caller.has_proved_nothing());
+                let unproved = callers.iter().enumerate().filter(|(_, caller)| caller.may_be_a_stranger());
                 let oldest = unproved.min_by_key(|(_, caller)| caller.arrived).map(|(place, _)| place);
                 oldest.and_then(|place| callers.remove(place));
             }
@@ -124,13 +126,14 @@ impl Listener {
 }
 
 fn has_room(callers: &VecDeque<Caller>) -> bool {
-    callers.len() < MOST_CALLERS || callers.iter().any(Caller::has_proved_nothing)
+    callers.len() < MOST_CALLERS || callers.iter().any(Caller::may_be_a_stranger)
 }
 
 /// What a caller has yet to send.
 enum Awaiting {
     Hello,
-    Greeting,
+    /// It has been challenged at this time, in answer to this hello.
+    Greeting(Instant, Vec<u8>),
     Tls(Box<rustls::Connection>),
 }
 
@@ -159,8 +162,18 @@ impl Caller {
         })
     }
 
-    fn has_proved_nothing(&self) -> bool {
-        matches!(self.awaiting, Awaiting::Hello)
+    fn may_be_a_stranger(&self) -> bool {
+        match &self.awaiting {
+            Awaiting::Hello => true,
+            Awaiting::Greeting(challenged, _) => challenged.elapsed() > HELLO_CREDIT,
+            Awaiting::Tls(_) => false,
+        }
+    }
+
+    /// Whether it has only repeated what `other` said before it. No true caller says the same hello twice.
+    fn echoes(&self, other: &Self) -> bool {
+        matches!((&self.awaiting, &other.awaiting),
+            (Awaiting::Greeting(later, echo), Awaiting::Greeting(earlier, hello)) if earlier < later && hello == echo)
     }
 
     fn is_late(&self) -> bool {
@@ -175,9 +188,10 @@ impl Caller {
                     let hello = self.read_message()?;
                     let (challenge, next_bytes) = self.handshake.challenge(&hello)?;
                     self.socket.write_all(&challenge).map_err(io::Error::other)?;
-                    (self.awaiting, self.message_bytes) = (Awaiting::Greeting, next_bytes);
+                    (self.awaiting, self.message_bytes) =
+                        (Awaiting::Greeting(Instant::now(), hello), next_bytes);
                 }
-                Awaiting::Greeting => {
+                Awaiting::Greeting(..) => {
                     let sealed = self.read_message()?;
                     self.message = self.handshake.open(&sealed)?.to_vec();
                     if !security.tls {
@@ -206,7 +220,7 @@ impl Caller {
         self.socket.set_nonblocking(false)?;
         let connection = match self.awaiting {
             Awaiting::Tls(connection) => Some(*connection),
-            Awaiting::Hello | Awaiting::Greeting => None,
+            Awaiting::Hello | Awaiting::Greeting(..) => None,
         };
         Ok((Link::established(self.socket, connection)?, self.message))
     }

@@ -11,6 +11,9 @@ use std::time::Duration;
 use common::{PATIENCE, join, listen, pairs, security};
 use stratum_wire::{Credentials, Link, Listener, Security};
 
+/// The hello, the challenge and a greeting of one byte.
+const HANDSHAKE_BYTES: [u64; 3] = [59, 48, 32 + 1];
+
 #[test]
 fn frames_go_both_ways_at_once() {
     let payloads =
@@ -86,8 +89,35 @@ fn strangers_learn_nothing_and_hold_up_nobody() {
 }
 
 #[test]
+fn replayed_hellos_keep_nobody_out() {
+    let security = security(false);
+    let record = |_| {
+        let (tap, mut hello) = (TcpListener::bind("127.0.0.1:0").unwrap(), [0; HANDSHAKE_BYTES[0] as usize]);
+        thread::scope(|scope| {
+            scope.spawn(|| drop(Link::connect(tap.local_addr().unwrap(), &security, b"", PATIENCE)));
+            tap.accept().unwrap().0.read_exact(&mut hello).unwrap();
+        });
+        hello
+    };
+    for recorded in [1, 200] {
+        let (listener, hellos) = (listen(&security), Vec::from_iter((0..recorded).map(record)));
+        let replay = |hello: &[u8; _]| {
+            let mut stranger = TcpStream::connect(listener.local_addr()).unwrap();
+            stranger.write_all(hello).map(|()| stranger).unwrap()
+        };
+        let strangers = Vec::from_iter(hellos.iter().cycle().take(200).map(replay));
+        join(&listener, &security);
+        assert!(listener.accept(Duration::from_millis(100)).unwrap().is_none());
+        let is_held = |mut stranger: &TcpStream| {
+            stranger.set_nonblocking(true).unwrap();
+            stranger.read_to_end(&mut Vec::new()).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+        };
+        assert!(strangers.iter().filter(|stranger| is_held(stranger)).count() <= recorded);
+    }
+}
+
+#[test]
 fn one_callers_greeting_cannot_be_joined_to_anothers_session() {
-    const HANDSHAKE_BYTES: [u64; 3] = [59, 48, 32 + 1];
     let pass = |from: &TcpStream, mut to: &TcpStream, bytes| drop(io::copy(&mut from.take(bytes), &mut to));
     let security = security(true);
     let (listener, meddler) = (listen(&security), TcpListener::bind("127.0.0.1:0").unwrap());

@@ -286,10 +286,23 @@ mod tests {
             let answering = scope.spawn(|| door.answer(NodeId(2), &[NodeId(0)], &generation).is_ok());
             let error = call_at(address, &security).err().expect("the caller learns of it at once");
             assert!(error.to_string().contains("did not take the call"), "{error}");
+            assert!(!error.to_string().contains("in time"), "{error}");
             generation.end();
             assert!(!answering.join().expect("it does not panic"));
             Ok(())
         })
+    }
+
+    #[test]
+    fn a_caller_whose_last_word_goes_unheard_gives_up() -> Result<()> {
+        let Door { listener, security, .. } = door()?;
+        let address = listener.local_addr();
+        let caller = std::thread::spawn(move || call_at(address, &security));
+        // To the caller this is a peer that still waits for the end of the handshake.
+        let _unanswered = listener.accept(JOIN_TIMEOUT)?;
+        let error = caller.join().expect("it does not panic").err().expect("no receipt comes");
+        assert!(error.to_string().contains("did not answer in time"), "{error}");
+        Ok(())
     }
 
     #[test]

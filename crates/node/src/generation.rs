@@ -82,7 +82,7 @@ impl Counter {
 }
 
 /// Whether a link that is stuck is worth giving up. On a congested network links stick in every epoch, and new ones
-/// would do no better. So it is only once a whole epoch has been saved in which none did.
+/// would do no better. So it is only once a whole epoch has been saved in which none was even in trouble.
 #[derive(Default)]
 struct Congestion {
     saved: Option<u64>,
@@ -91,7 +91,7 @@ struct Congestion {
 }
 
 impl Congestion {
-    /// Takes in the last saved epoch, and whether any link is stuck now.
+    /// Takes in the last saved epoch, and whether any link is in trouble now.
     fn note(&mut self, saved: u64, is_stuck: bool) {
         if self.saved.replace(saved).is_some_and(|before| before < saved) {
             self.is_ruled_out = !std::mem::take(&mut self.has_stuck);
@@ -130,17 +130,19 @@ impl Generation {
 
     /// Makes a link end with the generation.
     pub fn watch(&self, peer: NodeId, link: Watch) -> Result<()> {
+        link.retry_often();
         lock(&self.links).push((peer, link));
         self.check()
     }
 
-    /// Fails the generation if the network has swallowed one of its links.
+    /// Helps links that are held up, and fails the generation if the network has swallowed one.
     pub fn check_links(&self) {
         let (mut congestion, mut is_any_stuck) = (lock(&self.congestion), false);
         let failure = |(peer, link): &mut (NodeId, Watch)| {
             let silent = (link.silent_for() >= SILENCE).then_some(SILENCE);
             let stuck_for = link.stuck_for();
-            is_any_stuck |= !stuck_for.is_zero();
+            is_any_stuck |= link.is_in_trouble() || !stuck_for.is_zero();
+            link.relieve();
             let span = silent.or((congestion.is_ruled_out && stuck_for >= STUCK).then_some(STUCK))?;
             Some(LinkFailed(*peer, format!("next to nothing was acknowledged for {span:?}")))
         };

@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 
 use socket2::{SockRef, TcpKeepalive};
 
+use crate::pacing;
+
 /// A link that has got this much through is not stuck.
 const HEADWAY_BYTES: u64 = 64 << 10;
 
@@ -23,17 +25,25 @@ const BACKED_OFF_MICROSECONDS: u32 = 1_000_000;
 /// A link that is merely congested waits this long only after four losses in a row.
 const LONG_WAIT: Duration = Duration::from_secs(2);
 
+/// A link that is held up for this long has lost more than the odd packet.
+const TROUBLE: Duration = Duration::from_millis(900);
+
+/// How long after its last trouble a link gets the host's own congestion control back.
+const CALM: Duration = Duration::from_secs(20);
+
 /// Checks on a [`Link`](crate::Link) from another thread, without keeping it open.
 #[derive(Clone, Debug)]
 pub struct Watch {
     socket: Weak<TcpStream>,
     /// Since when every look has found it held up, and how many bytes had been acknowledged by then.
     held_up: Option<(Instant, u64)>,
+    /// When it was last in trouble, if it has had to give up BBR for that.
+    unpaced: Option<Instant>,
 }
 
 impl Watch {
     pub(crate) fn new(socket: &Arc<TcpStream>) -> Self {
-        Self { socket: Arc::downgrade(socket), held_up: None }
+        Self { socket: Arc::downgrade(socket), held_up: None, unpaced: None }
     }
 
     /// Has the kernel probe an idle connection, so that an end that only waits also notices a cut.
@@ -80,6 +90,28 @@ impl Watch {
             .map_or(Duration::ZERO, |(since, _)| since.elapsed())
     }
 
+    /// Whether [`stuck_for`](Self::stuck_for) last found it held up for a second or so, however short the kernel's wait.
+    pub fn is_in_trouble(&self) -> bool {
+        self.held_up.is_some_and(|(since, _)| since.elapsed() >= TROUBLE)
+    }
+
+    /// Makes the link try again every second after a loss. A cut of 15 seconds then breaks it.
+    pub fn retry_often(&self) {
+        self.socket.upgrade().inspect(|socket| pacing::retry_often(socket));
+    }
+
+    /// Keeps a link that is in trouble off BBR until it has been calm for a while. Call it after each look.
+    ///
+    /// BBR takes a cut for a very slow network, and does not yield on a crowded one.
+    pub fn relieve(&mut self) {
+        let Some(socket) = self.socket.upgrade() else { return };
+        if self.is_in_trouble() {
+            self.unpaced = (self.unpaced.is_some() || pacing::go_without(&socket)).then(Instant::now);
+        } else if self.unpaced.take_if(|troubled| troubled.elapsed() >= CALM).is_some() {
+            let _ = pacing::suit_to_the_network(&socket);
+        }
+    }
+
     fn info(&self) -> Option<libc::tcp_info> {
         tcp_info(&*self.socket.upgrade()?)
     }
@@ -111,8 +143,8 @@ fn is_held_up(info: &libc::tcp_info) -> bool {
 }
 
 fn waits_long(info: &libc::tcp_info) -> bool {
-    Duration::from_micros(info.tcpi_rto.into()).max(Duration::from_millis(info.tcpi_last_data_sent.into()))
-        >= LONG_WAIT
+    let waited = Duration::from_millis(info.tcpi_last_data_sent.max(info.tcpi_last_ack_recv).into());
+    waited.max(Duration::from_micros(info.tcpi_rto.into())) >= LONG_WAIT
 }
 
 fn tcp_info(socket: &TcpStream) -> Option<libc::tcp_info> {

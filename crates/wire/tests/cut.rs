@@ -6,9 +6,12 @@ use std::process::Command;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use common::pairs;
+use common::{join, pairs, security};
+use stratum_wire::Listener;
 
 const OUTER_NAMESPACE: &str = "STRATUM_TEST_OUTER_NAMESPACE";
+const CUT: &str = "table inet cut { chain inward { type filter hook input priority 0; policy drop; }; }";
+const HEAL: &str = "delete table inet cut";
 const SILENCE: Duration = Duration::from_secs(5);
 
 fn succeeds(program: &str, arguments: &[&str]) -> bool {
@@ -20,6 +23,7 @@ fn a_cut_makes_idle_and_busy_links_silent_and_a_trickle_makes_one_stuck() {
     let namespace = std::fs::read_link("/proc/self/ns/net").unwrap();
     if std::env::var_os(OUTER_NAMESPACE).is_some_and(|outer| outer != namespace) {
         cut_and_watch();
+        cut_between_hosts();
         return trickle_and_watch();
     }
     if !succeeds("unshare", &["--net", "sh", "-c", "ip link set lo up && nft list ruleset"]) {
@@ -41,10 +45,7 @@ fn a_cut_makes_idle_and_busy_links_silent_and_a_trickle_makes_one_stuck() {
 fn cut_and_watch() {
     assert!(succeeds("ip", &["link", "set", "lo", "up"]));
     let [(idle, _idle_peer), (sender, receiver)] = pairs();
-    assert!(succeeds(
-        "nft",
-        &["table inet cut { chain inward { type filter hook input priority 0; policy drop; }; }"]
-    ));
+    assert!(succeeds("nft", &[CUT]));
     sender.send(0, b"lost").unwrap();
     let cut = Instant::now();
     while [&idle, &sender, &receiver].iter().any(|link| link.watch().silent_for() < SILENCE) {
@@ -54,9 +55,34 @@ fn cut_and_watch() {
     eprintln!("noticed after {:?}", cut.elapsed());
 }
 
+/// While a link is cut, the kernel's own account of it must show that it would be quick to go on.
+fn cut_between_hosts() {
+    let route = "ip route replace local 192.0.2.2 dev lo src 192.0.2.1 table local";
+    let hosts = format!("ip addr add 192.0.2.1 dev lo && ip addr add 192.0.2.2 dev lo && {route}");
+    assert!(succeeds("nft", &[HEAL]) && succeeds("sh", &["-c", &hosts]));
+    let security = security(false);
+    let listener = Listener::bind(([192, 0, 2, 2], 0).into(), security.clone()).unwrap();
+    let (sender, _receiver) = join(&listener, &security);
+    let shows =
+        |pattern: &str| succeeds("sh", &["-c", &format!("ss -tin dst 192.0.2.2 | grep -qE '{pattern}'")]);
+    let (mut watch, began) = (sender.watch(), Instant::now());
+    watch.retry_often();
+    assert!(succeeds("nft", &[CUT]));
+    sender.send(0, b"lost").unwrap();
+    while !(watch.is_in_trouble() && shows("backoff:[4-9]")) {
+        assert!(began.elapsed() < 2 * SILENCE, "the link was never in trouble");
+        thread::sleep(Duration::from_millis(100));
+        watch.stuck_for();
+    }
+    watch.relieve();
+    assert!(!shows("bbr"), "the link is still paced");
+    let can_retry_often = std::fs::exists("/proc/sys/net/ipv4/tcp_rto_max_ms").unwrap();
+    assert!(shows("rto:1000 ") || !can_retry_often, "the link waits for longer and longer");
+}
+
 /// One packet in a while gets through and is acknowledged, as when the kernel's pacing has collapsed.
 fn trickle_and_watch() {
-    assert!(succeeds("nft", &["delete table inet cut"]));
+    assert!(succeeds("nft", &[HEAL]));
     assert!(succeeds("ip", &["link", "set", "lo", "mtu", "1500"]));
     let [(sender, receiver), _] = pairs();
     let limit = "meta length > 500 limit rate over 15/minute burst 2 packets drop";

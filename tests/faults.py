@@ -5,7 +5,7 @@ import json
 import os
 import signal
 
-from harness import Job, Lab, Run
+from harness import Job, Lab, Run, wait_until
 
 # Far more than any test waits for. `Underway.conclude` lowers it.
 ENDLESS = 1_000_000
@@ -77,6 +77,11 @@ def named(stalls: list[dict]) -> set[int]:
 
 def status(lab: Lab, *place) -> dict:
     return json.loads(lab.stratum("status", *place, "--json").stdout)
+
+
+def await_status(lab: Lab, epoch: int, *place) -> None:
+    """Waits until `stratum status` tells of `epoch`, for a run whose log nobody is writing."""
+    wait_until(f"epoch {epoch}", lambda: status(lab, *place)["epoch"] >= epoch)
 
 
 def assert_no_epoch_inside_a_stall(run: Run) -> None:

@@ -1,6 +1,8 @@
 """Small graphs, each awkward in its own way, as the arrays that `Dataset.from_arrays` takes."""
 
+import gzip
 from collections.abc import Callable
+from pathlib import Path
 
 import numpy as np
 
@@ -86,6 +88,24 @@ def with_value(array: np.ndarray, index, value) -> np.ndarray:
     array = array.astype(np.result_type(array, np.array(value)))
     array[index] = value
     return array
+
+
+def write_ogb(graph: Graph, folder: Path, binary: bool = False) -> Path:
+    """Writes a folder as the Open Graph Benchmark would, with the one split `time`."""
+    masks = {"train": "train_mask", "valid": "val_mask", "test": "test_mask"}
+    tables = {f"split/time/{name}": np.flatnonzero(graph[mask]) for name, mask in masks.items()}
+    tables["raw/num-node-list"] = np.array([len(graph["x"])])
+    if not binary:
+        tables["raw/edge"] = graph["edge_index"].T
+        tables |= {"raw/node-feat": graph["x"], "raw/node-label": graph["y"]}
+    for name, rows in tables.items():
+        (folder / name).parent.mkdir(parents=True, exist_ok=True)
+        with gzip.open(folder / f"{name}.csv.gz", "wt") as file:
+            np.savetxt(file, rows, "%.9g", delimiter=",")
+    if binary:
+        np.savez(folder / "raw/data.npz", edge_index=graph["edge_index"], node_feat=graph["x"])
+        np.savez(folder / "raw/node-label.npz", node_label=graph["y"][:, None].astype("f4"))
+    return folder
 
 
 AWKWARD = ("undirected", "messy", "huge_hub", "few_labels", "uneven_scales", "multi_label")

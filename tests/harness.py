@@ -76,6 +76,11 @@ class Run:
         """The events that announce a process."""
         return self.events("node_started") + self.events("service_started")
 
+    def address_of(self, role: str, machine: str) -> str:
+        """Where the machine's latest agent, coordinator or member of etcd listens."""
+        started = self.events("service_started")
+        return [e["address"] for e in started if (e["role"], e["machine"]) == (role, machine)][-1]
+
 
 class Job:
     """A job file, and the run that it names."""

@@ -6,13 +6,14 @@ import graphs
 from faults import Underway
 from harness import Background, Lab, grid
 
+MANUAL = {"launcher": "manual", "listen": "127.0.0.1:0", "replace_after_seconds": 2}
+
 
 class Site:
     """A job under way on three machines, each with its own folder and copy of the credentials."""
 
     def __init__(self, lab: Lab, **cluster):
-        manual = {"launcher": "manual", "listen": "127.0.0.1:0", "replace_after_seconds": 2}
-        job = lab.job(lab.dataset(graphs.messy()), **grid(3, 2, machines=3, **manual | cluster))
+        job = lab.job(lab.dataset(graphs.messy()), **grid(3, 2, machines=3, **MANUAL | cluster))
         self.lab, self.underway, self.run = lab, Underway(lab, job), job.run
         self.address = self.underway.train.join_address()
         self.credentials = shutil.copytree(job.run.folder / "credentials", lab.fresh("credentials"))
@@ -24,8 +25,7 @@ class Site:
         return self.lab.start("agent", "--join", address, "--name", name, *place)
 
     def agent_address(self, name: str) -> str:
-        started = self.run.events("service_started")
-        return [e["address"] for e in started if (e["role"], e["machine"]) == ("agent", name)][-1]
+        return self.run.address_of("agent", name)
 
     def destroy(self, name: str) -> None:
         self.agents[name].terminate()

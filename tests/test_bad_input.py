@@ -125,7 +125,7 @@ def test_patience_needs_validation_vertices(lab):
 
 def test_a_reference_never_writes_over_a_clusters_run(lab):
     run = lab.train(job := lab.job(lab.dataset(graphs.directed())))
-    (run.folder / "assignment.json").unlink()  # It is not synced, so a loss of power may take it.
+    (run.folder / "assignment.json").unlink()  # The machines' folders must be sign enough.
     assert "a cluster's run" in complaint(lab, "reference", job, "--run", run)
 
 

@@ -39,8 +39,7 @@ def copies(run, epoch: int) -> list[Path]:
 
 def member_answers(underway: Underway, machine: str) -> bool:
     """Whether the machine's etcd member serves a linearizable read."""
-    started = underway.run.events("service_started")
-    address = [e["address"] for e in started if (e["role"], e["machine"]) == ("etcd", machine)][-1]
+    address = underway.run.address_of("etcd", machine)
     credentials = underway.run.folder / "credentials"
     context = ssl.create_default_context(cafile=credentials / "ca.pem")
     context.load_cert_chain(credentials / "cert.pem", credentials / "key.pem")

@@ -1,6 +1,5 @@
 """`stratum import` and `generate`: every way to say a graph, and every way to get it wrong."""
 
-import gzip
 import json
 import resource
 import signal
@@ -280,23 +279,8 @@ def test_nan_among_names_is_no_class(lab):
 
 @pytest.mark.parametrize("binary_format", [False, True])
 def test_an_ogb_folder_gives_the_same_dataset(lab, binary_format):
-    graph, folder = graphs.messy(), lab.fresh("ogbn")
-
-    def write(name: str, array: np.ndarray):
-        (folder / name).parent.mkdir(parents=True, exist_ok=True)
-        with gzip.open(folder / f"{name}.csv.gz", "wt") as file:
-            np.savetxt(file, array, "%.9g", delimiter=",")
-
-    for name, mask in zip(("train", "valid", "test"), MASKS.values(), strict=True):
-        write(f"split/time/{name}", np.flatnonzero(graph[mask]))
-    write("raw/num-node-list", np.array([400]))
-    if binary_format:
-        np.savez(folder / "raw/data.npz", edge_index=graph["edge_index"], node_feat=graph["x"])
-        np.savez(folder / "raw/node-label.npz", node_label=graph["y"][:, None].astype("f4"))
-    else:
-        write("raw/edge", graph["edge_index"].T)
-        write("raw/node-feat", graph["x"])
-        write("raw/node-label", graph["y"])
+    graph = graphs.messy()
+    folder = graphs.write_ogb(graph, lab.fresh("ogbn"), binary_format)
     assert imported(lab, folder) == imported(lab, lab.source(graph))
     assert '["time"]; choose one' in refused(lab, folder, "--split", "species")
 

@@ -8,27 +8,26 @@ from pathlib import Path
 import numpy as np
 
 import graphs
-from faults import Underway, status
+from faults import Underway, await_status, status
 from harness import wait_until
 from sites import Site
+
+
+def await_more_epochs(lab, epochs: int, place: list) -> None:
+    await_status(lab, status(lab, *place)["epoch"] + epochs, *place)
 
 
 def test_the_run_goes_on_without_its_submitter_and_through_a_loss_of_power(lab):
     site = Site(lab, tls=True)
     site.underway.train.kill()
     elsewhere = [site.credentials, "--join", site.agent_address("b")]
-
-    def saves_more():
-        goal = status(lab, *elsewhere)["epoch"] + 5
-        wait_until("more epochs", lambda: status(lab, *elsewhere)["epoch"] >= goal)
-
-    saves_more()
+    await_more_epochs(lab, 5, elsewhere)
     for agent in site.agents.values():
         agent.kill()
     wait_until("the power to be off", lambda: not lab.processes())
     site.agents = {name: site.join(name, site.address) for name in site.agents}
     wait_until("the agents", lambda: status(lab, site.run)["state"] == "training")
-    saves_more()
+    await_more_epochs(lab, 5, elsewhere)
     lab.stratum("export", site.credentials, lab.fresh("weights"), *elsewhere[1:])
 
     site.underway = Underway(lab, site.underway.job)
@@ -82,15 +81,10 @@ def test_a_newcomer_and_the_log_catch_up_on_epochs_that_nobody_remembers(lab):
     site = Site(lab)
     site.underway.train.kill()
     elsewhere = [site.credentials, "--join", site.agent_address("b")]
-
-    def saves(epochs: int):
-        goal = status(lab, *elsewhere)["epoch"] + epochs
-        wait_until("more epochs", lambda: status(lab, *elsewhere)["epoch"] >= goal)
-
-    saves(600)
+    await_more_epochs(lab, 600, elsewhere)
     site.destroy("a")
     site.agents["d"] = site.join("d", site.agent_address("b"))
-    saves(10)
+    await_more_epochs(lab, 10, elsewhere)
     site.underway = Underway(lab, site.underway.job)
     site.underway.save_more(610)
     site.underway.interrupt()

@@ -1,6 +1,5 @@
 """The Python package, used as a researcher would use it."""
 
-import gzip
 import os
 import signal
 import sys
@@ -146,18 +145,9 @@ def test_every_source_gives_the_same_graph(job):
     pairs = (f"{source},{target}\n" for source, target in names[graph["edge_index"].T])
     Path("edges.csv").write_text("source,target\n" + "".join(pairs))
 
-    ogb = {"raw/edge": graph["edge_index"].T, "raw/node-feat": graph["x"]}
-    ogb |= {"raw/node-label": graph["y"], "raw/num-node-list": [400]}
-    ogb |= {f"split/time/{part}": np.flatnonzero(split == part) for part in ("train", "test")}
-    ogb |= {"split/time/valid": np.flatnonzero(split == "val")}
-    for name, rows in ogb.items():
-        Path("ogb", name).parent.mkdir(parents=True, exist_ok=True)
-        with gzip.open(f"ogb/{name}.csv.gz", "wt") as file:
-            np.savetxt(file, rows, fmt="%.9g", delimiter=",")
-
     datasets = [
         stratum.Dataset.from_pyg(data, "from-pyg"),
-        stratum.Dataset.from_ogb("ogb", "from-ogb"),
+        stratum.Dataset.from_ogb(graphs.write_ogb(graph, Path("ogb")), "from-ogb"),
         stratum.Dataset.from_tables("vertices.parquet", "edges.csv", "t", id_column="accession"),
     ]
     assert {first_loss(job, dataset) for dataset in datasets} == {first_loss(job, job.dataset)}

@@ -10,12 +10,12 @@ from pathlib import Path
 import pytest
 
 import graphs
-from faults import status
+from faults import await_status, status
 from harness import Background, Lab, grid, wait_until
+from sites import MANUAL
 
 # Each process has its own idea of this path, so only the submitter sees a dataset there.
 SUBMITTERS_OWN = "/proc/self/cwd"
-MANUAL = {"launcher": "manual", "listen": "127.0.0.1:0", "replace_after_seconds": 2}
 MACHINES = "abcd"
 
 
@@ -28,7 +28,7 @@ def stored_bytes(file: Path) -> int:
     return file.stat().st_blocks * 512
 
 
-class Site:
+class BlindSite:
     """A job on four machines with a partition each, none of which sees the dataset."""
 
     def __init__(self, lab: Lab, epochs: int, **cluster):
@@ -66,7 +66,7 @@ class Site:
 
 
 def test_machines_fetch_only_their_own_tiles_and_repair_them(lab):
-    site = Site(lab, epochs=100_000, spare_tiles=False)
+    site = BlindSite(lab, epochs=100_000, spare_tiles=False)
     site.train.wait_for("an epoch", site.job.run.latest_epoch)
     assert all(0.1 < site.share_held(name) < 0.45 for name in MACHINES)
 
@@ -82,7 +82,7 @@ def test_machines_fetch_only_their_own_tiles_and_repair_them(lab):
 
 
 def test_a_newcomer_gets_a_lost_machines_tiles_with_the_submitter_gone(lab):
-    site = Site(lab, epochs=100_000)
+    site = BlindSite(lab, epochs=100_000)
     site.train.wait_for("an epoch", site.job.run.latest_epoch)
     wait_until("spare tiles", lambda: sum(map(site.share_held, MACHINES)) >= 2)
     site.train.kill()
@@ -90,13 +90,10 @@ def test_a_newcomer_gets_a_lost_machines_tiles_with_the_submitter_gone(lab):
     site.agents["d"].finish()
     shutil.rmtree(lab.folder / "d")
 
-    def saved_epoch() -> int:
-        place = [site.job.run.folder / "credentials", "--join", site.address_of("a")]
-        return status(lab, *place)["epoch"]
-
-    goal = saved_epoch() + 10
+    place = [site.job.run.folder / "credentials", "--join", site.address_of("a")]
+    goal = status(lab, *place)["epoch"] + 10
     site.join("e", site.address_of("a"))
-    wait_until("more epochs", lambda: saved_epoch() >= goal)
+    await_status(lab, goal, *place)
     site.submit()
     site.train.wait_for("the log to catch up", lambda: site.job.run.latest_epoch() >= goal)
     site.train.terminate()

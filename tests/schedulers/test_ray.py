@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 import graphs
-from faults import Underway, status
-from harness import grid, wait_until
+from faults import Underway, await_status, status
+from harness import grid
 from schedulers.ray_site import RaySite
 
 pytest.importorskip("ray")
@@ -41,7 +41,7 @@ def test_ray_replaces_a_lost_machine_with_or_without_the_submitter(lab, site):
     site.destroy(WORKERS[1])
     goal = status(lab, job.run)["epoch"] + 20
     site.add_worker("10.0.0.6")
-    wait_until("more epochs", lambda: status(lab, job.run)["epoch"] >= goal)
+    await_status(lab, goal, job.run)
 
     underway = Underway(lab, job)
     underway.wait_for("it caught up", lambda: job.run.latest_epoch() >= goal)

@@ -17,9 +17,19 @@ import time
 from itertools import pairwise
 from pathlib import Path
 
-from runs import hashes, imported, saved_epochs, setting, stratum, write_job
+from runs import (
+    hashes,
+    imported,
+    recorded,
+    saved_epochs,
+    seconds_by_work,
+    setting,
+    stratum,
+    write_job,
+)
 
 EMULATED = {"nodes": 44, "machines": 11}
+WORK = ("forward", "backward", "exchange", "hand-off", "reduce", "step")
 
 
 def add_job_options(parser: argparse.ArgumentParser) -> None:
@@ -50,20 +60,14 @@ def train(job: Path) -> dict:
     began = time.time()
     stratum("train", job)
     run = job.with_suffix("")
-    epochs, nodes = saved_epochs(run), json.loads((run / "nodes.json").read_text())
+    epochs, plan, work = saved_epochs(run), recorded(run, "plan"), seconds_by_work(run)
     seconds = [later["time"] - earlier["time"] for earlier, later in pairwise(epochs)]
-    partitions = len({node["partition"] for node in nodes})
-    # A partition's stages take turns at staleness 0, so their work adds up to the epoch.
-    work = {
-        kind: round(sum(node["seconds"].get(kind, 0) for node in nodes) / partitions, 3)
-        for kind in ("forward", "backward", "exchange", "hand-off", "reduce", "step")
-    }
     return {
-        "grid": f"{partitions}x{len(nodes) // partitions}",
+        "grid": f"{plan['partitions']}x{plan['stages']}",
         "epoch_seconds": statistics.median(seconds),
         "slowest_over_median": max(seconds) / statistics.median(seconds),
         "seconds_to_first_save": epochs[0]["time"] - began,
-        "seconds_by_work": work,
+        "seconds_by_work": {kind: round(work[kind], 3) for kind in WORK},
         "bytes_between_nodes": epochs[-1]["bytes_between_nodes"],
         "peak_node_bytes": epochs[-1]["peak_node_bytes"],
         "losses": [epochs[0]["loss"], epochs[-1]["loss"]],

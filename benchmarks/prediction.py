@@ -10,12 +10,11 @@ import argparse
 import shutil
 import statistics
 import tempfile
-from collections import Counter
 from itertools import pairwise
 from pathlib import Path
 
 import shapes
-from runs import planned, recorded, saved_epochs, setting, stratum, write_job
+from runs import planned, recorded, saved_epochs, seconds_by_work, setting, stratum, write_job
 
 # Each run is given about this long to train, and this many epochs at least.
 SECONDS, LEAST_EPOCHS = 2.0, 3
@@ -31,9 +30,7 @@ def trial(folder: Path, job: dict) -> dict:
     stratum("train", path)
     plan = recorded(run, "plan")
     steady = saved_epochs(run)[filling : epochs - filling]
-    work = Counter()
-    for node in recorded(run, "nodes"):
-        work.update({kind: spent / plan["partitions"] for kind, spent in node["seconds"].items()})
+    work = seconds_by_work(run)
     shutil.rmtree(run)
     return {
         "plan": plan,

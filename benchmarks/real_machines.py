@@ -16,20 +16,13 @@ from collections import Counter
 from pathlib import Path
 
 from main_job import add_job_options, job_for
-from runs import events, recorded, saved_epochs, stratum, write_job
+from runs import events, recorded, saved_epochs, seconds_by_work, stratum, write_job
 
 
 def epoch_seconds(epochs: list[dict], in_flight: int) -> float:
     """From the first save on, but without the last ones, which only drain a pipeline."""
     steady = epochs[: len(epochs) - in_flight + 1]
     return (steady[-1]["time"] - steady[0]["time"]) / (len(steady) - 1)
-
-
-def seconds_by_work(nodes: list[dict]) -> dict:
-    """The mean partition's, in the last epoch."""
-    total = sum((Counter(node["seconds"]) for node in nodes), Counter())
-    partitions = len({node["partition"] for node in nodes})
-    return {kind: round(seconds / partitions, 2) for kind, seconds in total.items()}
 
 
 def link_bytes(nodes: list[dict]) -> list[int]:
@@ -50,7 +43,7 @@ def summary(run: Path, staleness: int, began: float) -> dict:
         "machines": len(links),
         "epoch_seconds": round(epoch_seconds(epochs, min(staleness + 1, plan["stages"])), 2),
         "predicted_seconds": round(plan["epoch_seconds"], 2),
-        "seconds_by_work": seconds_by_work(nodes),
+        "seconds_by_work": {kind: round(spent, 2) for kind, spent in seconds_by_work(run).items()},
         "seconds_to_load": round(loaded - began, 1),
         "seconds_to_first_save": round(epochs[0]["time"] - began, 1),
         "bytes_between_nodes": epochs[-1]["bytes_between_nodes"],

@@ -5,6 +5,7 @@ import os
 import subprocess
 import sys
 import time
+from collections import Counter
 from pathlib import Path
 
 import tomli_w
@@ -53,6 +54,18 @@ def events(run: Path, kind: str) -> list[dict]:
 
 def saved_epochs(run: Path) -> list[dict]:
     return events(run, "epoch_saved")
+
+
+def seconds_by_work(run: Path) -> Counter:
+    """What the mean partition's nodes spent on each kind of work in the last epoch.
+
+    A partition's stages take turns at staleness 0, so their work adds up to the epoch.
+    """
+    nodes, work = recorded(run, "nodes"), Counter()
+    partitions = len({node["partition"] for node in nodes})
+    for node in nodes:
+        work.update({kind: seconds / partitions for kind, seconds in node["seconds"].items()})
+    return work
 
 
 class Training:

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::{Advice, major, minor};
 use stratum_model::shard::Snapshot;
+use stratum_protocol::Record;
 use stratum_protocol::store::{Disk, Store};
 
 /// A folder, as a [`Disk`].
@@ -17,6 +18,15 @@ pub struct Folder(pub PathBuf);
 /// The store in `path`.
 pub fn store_at(path: impl Into<PathBuf>) -> Store<Folder> {
     Store(Folder(path.into()))
+}
+
+/// Removes the epochs that the run no longer keeps, once `latest` is saved.
+pub fn prune(store: &Store<Folder>, latest: &Record) -> io::Result<()> {
+    store
+        .epochs()
+        .into_iter()
+        .filter(|&epoch| !latest.keeps(epoch))
+        .try_for_each(|epoch| store.discard(epoch))
 }
 
 impl Folder {
@@ -142,7 +152,7 @@ mod lost_history;
 #[cfg(test)]
 mod tests {
     use stratum_protocol::store::{Checksum, Manifest, shard_path};
-    use stratum_protocol::{Facts, Ledger, Record};
+    use stratum_protocol::{Facts, Ledger};
 
     use super::*;
 

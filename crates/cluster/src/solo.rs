@@ -36,19 +36,10 @@ pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> 
     let (mut ledger, mut facts) = (Ledger::default(), Facts::default());
     loop {
         let weights_sha256 = store_epoch(&store, ledger.next_epoch(), &model, &reference)?;
-        let record = Record::after(
-            ledger.latest(),
-            training.keep,
-            weights_sha256,
-            vec![REFERENCE_MACHINE.into()],
-            facts,
-        );
+        let holders = vec![REFERENCE_MACHINE.into()];
+        let record = Record::after(ledger.latest(), training.keep, weights_sha256, holders, facts);
         store.record(std::slice::from_ref(&record))?;
-        store
-            .epochs()
-            .into_iter()
-            .filter(|&epoch| !record.keeps(epoch))
-            .try_for_each(|epoch| store.discard(epoch))?;
+        disk::prune(&store, &record)?;
         ledger.extend([&record]);
         ledger.forget(Ledger::RECENT, record.epoch);
         if record.epoch > 0 {

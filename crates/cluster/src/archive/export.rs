@@ -109,11 +109,7 @@ pub fn keep_locally(place: &Place, ledger: &Ledger) -> Result<Vec<Epoch>> {
         }
     }
     complete_records(&archive.holders, ledger, &store)?;
-    store
-        .epochs()
-        .into_iter()
-        .filter(|&epoch| !last.keeps(epoch))
-        .try_for_each(|epoch| store.discard(epoch))?;
+    disk::prune(&store, last)?;
     Ok(missing)
 }
 

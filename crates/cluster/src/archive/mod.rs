@@ -122,11 +122,8 @@ impl Archive {
 /// The run's agents, by the newest roster that any known address gives.
 fn agents(folder: &RunFolder, mut roster: Roster, join: Option<&str>) -> Result<Vec<(Machine, Holder)>> {
     let inside = folder.path(CREDENTIALS);
-    let client = Arc::new(Client::new(secured(&Credentials::load(if inside.exists() {
-        &inside
-    } else {
-        &folder.0
-    })?)));
+    let credentials = Credentials::load(if inside.exists() { &inside } else { &folder.0 })?;
+    let client = Arc::new(Client::new(secured(&credentials)));
     let agent = |address| Holder::Agent(client.clone(), address);
     let joined = join.map(|join| {
         resolve(join).map_err(|error| BadInput(format!("cannot resolve --join {join}: {error}")))

@@ -51,19 +51,7 @@ pub fn verify(place: &Place) -> Result<Verification> {
         .chain(&archive.silent)
         .cloned()
         .collect();
-    let asked_of_agents = || {
-        contents
-            .keys()
-            .find_map(|machine| archive.assignment_of(machine))
-            .map(|assignment| assignment.subject.job)
-    };
-    let copies = archive
-        .folder
-        .read::<Job>(JOB)
-        .or_else(asked_of_agents)
-        .map(|job| job.cluster)
-        .unwrap_or_default()
-        .copies() as usize;
+    let copies = copies_promised(&archive, contents.keys());
     let kept = |record: &&Record| {
         record.epoch <= declared && ledger.latest().is_some_and(|latest| latest.keeps(record.epoch))
     };
@@ -81,6 +69,13 @@ pub fn verify(place: &Place) -> Result<Verification> {
     };
     problems.extend(contents.iter().filter_map(torn));
     Ok(Verification { findings, silent, problems })
+}
+
+/// How many copies the job asks for, as the run's folder says, or else one of `machines`.
+fn copies_promised<'a>(archive: &Archive, mut machines: impl Iterator<Item = &'a Machine>) -> usize {
+    let asked = || Some(machines.find_map(|machine| archive.assignment_of(machine))?.subject.job);
+    let job = archive.folder.read::<Job>(JOB).or_else(asked);
+    job.map(|job| job.cluster).unwrap_or_default().copies() as usize
 }
 
 fn examine(record: &Record, contents: &BTreeMap<Machine, Contents>) -> Finding {

@@ -130,11 +130,10 @@ impl Session<'_> {
 
     /// The address to give agents that start elsewhere.
     pub fn public_address(&self) -> String {
-        match self.address.ip().is_unspecified() {
-            true => {
-                format!("{}:{}", host_name(), self.address.port())
-            }
-            false => self.address.to_string(),
+        if self.address.ip().is_unspecified() {
+            format!("{}:{}", host_name(), self.address.port())
+        } else {
+            self.address.to_string()
         }
     }
 

@@ -178,6 +178,17 @@ fn slow_disks_and_an_epoch_that_never_ends_are_no_stall() {
 }
 
 #[test]
+fn disks_that_lapse_in_turn_are_no_stall_though_they_have_odometers_or_a_heartbeat_is_missed() {
+    for (gap, has_odometer) in [(3, false), (4, false), (6, false), (4, true)] {
+        let told = stalls(|second, slot, view| {
+            let disk_signs = (view.disk_signs + gap / 2 * slot as u64) / gap;
+            Some(View { disk_signs, has_odometer, uneasy: second == 30.0, ..view })
+        });
+        assert_eq!(told, [], "with a sign every {gap} s");
+    }
+}
+
+#[test]
 fn a_node_that_is_replaced_while_another_machine_is_dead_is_named_at_once() {
     let dead = Stall::of_silence(vec!["b".into()], &order(), &order().first_lineup()).expect("b is silent");
     let told = stalls(|second, slot, view| match (second, slot) {

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::lapses::{Lapse, Lapses};
 use super::roll::Roll;
-use super::spell::{Spell, Symptoms};
 use super::vigil::{LAPSE, Signs, Vigil};
 use crate::presence::REDIAL;
 use crate::{
@@ -31,7 +31,7 @@ pub(super) struct Lookout {
     coordinator_heard: (Time, Time),
     /// Of all the machines together, for when one fault takes over from another.
     vigil: Vigil,
-    spell: Spell,
+    lapses: Lapses,
     born: Time,
     /// Whether a stall has been told. That is all that the common vigil is for, so it then accuses nobody.
     is_stalled: bool,
@@ -49,7 +49,7 @@ impl Lookout {
             coordinator_easy_at: now,
             coordinator_heard: (now, now),
             vigil: Vigil::new(now),
-            spell: Spell::default(),
+            lapses: Lapses::default(),
             born: now,
             is_stalled: false,
         }
@@ -110,25 +110,29 @@ impl Lookout {
         let beats = lineup.machines.iter().map(easy_at).min().unwrap_or_default();
         let disk = self.roll.advance(now, lineup, self.coordinator_easy_at);
         self.vigil.observe(now, Signs { beats, disk });
-        self.follow_spell(now, lineup, disk);
+        self.note_lapses(now, lineup);
     }
 
-    /// A stall ends the spell, unless it was told for that and the disk has yet to move.
-    fn follow_spell(&mut self, now: Time, lineup: &Lineup, disks_worked_at: Time) {
-        if self.is_stalled && !self.spell.is_overdue {
-            return self.spell = Spell::default();
+    /// A stall settles all lapses, unless it was told for them and the disk has yet to move.
+    fn note_lapses(&mut self, now: Time, lineup: &Lineup) {
+        if self.is_stalled && !self.lapses.are_overdue {
+            self.lapses = Lapses::default();
+            return;
         }
-        let views = || lineup.machines.iter().filter_map(|machine| Some((machine, self.views.get(machine)?)));
-        let device_stands_still =
-            views().any(|(machine, view)| view.has_odometer && self.roll.lacks_disk(now, machine));
+        let of_disk = |machine| {
+            let is_fault = self.views.get(machine).is_some_and(|view| view.has_odometer);
+            Some(Lapse { since: self.roll.disk_lapses_since(now, machine)?, is_fault })
+        };
+        let of_disks: Vec<_> = lineup.machines.iter().filter_map(of_disk).collect();
+        let is_uneasy = |machine| self.views.get(machine).is_some_and(|view| view.uneasy);
         // At the start all are uneasy, until they have met.
-        let misses_beats = now >= self.born + REDIAL && views().any(|(_, view)| view.uneasy);
-        self.spell.observe(now, Symptoms { disks_worked_at, device_stands_still, misses_beats });
+        let misses_beats = now >= self.born + REDIAL && lineup.machines.iter().any(is_uneasy);
+        self.lapses.observe(now, &of_disks, misses_beats);
     }
 
     /// A stall has been told, so the count starts again when it ends.
     pub fn forgive(&mut self, now: Time) {
-        (self.vigil, self.spell) = (Vigil::new(now), Spell::default());
+        (self.vigil, self.lapses) = (Vigil::new(now), Lapses::default());
         self.roll.forgive(now);
     }
 
@@ -153,7 +157,7 @@ impl Lookout {
             let doubted = listed(lineup.machines.iter().filter(is_uneasy));
             Stall::new(Cause::Link, format!("heartbeats to or from {doubted} keep failing"))
         };
-        let is_overdue = self.vigil.is_overdue(now) || self.spell.is_overdue;
+        let is_overdue = self.vigil.is_overdue(now) || self.lapses.are_overdue;
         unanswered(false).or_else(|| is_overdue.then(|| unanswered(!self.is_stalled).unwrap_or_else(vague)))
     }
 

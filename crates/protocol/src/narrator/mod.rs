@@ -1,10 +1,10 @@
 //! Turns the agents' views into the run's story: each epoch once and in order, and none inside a stall.
 
 mod glance;
+mod lapses;
 mod lookout;
 mod recall;
 mod roll;
-mod spell;
 mod vigil;
 
 use std::collections::BTreeMap;

@@ -126,8 +126,9 @@ impl Roll {
         oldest.disk
     }
 
-    pub fn lacks_disk(&self, now: Time, machine: &Machine) -> bool {
-        self.entries.get(machine).is_some_and(|entry| entry.signs.lack_disk(now))
+    /// When the disk of `machine` last gave a sign, if the next is late.
+    pub fn disk_lapses_since(&self, now: Time, machine: &Machine) -> Option<Time> {
+        self.entries.get(machine).filter(|entry| entry.signs.lack_disk(now)).map(|entry| entry.signs.disk)
     }
 
     pub fn heard_since(&self, time: Time) -> impl Iterator<Item = &Machine> {

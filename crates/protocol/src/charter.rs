@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::presence::REDIAL;
 use crate::{Ballot, HEARTBEAT, Machine, SILENCE, Time};
 
 /// etcd runs on this many machines where there are that many, and else on one: two would be no safer.
@@ -69,6 +70,8 @@ pub struct Founder {
     me: Machine,
     charter: Charter,
     born: Time,
+    /// When it last heard too few machines. Just after that, those that it does not hear may only be slower to call.
+    lonely_at: Time,
     /// When etcd last answered someone, or the charter changed.
     hopeful_since: Time,
     vain_attempts: u32,
@@ -83,6 +86,7 @@ impl Founder {
             me,
             charter: Charter::default(),
             born: now,
+            lonely_at: now,
             hopeful_since: now,
             vain_attempts: 0,
             needed_since: None,
@@ -122,7 +126,11 @@ impl Founder {
         let mut seats = outlook.present.to_vec();
         seats.sort_by_key(|seat| (!outlook.lineup.contains(&seat.machine), seat.machine.clone()));
         let rank = seats.iter().position(|seat| seat.machine == self.me).unwrap_or(0) as u32;
-        let is_needed = self.are_enough(outlook) && self.is_needed(now, outlook, rank);
+        let are_enough = self.are_enough(outlook);
+        if !are_enough {
+            self.lonely_at = now;
+        }
+        let is_needed = are_enough && self.is_needed(now, outlook, rank);
         self.needed_since = is_needed.then(|| self.needed_since.unwrap_or(now));
         // Agents may rank each other differently, so none waits for another for ever.
         if self.needed_since.is_some_and(|since| now >= since + TURN * rank) {
@@ -144,10 +152,10 @@ impl Founder {
 
     fn is_needed(&self, now: Time, outlook: Outlook, rank: u32) -> bool {
         let is_present = |machine: &Machine| outlook.present.iter().any(|seat| seat.machine == *machine);
-        let settled = now >= self.born + SILENCE;
         if self.charter.seats.is_empty() {
-            return settled || outlook.lineup.iter().chain(outlook.others).all(is_present);
+            return now >= self.born + SILENCE || outlook.lineup.iter().chain(outlook.others).all(is_present);
         }
+        let settled = now >= self.lonely_at + SILENCE;
         let abandoned = |seat: &Seat| !is_present(&seat.machine) && !outlook.lineup.contains(&seat.machine);
         // Founding costs the epoch in progress, so seats are added as soon as machines are back, and not later on.
         let short = self.charter.seats.len() < SEATS || settled && self.charter.seats.iter().any(abandoned);
@@ -158,6 +166,6 @@ impl Founder {
         let seated = self.charter.seats.iter().filter(|seat| is_present(&seat.machine)).count();
         let has_quorum = 2 * seated.saturating_sub(outlook.lost_members) > self.charter.seats.len();
         let patience = PATIENCE * self.vain_attempts.clamp(1, 6) * if has_quorum { 4 } else { 1 };
-        could_be_whole || hopeless || now >= self.hopeful_since + patience
+        could_be_whole || hopeless || now >= (self.hopeful_since + patience).max(self.lonely_at + REDIAL)
     }
 }

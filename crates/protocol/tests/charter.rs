@@ -54,3 +54,20 @@ fn a_machine_that_is_alone_founds_no_etcd_while_a_spare_may_have_taken_its_place
     assert!(founds(&all[..1], &all[1..2], &[]), "there is no spare, and a coordinator must ask for one");
     assert!(founds(&[seat("a"), seat("d")], &all, &spare), "a new machine has come");
 }
+
+#[test]
+fn a_machine_that_returns_waits_to_hear_all_the_others_before_it_founds() {
+    let founds_after = |etcd_answers| {
+        let (mut founder, lineup, back) = (Founder::new(NOW, "a".into()), &order().machines, 10 * SILENCE);
+        founder.hear(NOW, &Charter { id: Ballot(1), seats: ["b", "c", "d"].map(seat).into() });
+        let (present, generation) = (&["a", "b", "e"].map(seat), Ballot(1));
+        let met =
+            Outlook { present, lineup, others: &[], copies: 2, etcd_answers, lost_members: 0, generation };
+        founder.decide(back, Outlook { present: &present[..1], etcd_answers: false, ..met }, 0);
+        (1..60).map(|beats| HEARTBEAT * beats).find(|&waited| {
+            founder.decide(back + waited, met, 0);
+            founder.charter().id > Ballot(1)
+        })
+    };
+    assert_eq!([true, false].map(founds_after), [Some(SILENCE), Some(4 * HEARTBEAT)]);
+}

@@ -65,6 +65,7 @@ SCENARIOS = {
         tight=True,
     ),
     "threads": Scenario(3, 2, machines=3, spares=1, plan={"threads": 4}),
+    "twins": Scenario(2, 2, machines=2, spares=2),
     "soak": Scenario(3, 2, machines=3, spares=1, keeps_elders=True),
     "small": Scenario(3, 2, machines=3, vertices=2_000),
 }

@@ -18,7 +18,7 @@ class Kind:
     kills_elders: bool = False
     #: It is dealt only in a harsh audit, or when asked for.
     harsh: bool = False
-    #: It aims at one narrow moment, and is dealt only when asked for by name.
+    #: It aims at one weak point, and is dealt only when asked for by name.
     aimed: bool = False
 
 

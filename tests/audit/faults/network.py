@@ -40,6 +40,20 @@ def cut_link(strike):
         yield
 
 
+@fault(alone=True, aimed=True)
+def split_in_two(strike):
+    """Half the machines hear only each other, and the desk stays with the rest."""
+    bed, worker = strike.bed, strike.worker()
+    others = [machine for machine in bed.machines if machine is not worker]
+    away = [worker, *strike.random.sample(others, len(bed.machines) // 2 - 1)]
+    strike.announce("must", *away)
+    with contextlib.ExitStack() as cuts:
+        for one in away:
+            for other in (m for m in (bed.desk, *bed.machines) if m not in away):
+                cuts.enter_context(one.cut_from(other, f"{strike.table}{other.name}"))
+        yield
+
+
 def _rules_for_nodes(strike: Strike, way: str, action: str) -> str:
     """Rules for the packets between nodes, which leave agents and etcd alone."""
     started = (event for event in strike.bed.told if event["event"] == "node_started")

@@ -1,5 +1,6 @@
 """Troubles that must raise no stall."""
 
+import contextlib
 import os
 import subprocess
 import time
@@ -17,6 +18,16 @@ def slow_disk(strike):
     machine = strike.worker()
     strike.announce("never", machine, slows=True)
     with pulsing(machine.disk.blocked, 0.3, 0.05):
+        yield
+
+
+@fault(alone=True, aimed=True)
+def slow_disks(strike):
+    """Every disk blocks for seconds at a time, each at its own pace, so that one is always busy."""
+    strike.announce("never", *strike.bed.machines, slows=True)
+    with contextlib.ExitStack() as pulses:
+        for machine in strike.bed.machines:
+            pulses.enter_context(pulsing(machine.disk.blocked, strike.random.uniform(3, 5), 0.3))
         yield
 
 

@@ -86,17 +86,17 @@ impl Counter {
 #[derive(Default)]
 struct Congestion {
     saved: Option<u64>,
-    has_stuck: bool,
+    had_trouble: bool,
     is_ruled_out: bool,
 }
 
 impl Congestion {
     /// Takes in the last saved epoch, and whether any link is in trouble now.
-    fn note(&mut self, saved: u64, is_stuck: bool) {
+    fn note(&mut self, saved: u64, is_in_trouble: bool) {
         if self.saved.replace(saved).is_some_and(|before| before < saved) {
-            self.is_ruled_out = !std::mem::take(&mut self.has_stuck);
+            self.is_ruled_out = !std::mem::take(&mut self.had_trouble);
         }
-        self.has_stuck |= is_stuck;
+        self.had_trouble |= is_in_trouble;
     }
 }
 
@@ -137,17 +137,18 @@ impl Generation {
 
     /// Helps links that are held up, and fails the generation if the network has swallowed one.
     pub fn check_links(&self) {
-        let (mut congestion, mut is_any_stuck) = (lock(&self.congestion), false);
-        let failure = |(peer, link): &mut (NodeId, Watch)| {
+        let (mut links, mut congestion) = (lock(&self.links), lock(&self.congestion));
+        // While other links flow, one that is stuck may only be crowded out by them.
+        let is_impatient = congestion.is_ruled_out && !links.iter().any(|(_, link)| link.is_flowing());
+        let failed = links.iter_mut().find_map(|(peer, link)| {
             let silent = (link.silent_for() >= SILENCE).then_some(SILENCE);
-            let stuck_for = link.stuck_for();
-            is_any_stuck |= link.is_in_trouble() || !stuck_for.is_zero();
+            let stuck = (link.stuck_for() >= STUCK && is_impatient).then_some(STUCK);
             link.relieve();
-            let span = silent.or((congestion.is_ruled_out && stuck_for >= STUCK).then_some(STUCK))?;
+            let span = silent.or(stuck)?;
             Some(LinkFailed(*peer, format!("next to nothing was acknowledged for {span:?}")))
-        };
-        let failed = lock(&self.links).iter_mut().find_map(failure);
-        congestion.note(*lock(&self.saved.value), is_any_stuck);
+        });
+        congestion.note(*lock(&self.saved.value), links.iter().any(|(_, link)| link.is_in_trouble()));
+        drop(links);
         if let Some(failed) = failed {
             self.fail(&failed.into());
         }
@@ -175,8 +176,8 @@ mod tests {
     fn stuck_links_are_borne_until_an_epoch_has_been_saved_without_any() {
         let mut congestion = Congestion::default();
         let looks = [(7, false), (7, true), (8, false), (8, false), (9, false), (9, true), (10, false)];
-        let ruled_out = looks.map(|(saved, is_stuck)| {
-            congestion.note(saved, is_stuck);
+        let ruled_out = looks.map(|(saved, is_in_trouble)| {
+            congestion.note(saved, is_in_trouble);
             congestion.is_ruled_out
         });
         assert_eq!(ruled_out, [false, false, false, false, true, true, false]);

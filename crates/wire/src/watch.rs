@@ -95,6 +95,11 @@ impl Watch {
         self.held_up.is_some_and(|(since, _)| since.elapsed() >= TROUBLE)
     }
 
+    /// Whether data has come within the last second, and the link is in no trouble itself.
+    pub fn is_flowing(&self) -> bool {
+        !self.is_in_trouble() && self.info().is_some_and(|info| info.tcpi_last_data_recv < 1000)
+    }
+
     /// Makes the link try again every second after a loss. A cut of 15 seconds then breaks it.
     pub fn retry_often(&self) {
         self.socket.upgrade().inspect(|socket| pacing::retry_often(socket));

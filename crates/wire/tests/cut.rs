@@ -62,11 +62,15 @@ fn cut_between_hosts() {
     assert!(succeeds("nft", &[HEAL]) && succeeds("sh", &["-c", &hosts]));
     let security = security(false);
     let listener = Listener::bind(([192, 0, 2, 2], 0).into(), security.clone()).unwrap();
-    let (sender, _receiver) = join(&listener, &security);
+    let (sender, receiver) = join(&listener, &security);
     let shows =
         |pattern: &str| succeeds("sh", &["-c", &format!("ss -tin dst 192.0.2.2 | grep -qE '{pattern}'")]);
     let (mut watch, began) = (sender.watch(), Instant::now());
     watch.retry_often();
+    while !watch.is_flowing() {
+        assert!(began.elapsed() < SILENCE, "the link never flowed");
+        receiver.send(0, &[]).unwrap();
+    }
     assert!(succeeds("nft", &[CUT]));
     sender.send(0, b"lost").unwrap();
     while !(watch.is_in_trouble() && shows("backoff:[4-9]")) {
@@ -74,6 +78,7 @@ fn cut_between_hosts() {
         thread::sleep(Duration::from_millis(100));
         watch.stuck_for();
     }
+    assert!(!watch.is_flowing());
     watch.relieve();
     assert!(!shows("bbr"), "the link is still paced");
     let can_retry_often = std::fs::exists("/proc/sys/net/ipv4/tcp_rto_max_ms").unwrap();

@@ -278,6 +278,27 @@ fn a_machine_that_was_replaced_long_ago_is_not_missed_while_there_is_no_coordina
 }
 
 #[test]
+fn etcd_that_moves_is_no_stall_unless_it_takes_long_or_lost_a_member_or_the_next_coordinator_goes_too() {
+    let first_stall = |leaderless: fn(f64) -> bool, member_down| {
+        let told = stalls(|second, _, mut view| {
+            let round = if second < 10.0 { 1 } else { 2 };
+            view.etcd = EtcdHealth { charter: Ballot(round), answers: false, member_down };
+            view.standing.take_if(|_| leaderless(second));
+            if let Some(standing) = &mut view.standing {
+                standing.promise.generation = Ballot(round);
+                standing.stall = Some(Stall::new(Cause::Coordinator, "the coordinator was lost"));
+            }
+            Some(view)
+        });
+        told.first().map(|&(second, _)| second)
+    };
+    assert_eq!(first_stall(|second| (10.0..11.0).contains(&second), false), None);
+    assert_eq!(first_stall(|second| (10.0..11.0).contains(&second), true), Some(10.5));
+    assert_eq!(first_stall(|second| second >= 10.0, false), Some(13.0));
+    assert_eq!(first_stall(|second| second >= 10.0 && second != 11.0, false), Some(12.0));
+}
+
+#[test]
 fn a_stall_of_etcd_names_a_spare_that_has_just_fallen_silent() {
     let (mut narrator, later) = (Narrator::new(NOW, order(), Told::default()), NOW + SILENCE);
     narrator.hear(NOW, &"spare".into(), View::default());

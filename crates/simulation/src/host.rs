@@ -158,7 +158,11 @@ impl World {
             Letter::View(running.agent.view(
                 now,
                 running.submitter_knows,
-                EtcdHealth { answers: running.etcd_answers, member_down: false },
+                EtcdHealth {
+                    charter: running.founder.charter().id,
+                    answers: running.etcd_answers,
+                    member_down: false,
+                },
             )),
         ));
         letters.into_iter().for_each(|(to, letter)| self.publish(Party::Agent(machine), to, letter));

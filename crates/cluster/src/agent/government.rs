@@ -219,7 +219,8 @@ impl Government {
     pub fn etcd_health(&self) -> EtcdHealth {
         let member_down = self.founder.has_just_lost_member()
             || matches!(self.member(), Membership::Lost | Membership::Running { silent: true, .. });
-        EtcdHealth { answers: self.election.answers && self.election_is_current(), member_down }
+        let answers = self.election.answers && self.election_is_current();
+        EtcdHealth { charter: self.founder.charter().id, answers, member_down }
     }
 
     fn member(&self) -> Membership {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::handover::Handover;
 use super::lapses::{Lapse, Lapses};
 use super::roll::Roll;
 use super::vigil::{LAPSE, Signs, Vigil};
@@ -19,6 +20,7 @@ pub(super) struct Lookout {
     pub views: Presence<View>,
     /// The machines whose etcd member has been down lately.
     members_down: Presence<()>,
+    pub handover: Handover,
     pub roll: Roll,
     /// The spares that have just fallen silent. If one had a seat in etcd, that is founded afresh without it.
     spares_lost: Vec<Machine>,
@@ -42,6 +44,7 @@ impl Lookout {
         Self {
             views: Presence::new(now),
             members_down: Presence::new(now),
+            handover: Handover::default(),
             roll: Roll::default(),
             spares_lost: Vec::new(),
             coordinator_host: None,
@@ -67,6 +70,7 @@ impl Lookout {
 
     pub fn hear(&mut self, now: Time, order: &Order, machine: &Machine, view: View) {
         self.roll.hear(now, order, machine, &view);
+        self.handover.hear(now, view.etcd.charter, self.is_stalled);
         if view.etcd.member_down {
             self.members_down.hear(now, machine, ());
         }
@@ -94,6 +98,7 @@ impl Lookout {
         self.is_stalled = is_stalled;
         self.views.expire(now);
         self.members_down.expire(now);
+        self.handover.expire(now);
         let is_lost_spare = |machine: &&Machine| {
             !lineup.machines.contains(machine) && !self.views.heard_within(now, machine, REDIAL)
         };
@@ -193,6 +198,14 @@ impl Lookout {
     pub fn refutes(&self, now: Time, stall: &Stall, order: &Order, lineup: &Lineup) -> bool {
         Stall::of_silence(stall.machines.clone(), order, lineup).as_ref() == Some(stall)
             && stall.machines.iter().all(|machine| self.views.heard_throughout(now, machine, SILENCE))
+    }
+
+    /// Whether `stall` only says that the coordinator or etcd is gone, while etcd moves with no member lost.
+    pub fn is_mere_handover(&self, stall: &Stall) -> bool {
+        matches!(stall.cause, Cause::Coordinator | Cause::Etcd)
+            && stall.unreachable.is_empty()
+            && self.handover.is_under_way()
+            && self.members_down.iter().next().is_none()
     }
 
     /// Adds to a stall of the coordinator or of etcd where they ran.

@@ -1,6 +1,7 @@
 //! Turns the agents' views into the run's story: each epoch once and in order, and none inside a stall.
 
 mod glance;
+mod handover;
 mod lapses;
 mod lookout;
 mod recall;
@@ -235,6 +236,9 @@ impl Narrator {
         if self.told.stalled {
             self.lookout.forgive(now);
         }
+        if self.running != Some(generation) {
+            self.lookout.handover.end();
+        }
         self.lookout.roll.resumed_in = generation;
         (self.told.anything, self.told.stalled, self.running) = (true, false, Some(generation));
         self.stalls.clear();
@@ -258,6 +262,7 @@ impl Narrator {
     /// Tells of a stall, unless all that it says has been told.
     fn tell_stall(&mut self, stall: Option<Stall>, events: &mut Vec<Event>) {
         let stall = stall.filter(|stall| stall.cause != Cause::Dataset || self.has_supplied);
+        let stall = stall.filter(|stall| !self.lookout.is_mere_handover(stall));
         let Some(stall) = stall.map(|stall| self.lookout.locate(stall)) else { return };
         let is_echo = stall.cause >= Cause::Coordinator;
         let explained =

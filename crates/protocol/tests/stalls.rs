@@ -189,6 +189,24 @@ fn disks_that_lapse_in_turn_are_no_stall_though_they_have_odometers_or_a_heartbe
 }
 
 #[test]
+fn a_stall_for_disks_that_hang_in_turn_ends_when_those_move_though_others_hang_by_then() {
+    let machines: Vec<_> = (0..8).map(|slot| Machine::from(&*format!("m{slot}"))).collect();
+    let order = Order { slots: vec![Vec::new(); 8], machines, ..order() };
+    let (mut narrator, mut story) = (Narrator::new(NOW, order.clone(), Told::default()), Vec::new());
+    for beat in 0..40 {
+        let (now, sequence) = (HEARTBEAT * beat, u64::from(beat));
+        let promise = Promise { generation: Ballot(1), lineup: order.first_lineup() };
+        let standing = Some(Standing { promise, sequence, phase: RUNNING, ..Standing::default() });
+        for (slot, machine) in (0..).zip(&order.machines) {
+            let view = View { standing: standing.clone(), has_odometer: true, ..at_work(0) };
+            narrator.hear(now, machine, View { disk_signs: (sequence / 2 + slot) / 7, ..view });
+        }
+        story.extend(narrator.narrate(now));
+    }
+    assert!(matches!(story[..], [Event::Stalled(_), Event::Resumed(0), ..]), "{story:?}");
+}
+
+#[test]
 fn a_node_that_is_replaced_while_another_machine_is_dead_is_named_at_once() {
     let dead = Stall::of_silence(vec!["b".into()], &order(), &order().first_lineup()).expect("b is silent");
     let told = stalls(|second, slot, view| match (second, slot) {

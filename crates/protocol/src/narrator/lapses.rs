@@ -44,4 +44,12 @@ impl Lapses {
             of_disks.iter().any(|second| second.since <= seen_at && (first.is_fault || second.is_fault))
         });
     }
+
+    /// In a stall, which settles all lapses but those that it was told for. Later ones do not prolong it.
+    pub fn settle(&mut self, of_disks: &[Lapse]) {
+        self.are_overdue &= of_disks.iter().any(|lapse| self.seen_at.contains_key(lapse));
+        if !self.are_overdue {
+            *self = Self::default();
+        }
+    }
 }

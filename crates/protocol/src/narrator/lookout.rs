@@ -118,17 +118,15 @@ impl Lookout {
         self.note_lapses(now, lineup);
     }
 
-    /// A stall settles all lapses, unless it was told for them and the disk has yet to move.
     fn note_lapses(&mut self, now: Time, lineup: &Lineup) {
-        if self.is_stalled && !self.lapses.are_overdue {
-            self.lapses = Lapses::default();
-            return;
-        }
         let of_disk = |machine| {
             let is_fault = self.views.get(machine).is_some_and(|view| view.has_odometer);
             Some(Lapse { since: self.roll.disk_lapses_since(now, machine)?, is_fault })
         };
         let of_disks: Vec<_> = lineup.machines.iter().filter_map(of_disk).collect();
+        if self.is_stalled {
+            return self.lapses.settle(&of_disks);
+        }
         let is_uneasy = |machine| self.views.get(machine).is_some_and(|view| view.uneasy);
         // At the start all are uneasy, until they have met.
         let misses_beats = now >= self.born + REDIAL && lineup.machines.iter().any(is_uneasy);

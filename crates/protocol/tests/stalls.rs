@@ -179,7 +179,7 @@ fn slow_disks_and_an_epoch_that_never_ends_are_no_stall() {
 
 #[test]
 fn disks_that_lapse_in_turn_are_no_stall_though_they_have_odometers_or_a_heartbeat_is_missed() {
-    for (gap, has_odometer) in [(3, false), (4, false), (6, false), (4, true)] {
+    for (gap, has_odometer) in [(3, false), (4, false), (6, false), (4, true), (7, true)] {
         let told = stalls(|second, slot, view| {
             let disk_signs = (view.disk_signs + gap / 2 * slot as u64) / gap;
             Some(View { disk_signs, has_odometer, uneasy: second == 30.0, ..view })
@@ -199,7 +199,9 @@ fn a_stall_for_disks_that_hang_in_turn_ends_when_those_move_though_others_hang_b
         let standing = Some(Standing { promise, sequence, phase: RUNNING, ..Standing::default() });
         for (slot, machine) in (0..).zip(&order.machines) {
             let view = View { standing: standing.clone(), has_odometer: true, ..at_work(0) };
-            narrator.hear(now, machine, View { disk_signs: (sequence / 2 + slot) / 7, ..view });
+            let hang = 6 * slot..6 * slot + 14;
+            let disk_signs = if hang.contains(&sequence) { hang.start } else { sequence };
+            narrator.hear(now, machine, View { disk_signs, ..view });
         }
         story.extend(narrator.narrate(now));
     }

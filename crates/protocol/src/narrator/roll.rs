@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use stratum_base::NodeId;
 
-use super::vigil::{Signs, Vigil};
+use super::vigil::{LAPSE, Signs, Vigil};
 use crate::presence::REDIAL;
 use crate::{Ballot, Cause, Lineup, Machine, Order, Phase, Stall, Time, View, listed};
 
@@ -23,6 +23,8 @@ struct Entry {
     vigil: Vigil,
     disk_signs: Option<u64>,
     disk_seen_still: Duration,
+    /// When its disk last moved again after it was seen to lapse.
+    disk_back_at: Option<Time>,
     quiet: Vec<NodeId>,
     /// As in its last view.
     started: Vec<(NodeId, Ballot)>,
@@ -39,6 +41,7 @@ impl Entry {
             vigil: Vigil::new(now),
             disk_signs,
             disk_seen_still,
+            disk_back_at: None,
             quiet,
             started,
             lost,
@@ -88,6 +91,9 @@ impl Roll {
             entry.signs.beats = now;
         }
         if entry.disk_signs.replace(view.disk_signs) != Some(view.disk_signs) {
+            if entry.disk_seen_still >= LAPSE {
+                entry.disk_back_at = Some(now);
+            }
             (entry.signs.disk, entry.disk_seen_still) = (now, Duration::ZERO);
         }
         let started = if view.order == order.id { view.started.clone() } else { Vec::new() };
@@ -126,9 +132,11 @@ impl Roll {
         oldest.disk
     }
 
-    /// When the disk of `machine` last gave a sign, if the next is late.
+    /// When the disk of `machine` last gave a sign, if the next is late. One that lapses back to back is only slow.
     pub fn disk_lapses_since(&self, now: Time, machine: &Machine) -> Option<Time> {
-        self.entries.get(machine).filter(|entry| entry.signs.lack_disk(now)).map(|entry| entry.signs.disk)
+        let Entry { signs, disk_back_at, .. } = self.entries.get(machine)?;
+        let is_slow = disk_back_at.is_some_and(|back| signs.disk < back + LAPSE);
+        (signs.lack_disk(now) && !is_slow).then_some(signs.disk)
     }
 
     pub fn heard_since(&self, time: Time) -> impl Iterator<Item = &Machine> {

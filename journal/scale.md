@@ -100,11 +100,10 @@ Since `94f94f5` the rule holds only after an epoch in which no link stuck. At 50
 limit of 6 s ended the next eleven generations, while the build beside it had no stall. Started cold, it saved nothing in
 two minutes and the other saved five epochs. That looked like a regression. But each alone at 25 Mbit/s saved nothing in
 75 s, with 7 and 9 stalls, so the limit is an old one. We think that whichever run trips first is starved by the other.
+What was done about it is in [crowded-links.md](crowded-links.md).
 
 ## Still open
 
-- **Under about 30 kB/s a connection, a run never gets going.** A new connection goes unacknowledged for 6 s, and is taken
-  for cut. Doubling that limit after each such failure was not tried.
 - **Mirrors' features are scattered.** With 974M edges each machine has 220,000 mirrors, whose rows are fetched and
   read one by one. They take 1.6 GB of sparse pages for a share of 140 MB, a newcomer needs a minute to get them,
   and with the page cache squeezed the first stage took 50 s an epoch longer than the others. The planner prices

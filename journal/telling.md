@@ -61,7 +61,7 @@ when it has bytes to send, the peer has room, and under 64 kB get through:
 I took the last, and believed that a link which is only congested would then fail no sooner than before. That was wrong.
 With 224 connections sharing 50 Mbit/s on real machines, it ended every generation, and nothing was saved in 70 s. So
 the rule now applies only after a whole epoch in which none of the node's links stuck. The price is that a short cut in
-a generation's first epoch can still be followed by a silence.
+a generation's first epoch could still be followed by a silence, until [links retried every second](crowded-links.md).
 
 **A disk that fills between a copy and its record.** The copy counted, so no other was made, and the record could not be
 written, so the epoch was never saved. Such a copy no longer counts. The simulation now fails a run that is silent for

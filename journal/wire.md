@@ -58,8 +58,10 @@ call to another node, and partial sums would be taken for another partition's if
 caller now repeats the handshake's digest inside TLS, and a node's greeting names whom it calls. A test for each makes
 the attack.
 
-Whoever has recorded a hello can send it again, and hold a slot for 30 seconds with it, and so all 128. That is left,
-since someone on the path can as well drop the packets.
+Whoever had recorded a hello could send it again, and hold all 128 slots for 30 seconds. Now a hello that repeats a
+waiting one is hung up on, and one that is not followed up within 3 seconds makes room for a newcomer. Making room at
+once would be simpler, but a stage of more than 128 true callers would push each other out. Someone with many recorded
+hellos can still delay callers, by 3 seconds for each 128.
 
 Handshakes advance inside `accept` by `poll`, since a thread for each would take address space from a capped node.
 With 400 strangers holding connections open, a true caller still gets in.
@@ -77,6 +79,32 @@ A sender whose peer merely does not read showed none.
 
 The silence counts from the last acknowledgement, which on an idle link is up to 3 seconds before the cut. So among
 many links, one reaches a limit that much early: on real machines a limit of 6 s fired 3.4 s after a cut.
+
+What is done for links that are starved and not cut is in [crowded-links.md](crowded-links.md).
+
+## A receipt for each call
+
+The caller has a handshake's last word, so it cannot know that it was heard. The audit damaged one under TLS, and the
+run was silent for 120 s ([audit](audit.md), finding 34). The listener dropped the call or waited for the rest of it,
+while the caller took it for a link and went on to wait for its other peers.
+
+| option | why, or why not |
+|---|---|
+| A shorter wait for callers | It would have to be under 10 s, and a peer that is starved of the processor takes longer. |
+| The listener reports a handshake that fails | A stranger could then end a generation. |
+| The node that takes a call says so in an empty frame | Taken (d217050). It costs a round trip, and the caller gives up after 7 s. |
+
+Only the last was built. 85 aimed faults that damaged handshakes then left no silence, and on 1,000 nodes six
+generations started with no false stall.
+
+A second reading followed every message of the set-up. Damage to the hello, challenge or greeting breaks a seal, and
+the caller is hung up on. Damage that makes a TLS record seem longer leaves one end waiting, which the caller's limits
+of 3 s (it calls again) and 7 s (it gives up) both end. Two such faults in one node's calls add up to over 10 s.
+
+**The same reading found a hole after the set-up, which is left.** TLS does not check a record's length until the record
+is whole. If damage that passes TCP's checksum lengthens the last record that a node sends before it waits for an
+answer, both ends wait, and neither is silent to the kernel. That takes TLS and several stages, since replicas always
+have more to send. It has not been seen. Closing it needs a checked length around the records, which changes the wire.
 
 ## Fuzzing
 

@@ -26,14 +26,44 @@ Longer runs of the checker found four more ways to be late or to miss a name, al
 announced, a paused coordinator that vouched for a dead machine, one that was cut off and never heard of a restart, and
 a lapse that the coordinator's back-dated word split in two.
 
-**The checker is stricter than the system.** On de53155, 8 of 200,000 schedules failed it, and on b7440ff the first seven
-below still do. It has not been loosened.
+On de53155, 8 of 200,000 schedules still failed the checker. It was not loosened, and all eight pass now.
 
 | seeds | what happens |
 |---|---|
 | 52187, 78008, 132072, 143930, 183788 | One disk hangs and comes back by itself, just as another hangs. |
 | 97877, 127428 | A cut of about 3 s heals, just as a disk hangs. |
 | 126862 | A coordinator woke from a freeze of 24 s just before its agent, which would have ended it. Its clock skips pauses, so it missed nobody, and asked to commit a finished epoch while another machine was down. Nothing was saved, but only because its etcd was gone too. Fixed in b7440ff: after a pause of 6 s a coordinator ends by itself. |
+
+## A disk that takes over from a short fault
+
+The first seven of those seeds end in a hung disk. The difficulty is that slow disks lapse in turn too, and the same
+checker fails any stall that slowness raises.
+
+| option | why, or why not |
+|---|---|
+| Tell a hung disk sooner | Not built. A slow disk without an odometer goes over 7 s between signs in the simulation. |
+| Bound the time with no epoch after any sign of a fault | Not built. One missed heartbeat in an epoch of minutes would be a stall. |
+| Add up all lapses that overlap, if one is surely a fault | 13348cd. It passed the seven and 40,000 more, and was wrong: with slow disks the chain never ends, so one missed heartbeat told a stall that never resumed. A reader found that; the simulation's slowness has no missed heartbeats. |
+| Add up two, if one is surely a fault | 73f8665. With 16 staggered disks that each give a sign every 5 s there is always such a pair, and real disks that blocked for 3 to 5 s at a time raised a false stall. |
+| The same, but a disk that lapses back to back is slow | Taken (60d4110). Later lapses do not prolong the stall either. |
+
+"Surely a fault" is a missed heartbeat, or a lapse on a device that counts its writes. Two disks without such a count,
+hanging in turn, look exactly like two slow ones, and no rule can pass both checks there.
+
+## A machine that comes back
+
+| what was told | why | fix |
+|---|---|---|
+| Two healthy machines are unreachable | A plan for one machine has two slots, for the copies. Cut off, one was half of them, founded its own etcd, and came back with the higher charter. | Too few to hold the copies found nothing (b462f68). |
+| etcd is unreachable | That was not enough. On its return it heard three machines before a fourth, and took that one's seat for abandoned. | It listens for 6 s first (b1b0ac0). |
+| etcd is unreachable | After a split, the two etcds became one just after `resumed`. | A founding with no member lost gets 3 s. |
+| The other machine is unreachable | The coordinator that had been cut off said so on its return. | Within a stall, that is not told of a machine that was heard all along (543ee96). |
+
+**Two sides can both commit.** The simulation's cuts take one machine or one link, so I changed it for a trial: two
+slots, up to three spares, and only splits into two random groups, of up to 100 s. Of 3,000 schedules, 9 failed the
+checker, as one side resumed an epoch below what the other had saved. With that check off, 12 committed under the
+lower of two etcds, one went back an epoch after a `redo` stall, and none saved wrong weights. Only a fixed quorum
+rules this out, and then a run could not outlive most of its machines. It is left, and the trial is not in the tree.
 
 ## One rule for names
 

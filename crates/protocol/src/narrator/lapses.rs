@@ -13,6 +13,9 @@ use crate::presence::REDIAL;
 /// How long two lapses may last together.
 const LONGEST: Duration = REDIAL.saturating_add(PATIENCE);
 
+/// An odometer is read only now and then, so a disk's last sign may come this long after it has hung.
+const SIGN_LAG: Duration = Duration::from_secs(1);
+
 /// A time without one kind of sign.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Lapse {
@@ -41,7 +44,9 @@ impl Lapses {
         self.seen_at.retain(|_, seen_at| now < *seen_at + LONGEST);
         let mut old = self.seen_at.iter().take_while(|(first, _)| now >= first.since + LONGEST);
         self.are_overdue = old.any(|(first, &seen_at)| {
-            of_disks.iter().any(|second| second.since <= seen_at && (first.is_fault || second.is_fault))
+            of_disks
+                .iter()
+                .any(|second| second.since <= seen_at + SIGN_LAG && (first.is_fault || second.is_fault))
         });
     }
 

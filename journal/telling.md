@@ -50,13 +50,14 @@ checker fails any stall that slowness raises.
 "Surely a fault" is a missed heartbeat, or a lapse on a device that counts its writes. Two disks without such a count,
 hanging in turn, look exactly like two slow ones, and no rule can pass both checks there.
 
-## A machine that comes back
+## Machines that come back, or hear only some of the others
 
 | what was told | why | fix |
 |---|---|---|
 | Two healthy machines are unreachable | A plan for one machine has two slots, for the copies. Cut off, one was half of them, founded its own etcd, and came back with the higher charter. | Too few to hold the copies found nothing (b462f68). |
 | etcd is unreachable | That was not enough. On its return it heard three machines before a fourth, and took that one's seat for abandoned. | It listens for 6 s first (b1b0ac0). |
 | etcd is unreachable | After a split, the two etcds became one just after `resumed`. | A founding with no member lost gets 3 s. |
+| Nothing more, and nothing was saved while one link stayed cut | Each end had come to think the other replaced, and its seat abandoned. They founded etcd by turns, every half second. | A seat that was never heard under this charter is not abandoned, since its founder heard it. |
 | The other machine is unreachable | The coordinator that had been cut off said so on its return. | Within a stall, that is not told of a machine that was heard all along (543ee96). |
 
 **Two sides can both commit.** The simulation's cuts take one machine or one link, so I changed it for a trial: two

@@ -64,6 +64,12 @@ pub struct Outlook<'a> {
     pub generation: Ballot,
 }
 
+impl Outlook<'_> {
+    fn is_present(&self, machine: &Machine) -> bool {
+        self.present.iter().any(|seat| seat.machine == *machine)
+    }
+}
+
 /// One agent's decisions about the charter.
 #[derive(Debug)]
 pub struct Founder {
@@ -72,6 +78,8 @@ pub struct Founder {
     born: Time,
     /// When it last heard too few machines. Just after that, those that it does not hear may only be slower to call.
     lonely_at: Time,
+    /// The seats that it has not heard since this charter replaced another. The founder did, so a link is cut.
+    unmet: Vec<Machine>,
     /// When etcd last answered someone, or the charter changed.
     hopeful_since: Time,
     vain_attempts: u32,
@@ -87,6 +95,7 @@ impl Founder {
             charter: Charter::default(),
             born: now,
             lonely_at: now,
+            unmet: Vec::new(),
             hopeful_since: now,
             vain_attempts: 0,
             needed_since: None,
@@ -112,6 +121,9 @@ impl Founder {
     /// Takes in another agent's charter.
     pub fn hear(&mut self, now: Time, charter: &Charter) {
         if charter.id > self.charter.id {
+            if !self.charter.seats.is_empty() {
+                self.unmet = charter.seats.iter().map(|seat| seat.machine.clone()).collect();
+            }
             (self.charter, self.hopeful_since) = (charter.clone(), now);
             (self.vain_attempts, self.needed_since) = (self.vain_attempts + 1, None);
         }
@@ -123,6 +135,7 @@ impl Founder {
         if outlook.etcd_answers {
             (self.hopeful_since, self.vain_attempts) = (now, 0);
         }
+        self.unmet.retain(|machine| !outlook.is_present(machine));
         let mut seats = outlook.present.to_vec();
         seats.sort_by_key(|seat| (!outlook.lineup.contains(&seat.machine), seat.machine.clone()));
         let rank = seats.iter().position(|seat| seat.machine == self.me).unwrap_or(0) as u32;
@@ -142,21 +155,24 @@ impl Founder {
     /// A few machines that are cut off must not come back with a charter that unseats everyone else's.
     ///
     /// Half of a small lineup may be too few to save an epoch, while the absent ones and their spares go on.
-    fn are_enough(&self, Outlook { present, lineup, others, copies, .. }: Outlook) -> bool {
+    fn are_enough(&self, outlook: Outlook) -> bool {
+        let Outlook { present, lineup, others, copies, .. } = outlook;
         let seated = self.charter.seats.iter().map(|seat| &seat.machine);
         let known: BTreeSet<_> = lineup.iter().chain(others).chain(seated).collect();
-        let is_absent = |machine: &&Machine| present.iter().all(|seat| seat.machine != **machine);
+        let is_absent = |machine: &&Machine| !outlook.is_present(machine);
         2 * present.len() >= lineup.len()
             && (present.len() >= copies || known.into_iter().filter(is_absent).count() < copies)
     }
 
     fn is_needed(&self, now: Time, outlook: Outlook, rank: u32) -> bool {
-        let is_present = |machine: &Machine| outlook.present.iter().any(|seat| seat.machine == *machine);
+        let is_present = |machine: &Machine| outlook.is_present(machine);
         if self.charter.seats.is_empty() {
             return now >= self.born + SILENCE || outlook.lineup.iter().chain(outlook.others).all(is_present);
         }
         let settled = now >= self.lonely_at + SILENCE;
-        let abandoned = |seat: &Seat| !is_present(&seat.machine) && !outlook.lineup.contains(&seat.machine);
+        let abandoned = |Seat { machine, .. }: &Seat| {
+            !is_present(machine) && !outlook.lineup.contains(machine) && !self.unmet.contains(machine)
+        };
         // Founding costs the epoch in progress, so seats are added as soon as machines are back, and not later on.
         let short = self.charter.seats.len() < SEATS || settled && self.charter.seats.iter().any(abandoned);
         let could_be_whole = rank == 0 && outlook.etcd_answers && short && outlook.present.len() >= SEATS;

@@ -71,3 +71,32 @@ fn a_machine_that_returns_waits_to_hear_all_the_others_before_it_founds() {
     };
     assert_eq!([true, false].map(founds_after), [Some(SILENCE), Some(4 * HEARTBEAT)]);
 }
+
+/// Each of `a` and `b` believes that the other has lost its slot, and so its seat.
+#[test]
+fn two_machines_that_cannot_hear_each_other_do_not_found_by_turns() {
+    let mut rivals = ["a", "b"].map(|name| (name, Founder::new(NOW, name.into())));
+    let mut charter = Charter { id: Ballot(1), seats: ["a", "b", "c"].map(seat).into() };
+    for now in (0..120).map(|beats| HEARTBEAT * beats) {
+        for (name, founder) in &mut rivals {
+            let (present, lineup) = (&[*name, "c", "d"].map(seat), &[*name, "c"].map(Machine::from));
+            let (others, generation) = (&[], Ballot(1));
+            founder.hear(now, &charter);
+            founder.decide(
+                now,
+                Outlook {
+                    present,
+                    lineup,
+                    others,
+                    copies: 2,
+                    etcd_answers: true,
+                    lost_members: 0,
+                    generation,
+                },
+                0,
+            );
+            charter = founder.charter().clone();
+        }
+    }
+    assert_eq!(charter.id.round(), 1);
+}

@@ -30,6 +30,10 @@ until three more rounds were done.
 In real runs, cuts of 1.8 to 3.9 s were aimed at a generation's first epoch. On d217050, 20 of 55 ended in a stall. On
 e4cf46d 1 of 59 did, and the next epoch was always saved within 6.8 s of the cut. Neither build showed the silence.
 
+I feared that cuts which no longer end in a stall would more often hand over to a second fault, and so be told late. In
+some 40 rounds of a cut of 2.4 to 4 s and another fault within a second, d217050 was silent for over 10 s six times, and
+5fabc57 once: for 11.3 s, when a disk hung as the cut healed.
+
 ## On a crowded network
 
 18 nodes on three machines, so 72 connections to each, with the bottleneck and a queue of 50 ms at the switch. One run of

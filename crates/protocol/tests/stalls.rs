@@ -319,6 +319,23 @@ fn etcd_that_moves_is_no_stall_unless_it_takes_long_or_lost_a_member_or_the_next
 }
 
 #[test]
+fn a_run_that_is_taken_up_again_says_so_if_it_waits_long_but_not_if_it_loads() {
+    let stalled_at = |phase: Option<Phase>| {
+        let mut narrator = Narrator::new(NOW, order(), Told { anything: true, ..Told::default() });
+        (0..50).find(|&beat| {
+            let (now, sequence) = (HEARTBEAT * beat, u64::from(beat));
+            let promise = Promise { generation: Ballot(1), lineup: order().first_lineup() };
+            let standing = phase.map(|phase| Standing { promise, sequence, phase, ..Standing::default() });
+            let view = View { order: order().id, standing, disk_signs: sequence, ..View::default() };
+            order().machines.iter().for_each(|machine| narrator.hear(now, machine, view.clone()));
+            !narrator.narrate(now).is_empty()
+        })
+    };
+    let phases = [None, Some(Phase::Waiting), Some(Phase::Preparing { base: 0 })];
+    assert_eq!(phases.map(stalled_at), [Some(30), Some(30), None]);
+}
+
+#[test]
 fn a_stall_of_etcd_names_a_spare_that_has_just_fallen_silent() {
     let (mut narrator, later) = (Narrator::new(NOW, order(), Told::default()), NOW + SILENCE);
     narrator.hear(NOW, &"spare".into(), View::default());

@@ -21,6 +21,9 @@ use crate::{
 /// When the coordinator goes, its machine may be going too. This is time for that to show.
 const AFTERSHOCK: Duration = Duration::from_millis(200);
 
+/// A run that is taken up again may wait twice for a machine that is gone: to found etcd, and to learn the ledger.
+const SLOWEST_RESTART: Duration = Duration::from_secs(15);
+
 /// A line of the story.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
@@ -167,6 +170,8 @@ impl Narrator {
         match standing.phase {
             Phase::Waiting | Phase::Preparing { .. } => {
                 let stalls = self.verdict(now, standing).into_iter().chain(self.first_hand(now));
+                let stalls =
+                    stalls.chain(self.slow_restart(now).filter(|_| standing.phase == Phase::Waiting));
                 stalls.for_each(|stall| self.tell_stall(Some(stall), events));
             }
             Phase::Running { .. } if self.first_hand(now).is_some() => {
@@ -285,7 +290,15 @@ impl Narrator {
 
     fn without_coordinator(&self, now: Time) -> Option<Stall> {
         let waited = |patience| self.standing.is_some() || now >= self.born + patience;
-        self.lookout.without_coordinator(now, &self.order, &self.promise(), waited)
+        let stall = self.lookout.without_coordinator(now, &self.order, &self.promise(), waited);
+        stall.or_else(|| self.slow_restart(now))
+    }
+
+    /// For when a run that has begun before is not even loading yet, and nothing has been told.
+    fn slow_restart(&self, now: Time) -> Option<Stall> {
+        let is_untold = self.told.anything && !self.told.stalled && self.running.is_none();
+        (is_untold && now >= self.born + SLOWEST_RESTART)
+            .then(|| Stall::new(Cause::Coordinator, "the run's earlier machines are still being waited for"))
     }
 
     /// The newest generation that has been heard from, or with none, the lineup that the agents remember.

@@ -80,6 +80,7 @@ pub struct Founder {
     lonely_at: Time,
     /// The seats that it has not heard since this charter replaced another. The founder did, so a link is cut.
     unmet: Vec<Machine>,
+    refounded: Ballot,
     /// When etcd last answered someone, or the charter changed.
     hopeful_since: Time,
     vain_attempts: u32,
@@ -96,6 +97,7 @@ impl Founder {
             born: now,
             lonely_at: now,
             unmet: Vec::new(),
+            refounded: Ballot::default(),
             hopeful_since: now,
             vain_attempts: 0,
             needed_since: None,
@@ -106,6 +108,11 @@ impl Founder {
     /// The charter in force.
     pub fn charter(&self) -> &Charter {
         &self.charter
+    }
+
+    /// The id of the charter in force if it has replaced another, and else zero.
+    pub fn refounded(&self) -> Ballot {
+        self.refounded
     }
 
     /// This machine has a seat, but no member.
@@ -122,6 +129,7 @@ impl Founder {
     pub fn hear(&mut self, now: Time, charter: &Charter) {
         if charter.id > self.charter.id {
             if !self.charter.seats.is_empty() {
+                self.refounded = charter.id;
                 self.unmet = charter.seats.iter().map(|seat| seat.machine.clone()).collect();
             }
             (self.charter, self.hopeful_since) = (charter.clone(), now);

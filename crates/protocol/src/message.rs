@@ -180,8 +180,8 @@ pub struct Directive {
 /// How etcd looks from one machine.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct EtcdHealth {
-    /// Its charter. Zero if there is none yet, or the site runs its own.
-    pub charter: Ballot,
+    /// Its charter, if that has replaced another here, and else zero.
+    pub refounded: Ballot,
     /// Whether it answered the last call.
     pub answers: bool,
     /// Whether the machine should have a member, and that is silent, dead, or has only just been replaced.

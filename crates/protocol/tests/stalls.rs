@@ -302,7 +302,7 @@ fn etcd_that_moves_is_no_stall_unless_it_takes_long_or_lost_a_member_or_the_next
     let first_stall = |leaderless: fn(f64) -> bool, member_down| {
         let told = stalls(|second, _, mut view| {
             let round = if second < 10.0 { 1 } else { 2 };
-            view.etcd = EtcdHealth { charter: Ballot(round), answers: false, member_down };
+            view.etcd = EtcdHealth { refounded: Ballot(round - 1), answers: false, member_down };
             view.standing.take_if(|_| leaderless(second));
             if let Some(standing) = &mut view.standing {
                 standing.promise.generation = Ballot(round);

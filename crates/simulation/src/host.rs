@@ -159,7 +159,7 @@ impl World {
                 now,
                 running.submitter_knows,
                 EtcdHealth {
-                    charter: running.founder.charter().id,
+                    refounded: running.founder.refounded(),
                     answers: running.etcd_answers,
                     member_down: false,
                 },

@@ -220,7 +220,7 @@ impl Government {
         let member_down = self.founder.has_just_lost_member()
             || matches!(self.member(), Membership::Lost | Membership::Running { silent: true, .. });
         let answers = self.election.answers && self.election_is_current();
-        EtcdHealth { charter: self.founder.charter().id, answers, member_down }
+        EtcdHealth { refounded: self.founder.refounded(), answers, member_down }
     }
 
     fn member(&self) -> Membership {

@@ -12,7 +12,7 @@ const LONGEST: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Default)]
 pub(super) struct Handover {
-    /// The highest that any agent has shown.
+    /// The highest that any agent has seen replace another.
     charter: Ballot,
     began_at: Option<Time>,
 }
@@ -20,8 +20,7 @@ pub(super) struct Handover {
 impl Handover {
     /// Outside a stall, foundings that follow one another gain no time.
     pub fn hear(&mut self, now: Time, charter: Ballot, is_stalled: bool) {
-        let is_move = charter > self.charter && self.charter > Ballot::default();
-        if is_move && (is_stalled || self.began_at.is_none()) {
+        if charter > self.charter && (is_stalled || self.began_at.is_none()) {
             self.began_at = Some(now);
         }
         self.charter = self.charter.max(charter);

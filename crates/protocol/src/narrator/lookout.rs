@@ -70,7 +70,7 @@ impl Lookout {
 
     pub fn hear(&mut self, now: Time, order: &Order, machine: &Machine, view: View) {
         self.roll.hear(now, order, machine, &view);
-        self.handover.hear(now, view.etcd.charter, self.is_stalled);
+        self.handover.hear(now, view.etcd.refounded, self.is_stalled);
         if view.etcd.member_down {
             self.members_down.hear(now, machine, ());
         }

@@ -9,7 +9,7 @@ rightly says "reachable" still leaves the run waiting, and one that excuses a si
 large packets. Both faults have one cause: after each loss the kernel doubles its wait, and BBR sets its pace by a round
 trip that took in the cut. So the links were changed, and the limit of 6 s was not.
 
-All figures are from network namespaces on one busy host, with Linux 7.3.
+Unless said otherwise, figures are from network namespaces on one busy host, with Linux 7.3.
 
 ## After a cut
 
@@ -61,5 +61,9 @@ generation would not outlive anyway.
 
 - `TCP_RTO_MAX_MS` came with Linux 6.15. An older kernel gets only the third row of the first table, so there a short
   cut in a first epoch, or on a crowded network, can still be followed by over 10 s of silence.
+- **On real machines it was not enough.** With every machine capped at 25 Mbit/s for 45 s (36e7767, 60 kB packets, four
+  jobs, some 35 connections a machine), each job stalled two or three times. Four stalls were for nodes' links, and six
+  for heartbeats or the coordinator. All trained again within 3 s of the cap's end. A cap on a machine's bytes in flight
+  is the next thing to try.
 - With 500 ms of queue at 12 Mbit/s, etcd and the heartbeats starved, with every option tried. They did at 4 Mbit/s on
   d217050 too. They share the queue with the nodes, and nothing gives them priority.

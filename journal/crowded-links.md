@@ -63,7 +63,8 @@ generation would not outlive anyway.
   cut in a first epoch, or on a crowded network, can still be followed by over 10 s of silence.
 - **On real machines it was not enough.** With every machine capped at 25 Mbit/s for 45 s (36e7767, 60 kB packets, four
   jobs, some 35 connections a machine), each job stalled two or three times. Four stalls were for nodes' links, and six
-  for heartbeats or the coordinator. All trained again within 3 s of the cap's end. A cap on a machine's bytes in flight
-  is the next thing to try.
+  for heartbeats or the coordinator. All trained again within 3 s of the cap's end. The nodes kept a queue of 130 ms full, so
+  the agents' and etcd's connections lost packet after packet. Next to try are a cap on a machine's bytes in flight, and
+  a retry every second for the agents too.
 - With 500 ms of queue at 12 Mbit/s, etcd and the heartbeats starved, with every option tried. They did at 4 Mbit/s on
   d217050 too. They share the queue with the nodes, and nothing gives them priority.

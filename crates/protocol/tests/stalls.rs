@@ -302,10 +302,11 @@ fn etcd_that_moves_is_no_stall_unless_it_takes_long_or_lost_a_member_or_the_next
     let first_stall = |leaderless: fn(f64) -> bool, member_down| {
         let told = stalls(|second, _, mut view| {
             let round = if second < 10.0 { 1 } else { 2 };
-            view.etcd = EtcdHealth { refounded: Ballot(round - 1), answers: false, member_down };
+            view.etcd = EtcdHealth { refounded: Ballot(round - 1), answers: second >= 11.0, member_down };
             view.standing.take_if(|_| leaderless(second));
             if let Some(standing) = &mut view.standing {
-                standing.promise.generation = Ballot(round);
+                (standing.promise.generation, standing.host) =
+                    (Ballot(if second < 11.0 { round } else { 3 }), Some("a".into()));
                 standing.stall = Some(Stall::new(Cause::Coordinator, "the coordinator was lost"));
             }
             Some(view)
@@ -315,6 +316,7 @@ fn etcd_that_moves_is_no_stall_unless_it_takes_long_or_lost_a_member_or_the_next
     assert_eq!(first_stall(|second| (10.0..11.0).contains(&second), false), None);
     assert_eq!(first_stall(|second| (10.0..11.0).contains(&second), true), Some(10.5));
     assert_eq!(first_stall(|second| second >= 10.0, false), Some(13.0));
+    assert_eq!(first_stall(|second| second >= 10.5, false), Some(13.0), "the old etcd's last generation");
     assert_eq!(first_stall(|second| second >= 10.0 && second != 11.0, false), Some(12.0));
 }
 

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::{Ballot, Time};
+use crate::{Ballot, EtcdHealth, Time};
 
 /// A new etcd has a coordinator, and the nodes run again, well within this.
 const LONGEST: Duration = Duration::from_secs(3);
@@ -30,9 +30,9 @@ impl Handover {
         self.began_at.take_if(|began| now >= *began + LONGEST);
     }
 
-    /// A new generation runs, so the next coordinator to go is lost.
-    pub fn end(&mut self) {
-        self.began_at = None;
+    /// A new generation runs, and this is how etcd looks to its coordinator. If that is the new one, the move is over.
+    pub fn end(&mut self, etcd: EtcdHealth) {
+        self.began_at.take_if(|_| etcd.answers && etcd.refounded == self.charter);
     }
 
     pub fn is_under_way(&self) -> bool {

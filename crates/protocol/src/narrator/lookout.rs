@@ -20,7 +20,7 @@ pub(super) struct Lookout {
     pub views: Presence<View>,
     /// The machines whose etcd member has been down lately.
     members_down: Presence<()>,
-    pub handover: Handover,
+    handover: Handover,
     pub roll: Roll,
     /// The spares that have just fallen silent. If one had a seat in etcd, that is founded afresh without it.
     spares_lost: Vec<Machine>,
@@ -196,6 +196,13 @@ impl Lookout {
     pub fn refutes(&self, now: Time, stall: &Stall, order: &Order, lineup: &Lineup) -> bool {
         Stall::of_silence(stall.machines.clone(), order, lineup).as_ref() == Some(stall)
             && stall.machines.iter().all(|machine| self.views.heard_throughout(now, machine, SILENCE))
+    }
+
+    /// A new generation runs. After a cut, it may be one that began under the etcd which is just being given up.
+    pub fn end_handover(&mut self) {
+        if let Some(view) = self.coordinator_host.as_ref().and_then(|host| self.views.get(host)) {
+            self.handover.end(view.etcd);
+        }
     }
 
     /// Whether `stall` only says that the coordinator or etcd is gone, while etcd moves with no member lost.

@@ -242,7 +242,7 @@ impl Narrator {
             self.lookout.forgive(now);
         }
         if self.running != Some(generation) {
-            self.lookout.handover.end();
+            self.lookout.end_handover();
         }
         self.lookout.roll.resumed_in = generation;
         (self.told.anything, self.told.stalled, self.running) = (true, false, Some(generation));

@@ -1,5 +1,6 @@
 //! Turns the agents' views into the run's story: each epoch once and in order, and none inside a stall.
 
+mod blame;
 mod glance;
 mod handover;
 mod lapses;
@@ -20,9 +21,6 @@ use crate::{
 
 /// When the coordinator goes, its machine may be going too. This is time for that to show.
 const AFTERSHOCK: Duration = Duration::from_millis(200);
-
-/// A run that is taken up again may wait twice for a machine that is gone: to found etcd, and to learn the ledger.
-const SLOWEST_RESTART: Duration = Duration::from_secs(15);
 
 /// A line of the story.
 #[derive(Clone, Debug, PartialEq)]
@@ -213,13 +211,6 @@ impl Narrator {
         }
     }
 
-    /// What the coordinator blames. One that was cut off misses all the others, which adds nothing to a stall.
-    fn verdict(&self, now: Time, standing: &Standing) -> Option<Stall> {
-        let is_refuted =
-            |stall: &Stall| self.lookout.refutes(now, stall, &self.order, &standing.promise.lineup);
-        standing.stall.clone().filter(|stall| !(self.told.stalled && is_refuted(stall)))
-    }
-
     /// Tells of the epochs up to `saved`, and returns whether their records were all there.
     fn tell_epochs(&mut self, saved: Epoch, events: &mut Vec<Event>) -> bool {
         for record in self.ledger.since(self.told.epoch + 1).iter().take_while(|record| record.epoch <= saved)
@@ -282,23 +273,6 @@ impl Narrator {
             self.stalls.push(stall.clone());
             events.push(Event::Stalled(stall));
         }
-    }
-
-    fn first_hand(&self, now: Time) -> Option<Stall> {
-        self.lookout.first_hand(now, &self.order, &self.promise())
-    }
-
-    fn without_coordinator(&self, now: Time) -> Option<Stall> {
-        let waited = |patience| self.standing.is_some() || now >= self.born + patience;
-        let stall = self.lookout.without_coordinator(now, &self.order, &self.promise(), waited);
-        stall.or_else(|| self.slow_restart(now))
-    }
-
-    /// For when a run that has begun before is not even loading yet, and nothing has been told.
-    fn slow_restart(&self, now: Time) -> Option<Stall> {
-        let is_untold = self.told.anything && !self.told.stalled && self.running.is_none();
-        (is_untold && now >= self.born + SLOWEST_RESTART)
-            .then(|| Stall::new(Cause::Coordinator, "the run's earlier machines are still being waited for"))
     }
 
     /// The newest generation that has been heard from, or with none, the lineup that the agents remember.

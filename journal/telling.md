@@ -43,12 +43,25 @@ checker fails any stall that slowness raises.
 |---|---|
 | Tell a hung disk sooner | Not built. A slow disk without an odometer goes over 7 s between signs in the simulation. |
 | Bound the time with no epoch after any sign of a fault | Not built. One missed heartbeat in an epoch of minutes would be a stall. |
-| Add up all lapses that overlap, if one is surely a fault | 13348cd. It passed the seven and 40,000 more, and was wrong: with slow disks the chain never ends, so one missed heartbeat told a stall that never resumed. A reader found that; the simulation's slowness has no missed heartbeats. |
+| Add up all lapses that overlap, if one is surely a fault | 13348cd. It passed the seven and 20,000 more, and was wrong: with slow disks the chain never ends, so one missed heartbeat told a stall that never resumed. That was found by reading: the simulation's slowness has no missed heartbeats. |
 | Add up two, if one is surely a fault | 73f8665. With 16 staggered disks that each give a sign every 5 s there is always such a pair, and real disks that blocked for 3 to 5 s at a time raised a false stall. |
 | The same, but a disk that lapses back to back is slow | Taken (60d4110). Later lapses do not prolong the stall either. |
 
 "Surely a fault" is a missed heartbeat, or a lapse on a device that counts its writes. Two disks without such a count,
 hanging in turn, look exactly like two slow ones, and no rule can pass both checks there.
+
+On real processes, a cut of 2.4 to 4 s with a hung disk straight after it had once been told after 11.3 s. I guessed that
+the odometer's last sign comes late, and allowed a second for it. 28 such rounds without that second and 30 with it were
+all told in time, so the guess is not shown to be right.
+
+**A seed is no longer the same schedule once a message changes.** One new field of the view sent one more letter, which
+shifted every later random draw, and the seven passed for no reason. The field now changes only when etcd is founded
+afresh, so the seven deal the same faults as before, and fail without the rule. Meanwhile the shifted schedules had found a
+silence (seed 52917 on 60d4110): a resumed run waited 6 s for a destroyed spare before it founded etcd, and 6 s again
+before it trusted the ledger. A resumed run that is not even loading after 15 s now tells a stall.
+
+With only hangs, short cuts and pauses dealt, 1 schedule of 3,000 failed on b462f68: a pause, 2.6 s of health with no epoch
+saved, and a hang made 16 s of silence. That is not fixed.
 
 ## Machines that come back, or hear only some of the others
 

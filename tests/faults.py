@@ -2,8 +2,9 @@
 
 import contextlib
 import json
-import os
 import signal
+
+import psutil
 
 from harness import Job, Lab, Run, wait_until
 
@@ -35,10 +36,19 @@ class Underway:
                 places[part, event.get("node", machine)] = event["pid"]
         return [pid for (part, _), pid in places.items() if role in (None, part)]
 
+    def send(self, pids: list[int], number: signal.Signals) -> None:
+        """Signals those that still live under `train`. A dead one's number may be a stranger's."""
+        assert pids
+        descendants = psutil.Process(self.train.pid).children(recursive=True)
+        living = {process.pid: process for process in descendants}
+        for process in [living[pid] for pid in pids if pid in living]:
+            with contextlib.suppress(psutil.NoSuchProcess):  # It went with its agent.
+                process.send_signal(number)
+
     def stall_after(self, pids: list[int], number: signal.Signals = signal.SIGKILL) -> list[dict]:
         """Signals the processes, waits until training resumes, and returns the stall's events."""
         before = len(self.run.events())
-        send(pids, number)
+        self.send(pids, number)
         return self.await_recovery(before)
 
     def await_recovery(self, since: int) -> list[dict]:
@@ -62,13 +72,6 @@ class Underway:
         assert self.lab.train(self.job).history() == self.lab.reference(self.job).history()
         assert_no_epoch_inside_a_stall(self.run)
         self.lab.stratum("verify", self.run)
-
-
-def send(pids: list[int], number: signal.Signals) -> None:
-    assert pids
-    for pid in pids:
-        with contextlib.suppress(ProcessLookupError):  # It went with its agent.
-            os.kill(pid, number)
 
 
 def named(stalls: list[dict]) -> set[int]:

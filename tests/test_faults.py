@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 import graphs
-from faults import Underway, named, send, status
+from faults import Underway, named, status
 from harness import Lab, grid, wait_until
 
 
@@ -73,7 +73,7 @@ def test_killing_every_process_of_a_kind_costs_only_time(underway, role):
 def test_what_is_frozen_is_reported_and_replaced(underway, fields):
     frozen = underway.pids(**fields)
     stalls = underway.stall_after(frozen, signal.SIGSTOP)
-    send(frozen, signal.SIGCONT)
+    underway.send(frozen, signal.SIGCONT)
     expected = {"node": {1}, "role": set(), "machine": nodes_on(underway, "m0")}
     assert stalls and named(stalls) == expected[next(iter(fields))]
     underway.conclude()
@@ -82,7 +82,7 @@ def test_what_is_frozen_is_reported_and_replaced(underway, fields):
 def test_an_etcd_member_rejoins_without_a_stall(underway):
     for machine in ["m0", "m1", "m2"]:
         killed = underway.pids("etcd", machine=machine)
-        send(killed, signal.SIGKILL)
+        underway.send(killed, signal.SIGKILL)
         underway.wait_for("a new member", lambda: killed[0] not in underway.pids())  # noqa: B023
         underway.wait_for("it to catch up", lambda: member_answers(underway, machine))  # noqa: B023
         underway.save_more(20)
@@ -94,16 +94,16 @@ def test_an_etcd_member_rejoins_without_a_stall(underway):
 def test_a_machine_that_comes_back_with_another_disk_catches_up(lab, underway, disk):
     folder, spare_disk = underway.run.folder / "machines" / "m1", lab.fresh("disk")
     if disk == "old":
-        send(underway.pids(machine="m1"), signal.SIGSTOP)
+        underway.send(underway.pids(machine="m1"), signal.SIGSTOP)
         shutil.copytree(folder, spare_disk)
-        send(underway.pids(machine="m1"), signal.SIGCONT)
+        underway.send(underway.pids(machine="m1"), signal.SIGCONT)
         underway.save_more(20)
     before, processes = len(underway.run.events()), underway.pids(machine="m1")
-    send(processes, signal.SIGSTOP)
+    underway.send(processes, signal.SIGSTOP)
     shutil.rmtree(folder)
     if disk == "old":
         spare_disk.rename(folder)
-    send(processes, signal.SIGKILL)
+    underway.send(processes, signal.SIGKILL)
     assert named(underway.await_recovery(before)) >= nodes_on(underway, "m1")
     underway.conclude()
 
@@ -119,10 +119,10 @@ def test_a_spare_takes_the_place_of_a_machine_that_cannot_come_back(lab, job):
     underway = Underway(lab, job.update(cluster={"spares": 1, "replace_after_seconds": 2}))
     underway.save_more()
     before, folder = len(underway.run.events()), underway.run.folder / "machines" / "m2"
-    send(underway.pids(machine="m2"), signal.SIGSTOP)
+    underway.send(underway.pids(machine="m2"), signal.SIGSTOP)
     shutil.rmtree(folder)
     folder.symlink_to("/dev/null")
-    send(underway.pids(machine="m2"), signal.SIGKILL)
+    underway.send(underway.pids(machine="m2"), signal.SIGKILL)
     underway.await_recovery(before)
     assert nodes_on(underway, "m3") == nodes_on(underway, "m2")
     underway.interrupt()
@@ -150,7 +150,7 @@ def test_a_firewall_on_a_node_is_reported_while_the_mesh_is_joined(isolated, und
     rule = f"tcp dport {address.split(':')[1]} tcp flags syn drop"
     chain = f"chain inward {{ type filter hook input priority 0; {rule}; }}"
     isolated.run("nft", f"table inet wall {{ {chain}; }}")
-    send(underway.pids(node=0), signal.SIGKILL)
+    underway.send(underway.pids(node=0), signal.SIGKILL)
 
     def link_stalls() -> list[dict]:
         return [stall for stall in underway.run.events("stalled") if 5 in stall["unreachable"]]

@@ -15,35 +15,36 @@ import tempfile
 import time
 from pathlib import Path
 
+import psutil
+
 from main_job import add_job_options, job_for
 from runs import Training, events, imported, recorded, saved_epochs, write_job
 
 CALM_EPOCHS = 3
 
 
-def processes(run: Path) -> list[dict]:
-    """The announcement of each process that lives."""
-    started = events(run, "node_started") + events(run, "service_started")
-    return [event for event in started if Path(f"/proc/{event['pid']}").exists()]
+def processes(training: Training) -> list[dict]:
+    """The announcement of each process that lives. A dead one's number may be a stranger's."""
+    living = {child.pid for child in psutil.Process(training.process.pid).children(recursive=True)}
+    started = events(training.run, "node_started") + events(training.run, "service_started")
+    return [event for event in started if event["pid"] in living]
 
 
-def cpu_seconds(run: Path) -> dict[str, float]:
+def cpu_seconds(training: Training) -> dict[str, float]:
     """Processor time so far, by role."""
     seconds = {}
-    for event in processes(run):
-        fields = Path(f"/proc/{event['pid']}/stat").read_text().rsplit(")", 1)[1].split()
-        used = (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-        role = event.get("role", "node")
-        seconds[role] = seconds.get(role, 0) + used
+    for event in processes(training):
+        role, used = event.get("role", "node"), psutil.Process(event["pid"]).cpu_times()
+        seconds[role] = seconds.get(role, 0) + used.user + used.system
     return seconds
 
 
 def measure_saving(training: Training) -> dict:
     """Saving costs at most nodes' waits for it, the steps that write shards, and the services."""
     first = training.wait_for("epoch_saved", 1)[-1]
-    before = cpu_seconds(training.run)
+    before = cpu_seconds(training)
     last = training.wait_for("epoch_saved", 1 + CALM_EPOCHS)[-1]
-    used = {role: now - before[role] for role, now in cpu_seconds(training.run).items()}
+    used = {role: now - before[role] for role, now in cpu_seconds(training).items()}
     epoch_seconds = (last["time"] - first["time"]) / (last["epoch"] - first["epoch"])
     while not (training.run / "nodes.json").exists():
         time.sleep(0.1)
@@ -68,7 +69,7 @@ def measure_kill(training: Training, epoch_seconds: float, **victims) -> dict:
     training.wait_for("epoch_saved", len(saved_epochs(run)) + 1)
     time.sleep(epoch_seconds / 2)
     stalls, resumes, starts = (len(events(run, k)) for k in ("stalled", "resumed", "node_started"))
-    pids = [event["pid"] for event in processes(run) if victims.items() <= event.items()]
+    pids = [event["pid"] for event in processes(training) if victims.items() <= event.items()]
     killed = time.time()
     for pid in reversed(pids):
         with contextlib.suppress(ProcessLookupError):  # It went with its agent.

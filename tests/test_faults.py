@@ -110,6 +110,7 @@ def test_a_machine_that_comes_back_with_another_disk_catches_up(lab, underway, d
 
 def test_killing_train_takes_every_process_with_it(lab, underway):
     underway.train.kill()
+    underway.train.finish(code=-signal.SIGKILL)  # Its last thread may outlive its children.
     wait_until("the processes to go", lambda: not lab.processes())
     assert status(lab, underway.run)["state"] == "stopped"
     underway.conclude()

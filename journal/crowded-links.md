@@ -66,5 +66,7 @@ generation would not outlive anyway.
   for heartbeats or the coordinator. All trained again within 3 s of the cap's end. The nodes kept a queue of 130 ms full, so
   the agents' and etcd's connections lost packet after packet. Next to try are a cap on a machine's bytes in flight, and
   a retry every second for the agents too.
+- With one machine capped so (02765c5), two of four jobs stalled once, some 25 s in, and one of them by the rule for stuck
+  links. A clean epoch arms that rule until the next is saved, so a network that turns slow all at once can cost a stall.
 - With 500 ms of queue at 12 Mbit/s, etcd and the heartbeats starved, with every option tried. They did at 4 Mbit/s on
   d217050 too. They share the queue with the nodes, and nothing gives them priority.

@@ -40,6 +40,12 @@ fn schedules_that_once_left_a_victim_unnamed_name_it() {
     assert_kept([50_341, 131_893, 62_089, 154_232]);
 }
 
+/// Within another stall a node freezes, hidden by a hung disk or a pause of its machine. That ends, and the run resumes.
+#[test]
+fn schedules_that_once_forgot_a_victim_on_resuming_name_it() {
+    assert_kept([173_512, 367_723, 384_048]);
+}
+
 #[test]
 fn a_schedule_replays_from_its_seed() {
     (0..10).for_each(|seed| assert_eq!(simulate(seed, None, false), simulate(seed, None, false)));

@@ -134,9 +134,9 @@ impl Lookout {
     }
 
     /// A stall has been told, so the count starts again when it ends.
-    pub fn forgive(&mut self, now: Time) {
+    pub fn forgive(&mut self, now: Time, is_named: impl Fn(&Machine) -> bool) {
         (self.vigil, self.lapses) = (Vigil::new(now), Lapses::default());
-        self.roll.forgive(now);
+        self.roll.forgive(now, is_named);
     }
 
     /// What the agents have found for themselves in the generation of `promise`.

@@ -230,7 +230,9 @@ impl Narrator {
             events.push(Event::Resumed(epoch));
         }
         if self.told.stalled {
-            self.lookout.forgive(now);
+            let lineup = self.lineup();
+            let is_named = |node| self.stalls.iter().any(|told| told.unreachable.contains(node));
+            self.lookout.forgive(now, |machine| self.order.nodes_on(&lineup, machine).iter().all(is_named));
         }
         if self.running != Some(generation) {
             self.lookout.end_handover();

@@ -21,6 +21,8 @@ struct Entry {
     /// By its own word. The vigil also has the coordinator's.
     signs: Signs,
     vigil: Vigil,
+    /// When it last had a slot, and so its vigil was kept.
+    watched_at: Time,
     disk_signs: Option<u64>,
     disk_seen_still: Duration,
     /// When its disk last moved again after it was seen to lapse.
@@ -39,6 +41,7 @@ impl Entry {
             heard_at: now,
             signs: Signs::at(now),
             vigil: Vigil::new(now),
+            watched_at: now,
             disk_signs,
             disk_seen_still,
             disk_back_at: None,
@@ -126,6 +129,9 @@ impl Roll {
             }
             let is_vouched_for = vouched_at > entry.signs.beats;
             let beats = if is_vouched_for { vouched_at + REDIAL } else { entry.signs.beats };
+            if now >= std::mem::replace(&mut entry.watched_at, now) + REDIAL {
+                entry.vigil = Vigil::new(now);
+            }
             entry.vigil.observe(now, Signs { beats, ..entry.signs });
             oldest = oldest.oldest(entry.signs);
         }
@@ -143,10 +149,12 @@ impl Roll {
         self.entries.iter().filter(move |(_, entry)| entry.heard_at >= time).map(|(machine, _)| machine)
     }
 
-    /// Training has resumed, so all that befell the nodes before is over.
-    pub fn forgive(&mut self, now: Time) {
-        for entry in self.entries.values_mut() {
-            entry.vigil = Vigil::new(now);
+    /// Training has resumed, so all that befell the nodes before is over, if the stall named them.
+    pub fn forgive(&mut self, now: Time, is_named: impl Fn(&Machine) -> bool) {
+        for (machine, entry) in &mut self.entries {
+            if is_named(machine) {
+                entry.vigil = Vigil::new(now);
+            }
             entry.lost.clear();
         }
     }

@@ -46,6 +46,12 @@ fn schedules_that_once_forgot_a_victim_on_resuming_name_it() {
     assert_kept([173_512, 367_723, 384_048]);
 }
 
+/// A new submitter must read old records before it says anything, and the disks that have them hang.
+#[test]
+fn a_schedule_that_once_told_no_stall_while_the_log_caught_up_tells_it() {
+    assert_kept([447_123]);
+}
+
 #[test]
 fn a_schedule_replays_from_its_seed() {
     (0..10).for_each(|seed| assert_eq!(simulate(seed, None, false), simulate(seed, None, false)));

@@ -163,7 +163,8 @@ impl Narrator {
         let (generation, saved) = (standing.promise.generation, standing.saved.unwrap_or(0));
         // After a restart the log catches up first, so that it resumes from where the run does.
         if !self.told.stalled && !self.tell_epochs(saved, events) {
-            return;
+            // The disks that have the records may be just what holds the run up.
+            return self.tell_stall(self.first_hand(now).filter(|_| now >= self.born + SILENCE), events);
         }
         match standing.phase {
             Phase::Waiting | Phase::Preparing { .. } => {

@@ -63,16 +63,19 @@ before it trusted the ledger. A resumed run that is not even loading after 15 s 
 With only hangs, short cuts and pauses dealt, 1 schedule of 3,000 failed on b462f68: a pause, 2.6 s of health with no epoch
 saved, and a hang made 16 s of silence. That is not fixed.
 
-## What 500,000 schedules still find
+## What 500,000 schedules found
 
 On 02765c5, 6 of seeds 0 to 499,999 fail, all by telling late. The last five fail in the same way on 5b6302d, which had been
-run only to 200,000. None is fixed, since the audit of that commit had begun.
+run only to 200,000. On c947cb6, which takes the two ways out below, only 367621 fails.
 
 | seeds | what happens | the way out |
 |---|---|---|
 | 173512, 367723, 384048 | Within another stall a node freezes, hidden by its machine's pause or hung disk. `resumed` then restarts every machine's clock. | Restart only those of machines that the stall named. |
 | 367621 | A disk with no odometer hangs for 2.5 s, and then another for good. | None known: the first looks like slowness. |
 | 447123, 469910 | A new submitter must read old records before it speaks, and both disks that have them hang. | Tell what the agents have found even while the log lags. |
+
+The second has a flaw, which is not fixed. If the run has already finished, each such stall is ended at once and told again:
+51 pairs of `stalled` and `resumed` in 60 s, with the narrator alone driven twice a second. It should skip a finished run.
 
 On real machines, one that was capped at 25 Mbit/s once drew "no word that the disk works", and the run resumed by itself. The
 new rule may be the cause, as it takes a missed heartbeat for a fault. The record cannot show which rule spoke.

@@ -64,6 +64,14 @@ epochs, which is 110 an hour. PyG was not timed again on an idle host. On the EP
 | before the guards, 69d1ef6 | 49.31, 45.07, 42.57 |
 | b7440ff | 46.46, 47.31, 43.05 |
 
+And again after the last audit's fixes, which at 8 layers gives 2.82, 2.84 and 3.06 times PyG's speed:
+
+| seconds an epoch | 8 layers | 32 layers |
+|---|---|---|
+| before them, 5b6302d | 11.99, 11.34, 12.02 | 50.07, 44.58, 41.62 |
+| 02765c5 at 8 layers, c947cb6 at 32 | 11.99, 11.28, 10.46 | 48.52, 42.73, 42.11 |
+| PyG | 33.87, 32.02, 32.04 | |
+
 ## Each step
 
 | step | gain | cost |

@@ -25,8 +25,10 @@ pinned to a core, every batch saved. The aim is 6 times staleness 0.
 | VMs of 8 virtual cores, which also ran the agents and etcd; before 25e6a9e | 5.95, 5.83, 5.93 |
 | the same, after | 6.69, 5.91, 5.70 |
 | an idle host of 32 virtual cores, at 90fb1e4 | 6.08 |
+| one VM of 8 virtual cores, with the agents and etcd, at 02765c5 | 5.69, 6.32, 7.03 |
 
-On the small machines the median is 5.9. With cores to spare, the one run made just reached the aim.
+On the small machines the median was 5.9, and is now 6.3, which is within the spread of the runs. With cores to spare, the
+one run made just reached the aim.
 
 The trace of the 6.69 run says where the rest of 8 goes. Milliseconds a batch in stage 3, which is typical:
 

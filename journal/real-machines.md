@@ -8,37 +8,63 @@ Each had AMD EPYC cores and its own disk. Agents were started by hand, and only 
 
 ## The audit
 
-The earlier runs, below, checked only the log. This one recorded what [the audit](audit.md) records on one host, and gave
+The earlier runs, below, checked only the log. These recorded what [the audit](audit.md) records on one host, and gave
 it to the same checker: events as a reader got them, the terminal, `status` twice a second, an export after each
-recovery, `/proc` every 3 s, and the disks after each blackout. It was made by someone who had not written the system.
+recovery, `/proc` every 3 s, and the disks after each blackout. They were made by someone who had not written the system.
 
-Four jobs of 8 x 64 on 20,000 vertices shared a submitter, four machines and a spare, of 4 cores each, for 22 minutes.
-They met one schedule of 71 faults, so their faults are not independent.
+Four jobs of 8 x 64 on 20,000 vertices shared a submitter, four machines and a spare, of 4 cores each. They were GCNII on
+4 x 2 with TLS and GraphSAGE on 2 x 2, spilling, both at staleness 0, and GCNII on 2 x 4 and GCN on 4 x 3 with TLS, both at
+staleness 7. They met one schedule, so their faults are not independent. Each run ended with Ctrl-C and twenty epochs on
+another grid.
+
 Machines were killed, frozen, cut off (also one way, by one link and in halves) and deprived of power, and came back with
 empty and old disks. Single processes were killed and frozen, a disk hung, and one machine was destroyed and replaced.
-About a quarter of the faults came on top of another. Each run ended with Ctrl-C and twenty epochs on another grid.
+That took 22 minutes, and was done at `b7440ff` and `f66a9a5`. A new schedule of 31 minutes, for the last two builds, added
+full disks, firewalls on the nodes' ports, damaged frames, and links capped at 25 Mbit/s. No bits were flipped.
 
-The jobs were GCNII on 4 x 2 with TLS and GraphSAGE on 2 x 2, spilling, both at staleness 0, and GCNII on 2 x 4 and GCN on
-4 x 3 with TLS, both at staleness 7. The same schedule was run again after the fixes that it led to.
-
-| | `b7440ff` | `f66a9a5` |
-|---|---|---|
-| faults, counted by job; those on a machine that held nodes | 282; 241 | 284; 242 |
-| blackouts that left the announced epoch on two disks | 28 of 28 | 28 of 28 |
-| epochs and exports, all with the reference's bits | 4,705 and 192 | 4,338 and 198 |
-| the largest node, under a limit of 400 MB | 62 MB | 62 MB |
-| stalls timed; median | 99; 5.5 s | 96; 5.6 s |
-| the worst for a hung disk; for all else | 8.3 s; 6.6 s | 8.3 s; 6.5 s |
-| from the healing to the next epoch: median; worst | 1.4 s; 34 s | 1.4 s; 11 s |
-| checks that failed | **one** | none |
+| | `b7440ff` | `f66a9a5` | `02765c5` | `c947cb6` |
+|---|---|---|---|---|
+| faults, counted by job; those on a machine that held nodes | 282; 241 | 284; 242 | 344; 291 | 320; 235 |
+| blackouts that left the announced epoch on two disks | 28 of 28 | 28 of 28 | 24 of 24 | 24 of 24 |
+| epochs and exports, all with the reference's bits | 4,705 and 192 | 4,338 and 198 | 9,576 and 254 | 5,965 and 210 |
+| the largest node, under a limit of 400 MB | 62 MB | 62 MB | 62 MB | 62 MB |
+| stalls timed, but for capped links; median | 99; 5.5 s | 96; 5.6 s | 139; 3.1 s | 115; 3.2 s |
+| the worst for a hung disk; for all else | 8.3 s; 6.6 s | 8.3 s; 6.5 s | 8.7 s; 6.5 s | 8.5 s; 6.5 s |
+| from the healing to the next epoch: median; worst | 1.4 s; 34 s | 1.4 s; 11 s | 1.1 s; 12 s | 1.2 s; **never** |
+| false stalls, all on capped links | not dealt | not dealt | **26** | **19** |
+| jobs that failed a check | **one** | none | **all four** | **all four** |
 
 Machines sent each other their clocks twenty times a second, and a fault is timed from the last that arrived. One that
-lands before six new epochs counts as a second fault, and is not timed. Of those, the 22 and 26 that held nodes away for over
-10 s were all named in time.
+lands before six new epochs counts as a second fault, and is not timed. Those that held nodes away for over 10 s were all
+named in time.
 
-**The check that failed.** The GraphSAGE run "never recovered" from its last blackout. Its record was closed 37 s after the
-power came back, with four of the six epochs saved, and three more followed before Ctrl-C. The audit on one host
-would have waited 120 s. The run was so late because of the first of these four faults, which no check looks for:
+### A run that never came back
+
+At `c947cb6` every machine lost power, and one returned with an empty disk. The GCN job then **stalled for the remaining 24
+minutes**, through four more blackouts, saying only that "heartbeats to or from nobody keep failing". No node was started, and no
+machine that was struck meanwhile was named. Nothing was lost: after Ctrl-C it went on, on another grid, with the reference's
+bits. The checker says that it never recovered, and that two exports, which had to show progress, held the epoch at which it stuck.
+
+The cause was found by reading, and fits all of that, but was not reproduced. `stratum train` asks the first machine that joins what
+it is doing. The wiped one reports no order and an empty lineup, but has fetched the job from a peer by the time it is asked for it.
+`find_cluster` then fills the job's slots from that empty lineup, and issues an order for no machines, which every disk keeps.
+The code dates from `1cf2c15`, so `f66a9a5` and `02765c5` have it too. It struck once in the last two builds' 24 such blackouts.
+
+### Slow links raise false stalls
+
+One machine was capped for 25 s, or all of them for 45 s, three times each. Epochs then take about that long, and slowness must
+raise no stall. At `02765c5` it raised 5 with one machine capped and 21 with all. One of them blamed the coordinator on another
+machine, which failed a second check. Every run went on by itself, within 4 s of the cap's end.
+
+We first blamed delay, but it is loss. Round trips stayed near 130 ms, while the nodes' packets of 60 kB kept the queue full,
+and agents and etcd lost one packet after another. More than half of these stalls were theirs, and not the nodes'. See
+[crowded-links.md](crowded-links.md).
+
+### What the earlier audits found
+
+At `b7440ff` the GraphSAGE run "never recovered" from its last blackout. Its record was closed 37 s after the
+power came back, with four of the six epochs saved. Records now stay open for 120 s, as on one host. The run was so late
+because of the first of these four faults, which no check looks for, and which `1cf2c15` mends:
 
 1. **After a blackout a run could go back to the machines that it began with.** It then named one that was destroyed and
    replaced nine minutes before, and waited 20 s for it. That followed 6 of the 12 blackouts after the loss.
@@ -46,12 +72,13 @@ would have waited 120 s. The run was so late because of the first of these four 
 3. After the submitter lost power, `plan.json` was empty until the next plan was made.
 4. `export` called an epoch `corrupt` when both its holders were merely away. That was the one export that failed.
 
-`1cf2c15` mends all four. The first three did not recur, and no export failed, so the fourth was not put to the test.
-
 Rehearsals on `eca9a00`, `5c61c5b` and `de53155` had 446 faults. They found a machine that woke from a pause being said to have a hung disk, and
-a returning spare that logged nodes which ran elsewhere. Both were fixed before `b7440ff`. The recording was wrong too, and
-was mended before the runs above: one machine's clock had drifted by 0.13 s, so that a stall seemed to come before its fault, and
-nodes were credited to a machine after their processes had gone. Someone else reviewed both changes.
+a returning spare that logged nodes which ran elsewhere. Both were fixed before `b7440ff`. Two more, on `d217050` and `36e7767`, had
+171 faults. The second was the first to cap every link, and raised 14 false stalls.
+
+The recording was wrong three times, each in a rehearsal, and someone else reviewed each change. One machine's clock had drifted by 0.13 s,
+so that a stall seemed to come before its fault. Nodes were credited to a machine after their processes had gone. And a
+submitter read an epoch 4 ms after its last heartbeat, so that its time without power was taken for a silent stall.
 
 ## The small job, earlier
 
@@ -110,6 +137,16 @@ was no other. The largest node reached 327 MB.
 | the machine with the coordinator and a member of etcd is destroyed | 5.8 s | 53 s |
 | one link is cut for 12 s | 5.8 s | 0.5 s |
 | a machine is frozen for 12 s | 5.7 s | 0.6 s |
+
+Three more had 50 machines and a spare. Each saved two epochs with the reference's hashes, named just the machines that were
+struck, and had no other stall. So the receipt that `d217050` added to every call does no harm at this size. No node passed 278 MB.
+
+| reported after; resumed after its end | `d217050` | `02765c5` | `c947cb6` |
+|---|---|---|---|
+| a node is killed | 0.7 s; 5.1 s, and 0.5 s; 1.0 s | 0.5 s; 3.6 s | 0.1 s; 3.0 s |
+| one link is cut for 12 s | 5.9 s; 1.3 s | 6.1 s; 1.1 s | 5.6 s; 1.0 s |
+| a machine is frozen for 12 s | 5.8 s; 0.7 s | 5.7 s; 0.7 s | 5.6 s; 0.8 s |
+| the coordinator's machine is destroyed | 5.7 s; 45 s | 6.2 s; 46 s | 5.9 s; 44 s |
 
 ## What these machines showed that one host had not
 

@@ -80,7 +80,14 @@ link's rate, where it ran at 60%. Uncapped, the link competes for the cores, and
 
 The tail had another cause, and the share is now higher: see [all-to-all](all-to-all.md). That page's job on 8 capped
 machines was run again at `b7440ff`, on four cores of each. It took 13.38, 13.61 and 13.44 s an epoch, which is **85%** of
-the bare 120 MB/s, with the same hashes.
+the bare 120 MB/s, with the same hashes. At `02765c5` it took 13.73, 13.31 and 13.47 s, or 85% again. At `c947cb6`, on
+other machines, it took 16.02, 15.74 and 14.43 s, and the median is **74%** of their 118 MB/s. Those two commits differ only
+in how stalls are told, so we blame the machines.
+
+Uncapped, [the curves](../docs/scaling.md#the-present-exchange) gained nothing from the present exchange. To see whether
+the work on [crowded links](crowded-links.md) had cost speed, two points were also run with the build before it, on the same
+machines. That took 31.6 s against 29.1 on 16, and 34.2 s against 40.6 on 32, where the planner had left one machine out. Single
+runs that differ both ways settle nothing.
 
 ## How bad a network may be
 

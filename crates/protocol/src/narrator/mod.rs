@@ -164,7 +164,8 @@ impl Narrator {
         // After a restart the log catches up first, so that it resumes from where the run does.
         if !self.told.stalled && !self.tell_epochs(saved, events) {
             // The disks that have the records may be just what holds the run up.
-            return self.tell_stall(self.first_hand(now).filter(|_| now >= self.born + SILENCE), events);
+            let may_stall = now >= self.born + SILENCE && standing.phase != Phase::Finished;
+            return self.tell_stall(self.first_hand(now).filter(|_| may_stall), events);
         }
         match standing.phase {
             Phase::Waiting | Phase::Preparing { .. } => {

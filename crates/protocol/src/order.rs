@@ -127,6 +127,12 @@ impl Order {
         Lineup { order: self.id, since: Ballot::default(), machines: self.machines.clone() }
     }
 
+    /// The latest of `lineups` that fills this order's slots, or else its first.
+    pub fn latest_lineup<'a>(&self, lineups: impl Iterator<Item = &'a Lineup>) -> Lineup {
+        let latest = lineups.filter(|lineup| lineup.order == self.id).max_by_key(|lineup| lineup.since);
+        latest.cloned().unwrap_or_else(|| self.first_lineup())
+    }
+
     /// The nodes that `lineup` puts on `machine`.
     pub fn nodes_on(&self, lineup: &Lineup, machine: &Machine) -> &[NodeId] {
         let slot = lineup.machines.iter().position(|filled| filled == machine);
@@ -137,4 +143,24 @@ impl Order {
     pub fn node_count(&self) -> usize {
         self.slots.iter().map(Vec::len).sum()
     }
+}
+
+#[test]
+fn the_empty_lineup_of_a_wiped_machine_fills_no_order() {
+    let order = Order {
+        id: Ballot(7),
+        goal: Goal::Rest,
+        copies: 1,
+        stages: 1,
+        slots: vec![vec![NodeId(0)]],
+        machines: vec!["first".into()],
+        others: Vec::new(),
+        reported: None,
+        replace_after: Duration::ZERO,
+        recent_records: Ledger::RECENT,
+    };
+    let (wiped, first) = (Lineup::default(), order.first_lineup());
+    let later = Lineup { since: Ballot(9), machines: vec!["spare".into()], ..first.clone() };
+    assert_eq!(order.latest_lineup([&wiped].into_iter()), first);
+    assert_eq!(order.latest_lineup([&later, &wiped, &first].into_iter()), later);
 }

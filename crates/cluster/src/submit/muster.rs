@@ -97,28 +97,27 @@ impl Session<'_> {
         let is_fresh =
             |session: &Self| session.sights.iter().all(|(_, sight)| sight.view.order == Default::default());
         self.linger(FIRST_ANSWERS, |session| is_fresh(session) || session.standing().is_some())?;
-        let newest = self
-            .sights
-            .iter()
-            .max_by_key(|(_, sight)| sight.view.order)
-            .map(|(machine, sight)| (machine, &sight.view));
-        let (machine, view) = newest.context("the machine that had joined is gone again")?;
-        let mut assignment: Option<Assignment> =
+        let newest = self.sights.iter().max_by_key(|(_, sight)| sight.view.order);
+        let (machine, _) = newest.context("the machine that had joined is gone again")?;
+        let assignment: Option<Assignment> =
             self.client.json(self.address_of(machine)?, &Query::Assignment)?;
-        let standing = self.standing().filter(|standing| standing.promise.lineup.order == view.order);
+        Ok(assignment.map_or(Found { assignment: None, is_live: false }, |theirs| self.place(theirs)))
+    }
+
+    /// The assignment may be newer than every view: a machine with a new disk can have learnt it since its last.
+    fn place(&self, mut assignment: Assignment) -> Found {
+        let standing =
+            self.standing().filter(|standing| standing.promise.lineup.order == assignment.order.id);
         let is_live =
             standing.is_some_and(|standing| !matches!(standing.phase, Phase::Finished | Phase::Failed));
-        // After a blackout there is no coordinator yet, but the agents' disks know who has replaced whom.
-        let lineups = self
-            .sights
-            .iter()
-            .map(|(_, sight)| &sight.view.lineup)
-            .chain(standing.map(|it| &it.promise.lineup));
-        let lineup = lineups.filter(|lineup| lineup.order == view.order).max_by_key(|lineup| lineup.since);
-        if let (Some(assignment), Some(lineup), false) = (&mut assignment, lineup, is_live) {
+        if !is_live {
+            // After a blackout there is no coordinator yet, but the agents' disks know who has replaced whom.
+            let remembered = self.sights.iter().map(|(_, sight)| &sight.view.lineup);
+            let lineup =
+                assignment.order.latest_lineup(remembered.chain(standing.map(|it| &it.promise.lineup)));
             assignment.readdress(&lineup.machines);
         }
-        Ok(Found { assignment, is_live })
+        Found { assignment: Some(assignment), is_live }
     }
 
     fn standing(&self) -> Option<&Standing> {

@@ -137,6 +137,23 @@ Dealing just that pair, 80 times, gave 9 such stalls. There were two causes.
 
 With both fixed, all 80 were named. The first fix has since given way to one rule: [telling.md](telling.md).
 
+## An order for no machines
+
+On real machines, [one run never came back](real-machines.md) from a blackout after which a disk was empty. The submitter
+took the lineup from that machine's view, and the assignment from its answer a moment later, and in between the machine had
+learnt the job. Now the lineup is chosen by the assignment's own order (db9541f).
+
+The window is milliseconds. To open it, a trial build had the submitter ignore views for 1.5 s before it asked. Two machines
+were then dealt only that fault:
+
+| | runs | the wiped machine was heard first | never recovered |
+|---|---|---|---|
+| before | 3 | 6 times | all 3 runs, with the words seen on real machines |
+| after | 3 | 17 times | none, in 53 blackouts |
+
+My first trial only slept there, and showed nothing in 63 blackouts: a wiped machine finds its peers through the submitter's
+letters, which a sleeping submitter does not write.
+
 ## A loss that is not finite is tried twice
 
 At first it ended the run at once, since a job has one history. But one flipped exponent bit gives the same symptom,

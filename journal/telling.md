@@ -74,8 +74,8 @@ run only to 200,000. On c947cb6, which takes the two ways out below, only 367621
 | 367621 | A disk with no odometer hangs for 2.5 s, and then another for good. | None known: the first looks like slowness. |
 | 447123, 469910 | A new submitter must read old records before it speaks, and both disks that have them hang. | Tell what the agents have found even while the log lags. |
 
-The second has a flaw, which is not fixed. If the run has already finished, each such stall is ended at once and told again:
-51 pairs of `stalled` and `resumed` in 60 s, with the narrator alone driven twice a second. It should skip a finished run.
+The second had a flaw. If the run had already finished, each such stall was ended at once and told again:
+51 pairs of `stalled` and `resumed` in 60 s, with the narrator alone driven twice a second. Since fad554a it skips a finished run.
 
 On real machines, one that was capped at 25 Mbit/s once drew "no word that the disk works", and the run resumed by itself. The
 new rule may be the cause, as it takes a missed heartbeat for a fault. The record cannot show which rule spoke.

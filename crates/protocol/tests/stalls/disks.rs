@@ -76,3 +76,14 @@ fn a_stall_for_disks_that_hang_in_turn_ends_when_those_move_though_others_hang_b
     }
     assert!(matches!(story[..], [Event::Stalled(_), Event::Resumed(0), ..]), "{story:?}");
 }
+
+#[test]
+fn disks_that_hang_while_the_log_catches_up_stall_a_run_once_unless_it_has_finished() {
+    for (phase, expected) in [(RUNNING, 1), (Phase::Finished, 0)] {
+        let told = stalls(|_, _, view| {
+            let standing = view.standing.map(|it| Standing { phase, saved: Some(9), ..it });
+            Some(hung(View { standing, ..view }))
+        });
+        assert_eq!(told.len(), expected, "{phase:?}");
+    }
+}

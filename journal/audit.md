@@ -40,7 +40,7 @@ second's, and 19 to 35 the third's. The fourth's are [below](#what-rehearsals-fo
 | 5 | Frames damaged by one machine were blamed on whichever healthy node hung up next. | fixed |
 | 6 | A machine that held the coordinator and was back within seconds, wiped, was not named. | fixed |
 | 7 | Of the first 8 flips each, 1 in weights, 1 in the stash and 2 in the graph were saved. | fixed |
-| 8 | Flips in working rows can be saved: 4 of 152. | rarer, and **open**: 4 of 3,700 on b7440ff, and 1 of 1,940 on c947cb6 |
+| 8 | Flips in working rows can be saved: 4 of 152. | rarer, and **open**: 4 of 3,700 on b7440ff, 1 of 1,940 on c947cb6, and 1 of 100 on db9541f |
 | 9 | Agents grew by about 1.5 kB an epoch, `train` by 0.8 and the coordinator by 0.4. | fixed: [growth.md](growth.md) |
 | 10 | A thread and a socket were kept for every machine that was ever lost. | fixed |
 | 11 | A disk that hangs without an error stopped the saving in silence. | fixed |
@@ -101,17 +101,23 @@ and a stall that comes late in a recovery.
 | 41 | When every disk blocks all writes for 3 to 5 s at a time, etcd's lease runs out. The run stalls, mostly naming nobody, and resumes. | **open**: grid 1036 fails for it. The fault still demands that no stall come |
 | 42 | Some 3 s after a full disk is freed, a run can stall for 0.2 s for a link, naming nobody: that machine asked for a shard that was gone. Finding 30 came at the same moment. | **open**: tight 1116 failed for it, as `status` did not show so short a stall within the fault's 10 s |
 | 43 | One healthy agent vanished and was restarted, on 547e7ac. | unexplained. Tests that signalled stale process ids ran on the same host just then, and no longer do. Not seen again |
+| 44 | **On real machines, after a blackout with one disk wiped, a run stayed stalled for good.** `train` took the wiped machine's empty lineup for the run's. The audit on one host has never met it. | found on c947cb6, and as old as 1cf2c15; fixed in db9541f: [recovery.md](recovery.md#an-order-for-no-machines) |
+| 45 | On real machines, links capped at 25 Mbit/s stall runs. | **open**: [crowded-links.md](crowded-links.md) |
 
 ### The runs
 
 The code was frozen at 02765c5, and again at **c947cb6** for two fixes of late words that the simulation found. On 02765c5,
-18 short runs held every promise, and its long runs are not yet in this record.
+22 runs held every promise. They were the earlier failing seeds, every job under `--harsh`, four aimed runs, one of 70 minutes, and three of
+92 minutes with 373, 354 and 317 faults. Of 1,573 flips, none saved a wrong epoch.
 
 All runs on c947cb6 began after it was made, and none was repeated. They include the seeds of findings 16, 28 to 30, 34 and 36.
 A seed does not fix where the coordinator sits or when a fault lands, so the regression tests say more for those fixes.
 
 | job | seed | faults dealt | minutes | faults | epochs | slowest report, s | breaches |
 |---|---|---|---|---|---|---|---|
+| pipeline | 96 | usual | 92 | 317 | 4,698 | 8.7 | none |
+| soak | 90 | usual | 92 | 380 | 7,567 | 8.6 | none |
+| soak | 95 | usual | 92 | 355 | 7,790 | 8.4 | none |
 | flat | 914 | harsh | 13 | 41 | 1,822 | 8.2 | none |
 | flat | 944 | usual | 15 | 57 | 1,128 | 6.0 | none |
 | flat | 1012 | lasting ones, cuts, blackouts | 11 | 20 | 1,195 | 8.4 | none |
@@ -149,50 +155,50 @@ A seed does not fix where the coordinator sits or when a fault lands, so the reg
 
 | fault | count | reported after, s: median / worst | saving again after healing, s |
 |---|---|---|---|
-| blackout | 27 | - | 2.0 / 8.5 |
-| blackout_and_disk_loss | 23 | - | 3.3 / 9.3 |
-| corrupt_copies | 20 | 0.0 / 0.1 | 0.3 / 2.4 |
+| blackout | 35 | - | 2.5 / 10.5 |
+| blackout_and_disk_loss | 30 | - | 4.4 / 10.3 |
+| corrupt_copies | 48 | 0.0 / 0.1 | 0.3 / 2.4 |
 | corrupt_files | 47 | 0.1 / 0.4 | 2.2 / 7.9 |
-| corrupt_frames | 39 | 0.5 / 1.4 | 1.1 / 2.7 |
+| corrupt_frames | 77 | 0.5 / 3.2 | 1.3 / 16.4 |
 | corrupt_frames_at_start | 59 | 0.4 / 0.6 | 1.4 / 3.5 |
-| crawling_node | 23 | - | 1.3 / 2.2 |
-| cut_link | 33 | 5.8 / 6.0 | 1.7 / 4.3 |
+| crawling_node | 50 | - | 1.1 / 2.2 |
+| cut_link | 68 | 5.7 / 6.0 | 1.5 / 4.3 |
 | cut_link_at_start | 60 | 0.0 / 0.1 | 0.2 / 0.9 |
 | cut_link_for_good | 42 | 5.7 / 6.0 | 0.2 / 2.1 |
-| cut_machine | 43 | 5.8 / 6.0 | 1.7 / 4.0 |
+| cut_machine | 78 | 5.8 / 6.1 | 1.6 / 4.0 |
 | cut_machine_for_good | 20 | 5.7 / 6.0 | 0.2 / 0.5 |
-| cut_one_way | 37 | 6.0 / 6.4 | 1.7 / 3.3 |
-| empty_disk | 28 | 5.6 / 5.9 | 3.3 / 7.3 |
-| erase_etcd | 25 | 0.3 / 0.5 | 0.3 / 1.1 |
-| firewall_at_start | 44 | 0.1 / 0.1 | 1.0 / 5.5 |
-| firewall_nodes | 48 | 4.3 / 4.5 | 1.5 / 22.6 |
-| freeze_agent | 40 | 5.7 / 6.1 | 0.2 / 2.6 |
-| freeze_coordinator | 36 | 5.8 / 6.0 | 0.2 / 1.4 |
-| freeze_etcd_quorum | 39 | 4.8 / 5.0 | 0.3 / 3.5 |
-| freeze_machine | 37 | 5.8 / 6.0 | 0.6 / 2.2 |
-| freeze_node | 37 | 5.9 / 6.1 | 0.3 / 2.1 |
-| full_disk | 35 | 0.1 / 0.6 | 1.0 / 2.4 |
+| cut_one_way | 76 | 6.1 / 6.6 | 1.5 / 3.7 |
+| empty_disk | 56 | 5.6 / 6.0 | 3.7 / 7.3 |
+| erase_etcd | 33 | 0.3 / 0.5 | 0.3 / 1.5 |
+| firewall_at_start | 82 | 0.0 / 0.1 | 1.1 / 5.5 |
+| firewall_nodes | 90 | 4.2 / 6.3 | 1.4 / 22.6 |
+| freeze_agent | 83 | 5.7 / 6.1 | 0.2 / 24.7 |
+| freeze_coordinator | 76 | 5.8 / 6.0 | 0.2 / 18.6 |
+| freeze_etcd_quorum | 81 | 4.8 / 5.1 | 0.4 / 3.6 |
+| freeze_machine | 76 | 5.7 / 6.0 | 0.6 / 20.4 |
+| freeze_node | 77 | 6.0 / 6.1 | 0.3 / 3.5 |
+| full_disk | 71 | 0.1 / 2.0 | 0.6 / 2.5 |
 | full_disk_for_good | 18 | 0.1 / 0.3 | 0.2 / 0.6 |
-| hung_disk | 23 | 8.2 / 8.6 | 0.4 / 2.7 |
-| hung_disk_at_start | 23 | 0.0 / 0.4 | 1.2 / 7.5 |
+| hung_disk | 51 | 8.2 / 8.7 | 0.5 / 2.7 |
+| hung_disk_at_start | 52 | 0.1 / 0.4 | 0.8 / 7.5 |
 | hung_disk_for_good | 16 | 8.1 / 8.7 | 0.2 / 0.5 |
-| kill_agent | 37 | 0.0 / 0.3 | 0.3 / 1.7 |
-| kill_coordinator | 37 | 0.2 / 0.4 | 0.3 / 2.4 |
-| kill_etcd_member | 30 | 0.3 / 0.4 | 0.6 / 3.8 |
-| kill_machine | 34 | 0.1 / 0.3 | 1.5 / 2.8 |
-| kill_node | 53 | 0.0 / 0.1 | 0.4 / 2.1 |
-| lose_desk | 23 | - | 11.5 / 13.9 |
-| lose_machine | 21 | 5.8 / 6.0 | 15.2 / 27.6 |
-| old_disk | 24 | 5.7 / 6.1 | 1.8 / 6.9 |
-| power_loss | 29 | 5.7 / 6.1 | 1.5 / 3.9 |
-| saturate_cpu | 20 | - | 0.3 / 1.0 |
-| second_train | 23 | - | 0.2 / 1.0 |
-| slow_disk | 25 | - | 0.2 / 0.5 |
+| kill_agent | 82 | 0.0 / 0.3 | 0.3 / 3.4 |
+| kill_coordinator | 64 | 0.2 / 0.4 | 0.3 / 2.4 |
+| kill_etcd_member | 69 | 0.3 / 0.4 | 0.3 / 3.8 |
+| kill_machine | 72 | 0.0 / 0.3 | 1.1 / 4.3 |
+| kill_node | 87 | 0.0 / 0.1 | 0.3 / 2.1 |
+| lose_desk | 31 | - | 11.9 / 14.6 |
+| lose_machine | 49 | 5.8 / 6.0 | 19.3 / 34.1 |
+| old_disk | 52 | 5.7 / 6.1 | 2.4 / 9.8 |
+| power_loss | 64 | 5.7 / 6.1 | 1.8 / 7.1 |
+| saturate_cpu | 47 | - | 0.3 / 1.0 |
+| second_train | 51 | - | 0.3 / 1.0 |
+| slow_disk | 53 | - | 0.3 / 0.8 |
 | slow_disks | 23 | - | 5.6 / 9.1 |
-| slow_machine | 21 | - | 0.3 / 0.6 |
+| slow_machine | 50 | - | 0.3 / 0.8 |
 | split_in_two | 81 | 5.7 / 6.3 | 1.5 / 4.2 |
-| strangers | 23 | - | 0.2 / 0.6 |
-| all | 1426 | | |
+| strangers | 51 | - | 0.2 / 0.6 |
+| all | 2478 | | |
 
 A dash means that no stall came, or none could be told. Only faults that struck a healthy run, and may stall it, are timed. After
 `lose_machine`, and after a long freeze, the time is mostly the 20 s for which a machine is waited for. After
@@ -202,12 +208,51 @@ The flips were dealt to seven jobs. Three batches had to be started again before
 on the busy host. The flip that saved a wrong epoch hit bit 11 of what looks like a gradient, at staleness 7. Finding 33 came
 again, once.
 
+**db9541f** had the runs below, and 50 flips each in weights, moments, stash and sums. One in the sums saved a wrong epoch: bit 27
+of what again looks like a gradient. The audit did not meet finding 44 on one host before its fix either, so these show only that the fix
+breaks nothing.
+
+| job | seed | faults dealt | minutes | faults | epochs | slowest report, s | breaches |
+|---|---|---|---|---|---|---|---|
+| flat | 1202 | blackouts, lost machines | 13 | 26 | 753 | 6.0 | none |
+| flat | 1214 | harsh | 13 | 38 | 1,315 | 6.0 | none |
+| flat | 1224 | usual | 13 | 56 | 987 | 8.6 | none |
+| grid | 1211 | harsh | 13 | 49 | 1,680 | 8.4 | none |
+| grid | 1221 | usual | 13 | 53 | 1,102 | 8.4 | none |
+| pair | 1204 | `blackout_and_disk_loss` | 12 | 48 | 409 | - | none |
+| pair | 1215 | harsh | 13 | 50 | 943 | 6.1 | none |
+| pair | 1225 | usual | 13 | 57 | 1,098 | 6.1 | none |
+| pipeline | 1201 | `blackout_and_disk_loss` | 13 | 42 | 323 | - | none |
+| pipeline | 1212 | harsh | 13 | 48 | 519 | 7.8 | none |
+| pipeline | 1222 | usual | 13 | 44 | 605 | 8.4 | none |
+| soak | 97 | usual | 25 | 94 | 2,434 | 8.2 | none |
+| spill | 1213 | harsh | 13 | 39 | 451 | 8.6 | none |
+| spill | 1223 | usual | 13 | 43 | 641 | 8.0 | none |
+| threads | 1205 | blackouts, lost machines | 13 | 26 | 884 | 5.9 | none |
+| threads | 1217 | harsh | 13 | 47 | 842 | 7.9 | none |
+| threads | 1227 | usual | 13 | 53 | 940 | 6.0 | none |
+| tight | 1216 | harsh | 12 | 47 | 695 | 8.2 | none |
+| tight | 1226 | usual | 13 | 49 | 900 | 7.7 | none |
+| twins | 1203 | blackouts, lost machines | 13 | 28 | 807 | 5.9 | none |
+
 ### Growth
 
 In the `soak` job `train` and the first machine's agent are never killed, so that a leak can show. That leaves out blackouts, the
 erasing of etcd and the loss of the desk, which `pipeline`, at staleness 7, has.
 
-The long runs are not yet in this record.
+Medians of the second quarter and of the last on c947cb6, for seed 90; and for seed 95:
+
+| the largest | resident, MB | descriptors | threads |
+|---|---|---|---|
+| node | 19.5, 19.6; 19.7, 19.5 | 13, 13; 13, 13 | 4, 4; 4, 4 |
+| agent | 29.3, 29.7; 27.4, 28.3 | 40, 41; 41, 40 | 29, 31; 31, 30 |
+| coordinator | 15.4, 15.5; 15.9, 15.7 | 14, 14; 14, 14 | 14, 14; 14, 14 |
+| `train` | 20.4, 20.8; 20.7, 21.3 | 30, 30; 30, 30 | 14, 14; 14, 14 |
+| etcd | 54.5, 54.1; 52.7, 54.5 | 34, 34; 33, 34 | 9, 9; 9, 9 |
+
+On disk, in MB, the desk had 1.5, 3.6; 1.6, 3.6, and the fullest machine 5.2, 6.1; 5.0, 7.1, which is mostly the run's history.
+So "no growth" means within the check's allowance, and not that memory was level to the byte.
+
 
 Finding 35 was the check's fault, twice.
 

@@ -60,6 +60,29 @@ We first blamed delay, but it is loss. Round trips stayed near 130 ms, while the
 and agents and etcd lost one packet after another. More than half of these stalls were theirs, and not the nodes'. See
 [crowded-links.md](crowded-links.md).
 
+### The audit again, at `db9541f`
+
+`db9541f` is meant to mend the run that never came back. The same four jobs, recorder and checks ran on it for 24 minutes.
+They met the first ten minutes of the schedule above, which hold the blackout that had failed. Then came 22 more blackouts with a
+wiped disk, as little as 24 s apart, among kills, freezes, cuts and losses of power. Halfway through these a machine was destroyed and
+replaced. The schedule's other 21 minutes were left out, with four of its six spells of capped links. Every kind of fault was still dealt.
+
+That made 258 faults by job, 230 of them on a machine that held nodes. **No run stuck, in 92 blackouts with a wiped disk.** All 96
+blackouts left the announced epoch on two disks. All 8,012 epochs and 212 exports had the reference's bits. One job's reference was too
+slow, so its last 892 epochs were compared with that of `c947cb6`, which is identical on the first 861. The 67 stalls that were timed
+took 3.0 s at the median and 6.0 s at worst. The largest node had 62 MB.
+
+**All four jobs failed two checks.**
+
+- *No false stall:* there were 7, one with one machine capped and six with all.
+- *No growth:* the threads of `stratum train` went from 14 to 20. By the end it was being restarted every 24 to 48 s, with one machine
+  gone for good, and it had 20 or more just after a start in the first minutes too. So this may be no leak, but that was not shown.
+
+No check looks for this one. **Once, a job went back to the destroyed machine,** in the blackout that wiped its replacement's disk. It named
+that machine again, and saved nothing for 58 s after the power returned, in which time another blackout and a split struck. Then it went
+on by itself. By reading, this is the same race: with only the wiped machine's view, `Order::latest_lineup` falls back to the order's first
+machines. It was not reproduced. After the other 90 such blackouts, the next epoch came within 12.1 s.
+
 ### What the earlier audits found
 
 At `b7440ff` the GraphSAGE run "never recovered" from its last blackout. Its record was closed 37 s after the

@@ -103,6 +103,7 @@ and a stall that comes late in a recovery.
 | 43 | One healthy agent vanished and was restarted, on 547e7ac. | unexplained. Tests that signalled stale process ids ran on the same host just then, and no longer do. Not seen again |
 | 44 | **On real machines, after a blackout with one disk wiped, a run stayed stalled for good.** `train` took the wiped machine's empty lineup for the run's. The audit on one host has never met it. | found on c947cb6, and as old as 1cf2c15; fixed in db9541f: [recovery.md](recovery.md#an-order-for-no-machines) |
 | 45 | On real machines, links capped at 25 Mbit/s stall runs. | **open**: [crowded-links.md](crowded-links.md) |
+| 46 | On real machines, on db9541f, `train` went from 14 threads to 20 in all four jobs, and one job went back to a destroyed machine after a blackout. | **open**: [real-machines.md](real-machines.md) |
 
 ### The runs
 
@@ -252,7 +253,6 @@ Medians of the second quarter and of the last on c947cb6, for seed 90; and for s
 
 On disk, in MB, the desk had 1.5, 3.6; 1.6, 3.6, and the fullest machine 5.2, 6.1; 5.0, 7.1, which is mostly the run's history.
 So "no growth" means within the check's allowance, and not that memory was level to the byte.
-
 
 Finding 35 was the check's fault, twice.
 

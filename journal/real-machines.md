@@ -76,7 +76,9 @@ took 3.0 s at the median and 6.0 s at worst. The largest node had 62 MB.
 
 - *No false stall:* there were 7, one with one machine capped and six with all.
 - *No growth:* the threads of `stratum train` went from 14 to 20. By the end it was being restarted every 24 to 48 s, with one machine
-  gone for good, and it had 20 or more just after a start in the first minutes too. So this may be no leak, but that was not shown.
+  gone for good, and it had 20 or more just after a start in the first minutes too. In the one record that was read, it was 28
+  processes in turn, none with over 28 threads, and each with 11 samples or more had settled at 14 to 16. So the check seems to
+  compare young processes with old ones. It has not been replaced, and the failure stands.
 
 No check looks for this one. **Once, a job went back to the destroyed machine,** in the blackout that wiped its replacement's disk. It named
 that machine again, and saved nothing for 58 s after the power returned, in which time another blackout and a split struck. Then it went

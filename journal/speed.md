@@ -72,6 +72,9 @@ And again after the last audit's fixes, which at 8 layers gives 2.82, 2.84 and 3
 | 02765c5 at 8 layers, c947cb6 at 32 | 11.99, 11.28, 10.46 | 48.52, 42.73, 42.11 |
 | PyG | 33.87, 32.02, 32.04 | |
 
+On the idle Xeon, one run each, db9541f took 31.72 s at 32 layers, which is 113 an hour. At 8 layers it took 7.70 s against
+PyG's 19.38 (2.52 times), and without communities 11.46 s against 17.89 (1.56 times).
+
 ## Each step
 
 | step | gain | cost |

@@ -283,9 +283,7 @@ impl Narrator {
     fn promise(&self) -> Promise {
         let first = || {
             let known = self.lookout.views.iter().map(|(_, view)| &view.lineup);
-            let newest =
-                known.filter(|lineup| lineup.order == self.order.id).max_by_key(|lineup| lineup.since);
-            let lineup = newest.cloned().unwrap_or_else(|| self.order.first_lineup());
+            let lineup = self.order.latest_lineup(known);
             Promise { generation: Ballot::default(), lineup }
         };
         self.standing.as_ref().map_or_else(first, |(_, standing)| standing.promise.clone())

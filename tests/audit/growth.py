@@ -8,6 +8,9 @@ both quarters. The largest agent is compared whatever it runs.
 A member of etcd fills out for its first five minutes, and faults keep replacing it. So the largest
 is also compared once for each class of age, and its memory is compared whole only if the oldest
 member is of the same class in both quarters.
+
+`train` starts with threads that it lets go within seconds, and some faults keep restarting it. So
+in the same two quarters, the threads of a starting one and of a settled one are compared apart.
 """
 
 from bisect import bisect
@@ -34,6 +37,9 @@ HISTORY_BYTES_PER_EPOCH = 1000
 #: Where each class of age begins.
 ETCD_AGES_SECONDS = (0, 30, 60, 120, 300)
 LARGEST_ETCD = "the largest etcd"
+TRAIN_START_SECONDS = 15
+#: Who is compared like with like in this figure, and never whole.
+TRAINS_THREADS = ("the largest train", "threads")
 
 #: Who, what, for how many seconds it was watched, and each time with its value and duties.
 Series = tuple[str, str, float, list[tuple[float, float, str]]]
@@ -60,8 +66,13 @@ def _trends(record: Record) -> Iterator[tuple[str, str, float, float]]:
         if life_seconds >= SHORTEST_LIFE_SECONDS and quarter >= FEWEST_SAMPLES:
             _, values, duties = zip(*points, strict=True)
             early, late = slice(quarter, 2 * quarter), slice(-quarter, None)
-            if mode(duties[early]) == mode(duties[late]):
-                name = f"{who} ({life_seconds / 60:.0f} min)"
+            name = f"{who} ({life_seconds / 60:.0f} min)"
+            if (who, what) == TRAINS_THREADS:
+                for age in sorted(set(duties)):
+                    parts = [[v for _, v, like in points[q] if like == age] for q in (early, late)]
+                    if min(map(len, parts)) >= FEWEST_SAMPLES:
+                        yield f"{name}, {age}", what, median(parts[0]), median(parts[1])
+            elif mode(duties[early]) == mode(duties[late]):
                 yield name, what, median(values[early]), median(values[late])
 
 
@@ -72,6 +83,10 @@ def _of_processes(record: Record) -> Iterator[Series]:
             for what in ("resident_bytes", "descriptors", "threads"):
                 by_age = (who, what) == (LARGEST_ETCD, "resident_bytes")
                 like = _age_class(group) if by_age else duties
+                if (who, what) == TRAINS_THREADS:
+                    like = (
+                        "starting" if group[0]["age_seconds"] < TRAIN_START_SECONDS else "settled"
+                    )
                 series[who, what].append((time, max(row[what] for row in group), like))
     for (who, what), points in series.items():
         life = series[LARGEST_ETCD, what] if who.startswith(LARGEST_ETCD) else points

@@ -170,6 +170,34 @@ def test_silence_counts_after_the_healing_too(tmp_path):
     assert "no silent stall" in breaches_of(tmp_path, [saved(2, 14)], blip)
 
 
+def committed(epoch: int, time: float, *machines: str) -> list[dict]:
+    line = [epoch, hash(time), machines[:2]]
+    return [{"time": time, "note": "ledger", "machine": name, "lines": [line]} for name in machines]
+
+
+SPLIT = [
+    {"time": 0, "note": "setup", "machines": 4},
+    {"time": 2, "note": "split", "sides": [["m0", "m1"], ["m2", "m3"]]},
+]
+FAR = [note for epoch in range(2, 9) for note in committed(epoch, 4, "m2", "m3")]
+ONE_SIDE, NOT_BELOW = "one side of a split saves", "nothing resumes below the disks"
+
+
+@pytest.mark.parametrize(
+    ("earlier", "broken"),
+    [
+        pytest.param(committed(2, 3, "m2", "m3"), set(), id="an epoch in hand"),
+        pytest.param(committed(2, 20, "m2", "m3"), {ONE_SIDE}, id="both sides"),
+        pytest.param(committed(2, 1, "m1", "m2", "m3"), {NOT_BELOW}, id="known to most"),
+        pytest.param(FAR, {NOT_BELOW}, id="far ahead"),
+        pytest.param([*FAR, {"time": 25, "note": "leave"}], set(), id="by the user's leave"),
+    ],
+)
+def test_the_checker_reads_the_ledgers(tmp_path, earlier, broken):
+    notes = [*SPLIT, *earlier, *committed(2, 30, "m0", "m1")]
+    assert set(breaches_of(tmp_path, [], notes)) == broken
+
+
 @pytest.mark.parametrize(
     ("nodes", "descriptors", "grows"),
     [
@@ -208,6 +236,29 @@ def test_the_checker_tells_a_leak_from_an_etcd_that_fills_out(
             born = max(time for time in replaced_at if time <= second)
             size = 40e6 + 60_000 * min(second - born, 300) + leak_bytes_a_second * second
             rows = [member | {"pid": born, "resident_bytes": size}]
+            print(json.dumps({"time": second, "note": "processes", "all": rows}), file=notes)
+    assert ("no growth" in breaches(Record(tmp_path))) == grows
+
+
+@pytest.mark.parametrize(
+    ("started_at", "leak_threads", "grows"),
+    [
+        pytest.param([0, *range(3000, 4000, 24)], 0, False, id="an old one, and then young ones"),
+        pytest.param([0, *range(3000, 4000, 24)], 12, True, id="the same with a leak"),
+        pytest.param(range(0, 4000, 12), 16, True, id="a leak in young ones alone"),
+        pytest.param(range(0, 4000, 200), 12, True, id="a leak that outlives processes"),
+        pytest.param([0], 12, True, id="a leak in one process"),
+    ],
+)
+def test_the_checker_tells_a_leak_from_a_train_that_starts(
+    tmp_path, started_at, leak_threads, grows
+):
+    train = {"role": "train", "machine": "desk", "resident_bytes": 0, "descriptors": 0}
+    with (tmp_path / "notes.jsonl").open("w") as notes:
+        for second in range(0, 4000, 3):
+            born = max(time for time in started_at if time <= second)
+            threads = (22 if second - born < 15 else 14) + leak_threads * second / 4000
+            rows = [train | {"pid": born, "threads": threads}]
             print(json.dumps({"time": second, "note": "processes", "all": rows}), file=notes)
     assert ("no growth" in breaches(Record(tmp_path))) == grows
 

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from statistics import median
 
-from . import growth, results, stalls
+from . import growth, ledgers, results, stalls
 from .record import Record
 
 PROMISES: dict[str, Callable[[Record], Iterator[str]]] = {
@@ -16,6 +16,8 @@ PROMISES: dict[str, Callable[[Record], Iterator[str]]] = {
     "two durable copies": results.two_copies,
     "bad copies are restored": results.copies_restored,
     "nothing saved is lost": results.nothing_lost,
+    "one side of a split saves": ledgers.one_side_saves,
+    "nothing resumes below the disks": ledgers.none_saved_twice,
     "memory caps": results.within_caps,
     "TensorBoard has each epoch once": results.charted_once,
     "commands answer rightly": results.commands_answer,

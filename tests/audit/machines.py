@@ -20,6 +20,8 @@ DISK_BYTES = 1 << 30
 MOUNT_OPTIONS = "loop,data=writeback,noauto_da_alloc,commit=600"
 # Slow links stay full, so faults land mid-exchange, and the reference can keep up with the run.
 LINK = ("rate", "150mbit", "burst", "128kb", "latency", "50ms")
+ETCD_FILES = "member/*/*"
+QUEUE = ("burst", "32kb", "latency", "130ms")
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, struct.pack("I", 2)
 
 
@@ -153,6 +155,11 @@ class Machine:
                     found.append(process)
         return found
 
+    def etcd_files(self) -> list[Path]:
+        """Those of its live member, which may be on a file system that only the member sees."""
+        folders = (Path(f"/proc/{member.pid}/cwd/data") for member in self.processes("etcd"))
+        return [path for folder in folders for path in folder.glob(ETCD_FILES)]
+
     def crash(self) -> None:
         """Kills every process."""
         main, self.main = self.main, None
@@ -176,6 +183,24 @@ class Machine:
             yield
         finally:
             sh(*self.inside("nft", "delete", "table", "ip", table))
+
+    @contextlib.contextmanager
+    def capped(self, rate_mbit: int) -> Iterator[None]:
+        """Narrows the way in, at the switch, where senders learn of it only by their losses."""
+        sh(
+            "tc",
+            "qdisc",
+            "add",
+            "dev",
+            self.name,
+            "root",
+            "tbf",
+            "rate",
+            f"{rate_mbit}mbit",
+            *QUEUE,
+        )
+        yield
+        sh("tc", "qdisc", "delete", "dev", self.name, "root")
 
     def unplugged(self, table: str) -> contextlib.AbstractContextManager:
         return self.firewall(table, 'iifname "eth0" drop', 'oifname "eth0" drop')

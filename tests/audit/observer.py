@@ -13,7 +13,8 @@ from pathlib import Path
 
 import psutil
 
-from .machines import Machine, role_of
+from . import ledgers
+from .machines import ETCD_FILES, Machine, role_of
 from .testbed import Testbed
 
 #: How far the reference may run ahead of the cluster.
@@ -62,9 +63,11 @@ class Observer:
         self._log, self._terminal = Tail(bed.run / "events.jsonl"), Tail(bed.desk.log)
         self._lines_seen: set[str] = set()
         self._train: subprocess.Popen | None = None
+        self._ledgers = ledgers.Reader(bed.notebook)
         self._every(0.05, self._read_logs)
         self._every(0.5, lambda: self.reference.keep_ahead_of(bed.saved_epoch()))
         self._every(0.5, self._ask_status)
+        self._every(0.5, lambda: self._ledgers.look(bed.machines))
         self._every(3, self._ask_kernel)
 
     def _every(self, seconds: float, look: Callable[[], None]) -> None:
@@ -105,13 +108,18 @@ class Observer:
         free_bytes = psutil.virtual_memory().available
         self.note("processes", all=rows, host_load=os.getloadavg()[0], host_free_bytes=free_bytes)
         with contextlib.suppress(OSError):
-            disks = {m.name: m.disk for m in machines if m.disk.folder.is_mount()}
-            etcd = {
-                name: sum(512 * path.stat().st_blocks for path in disk.files("member/*/*"))
-                for name, disk in disks.items()
+            mounted = [machine for machine in machines if machine.disk.folder.is_mount()]
+            etcd = {m.name: _stored_bytes(m.etcd_files()) for m in mounted}
+            # Where etcd's files are in memory, they count as if they were on the disk.
+            own = {
+                m: m.disk.used_bytes() - _stored_bytes(m.disk.files(ETCD_FILES)) for m in mounted
             }
-            used = {name: disk.used_bytes() for name, disk in disks.items()}
+            used = {m.name: own[m] + etcd[m.name] for m in mounted}
             self.note("disks", used_bytes=used, etcd_bytes=etcd)
+
+
+def _stored_bytes(paths: list[Path]) -> int:
+    return sum(512 * path.stat().st_blocks for path in paths)
 
 
 def _describe(machine: Machine) -> list[dict]:

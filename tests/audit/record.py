@@ -10,11 +10,14 @@ checked too:
 
 | note | fields |
 |---|---|
-| `setup` | `seed`, `staleness`, `cap_bytes`, `spill_bytes` |
+| `setup` | `seed`, `staleness`, `cap_bytes`, `spill_bytes`, and how many `machines` |
 | `fault` | `id`, `kind`, `machines`, `nodes`, `stall` (must, may, never), `slows` |
 | `healed` | `id` |
 | `recovered` | `ok`: whether new epochs came in time, once all faults were healed |
 | `replanned` | none: a machine was kept away, with no spare, until the others trained without it |
+| `split` | `sides`: two lists of machines that cannot hear each other, until the next `healed` |
+| `leave` | the user let the run go back, having had its `last_word` |
+| `ledger` | `machine`, and the `lines` new on its disk: epoch, checksum and holders |
 | `train` | `running` |
 | `seen` | `event`: a line of the log, when it first could be read |
 | `terminal` | `line` that `stratum train` printed |
@@ -109,6 +112,12 @@ class Record:
             return self.events(*kinds)
         told = (note["event"] | {"time": note["time"]} for note in self.notes["seen"])
         return [event for event in told if event["event"] in kinds]
+
+    def had_leave(self, time: float) -> bool:
+        """Whether the user had let the run go back, and it had not yet recovered."""
+        leaves = [note["time"] for note in self.notes["leave"] if note["time"] <= time]
+        ends = [note["time"] for note in self.notes["recovered"] if note["time"] < time]
+        return max(leaves, default=0) > max(ends, default=0)
 
     def _fault(self, note: dict) -> Fault:
         never = float("inf")

@@ -74,7 +74,7 @@ def nothing_lost(record: Record) -> Iterator[str]:
     for event in record.seen("epoch_saved", "resumed"):
         if event["event"] == "epoch_saved":
             saved = max(saved, event["epoch"])
-        elif event["epoch"] < saved:
+        elif event["epoch"] < saved and not record.had_leave(event["time"]):
             yield f"resumed from epoch {event['epoch']} after epoch {saved} was saved"
     final = max((event["epoch"] for event in record.events("epoch_saved")), default=0)
     if final < saved:
@@ -139,6 +139,7 @@ def carries_on(record: Record) -> Iterator[str]:
         if not note["ok"]:
             yield f"never recovered from {record.faults[-1] if record.faults else 'starting'}"
     for event in record.events("failed"):
-        yield f"the run failed: {event.get('reason')}"
+        if not any(note["last_word"] == event for note in record.notes["leave"]):
+            yield f"the run failed: {event.get('reason')}"
     if not record.events("finished"):
         yield "the run did not finish"

@@ -66,6 +66,9 @@ SCENARIOS = {
     ),
     "threads": Scenario(3, 2, machines=3, spares=1, plan={"threads": 4}),
     "twins": Scenario(2, 2, machines=2, spares=2),
+    "triplets": Scenario(3, 2, machines=3, spares=3),
+    "relay": Scenario(1, 4, machines=4, staleness=3, tls=True),
+    "sealed": Scenario(2, 3, machines=3, spares=1, staleness=2, tls=True),
     "soak": Scenario(3, 2, machines=3, spares=1, keeps_elders=True),
     "small": Scenario(3, 2, machines=3, vertices=2_000),
 }

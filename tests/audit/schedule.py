@@ -51,6 +51,7 @@ class Audit:
             bed.scenario = dataclasses.replace(bed.scenario, cap_bytes=bed.planned_peak_bytes())
             bed.write_job(ENDLESS_EPOCHS, **cluster)
         limits = {"cap_bytes": bed.scenario.cap_bytes, "spill_bytes": SPILL_BYTES}
+        limits["machines"] = bed.scenario.machines + bed.scenario.spares
         self.note("setup", seed=self.seed, staleness=bed.scenario.staleness, **limits)
         observer = Observer(bed)
         try:

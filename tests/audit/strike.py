@@ -107,6 +107,23 @@ def powered_off(strike: Strike, *machines: Machine) -> Iterator[None]:
             strike.bed.start(machine)
 
 
+@contextlib.contextmanager
+def destroyed(strike: Strike, *machines: Machine) -> Iterator[None]:
+    """They never return. Afterwards as many newcomers join."""
+    bed = strike.bed
+    with powered_off(strike, *machines):
+        for machine in machines:
+            bed.machines.remove(machine)
+            machine.disk.image.unlink()
+            machine.disk.old_image.unlink(missing_ok=True)
+        yield
+    for machine in machines:
+        machine.remove()
+        newcomer = bed.buy_machine()
+        newcomer.disk.back_up()
+        bed.start(newcomer)
+
+
 def flip_a_bit(path: Path, chance: random.Random) -> bytes | None:
     """Returns what the file then holds, unless it is gone."""
     with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:

@@ -82,7 +82,7 @@ class Testbed:
         self.machines.append(Machine(f"m{self._bought - 1}", self._bought + 1, self.folder))
         return self.machines[-1]
 
-    def start(self, machine: Machine) -> None:
+    def start(self, machine: Machine, *options: str) -> None:
         """Types the one command that this machine is there for."""
         if machine is self.desk:
             self.notebook.write("train", running=True)
@@ -90,7 +90,7 @@ class Testbed:
         else:
             arguments = ["agent", "--join", f"{self.desk.address}:{PORT}", "--name", machine.name]
             arguments += ["--credentials", self.credentials, "--dir", machine.disk.folder / "agent"]
-        machine.start(self.binary, *arguments, environment=self.environment)
+        machine.start(self.binary, *arguments, *options, environment=self.environment)
 
     def crash(self, machine: Machine) -> None:
         if machine is self.desk:

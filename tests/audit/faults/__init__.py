@@ -4,7 +4,7 @@ A fault announces itself just before it strikes, with what the promises then dem
 `must` be reported, `may` be, or must `never` be.
 """
 
-from . import disks, lasting, network, nuisances, processes
+from . import disks, lasting, network, nuisances, processes, splits
 from .kinds import KINDS
 
-__all__ = ["KINDS", "disks", "lasting", "network", "nuisances", "processes"]
+__all__ = ["KINDS", "disks", "lasting", "network", "nuisances", "processes", "splits"]

@@ -5,7 +5,7 @@ import time
 
 from .. import copies
 from ..machines import send
-from ..strike import flip_a_bit, frozen, powered_off
+from ..strike import destroyed, flip_a_bit, frozen, powered_off
 from .kinds import fault
 
 
@@ -60,15 +60,8 @@ def old_disk(strike):
 def lose_machine(strike):
     machine = strike.worker(to_kill=True)
     strike.announce("must", machine)
-    with powered_off(strike, machine):
-        strike.bed.machines.remove(machine)
-        machine.disk.image.unlink()
-        machine.disk.old_image.unlink(missing_ok=True)
+    with destroyed(strike, machine):
         yield
-    machine.remove()
-    newcomer = strike.bed.buy_machine()
-    newcomer.disk.back_up()
-    strike.bed.start(newcomer)
 
 
 @fault(destroys=True)

@@ -40,20 +40,6 @@ def cut_link(strike):
         yield
 
 
-@fault(alone=True, aimed=True)
-def split_in_two(strike):
-    """Half the machines hear only each other, and the desk stays with the rest."""
-    bed, worker = strike.bed, strike.worker()
-    others = [machine for machine in bed.machines if machine is not worker]
-    away = [worker, *strike.random.sample(others, len(bed.machines) // 2 - 1)]
-    strike.announce("must", *away)
-    with contextlib.ExitStack() as cuts:
-        for one in away:
-            for other in (m for m in (bed.desk, *bed.machines) if m not in away):
-                cuts.enter_context(one.cut_from(other, f"{strike.table}{other.name}"))
-        yield
-
-
 def _rules_for_nodes(strike: Strike, way: str, action: str) -> str:
     """Rules for the packets between nodes, which leave agents and etcd alone."""
     started = (event for event in strike.bed.told if event["event"] == "node_started")
@@ -108,6 +94,19 @@ def corrupt_frames_at_start(strike):
     has_that_byte = f"tcp doff {TCP_HEADER_BYTES // 4} meta length > {IP_HEADER_BYTES + byte}"
     damage = f"{has_that_byte} numgen random mod 12 0 @th,{8 * byte},8 set 0xa5"
     with machine.firewall(strike.table, outgoing=_rules_for_nodes(strike, "oifname", damage)):
+        yield
+
+
+@fault(alone=True, aimed=True)
+def corrupt_frames_in_length(strike):
+    """Short records of TLS claim to be long, so that their reader waits for the rest."""
+    machine, payload_bit = strike.worker(), 8 * TCP_HEADER_BYTES
+    strike.announce("may", machine)
+    length = f"@th,{payload_bit + 24},8"
+    is_short = f"tcp doff {TCP_HEADER_BYTES // 4} @th,{payload_bit},24 0x170303 {length} < 0x3f"
+    damage = f"{is_short} numgen random mod {strike.choose([10, 100])} 0 {length} set 0x3f"
+    rules = [_rules_for_nodes(strike, "oifname", damage), f'oifname "eth0" {damage}']
+    with machine.firewall(strike.table, outgoing=strike.choose(rules)):
         yield
 
 

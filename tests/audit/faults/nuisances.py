@@ -11,6 +11,9 @@ from .kinds import fault
 
 #: Time for several epochs, on a busy host too.
 UNWATCHED_SECONDS = 10
+#: The least is a job's share of the 25 Mbit/s at which four jobs stalled on real machines.
+CROWDED_MBIT = (6, 12, 25)
+CROWDED_SECONDS = 15
 
 
 @fault(alone=True)
@@ -21,13 +24,26 @@ def slow_disk(strike):
         yield
 
 
-@fault(alone=True, aimed=True)
+@fault(alone=True)
 def slow_disks(strike):
     """Every disk blocks for seconds at a time, each at its own pace, so that one is always busy."""
     strike.announce("never", *strike.bed.machines, slows=True)
     with contextlib.ExitStack() as pulses:
         for machine in strike.bed.machines:
             pulses.enter_context(pulsing(machine.disk.blocked, strike.random.uniform(3, 5), 0.3))
+        yield
+
+
+@fault(alone=True)
+def crowded_links(strike):
+    """The switch passes little to one machine, or to all, and drops what it cannot queue."""
+    machines = strike.choose([[strike.worker()], strike.bed.machines, strike.bed.machines])
+    rate_mbit = strike.choose(CROWDED_MBIT)
+    strike.announce("never", *machines, slows=True)
+    with contextlib.ExitStack() as caps:
+        for machine in machines:
+            caps.enter_context(machine.capped(rate_mbit))
+        time.sleep(CROWDED_SECONDS)
         yield
 
 

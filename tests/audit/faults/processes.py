@@ -5,7 +5,7 @@ import signal
 
 import psutil
 
-from ..machines import send
+from ..machines import ETCD_FILES, send
 from ..strike import NoTarget, Strike, frozen
 from .kinds import fault
 
@@ -92,8 +92,8 @@ def erase_etcd(strike):
     members = _etcd(strike, len(strike.bed.machines))
     with frozen(members):
         for machine in strike.bed.machines:
-            for wal in machine.disk.files("member/wal/*.wal"):
-                shutil.rmtree(wal.parents[2], ignore_errors=True)
+            for path in machine.etcd_files() + machine.disk.files(ETCD_FILES):
+                shutil.rmtree(path.parents[2], ignore_errors=True)
         send(members, signal.SIGKILL)
     yield
 

@@ -1,0 +1,125 @@
+"""Faults that divide the machines into two groups, or take most of them for good."""
+
+import contextlib
+import time
+from collections.abc import Iterator
+
+from ..machines import Machine
+from ..stalls import REPORT_SECONDS
+from ..strike import Strike, destroyed
+from ..testbed import wait_for
+from .kinds import fault
+
+#: Well beyond the longest that a run waits for machines: four times `replace_after_seconds`.
+OUTWAITED_SECONDS = 120
+#: Time for a spare to take over, and to save some epochs.
+REPLACED_SECONDS = 35
+
+
+@contextlib.contextmanager
+def _split(strike: Strike, away: list[Machine], desk: str) -> Iterator[None]:
+    """Cuts `away` from the other machines. The desk `stays`, `goes` with them, or `hears both`."""
+    bed = strike.bed
+    rest = [machine for machine in bed.machines if machine not in away]
+    far, near = away + [bed.desk] * (desk == "goes"), rest + [bed.desk] * (desk == "stays")
+    addresses = ", ".join(machine.address for machine in near)
+    rules = [f"ip {end}addr {{ {addresses} }} drop" for end in "sd"]
+    with contextlib.ExitStack() as cuts:
+        for machine in far:
+            cuts.enter_context(machine.firewall(f"{strike.table}of{len(away)}", *rules))
+        yield
+
+
+def _note_sides(strike: Strike, away: list[Machine], desk: str) -> None:
+    rest = [machine for machine in strike.bed.machines if machine not in away]
+    sides = [[machine.name for machine in side] for side in (away, rest)]
+    strike.bed.notebook.write("split", sides=sides, desk=desk)
+
+
+def _halved(strike: Strike, desk: str, seconds: float) -> Iterator[None]:
+    machines = strike.bed.machines
+    away = strike.random.sample(machines, (len(machines) + strike.random.randrange(2)) // 2)
+    out_of_sight = desk == "stays" and any(map(strike.bed.nodes, away))
+    strike.announce("must" if out_of_sight else "may", *away)
+    with _split(strike, away, desk):
+        _note_sides(strike, away, desk)
+        time.sleep(seconds)
+        yield
+
+
+@fault(alone=True, aimed=True)
+def split_in_two(strike):
+    """Half the machines hear only each other, and the desk stays with the rest."""
+    yield from _halved(strike, "stays", 0)
+
+
+@fault(alone=True, aimed=True)
+def split_for_long(strike):
+    yield from _halved(strike, "stays", OUTWAITED_SECONDS)
+
+
+@fault(alone=True, aimed=True)
+def split_before_the_desk(strike):
+    """The desk hears both halves, and either may ask it for a new plan."""
+    yield from _halved(strike, "hears both", OUTWAITED_SECONDS)
+
+
+@fault(alone=True, aimed=True)
+def split_by_turns(strike):
+    """Workers cross over one by one as they are replaced, until most of an old lineup has met."""
+    bed, away = strike.bed, [strike.worker()]
+    workers = [machine for machine in bed.machines if bed.nodes(machine) and machine not in away]
+    spares = [machine for machine in bed.machines if not bed.nodes(machine)]
+    followers = strike.random.sample(workers, (len(workers) + 1) // 2) + spares[-1:]
+    desk = strike.choose(["stays", "goes", "hears both"])
+    strike.announce("must", *away)
+    with _split(strike, away, "stays"):
+        time.sleep(REPLACED_SECONDS)
+        cuts = contextlib.ExitStack()
+        cuts.enter_context(_split(strike, away + followers, desk))
+    with cuts:
+        _note_sides(strike, away + followers, desk)
+        time.sleep(OUTWAITED_SECONDS)
+        yield
+
+
+def _most(strike: Strike) -> list[Machine]:
+    """All but one or two of the workers, and the spares."""
+    bed = strike.bed
+    workers = [machine for machine in bed.machines if bed.nodes(machine)]
+    survivors = strike.random.sample(workers, max(1, (len(workers) - 1) // 2))
+    return [machine for machine in bed.machines if machine not in survivors]
+
+
+def _give_leave_if_needed(strike: Strike) -> None:
+    """The run may go on by itself. If it does not, the user does as the documents say."""
+    bed, before = strike.bed, strike.bed.saved_epoch()
+    wait_for(lambda: bed.saved_epoch() > before or bed.desk.main.poll(), OUTWAITED_SECONDS)
+    if bed.saved_epoch() == before:
+        bed.notebook.write("leave", last_word=bed.latest("stalled", "resumed", "failed"))
+        bed.crash(bed.desk)
+        bed.start(bed.desk, "--redo-lost-epochs")
+
+
+@fault(alone=True, aimed=True)
+def lose_most_machines(strike):
+    lost = _most(strike)
+    strike.announce("must", *lost)
+    with destroyed(strike, *lost):
+        time.sleep(REPORT_SECONDS)
+    _give_leave_if_needed(strike)
+    yield
+
+
+@fault(alone=True, aimed=True)
+def lose_most_machines_unseen(strike):
+    """Most machines go on out of the desk's sight, and are lost with what they have saved."""
+    lost = _most(strike)
+    strike.announce("must", *lost)
+    with contextlib.ExitStack() as cuts:
+        cuts.enter_context(_split(strike, lost, "stays"))
+        time.sleep(REPLACED_SECONDS)
+        with destroyed(strike, *lost):
+            cuts.close()
+    _give_leave_if_needed(strike)
+    yield

@@ -1,0 +1,103 @@
+"""The promise that a run has one line of saves, checked on the disks and not in the log.
+
+The log is one machine's view, which may be of one side of a split. Each machine's ledger has a line
+for every commit that it knows of. A line holds the epoch's duration, so no two commits are alike.
+"""
+
+import contextlib
+import json
+import os
+import zlib
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from .machines import Machine
+from .record import Notebook, Record
+from .stalls import EPOCHS_THAT_PROVE_RECOVERY, REPORT_SECONDS
+
+#: Far more than is written between two looks, except by a machine that is catching up.
+TAIL_BYTES = 20_000
+
+
+class Reader:
+    """Notes each line when it first appears on each machine."""
+
+    def __init__(self, notebook: Notebook):
+        self._notebook = notebook
+        self._known: dict[str, set[int]] = defaultdict(set)
+
+    def look(self, machines: list[Machine]) -> None:
+        for machine in list(machines):
+            known, new = self._known[machine.name], []
+            for line in _last_lines(machine):
+                if (mark := zlib.crc32(line)) not in known:
+                    known.add(mark)
+                    with contextlib.suppress(ValueError, KeyError):
+                        entry = json.loads(line.partition(b" ")[2])
+                        new.append([entry["epoch"], mark, entry["machines"]])
+            if new:
+                self._notebook.write("ledger", machine=machine.name, lines=new)
+
+
+def _last_lines(machine: Machine) -> Iterator[bytes]:
+    with contextlib.suppress(OSError):
+        for path in machine.disk.folder.glob("agent/*/ledger"):
+            with path.open("rb") as file:
+                file.seek(max(0, os.fstat(file.fileno()).st_size - TAIL_BYTES))
+                yield from file.read().split(b"\n")[:-1]
+
+
+@dataclass
+class Commit:
+    epoch: int
+    holders: set[str]
+    #: When it was first seen on any disk.
+    time: float
+    #: When it was first seen on each.
+    seen: dict[str, float] = field(default_factory=dict)
+
+
+def one_side_saves(record: Record) -> Iterator[str]:
+    """Once a split has stood for ten seconds, at most one of its sides commits."""
+    commits = _commits(record)
+    for note in record.notes["split"]:
+        ends = (heal["time"] for heal in record.notes["healed"] if heal["time"] > note["time"])
+        began, healed = note["time"] + REPORT_SECONDS, next(ends, float("inf"))
+        during = [commit for commit in commits if began < commit.time < healed]
+        counts = [sum(commit.holders <= set(side) for commit in during) for side in note["sides"]]
+        if all(counts):
+            yield f"split at {note['time']:.1f}: {note['sides']} committed {counts} epochs"
+
+
+def none_saved_twice(record: Record) -> Iterator[str]:
+    """A run that commits a saved epoch again has resumed below it, which needs the user's leave.
+
+    An epoch is surely saved if it was announced, or is in most machines' ledgers, or has been
+    followed by more than the nodes can have had in hand.
+    """
+    announced = {event["epoch"]: event["time"] for event in record.seen("epoch_saved")[::-1]}
+    commits: dict[int, list[Commit]] = defaultdict(list)
+    for new in _commits(record):
+        for old in commits[new.epoch][-1:]:
+            copies = sum(time < new.time for time in old.seen.values())
+            saved = (
+                announced.get(new.epoch, new.time) < new.time - REPORT_SECONDS
+                or 2 * copies > record.setup["machines"]
+                or commits[new.epoch + EPOCHS_THAT_PROVE_RECOVERY]
+            )
+            if saved and not record.had_leave(new.time):
+                yield f"epoch {new.epoch} was committed at {old.time:.1f}, and at {new.time:.1f}"
+        commits[new.epoch].append(new)
+
+
+def _commits(record: Record) -> list[Commit]:
+    """In order, those that two machines have. A line that has rotted is on one."""
+    commits: dict[int, Commit] = {}
+    for note in record.notes["ledger"]:
+        for epoch, mark, holders in note["lines"]:
+            commit = commits.setdefault(
+                (epoch << 32) + mark, Commit(epoch, {*holders}, note["time"])
+            )
+            commit.seen.setdefault(note["machine"], note["time"])
+    return [commit for commit in commits.values() if len(commit.seen) > 1]

@@ -44,7 +44,8 @@ def _last_lines(machine: Machine) -> Iterator[bytes]:
     with contextlib.suppress(OSError):
         for path in machine.disk.folder.glob("agent/*/ledger"):
             with path.open("rb") as file:
-                file.seek(max(0, os.fstat(file.fileno()).st_size - TAIL_BYTES))
+                if file.seek(max(0, os.fstat(file.fileno()).st_size - TAIL_BYTES)):
+                    file.readline()
                 yield from file.read().split(b"\n")[:-1]
 
 

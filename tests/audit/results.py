@@ -9,6 +9,7 @@ from .record import Record
 
 EXACT_FIELDS = ("weights_sha256", "loss", "val_loss", "val_score", "test_score")
 KILLED_NODE_SECONDS = 15
+CAUSES_THAT_ASK_LEAVE = ("needs_majority", "epoch_missing")
 
 
 def once_and_in_order(record: Record) -> Iterator[str]:
@@ -141,5 +142,9 @@ def carries_on(record: Record) -> Iterator[str]:
     for event in record.events("failed"):
         if not any(note["last_word"] == event for note in record.notes["leave"]):
             yield f"the run failed: {event.get('reason')}"
+    for note in record.notes["leave"]:
+        word = note["last_word"]
+        if word["event"] != "failed" and word.get("cause") not in CAUSES_THAT_ASK_LEAVE:
+            yield f"at {note['time']:.1f}, it neither went on nor asked for leave: {word}"
     if not record.events("finished"):
         yield "the run did not finish"

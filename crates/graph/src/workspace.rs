@@ -3,11 +3,13 @@
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
+use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
+use rustix::fs::{CWD, RenameFlags};
 use stratum_base::{ByteSize, bad_input};
 
 use crate::Options;
@@ -21,6 +23,9 @@ const BYTES_PER_THREAD: u64 = 120_000_000;
 /// The most that those arrays were seen to take together, with some room.
 const BYTES_PER_VERTEX: u64 = 64;
 const MAX_TASK_BYTES: u64 = 256 << 20;
+
+/// Where in the hidden folder a dataset waits while it has lost its name, and its successor has not yet taken it.
+const SET_ASIDE: &str = "old";
 
 /// How far the making of a dataset has come.
 #[derive(Clone, Copy, Debug)]
@@ -37,6 +42,7 @@ pub(crate) struct Workspace<'a> {
     /// The size of one task's largest buffer. It follows the memory cap, so no result may depend on it.
     pub task_bytes: u64,
     folder: PathBuf,
+    destination: PathBuf,
     _lock: File,
 }
 
@@ -58,10 +64,10 @@ impl<'a> Workspace<'a> {
 
         let (folder, lock) = claim_folder(&destination)?;
         let task_bytes = (memory_bytes / threads / 16).min(MAX_TASK_BYTES);
-        let workspace = Self { options, task_bytes, folder, _lock: lock };
+        let workspace = Self { options, task_bytes, folder, destination: destination.clone(), _lock: lock };
         fs::create_dir(workspace.output())?;
         let built = pool.install(|| build(&workspace))?;
-        workspace.publish(&destination).with_context(|| format!("cannot write {}", destination.display()))?;
+        workspace.publish().with_context(|| format!("cannot write {}", destination.display()))?;
         Ok(built)
     }
 
@@ -112,19 +118,21 @@ impl<'a> Workspace<'a> {
         self.folder.join("new")
     }
 
-    fn publish(&self, destination: &Path) -> Result<()> {
+    fn publish(&self) -> Result<()> {
+        let (output, destination) = (&self.output(), &self.destination);
         self.report("syncing to disk", 0, 1)?;
-        for entry in fs::read_dir(self.output())? {
+        for entry in fs::read_dir(output)? {
             File::open(entry?.path())?.sync_all()?;
         }
-        File::open(self.output())?.sync_all()?;
+        File::open(output)?.sync_all()?;
         let parent = destination.parent().context("it has no parent")?;
         fs::create_dir_all(parent)?;
         check_replaceable(destination)?;
-        if destination.exists() {
-            fs::rename(destination, self.folder.join("old"))?;
+        if !destination.exists() {
+            fs::rename(output, destination)?;
+        } else if rustix::fs::renameat_with(CWD, output, CWD, destination, RenameFlags::EXCHANGE).is_err() {
+            exchange_in_steps(output, destination, &self.folder.join(SET_ASIDE))?;
         }
-        fs::rename(self.output(), destination)?;
         Ok(File::open(parent)?.sync_all()?)
     }
 }
@@ -132,8 +140,19 @@ impl<'a> Workspace<'a> {
 impl Drop for Workspace<'_> {
     fn drop(&mut self) {
         // What cannot be removed now is removed by the next import to the same place.
-        let _ = fs::remove_dir_all(&self.folder);
+        let _ = put_back(&self.folder, &self.destination).and_then(|()| fs::remove_dir_all(&self.folder));
     }
+}
+
+/// For file systems that cannot exchange two names at once, such as NFS. [`put_back`] undoes half of it.
+fn exchange_in_steps(new: &Path, old: &Path, aside: &Path) -> io::Result<()> {
+    [(old, aside), (new, old), (aside, new)].into_iter().try_for_each(|(from, to)| fs::rename(from, to))
+}
+
+/// Gives a dataset its name again, if it was set aside in `folder` and nothing took its place.
+fn put_back(folder: &Path, destination: &Path) -> io::Result<()> {
+    let aside = folder.join(SET_ASIDE);
+    if aside.exists() && !destination.exists() { fs::rename(aside, destination) } else { Ok(()) }
 }
 
 /// Cuts `0..count` into ranges of `size`, the last perhaps shorter.
@@ -208,6 +227,7 @@ fn claim_folder(destination: &Path) -> Result<(PathBuf, File)> {
             destination.display()
         );
     }
+    put_back(&folder, destination)?;
     for entry in fs::read_dir(&folder)? {
         let path = entry?.path();
         fs::remove_dir_all(&path).or_else(|_| fs::remove_file(&path))?;
@@ -225,5 +245,45 @@ fn share_one_malloc_arena() {
     // SAFETY: `mallopt` takes two integers and may be called at any time.
     unsafe {
         libc::mallopt(libc::M_ARENA_MAX, 1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn import(destination: &Path, manifest: &str) -> Result<()> {
+        Workspace::build(destination, &Options::default(), |workspace| {
+            anyhow::ensure!(!manifest.is_empty(), "the source is bad");
+            workspace.create(INDEX_FILE)?;
+            Ok(fs::write(workspace.output().join(MANIFEST_FILE), manifest)?)
+        })
+    }
+
+    #[test]
+    fn a_dataset_that_is_being_replaced_never_lacks_its_name() -> Result<()> {
+        let parent = tempfile::tempdir()?;
+        let destination = parent.path().join("dataset");
+        import(&destination, "first")?;
+        std::thread::scope(|scope| {
+            let imports = scope.spawn(|| (0..50).try_for_each(|_| import(&destination, "next")));
+            while !imports.is_finished() {
+                assert!(destination.exists());
+            }
+            imports.join().expect("it does not panic")
+        })
+    }
+
+    #[test]
+    fn a_dataset_that_a_killed_import_had_set_aside_is_put_back() -> Result<()> {
+        let parent = tempfile::tempdir()?;
+        let destination = parent.path().join("dataset");
+        import(&destination, "first")?;
+        let (folder, _) = claim_folder(&destination)?;
+        // With nothing new to rename, it stops after its first step.
+        assert!(exchange_in_steps(&folder.join("new"), &destination, &folder.join(SET_ASIDE)).is_err());
+        assert!(!destination.exists() && import(&destination, "").is_err());
+        assert_eq!(fs::read_to_string(destination.join(MANIFEST_FILE))?, "first");
+        Ok(())
     }
 }

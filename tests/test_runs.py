@@ -4,6 +4,7 @@ import hashlib
 import itertools
 import os
 import random
+import re
 import shutil
 import signal
 import socket
@@ -52,6 +53,22 @@ def test_only_a_local_cluster_is_called_emulated(lab, job):
 def test_an_export_is_as_readable_as_any_other_file(lab, job):
     lab.stratum("export", lab.reference(job), weights := lab.fresh("weights"))
     assert weights.stat().st_mode == job.path.stat().st_mode
+
+
+def test_an_export_and_then_its_name_are_synced(lab, job):
+    source, spy = lab.fresh("spy", ".c"), lab.fresh("spy", ".so")
+    source.write_text("""
+        #include <stdio.h>
+        #include <sys/stat.h>
+        int fsync(int file) {
+            struct stat found;
+            return fstat(file, &found) || dprintf(2, "synced %lu\\n", found.st_ino) < 0;
+        }""")
+    lab.run("cc", "-shared", "-fPIC", "-o", spy, source)
+    weights = lab.fresh("weights")
+    told = lab.stratum("export", lab.reference(job), weights.name, env={"LD_PRELOAD": spy}).stderr
+    synced = [int(inode) for inode in re.findall(r"synced (\d+)", told)]
+    assert synced[-2:] == [weights.stat().st_ino, lab.folder.stat().st_ino]
 
 
 def test_a_reader_that_has_gone_fails_no_command(lab, job):

@@ -122,7 +122,7 @@ pub fn create_durably(path: &Path) -> io::Result<()> {
     let path = &std::path::absolute(path)?;
     let missing: Vec<_> = path.ancestors().take_while(|ancestor| !ancestor.exists()).collect();
     fs::create_dir_all(path)?;
-    missing.iter().filter_map(|made| made.parent()).try_for_each(|parent| File::open(parent)?.sync_all())
+    missing.into_iter().try_for_each(sync_name)
 }
 
 /// Has `fill` write a draft, and renames it to `path`, so that no reader sees half a file.
@@ -137,9 +137,16 @@ pub fn replace(path: &Path, fill: impl FnOnce(&Path) -> anyhow::Result<()>) -> a
     outcome
 }
 
-/// Like [`replace`], and a loss of power leaves no half of a file either.
+/// Like [`replace`], and a loss of power leaves no half of a file either, nor the old one once this has returned.
 pub fn replace_durably(path: &Path, fill: impl FnOnce(&Path) -> anyhow::Result<()>) -> anyhow::Result<()> {
-    replace(path, |draft| fill(draft).and_then(|()| Ok(File::open(draft)?.sync_all()?)))
+    replace(path, |draft| fill(draft).and_then(|()| Ok(File::open(draft)?.sync_all()?)))?;
+    // A user may export to a file system that cannot sync a folder.
+    Ok(sync_name(&std::path::absolute(path)?).or_else(|error| unless(ErrorKind::InvalidInput, error))?)
+}
+
+/// Syncs the folder that holds `path`, which is absolute.
+fn sync_name(path: &Path) -> io::Result<()> {
+    path.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
 }
 
 fn unless(harmless: ErrorKind, error: io::Error) -> io::Result<()> {

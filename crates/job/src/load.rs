@@ -46,7 +46,9 @@ impl Job {
         }
         self.run = resolve(&self.run);
         let optional = [&mut self.model.graph, &mut self.model.initial_weights, &mut self.cluster.scratch];
-        for path in optional.into_iter().flatten() {
+        let etcd =
+            self.cluster.etcd.iter_mut().flat_map(|etcd| [&mut etcd.ca, &mut etcd.cert, &mut etcd.key]);
+        for path in optional.into_iter().chain(etcd).flatten() {
             *path = resolve(path);
         }
     }

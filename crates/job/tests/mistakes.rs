@@ -32,6 +32,18 @@ fn paths_are_relative_to_the_file_or_to_home() -> anyhow::Result<()> {
 }
 
 #[test]
+fn so_are_those_of_the_sites_etcd() -> anyhow::Result<()> {
+    let folder = tempfile::tempdir()?;
+    let path = folder.path().join("job.toml");
+    let table = "[cluster.etcd]\nendpoints = ['https://a']\nca = '/etc/ca'\ncert = 'cert'\nkey = 'key'";
+    std::fs::write(&path, format!("{START}{table}"))?;
+    let etcd = Job::load(&path)?.cluster.etcd.expect("the job has the table");
+    let expected = ["/etc/ca".into(), folder.path().join("cert"), folder.path().join("key")];
+    assert_eq!([etcd.ca, etcd.cert, etcd.key], expected.map(Some));
+    Ok(())
+}
+
+#[test]
 fn a_misspelt_key_gets_its_spelling() {
     assert_snapshot!(complaint("hiden_channels = 64"), @r#"
     job.toml, line 4: unknown key `hiden_channels`; did you mean `hidden_channels`?

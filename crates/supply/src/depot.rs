@@ -20,11 +20,14 @@ pub struct Depot {
     machine: String,
     folder: PathBuf,
     copy: Mutex<Option<Arc<PartialCopy>>>,
-    /// Held while tiles are stocked for nodes. It tells when each set of tiles and hubs was last found whole.
-    stocked: Mutex<HashMap<(Vec<TileId>, u64), Instant>>,
+    /// Held while tiles are stocked for nodes. It has the latest check of each partition.
+    stocked: Mutex<HashMap<Partition, Check>>,
     /// Held while a source is asked, so that nothing is asked for twice. No other lock is taken under it.
     at_source: Mutex<()>,
 }
+
+/// A partition's tiles and its plan's degree for hubs, and when all that those call for was found whole.
+type Check = ((Vec<TileId>, u64), Instant);
 
 impl Depot {
     /// The depot of the machine with this name. Nothing is read or written yet.
@@ -46,7 +49,7 @@ impl Depot {
         let (asked, key) = (Instant::now(), (shares.tiles_of(partition), shares.hub_degree));
         let mut stocked = lock(&self.stocked);
         // Nodes of one partition start together, and one check serves them all.
-        if stocked.get(&key).is_some_and(|&whole| whole > asked) {
+        if stocked.get(&partition).is_some_and(|(checked, whole)| *checked == key && *whole > asked) {
             return Ok(&self.folder);
         }
         let (errand, tiles) = (Errand::new(whereabouts), &key.0);
@@ -61,7 +64,7 @@ impl Depot {
             shares,
             hubs.flat_map(|hub| Part::vertex(hub).map(move |part| (meta.tile_of(hub), part))),
         )?;
-        stocked.insert(key, Instant::now());
+        stocked.insert(partition, (key, Instant::now()));
         Ok(&self.folder)
     }
 

@@ -144,6 +144,17 @@ fn machines_get_only_their_own_tiles_and_the_submitter_sends_each_once() {
 }
 
 #[test]
+fn a_depot_remembers_no_more_for_each_plan_that_it_has_served() {
+    let mut site = Site::new(1, 1);
+    let remembered = [1, 2, 3].map(|more| {
+        site.shares.hub_degree = HUB_DEGREE + more;
+        site.stock_all();
+        format!("{:?}", site.depots["m0"]).matches("TileId").count()
+    });
+    assert!(remembered[0] > 0 && remembered == [remembered[0]; 3], "{remembered:?}");
+}
+
+#[test]
 fn damage_is_repaired_and_never_passed_on() {
     let site = Site::new(1, 2);
     site.stock_all();

@@ -3,7 +3,7 @@
 import os
 import signal
 import sys
-from dataclasses import replace
+from dataclasses import asdict, replace
 from pathlib import Path
 
 import numpy as np
@@ -49,6 +49,25 @@ def test_callbacks_see_each_saved_epoch_once_across_a_resume(job, capsys):
     assert "10/10" in capsys.readouterr().err
     assert run.status()["state"] == "finished"
     run.verify()
+
+
+def test_an_epoch_and_a_stall_have_every_field_of_their_events(job):
+    stalls: list[stratum.Stall] = []
+
+    def kill_a_node(epoch):
+        if epoch.epoch == 1:
+            started = [event for event in job.open().events() if event["event"] == "node_started"]
+            os.kill(started[0]["pid"], signal.SIGKILL)
+
+    def stop(stall):
+        stalls.append(stall)
+        raise stratum.StopTraining
+
+    endless = replace(job, training=stratum.Training(epochs=10**7, eval_every=1))
+    run = endless.train(progress=False, on_epoch=kill_a_node, on_stall=stop)
+    for kind, record in [("epoch_saved", run.history[0]), ("stalled", stalls[0])]:
+        event = next(event for event in run.events() if event["event"] == kind)
+        assert event == asdict(record) | {"event": kind, "time": event["time"]}
 
 
 @pytest.mark.parametrize("raised", [stratum.StopTraining, KeyboardInterrupt])

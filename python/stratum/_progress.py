@@ -56,7 +56,7 @@ class Watcher:
                 if self.on_epoch:
                     self.on_epoch(epoch)
             case "stalled":
-                stall = Stall(event["unreachable"], event["reason"])
+                stall = Stall.from_event(event)
                 bar.set_description(f"stalled ({stall.reason})")
                 if self.on_stall:
                     self.on_stall(stall)

@@ -24,11 +24,12 @@ class Epoch:
     machines: list[str] = dataclasses.field(default_factory=list)
     bytes_between_nodes: int = 0
     peak_node_bytes: int = 0
+    staleness_seen: int = 0
 
     @classmethod
     def from_event(cls, event: Event) -> Self:
         """Reads an `epoch_saved` event."""
-        return cls(**{f.name: event[f.name] for f in dataclasses.fields(cls) if f.name in event})
+        return cls(**_fields_of(cls, event))
 
 
 @dataclass(frozen=True)
@@ -37,6 +38,17 @@ class Stall:
 
     unreachable: list[int]
     reason: str
+    cause: str
+    machines: list[str]
+
+    @classmethod
+    def from_event(cls, event: Event) -> Self:
+        """Reads a `stalled` event."""
+        return cls(**_fields_of(cls, event))
+
+
+def _fields_of(record: type, event: Event) -> Event:
+    return {f.name: event[f.name] for f in dataclasses.fields(record) if f.name in event}
 
 
 class EventLog:

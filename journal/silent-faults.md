@@ -22,7 +22,7 @@ partition there is nobody to compare with at all.
 | an epoch's loss and scores, clipping's squares | a digest | whenever they are next used |
 | edge lists, vertex records, the loss's scales | a digest made at loading | before each epoch is vouched for |
 | the stage's program, the optimizer's settings, the seed | a second copy | the same |
-| the processor | each kind of kernel on known numbers, on every thread (0.4 ms) | the same, and when a node starts |
+| the processor | each kind of kernel on known numbers, on every thread (0.1 to 0.4 ms) | the same, and when a node starts |
 
 The rule is that no value waits unguarded, for the network or for its turn. Its checksum is taken when it is made, and
 checked after its last use.

@@ -1,5 +1,7 @@
 //! A node proves that its processor computes known bits before it joins a run, and before it vouches for an epoch.
 
+use std::sync::LazyLock;
+
 use bytemuck::Zeroable;
 
 use crate::neighbours::{Grid, Sources};
@@ -8,18 +10,23 @@ use crate::{binned, checksum, dense, entries};
 
 const KNOWN: [u32; 4] = [167444257, 78554942, 3609505821, 3896828167];
 
+const WIDTH: usize = 70;
+
+/// Two square matrices. Drawing them takes half as long as the test itself.
+static INPUTS: LazyLock<[Vec<f32>; 2]> =
+    LazyLock::new(|| [1, 2].map(|seed| test_numbers(seed, WIDTH * WIDTH)));
+
 /// Whether each kind of kernel gives, on this processor, what it gives on all others.
 pub fn computes_known_bits() -> bool {
     fingerprint() == KNOWN
 }
 
 fn fingerprint() -> [u32; 4] {
-    const WIDTH: usize = 70;
-    let x = test_numbers(1, WIDTH * WIDTH);
+    let [x, weights] = &*INPUTS;
     let mut product = vec![0.0; x.len()];
     let mut packed = vec![0.0; dense::packed_words(WIDTH, WIDTH)];
-    dense::pack(&mut packed, &test_numbers(2, x.len()), WIDTH, false);
-    dense::product(&mut product, &x, &packed, WIDTH);
+    dense::pack(&mut packed, weights, WIDTH, false);
+    dense::product(&mut product, x, &packed, WIDTH);
 
     let mut sum = [0; WIDTH];
     Sources { rows: &product, list: &[3, 1, 4, 1, 5, 9] }.sum(&mut sum, 0..6, Grid::holding(8.0));
@@ -30,7 +37,7 @@ fn fingerprint() -> [u32; 4] {
     // The smallest results are subnormal, which some processors can be told to flush to zero.
     let mut dropped = x.clone();
     entries::dropout(&mut dropped, &product, 0.5, Stream::new(3));
-    entries::update(&mut dropped, &x, |a, b| a * libm::expf(100.0 * b - 30.0));
+    entries::update(&mut dropped, x, |a, b| a * libm::expf(100.0 * b - 30.0));
 
     let summed = Vec::from_iter((0..WIDTH).map(|sum| binned::value(&blocks, sum)));
     [checksum::words(&product), checksum::words(&sum), checksum::words(&summed), checksum::words(&dropped)]

@@ -180,7 +180,7 @@ SPLIT = [
     {"time": 2, "note": "split", "sides": [["m0", "m1"], ["m2", "m3"]]},
 ]
 FAR = [note for epoch in range(2, 9) for note in committed(epoch, 4, "m2", "m3")]
-LEAVE = {"time": 25, "note": "leave", "last_word": STALL | {"cause": "needs_majority"}}
+LEAVE = {"time": 25, "note": "leave", "last_word": STALL | {"reason": "--redo-lost-epochs"}}
 ONE_SIDE, NOT_BELOW = "one side of a split saves", "nothing resumes below the disks"
 
 
@@ -191,7 +191,8 @@ ONE_SIDE, NOT_BELOW = "one side of a split saves", "nothing resumes below the di
         pytest.param(committed(2, 20, "m2", "m3"), {ONE_SIDE}, id="both sides"),
         pytest.param(committed(2, 1, "m1", "m2", "m3"), {NOT_BELOW}, id="known to most"),
         pytest.param(FAR, {NOT_BELOW}, id="far ahead"),
-        pytest.param([*FAR, LEAVE], set(), id="by the user's leave"),
+        pytest.param([*FAR, LEAVE | {"floor": 1}], set(), id="by the user's leave"),
+        pytest.param([*FAR, LEAVE | {"floor": 2}], {NOT_BELOW}, id="further than need be"),
     ],
 )
 def test_the_checker_reads_the_ledgers(tmp_path, earlier, broken):

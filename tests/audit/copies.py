@@ -20,6 +20,11 @@ def shards(machine: Machine) -> list[Path]:
     return machine.disk.files("epochs/*/*.safetensors")
 
 
+def epochs_held(machines: list[Machine]) -> set[int]:
+    paths = (path for machine in machines for path in machine.disk.files("epochs/*/manifest"))
+    return {int(path.parent.name) for path in paths if path.parent.name.isdigit()}
+
+
 def inspect(bed: Testbed) -> None:
     """Notes what really is on the disks, which have lost power and are not mounted."""
     held = {}

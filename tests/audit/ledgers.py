@@ -87,7 +87,7 @@ def none_saved_twice(record: Record) -> Iterator[str]:
                 or 2 * copies > record.setup["machines"]
                 or commits[new.epoch + EPOCHS_THAT_PROVE_RECOVERY]
             )
-            if saved and not record.had_leave(new.time):
+            if saved and not record.may_resume(new.epoch - 1, new.time):
                 yield f"epoch {new.epoch} was committed at {old.time:.1f}, and at {new.time:.1f}"
         commits[new.epoch].append(new)
 

@@ -16,7 +16,7 @@ checked too:
 | `recovered` | `ok`: whether new epochs came in time, once all faults were healed |
 | `replanned` | none: a machine was kept away, with no spare, until the others trained without it |
 | `split` | `sides`: two lists of machines that cannot hear each other, until the next `healed` |
-| `leave` | the user let the run go back, having had its `last_word` |
+| `leave` | the user let the run go back, having had its `last_word`; a disk still held `floor` |
 | `ledger` | `machine`, and the `lines` new on its disk: epoch, checksum and holders |
 | `train` | `running` |
 | `seen` | `event`: a line of the log, when it first could be read |
@@ -113,11 +113,11 @@ class Record:
         told = (note["event"] | {"time": note["time"]} for note in self.notes["seen"])
         return [event for event in told if event["event"] in kinds]
 
-    def had_leave(self, time: float) -> bool:
-        """Whether the user had let the run go back, and it had not yet recovered."""
-        leaves = [note["time"] for note in self.notes["leave"] if note["time"] <= time]
-        ends = [note["time"] for note in self.notes["recovered"] if note["time"] < time]
-        return max(leaves, default=0) > max(ends, default=0)
+    def may_resume(self, epoch: int, time: float) -> bool:
+        """Whether the user had let the run go back that far, and it had not yet recovered."""
+        ends = (note["time"] for note in self.notes["recovered"] if note["time"] < time)
+        since = max(ends, default=0)
+        return any(since < n["time"] <= time and n["floor"] <= epoch for n in self.notes["leave"])
 
     def _fault(self, note: dict) -> Fault:
         never = float("inf")

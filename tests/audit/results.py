@@ -9,7 +9,6 @@ from .record import Record
 
 EXACT_FIELDS = ("weights_sha256", "loss", "val_loss", "val_score", "test_score")
 KILLED_NODE_SECONDS = 15
-CAUSES_THAT_ASK_LEAVE = ("needs_majority", "epoch_missing")
 
 
 def once_and_in_order(record: Record) -> Iterator[str]:
@@ -75,7 +74,7 @@ def nothing_lost(record: Record) -> Iterator[str]:
     for event in record.seen("epoch_saved", "resumed"):
         if event["event"] == "epoch_saved":
             saved = max(saved, event["epoch"])
-        elif event["epoch"] < saved and not record.had_leave(event["time"]):
+        elif event["epoch"] < saved and not record.may_resume(event["epoch"], event["time"]):
             yield f"resumed from epoch {event['epoch']} after epoch {saved} was saved"
     final = max((event["epoch"] for event in record.events("epoch_saved")), default=0)
     if final < saved:
@@ -144,7 +143,7 @@ def carries_on(record: Record) -> Iterator[str]:
             yield f"the run failed: {event.get('reason')}"
     for note in record.notes["leave"]:
         word = note["last_word"]
-        if word["event"] != "failed" and word.get("cause") not in CAUSES_THAT_ASK_LEAVE:
+        if word["event"] == "resumed" or "--redo-lost-epochs" not in word["reason"]:
             yield f"at {note['time']:.1f}, it neither went on nor asked for leave: {word}"
     if not record.events("finished"):
         yield "the run did not finish"

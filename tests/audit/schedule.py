@@ -135,7 +135,7 @@ class Audit:
     def _finish(self, cluster: dict) -> None:
         """Stops the endless run with Ctrl-C, and takes it to a last epoch on another grid."""
         bed = self.bed
-        bed.expect("verify", True, "verify", bed.run)
+        bed.verify()
         self.note("train", running=False)
         bed.desk.main.send_signal(signal.SIGINT)
         self._await_train("Ctrl-C", expected=[0, 1, 130])
@@ -152,7 +152,7 @@ class Audit:
         for epoch in (0, bed.latest("finished").get("best_epoch") or 0):
             bed.export_kept(epoch)
         bed.read_charts()
-        bed.expect("verify", True, "verify", bed.run)
+        bed.verify()
 
     def _await_train(self, name: str, expected: list[int]) -> None:
         with contextlib.suppress(subprocess.TimeoutExpired):

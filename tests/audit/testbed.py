@@ -56,6 +56,8 @@ class Testbed:
         self.credentials = folder / "credentials"
         self.machines: list[Machine] = []
         self._bought = 0
+        #: Epochs of which a fault destroyed every copy, which is where the promises end.
+        self.destroyed_epochs: set[int] = set()
         #: What the user has been told so far, kept up by the observer.
         self.told: list[dict] = []
 
@@ -119,8 +121,15 @@ class Testbed:
             found = weights_sha256(load_file(path))
             self.notebook.write("export", epoch=at_least, weights_sha256=found)
 
+    def verify(self) -> None:
+        """Every kept epoch must have its copies, unless a fault destroyed all of some."""
+        if not self.destroyed_epochs:
+            self.expect("verify", True, "verify", self.run)
+
     def export_kept(self, epoch: int) -> None:
         """Exports an old epoch that is promised to stay."""
+        if epoch in self.destroyed_epochs:
+            return
         path = self.folder / "export.safetensors"
         if self.expect(
             f"export of epoch {epoch}", True, "export", self.run, path, "--epoch", epoch

@@ -4,6 +4,7 @@ import contextlib
 import time
 from collections.abc import Iterator
 
+from .. import copies
 from ..machines import Machine
 from ..stalls import REPORT_SECONDS
 from ..strike import Strike, destroyed
@@ -94,9 +95,15 @@ def _most(strike: Strike) -> list[Machine]:
 def _give_leave_if_needed(strike: Strike) -> None:
     """The run may go on by itself. If it does not, the user does as the documents say."""
     bed, before = strike.bed, strike.bed.saved_epoch()
+    held = copies.epochs_held(bed.machines)
+    bed.destroyed_epochs |= set(range(before + 1)) - held
     wait_for(lambda: bed.saved_epoch() > before or bed.desk.main.poll(), OUTWAITED_SECONDS)
     if bed.saved_epoch() == before:
-        bed.notebook.write("leave", last_word=bed.latest("stalled", "resumed", "failed"))
+        word, floor = (
+            bed.latest("stalled", "resumed", "failed"),
+            max({0} | held & {*range(before + 1)}),
+        )
+        bed.notebook.write("leave", last_word=word, floor=floor)
         bed.crash(bed.desk)
         bed.start(bed.desk, "--redo-lost-epochs")
 

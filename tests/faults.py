@@ -15,9 +15,9 @@ ENDLESS = 1_000_000
 class Underway:
     """A `stratum train` in the background, with more epochs than it will be given time for."""
 
-    def __init__(self, lab: Lab, job: Job):
+    def __init__(self, lab: Lab, job: Job, *flags: str):
         self.lab, self.job, self.run = lab, job.update(training={"epochs": ENDLESS}), job.run
-        self.train = lab.start("train", job)
+        self.train = lab.start("train", job, *flags)
 
     def wait_for(self, what: str, probe):
         return self.train.wait_for(what, probe)

@@ -32,8 +32,8 @@ class Site:
         self.agents[name].finish()
         shutil.rmtree(self.lab.folder / name)
 
-    def await_need(self) -> None:
-        def needs_machine():
-            return "needs_machine" in [stall["cause"] for stall in self.run.events("stalled")]
+    def await_need(self, cause: str = "needs_machine") -> None:
+        def is_told():
+            return cause in [stall["cause"] for stall in self.run.events("stalled")]
 
-        self.underway.wait_for("the call for a machine", needs_machine)
+        self.underway.wait_for("the call for a machine", is_told)

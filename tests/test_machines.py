@@ -3,6 +3,7 @@
 import contextlib
 import shutil
 import signal
+import time
 from pathlib import Path
 
 import numpy as np
@@ -145,6 +146,60 @@ def test_with_no_newcomer_the_run_shrinks_onto_the_survivors(lab):
     site.underway.await_recovery(before)
     assert site.run.events("epoch_saved")[-1]["machines"] == ["a", "b"]
     site.underway.conclude()
+
+
+def test_with_most_machines_gone_the_run_goes_on_only_by_the_users_leave(lab):
+    site = Site(lab, copies=3, replace_after_seconds=4)
+    site.destroy("a")
+    site.destroy("b")
+    site.await_need("needs_majority")
+    site.agents |= {name: site.join(name, site.address) for name in "de"}
+    before = len(site.run.events("resumed"))
+    # Time enough for two replacements, and for the 6 s that a new coordinator waits.
+    time.sleep(25)
+    assert len(site.run.events("resumed")) == before
+
+    site.underway.train.terminate()
+    site.underway.train.finish(code=1)
+    site.underway = Underway(lab, site.underway.job, "--redo-lost-epochs")
+    site.underway.save_more()
+    site.underway.conclude()
+
+
+def test_half_of_the_machines_go_on_with_the_submitter(lab):
+    site = Site(lab)
+    site.destroy("c")
+    site.underway.await_recovery(len(site.run.events()))
+    site.agents["d"] = site.join("d", site.address)
+    site.destroy("a")
+    site.underway.wait_for(
+        "the spare", lambda: site.run.events("epoch_saved")[-1]["machines"] == ["b", "d"]
+    )
+    site.underway.conclude()
+
+
+def test_the_submitter_remembers_a_replacement_that_the_first_machine_to_return_does_not(lab):
+    site = Site(lab, replace_after_seconds=5)
+    before = len(site.run.events())
+    site.agents["d"] = site.join("d", site.address)
+    (assignment,) = (lab.folder / "b").glob("*/assignment")
+    first_assignment = assignment.read_bytes()
+    site.destroy("a")
+    site.underway.await_recovery(before)
+    for process in (site.underway.train, *(site.agents[name] for name in "bcd")):
+        process.kill()
+    wait_until("the power to be off", lambda: not lab.processes())
+    shutil.rmtree(lab.folder / "b")
+    assignment.parent.mkdir(parents=True)
+    assignment.write_bytes(first_assignment)
+
+    before = len(site.run.events("stalled"))
+    site.underway = Underway(lab, site.underway.job)
+    site.agents["b"] = site.join("b", site.underway.train.join_address())
+    site.underway.wait_for("the stall", lambda: site.run.events("stalled")[before:])
+    site.agents |= {name: site.join(name, site.agent_address("b")) for name in "cd"}
+    site.underway.save_more()
+    assert not any("a" in stall["machines"] for stall in site.run.events("stalled")[before:])
 
 
 def test_an_agent_with_other_credentials_is_not_let_in(lab):

@@ -11,6 +11,7 @@ import socket
 import ssl
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import psutil
 import pytest
@@ -174,5 +175,7 @@ def test_strangers_get_nothing_at_any_port_and_disturb_nothing(lab, job):
     for connection in lingering:
         connection.close()
 
-    secrets = [*job.run.folder.rglob("*key.pem"), *job.run.folder.rglob("token")]
+    # Unlike `rglob`, this walks on when an old epoch's folder is removed under it.
+    files = [Path(folder, name) for folder, _, names in os.walk(job.run.folder) for name in names]
+    secrets = [path for path in files if path.name == "token" or path.name.endswith("key.pem")]
     assert secrets and all(path.stat().st_mode & 0o077 == 0 for path in secrets)

@@ -106,7 +106,8 @@ class Job:
 
         `on_epoch` is called for each epoch once it is saved, while training goes on, and may raise
         `StopTraining`. If every copy of the latest epoch is bad, this raises unless
-        `redo_lost_epochs` allows going back. The job file is left beside the run, as `<run>.toml`.
+        `redo_lost_epochs` allows going back. It also lets a run go on that has lost most of its
+        machines for good. The job file is left beside the run, as `<run>.toml`.
         """
         watcher = Watcher(self.training.epochs, progress, on_epoch, on_stall)
         options = flags({"redo_lost_epochs": redo_lost_epochs})

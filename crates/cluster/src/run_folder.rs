@@ -10,6 +10,7 @@
 //! credentials/      what every port of the run asks for
 //! machines/NAME/    an emulated machine's own folder
 //! roster.json       real machines' addresses
+//! lineup.json       which of them had the slots, when one last changed hands
 //! kept/             the epochs that the run keeps, fetched from real machines before they go
 //! ```
 
@@ -42,6 +43,7 @@ pub(crate) const ASSIGNMENT: &str = "assignment.json";
 pub(crate) const CREDENTIALS: &str = "credentials";
 pub(crate) const MACHINES: &str = "machines";
 pub(crate) const ROSTER: &str = "roster.json";
+pub(crate) const LINEUP: &str = "lineup.json";
 pub(crate) const KEPT: &str = "kept";
 const LOCK: &str = "lock";
 

@@ -14,6 +14,7 @@ pub mod charter;
 mod clock;
 pub mod coordinator;
 mod ledger;
+mod lineup;
 mod message;
 pub mod narrator;
 mod order;
@@ -27,8 +28,9 @@ pub use agent::Agent;
 pub use clock::Clock;
 pub use coordinator::Coordinator;
 pub use ledger::{Facts, Ledger, Record, Scores};
+pub use lineup::Lineup;
 pub use message::*;
-pub use order::{Ballot, Epoch, Goal, Lineup, Machine, Order, Training};
+pub use order::{Ballot, Epoch, Goal, Machine, Order, Training};
 pub use presence::Presence;
 pub use stall::{Cause, Stall, listed};
 

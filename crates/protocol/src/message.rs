@@ -61,6 +61,8 @@ pub struct Report {
     pub order: Ballot,
     /// The highest generation that it has heard of.
     pub promise: Promise,
+    /// Whether that is on its disk.
+    pub promise_is_synced: bool,
     /// Whether it has started nodes under this order.
     pub has_run: bool,
     /// Its nodes.
@@ -91,8 +93,10 @@ pub struct Report {
     pub records_from: Epoch,
     /// The latest epoch that any coordinator has declared saved.
     pub saved: Option<Epoch>,
-    /// The highest generation that an onlooker has seen. Its machines may all be gone.
-    pub witnessed: Ballot,
+    /// The submitter's promise, which breaks a tie. The machines that it heard it from may all be gone.
+    pub witnessed: Promise,
+    /// As the submitter last said.
+    pub has_leave: bool,
 }
 
 /// Where a generation stands.
@@ -189,14 +193,16 @@ pub struct EtcdHealth {
 }
 
 /// How far an onlooker has followed the run.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Seen {
     /// How many records it has.
     pub known: u64,
     /// The last epoch that it has told the user is saved.
     pub saved: Option<Epoch>,
-    /// The highest generation that it has heard from.
-    pub generation: Ballot,
+    /// The highest generation that it has heard from, and the latest lineup, unless that is the order's first.
+    pub promise: Promise,
+    /// Whether the user lets the run go on without a quorum. That lapses once the nodes have run.
+    pub has_leave: bool,
 }
 
 /// What an agent tells onlookers, who must learn of a stall even when it is the coordinator that is lost.

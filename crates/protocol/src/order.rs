@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stratum_base::NodeId;
 
-use crate::Ledger;
+use crate::{Ledger, Lineup};
 
 /// An epoch's number. Epoch 0 is the initial weights.
 pub type Epoch = u64;
@@ -110,33 +110,16 @@ fn usual_recent_records() -> u64 {
     Ledger::RECENT
 }
 
-/// Which machine fills each of an order's slots.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Lineup {
-    /// The order whose slots these are.
-    pub order: Ballot,
-    /// The generation in which a slot last changed hands.
-    pub since: Ballot,
-    /// By slot.
-    pub machines: Vec<Machine>,
-}
-
 impl Order {
-    /// The lineup before any replacement.
-    pub fn first_lineup(&self) -> Lineup {
-        Lineup { order: self.id, since: Ballot::default(), machines: self.machines.clone() }
-    }
-
-    /// The latest of `lineups` that fills this order's slots, or else its first.
-    pub fn latest_lineup<'a>(&self, lineups: impl Iterator<Item = &'a Lineup>) -> Lineup {
-        let latest = lineups.filter(|lineup| lineup.order == self.id).max_by_key(|lineup| lineup.since);
-        latest.cloned().unwrap_or_else(|| self.first_lineup())
-    }
-
     /// The nodes that `lineup` puts on `machine`.
     pub fn nodes_on(&self, lineup: &Lineup, machine: &Machine) -> &[NodeId] {
         let slot = lineup.machines.iter().position(|filled| filled == machine);
         slot.and_then(|slot| self.slots.get(slot)).map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether the user has given leave to go on without epochs that were, or may have been, saved.
+    pub fn may_redo(&self) -> bool {
+        matches!(self.goal, Goal::Train(training) if training.redo_lost)
     }
 
     /// How many nodes the plan has.

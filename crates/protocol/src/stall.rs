@@ -22,6 +22,8 @@ pub enum Cause {
     Redo,
     /// No reachable machine holds the epoch to go on from.
     EpochMissing,
+    /// Most machines have been gone for too long, and the rest may not go on without them.
+    NeedsMajority,
     /// A machine has been unfit for too long, and there is no spare.
     NeedsMachine,
     /// A machine is silent, or has restarted.

@@ -166,6 +166,7 @@ fn lineups_despite(bad: &str, fault: &Stall) -> Vec<Vec<Machine>> {
                 known: 1,
                 synced: 1,
                 promise,
+                promise_is_synced: true,
                 ..Report::default()
             };
             coordinator.hear(now, &machine, report);

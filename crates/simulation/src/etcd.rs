@@ -66,8 +66,8 @@ impl World {
 
     /// Sends a coordinator's request. Now and then it is held up for long, and takes effect with nobody waiting.
     pub fn request(&mut self, machine: usize, life: u64, mandate: Mandate, request: Request) {
-        if let Request::Commit(_, records) = &request {
-            self.check_commit_is_timely(records);
+        if let Request::Commit(generation, records) = &request {
+            self.check_commit_is_timely(*generation, records);
         }
         let held_up = self.is_stormy() && self.rng.u8(..16) == 0;
         let delay = if held_up { TIMEOUT + up_to(&mut self.rng, 15_000) } else { up_to(&mut self.rng, 10) };

@@ -54,11 +54,13 @@ use Fault::*;
 pub struct Weather {
     pub is_harsh: bool,
     /// Each schedule has only some kinds, so that rare combinations get many tries.
-    kinds: Vec<Fault>,
+    pub kinds: Vec<Fault>,
     left: u32,
     /// When all faults so far will have been undone.
     pub calm_from: Time,
     pub destroyed: BTreeSet<usize>,
+    /// Whether the present stall has told the user that most machines are needed back.
+    pub user_was_asked: bool,
     harmed_at: Option<Time>,
     /// A machine's disk as it was at an earlier fault.
     old_disk: Option<(usize, Store<SimulatedDisk>)>,
@@ -78,6 +80,7 @@ impl Weather {
             left: rng.u32(1..16),
             calm_from: Time::ZERO,
             destroyed: BTreeSet::new(),
+            user_was_asked: false,
             harmed_at: None,
             old_disk: None,
         }
@@ -106,7 +109,7 @@ impl World {
         let lasting = self.spell();
         if self.inflict(fault, machine, lasting).is_some() {
             self.log(|| format!("FAULT {fault:?} on m{machine} for {lasting:?}"));
-            self.checker.count(fault);
+            self.checker.count(&format!("{fault:?}"));
             self.weather.calm_from = self.weather.calm_from.max(self.net.now + lasting);
         }
         if self.rng.u8(..3) == 0 {

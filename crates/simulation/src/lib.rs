@@ -15,9 +15,11 @@ mod government;
 mod host;
 mod network;
 mod nodes;
+mod splits;
 mod world;
 
 pub use checker::Tally;
+pub use splits::FIRST_SPLIT_SEED;
 
 /// A mistake to plant, to show that the checks can fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]

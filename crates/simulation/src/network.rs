@@ -65,6 +65,8 @@ pub enum Happening {
         request: Request,
     },
     Fault,
+    /// The network splits in two, and will this many times more.
+    Split(u32),
     Boot(usize),
     FreeDisk(usize),
     Submit,
@@ -79,6 +81,8 @@ pub struct Network {
     links: BTreeMap<(Party, Party), (Time, Time, Letter)>,
     /// Until when nothing gets from one machine to another.
     pub cut_until: BTreeMap<(usize, usize), Time>,
+    /// Until when the submitter and a machine cannot hear each other.
+    pub submitter_cut_until: BTreeMap<usize, Time>,
     /// Until when letters are slow.
     pub congested_until: Time,
 }
@@ -139,6 +143,9 @@ impl Network {
         match (from, to) {
             (Party::Agent(from) | Party::Coordinator(from), Party::Agent(to) | Party::Coordinator(to)) => {
                 self.passes(from, to)
+            }
+            (Party::Submitter, Party::Agent(machine)) | (Party::Agent(machine), Party::Submitter) => {
+                self.submitter_cut_until.get(&machine).is_none_or(|&until| self.now >= until)
             }
             _ => true,
         }

@@ -7,15 +7,15 @@ use fastrand::Rng;
 use stratum_base::NodeId;
 use stratum_protocol::narrator::{Event, Narrator, Told};
 use stratum_protocol::store::Store;
-use stratum_protocol::{Ballot, Clock, Goal, Machine, Order, Time, Training};
+use stratum_protocol::{Ballot, Clock, Goal, Lineup, Machine, Order, Time, Training};
 
-use crate::Bug;
 use crate::checker::{Checker, Tally};
 use crate::disk::SimulatedDisk;
 use crate::etcd::Cluster;
 use crate::faults::Weather;
 use crate::host::Host;
 use crate::network::{Happening, Input, Letter, Network, Party, up_to};
+use crate::{Bug, FIRST_SPLIT_SEED};
 
 /// How often each process wakes by itself.
 pub const TICK: Duration = Duration::from_millis(250);
@@ -41,6 +41,8 @@ pub struct World {
     pub submitter: Option<Submitter>,
     /// What is in the submitter's log.
     pub told: Told,
+    /// The lineup in the submitter's folder.
+    pub voted_for: Lineup,
     pub training: Training,
     pub epoch_time: Duration,
     pub weather: Weather,
@@ -72,6 +74,7 @@ impl World {
             orders: BTreeMap::new(),
             submitter: None,
             told: Told::default(),
+            voted_for: Lineup::default(),
             checker: Checker::default(),
             lives: 0,
             rng,
@@ -80,6 +83,9 @@ impl World {
         };
         (0..world.rng.usize(2..=5)).for_each(|_| world.add_machine(Duration::ZERO));
         world.issue_order();
+        if seed >= FIRST_SPLIT_SEED {
+            world.plan_splits();
+        }
         world.net.after(Duration::ZERO, Happening::Submit);
         world.net.after(up_to(&mut world.rng, 3000), Happening::Fault);
         world
@@ -160,6 +166,7 @@ impl World {
                     self.transact(machine, life, mandate, request)
                 }
                 Happening::Fault => self.strike(),
+                Happening::Split(more) => self.split(more),
                 Happening::Boot(machine)
                     if self.hosts[machine].agent.is_some() || self.weather.destroyed.contains(&machine) => {}
                 // An agent writes to its disk before it says a word.
@@ -238,7 +245,9 @@ impl World {
     }
 
     fn submit(&mut self) {
-        let (life, narrator) = (self.next_life(), Narrator::new(Time::ZERO, self.order().clone(), self.told));
+        let (life, mut narrator) =
+            (self.next_life(), Narrator::new(Time::ZERO, self.order().clone(), self.told));
+        narrator.learn_lineup(&self.voted_for);
         self.submitter =
             Some(Submitter { narrator, clock: Clock::new(self.net.now), life, born: self.net.now });
         self.net.after(Duration::ZERO, Happening::To(Party::Submitter, life, Box::new(Input::Tick)));
@@ -268,7 +277,7 @@ impl World {
         }
         let dozes = self.bug == Some(Bug::LateStall) && now.as_secs() % 15 > 0;
         let (story, seen) = (if dozes { Vec::new() } else { narrator.narrate(now) }, narrator.seen());
-        self.told = narrator.told();
+        (self.told, self.voted_for) = (narrator.told(), seen.promise.lineup.clone());
         if !story.is_empty() {
             self.check_victims_are_named();
         }
@@ -278,6 +287,7 @@ impl World {
                 self.checker.fail(|| format!("slowness alone raised {event:?}"));
             }
             self.checker.told(self.net.now, &event, &self.training);
+            self.user_reads(&event);
         }
         if ticks {
             self.check_stalls_are_told();
@@ -287,6 +297,7 @@ impl World {
             let follow = Letter::Follow(order, seen);
             (0..self.hosts.len())
                 .for_each(|to| self.publish(Party::Submitter, Party::Agent(to), follow.clone()));
+            self.give_leave_if_due();
         }
     }
 }

@@ -1,7 +1,7 @@
 //! A slice of the 100,000 schedules, and proof that the checks can fail.
 
 use rayon::prelude::*;
-use stratum_simulation::{Bug, simulate};
+use stratum_simulation::{Bug, FIRST_SPLIT_SEED, simulate};
 
 fn assert_kept(seeds: impl IntoParallelIterator<Item = u64>) {
     seeds.into_par_iter().for_each(|seed| {
@@ -12,6 +12,17 @@ fn assert_kept(seeds: impl IntoParallelIterator<Item = u64>) {
 #[test]
 fn no_schedule_breaks_a_promise() {
     assert_kept(0..1000);
+}
+
+#[test]
+fn only_one_side_of_a_split_goes_on() {
+    assert_kept(FIRST_SPLIT_SEED..FIRST_SPLIT_SEED + 200);
+}
+
+/// Most of a lineup is destroyed before a spare has had a slot. In the last, the network then splits.
+#[test]
+fn schedules_that_lose_most_machines_go_on_by_the_users_leave() {
+    assert_kept([290, 3655, 3981, 5444, 6151, FIRST_SPLIT_SEED + 9341]);
 }
 
 /// A machine is paused, and with it its agent's clock, while its disk hangs or its node is frozen.

@@ -13,7 +13,8 @@ use crate::progress::Progress;
 pub struct Args {
     /// The job file.
     job: PathBuf,
-    /// If no good copy of the latest saved epoch is left, go back to the newest that has one.
+    /// If no good copy of the latest saved epoch is left, or most machines are gone for good, go on from the
+    /// newest epoch that the others have.
     #[arg(long)]
     redo_lost_epochs: bool,
 }

@@ -128,7 +128,7 @@ impl Loop {
             Letter::Follow(follow) => {
                 self.overhear(from, follow.order, &follow.gossip);
                 if follow.order >= self.agent.order_id() {
-                    self.agent.remember(follow.seen.unwrap_or_default());
+                    self.agent.remember(follow.seen.clone().unwrap_or_default());
                     *lock(&self.home.submitter) = Some(from.contact.address);
                 }
                 self.submitters.hear(now, &from.name, (from.contact, follow));
@@ -225,7 +225,7 @@ impl Loop {
                 .chain(self.nodes.processes())
                 .collect();
             let (view, gossip) = (
-                self.agent.view(now, follow.seen.map_or(u64::MAX, |seen| seen.known), etcd),
+                self.agent.view(now, follow.seen.as_ref().map_or(u64::MAX, |seen| seen.known), etcd),
                 roster.gossip(Some(&follow.gossip)),
             );
             let (spares, usage) = (self.spares.clone(), self.nodes.usage(now));

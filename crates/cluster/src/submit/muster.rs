@@ -101,7 +101,10 @@ impl Session<'_> {
         let (machine, _) = newest.context("the machine that had joined is gone again")?;
         let assignment: Option<Assignment> =
             self.client.json(self.address_of(machine)?, &Query::Assignment)?;
-        Ok(assignment.map_or(Found { assignment: None, is_live: false }, |theirs| self.place(theirs)))
+        let Some(theirs) = assignment else { return Ok(Found { assignment: None, is_live: false }) };
+        // The first machine to answer may have an old disk.
+        let ours = self.folder.assignment().filter(|ours| ours.order.id > theirs.order.id);
+        Ok(self.place(ours.unwrap_or(theirs)))
     }
 
     /// The assignment may be newer than every view: a machine with a new disk can have learnt it since its last.
@@ -111,8 +114,8 @@ impl Session<'_> {
         let is_live =
             standing.is_some_and(|standing| !matches!(standing.phase, Phase::Finished | Phase::Failed));
         if !is_live {
-            // After a blackout there is no coordinator yet, but the agents' disks know who has replaced whom.
-            let remembered = self.sights.iter().map(|(_, sight)| &sight.view.lineup);
+            // After a blackout there is no coordinator yet, but the disks know who has replaced whom.
+            let remembered = self.sights.iter().map(|(_, sight)| &sight.view.lineup).chain([&self.voted_for]);
             let lineup =
                 assignment.order.latest_lineup(remembered.chain(standing.map(|it| &it.promise.lineup)));
             assignment.readdress(&lineup.machines);

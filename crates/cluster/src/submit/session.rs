@@ -25,7 +25,7 @@ use crate::net::{
     Sight, bytes_answer, json_answer, open_office, resolve, secured, wanted,
 };
 use crate::process::{Clock, gather};
-use crate::run_folder::{CREDENTIALS, KEPT, ROSTER, RunFolder};
+use crate::run_folder::{CREDENTIALS, KEPT, LINEUP, ROSTER, RunFolder};
 
 /// What agents may ask the submitter for.
 #[derive(Default)]
@@ -46,6 +46,8 @@ pub struct Session<'a> {
     pub narrator: Option<Narrator>,
     /// Set once the agents are no longer needed.
     pub done: bool,
+    /// The lineup that is in the run's folder. A vote must outlive the command that gave it.
+    pub voted_for: Lineup,
     /// Whether the agents may outlive this command, so that the next must know their addresses.
     agents_last: bool,
     offer: Arc<Mutex<Offer>>,
@@ -85,6 +87,7 @@ impl<'a> Session<'a> {
             clock: Clock::new(),
             narrator: None,
             done: false,
+            voted_for: folder.read(LINEUP).unwrap_or_default(),
             launch: None,
             user,
             folder,
@@ -113,6 +116,7 @@ impl<'a> Session<'a> {
             .iter()
             .map(|(_, sight)| sight.view.order)
             .chain([assignment.order.id, self.order_id()])
+            .chain(self.folder.assignment().map(|earlier| earlier.order.id))
             .max();
         assignment.order.id = highest.unwrap_or_default().next(fastrand::u32(..));
         assignment.order.reported = Some(told.epoch).filter(|&epoch| epoch > 0);
@@ -122,10 +126,12 @@ impl<'a> Session<'a> {
     /// Follows an order as it is.
     pub fn follow(&mut self, assignment: Assignment, told: Told) {
         let (now, order) = (self.clock.now(), assignment.order.clone());
-        self.narrator = Some(match self.narrator.take() {
+        let mut narrator = match self.narrator.take() {
             Some(earlier) => earlier.succeed(now, order, told),
             None => Narrator::new(now, order, told),
-        });
+        };
+        narrator.learn_lineup(&self.voted_for);
+        self.narrator = Some(narrator);
         lock(&self.offer).assignment = Some(Arc::new(assignment));
     }
 
@@ -196,15 +202,30 @@ impl<'a> Session<'a> {
     fn write_letters(&mut self) {
         let (now, order, done) = (self.clock.now(), self.order_id(), self.done);
         let seen = self.narrator.as_ref().map(Narrator::seen);
+        seen.iter().for_each(|seen| self.record_vote(&seen.promise.lineup));
         let (lineup, roster) = (self.lineup().machines, &lock(&self.offer).roster);
         let wanted = wanted(&lineup, self.sights.iter().map(|(machine, sight)| (machine, &*sight.spares)));
         // Until there is an order, any machine may be needed.
         let is_wanted = |machine: &Machine| self.narrator.is_none() || wanted.contains(machine);
         for (machine, contact) in self.rota.choose(now, roster, is_wanted) {
             let gossip = roster.gossip(self.sights.get(&machine).map(|sight| &sight.gossip));
-            self.post.publish(now, contact, Letter::Follow(Follow { order, gossip, seen, done }));
+            self.post.publish(
+                now,
+                contact,
+                Letter::Follow(Follow { order, gossip, seen: seen.clone(), done }),
+            );
         }
         self.post.sweep(now);
+    }
+
+    /// A full disk here is no reason to hold the run up.
+    fn record_vote(&mut self, lineup: &Lineup) {
+        if self.agents_last && !lineup.machines.is_empty() && *lineup != self.voted_for {
+            self.voted_for = lineup.clone();
+            self.folder
+                .write_durably(LINEUP, lineup)
+                .unwrap_or_else(|error| self.user.note(format!("{error:#}")));
+        }
     }
 
     fn read(&mut self, mail: Mail) {

@@ -160,12 +160,7 @@ impl Run<'_> {
     fn shrink_if_overdue(&mut self) -> Result<()> {
         let (now, patience) =
             (self.session.clock.now(), self.session.assignment().order.replace_after * REPLAN_PATIENCE);
-        let stall = self
-            .session
-            .narrator
-            .as_ref()
-            .and_then(Narrator::stall)
-            .filter(|stall| stall.cause == Cause::NeedsMachine);
+        let stall = self.session.narrator.as_ref().and_then(|narrator| narrator.want_of_machines(now));
         self.needs_machine = stall.map(|_| self.needs_machine.unwrap_or(now + patience));
         let Some(lost) =
             stall.filter(|_| self.needs_machine <= Some(now)).map(|stall| stall.machines.clone())

@@ -279,6 +279,7 @@ impl Keeper {
         let known = self.ledger().next_epoch();
         Report {
             promise: self.fence().clone(),
+            promise_is_synced: self.scribe.fence_is_synced(),
             disk_trouble: self.trouble.clone(),
             copies: self.copies.keys().copied().collect(),
             unrecorded: self.copies.range(known..).map(|(&epoch, sum)| (epoch, sum.clone())).collect(),

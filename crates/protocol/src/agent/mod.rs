@@ -60,7 +60,8 @@ pub struct Agent {
     prepared_for: Ballot,
     coordinator_knows: u64,
     saved: Option<Epoch>,
-    witnessed: Ballot,
+    witnessed: Promise,
+    has_leave: bool,
     peers: Presence<()>,
     nodes: Nodes,
     keeper: Keeper,
@@ -79,7 +80,8 @@ impl Agent {
             prepared_for: Ballot::default(),
             coordinator_knows: 0,
             saved: None,
-            witnessed: Ballot::default(),
+            witnessed: Promise::default(),
+            has_leave: false,
             peers: Presence::new(now),
             keeper: Keeper::new(contents),
             pulse: Pulse::new(now),
@@ -102,7 +104,10 @@ impl Agent {
 
     /// Takes in what an onlooker has seen, so that no coordinator goes back behind either in silence.
     pub fn remember(&mut self, seen: Seen) {
-        (self.saved, self.witnessed) = (self.saved.max(seen.saved), self.witnessed.max(seen.generation));
+        (self.saved, self.has_leave) = (self.saved.max(seen.saved), seen.has_leave);
+        if seen.promise.generation >= self.witnessed.generation {
+            self.witnessed = seen.promise;
+        }
     }
 
     /// Takes in a directive, unless it is fenced off. The sender should get a report either way.
@@ -112,11 +117,15 @@ impl Agent {
             return;
         }
         self.coordinator_knows = directive.known;
-        if *generation == Ballot::default() || *generation < self.promise().generation {
+        let is_stale = *generation < self.promise().generation || self.promise().lineup.supersedes(lineup);
+        if *generation == Ballot::default() || is_stale {
             return;
         }
-        if *generation > self.promise().generation {
+        let is_new = *generation > self.promise().generation;
+        if is_new || lineup.supersedes(&self.promise().lineup) {
             self.keeper.promise(directive.standing.promise.clone());
+        }
+        if is_new {
             let wrong = directive.standing.stall.as_ref().filter(|stall| stall.cause == Cause::Corrupt);
             self.nodes.begin_generation(wrong.map_or(&[], |stall| &stall.unreachable), &mut self.work);
         }
@@ -300,7 +309,8 @@ impl Agent {
             records: self.ledger().page(self.coordinator_knows),
             records_from: self.coordinator_knows,
             saved: self.saved,
-            witnessed: self.witnessed,
+            witnessed: self.witnessed.clone(),
+            has_leave: self.has_leave,
             ..disk
         }
     }

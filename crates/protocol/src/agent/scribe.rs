@@ -2,7 +2,7 @@
 
 use super::keeper::RETRY;
 use super::{DiskEvent, DiskWork};
-use crate::{Ballot, Directive, Ledger, Promise, Record, Time};
+use crate::{Directive, Ledger, Promise, Record, Time};
 
 /// How many machines one check asks for the records that are missing here.
 const ASKED_FOR_GAPS: usize = 3;
@@ -12,7 +12,7 @@ pub(super) struct Scribe {
     /// Both are ahead of the disk.
     pub fence: Promise,
     pub ledger: Ledger,
-    synced_generation: Ballot,
+    synced_fence: Promise,
     /// `None` while the file cannot be trusted, and must be mended before anything is added to it.
     synced_records: Option<u64>,
     writing: bool,
@@ -28,7 +28,7 @@ pub(super) struct Scribe {
 impl Scribe {
     pub fn new(fence: Promise, ledger: Ledger, ledger_intact: bool) -> Self {
         Self {
-            synced_generation: fence.generation,
+            synced_fence: fence.clone(),
             synced_records: ledger_intact.then(|| ledger.next_epoch()),
             fence,
             ledger,
@@ -45,7 +45,7 @@ impl Scribe {
     }
 
     pub fn fence_is_synced(&self) -> bool {
-        self.synced_generation == self.fence.generation
+        self.synced_fence == self.fence
     }
 
     /// The write that is due, unless one is under way.
@@ -93,8 +93,7 @@ impl Scribe {
                 self.writing = false;
             }
             DiskEvent::Done(DiskWork::Write(promise, records)) => {
-                self.synced_generation =
-                    promise.as_ref().map_or(self.synced_generation, |new| new.generation);
+                promise.iter().for_each(|promise| self.synced_fence.clone_from(promise));
                 self.synced_records =
                     self.synced_records.map(|synced| records.last().map_or(synced, |last| last.epoch + 1));
                 self.writing = false;
@@ -115,7 +114,7 @@ impl Scribe {
             }
             DiskEvent::Flawed(patches) => {
                 self.patches.clone_from(patches);
-                (self.synced_generation, self.synced_records) = (Ballot::default(), None);
+                (self.synced_fence, self.synced_records) = (Promise::default(), None);
                 self.distrust_write = true;
             }
             DiskEvent::Unavailable(DiskWork::Recall(..), _) => self.recall_at = Some(now + RETRY),

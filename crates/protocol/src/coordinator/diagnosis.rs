@@ -223,10 +223,11 @@ impl Coordinator {
 
     /// Takes from a report what befell an earlier generation, so that the stall names everyone.
     pub(super) fn note_history(&mut self, report: &Report) {
-        let lineup = &report.promise.lineup;
-        if lineup.order == self.order.id && lineup.since > self.promise.lineup.since {
-            self.end_generation();
-            self.promise.lineup = lineup.clone();
+        for lineup in [&report.promise.lineup, &report.witnessed.lineup] {
+            if self.promise.lineup.learn(lineup) {
+                self.highest = self.highest.max(lineup.since);
+                self.end_generation();
+            }
         }
         if matches!(self.state, State::Between(_) | State::Preparing(_)) && !self.goal_is_reached() {
             report.faults.iter().for_each(|fault| self.note(fault.clone()));

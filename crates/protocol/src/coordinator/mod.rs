@@ -8,6 +8,7 @@ mod diagnosis;
 mod links;
 mod recovery;
 mod saving;
+mod succession;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -141,7 +142,7 @@ impl Coordinator {
         self.ledger.adopt(report.records_from, &report.records);
         self.ledger.extend(&self.recovered);
         self.saved = self.saved.max(report.saved);
-        self.highest = self.highest.max(report.promise.generation).max(report.witnessed);
+        self.highest = self.highest.max(report.promise.generation).max(report.witnessed.generation);
         if self.reports.get(machine).is_none() && report.promise.generation > self.last_promise.generation {
             self.last_promise = report.promise.clone();
         }

@@ -1,4 +1,4 @@
-//! From a fault to the next running generation: claim it, learn the ledger, find the epoch, fill the slots.
+//! From a fault to the next running generation: claim it, learn the ledger, and find the epoch.
 
 use std::time::Duration;
 
@@ -8,9 +8,6 @@ use crate::{Ballot, Cause, Crew, Epoch, Goal, Machine, Record, SILENCE, Stall, T
 /// How long a new coordinator waits for every machine's first report before it claims a generation anyway.
 const CANVASS: Duration = Duration::from_secs(1);
 
-/// Fewer than half of the machines wait this many times as long as one is waited for, before they go on alone.
-const MINORITY_PATIENCE: u32 = 3;
-
 /// Why a generation cannot start yet: a stall, or nothing if it is only a matter of moments.
 type Wait = Option<Stall>;
 
@@ -18,7 +15,8 @@ impl Coordinator {
     pub(super) fn claim(&mut self, not_before: Time) -> Option<Request> {
         self.obstacle = self.etcd_fault().or_else(|| self.unfitness());
         let canvassed = self.everyone_is_present() || self.now >= self.born + CANVASS;
-        (canvassed && self.now >= not_before).then(|| Request::Claim(self.highest.next(self.tiebreak)))
+        (canvassed && self.now >= not_before && self.could_have_quorum())
+            .then(|| Request::Claim(self.highest.next(self.tiebreak)))
     }
 
     /// etcd has granted `generation`.
@@ -35,6 +33,7 @@ impl Coordinator {
         self.state = State::Preparing(None);
         self.recall_saved();
         let wait = match self.learn_ledger() {
+            Ok(()) if !self.settle_lineup() => self.unfitness_or_need(),
             Ok(()) if self.ledger.latest().is_none() && self.order.goal != Goal::Rest => {
                 return self.commit_initial();
             }
@@ -69,14 +68,14 @@ impl Coordinator {
     ///
     /// Such an epoch's record is synced on a majority of the lineup, so any half of it has one that knows. A
     /// disk may have been wiped or rolled back, though, so all are waited for as long as a machine is. With
-    /// less than half nobody can be sure, and in the end the run says so and goes on.
+    /// less than half nobody can be sure, and the run goes on only by the user's leave.
     fn learn_ledger(&mut self) -> Result<(), Wait> {
         let heard = self.lineup().iter().filter(|machine| self.reports.get(machine).is_some()).count();
         let (waited, slots, known) = (self.now - self.born, self.lineup().len(), self.ledger.next_epoch());
         self.informed |= self.everyone_is_present()
             || (heard == slots && (waited >= SILENCE || self.last_lineup_is_present()))
             || (2 * heard >= slots && waited >= self.order.replace_after);
-        if !self.informed && waited >= SILENCE + MINORITY_PATIENCE * self.order.replace_after {
+        if !self.informed && self.has_leave() && waited >= SILENCE + self.order.replace_after {
             self.informed = true;
             let reason = format!(
                 "most machines are gone; epochs from {known} on, if they saved any, are computed again"
@@ -93,7 +92,7 @@ impl Coordinator {
             return Err(Some(stall));
         }
         match self.saved {
-            Some(saved) if saved >= known && !self.may_redo() => Err(Some(self.missing_epoch(saved))),
+            Some(saved) if saved >= known && !self.order.may_redo() => Err(Some(self.missing_epoch(saved))),
             Some(saved) if saved >= known => {
                 self.note(Stall::new(Cause::Redo, format!("the record of saved epoch {saved} is lost")));
                 Ok(())
@@ -159,7 +158,7 @@ impl Coordinator {
         };
         match (0..=wanted).rev().find(|&epoch| self.holders(epoch).next().is_some()) {
             Some(held) if held == wanted => Ok(held),
-            Some(held) if self.may_redo() => {
+            Some(held) if self.order.may_redo() => {
                 let reason =
                     format!("no good copy of epoch {wanted} is left, so the run goes back to epoch {held}");
                 self.note(Stall::new(Cause::Redo, reason));
@@ -192,10 +191,6 @@ impl Coordinator {
             }
             _ => false,
         }
-    }
-
-    fn may_redo(&self) -> bool {
-        matches!(self.order.goal, Goal::Train(training) if training.redo_lost)
     }
 
     /// A stall while an absent machine might still bring the epoch, and else the end of the run.
@@ -241,58 +236,10 @@ impl Coordinator {
     }
 
     /// What is wrong with the lineup's machines.
-    fn unfitness(&self) -> Option<Stall> {
+    pub(super) fn unfitness(&self) -> Option<Stall> {
         let mut faults = self.disk_faults(self.lineup());
         faults.extend(self.network_faults());
         let machines = faults.iter().flat_map(|fault| fault.machines.clone()).collect();
         Some(Stall { machines, ..Stall::root_of(faults)? })
-    }
-
-    /// Like `unfitness`, but a machine that has been unfit too long gives its slot to a spare, or one is asked for.
-    pub(super) fn unfitness_or_need(&mut self) -> Option<Stall> {
-        let stall = self.unfitness();
-        let unfit = stall.as_ref().map_or(&[][..], |stall| &stall.machines);
-        self.unfit_since.retain(|machine, _| unfit.contains(machine));
-        let mut overdue = unfit.to_vec();
-        overdue.retain(|machine| {
-            self.now
-                >= *self.unfit_since.entry(machine.clone()).or_insert(self.now) + self.order.replace_after
-        });
-        let Some(stall) = stall else { return self.shortage_of_keepers().and_then(Stall::root_of) };
-        let Some(lost) = overdue.last().filter(|_| self.informed) else { return Some(stall) };
-        if self.faults.is_empty() {
-            self.note(stall.clone());
-        }
-        if let Some(spare) = self.spare() {
-            self.replace(lost, spare);
-            return Some(stall);
-        }
-        let reason = format!(
-            "{}, and there is no spare: the run needs {} back, or `stratum agent` started on another machine",
-            stall.reason,
-            listed(&overdue)
-        );
-        Some(Stall { cause: Cause::NeedsMachine, machines: overdue, reason, ..stall })
-    }
-
-    /// A sound machine without a slot. Of several, the one that hears the most of the lineup.
-    pub(super) fn spare(&self) -> Option<Machine> {
-        let spares = self
-            .reports
-            .iter()
-            .filter(|(machine, report)| !self.lineup().contains(machine) && report.disk_trouble.is_none());
-        spares.min_by_key(|(_, report)| report.deaf_to.len()).map(|(machine, _)| machine.clone())
-    }
-
-    /// A lineup belongs to its generation, so changing it takes a new one.
-    pub(super) fn replace(&mut self, lost: &Machine, spare: Machine) {
-        let lineup = &mut self.promise.lineup;
-        lineup
-            .machines
-            .iter_mut()
-            .filter(|machine| *machine == lost)
-            .for_each(|machine| *machine = spare.clone());
-        lineup.since = self.promise.generation;
-        self.end_generation();
     }
 }

@@ -72,7 +72,8 @@ impl Coordinator {
         self.obstacle =
             self.unfitness_or_need().or(unserved.then(|| Stall::new(Cause::EpochMissing, reason)));
         let (sum, machines) = self.agreed_copies(0)?;
-        Some(self.commit(vec![Record::after(None, None, sum, machines, Facts::default())]))
+        self.has_promises()
+            .then(|| self.commit(vec![Record::after(None, None, sum, machines, Facts::default())]))
     }
 
     /// etcd holds every record that the disks may not have yet.

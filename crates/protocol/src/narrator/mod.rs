@@ -5,6 +5,7 @@ mod glance;
 mod handover;
 mod lapses;
 mod lookout;
+mod quorum;
 mod recall;
 mod roll;
 mod vigil;
@@ -59,6 +60,8 @@ pub struct Narrator {
     gaps: BTreeMap<Machine, (Epoch, Record)>,
     /// The newest word of any coordinator, and when it came.
     standing: Option<(Time, Standing)>,
+    /// The latest lineup that anybody has told of. It is the submitter's vote, so it never goes back.
+    latest_lineup: Lineup,
     leaderless_since: Option<Time>,
     /// The sequence number at which the coordinator was given up on. Only a later word ends that stall.
     given_up_at: Option<(Ballot, u64)>,
@@ -76,6 +79,7 @@ impl Narrator {
     /// Takes up the story of `order` after `told`.
     pub fn new(now: Time, order: Order, told: Told) -> Self {
         Self {
+            latest_lineup: order.first_lineup(),
             order,
             born: now,
             lookout: Lookout::new(now),
@@ -110,6 +114,7 @@ impl Narrator {
     /// Takes in an agent's view.
     pub fn hear(&mut self, now: Time, machine: &Machine, view: View) {
         self.ledger.extend(&view.records);
+        self.learn_lineup(&view.lineup);
         if let Some(standing) = view.standing.as_ref().filter(|_| view.order == self.order.id)
             && self.standing.as_ref().is_none_or(|(_, newest)| position(standing) > position(newest))
         {
@@ -141,6 +146,7 @@ impl Narrator {
         }
         if self.told.stalled && !self.ended && self.order.goal != Goal::Rest {
             self.tell_victims(now, &mut events);
+            self.tell_stall(self.want_of_majority(now), &mut events);
         }
         self.ledger.forget(self.order.recent_records, self.told.epoch);
         events
@@ -281,21 +287,17 @@ impl Narrator {
 
     /// The newest generation that has been heard from, or with none, the lineup that the agents remember.
     fn promise(&self) -> Promise {
-        let first = || {
-            let known = self.lookout.views.iter().map(|(_, view)| &view.lineup);
-            let lineup = self.order.latest_lineup(known);
-            Promise { generation: Ballot::default(), lineup }
-        };
+        let first = || Promise { generation: Ballot::default(), lineup: self.latest_lineup.clone() };
         self.standing.as_ref().map_or_else(first, |(_, standing)| standing.promise.clone())
     }
 
     /// What to tell the agents.
     pub fn seen(&self) -> Seen {
-        let generation = self.promise().generation;
         Seen {
             known: self.ledger.next_epoch(),
             saved: Some(self.told.epoch).filter(|&epoch| epoch > 0),
-            generation,
+            promise: self.vote(),
+            has_leave: self.has_leave(),
         }
     }
 

@@ -18,7 +18,6 @@ use stratum_protocol::store::{Contents, Disk, Store};
 use stratum_protocol::{Ballot, Epoch, Ledger, Record, Time, Training};
 
 use crate::disk::SimulatedDisk;
-use crate::faults::Fault;
 use crate::nodes::{INITIAL_WEIGHTS, step};
 
 const COPIES: usize = 2;
@@ -74,6 +73,8 @@ pub struct Checker {
     generation: Ballot,
     lineup: BTreeSet<usize>,
     broken_since: Option<Time>,
+    /// The highest generation that has asked to commit, and when it first did.
+    committer: (Ballot, Time),
     committed: Ledger,
     declared: Option<Epoch>,
     stalled: bool,
@@ -120,8 +121,8 @@ impl Checker {
         self.finished
     }
 
-    pub fn count(&mut self, fault: Fault) {
-        *self.tally.faults.entry(format!("{fault:?}")).or_default() += 1;
+    pub fn count(&mut self, kind: &str) {
+        *self.tally.faults.entry(kind.into()).or_default() += 1;
     }
 
     pub fn tally(self, time: Time) -> Tally {

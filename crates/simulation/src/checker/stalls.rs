@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stratum_protocol::{Record, Time};
+use stratum_protocol::{Ballot, Record, Time};
 
 use crate::world::{TICK, World, index_of};
 
@@ -69,7 +69,14 @@ impl World {
     }
 
     /// A coordinator may ask to commit what was finished before a fault, but only until it must have noticed.
-    pub fn check_commit_is_timely(&mut self, records: &[Record]) {
+    pub fn check_commit_is_timely(&mut self, generation: Ballot, records: &[Record]) {
+        if generation > self.checker.committer.0 {
+            self.checker.committer = (generation, self.net.now);
+        }
+        let (highest, since) = self.checker.committer;
+        self.checker.require(generation == highest || self.net.now < since + STALL_TOLD_WITHIN, || {
+            "two generations are saving side by side".into()
+        });
         self.watch_generation();
         let lasted = self.checker.broken_since.map_or(Time::ZERO, |since| self.net.now - since);
         for Record { epoch, .. } in

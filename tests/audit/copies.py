@@ -30,7 +30,7 @@ def inspect(bed: Testbed) -> None:
     held = {}
     for machine in bed.machines:
         machine.disk.mount()
-        held[machine.name] = _hashes(machine)
+        held[machine.name] = hashes(machine)
         machine.disk.unmount()
     bed.notebook.write("copies", epoch=bed.saved_epoch(), hashes=held)
 
@@ -47,7 +47,7 @@ def await_repair(bed: Testbed, damaged: dict[Path, bytes | None], since: float) 
     bed.notebook.write("repaired", ok=ok, seconds=time.time() - since)
 
 
-def _hashes(machine: Machine) -> list[str]:
+def hashes(machine: Machine) -> list[str]:
     """The hash of the weights in each epoch's folder."""
     epochs = defaultdict(dict)
     for path in shards(machine):

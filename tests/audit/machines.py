@@ -64,6 +64,9 @@ class Disk:
     def mount(self) -> None:
         sh("mount", "-o", MOUNT_OPTIONS, self.image, self.folder)
 
+    def is_present(self) -> bool:
+        return self.folder.is_mount()
+
     def lose_power(self) -> None:
         """From now on, nothing more reaches the device."""
         descriptor = os.open(self.folder, os.O_RDONLY)

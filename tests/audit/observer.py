@@ -19,6 +19,7 @@ from .testbed import Testbed
 
 #: How far the reference may run ahead of the cluster.
 REFERENCE_LEAD_EPOCHS = 50
+SAMPLE_SECONDS = 3
 
 
 class Tail:
@@ -59,18 +60,20 @@ class Reference:
 class Observer:
     def __init__(self, bed: Testbed):
         self.bed, self.note = bed, bed.notebook.write
-        self.reference = Reference(bed.binary, bed.job, bed.folder / "reference")
         self._log, self._terminal = Tail(bed.run / "events.jsonl"), Tail(bed.desk.log)
-        self._lines_seen: set[str] = set()
+        self._events_seen = set(map(json.dumps, bed.told))
         self._train: subprocess.Popen | None = None
-        self._ledgers = ledgers.Reader(bed.notebook)
-        self._every(0.05, self._read_logs)
-        self._every(0.5, lambda: self.reference.keep_ahead_of(bed.saved_epoch()))
-        self._every(0.5, self._ask_status)
-        self._every(0.5, lambda: self._ledgers.look(bed.machines))
-        self._every(3, self._ask_kernel)
 
-    def _every(self, seconds: float, look: Callable[[], None]) -> None:
+    def watch_run(self) -> None:
+        self.every(0.05, self._read_logs)
+        self.every(0.5, self._ask_status)
+
+    def watch_machines(self, machines: list[Machine]) -> None:
+        reader = ledgers.Reader(self.bed.notebook)
+        self.every(0.5, lambda: reader.look(machines))
+        self.every(SAMPLE_SECONDS, self._ask_kernel)
+
+    def every(self, seconds: float, look: Callable[[], None]) -> None:
         def loop():
             while True:
                 try:
@@ -86,12 +89,13 @@ class Observer:
         if self._train is not self.bed.desk.main:
             self._train, self._log.offset = self.bed.desk.main, 0
         for line in self._log.new_lines():
-            if line not in self._lines_seen:
-                self._lines_seen.add(line)
-                # A torn line is for the checker to find, in the final log.
-                with contextlib.suppress(json.JSONDecodeError):
-                    self.note("seen", event=json.loads(line))
-                    self.bed.told.append(json.loads(line))
+            # A torn line is for the checker to find, in the final log.
+            with contextlib.suppress(json.JSONDecodeError):
+                event = json.loads(line)
+                if json.dumps(event) not in self._events_seen:
+                    self._events_seen.add(json.dumps(event))
+                    self.note("seen", event=event)
+                    self.bed.told.append(event)
         for line in self._terminal.new_lines():
             if "stall" in line.lower():
                 self.note("terminal", line=line)
@@ -108,7 +112,7 @@ class Observer:
         free_bytes = psutil.virtual_memory().available
         self.note("processes", all=rows, host_load=os.getloadavg()[0], host_free_bytes=free_bytes)
         with contextlib.suppress(OSError):
-            mounted = [machine for machine in machines if machine.disk.folder.is_mount()]
+            mounted = [machine for machine in machines if machine.disk.is_present()]
             etcd = {m.name: _stored_bytes(m.etcd_files()) for m in mounted}
             # Where etcd's files are in memory, they count as if they were on the disk.
             own = {

@@ -1,11 +1,10 @@
 """The record of an audit: all that the checker ever sees.
 
-A record is a folder. Only the first two files are needed, so that a run on real machines can be
-checked too:
+A record is a folder, of which only the first two files are needed. `audit.remote` makes one of a
+run on real machines.
 
     events.jsonl      the run's own log, as it was at the end
     reference.jsonl   the log of `stratum reference` on the same job
-    faults.txt        faults dealt by other means, a line each: BEGAN HEALED KIND MACHINE,MACHINE
     notes.jsonl       what was done and seen from outside, each line with `time` and `note`
 
 | note | fields |
@@ -37,7 +36,6 @@ import json
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -52,7 +50,7 @@ class Notebook:
     """Writes `notes.jsonl`, from any thread."""
 
     def __init__(self, folder: Path):
-        self._file = (folder / "notes.jsonl").open("w", buffering=1)
+        self._file = (folder / "notes.jsonl").open("a", buffering=1)
         self._lock = threading.Lock()
 
     def write(self, note: str, **fields) -> None:
@@ -95,8 +93,6 @@ class Record:
             self.notes[note["note"]].append(note)
         self.setup = (self.notes["setup"] or [{}])[0]
         self.faults = [self._fault(note) for note in self.notes["fault"]]
-        if (folder / "faults.txt").exists():
-            self.faults += self._listed_faults(folder / "faults.txt")
 
     def epoch_of(self, weights_sha256: str) -> int | None:
         """The epoch at which the reference had these weights."""
@@ -135,15 +131,3 @@ class Record:
             healed=healed,
             over=next(ends, never),
         )
-
-    def _listed_faults(self, path: Path) -> Iterator[Fault]:
-        """Each is taken to be over when the next begins."""
-        rows = [line.split() for line in path.read_text().splitlines()]
-        ends = [float(row[0]) for row in rows[1:]] + [float("inf")]
-        for number, (row, over) in enumerate(zip(rows, ends, strict=True), start=1):
-            began, healed, kind, machines = float(row[0]), float(row[1]), row[2], row[3].split(",")
-            started = (event for event in self.events("node_started") if event["time"] < began)
-            homes = {event["node"]: event["machine"] for event in started}
-            nodes = [node for node, machine in homes.items() if machine in machines]
-            stall = "must" if nodes and kind != "cut_link" else "may"
-            yield Fault(number, kind, machines, nodes, stall, False, began, healed, over)

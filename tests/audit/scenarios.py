@@ -16,6 +16,7 @@ class Scenario:
     staleness: int = 0
     batches_per_epoch: int = 1
     vertices: int = 8_000
+    layers: int = 8
     tls: bool = False
     plan: dict = field(default_factory=dict)
     optimizer: dict = field(default_factory=dict)
@@ -28,7 +29,12 @@ class Scenario:
     def tables(self, epochs: int) -> dict:
         """The job file, but for its places."""
         return {
-            "model": {"kind": self.kind, "num_layers": 8, "hidden_channels": 64, "dropout": 0.2},
+            "model": {
+                "kind": self.kind,
+                "num_layers": self.layers,
+                "hidden_channels": 64,
+                "dropout": 0.2,
+            },
             "optimizer": {"kind": "adam", "lr": 0.002, "weight_decay": 1e-4} | self.optimizer,
             "training": {
                 "epochs": epochs,

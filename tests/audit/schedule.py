@@ -11,7 +11,7 @@ import time
 from collections.abc import Iterator
 
 from .faults import KINDS
-from .observer import Observer
+from .observer import Observer, Reference
 from .scenarios import SPILL_BYTES
 from .stalls import EPOCHS_THAT_PROVE_RECOVERY
 from .strike import NoTarget, Strike
@@ -53,13 +53,19 @@ class Audit:
         limits = {"cap_bytes": bed.scenario.cap_bytes, "spill_bytes": SPILL_BYTES}
         limits["machines"] = bed.scenario.machines + bed.scenario.spares
         self.note("setup", seed=self.seed, staleness=bed.scenario.staleness, **limits)
-        observer = Observer(bed)
+        observer, reference = (
+            Observer(bed),
+            Reference(bed.binary, bed.job, bed.folder / "reference"),
+        )
+        observer.every(0.5, lambda: reference.keep_ahead_of(bed.saved_epoch()))
+        observer.watch_run()
+        observer.watch_machines(bed.machines)
         try:
             bed.launch()
             if self._recovers() and self._survives(time.time() + seconds, rounds):
-                self._finish(cluster)
+                self.finish(cluster)
         finally:
-            self._keep_record(observer)
+            self._keep_record(reference)
 
     def _survives(self, deadline: float, rounds: int | None) -> bool:
         for machine in self.bed.machines:
@@ -132,7 +138,7 @@ class Audit:
                 time.sleep(2)
                 self.bed.start(machine)
 
-    def _finish(self, cluster: dict) -> None:
+    def finish(self, cluster: dict) -> None:
         """Stops the endless run with Ctrl-C, and takes it to a last epoch on another grid."""
         bed = self.bed
         bed.verify()
@@ -161,11 +167,10 @@ class Audit:
         self.note("command", name=name, code=code, expected=expected, output=output)
         time.sleep(0.5)
 
-    def _keep_record(self, observer: Observer) -> None:
+    def _keep_record(self, reference: Reference) -> None:
         bed = self.bed
         for machine in (bed.desk, *bed.machines):
             bed.crash(machine)
-        reference = observer.reference
         while reference.epoch < bed.saved_epoch() + 10 and reference.process.poll() is None:
             time.sleep(0.1)
         shutil.copy(reference.log, bed.folder / "reference.jsonl")

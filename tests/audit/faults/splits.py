@@ -41,7 +41,8 @@ def _halved(strike: Strike, desk: str, seconds: float) -> Iterator[None]:
     machines = strike.bed.machines
     away = strike.random.sample(machines, (len(machines) + strike.random.randrange(2)) // 2)
     out_of_sight = desk == "stays" and any(map(strike.bed.nodes, away))
-    strike.announce("must" if out_of_sight else "may", *away)
+    # To a desk that hears both, neither side is more the victim than the other.
+    strike.announce("must" if out_of_sight else "may", *(away if desk == "stays" else machines))
     with _split(strike, away, desk):
         _note_sides(strike, away, desk)
         time.sleep(seconds)

@@ -31,6 +31,11 @@ Of 60,000 ordinary simulated schedules, 32 lost most of a lineup for good before
 `needs_majority` until the user runs `--redo-lost-epochs`. Shrinking the voters as soon as a machine is overdue would spare some of
 those. It is not built.
 
+A machine with a wiped or old disk learns the ledger and the lineup from all whom it can reach, before its vote settles anything. If
+it wakes on the smaller side of a split, though, beside a machine that it had once voted out, the two can make a quorum of a lineup that
+is long gone. An old disk cannot be told from a good one there. Denying the vote to every machine that has restarted would close that, but
+then a blackout that kills one machine would always need the user. We left it open.
+
 ## Wrong guesses
 
 - **That the user's leave could be a property of the order.** A split during the leave then let both sides use it (seed 1000009341).

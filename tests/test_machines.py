@@ -166,6 +166,15 @@ def test_with_most_machines_gone_the_run_goes_on_only_by_the_users_leave(lab):
     site.underway.conclude()
 
 
+def test_a_finished_run_predicts_after_most_of_its_machines_were_replaced(lab):
+    site = Site(lab, copies=3)
+    site.underway.conclude()
+    site.destroy("a")
+    site.destroy("b")
+    site.agents |= {name: site.join(name, site.agent_address("c")) for name in "de"}
+    lab.stratum("predict", site.run, lab.fresh("logits", ".npy"))
+
+
 def test_half_of_the_machines_go_on_with_the_submitter(lab):
     site = Site(lab)
     site.destroy("c")

@@ -122,6 +122,11 @@ impl Order {
         matches!(self.goal, Goal::Train(training) if training.redo_lost)
     }
 
+    /// Whether it may begin with most machines gone. A prediction saves nothing, so it needs nobody's leave.
+    pub fn waives_quorum(&self) -> bool {
+        self.may_redo() || matches!(self.goal, Goal::Predict(_))
+    }
+
     /// How many nodes the plan has.
     pub fn node_count(&self) -> usize {
         self.slots.iter().map(Vec::len).sum()

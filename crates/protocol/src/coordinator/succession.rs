@@ -87,7 +87,7 @@ impl Coordinator {
 
     /// Whether the user has said that the absent machines are gone for good. The submitter's vote then does alone.
     pub(super) fn has_leave(&self) -> bool {
-        self.order.may_redo() && self.reports.iter().any(|(_, report)| report.has_leave)
+        self.order.waives_quorum() && self.reports.iter().any(|(_, report)| report.has_leave)
     }
 
     fn may_propose(&self) -> bool {

@@ -21,7 +21,7 @@ impl Narrator {
     }
 
     pub(super) fn has_leave(&self) -> bool {
-        self.order.may_redo() && self.running.is_none()
+        self.order.waives_quorum() && self.running.is_none()
     }
 
     /// The coordinator's call for a machine, while a quorum of the others is here. Only then may they get a new plan.

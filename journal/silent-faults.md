@@ -59,6 +59,12 @@ Catching a flip is not enough: a machine that keeps being blamed is replaced, so
   learning rate. Now every node checks its weights and seals whenever a generation fails, and what it finds outranks
   an overflow. A flip that no check sees can still overflow, so the first overflow's message says that it is tried again,
   and why.
+- The audit has twice seen such an overflow, in a step. Running the checks sooner would not name a machine: a step comes
+  only after every replica has checked every matrix of its batch, and the gradient's own checksum outranks the overflow.
+  So those flips were most likely in a thread's scratch or trays, which nothing guards. We tried to provoke one with 200
+  flips of the exponent's top bit in the stash. 109 were harmless and 91 caught, and none overflowed.
+- One of those 91 was found by two nodes at once, and the stall's `machines` had only the first, which was the healthy one.
+  It now has all that found something, and the reason gives each one's finding.
 - A flip in a frame of partial sums, between its packing and its CRC, is still found by the receiver alone. So is one
   in a frame that has half arrived, which looks like damage on the link.
 

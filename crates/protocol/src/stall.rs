@@ -133,6 +133,11 @@ impl Stall {
             if count + 1 < MOST_REASONS && root.cause > Cause::Fatal {
                 root.reason = format!("{}; {}", root.reason, stall.reason);
             }
+            // A flip in a sum is found by all who add it, and the first to speak need not be the one that made it.
+            if (root.cause, stall.cause) == (Cause::Corrupt, Cause::Corrupt) {
+                let others = stall.machines.iter().filter(|machine| !root.machines.contains(machine));
+                root.machines.extend(others.cloned().collect::<Vec<_>>());
+            }
             root = root.naming(stall.unreachable);
         }
         Some(root)
@@ -154,4 +159,11 @@ fn an_overflow_beside_a_flipped_bit_is_its_echo() {
     let flipped = Stall::new(Cause::Corrupt, "a weight changed").naming([NodeId(3)]);
     let overflow = Stall::new(Cause::Diverged, "the loss is not finite");
     assert_eq!(Stall::root_of(vec![overflow, flipped.clone()]), Some(flipped));
+}
+
+#[test]
+fn every_machine_that_found_a_flipped_bit_is_named() {
+    let found_on = |name: &str| Stall { machines: vec![name.into()], ..Stall::new(Cause::Corrupt, "a sum") };
+    let root = Stall::root_of(["m1", "m0", "m1"].map(found_on).into()).expect("there are stalls");
+    assert_eq!(root.machines, ["m1", "m0"].map(Machine::from));
 }

@@ -93,11 +93,18 @@ def _most(strike: Strike) -> list[Machine]:
     return [machine for machine in bed.machines if machine not in survivors]
 
 
+@contextlib.contextmanager
+def _destroyed(strike: Strike, *lost: Machine) -> Iterator[None]:
+    held = copies.epochs_held(strike.bed.machines)
+    with destroyed(strike, *lost):
+        strike.bed.destroyed_epochs |= held - copies.epochs_held(strike.bed.machines)
+        yield
+
+
 def _give_leave_if_needed(strike: Strike) -> None:
     """The run may go on by itself. If it does not, the user does as the documents say."""
     bed, before = strike.bed, strike.bed.saved_epoch()
     held = copies.epochs_held(bed.machines)
-    bed.destroyed_epochs |= set(range(before + 1)) - held
     wait_for(lambda: bed.saved_epoch() > before or bed.desk.main.poll(), OUTWAITED_SECONDS)
     if bed.saved_epoch() == before:
         word, floor = (
@@ -113,7 +120,7 @@ def _give_leave_if_needed(strike: Strike) -> None:
 def lose_most_machines(strike):
     lost = _most(strike)
     strike.announce("must", *lost)
-    with destroyed(strike, *lost):
+    with _destroyed(strike, *lost):
         time.sleep(REPORT_SECONDS)
     _give_leave_if_needed(strike)
     yield
@@ -127,7 +134,7 @@ def lose_most_machines_unseen(strike):
     with contextlib.ExitStack() as cuts:
         cuts.enter_context(_split(strike, lost, "stays"))
         time.sleep(REPLACED_SECONDS)
-        with destroyed(strike, *lost):
+        with _destroyed(strike, *lost):
             cuts.close()
     _give_leave_if_needed(strike)
     yield

@@ -1,12 +1,15 @@
-// The etcd server that Stratum ships as `stratum-etcd`: etcd's own main, unchanged.
+// The etcd server that Stratum ships as `stratum-etcd`: etcd's own main, with a smaller log.
 package main
 
 import (
 	"os"
 
 	"go.etcd.io/etcd/server/v3/etcdmain"
+	"go.etcd.io/etcd/server/v3/storage/wal"
 )
 
 func main() {
+	// A member keeps its files in memory, and would take two of 64 MB from the start.
+	wal.SegmentSizeBytes = 1 << 20
 	etcdmain.Main(os.Args)
 }

@@ -1,9 +1,10 @@
 //! Runs this machine's member of the bundled etcd, when the charter gives it a seat.
 //!
 //! A member always starts with an empty folder, so none can vote from an old disk. See `protocol::charter`.
+//! That folder is in memory if it can be, since a member that waits for a disk lets the coordinator's lease run out.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{PathBuf, absolute};
 use std::process::Command;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::Duration;
@@ -14,6 +15,7 @@ use stratum_protocol::charter::{Charter, Seat};
 use stratum_protocol::{Ballot, HEARTBEAT, Time};
 use stratum_wire::Credentials;
 
+use super::scratch::work_in_memory;
 use super::{Etcd, Target};
 use crate::disk;
 use crate::net::{Membership, Reserved};
@@ -30,8 +32,8 @@ const STAGGER: Duration = Duration::from_millis(120);
 /// Ports need credentials. Nothing is synced, as no member's disk is ever read again. Elections are quick,
 /// as a run's start waits for one, and a dead member may be swapped at once.
 const FLAGS: &str = "--client-cert-auth --peer-client-cert-auth --peer-skip-client-san-verification \
-    --unsafe-no-fsync --max-wals=2 --max-snapshots=1 --snapshot-count=2000 --snapshot-catchup-entries=200 \
-    --auto-compaction-mode=revision --auto-compaction-retention=100 \
+    --data-dir=data --unsafe-no-fsync --max-wals=2 --max-snapshots=1 --snapshot-count=2000 \
+    --snapshot-catchup-entries=200 --auto-compaction-mode=revision --auto-compaction-retention=100 \
     --heartbeat-interval=50 --election-timeout=500 --strict-reconfig-check=false --log-level=fatal";
 
 /// The etcd program: `STRATUM_ETCD`, or else `stratum-etcd` beside this one.
@@ -243,16 +245,13 @@ impl Keeper {
     fn command(&self, members: &[String], state: &str) -> Result<Command> {
         let [peers, clients] = &self.ports;
         disk::remove(&self.dir).context("cannot clear etcd's folder")?;
-        let identity = self.credentials.certify(&[peers.address.ip().to_string()], &self.dir)?;
-        let mut command = Command::new(binary()?);
+        let identity = self.credentials.certify(&[peers.address.ip().to_string()], &absolute(&self.dir)?)?;
+        let mut command = Command::new(absolute(binary()?)?);
         command
             .env_clear()
             .envs(std::env::vars_os().filter(|(name, _)| !name.as_encoded_bytes().starts_with(b"ETCD_")));
-        command
-            .env("GOMAXPROCS", "2")
-            .args(FLAGS.split_whitespace())
-            .arg("--data-dir")
-            .arg(self.dir.join("data"));
+        work_in_memory(command.current_dir(&self.dir));
+        command.env("GOMAXPROCS", "2").args(FLAGS.split_whitespace());
         command.args([
             format!("--name={}", self.me.machine),
             format!("--listen-peer-urls=https://{}", peers.bind),

@@ -4,6 +4,7 @@ mod client;
 mod election;
 mod fence;
 mod member;
+mod scratch;
 
 pub use self::client::{Etcd, Target};
 pub use self::election::{Election, Elector};

@@ -280,3 +280,27 @@ fn an_agent_that_restarts_still_ignores_a_zombie_coordinator() {
     assert!(!discards_for(4));
     assert!(discards_for(5));
 }
+
+#[test]
+fn a_fetch_that_fails_is_a_fault_only_if_it_is_still_wanted() {
+    for is_still_wanted in [false, true] {
+        let mut agent = Agent::new(NOW, "a".into(), Contents::default());
+        agent.follow(NOW, order());
+        let promise = Promise { generation: Ballot(1), lineup: order().first_lineup() };
+        let source = Source::Outboxes(vec![("b".into(), Checksum::of(b"shard"))]);
+        let idle =
+            Directive { standing: Standing { promise, ..Standing::default() }, ..Directive::default() };
+        let chores = Chores { fetch: vec![(1, source.clone())], ..Chores::default() };
+        let asking = Directive { chores, ..idle.clone() };
+        agent.obey(NOW, asking.clone());
+        let fetch = DiskWork::Fetch(1, source, Ballot(1));
+        assert!(agent.decide(NOW).contains(&Work::Disk(fetch.clone())));
+
+        agent.on_disk(NOW, DiskEvent::Unavailable(fetch, "No such file".into()));
+        agent.decide(2 * HEARTBEAT);
+        agent.obey(2 * HEARTBEAT, if is_still_wanted { asking } else { idle });
+        agent.decide(2 * HEARTBEAT);
+        let faults = agent.report(2 * HEARTBEAT).faults;
+        assert_eq!(faults.iter().any(|fault| fault.reason.contains("could not be copied")), is_still_wanted);
+    }
+}

@@ -69,6 +69,8 @@ pub(super) struct Keeper {
     damaged: BTreeSet<Epoch>,
     busy: BTreeSet<Epoch>,
     retry_at: BTreeMap<Epoch, Time>,
+    /// Fresh epochs of this generation that could not be fetched: since when, and why.
+    missed: BTreeMap<Epoch, (Time, String)>,
     /// The copies that have been read through in this generation, and their numbers of shards.
     checked: BTreeMap<Epoch, usize>,
     /// The copy that the scrubber has got to, when it began to read it, and when it goes on.
@@ -87,6 +89,7 @@ impl Keeper {
             damaged,
             busy: BTreeSet::new(),
             retry_at: BTreeMap::new(),
+            missed: BTreeMap::new(),
             checked: BTreeMap::new(),
             scrubbing: Epoch::MAX,
             scrub_began: None,
@@ -113,6 +116,7 @@ impl Keeper {
     pub fn promise(&mut self, promise: Promise) {
         self.scribe.fence = promise;
         self.retry_at.clear();
+        self.missed.clear();
         self.checked.clear();
     }
 
@@ -218,8 +222,24 @@ impl Keeper {
         begins
     }
 
-    /// Takes in an outcome. Returns a fault if it dooms the generation.
-    pub fn on(&mut self, now: Time, event: DiskEvent) -> Option<Stall> {
+    /// The fault, if a directive that was `heard` well after a fetch had failed still asks for it.
+    ///
+    /// Outboxes give up an epoch that others have saved, and may hear of that before this machine does.
+    pub fn missed_copy(&mut self, heard: Time, directive: &Directive) -> Option<Stall> {
+        let is_asked_for = |epoch: &Epoch| {
+            directive
+                .chores
+                .fetch
+                .iter()
+                .any(|fetch| matches!(fetch, (it, Source::Outboxes(_)) if it == epoch))
+        };
+        self.missed.retain(|epoch, _| is_asked_for(epoch) && !self.copies.contains_key(epoch));
+        let (epoch, (_, reason)) = self.missed.iter().find(|(_, (since, _))| heard >= *since + RETRY)?;
+        Some(Stall::new(Cause::Link, format!("epoch {epoch} could not be copied: {reason}")))
+    }
+
+    /// Takes in an outcome.
+    pub fn on(&mut self, now: Time, event: DiskEvent) {
         let known = self.ledger().next_epoch();
         self.scribe.on(now, &event);
         self.hold_copies_to_records(known);
@@ -246,7 +266,7 @@ impl Keeper {
                 if self.trouble.replace(reason).is_none() || task == Some(DiskWork::Probe) {
                     self.probe_at = Some(now + RETRY);
                 }
-                self.abandon(now, &task?);
+                task.inspect(|task| self.abandon(now, task));
             }
             DiskEvent::Unavailable(task, reason) => {
                 self.abandon(now, &task);
@@ -255,16 +275,12 @@ impl Keeper {
                     DiskWork::Fetch(epoch, Source::Outboxes(_), generation)
                         if generation == self.fence().generation =>
                     {
-                        return Some(Stall::new(
-                            Cause::Link,
-                            format!("epoch {epoch} could not be copied: {reason}"),
-                        ));
+                        self.missed.entry(epoch).or_insert((now, reason));
                     }
                     _ => {}
                 }
             }
         }
-        None
     }
 
     fn abandon(&mut self, now: Time, task: &DiskWork) {

@@ -160,9 +160,7 @@ impl Agent {
     /// Takes in the outcome of disk work.
     pub fn on_disk(&mut self, now: Time, event: DiskEvent) {
         self.pulse.on(now, &event);
-        if let Some(fault) = self.keeper.on(now, event) {
-            self.nodes.blame(fault);
-        }
+        self.keeper.on(now, event);
     }
 
     /// Takes in whether the device has finished any write since the last call. Call it once a heartbeat.
@@ -176,6 +174,11 @@ impl Agent {
         self.directive.take_if(|(heard, _)| now >= *heard + SILENCE);
         let directive = self.directive.as_ref().map(|(_, directive)| directive);
         self.keeper.decide(now, directive, &mut self.work);
+        if let Some(fault) =
+            self.directive.as_ref().and_then(|(heard, it)| self.keeper.missed_copy(*heard, it))
+        {
+            self.nodes.blame(fault);
+        }
         if let (Some(order), Some(saved)) = (&self.order, self.saved) {
             self.keeper.forget(order.recent_records, saved);
         }

@@ -18,7 +18,7 @@ use ring::rand::{SecureRandom, SystemRandom};
 
 use crate::Security;
 
-const VERSION: &[u8; 8] = b"stratum2";
+const VERSION: &[u8; 8] = b"stratum3";
 const NONCE_BYTES: usize = 16;
 const SEAL_BYTES: usize = 32;
 

@@ -134,7 +134,7 @@ enum Awaiting {
     Hello,
     /// It has been challenged at this time, in answer to this hello.
     Greeting(Instant, Vec<u8>),
-    Tls(Box<rustls::Connection>),
+    Tls(Box<rustls::Connection>, tls::Record),
 }
 
 /// A connection in the middle of its handshake.
@@ -166,7 +166,7 @@ impl Caller {
         match &self.awaiting {
             Awaiting::Hello => true,
             Awaiting::Greeting(challenged, _) => challenged.elapsed() > HELLO_CREDIT,
-            Awaiting::Tls(_) => false,
+            Awaiting::Tls(..) => false,
         }
     }
 
@@ -197,10 +197,11 @@ impl Caller {
                     if !security.tls {
                         return Ok(());
                     }
-                    self.awaiting = Awaiting::Tls(Box::new(security.credentials.tls().server()?));
+                    self.awaiting =
+                        Awaiting::Tls(Box::new(security.credentials.tls().server()?), Default::default());
                 }
-                Awaiting::Tls(connection) => {
-                    return tls::answer(connection, &self.socket, self.handshake.digest().as_ref());
+                Awaiting::Tls(connection, record) => {
+                    return tls::answer(connection, record, &self.socket, self.handshake.digest().as_ref());
                 }
             }
         }
@@ -219,7 +220,7 @@ impl Caller {
     fn into_link(self) -> io::Result<(Link, Vec<u8>)> {
         self.socket.set_nonblocking(false)?;
         let connection = match self.awaiting {
-            Awaiting::Tls(connection) => Some(*connection),
+            Awaiting::Tls(connection, _) => Some(*connection),
             Awaiting::Hello | Awaiting::Greeting(..) => None,
         };
         Ok((Link::established(self.socket, connection)?, self.message))

@@ -1,4 +1,7 @@
 //! TLS 1.3 with certificates at both ends, usable by one sending and one receiving thread at once.
+//!
+//! Nothing guards a record's length until the whole record has come, and one that damage has lengthened may never
+//! be whole. So a record holds bytes of only one header or payload, and one that promises more than is due is refused.
 
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
@@ -20,6 +23,14 @@ const BATCH_BYTES: usize = 64 << 10;
 
 /// A batch on its way in, one on its way out, rustls's copy of that, and its records in progress.
 pub(crate) const MEMORY_BYTES: u64 = 4 * BATCH_BYTES as u64;
+
+const RECORD_HEADER_BYTES: usize = 5;
+
+/// What sealing adds to a record's content: its type, and the tag.
+const SEAL_BYTES: usize = 17;
+
+/// The one record that may come unasked.
+const KEY_UPDATE_BYTES: usize = 5;
 
 /// A run's TLS settings for both ends.
 pub(crate) struct TlsConfigs {
@@ -72,10 +83,19 @@ pub(crate) fn call(mut connection: Connection, socket: &TcpStream, digest: &[u8]
 }
 
 /// Takes the other end of [`call`] as far as a non-blocking `socket` allows. It can be taken up again.
-pub(crate) fn answer(connection: &mut Connection, mut socket: &TcpStream, digest: &[u8]) -> io::Result<()> {
-    finish_handshake(connection, socket)?;
+///
+/// It reads nothing past the digest, so the [`Session`] begins with a new record.
+pub(crate) fn answer(
+    connection: &mut Connection,
+    record: &mut Record,
+    mut socket: &TcpStream,
+    digest: &[u8],
+) -> io::Result<()> {
     while connection.process_new_packets().map_err(invalid)?.plaintext_bytes_to_read() < digest.len() {
-        if connection.read_tls(&mut socket)? == 0 {
+        while connection.wants_write() {
+            connection.write_tls(&mut socket)?;
+        }
+        if record.pass_on(socket, connection)? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
     }
@@ -96,13 +116,40 @@ fn finish_handshake(connection: &mut Connection, mut socket: &TcpStream) -> io::
     Ok(())
 }
 
+/// How far a stream has got in its current record.
+#[derive(Default)]
+pub(crate) struct Record {
+    header: [u8; RECORD_HEADER_BYTES],
+    header_read: usize,
+    body_left: usize,
+}
+
+impl Record {
+    /// Gives `connection` more of the record's header or body, and returns how much.
+    fn pass_on(&mut self, mut stream: impl Read, connection: &mut Connection) -> io::Result<usize> {
+        if self.body_left > 0 {
+            let read = connection.read_tls(&mut stream.take(self.body_left as u64))?;
+            self.body_left -= read;
+            return Ok(read);
+        }
+        let read = stream.read(&mut self.header[self.header_read..])?;
+        self.header_read = (self.header_read + read) % RECORD_HEADER_BYTES;
+        if read > 0 && self.header_read == 0 {
+            self.body_left = u16::from_be_bytes([self.header[3], self.header[4]]).into();
+            let mut header = &self.header[..];
+            while !header.is_empty() && connection.read_tls(&mut header)? > 0 {}
+        }
+        Ok(read)
+    }
+}
+
 /// An established session. `connection` is never held while waiting on the socket.
 pub(crate) struct Session {
     socket: Arc<TcpStream>,
     connection: Mutex<Connection>,
     /// Encrypted bytes, and how many of them the socket has taken.
     outgoing: Mutex<(Vec<u8>, usize)>,
-    incoming: Mutex<(Box<[u8]>, Range<usize>)>,
+    incoming: Mutex<(Box<[u8]>, Range<usize>, Record)>,
 }
 
 impl Session {
@@ -112,13 +159,13 @@ impl Session {
             socket,
             connection: Mutex::new(connection),
             outgoing: Mutex::new((Vec::with_capacity(BATCH_BYTES + BATCH_BYTES / 64), 0)),
-            incoming: Mutex::new((vec![0; BATCH_BYTES].into(), 0..0)),
+            incoming: Mutex::new((vec![0; BATCH_BYTES].into(), 0..0, Record::default())),
         }
     }
 
     /// Whether it has taken more from the socket than has been read from it.
     pub fn has_read_ahead(&self) -> bool {
-        let (_, unread) = &*lock(&self.incoming);
+        let (_, unread, _) = &*lock(&self.incoming);
         unread.start < unread.end || !lock(&self.connection).wants_read()
     }
 }
@@ -130,7 +177,14 @@ impl Write for &Session {
         outgoing.clear();
         *sent = 0;
         let mut connection = lock(&self.connection);
-        let taken = connection.writer().write_vectored(plain)?;
+        let mut taken = 0;
+        for piece in plain {
+            let more = connection.writer().write(piece)?;
+            taken += more;
+            if more < piece.len() {
+                break;
+            }
+        }
         while connection.wants_write() {
             connection.write_tls(outgoing)?;
         }
@@ -155,8 +209,9 @@ impl Write for &Session {
 }
 
 impl Read for &Session {
+    /// `plain` must have room for all the rest of a header or payload.
     fn read(&mut self, plain: &mut [u8]) -> io::Result<usize> {
-        let (buffer, unread) = &mut *lock(&self.incoming);
+        let (buffer, unread, record) = &mut *lock(&self.incoming);
         loop {
             let mut connection = lock(&self.connection);
             match connection.reader().read(plain) {
@@ -164,7 +219,10 @@ impl Read for &Session {
                 outcome => return outcome,
             }
             if unread.start < unread.end {
-                unread.start += connection.read_tls(&mut &buffer[unread.clone()])?;
+                unread.start += record.pass_on(&buffer[unread.clone()], &mut connection)?;
+                if record.body_left > plain.len().max(KEY_UPDATE_BYTES) + SEAL_BYTES {
+                    return Err(invalid("a record is longer than its frame"));
+                }
                 connection.process_new_packets().map_err(invalid)?;
             } else {
                 drop(connection);

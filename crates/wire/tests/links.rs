@@ -154,6 +154,52 @@ fn one_callers_greeting_cannot_be_joined_to_anothers_session() {
 }
 
 #[test]
+fn damage_to_any_byte_of_the_last_frame_is_found_without_waiting_for_more() {
+    for tls in [false, true] {
+        let (security, payload) = (security(tls), [7; 40]);
+        let (listener, meddler) = (listen(&security), TcpListener::bind("127.0.0.1:0").unwrap());
+        for place in 0.. {
+            let (sender, receiver, mut near, mut far) = join_through(&meddler, &listener, &security);
+            sender.send(0, &payload).unwrap();
+            let mut bytes = [0; 1000];
+            let length = near.read(&mut bytes).unwrap();
+            let Some(byte) = bytes[..length].get_mut(place) else { break };
+            *byte = byte.wrapping_add(1);
+            far.write_all(&bytes[..length]).unwrap();
+            receiver.set_timeout(Some(Duration::from_secs(2))).unwrap();
+            match receiver.recv_vec(payload.len()) {
+                // TLS ignores the version in a record's header.
+                Ok(frame) => assert_eq!(frame, (0, payload.into())),
+                Err(error) => assert_eq!(error.kind(), ErrorKind::InvalidData, "byte {place} with tls {tls}"),
+            }
+        }
+    }
+}
+
+/// A caller's link and the listener's, and the meddler's connection to each, on which it has stopped passing bytes.
+fn join_through(
+    meddler: &TcpListener,
+    listener: &Listener,
+    security: &Security,
+) -> (Link, Link, TcpStream, TcpStream) {
+    thread::scope(|scope| {
+        let caller = scope.spawn(|| Link::connect(meddler.local_addr().unwrap(), security, b"", PATIENCE));
+        let answerer = scope.spawn(|| listener.accept(PATIENCE));
+        let (near, far) = (meddler.accept().unwrap().0, TcpStream::connect(listener.local_addr()).unwrap());
+        while !answerer.is_finished() {
+            for (mut from, mut to) in [(&near, &far), (&far, &near)] {
+                let mut bytes = Vec::new();
+                from.set_read_timeout(Some(Duration::from_millis(1))).unwrap();
+                from.read_to_end(&mut bytes).unwrap_err();
+                to.write_all(&bytes).unwrap();
+            }
+        }
+        near.set_read_timeout(None).unwrap();
+        (caller.join().unwrap().unwrap(), answerer.join().unwrap().unwrap().unwrap().0, near, far)
+    })
+}
+
+#[test]
 fn a_crowd_of_callers_all_get_in() {
     let security = security(true);
     let listener = listen(&security);

@@ -15,6 +15,11 @@ use rustix::thread::{UnshareFlags, unshare_unsafe};
 
 /// Makes a command start in such a folder. Where the kernel allows none, it starts where it would have.
 pub fn work_in_memory(command: &mut Command) {
+    // A filter on system calls may answer these with death.
+    // SAFETY: this only asks whether there is one.
+    if unsafe { libc::prctl(libc::PR_GET_SECCOMP) } > 0 {
+        return;
+    }
     // The folder has no other path, and etcd asks for one.
     command.env("PWD", "/proc/self/cwd");
     let before_exec = || {
@@ -48,6 +53,9 @@ fn enter_user_namespace() -> Result<()> {
 #[test]
 fn files_go_with_the_process_for_root_and_for_an_ordinary_user() -> anyhow::Result<()> {
     const NOBODY: u32 = 65534;
+    if std::fs::read_to_string("/proc/self/status")?.contains("Seccomp:\t2") {
+        return Ok(());
+    }
     let folder = tempfile::tempdir()?;
     let may_mount = |user: Option<u32>| {
         let mut unshare = Command::new("unshare");

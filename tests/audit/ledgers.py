@@ -85,9 +85,11 @@ def none_saved_twice(record: Record) -> Iterator[str]:
             saved = (
                 announced.get(new.epoch, new.time) < new.time - REPORT_SECONDS
                 or 2 * copies > record.setup["machines"]
-                or commits[new.epoch + EPOCHS_THAT_PROVE_RECOVERY]
+                or any(
+                    far.time >= old.time for far in commits[new.epoch + EPOCHS_THAT_PROVE_RECOVERY]
+                )
             )
-            if saved and not record.may_resume(new.epoch - 1, new.time):
+            if saved and not record.had_leave(new.epoch - 1, old.time, new.time):
                 yield f"epoch {new.epoch} was committed at {old.time:.1f}, and at {new.time:.1f}"
         commits[new.epoch].append(new)
 

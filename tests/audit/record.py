@@ -109,11 +109,9 @@ class Record:
         told = (note["event"] | {"time": note["time"]} for note in self.notes["seen"])
         return [event for event in told if event["event"] in kinds]
 
-    def may_resume(self, epoch: int, time: float) -> bool:
-        """Whether the user had let the run go back that far, and it had not yet recovered."""
-        ends = (note["time"] for note in self.notes["recovered"] if note["time"] < time)
-        since = max(ends, default=0)
-        return any(since < n["time"] <= time and n["floor"] <= epoch for n in self.notes["leave"])
+    def had_leave(self, epoch: int, since: float, until: float) -> bool:
+        """Whether, between those times, the user let the run go back as far as that epoch."""
+        return any(since < n["time"] <= until and n["floor"] <= epoch for n in self.notes["leave"])
 
     def _fault(self, note: dict) -> Fault:
         never = float("inf")

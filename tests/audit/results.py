@@ -70,11 +70,11 @@ def copies_restored(record: Record) -> Iterator[str]:
 
 
 def nothing_lost(record: Record) -> Iterator[str]:
-    saved = 0
+    saved, when = 0, 0.0
     for event in record.seen("epoch_saved", "resumed"):
         if event["event"] == "epoch_saved":
-            saved = max(saved, event["epoch"])
-        elif event["epoch"] < saved and not record.may_resume(event["epoch"], event["time"]):
+            saved, when = max(saved, event["epoch"]), event["time"]
+        elif event["epoch"] < saved and not record.had_leave(event["epoch"], when, event["time"]):
             yield f"resumed from epoch {event['epoch']} after epoch {saved} was saved"
     final = max((event["epoch"] for event in record.events("epoch_saved")), default=0)
     if final < saved:

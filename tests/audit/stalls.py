@@ -105,16 +105,17 @@ def blames_rightly(record: Record) -> Iterator[str]:
 
 
 def never_silent(record: Record) -> Iterator[str]:
-    """Unless a machine is slowed, ten seconds never pass without a saved epoch or a stall."""
+    """Except while a machine is slowed, ten seconds never pass without a saved epoch or a stall."""
     marks = record.seen("epoch_saved", "stalled", "resumed") + record.notes["train"]
     marks.sort(key=lambda mark: mark["time"])
     for before, after in pairwise(marks):
         if before.get("event") not in ("epoch_saved", "resumed"):
             continue
         faults = [f for f in record.faults if f.began < after["time"] and f.over > before["time"]]
-        if not faults or any(fault.slows or fault.kind == "kill_submitter" for fault in faults):
+        if not faults or any(fault.kind == "kill_submitter" for fault in faults):
             continue
-        seconds = after["time"] - max(before["time"], faults[0].began)
+        slowed_until = (fault.healed for fault in faults if fault.slows)
+        seconds = after["time"] - max(before["time"], faults[0].began, *slowed_until)
         if seconds > REPORT_SECONDS:
             yield f"{faults[0]}: {seconds:.1f} s with no epoch and no stall"
 

@@ -19,6 +19,18 @@ fn only_one_side_of_a_split_goes_on() {
     assert_kept(FIRST_SPLIT_SEED..FIRST_SPLIT_SEED + 200);
 }
 
+/// A coordinator that has just been cut off hears of a new epoch from the submitter, while its old reports show no copy.
+#[test]
+fn schedules_that_once_took_an_epoch_beyond_a_cut_for_lost_go_on() {
+    assert_kept([11_427, 11_645, 16_351, 22_688].map(|seed| FIRST_SPLIT_SEED + seed));
+}
+
+/// The lineup's machines have passed a gap in the ledger to each other, and only spares have the record.
+#[test]
+fn a_schedule_that_once_left_a_gap_in_the_ledger_fills_it() {
+    assert_kept([FIRST_SPLIT_SEED + 27_353]);
+}
+
 /// Most of a lineup is destroyed before a spare has had a slot. In the last, the network then splits.
 #[test]
 fn schedules_that_lose_most_machines_go_on_by_the_users_leave() {

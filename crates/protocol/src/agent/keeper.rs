@@ -7,7 +7,8 @@ use super::Work;
 use super::scribe::Scribe;
 use crate::store::Contents;
 use crate::{
-    Ballot, Cause, Directive, Epoch, Ledger, Machine, Phase, Promise, Record, Report, Source, Stall, Time,
+    Ballot, Cause, Directive, Epoch, Ledger, Machine, Phase, Presence, Promise, Record, Report, Source,
+    Stall, Time,
 };
 
 /// The pause before trying again what has failed.
@@ -162,14 +163,20 @@ impl Keeper {
         self.checked[&base]
     }
 
-    pub fn decide(&mut self, now: Time, directive: Option<&Directive>, work: &mut Vec<Work>) {
+    pub fn decide(
+        &mut self,
+        now: Time,
+        directive: Option<&Directive>,
+        peers: &Presence<()>,
+        work: &mut Vec<Work>,
+    ) {
         if self.probe_at.take_if(|due| now >= *due).is_some() {
             work.push(Work::Disk(DiskWork::Probe));
         }
         if self.trouble.is_none() {
             work.extend(self.scribe.write().map(Work::Disk));
         }
-        self.scrub(now, work);
+        self.scrub(now, peers, work);
         let Some(directive @ Directive { chores, standing, .. }) = directive else { return };
         work.extend(self.scribe.recall(now, directive).map(Work::Disk));
         let generation = self.fence().generation;
@@ -194,7 +201,7 @@ impl Keeper {
     }
 
     /// Reads everything back in turn, so that rot is found while there is still a good copy to repair it from.
-    fn scrub(&mut self, now: Time, work: &mut Vec<Work>) {
+    fn scrub(&mut self, now: Time, peers: &Presence<()>, work: &mut Vec<Work>) {
         if self.busy.contains(&self.scrubbing) || now < self.scrub_at {
             return;
         }
@@ -209,7 +216,7 @@ impl Keeper {
             }
             None => {
                 (self.scrubbing, self.scrub_at) = (Epoch::MAX, now + SCRUB_ROUND);
-                work.extend(self.scribe.check().map(Work::Disk));
+                work.extend(self.scribe.check(peers).map(Work::Disk));
             }
         }
     }

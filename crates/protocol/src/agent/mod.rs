@@ -173,7 +173,7 @@ impl Agent {
         self.peers.expire(now);
         self.directive.take_if(|(heard, _)| now >= *heard + SILENCE);
         let directive = self.directive.as_ref().map(|(_, directive)| directive);
-        self.keeper.decide(now, directive, &mut self.work);
+        self.keeper.decide(now, directive, &self.peers, &mut self.work);
         if let Some(fault) =
             self.directive.as_ref().and_then(|(heard, it)| self.keeper.missed_copy(*heard, it))
         {

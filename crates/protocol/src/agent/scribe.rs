@@ -2,7 +2,7 @@
 
 use super::keeper::RETRY;
 use super::{DiskEvent, DiskWork};
-use crate::{Directive, Ledger, Promise, Record, Time};
+use crate::{Directive, Ledger, Presence, Promise, Record, Time};
 
 /// How many machines one check asks for the records that are missing here.
 const ASKED_FOR_GAPS: usize = 3;
@@ -68,14 +68,14 @@ impl Scribe {
         Some(task)
     }
 
-    /// Reads the files back, if anything is synced.
-    pub fn check(&mut self) -> Option<DiskWork> {
-        let machines = &self.fence.lineup.machines;
+    /// Reads the files back, if anything is synced. For gaps it asks `peers` in turn, as only a spare may have a record.
+    pub fn check(&mut self, peers: &Presence<()>) -> Option<DiskWork> {
+        let machines: Vec<_> = peers.iter().map(|(machine, ())| machine).collect();
         let turn = machines.iter().cycle().skip(self.asked).take(ASKED_FOR_GAPS.min(machines.len()));
         self.asked = (self.asked + ASKED_FOR_GAPS) % machines.len().max(1);
         Some(DiskWork::CheckRecords(
             self.synced_records.filter(|&synced| synced > 0)?,
-            turn.cloned().collect(),
+            turn.copied().cloned().collect(),
         ))
     }
 

@@ -88,11 +88,11 @@ impl Coordinator {
         if self.reports.iter().any(|(_, report)| report.known > known) {
             return Err(None);
         }
-        if let Some(stall) = self.missing_records() {
-            return Err(Some(stall));
+        if self.lineup().iter().any(|machine| self.is_stranded(machine)) {
+            return Err(self.missing_epoch(known - 1));
         }
         match self.saved {
-            Some(saved) if saved >= known && !self.order.may_redo() => Err(Some(self.missing_epoch(saved))),
+            Some(saved) if saved >= known && !self.order.may_redo() => Err(self.missing_epoch(saved)),
             Some(saved) if saved >= known => {
                 self.note(Stall::new(Cause::Redo, format!("the record of saved epoch {saved} is lost")));
                 Ok(())
@@ -101,13 +101,10 @@ impl Coordinator {
         }
     }
 
-    /// Why a machine of the lineup cannot catch up, if all who had the records that it lacks have left since.
-    fn missing_records(&self) -> Option<Stall> {
-        self.lineup().iter().find_map(|machine| {
-            let report = self.reports.get(machine)?;
-            let is_stranded = self.sources_of_records(machine, report)?.is_empty();
-            is_stranded.then(|| self.missing_epoch(self.ledger.next_epoch() - 1))
-        })
+    /// Whether a machine cannot catch up, as all who had the records that it lacks have left since.
+    fn is_stranded(&self, machine: &Machine) -> bool {
+        let sources = self.reports.get(machine).and_then(|report| self.sources_of_records(machine, report));
+        sources.is_some_and(|sources| sources.is_empty())
     }
 
     /// Finishes the run, or starts its nodes.
@@ -164,7 +161,7 @@ impl Coordinator {
                 self.note(Stall::new(Cause::Redo, reason));
                 Ok(held)
             }
-            _ => Err(Some(self.missing_epoch(wanted))),
+            _ => Err(self.missing_epoch(wanted)),
         }
     }
 
@@ -194,21 +191,22 @@ impl Coordinator {
     }
 
     /// A stall while an absent machine might still bring the epoch, and else the end of the run.
-    fn missing_epoch(&self, epoch: Epoch) -> Stall {
+    ///
+    /// A report from before this generation may be out of date, with the epoch saved since beyond a cut.
+    fn missing_epoch(&self, epoch: Epoch) -> Wait {
         let absent = self.absent();
         let way_out =
             "`stratum train --redo-lost-epochs` goes back to the newest good one and computes the rest again";
         if absent.is_empty() {
-            return Stall::new(
-                Cause::EpochLost,
-                format!("every copy of saved epoch {epoch} is lost or corrupt; {way_out}"),
-            );
+            let all_have_spoken = self.reports.iter().all(|(machine, _)| self.current(machine).is_some());
+            let reason = format!("every copy of saved epoch {epoch} is lost or corrupt; {way_out}");
+            return all_have_spoken.then(|| Stall::new(Cause::EpochLost, reason));
         }
         let reason = format!(
             "no reachable machine has a good copy of saved epoch {epoch}; waiting for {} (or {way_out})",
             listed(&absent)
         );
-        Stall::of_machines(Cause::EpochMissing, reason, absent, &self.order, &self.promise.lineup)
+        Some(Stall::of_machines(Cause::EpochMissing, reason, absent, &self.order, &self.promise.lineup))
     }
 
     /// Every machine that the run has known, and that is not here.

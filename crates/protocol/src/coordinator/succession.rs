@@ -5,6 +5,7 @@
 //! new ones have accepted that in the same generation, it is settled.
 
 use super::Coordinator;
+use crate::presence::REDIAL;
 use crate::{Cause, Lineup, Machine, Promise, Report, Stall, listed};
 
 impl Coordinator {
@@ -81,8 +82,8 @@ impl Coordinator {
 
     /// Whether those who are here would do, with the submitter. Fewer claim no generation, which would end the others'.
     pub(super) fn could_have_quorum(&self) -> bool {
-        self.has_leave()
-            || self.promise.lineup.has_quorum(|machine| self.reports.get(machine).is_some(), true)
+        let is_here = |machine: &Machine| self.reports.heard_within(self.now, machine, REDIAL);
+        self.has_leave() || self.promise.lineup.has_quorum(is_here, true)
     }
 
     /// Whether the user has said that the absent machines are gone for good. The submitter's vote then does alone.
@@ -102,8 +103,12 @@ impl Coordinator {
 
     /// The new machines must have caught up, since any half of them will be trusted to know every saved epoch.
     fn is_accepted(&self) -> bool {
-        let lags =
-            |report: &Report| report.disk_trouble.is_none() && report.synced < self.ledger.next_epoch();
+        // One that is cut off may never catch up, and cannot be replaced before this is settled.
+        let is_cut_off =
+            |report: &Report| report.deaf_to.iter().any(|other| self.reports.get(other).is_some());
+        let lags = |report: &Report| {
+            report.synced < self.ledger.next_epoch() && report.disk_trouble.is_none() && !is_cut_off(report)
+        };
         self.carries(|lineup| *lineup == self.promise.lineup)
             && !self.lineup().iter().filter_map(|machine| self.reports.get(machine)).any(lags)
     }
@@ -115,9 +120,11 @@ impl Coordinator {
         let agrees = |machine: &Machine| {
             self.current(machine).filter(is_binding).is_some_and(|report| counts(&report.promise.lineup))
         };
-        let mut witnessed = self.reports.iter().map(|(_, report)| &report.witnessed);
-        let submitter_agrees =
-            witnessed.any(|it| it.generation == self.promise.generation && counts(&it.lineup));
-        (submitter_agrees && self.has_leave()) || self.promise.lineup.has_quorum(agrees, submitter_agrees)
+        let has_vote = |report: &&Report| {
+            report.witnessed.generation == self.promise.generation && counts(&report.witnessed.lineup)
+        };
+        let votes = || self.reports.iter().map(|(_, report)| report).filter(has_vote);
+        (self.has_leave() && votes().any(|report| report.has_leave))
+            || self.promise.lineup.has_quorum(agrees, votes().next().is_some())
     }
 }

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use stratum_base::{ByteSize, Refused, bad_input, peak_resident_bytes};
-use stratum_job::{ClusterSpec, Job};
+use stratum_job::{ClusterSpec, Job, TrainingSpec};
 use stratum_model::{Model, Reference, shard};
 use stratum_protocol::store::{Checksum, Manifest, Store};
 use stratum_protocol::{Facts, Ledger, Record};
@@ -51,7 +51,7 @@ pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> 
             return Ok(log.flush().map(|()| ledger)?);
         }
         log.flush()?;
-        facts = train_epoch(&mut reference, job.training.evaluates(record.epoch + 1))?;
+        facts = train_epoch(&mut reference, &job.training, record.epoch + 1)?;
     }
 }
 
@@ -69,15 +69,17 @@ fn check_memory(model: &Model, vertices: u64) -> Result<(), Refused> {
     )))
 }
 
-fn train_epoch(reference: &mut Reference, evaluate: bool) -> Result<Facts> {
+fn train_epoch(reference: &mut Reference, training: &TrainingSpec, epoch: u64) -> Result<Facts> {
     let started = Instant::now();
     let loss = Some(reference.train_epoch()?);
-    let scores = if evaluate { scores(reference.evaluate()?) } else { Default::default() };
+    let last_batch = epoch * training.batches_per_epoch - 1;
+    let scores = if training.evaluates(epoch) { scores(reference.evaluate()?) } else { Default::default() };
     Ok(Facts {
         loss,
         scores,
         seconds: started.elapsed().as_secs_f64(),
         peak_node_bytes: peak_resident_bytes()?,
+        staleness_seen: last_batch - training.version_used_by(last_batch),
         ..Facts::default()
     })
 }

@@ -47,7 +47,7 @@ fn schedules_that_once_told_a_stall_late_do_so_in_time() {
 /// A hung disk comes back, or a short cut heals, just as a disk hangs.
 #[test]
 fn schedules_in_which_a_disk_takes_over_from_a_short_fault_tell_it_in_time() {
-    assert_kept([52_187, 78_008, 97_877, 127_428, 132_072, 143_930, 183_788]);
+    assert_kept([52_187, 78_008, 97_877, 127_428, 132_072, 143_930, 183_788, 367_621]);
 }
 
 /// A disk fills after it has taken its copy of an epoch, and before it has the record.

@@ -10,10 +10,11 @@ const SLOWEST_RESTART: Duration = Duration::from_secs(15);
 
 impl Narrator {
     /// What the coordinator blames. One that was cut off misses all the others, which adds nothing to a stall.
-    pub(super) fn verdict(&self, now: Time, standing: &Standing) -> Option<Stall> {
-        let is_refuted =
-            |stall: &Stall| self.lookout.refutes(now, stall, &self.order, &standing.promise.lineup);
-        standing.stall.clone().filter(|stall| !(self.told.stalled && is_refuted(stall)))
+    pub(super) fn verdict<'a>(&self, standing: &'a Standing) -> Option<&'a Stall> {
+        standing
+            .stall
+            .as_ref()
+            .filter(|_| !(self.told.stalled && self.lookout.refutes(self.now, &self.order, standing)))
     }
 
     pub(super) fn first_hand(&self, now: Time) -> Option<Stall> {

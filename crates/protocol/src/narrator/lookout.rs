@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::handover::Handover;
-use super::lapses::{Lapse, Lapses};
 use super::roll::Roll;
-use super::vigil::{LAPSE, Signs, Vigil};
 use crate::presence::REDIAL;
 use crate::{
     Cause, Lineup, Machine, Order, Phase, Presence, Promise, SILENCE, Stall, Standing, Time, View, listed,
@@ -14,6 +12,9 @@ use crate::{
 
 /// How long the first election may take on machines that all answer.
 pub(super) const FIRST_ELECTION: Duration = Duration::from_secs(30);
+
+/// How long a coordinator must have been heard before it can vouch for others.
+const AWAKE_FOR: Duration = Duration::from_millis(2500);
 
 #[derive(Debug)]
 pub(super) struct Lookout {
@@ -26,16 +27,10 @@ pub(super) struct Lookout {
     spares_lost: Vec<Machine>,
     /// Where the last coordinator that had the nodes running was.
     coordinator_host: Option<Machine>,
-    /// When each machine last heard all its peers and nodes, and when the coordinator last knew that of all.
-    easy_at: BTreeMap<Machine, Time>,
+    /// When the coordinator last knew that every machine heard all its peers and nodes.
     coordinator_easy_at: Time,
     /// When a coordinator was last heard, and since when without a lapse.
     coordinator_heard: (Time, Time),
-    /// Of all the machines together, for when one fault takes over from another.
-    vigil: Vigil,
-    lapses: Lapses,
-    born: Time,
-    /// Whether a stall has been told. That is all that the common vigil is for, so it then accuses nobody.
     is_stalled: bool,
 }
 
@@ -48,12 +43,8 @@ impl Lookout {
             roll: Roll::default(),
             spares_lost: Vec::new(),
             coordinator_host: None,
-            easy_at: BTreeMap::new(),
             coordinator_easy_at: now,
             coordinator_heard: (now, now),
-            vigil: Vigil::new(now),
-            lapses: Lapses::default(),
-            born: now,
             is_stalled: false,
         }
     }
@@ -65,7 +56,7 @@ impl Lookout {
             self.roll = Roll::presume(now, order, lineup);
             views.iter().for_each(|(machine, view)| self.roll.hear(now, order, machine, view));
         }
-        (self.views, self.vigil) = (Presence::settled(now, views), Vigil::new(now));
+        self.views = Presence::settled(now, views);
     }
 
     pub fn hear(&mut self, now: Time, order: &Order, machine: &Machine, view: View) {
@@ -73,9 +64,6 @@ impl Lookout {
         self.handover.hear(now, view.etcd.refounded, self.is_stalled);
         if view.etcd.member_down {
             self.members_down.hear(now, machine, ());
-        }
-        if !view.uneasy {
-            self.easy_at.insert(machine.clone(), now);
         }
         self.views.hear(now, machine, view);
     }
@@ -89,7 +77,7 @@ impl Lookout {
         let since = if now >= last + REDIAL { now } else { since };
         self.coordinator_heard = (now, since);
         // One that wakes from a pause takes the reports that waited for it as fresh.
-        if !standing.uneasy && now >= since + LAPSE {
+        if !standing.uneasy && now >= since + AWAKE_FOR {
             self.coordinator_easy_at = now.saturating_sub(REDIAL);
         }
     }
@@ -104,39 +92,7 @@ impl Lookout {
         };
         self.spares_lost =
             self.roll.heard_since(now.saturating_sub(2 * SILENCE)).filter(is_lost_spare).cloned().collect();
-        let easy_at = |machine| {
-            let own = self.easy_at.get(machine).copied().unwrap_or_default();
-            if self.views.heard_within(now, machine, REDIAL / 2) {
-                own
-            } else {
-                own.max(self.coordinator_easy_at)
-            }
-        };
-        let beats = lineup.machines.iter().map(easy_at).min().unwrap_or_default();
-        let disk = self.roll.advance(now, lineup, self.coordinator_easy_at);
-        self.vigil.observe(now, Signs { beats, disk });
-        self.note_lapses(now, lineup);
-    }
-
-    fn note_lapses(&mut self, now: Time, lineup: &Lineup) {
-        let of_disk = |machine| {
-            let is_fault = self.views.get(machine).is_some_and(|view| view.has_odometer);
-            Some(Lapse { since: self.roll.disk_lapses_since(now, machine)?, is_fault })
-        };
-        let of_disks: Vec<_> = lineup.machines.iter().filter_map(of_disk).collect();
-        if self.is_stalled {
-            return self.lapses.settle(&of_disks);
-        }
-        let is_uneasy = |machine| self.views.get(machine).is_some_and(|view| view.uneasy);
-        // At the start all are uneasy, until they have met.
-        let misses_beats = now >= self.born + REDIAL && lineup.machines.iter().any(is_uneasy);
-        self.lapses.observe(now, &of_disks, misses_beats);
-    }
-
-    /// A stall has been told, so the count starts again when it ends.
-    pub fn forgive(&mut self, now: Time, is_named: impl Fn(&Machine) -> bool) {
-        (self.vigil, self.lapses) = (Vigil::new(now), Lapses::default());
-        self.roll.forgive(now, is_named);
+        self.roll.advance(now, lineup, self.coordinator_easy_at, is_stalled);
     }
 
     /// What the agents have found for themselves in the generation of `promise`.
@@ -160,8 +116,9 @@ impl Lookout {
             let doubted = listed(lineup.machines.iter().filter(is_uneasy));
             Stall::new(Cause::Link, format!("heartbeats to or from {doubted} keep failing"))
         };
-        let is_overdue = self.vigil.is_overdue(now) || self.lapses.are_overdue;
-        unanswered(false).or_else(|| is_overdue.then(|| unanswered(!self.is_stalled).unwrap_or_else(vague)))
+        // Within a stall, only its own lapses accuse a machine.
+        let anyone = || unanswered(!self.is_stalled).unwrap_or_else(vague);
+        unanswered(false).or_else(|| self.roll.lapses.is_overdue().then(anyone))
     }
 
     /// Why no coordinator is heard: machines that are gone or cut off, etcd, or the coordinator itself.
@@ -192,10 +149,17 @@ impl Lookout {
         Stall::of_silence(quiet.cloned().collect(), order, lineup)
     }
 
-    /// Whether `stall` says only that machines are silent, and they have been heard here all along.
-    pub fn refutes(&self, now: Time, stall: &Stall, order: &Order, lineup: &Lineup) -> bool {
-        Stall::of_silence(stall.machines.clone(), order, lineup).as_ref() == Some(stall)
-            && stall.machines.iter().all(|machine| self.views.heard_throughout(now, machine, SILENCE))
+    /// Whether a coordinator only misses machines that have been heard here all along.
+    ///
+    /// That it needs them back is true of a cut between it and them, unless it has just come back itself.
+    pub fn refutes(&self, now: Time, order: &Order, standing: &Standing) -> bool {
+        let Some(stall) = &standing.stall else { return false };
+        let is_steady = |machine| self.views.heard_throughout(now, machine, SILENCE);
+        let misses = match stall.cause {
+            Cause::NeedsMachine => !standing.host.iter().all(is_steady),
+            _ => Stall::of_silence(stall.machines.clone(), order, &standing.promise.lineup) == standing.stall,
+        };
+        misses && stall.machines.iter().all(is_steady)
     }
 
     /// A new generation runs. After a cut, it may be one that began under the etcd which is just being given up.

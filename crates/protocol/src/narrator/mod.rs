@@ -8,7 +8,6 @@ mod lookout;
 mod quorum;
 mod recall;
 mod roll;
-mod vigil;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -70,8 +69,8 @@ pub struct Narrator {
     running: Option<Ballot>,
     /// What has been told of the present stall.
     stalls: Vec<Stall>,
-    /// Whether the submitter, who supplies tiles, has been here long enough for machines to have got them.
-    has_supplied: bool,
+    /// When it last narrated.
+    now: Time,
     ended: bool,
 }
 
@@ -91,7 +90,7 @@ impl Narrator {
             told,
             running: None,
             stalls: Vec::new(),
-            has_supplied: false,
+            now,
             ended: false,
         }
     }
@@ -132,8 +131,8 @@ impl Narrator {
     /// What there is to tell now.
     pub fn narrate(&mut self, now: Time) -> Vec<Event> {
         self.lookout.advance(now, &self.lineup(), self.told.stalled);
-        self.has_supplied = now >= self.born + SILENCE;
-        let mut events = Vec::new();
+        self.now = now;
+        let (mut events, epoch_before) = (Vec::new(), self.told.epoch);
         match self.live_standing(now) {
             _ if self.ended => {}
             // A run that is being stopped only catches up.
@@ -147,6 +146,9 @@ impl Narrator {
         if self.told.stalled && !self.ended && self.order.goal != Goal::Rest {
             self.tell_victims(now, &mut events);
             self.tell_stall(self.want_of_majority(now), &mut events);
+        }
+        if self.told.epoch > epoch_before {
+            self.lookout.roll.lapses.saved_at = now;
         }
         self.ledger.forget(self.order.recent_records, self.told.epoch);
         events
@@ -175,7 +177,7 @@ impl Narrator {
         }
         match standing.phase {
             Phase::Waiting | Phase::Preparing { .. } => {
-                let stalls = self.verdict(now, standing).into_iter().chain(self.first_hand(now));
+                let stalls = self.verdict(standing).cloned().into_iter().chain(self.first_hand(now));
                 let stalls =
                     stalls.chain(self.slow_restart(now).filter(|_| standing.phase == Phase::Waiting));
                 stalls.for_each(|stall| self.tell_stall(Some(stall), events));
@@ -194,7 +196,7 @@ impl Narrator {
                 if !standing.joined && self.stalls.iter().any(|told| told.cause == Cause::Link) => {}
             Phase::Running { base, released } => {
                 // What held this generation up, or one part of that, may have been over before it was seen.
-                let missed = self.verdict(now, standing).filter(|_| self.running != Some(generation));
+                let missed = self.verdict(standing).filter(|_| self.running != Some(generation)).cloned();
                 let went_back = missed.as_ref().is_some_and(|stall| stall.cause == Cause::Redo);
                 let is_behind = went_back && released < self.told.epoch;
                 let was_watching = self.running.is_some() || !self.stalls.is_empty();
@@ -240,7 +242,7 @@ impl Narrator {
         if self.told.stalled {
             let lineup = self.lineup();
             let is_named = |node| self.stalls.iter().any(|told| told.unreachable.contains(node));
-            self.lookout.forgive(now, |machine| self.order.nodes_on(&lineup, machine).iter().all(is_named));
+            self.lookout.roll.forgive(|machine| self.order.nodes_on(&lineup, machine).iter().all(is_named));
         }
         if self.running != Some(generation) {
             self.lookout.end_handover();
@@ -267,7 +269,8 @@ impl Narrator {
 
     /// Tells of a stall, unless all that it says has been told.
     fn tell_stall(&mut self, stall: Option<Stall>, events: &mut Vec<Event>) {
-        let stall = stall.filter(|stall| stall.cause != Cause::Dataset || self.has_supplied);
+        // The submitter supplies tiles, so it must have been here long enough for machines to have got them.
+        let stall = stall.filter(|stall| stall.cause != Cause::Dataset || self.now >= self.born + SILENCE);
         let stall = stall.filter(|stall| !self.lookout.is_mere_handover(stall));
         let Some(stall) = stall.map(|stall| self.lookout.locate(stall)) else { return };
         let is_echo = stall.cause >= Cause::Coordinator;
@@ -304,7 +307,7 @@ impl Narrator {
     /// What the coordinator last said holds the run up.
     pub fn stall(&self) -> Option<&Stall> {
         let (_, standing) = self.standing.as_ref()?;
-        standing.stall.as_ref().filter(|_| matches!(standing.phase, Phase::Waiting | Phase::Preparing { .. }))
+        self.verdict(standing).filter(|_| matches!(standing.phase, Phase::Waiting | Phase::Preparing { .. }))
     }
 
     /// Whether the coordinator has said that the goal is reached, and the last epoch's record has come.

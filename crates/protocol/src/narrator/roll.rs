@@ -7,22 +7,28 @@ use std::time::Duration;
 
 use stratum_base::NodeId;
 
-use super::vigil::{LAPSE, Signs, Vigil};
+use super::lapses::{Lapse, Lapses, Sign, Weight};
 use crate::presence::REDIAL;
-use crate::{Ballot, Cause, Lineup, Machine, Order, Phase, Stall, Time, View, listed};
+use crate::{Ballot, Cause, HEARTBEAT, Lineup, Machine, Order, Phase, Stall, Time, View, listed};
 
 /// A disk is only said to hang if it has shown no sign for this long while its machine was heard.
 const SEEN_STILL_FOR: Duration = Duration::from_secs(6);
+
+/// A disk that works gives a sign well within this.
+const DISK_LAPSE: Duration = Duration::from_secs(2);
+
+/// A disk that lapses again within this is only slow.
+const BACK_TO_BACK: Duration = Duration::from_millis(2500);
 
 /// What one machine has answered.
 #[derive(Debug)]
 struct Entry {
     heard_at: Time,
-    /// By its own word. The vigil also has the coordinator's.
-    signs: Signs,
-    vigil: Vigil,
-    /// When it last had a slot, and so its vigil was kept.
-    watched_at: Time,
+    /// When each kind of [`Sign`] last came.
+    nodes_at: Time,
+    peers_at: Time,
+    disk_at: Time,
+    has_odometer: bool,
     disk_signs: Option<u64>,
     disk_seen_still: Duration,
     /// When its disk last moved again after it was seen to lapse.
@@ -39,9 +45,11 @@ impl Entry {
         let (disk_signs, disk_seen_still, quiet, started, lost) = Default::default();
         Self {
             heard_at: now,
-            signs: Signs::at(now),
-            vigil: Vigil::new(now),
-            watched_at: now,
+            nodes_at: now,
+            // At the start all are uneasy, until they have met.
+            peers_at: now + REDIAL,
+            disk_at: now,
+            has_odometer: false,
             disk_signs,
             disk_seen_still,
             disk_back_at: None,
@@ -51,27 +59,32 @@ impl Entry {
         }
     }
 
-    /// Which sign is lacking, if one is.
-    fn lack(&self, now: Time, machine: &Machine, order: &Order, lineup: &Lineup) -> Option<Stall> {
-        let blame = |cause, reason| Stall::of_machines(cause, reason, vec![machine.clone()], order, lineup);
-        let lacks_beats = self.vigil.signs.lack_beats(now);
-        if lacks_beats && (self.quiet.is_empty() || now >= self.heard_at + REDIAL) {
-            Stall::of_silence(vec![machine.clone()], order, lineup)
-        } else if self.vigil.signs.lack_disk(now) {
-            Some(match self.disk_seen_still >= SEEN_STILL_FOR {
-                true => blame(Cause::Disk, format!("the disk of {machine} hangs")),
-                false => blame(Cause::Link, format!("there is no word that the disk of {machine} works")),
-            })
-        } else {
-            let reason = || format!("node {} on {machine} is silent", listed(&self.quiet));
-            lacks_beats.then(|| Stall { unreachable: self.quiet.clone(), ..blame(Cause::Node, reason()) })
-        }
+    /// Each sign that is late, since when something may have been wrong, and what that weighs.
+    fn lapses(&self, now: Time) -> impl Iterator<Item = (Sign, Time, Weight)> {
+        let of_beats = |sign, since: Time| {
+            let says_so = since < self.heard_at;
+            // Heartbeats are missed for a while before a view says so, and a pause would hide that of its nodes.
+            let began = if says_so || sign == Sign::Nodes { since.saturating_sub(REDIAL) } else { since };
+            (says_so || now >= since + REDIAL).then(|| (sign, began, Weight::of_beats(now - began)))
+        };
+        let weight = match self.disk_back_at {
+            Some(back) if self.disk_at < back + BACK_TO_BACK => Weight::Slow,
+            _ if self.has_odometer => Weight::Odd,
+            _ => Weight::Doubtful,
+        };
+        // Views that are late say nothing of the disk.
+        let is_still = now >= self.disk_at + DISK_LAPSE && self.disk_seen_still + HEARTBEAT >= DISK_LAPSE;
+        let of_disk = is_still.then_some((Sign::Disk, self.disk_at, weight));
+        [of_beats(Sign::Nodes, self.nodes_at), of_beats(Sign::Peers, self.peers_at), of_disk]
+            .into_iter()
+            .flatten()
     }
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Roll {
     entries: BTreeMap<Machine, Entry>,
+    pub lapses: Lapses,
     /// The generation in which training last resumed.
     pub resumed_in: Ballot,
 }
@@ -83,21 +96,25 @@ impl Roll {
             let started = order.nodes_on(lineup, machine).iter().map(|&node| (node, Ballot(u64::MAX)));
             (machine.clone(), Entry { started: started.collect(), ..Entry::new(now) })
         };
-        Self { entries: lineup.machines.iter().map(entry).collect(), resumed_in: Ballot(u64::MAX) }
+        let entries = lineup.machines.iter().map(entry).collect();
+        Self { entries, lapses: Lapses::default(), resumed_in: Ballot(u64::MAX) }
     }
 
     pub fn hear(&mut self, now: Time, order: &Order, machine: &Machine, view: &View) {
         let entry = self.entries.entry(machine.clone()).or_insert_with(|| Entry::new(now));
         entry.disk_seen_still += (now - entry.heard_at).min(REDIAL / 2);
-        (entry.heard_at, entry.quiet) = (now, view.quiet.clone());
+        (entry.heard_at, entry.quiet, entry.has_odometer) = (now, view.quiet.clone(), view.has_odometer);
         if view.quiet.is_empty() {
-            entry.signs.beats = now;
+            entry.nodes_at = now;
+        }
+        if !view.uneasy {
+            entry.peers_at = now;
         }
         if entry.disk_signs.replace(view.disk_signs) != Some(view.disk_signs) {
-            if entry.disk_seen_still >= LAPSE {
+            if entry.disk_seen_still >= DISK_LAPSE {
                 entry.disk_back_at = Some(now);
             }
-            (entry.signs.disk, entry.disk_seen_still) = (now, Duration::ZERO);
+            (entry.disk_at, entry.disk_seen_still) = (now, Duration::ZERO);
         }
         let started = if view.order == order.id { view.started.clone() } else { Vec::new() };
         let before = std::mem::replace(&mut entry.started, started);
@@ -114,35 +131,27 @@ impl Roll {
         }
     }
 
-    /// Moves the clocks of the lineup's machines, and returns when all their disks were last known to work.
+    /// Notes the lapses of the lineup's machines.
     ///
     /// The coordinator last found all well at `vouched_at`, which stands in for a machine that is not heard here.
-    pub fn advance(&mut self, now: Time, lineup: &Lineup, vouched_at: Time) -> Time {
-        let mut oldest = Signs::at(now);
+    pub fn advance(&mut self, now: Time, lineup: &Lineup, vouched_at: Time, is_stalled: bool) {
+        let mut present = Vec::new();
         for machine in &lineup.machines {
-            if !self.entries.contains_key(machine) {
-                self.entries.insert(machine.clone(), Entry::new(now));
-            }
-            let Some(entry) = self.entries.get_mut(machine) else { continue };
+            let entry = self.entries.entry(machine.clone()).or_insert_with(|| Entry::new(now));
             if vouched_at >= entry.heard_at + REDIAL / 2 {
-                entry.signs.disk = vouched_at + REDIAL;
+                [entry.nodes_at, entry.peers_at, entry.disk_at] = [vouched_at + REDIAL; 3];
             }
-            let is_vouched_for = vouched_at > entry.signs.beats;
-            let beats = if is_vouched_for { vouched_at + REDIAL } else { entry.signs.beats };
-            if now >= std::mem::replace(&mut entry.watched_at, now) + REDIAL {
-                entry.vigil = Vigil::new(now);
-            }
-            entry.vigil.observe(now, Signs { beats, ..entry.signs });
-            oldest = oldest.oldest(entry.signs);
+            let own = |(sign, began, weight)| Lapse {
+                machine: machine.clone(),
+                sign,
+                began,
+                until: now,
+                weight,
+                is_untold: !is_stalled,
+            };
+            present.extend(entry.lapses(now).map(own));
         }
-        oldest.disk
-    }
-
-    /// When the disk of `machine` last gave a sign, if the next is late. One that lapses back to back is only slow.
-    pub fn disk_lapses_since(&self, now: Time, machine: &Machine) -> Option<Time> {
-        let Entry { signs, disk_back_at, .. } = self.entries.get(machine)?;
-        let is_slow = disk_back_at.is_some_and(|back| signs.disk < back + LAPSE);
-        (signs.lack_disk(now) && !is_slow).then_some(signs.disk)
+        self.lapses.observe(now, present);
     }
 
     pub fn heard_since(&self, time: Time) -> impl Iterator<Item = &Machine> {
@@ -150,22 +159,33 @@ impl Roll {
     }
 
     /// Training has resumed, so all that befell the nodes before is over, if the stall named them.
-    pub fn forgive(&mut self, now: Time, is_named: impl Fn(&Machine) -> bool) {
-        for (machine, entry) in &mut self.entries {
-            if is_named(machine) {
-                entry.vigil = Vigil::new(now);
-            }
-            entry.lost.clear();
-        }
+    pub fn forgive(&mut self, is_named: impl Fn(&Machine) -> bool) {
+        self.lapses.forgive(is_named);
+        self.entries.values_mut().for_each(|entry| entry.lost.clear());
     }
 
     /// The lineup's machines whose signs have been lacking too long, or with `at_all`, are lacking now.
     pub fn unanswered(&self, now: Time, order: &Order, lineup: &Lineup, at_all: bool) -> Vec<Stall> {
-        let lack = |machine| {
-            let entry = self.entries.get(machine).filter(|entry| at_all || entry.vigil.is_overdue(now))?;
-            entry.lack(now, machine, order, lineup)
-        };
-        lineup.machines.iter().filter_map(lack).collect()
+        let suspects = lineup.machines.iter().filter(|machine| at_all || self.lapses.accuse(machine));
+        suspects.filter_map(|machine| self.lack(now, machine, order, lineup)).collect()
+    }
+
+    /// Which of its own signs `machine` lacks, if any.
+    fn lack(&self, now: Time, machine: &Machine, order: &Order, lineup: &Lineup) -> Option<Stall> {
+        let Entry { quiet, heard_at, disk_seen_still, .. } = self.entries.get(machine)?;
+        let blame = |cause, reason| Stall::of_machines(cause, reason, vec![machine.clone()], order, lineup);
+        let lacks_beats = self.lapses.goes_on(machine, Sign::Nodes);
+        if lacks_beats && (quiet.is_empty() || now >= *heard_at + REDIAL) {
+            Stall::of_silence(vec![machine.clone()], order, lineup)
+        } else if self.lapses.goes_on(machine, Sign::Disk) {
+            Some(match *disk_seen_still >= SEEN_STILL_FOR {
+                true => blame(Cause::Disk, format!("the disk of {machine} hangs")),
+                false => blame(Cause::Link, format!("there is no word that the disk of {machine} works")),
+            })
+        } else {
+            let reason = || format!("node {} on {machine} is silent", listed(quiet));
+            lacks_beats.then(|| Stall { unreachable: quiet.clone(), ..blame(Cause::Node, reason()) })
+        }
     }
 
     /// Every victim: the processes that have gone, and those that have not been answered for.

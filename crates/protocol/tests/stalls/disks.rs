@@ -11,7 +11,7 @@ fn hung(view: View) -> View {
 fn a_hung_disk_is_told_in_time_though_its_machine_and_the_coordinator_die_meanwhile() {
     let told =
         stalls(|second, slot, view| (second < 10.5).then(|| if slot == 0 { hung(view) } else { view }));
-    assert_eq!(told[0], (14.0, vec![NodeId(0)]));
+    assert_eq!(told[0], (13.0, vec![NodeId(0)]));
 }
 
 #[test]
@@ -37,7 +37,33 @@ fn a_disk_that_hangs_as_another_comes_back_or_a_short_cut_heals_does_not_restart
     };
     let after_a_hang = hangs_after(|_, view| View { has_odometer: true, ..hung(view) });
     let after_a_cut = hangs_after(|second, view| View { uneasy: second >= 7.0, ..view });
-    assert_eq!([&after_a_hang[0], &after_a_cut[0]], [&(14.0, vec![NodeId(1)]); 2]);
+    assert_eq!([&after_a_hang[0], &after_a_cut[0]], [&(14.0, vec![NodeId(1)]), &(13.5, vec![NodeId(1)])]);
+}
+
+#[test]
+fn a_disk_that_hangs_a_moment_after_a_long_pause_is_told_sooner() {
+    let told = stalls(|second, slot, view| match slot {
+        0 => (!(5.5..10.5).contains(&second)).then_some(view),
+        _ => Some(View { disk_signs: view.disk_signs.min(13), ..view }),
+    });
+    assert_eq!(told[0], (18.0, vec![NodeId(1)]));
+}
+
+#[test]
+fn two_short_hangs_count_towards_a_node_that_then_freezes() {
+    let told = stalls(|second, slot, view| match (second, slot) {
+        (..8.0, 0) => Some(hung(view)),
+        (7.0..10.0, 1) => Some(View { disk_signs: 7, ..view }),
+        (12.0.., 0) => Some(View { quiet: vec![NodeId(0)], uneasy: true, ..view }),
+        _ => Some(view),
+    });
+    assert_eq!(told[0], (14.0, vec![NodeId(0)]));
+}
+
+#[test]
+fn heartbeats_that_keep_coming_late_are_no_stall() {
+    let late = |second: f64, slot| (second + 2.0 * slot as f64) % 4.0 >= 3.0;
+    assert_eq!(stalls(|second, slot, view| Some(View { uneasy: late(second, slot), ..view })), []);
 }
 
 #[test]

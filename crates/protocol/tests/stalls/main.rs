@@ -136,6 +136,22 @@ fn a_coordinator_that_returns_from_a_cut_is_not_believed_that_the_others_were_aw
 }
 
 #[test]
+fn a_coordinator_is_believed_that_it_needs_a_machine_which_is_heard_unless_it_has_just_returned() {
+    let needs = |host: &str, missed: &str, view: View| {
+        let silence = Stall::of_silence(vec![missed.into()], &order(), &order().first_lineup())?;
+        let standing = view.standing.map(|it| Standing { host: Some(host.into()), ..it });
+        Some(halted(View { standing, ..view }, Stall { cause: Cause::NeedsMachine, ..silence }))
+    };
+    let told = stalls(|second, slot, view| match (second, slot) {
+        (..5.0, _) => Some(view),
+        (..20.0, 0) => None,
+        (..20.0, _) => needs("b", "a", view),
+        _ => needs("a", "b", view),
+    });
+    assert_eq!(told.iter().find(|(_, nodes)| *nodes != [NodeId(0)]), Some(&(26.0, vec![NodeId(1)])));
+}
+
+#[test]
 fn a_node_that_is_replaced_while_another_machine_is_dead_is_named_at_once() {
     let dead = Stall::of_silence(vec!["b".into()], &order(), &order().first_lineup()).expect("b is silent");
     let told = stalls(|second, slot, view| match (second, slot) {

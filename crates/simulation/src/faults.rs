@@ -13,6 +13,9 @@ use crate::disk::SimulatedDisk;
 use crate::network::{Happening, Party, up_to};
 use crate::world::World;
 
+/// Seeds from this one on deal only short hangs, cuts and pauses. A few such chains look like slowness, and fail.
+pub const FIRST_CHAIN_SEED: u64 = 2_000_000_000;
+
 /// Reports of what a disk held before it was harmed may be acted on for this long.
 const STALE_REPORTS: Duration = Duration::from_secs(15);
 
@@ -55,6 +58,8 @@ pub struct Weather {
     pub is_harsh: bool,
     /// Each schedule has only some kinds, so that rare combinations get many tries.
     pub kinds: Vec<Fault>,
+    /// In milliseconds, the longest that a fault or a rest may last: an instant, a while, or beyond every timeout.
+    spells: [u64; 4],
     left: u32,
     /// When all faults so far will have been undone.
     pub calm_from: Time,
@@ -77,12 +82,21 @@ impl Weather {
         Self {
             is_harsh,
             kinds,
+            spells: [50, 1000, 8000, 25_000],
             left: rng.u32(1..16),
             calm_from: Time::ZERO,
             destroyed: BTreeSet::new(),
             user_was_asked: false,
             harmed_at: None,
             old_disk: None,
+        }
+    }
+
+    /// Aims at faults that take over from one another.
+    pub fn plan_chains(&mut self) {
+        self.spells = [1000, 3000, 5000, 8000];
+        if self.is_harsh {
+            self.kinds = vec![HangDisk, HangDisk, FreezeMachine, CutMachine, CutLink, FreezeNode, SlowDisk];
         }
     }
 }
@@ -122,9 +136,8 @@ impl World {
         }
     }
 
-    /// An instant, a while, or longer than every timeout.
     fn spell(&mut self) -> Duration {
-        let most = [50, 1000, 8000, 25_000][self.rng.usize(..4)];
+        let most = self.weather.spells[self.rng.usize(..4)];
         up_to(&mut self.rng, most)
     }
 

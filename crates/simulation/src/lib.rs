@@ -19,6 +19,7 @@ mod splits;
 mod world;
 
 pub use checker::Tally;
+pub use faults::FIRST_CHAIN_SEED;
 pub use splits::FIRST_SPLIT_SEED;
 
 /// A mistake to plant, to show that the checks can fail.

@@ -15,7 +15,7 @@ use crate::etcd::Cluster;
 use crate::faults::Weather;
 use crate::host::Host;
 use crate::network::{Happening, Input, Letter, Network, Party, up_to};
-use crate::{Bug, FIRST_SPLIT_SEED};
+use crate::{Bug, FIRST_CHAIN_SEED, FIRST_SPLIT_SEED};
 
 /// How often each process wakes by itself.
 pub const TICK: Duration = Duration::from_millis(250);
@@ -58,7 +58,7 @@ pub fn index_of(machine: &Machine) -> usize {
 
 impl World {
     pub fn new(seed: u64, bug: Option<Bug>, trace: bool) -> Self {
-        let mut rng = Rng::with_seed(seed);
+        let mut rng = Rng::with_seed(seed % FIRST_CHAIN_SEED);
         let (patience, keep) = (
             Some(rng.u64(8..30)).filter(|_| rng.u8(..4) == 0),
             Some(rng.u64(1..4)).filter(|_| rng.u8(..6) > 0),
@@ -83,7 +83,9 @@ impl World {
         };
         (0..world.rng.usize(2..=5)).for_each(|_| world.add_machine(Duration::ZERO));
         world.issue_order();
-        if seed >= FIRST_SPLIT_SEED {
+        if seed >= FIRST_CHAIN_SEED {
+            world.weather.plan_chains();
+        } else if seed >= FIRST_SPLIT_SEED {
             world.plan_splits();
         }
         world.net.after(Duration::ZERO, Happening::Submit);

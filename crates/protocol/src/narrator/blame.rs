@@ -24,7 +24,11 @@ impl Narrator {
     pub(super) fn without_coordinator(&self, now: Time) -> Option<Stall> {
         let waited = |patience| self.standing.is_some() || now >= self.born + patience;
         let stall = self.lookout.without_coordinator(now, &self.order, &self.promise(), waited);
-        stall.or_else(|| self.slow_restart(now))
+        stall.or_else(|| self.victims(now).into_iter().next()).or_else(|| self.slow_restart(now))
+    }
+
+    pub(super) fn victims(&self, now: Time) -> Vec<Stall> {
+        self.lookout.roll.victims(now, &self.order, &self.lineup())
     }
 
     /// For when a run that has begun before is not even loading yet, and nothing has been told.

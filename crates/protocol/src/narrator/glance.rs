@@ -19,7 +19,7 @@ impl Narrator {
             Some((phase @ Phase::Running { .. }, _)) => (phase, narrator.first_hand(now)),
             Some((phase, stall)) => (phase, stall.or_else(|| narrator.first_hand(now))),
         };
-        let victims = narrator.lookout.roll.victims(now, &order, &lineup).into_iter();
+        let victims = narrator.victims(now).into_iter();
         let victims = victims.chain(narrator.lookout.quiet(now, &order, &lineup));
         (phase, stall.map(|stall| stall.naming(victims.flat_map(|victim| victim.unreachable))))
     }

@@ -187,7 +187,7 @@ impl Narrator {
             }
             // A coordinator that does not hear everybody may never learn that its generation has lost a node.
             Phase::Running { .. }
-                if standing.uneasy && self.running == Some(generation) && self.has_victims(now) =>
+                if standing.uneasy && self.running == Some(generation) && !self.victims(now).is_empty() =>
             {
                 self.tell_victims(now, events)
             }
@@ -254,13 +254,9 @@ impl Narrator {
 
     /// Names every victim that the present stall has not named yet.
     fn tell_victims(&mut self, now: Time, events: &mut Vec<Event>) {
-        for victim in self.lookout.roll.victims(now, &self.order, &self.lineup()) {
+        for victim in self.victims(now) {
             self.tell_stall(Some(victim).filter(|victim| !self.has_named(victim)), events);
         }
-    }
-
-    fn has_victims(&self, now: Time) -> bool {
-        !self.lookout.roll.victims(now, &self.order, &self.lineup()).is_empty()
     }
 
     fn has_named(&self, stall: &Stall) -> bool {

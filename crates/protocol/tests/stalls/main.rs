@@ -165,6 +165,15 @@ fn a_node_that_is_replaced_while_another_machine_is_dead_is_named_at_once() {
 }
 
 #[test]
+fn a_node_that_is_lost_before_any_coordinator_was_heard_is_named_at_once() {
+    let told = stalls(|second, slot, view| {
+        let started = if (slot, second >= 5.0) == (1, true) { Vec::new() } else { view.started };
+        Some(View { standing: None, started, ..view })
+    });
+    assert_eq!(told[0], (5.0, vec![NodeId(1)]));
+}
+
+#[test]
 fn a_process_that_is_dropped_by_a_machine_which_gave_up_its_slot_is_no_victim() {
     let (mut narrator, killed) =
         (Narrator::new(NOW, order(), Told::default()), Stall::new(Cause::Node, "killed").naming([NodeId(0)]));

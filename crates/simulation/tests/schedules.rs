@@ -75,6 +75,18 @@ fn a_schedule_that_once_told_no_stall_while_the_log_caught_up_tells_it() {
     assert_kept([447_123]);
 }
 
+/// A node freezes, and its agent ends it, before a new submitter has heard any coordinator.
+#[test]
+fn a_schedule_that_once_named_no_victim_without_a_coordinator_names_it() {
+    assert_kept([95_275]);
+}
+
+/// One node's loss is not finite, and while the epochs before that are saved, two replicas disagree.
+#[test]
+fn a_schedule_that_once_saved_flipped_weights_after_a_divergence_does_not() {
+    assert_kept([102_214]);
+}
+
 #[test]
 fn a_schedule_replays_from_its_seed() {
     (0..10).for_each(|seed| assert_eq!(simulate(seed, None, false), simulate(seed, None, false)));

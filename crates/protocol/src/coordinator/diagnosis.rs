@@ -63,7 +63,8 @@ impl Coordinator {
                 SILENCE / 2
             }
             Cause::Link => ECHO,
-            Cause::Diverged => LAST_SAVES,
+            // What a flipped bit may have touched is not worth saving.
+            Cause::Diverged if faults.iter().all(|fault| fault.cause != Cause::Corrupt) => LAST_SAVES,
             _ => Duration::ZERO,
         };
         self.doubt(Some(root));

@@ -1,4 +1,4 @@
-// The etcd server that Stratum ships as `stratum-etcd`: etcd's own main, with a smaller log.
+// The etcd server that Stratum ships as `stratum-etcd`: etcd's own main, with a smaller log and quicker retries.
 package main
 
 import (
@@ -11,5 +11,6 @@ import (
 func main() {
 	// A member keeps its files in memory, and would take two of 64 MB from the start.
 	wal.SegmentSizeBytes = 1 << 20
+	go insist()
 	etcdmain.Main(os.Args)
 }

@@ -130,7 +130,6 @@ impl Generation {
 
     /// Makes a link end with the generation.
     pub fn watch(&self, peer: NodeId, link: Watch) -> Result<()> {
-        link.retry_often();
         lock(&self.links).push((peer, link));
         self.check()
     }
@@ -138,8 +137,9 @@ impl Generation {
     /// Helps links that are held up, and fails the generation if the network has swallowed one.
     pub fn check_links(&self) {
         let (mut links, mut congestion) = (lock(&self.links), lock(&self.congestion));
-        // While other links flow, one that is stuck may only be crowded out by them.
-        let is_impatient = congestion.is_ruled_out && !links.iter().any(|(_, link)| link.is_flowing());
+        // While other links flow or jostle, one that is stuck may only be crowded out by them.
+        let is_impatient =
+            congestion.is_ruled_out && !links.iter().any(|(_, link)| link.is_flowing() || link.is_crowded());
         let failed = links.iter_mut().find_map(|(peer, link)| {
             let silent = (link.silent_for() >= SILENCE).then_some(SILENCE);
             let stuck = (link.stuck_for() >= STUCK && is_impatient).then_some(STUCK);

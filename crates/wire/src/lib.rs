@@ -7,6 +7,7 @@
 //! A link blocks, unless it is told to stop. Its frames then move piece by piece, and a [`Bell`] does the waiting.
 
 mod bell;
+mod brake;
 mod credentials;
 mod frame;
 mod handshake;

@@ -152,6 +152,7 @@ impl Caller {
     fn new(socket: TcpStream, security: &Security) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
         socket.set_nodelay(true)?;
+        pacing::retry_often(&socket);
         Ok(Self {
             socket,
             arrived: Instant::now(),

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use socket2::{SockRef, TcpKeepalive};
 
+use crate::brake::{Brake, Counts};
 use crate::pacing;
 
 /// A link that has got this much through is not stuck.
@@ -31,6 +32,11 @@ const TROUBLE: Duration = Duration::from_millis(900);
 /// How long after its last trouble a link gets the host's own congestion control back.
 const CALM: Duration = Duration::from_secs(20);
 
+const PROBE_AGAIN: Duration = Duration::from_secs(1);
+
+/// With packets no larger than this, TCP can slow down enough by itself.
+const ORDINARY_PACKET_BYTES: u32 = 1500;
+
 /// Checks on a [`Link`](crate::Link) from another thread, without keeping it open.
 #[derive(Clone, Debug)]
 pub struct Watch {
@@ -39,17 +45,28 @@ pub struct Watch {
     held_up: Option<(Instant, u64)>,
     /// When it was last in trouble, if it has had to give up BBR for that.
     unpaced: Option<Instant>,
+    made: Instant,
+    leaves_the_host: bool,
+    brake: Brake,
+    is_braked: bool,
 }
 
 impl Watch {
     pub(crate) fn new(socket: &Arc<TcpStream>) -> Self {
-        Self { socket: Arc::downgrade(socket), held_up: None, unpaced: None }
+        Self {
+            socket: Arc::downgrade(socket),
+            held_up: None,
+            unpaced: None,
+            made: Instant::now(),
+            leaves_the_host: pacing::leaves_the_host(socket),
+            brake: Brake::default(),
+            is_braked: false,
+        }
     }
 
     /// Has the kernel probe an idle connection, so that an end that only waits also notices a cut.
     pub(crate) fn keep_probing(socket: &TcpStream) -> io::Result<()> {
-        let probing =
-            TcpKeepalive::new().with_time(Duration::from_secs(3)).with_interval(Duration::from_secs(1));
+        let probing = TcpKeepalive::new().with_time(Duration::from_secs(3)).with_interval(PROBE_AGAIN);
         SockRef::from(socket).set_tcp_keepalive(&probing.with_retries(120))
     }
 
@@ -100,12 +117,18 @@ impl Watch {
         !self.is_in_trouble() && self.info().is_some_and(|info| info.tcpi_last_data_recv < 1000)
     }
 
-    /// Makes the link try again every second after a loss. A cut of 15 seconds then breaks it.
-    pub fn retry_often(&self) {
-        self.socket.upgrade().inspect(|socket| pacing::retry_often(socket));
+    /// Whether [`relieve`](Self::relieve) has lately found many of its large packets lost, while others arrived.
+    pub fn is_crowded(&self) -> bool {
+        self.brake.has_seen_crowding()
     }
 
-    /// Keeps a link that is in trouble off BBR until it has been calm for a while. Call it after each look.
+    /// For a link that carries little: after a loss it tries again at the pace of its round trips.
+    pub fn insist(&self) {
+        self.socket.upgrade().inspect(|socket| pacing::insist(socket));
+    }
+
+    /// Keeps a link that is in trouble off BBR until it has been calm for a while. One that may lose packets is
+    /// probed more often, and slowed if it loses many large ones. Call it after each look.
     ///
     /// BBR takes a cut for a very slow network, and does not yield on a crowded one.
     pub fn relieve(&mut self) {
@@ -114,6 +137,30 @@ impl Watch {
             self.unpaced = (self.unpaced.is_some() || pacing::go_without(&socket)).then(Instant::now);
         } else if self.unpaced.take_if(|troubled| troubled.elapsed() >= CALM).is_some() {
             let _ = pacing::suit_to_the_network(&socket);
+        }
+        let Some(info) = tcp_info(&socket).filter(|_| self.leaves_the_host) else { return };
+        let has_large_packets = info.tcpi_pmtu > ORDINARY_PACKET_BYTES;
+        // Three probes in a row are easily lost. This brings the first forward, or sends one more now.
+        if has_large_packets || info.tcpi_probes > 0 || info.tcpi_total_retrans > info.tcpi_dsack_dups {
+            let _ = SockRef::from(&*socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE_AGAIN));
+        }
+        if has_large_packets {
+            self.apply_brake(&socket, &info);
+        }
+    }
+
+    fn apply_brake(&mut self, socket: &TcpStream, info: &libc::tcp_info) {
+        let packet_bytes = f64::from(info.tcpi_pmtu);
+        let limit = self.brake.look(Counts {
+            seconds: self.made.elapsed().as_secs_f64(),
+            arrived: info.tcpi_bytes_acked as f64 / packet_bytes,
+            // Less those that turned out to have been only late.
+            lost: info.tcpi_total_retrans.saturating_sub(info.tcpi_dsack_dups),
+            queue_seconds: f64::from(info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt)) / 1e6,
+        });
+        if std::mem::replace(&mut self.is_braked, limit.is_some()) || self.is_braked {
+            pacing::limit(socket, limit.map(|packets| packets * packet_bytes));
+            pacing::bear_with(socket, self.is_braked && info.tcpi_unacked > 0);
         }
     }
 

@@ -66,7 +66,6 @@ fn cut_between_hosts() {
     let shows =
         |pattern: &str| succeeds("sh", &["-c", &format!("ss -tin dst 192.0.2.2 | grep -qE '{pattern}'")]);
     let (mut watch, began) = (sender.watch(), Instant::now());
-    watch.retry_often();
     while !watch.is_flowing() {
         assert!(began.elapsed() < SILENCE, "the link never flowed");
         receiver.send(0, &[]).unwrap();

@@ -60,6 +60,7 @@ impl Post {
 fn dial(address: SocketAddr, security: &Security, greeting: &[u8]) -> io::Result<Link> {
     let link = Link::connect(address, security, greeting, REDIAL_AFTER)?;
     link.set_timeout(Some(SILENCE))?;
+    link.watch().insist();
     Ok(link)
 }
 

@@ -121,3 +121,14 @@ def cut_link_at_start(strike):
     with one.cut_from(other, strike.table):
         time.sleep(strike.random.uniform(*SHORT_CUT_SECONDS))
     yield
+
+
+@fault(alone=True, aimed=True)
+def hung_disk_after_cut(strike):
+    """A cut too short to be a stall hands over to the fault that is slowest to be found."""
+    (one, other), last = strike.two_workers(), strike.worker()
+    strike.announce("may", *dict.fromkeys([one, other, last]))
+    with strike.choose([one.cut_from(other, strike.table), one.unplugged(strike.table)]):
+        time.sleep(strike.random.uniform(*SHORT_CUT_SECONDS))
+    with last.disk.blocked():
+        yield

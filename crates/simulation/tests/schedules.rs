@@ -87,6 +87,12 @@ fn a_schedule_that_once_saved_flipped_weights_after_a_divergence_does_not() {
     assert_kept([102_214]);
 }
 
+/// The submitter is cut off while two machines restart, and hears of the next generation before it hears them.
+#[test]
+fn a_schedule_that_once_resumed_before_it_heard_a_victim_names_it() {
+    assert_kept([FIRST_SPLIT_SEED + 23_937]);
+}
+
 #[test]
 fn a_schedule_replays_from_its_seed() {
     (0..10).for_each(|seed| assert_eq!(simulate(seed, None, false), simulate(seed, None, false)));

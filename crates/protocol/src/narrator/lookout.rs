@@ -149,6 +149,12 @@ impl Lookout {
         Stall::of_silence(quiet.cloned().collect(), order, lineup)
     }
 
+    /// Whether the coordinator is only just heard again, and some machines not yet. They may have victims to name.
+    pub fn awaits_views(&self, now: Time, lineup: &Lineup) -> bool {
+        now < self.coordinator_heard.1 + REDIAL / 2
+            && !lineup.machines.iter().all(|machine| self.views.heard_within(now, machine, REDIAL))
+    }
+
     /// Whether a coordinator only misses machines that have been heard here all along.
     ///
     /// That it needs them back is true of a cut between it and them, unless it has just come back itself.

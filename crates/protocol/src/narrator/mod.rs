@@ -194,6 +194,9 @@ impl Narrator {
             // Nodes that could not reach each other are started again and again, which is no end to the stall.
             Phase::Running { .. }
                 if !standing.joined && self.stalls.iter().any(|told| told.cause == Cause::Link) => {}
+            Phase::Running { .. }
+                if self.running.is_some_and(|running| running != generation)
+                    && self.lookout.awaits_views(now, &standing.promise.lineup) => {}
             Phase::Running { base, released } => {
                 // What held this generation up, or one part of that, may have been over before it was seen.
                 let missed = self.verdict(standing).filter(|_| self.running != Some(generation)).cloned();

@@ -11,6 +11,9 @@ const HEAVY_LOSS: f64 = 0.15;
 /// Loss with a shorter queue than this is not that of a slow network, and is left to TCP.
 const LONG_QUEUE_SECONDS: f64 = 0.04;
 
+/// The kernel's figure is an average, which falls by an eighth with each packet once the queue has gone.
+const DRAINING: f64 = 0.9;
+
 /// Any slower, and the link would pass for stuck.
 const LEAST_PACKETS_PER_SECOND: f64 = 1.0;
 
@@ -21,7 +24,7 @@ const GROWTH: f64 = 0.1;
 const SOON: u32 = 4;
 
 /// After this many the limit is lifted.
-const MOST_CLEAN_LOOKS: u32 = 12;
+const MOST_CLEAN_LOOKS: u32 = 10;
 
 /// How far a connection has got.
 #[derive(Clone, Copy, Debug, Default)]
@@ -54,8 +57,9 @@ impl Brake {
         if arrived == 0.0 && lost > 0 {
             return self.packets_per_second;
         }
+        let is_queued = now.queue_seconds >= LONG_QUEUE_SECONDS.max(DRAINING * self.before.queue_seconds);
         self.before = now;
-        if f64::from(lost) <= HEAVY_LOSS * arrived || now.queue_seconds < LONG_QUEUE_SECONDS {
+        if f64::from(lost) <= HEAVY_LOSS * arrived || !is_queued {
             self.clean_looks = self.clean_looks.map(|n| n + 1).filter(|&n| n < MOST_CLEAN_LOOKS);
             let raised = |(rate, looks): (f64, u32)| rate * (1.0 + GROWTH * f64::from(looks));
             self.packets_per_second = self.packets_per_second.zip(self.clean_looks).map(raised);
@@ -99,7 +103,23 @@ mod tests {
     }
 
     #[test]
-    fn heavy_loss_brakes_down_to_a_packet_a_second_and_six_seconds_without_lift_the_limit() {
+    fn a_loss_after_the_queue_has_gone_does_not_prolong_the_limit() {
+        let mut brake = Brake::default();
+        let limits = (1..=3 + MOST_CLEAN_LOOKS).map(|look| {
+            let queue_seconds = 0.2 * 0.875f64.powi(look.saturating_sub(3) as i32);
+            brake.look(Counts {
+                seconds: f64::from(look),
+                arrived: f64::from(look),
+                lost: look,
+                queue_seconds,
+            })
+        });
+        let limits = Vec::from_iter(limits);
+        assert!(limits[2].is_some() && limits.last() == Some(&None));
+    }
+
+    #[test]
+    fn heavy_loss_brakes_down_to_a_packet_a_second_and_five_seconds_without_lift_the_limit() {
         let limits = limits(0.1, [(4, 2); 5].into_iter().chain([(0, 0); MOST_CLEAN_LOOKS as usize]));
         assert_eq!(limits[..5], [None, Some(4.0), Some(2.0), Some(1.0), Some(1.0)]);
         assert!(limits[4..limits.len() - 1].is_sorted() && limits.last() == Some(&None));

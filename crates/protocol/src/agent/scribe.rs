@@ -1,5 +1,7 @@
 //! The machine's fence and ledger: getting them onto the disk, and catching up with records that it has missed.
 
+use std::collections::BTreeSet;
+
 use super::keeper::RETRY;
 use super::{DiskEvent, DiskWork};
 use crate::{Directive, Ledger, Presence, Promise, Record, Time};
@@ -68,9 +70,10 @@ impl Scribe {
         Some(task)
     }
 
-    /// Reads the files back, if anything is synced. For gaps it asks `peers` in turn, as only a spare may have a record.
+    /// Reads the files back, if anything is synced. For gaps it asks the lineup and the other `peers`, in turn.
     pub fn check(&mut self, peers: &Presence<()>) -> Option<DiskWork> {
-        let machines: Vec<_> = peers.iter().map(|(machine, ())| machine).collect();
+        let heard = peers.iter().map(|(machine, ())| machine);
+        let machines: BTreeSet<_> = self.fence.lineup.machines.iter().chain(heard).collect();
         let turn = machines.iter().cycle().skip(self.asked).take(ASKED_FOR_GAPS.min(machines.len()));
         self.asked = (self.asked + ASKED_FOR_GAPS) % machines.len().max(1);
         Some(DiskWork::CheckRecords(

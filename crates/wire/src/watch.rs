@@ -130,10 +130,10 @@ impl Watch {
     /// Keeps a link that is in trouble off BBR until it has been calm for a while. One that may lose packets is
     /// probed more often, and slowed if it loses many large ones. Call it after each look.
     ///
-    /// BBR takes a cut or the brake for a very slow network, and does not yield on a crowded one.
+    /// BBR takes a cut for a very slow network, and does not yield on a crowded one.
     pub fn relieve(&mut self) {
         let Some(socket) = self.socket.upgrade() else { return };
-        if self.is_in_trouble() || self.is_braked {
+        if self.is_in_trouble() {
             self.unpaced = (self.unpaced.is_some() || pacing::go_without(&socket)).then(Instant::now);
         } else if self.unpaced.take_if(|troubled| troubled.elapsed() >= CALM).is_some() {
             let _ = pacing::suit_to_the_network(&socket);

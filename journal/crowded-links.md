@@ -54,19 +54,53 @@ The stalls of the first two rows were of the coordinator, whose heartbeats the
 nodes crowded out: BBR does not yield to loss, and dropped 7,001 packets where Reno dropped 3,256. Reno always would
 override the site's choice on healthy networks too, so a link has it only until 20 s after its last trouble.
 
-Only nodes' links retry so often. The kernel counts its tries, so such a link breaks after some 15 s of a cut, which a
-generation would not outlive anyway.
+The kernel counts its tries, so a link that retries so often breaks after some 15 s of a cut, which a generation would not
+outlive anyway.
+
+## With large packets
+
+**On real machines that was not enough.** With every machine capped at 25 Mbit/s for 45 s, four jobs raised 10 false stalls.
+Packets there hold 60 kB, and TCP never has less than one in flight. So 35 connections offer 2 MB to a queue of 0.4 MB, however
+far they back off, and 12% of small packets were lost with the large.
+
+Namespaces show the same if the switch's queue counts packets, since a queue of bytes nearly always has room for a heartbeat.
+The same four jobs met the same cap behind a queue of 16, on a very busy host. Each figure is the false stalls of one spell.
+
+| option | namespaces | real machines | why it was not kept |
+|---|---|---|---|
+| as before (275209a) | 17, 15 | 10 | |
+| heartbeats, copies, probes and etcd retry sooner | 8 | | too little; the rows below include it, or most of it |
+| a *brake*, once a link has been held up | 11, 10 | | the links that crowd others out are never held up |
+| a brake on heavy loss, eased as packets arrive | 3 in nine spells | 1 in three spells, 1 in two | full speed came up to 28 s after the cap; 11 s of silence after a short cut |
+| eased by the clock, lifted after 6 s | 1, 1 | 1 in two | would still brake after a cut |
+| and only behind a queue of 40 ms (a1068d5) | 3 in seven | 0 | one job saved nothing for 19.9 s after the cap |
+| and not while that queue drains; lifted after 5 s (3cac445) | 1, 1, 0 | 0, 0 | |
+| **and off BBR meanwhile (1bf271e)** | 0, 0, 2 | see [the audit](real-machines.md) | |
+
+Spells are few and noisy, so only the fall from 16 to about one is sure. Some figures of a row are from builds that differ in a
+detail. The causes of the 19.9 s were found by reading, and it was not reproduced. With 3cac445 the worst was 5.2 s.
+
+The brake is `SO_MAX_PACING_RATE`, which can go below one packet a round trip. Two heavy losses within 2 s halve a link's rate,
+down to a packet a second. It is never used on loopback, or with packets of 1,500 bytes. A smaller `TCP_MAXSEG` was not tried,
+since it must be chosen before a connection opens, and healthy links would pay for it.
+
+- **Wrong guess: the heartbeats only need to retry sooner.** That halved the stalls. No retry gets through a queue that stays full.
+- **An idle link was the easiest to take for cut.** It was probed after 3 s, so three lost probes were 6 s of silence. A link
+  with large packets, or one that has lost any, is now probed after 1 s, and again at each look while an answer is missing.
+- **A braked link once broke with "timed out".** The kernel's 15 s seem to count from the start of a recovery, whatever headway it
+  makes. A braked link now has ten minutes while it is sending, and silence still ends it after 6 s.
+
+With 60 kB packets, 36 short cuts in a first epoch were followed by no silence, and 16 real cuts and firewalls were told within
+6.5 s (both at or just before a1068d5).
 
 ## What is left
 
+- **A crowded network still raises a false stall now and then,** most often in its first ten seconds, before the brake acts. The
+  coordinator's lease runs out, or a node's link seems silent or stuck. Nothing gives heartbeats or etcd priority.
+- **The brake costs speed where it acts.** At 100 Mbit/s behind a queue of 40, the four jobs saved 24 epochs in 45 s at a1068d5,
+  and 30 before it, with one false stall. At 1 Gbit/s on real machines, three earlier brakes saved 162, 130 and 160 in 20 s, against 156.
+  The [share of a 1 Gbit/s link](all-to-all.md) and runs of 1,000 nodes were not measured again.
 - `TCP_RTO_MAX_MS` came with Linux 6.15. An older kernel gets only the third row of the first table, so there a short
   cut in a first epoch, or on a crowded network, can still be followed by over 10 s of silence.
-- **On real machines it was not enough.** With every machine capped at 25 Mbit/s for 45 s (36e7767, 60 kB packets, four
-  jobs, some 35 connections a machine), each job stalled two or three times. Four stalls were for nodes' links, and six
-  for heartbeats or the coordinator. All trained again within 3 s of the cap's end. The nodes kept a queue of 130 ms full, so
-  the agents' and etcd's connections lost packet after packet. Next to try are a cap on a machine's bytes in flight, and
-  a retry every second for the agents too.
-- With one machine capped so (02765c5), two of four jobs stalled once, some 25 s in, and one of them by the rule for stuck
-  links. A clean epoch arms that rule until the next is saved, so a network that turns slow all at once can cost a stall.
-- With 500 ms of queue at 12 Mbit/s, etcd and the heartbeats starved, with every option tried. They did at 4 Mbit/s on
-  d217050 too. They share the queue with the nodes, and nothing gives them priority.
+- With 500 ms of queue at 12 Mbit/s, etcd and the heartbeats starved, with every option of the second table. They did at 4 Mbit/s
+  on d217050 too. Neither was tried again.

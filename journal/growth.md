@@ -12,7 +12,7 @@ A job of 200 vertices saves 100 epochs a second, which shows the first in minute
 | 40,000 | - | 18.3 | - | 19.3 | - | 15.0 | 58.2 |
 
 etcd looked like a second leak, and is none: it compacts every five minutes, and its memory and its 137 MB of disk
-were level from then on.
+were level from then on. Its files have since [shrunk, and moved into memory](saving.md#and-so-it-needs-no-disk).
 
 ## The ledger
 

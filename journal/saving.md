@@ -41,6 +41,20 @@ a kill every second or two, faster than a successor can join, 3 of 15 kills did 
 The client is etcd's JSON gateway through `ureq`. `etcd-client` needs `protoc` at build time and an async runtime, for
 what are seven blocking calls.
 
+### And so it needs no disk
+
+Without syncs a member still waited for its writes. When every disk blocked for 3 to 5 s at a time, the lease ran out in 10
+of 23 such faults. A longer lease would have slowed every election after a real loss. The files went into memory instead:
+
+- **`/dev/shm`** works for anyone, but may be small, and keeps the files after `kill -9`.
+- **A tmpfs over the member's folder** needs a mount namespace, which holds on to the machine's other mounts too.
+- **A tmpfs that is mounted nowhere** (80ee38c, the only one built) is the member's working folder and has no other path,
+  so the kernel frees it with the process. An ordinary user gets it in a user namespace. Where neither is allowed, or
+  system calls are filtered, the member uses the disk as before.
+
+With it, 18 such faults raised no stall. The log's segments were cut from 64 MB to 1, and a member had 2.3 MB of files after
+five minutes. The first try did not start at all, because etcd asks for its folder's path. It is now told `/proc/self/cwd`.
+
 ### Wrong guess: slow starts were the scheduler
 
 Starts were either quick or a second or two slower, and one took minutes on a thrashing host. The blame fell on
@@ -54,6 +68,14 @@ and wait a second for each that listens but does not serve yet. Seconds from the
 | agents at raised priority | 7 | 1.44 | 2.53 |
 | members started together (075be44) | 12 | 2.24 | 2.57 |
 | **members started 120 ms apart** (50cf980) | 12 | 0.48 | 0.88 |
+
+## A fetch that is no longer needed
+
+A disk that was full, and comes back, may be asked for an epoch that two others then save first. The outboxes drop its shards,
+the fetch fails, and that used to end the generation. The fetcher may not have heard yet that the epoch is saved, so looking
+at its own ledger would leave a race. A failed fetch is now a fault only if a directive that comes half a second later still
+asks for it (3348482). A real failure is told that much later, and one that a retry cures is not told at all. This was
+checked by a transcript test, and was not reproduced with real processes.
 
 ## What saving costs
 

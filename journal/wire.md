@@ -101,10 +101,20 @@ A second reading followed every message of the set-up. Damage to the hello, chal
 the caller is hung up on. Damage that makes a TLS record seem longer leaves one end waiting, which the caller's limits
 of 3 s (it calls again) and 7 s (it gives up) both end. Two such faults in one node's calls add up to over 10 s.
 
-**The same reading found a hole after the set-up, which is left.** TLS does not check a record's length until the record
-is whole. If damage that passes TCP's checksum lengthens the last record that a node sends before it waits for an
-answer, both ends wait, and neither is silent to the kernel. That takes TLS and several stages, since replicas always
-have more to send. It has not been seen. Closing it needs a checked length around the records, which changes the wire.
+**The same reading found a hole after the set-up.** TLS does not check a record's length until the record is whole. If
+damage that passes TCP's checksum lengthens the last record that a node sends before it waits for an answer, both ends
+wait, and neither is silent to the kernel. The audit then showed it: 10.6 s of silence between stages, and machines that
+stayed unheard for 12 to 19 s while heartbeats trickled into a record that was never done.
+
+- **A time limit on a half-read record** would take a frozen sender or a starved link for damage.
+- **A checked length around the records** would no longer be TLS on the wire.
+- **Records that never straddle a header and a payload** (c4425b9, the only one built). The reader always knows how much of
+  either is due, and refuses a record that promises more. One that promises no more is sure to be filled, and fails its
+  tag. It costs 22 bytes a frame.
+
+A test adds one to each byte of a last frame in turn. Before, byte 3 left the reader waiting. The plain framing never had
+the hole, as its header has a checksum. Twelve of the audit's faults of this kind then held. One gap is left: a change of
+keys may come unasked, so a record of 5 bytes is allowed even where fewer are due.
 
 ## Fuzzing
 

@@ -19,11 +19,12 @@ fn succeeds(program: &str, arguments: &[&str]) -> bool {
 }
 
 #[test]
-fn a_cut_makes_idle_and_busy_links_silent_and_a_trickle_makes_one_stuck() {
+fn a_cut_makes_links_silent_a_crowd_brakes_them_and_a_trickle_makes_one_stuck() {
     let namespace = std::fs::read_link("/proc/self/ns/net").unwrap();
     if std::env::var_os(OUTER_NAMESPACE).is_some_and(|outer| outer != namespace) {
         cut_and_watch();
         cut_between_hosts();
+        crowd_and_watch();
         return trickle_and_watch();
     }
     if !succeeds("unshare", &["--net", "sh", "-c", "ip link set lo up && nft list ruleset"]) {
@@ -84,9 +85,40 @@ fn cut_between_hosts() {
     assert!(shows("rto:1000 ") || !can_retry_often, "the link waits for longer and longer");
 }
 
+/// Large packets overflow a slow network's queue. The kernel must be given a limit, and lose it when the crowding ends.
+fn crowd_and_watch() {
+    let (security, payload) = (security(false), vec![0; 1 << 20]);
+    assert!(succeeds("nft", &[HEAL]));
+    let listener = Listener::bind(([192, 0, 2, 2], 0).into(), security.clone()).unwrap();
+    let links = Vec::from_iter((0..20).map(|_| join(&listener, &security)));
+    let mut watches = Vec::from_iter(links.iter().map(|(sender, _)| sender.watch()));
+    let mut comes_to = |is_braked: bool, limit: Duration| {
+        (0..2 * limit.as_secs()).any(|_| {
+            thread::sleep(Duration::from_millis(500));
+            for watch in &mut watches {
+                watch.stuck_for();
+                watch.relieve();
+            }
+            succeeds("sh", &["-c", "ss -tin dst 192.0.2.2 | grep -qE 'pacing_rate [^ ]+/'"]) == is_braked
+        })
+    };
+    let queue = "tc qdisc add dev lo root handle 1: tbf rate 25mbit burst 70kb latency 50ms";
+    assert!(succeeds("sh", &["-c", &format!("{queue} && tc qdisc add dev lo parent 1:1 pfifo limit 16")]));
+    let outcome = thread::scope(|scope| {
+        for (sender, receiver) in &links {
+            scope.spawn(|| (0..8).try_for_each(|_| sender.send(0, &payload)));
+            scope.spawn(|| while receiver.recv_vec(payload.len()).is_ok() {});
+        }
+        let braked = comes_to(true, 6 * SILENCE);
+        let freed = succeeds("tc", &["qdisc", "delete", "dev", "lo", "root"]) && comes_to(false, 2 * SILENCE);
+        links.iter().flat_map(|(sender, receiver)| [sender, receiver]).for_each(|link| link.watch().close());
+        (braked, freed)
+    });
+    assert_eq!(outcome, (true, true), "whether a link was braked, and whether all were freed");
+}
+
 /// One packet in a while gets through and is acknowledged, as when the kernel's pacing has collapsed.
 fn trickle_and_watch() {
-    assert!(succeeds("nft", &[HEAL]));
     assert!(succeeds("ip", &["link", "set", "lo", "mtu", "1500"]));
     let [(sender, receiver), _] = pairs();
     let limit = "meta length > 500 limit rate over 15/minute burst 2 packets drop";

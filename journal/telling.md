@@ -61,7 +61,7 @@ silence (seed 52917 on 60d4110): a resumed run waited 6 s for a destroyed spare 
 before it trusted the ledger. A resumed run that is not even loading after 15 s now tells a stall.
 
 With only hangs, short cuts and pauses dealt, 1 schedule of 3,000 failed on b462f68: a pause, 2.6 s of health with no epoch
-saved, and a hang made 16 s of silence. That is not fixed.
+saved, and a hang made 16 s of silence. [One record of lapses](#one-record-of-lapses) has a rule for that.
 
 ## What 500,000 schedules found
 
@@ -71,7 +71,7 @@ run only to 200,000. On c947cb6, which takes the two ways out below, only 367621
 | seeds | what happens | the way out |
 |---|---|---|
 | 173512, 367723, 384048 | Within another stall a node freezes, hidden by its machine's pause or hung disk. `resumed` then restarts every machine's clock. | Restart only those of machines that the stall named. |
-| 367621 | A disk with no odometer hangs for 2.5 s, and then another for good. | None known: the first looks like slowness. |
+| 367621 | A disk with no odometer hangs for 2.5 s, and then another for good. | Found later: a lapse is noted after 2 s, and a hung disk is told after 7.75 s. |
 | 447123, 469910 | A new submitter must read old records before it speaks, and both disks that have them hang. | Tell what the agents have found even while the log lags. |
 
 The second had a flaw. If the run had already finished, each such stall was ended at once and told again:
@@ -79,6 +79,57 @@ The second had a flaw. If the run had already finished, each such stall was ende
 
 On real machines, one that was capped at 25 Mbit/s once drew "no word that the disk works", and the run resumed by itself. The
 new rule may be the cause, as it takes a missed heartbeat for a fault. The record cannot show which rule spoke.
+
+## One record of lapses
+
+By 275209a three clocks said when a run was overdue: one for each machine, one for all, and one for pairs of lapses. Each
+had its own idea of when a lapse begins and ends, and chains fell between them. Since 5ad1cd5 there is one list of lapses,
+each with its machine, its span and a weight, and the same question is put to all of it and to each machine's part.
+
+The usual schedules fail too seldom to compare rules, so there are two new measures. Seeds from 2,000,000,000 deal only
+short hangs, cuts and pauses. And a model drives the narrator alone for a minute, with six machines whose heartbeats
+are lost and sent again as TCP would, and whose disks may block for 2 to 3 s about once a minute. No single gap there
+is a stall. `tests/stalls/lossy.rs` is a smaller version of it.
+
+| rule | late, of 6,000 chains | false stalls in 2,000 minutes: 10% loss | 15% | 10%, and disks block |
+|---|---|---|---|---|
+| The three clocks | 33 | 64 | 646 | 115 |
+| Add up only pairs | 21 | not run | not run | not run |
+| Also whole chains, if heartbeats were missed for 4.5 s anywhere in them | 9 | 332 | 1,666 | 682 |
+| The same, but a late view is not dated back, nor held against the disk | 9 | 18 | 650 | 165 |
+| Whole chains only while those heartbeats are still missed | 13 | 19 | 540 | 122 |
+| The same, with no slack between two lapses of heartbeats. **Taken.** | see below | 10 | 434 | 112 |
+
+Another change then shifted the schedules. On those, the three clocks are late in 43 and the rule taken in 22, of which
+2 are new. The fourth row is the real rival: it is late less often, but stalls more than the old clocks did. It and the
+others were trials of a few minutes, and were not committed.
+
+**The third row passed every check that there was:** 40,000 usual schedules, 10,000 of slowness alone, and all of the
+narrator's tests of slowness. The simulation's slow network loses nothing, so only the model showed five times the false stalls.
+
+**The plain union of all lapses cannot work,** and was not built. Disks that block for 3 to 5 s in turn must raise no
+stall, and their union never ends. Seen from outside they are hung disks that come back. So the chains that are still late
+are mostly those: a disk that hangs twice, or three short faults in a row. The checker still fails them.
+
+Two things stayed apart. A resumed run that is slow to load lacks no sign, so it keeps its own 15 s. And the exceptions
+(a refuted coordinator, a move of etcd, a finished run) are about whether a stall is true, not when it is due.
+
+On real processes, a cut of 1.5 to 4 s with a hung disk straight after it was told within 9.7 s in 36 rounds on 275209a,
+and within 9.0 s in 30 on the new rule. The 11.3 s did not come again on either, so it is not shown to be cured. In 8 minutes of
+slow disks, machines, nodes and links there was no stall. The price is that a sync of 6.75 s, where there is no odometer,
+is now a stall. It was 7.5 s.
+
+### What the shifted schedules found
+
+Any new message deals every seed anew, so each round's long run is a fresh sample. This one found five older flaws.
+
+| seed | what happens | the way out |
+|---|---|---|
+| 102214 | One node's loss overflows, so finished epochs get a second to be saved. In that second two replicas disagreed, and **their weights were saved**. | No such second once a flipped bit is found (199c527). |
+| 95275 | A node freezes and is ended before a new submitter has heard any coordinator. | Name lost processes then, too (2996e62). |
+| 1000023937 | The submitter was cut off, and heard of the next generation before it heard of a restart. | Wait up to a second for the other views (5e53497). |
+| 288472 | One disk hangs, so only the other has an unsaved epoch's record. It rots there in a blackout, and the log skips that epoch. | Not fixed. |
+| 1000025130 | A disk hangs on a machine that only the coordinator hears, which vouches for it. Then a cut takes over. | Not fixed. Reports would have to carry the disk's signs. |
 
 ## Machines that come back, or hear only some of the others
 
@@ -89,6 +140,7 @@ new rule may be the cause, as it takes a missed heartbeat for a fault. The recor
 | etcd is unreachable | After a split, the two etcds became one just after `resumed`. | A founding with no member lost gets 3 s. |
 | Nothing more, and nothing was saved while one link stayed cut | Each end had come to think the other replaced, and its seat abandoned. They founded etcd by turns, every half second. | A seat that was never heard under this charter is not abandoned, since its founder heard it. |
 | The other machine is unreachable | The coordinator that had been cut off said so on its return. | Within a stall, that is not told of a machine that was heard all along (543ee96). |
+| The run needs the other machine back | The same coordinator, after a cut of over 20 s. | Nor is that, until the coordinator's own machine has been heard for 6 s (5ad1cd5). |
 
 **Two sides can both commit.** The simulation's cuts take one machine or one link, so I changed it for a trial: two
 slots, up to three spares, and only splits into two random groups, of up to 100 s. Of 3,000 schedules, 9 failed the
@@ -134,6 +186,11 @@ One failed link does not say which end is at fault. The coordinator counts the e
 and after the usual wait replaces a machine that is in three of four. If that was the wrong end, the next failure shows
 up the right one, and the healthy machine is by then the spare. It stops after two swaps. On real processes, four
 firewalls that stayed each had eight more epochs saved within 32 s, of which 20 are the wait.
+
+## A stall that `status` misses
+
+`status` says how the run stands when it is asked, so a stall of 0.2 s can fall between two calls. Holding `stalled` for a
+second longer would make it say what is no longer so. That was left: the log has every stall.
 
 ## What I got wrong
 

@@ -74,8 +74,8 @@ The same four jobs met the same cap behind a queue of 16, on a very busy host. E
 | a brake on heavy loss, eased as packets arrive | 3 in nine spells | 1 in three spells, 1 in two | full speed came up to 28 s after the cap; 11 s of silence after a short cut |
 | eased by the clock, lifted after 6 s | 1, 1 | 1 in two | would still brake after a cut |
 | and only behind a queue of 40 ms (a1068d5) | 3 in seven | 0 | one job saved nothing for 19.9 s after the cap |
-| and not while that queue drains; lifted after 5 s (3cac445) | 1, 1, 0 | 0, 0 | |
-| **and off BBR meanwhile (1bf271e)** | 0, 0, 2 | see [the audit](real-machines.md) | |
+| **and not while that queue drains; lifted after 5 s (3cac445)** | 1, 1, 0 | 0, 0, and see [the audit](real-machines.md) | |
+| and off BBR meanwhile (1bf271e) | 0, 0, 2 | not run | not shown to be better, so 35e8be3 took it back |
 
 Spells are few and noisy, so only the fall from 16 to about one is sure. Some figures of a row are from builds that differ in a
 detail. The causes of the 19.9 s were found by reading, and it was not reproduced. With 3cac445 the worst was 5.2 s.

@@ -68,5 +68,5 @@ loss and no error. A stage remakes values that follow cheaply from the dataset i
 added to a constant counted as one, in a stage that did not hold the bias. After ffed8e9, 200 random models on random
 grids agree. Since then `crates/node/tests/same_bits.rs` runs some every time.
 
-A sum's checksum catches a flipped bit in a partial sum. A partial maximum has no such identity, and only its frame's
-CRC protects it.
+A sum's checksum catches a flipped bit in a partial sum. A partial maximum has no such identity, so its checksum follows
+each change instead ([silent faults](silent-faults.md)).

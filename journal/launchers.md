@@ -15,7 +15,7 @@ live on the machines' disks. A run that is stopped, preempted or finished must s
 | fetch them into the run's folder before letting go, and hand them to the next machines | needs nothing shared | needs a moment's notice, and a submitter |
 
 Slurm preempts with little or no notice, and its sites have a shared file system, so it takes the second
-(`agent --store`). Tiles, spills and etcd stay on local disks. Ray sites often share nothing, but Stratum chooses
+(`agent --store`). Tiles and spills stay on local disks. Ray sites often share nothing, but Stratum chooses
 when to let go, so it takes the third (`RUN/kept/`, `agent --inherit`). The first was not built.
 
 Inheriting needed no change to the protocol: a machine that starts with old copies is a case that it already has.

@@ -33,18 +33,19 @@ afterwards asked for only one. Harm to one disk excused every machine's fence, a
 late. And it held only the log to "nothing is saved in a stall", so a late commit could hide behind a late line. It now
 asks for two copies whenever an epoch is declared saved, a copy is discarded or the power fails, less one until harm is
 repaired. No new commit may be asked for once a node has been unreachable for 10 s. With these checks 20,000 schedules
-passed, the longest untold stall being at most 9.75 s. Staleness, memory and a submitter that is cut off are not
+passed, the longest untold stall being at most 9.75 s. Staleness and memory are not
 modelled, and an epoch finished before a fault may still be committed in the seconds before the fault is noticed.
 
 ### What it found
 
-No schedule ever lost a saved epoch or saved a wrong one. All that it found was lateness, hangs and one false line in
-the log. Seeds are from the commit before each fix.
+These runs found only lateness, hangs and one false line in the log. Later ones found
+[wrong weights saved after an overflow](telling.md#what-the-shifted-schedules-found), and [two sides that both saved](quorum.md).
+Seeds are from the commit before each fix.
 
 | how often | what | fix |
 |---|---|---|
 | 4 in 1,000 | after a one-way cut or a freeze, a new coordinator began its own 6 s count | the submitter also acts on the agents' own deafness |
-| 3 in 6,000 | most of the machines gone for good, one after another: the rest waited for ever, beside spares | wait longer, say so, and go on |
+| 3 in 6,000 | most of the machines gone for good, one after another: the rest waited for ever, beside spares | wait longer, say so, and go on; since [taken back](quorum.md) |
 | 1 in 10,000 (seed 9611) | after a spare took a slot, two agents ranked each other first, and nobody founded etcd | each takes its turn after 3 s |
 | 1 in 10,000 (1295) | a frozen node's agent was cut off just as it spoke | agents tell the submitter of their faults too |
 | 2 in 30,000 | a bad copy of an epoch that was never saved stayed for ever | it is removed |
@@ -64,8 +65,8 @@ machine that pauses for 2 s again and again for a stall. So only ease that follo
 
 ### The checks can fail
 
-Three bugs can be planted by a flag, and a test demands that each is caught. Eleven more were planted once, by editing
-the protocol's source. Schedules that caught each, of 2,000:
+Four bugs can be planted by a flag, and a test demands that each is caught. The table has the first three.
+Eleven more were planted once, by editing the protocol's source. Schedules that caught each, of 2,000:
 
 | bug | caught by |
 |---|---|

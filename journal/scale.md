@@ -11,17 +11,10 @@ number of nodes hardly shows in it. What broke was elsewhere.
 
 ## A deep pipeline did not pipeline
 
-The hard case for memory, 32 stages at staleness 7, was predicted at 19 s a batch and took 71 to 77 s. Links and
-cores were mostly idle. Every test of bits and memory had passed, and the benchmark of a full pipeline has exactly
-as many stages as batches.
-
-The schedule was PipeDream's, capped by staleness: stage *s* of *S* holds min(*k* + 1, *S* - *s*) batches. So
-the first 25 stages all held 8. But two neighbours that hold the same number take turns: the later one cannot go
-backward again until the earlier one has gone backward and then forward. A batch took 25 stages' time, not 4.
-
-Since `25e6a9e` the number falls evenly, as ceil((*k* + 1)(*S* - *s*) / *S*), which makes *k* + 1 equal runs of
-stages. **The same job takes 12 s a batch,** and the later stages stash less. The planner now prices a pipeline by
-its slowest run. A test plays the schedule with unit passes and counts the ticks.
+The hard case for memory, 32 stages at staleness 7, was predicted at 19 s a batch and took 71 to 77 s, with links and
+cores mostly idle. [The schedule was at fault](pipeline.md#how-many-batches-a-stage-holds). Since `25e6a9e`, stage *s* of *S*
+holds ceil((*k* + 1)(*S* - *s*) / *S*) batches, which makes *k* + 1 equal runs of stages, and the planner prices a pipeline by
+its slowest run. The same job has since taken 12 and 13.5 s a batch.
 
 The same commit lets the first stage run further ahead of the last saved epoch. Later stages vouch for an epoch only
 when the batches in flight have reached them, which by itself used up the four epochs allowed. We did not measure

@@ -87,6 +87,9 @@ its sum is made, while the terms are on their way. The last is of six runs, whos
 that stayed on are the digest made at each step, which is under 0.1% of the main job, and the binned sums' running totals,
 which are a small part of a kernel that takes 2%. With one stage there is no hand-off, so the sender's check is not in it.
 
+Nor is the processor's test. On one EPYC core, over 2,000 calls, it took 116 us: 62 for dropout and the exponentials, and 40 to draw its
+inputs, which are now drawn once. An earlier timing gave 0.4 ms.
+
 ## Where it ends
 
 A processor that goes wrong and stays wrong fails its test before the epoch is vouched for, if a thread is then on the bad

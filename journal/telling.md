@@ -142,11 +142,9 @@ Any new message deals every seed anew, so each round's long run is a fresh sampl
 | The other machine is unreachable | The coordinator that had been cut off said so on its return. | Within a stall, that is not told of a machine that was heard all along (543ee96). |
 | The run needs the other machine back | The same coordinator, after a cut of over 20 s. | Nor is that, until the coordinator's own machine has been heard for 6 s (5ad1cd5). |
 
-**Two sides can both commit.** The simulation's cuts take one machine or one link, so I changed it for a trial: two
-slots, up to three spares, and only splits into two random groups, of up to 100 s. Of 3,000 schedules, 9 failed the
-checker, as one side resumed an epoch below what the other had saved. With that check off, 12 committed under the
-lower of two etcds, one went back an epoch after a `redo` stall, and none saved wrong weights. Only a fixed quorum
-rules this out, and then a run could not outlive most of its machines. It is left, and the trial is not in the tree.
+**Two sides could both commit.** A trial of the simulation with long splits showed it: in 9 of 3,000 schedules one side resumed
+below an epoch that the other had saved, though none saved wrong weights. We left that at first, and then
+[required a quorum](quorum.md).
 
 ## One rule for names
 

@@ -110,6 +110,7 @@ HISTORIES = {
     "a lost epoch": ([STALL, resumed(0, 21), saved(2, 22)], "nothing saved is lost"),
     "a late report": ([stalled(12.5, 2, 3), RESUME], "stalls reported in 10 s"),
     "the wrong name": ([stalled(8, 0), RESUME], "stalls reported in 10 s"),
+    "too few names": ([stalled(8, 2), RESUME], "stalls reported in 10 s"),
     "too many names": ([stalled(8, 0, 2, 3), RESUME], "no healthy node blamed"),
     "a false cause": ([STALL | {"cause": "disk"}, RESUME], "a stall's cause is true"),
     "no report": ([saved(2, 22)], "no silent stall"),

@@ -109,6 +109,10 @@ def commands_answer(record: Record) -> Iterator[str]:
     times = [event["time"] for event in saves]
     highest = list(accumulate((event["epoch"] for event in saves), max))
     for note in record.notes["status"]:
+        trains = [n for n in record.notes["train"] if n["time"] <= note["time"] + 1][-1:]
+        followed = trains and trains[0]["running"] and trains[0]["time"] < note["asked"] - 10
+        if followed and note["reply"].get("error") and note["reply"]["state"] is None:
+            yield f"status at {note['asked']:.1f} failed: {note['reply']['error']!r}"
         told, epoch = bisect_right(times, note["asked"]), note["reply"].get("epoch")
         if told and epoch is not None and epoch < highest[told - 1]:
             yield f"status at {note['asked']:.1f}: epoch {epoch}, after {highest[told - 1]}"

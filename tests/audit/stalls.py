@@ -21,6 +21,8 @@ LASTING = (
     "corrupt_copies",
     "corrupt_files",
 )
+#: Faults whose victims are started again at once, and so are not held away.
+RESTARTED = ("kill_node", "kill_agent")
 #: Faults that need not stall a run, but do come between their machine's nodes and their work.
 HINDERING = ("corrupt_frames", "cut_link", "firewall_", "full_disk", "hung_disk")
 #: What must be in the name of a fault for a stall to have this cause. The desk has the dataset.
@@ -45,7 +47,7 @@ def nothing_saved_without(record: Record) -> Iterator[str]:
     """Whatever the log calls a stall: while a node is held away, only epochs in hand are saved."""
     news = record.seen("epoch_saved", "node_started")
     for fault in record.faults:
-        if fault.stall == "must" and fault.nodes and not fault.kind.startswith("kill_"):
+        if fault.stall == "must" and fault.nodes and fault.kind not in RESTARTED:
             during = (event for event in news if fault.began < event["time"] < fault.healed)
             saved = list(takewhile(lambda event: event["event"] == "epoch_saved", during))
             if len(saved) >= EPOCHS_THAT_PROVE_RECOVERY:
@@ -68,6 +70,9 @@ def reported(record: Record) -> Iterator[str]:
             continue
         if lasted and not any(_names(stall, fault) for stall in stalls):
             yield f"{fault}: the victim is not named by {[stall['reason'] for stall in stalls]}"
+        named = {node for stall in stalls for node in stall["unreachable"]}
+        if _holds_all_away(fault) and (unnamed := set(fault.nodes) - named):
+            yield f"{fault}: nodes {sorted(unnamed)} are not named"
         printed = [n for n in record.notes["terminal"] if fault.began <= n["time"] <= deadline]
         if record.notes["seen"] and not printed:
             yield f"{fault}: nothing on the terminal"
@@ -108,16 +113,15 @@ def never_silent(record: Record) -> Iterator[str]:
     """Except while a machine is slowed, ten seconds never pass without a saved epoch or a stall."""
     marks = record.seen("epoch_saved", "stalled", "resumed") + record.notes["train"]
     marks.sort(key=lambda mark: mark["time"])
-    for before, after in pairwise(marks):
+    for before, after in pairwise(marks) if record.faults else []:
         if before.get("event") not in ("epoch_saved", "resumed"):
             continue
         faults = [f for f in record.faults if f.began < after["time"] and f.over > before["time"]]
-        if not faults or any(fault.kind == "kill_submitter" for fault in faults):
-            continue
         slowed_until = (fault.healed for fault in faults if fault.slows)
-        seconds = after["time"] - max(before["time"], faults[0].began, *slowed_until)
+        first_began = [fault.began for fault in faults[:1]]
+        seconds = after["time"] - max([before["time"], *first_began, *slowed_until])
         if seconds > REPORT_SECONDS:
-            yield f"{faults[0]}: {seconds:.1f} s with no epoch and no stall"
+            yield f"{seconds:.1f} s with no epoch and no stall, until {after['time']:.1f}"
 
 
 def causes_true(record: Record) -> Iterator[str]:
@@ -170,6 +174,12 @@ def _first_blows(record: Record) -> Iterator[Fault]:
 
 def _alone_until(record: Record, fault: Fault) -> float:
     return min([fault.over] + [other.began for other in record.faults if other.began > fault.began])
+
+
+def _holds_all_away(fault: Fault) -> bool:
+    """Whether each of its nodes is out of reach for the ten seconds."""
+    lasts = fault.healed > fault.began + REPORT_SECONDS
+    return fault.stall == "must" and lasts and fault.kind not in (*RESTARTED, "corrupt_copies")
 
 
 def _harms_nodes(fault: Fault) -> bool:

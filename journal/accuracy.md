@@ -41,8 +41,9 @@ PyG's error as at least 2.4e-7.
 
 The integer sums are as good as float32, and better at hubs, where PyG's running sum rounds thousands of times.
 
-All rows were measured again at 5ae1bea, and each group's worst was the same. The margin under the README's 1e-6 is thin
-only for SAGE on Cora, at 9.8e-7, and for the GAT with huge scores.
+All rows were measured again at 5ae1bea, and each group's worst was the same. At 35e8be3, so were
+the weights; PyG's float32 errors moved a little, and the worst ratio was 2.88. The margin under the README's 1e-6 is
+thin only for SAGE on Cora, at 9.8e-7, and for the GAT with huge scores.
 
 ## The one large error was not ours
 

@@ -167,8 +167,8 @@ The last was a surprise. Each stage's partitions share a machine, so no exchange
 nodes spill what they cannot hold. It leaves 38 nodes idle and is predicted 13% faster than 11 x 4. A plan on few nodes
 is held to the naive split of as few, so one like it can be above 40% while it moves the fewest bytes. It then warns.
 
-At 5ae1bea the first row was counted again: 10 x 4, and 243 GB of the naive split's 1.61 TB, or 15%. That needs the
-host to have about 90 GB free. With 69 GB the planner chose 19 x 2, at 18%. The job was not run at full depth that time.
+At 5ae1bea and at 35e8be3 the first row was counted again: 10 x 4, and 243 GB of the naive split's 1.61 TB, or 15%. That
+needs the host to have about 90 GB free. With 69 GB the planner chose 19 x 2, at 18%. Neither count was also run.
 At 8 layers on the same grid (671685f) the nodes sent 76.600 GB, where 76.602 were counted.
 
 ## The stand-in job on few nodes

@@ -88,6 +88,9 @@ impl Outbox {
             let numbers: Vec<u64> = name.split('-').map_while(|part| part.parse().ok()).collect();
             if matches!(numbers[..], [of, at] if of != generation.0 || at <= epoch) {
                 fs::remove_file(entry.path())?;
+            } else if name.starts_with("node-") {
+                // The folder may be being cleared for a new process.
+                let _ = remove_unreported(&entry.path(), generation);
             }
         }
         Ok(())
@@ -104,6 +107,20 @@ impl Outbox {
         }
         Ok(())
     }
+}
+
+/// Removes what a node wrote in generations before this one, and was halted before it could report.
+///
+/// A release may be carried out late, so the files of later generations stay.
+fn remove_unreported(node_dir: &Path, generation: Ballot) -> io::Result<()> {
+    for entry in fs::read_dir(node_dir)? {
+        let entry = entry?;
+        let written_in = entry.file_name().to_string_lossy().split('-').nth(1).map(str::parse);
+        if matches!(written_in, Some(Ok(of)) if Ballot(of) < generation) {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
 }
 
 /// A span in the Chrome trace format, with a partition as a process and a stage as a thread. A wait names the
@@ -139,5 +156,17 @@ fn a_start_that_was_given_up_leaves_its_successors_folder_alone() -> io::Result<
     assert!(shard.exists());
     outbox.clear_for(NodeId(0), 3)?;
     assert!(!shard.exists());
+    Ok(())
+}
+
+#[test]
+fn what_a_halted_node_never_reported_goes_once_a_later_generation_runs() -> io::Result<()> {
+    let folder = tempfile::tempdir()?;
+    let outbox = Outbox::new(folder.path().join("outbox"));
+    let dir = outbox.clear_for(NodeId(0), 1)?;
+    let files = ["shard-4-9-0", "prediction-4-0", "shard-5-9-0", "shard-6-9-0"].map(|name| dir.join(name));
+    files.iter().try_for_each(|file| fs::write(file, []))?;
+    outbox.release(Ballot(5), 9)?;
+    assert_eq!(files.map(|file| file.exists()), [false, false, true, true]);
     Ok(())
 }

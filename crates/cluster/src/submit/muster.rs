@@ -155,9 +155,14 @@ impl Session<'_> {
     }
 
     /// Whether a run that once shrank onto its survivors has its number of machines again.
-    pub fn can_grow(&self, assignment: &Assignment) -> bool {
+    pub fn can_grow(&mut self, assignment: &Assignment) -> Result<bool> {
         let count = assignment.subject.job.cluster.machine_count();
-        assignment.resources.machines.len() < count && self.sights.iter().count() >= count
+        if assignment.resources.machines.len() >= count {
+            return Ok(false);
+        }
+        let are_back = |session: &Self| session.sights.iter().count() >= count;
+        self.linger(FIRST_ANSWERS, are_back)?;
+        Ok(are_back(self))
     }
 
     /// Waits for the job's number of machines and measures them. Any more are spares.

@@ -105,7 +105,7 @@ impl Run<'_> {
                     self.session.follow(theirs, self.log.story().told);
                     return Ok(());
                 }
-                Some(theirs) if !self.session.can_grow(&theirs) => {
+                Some(theirs) if !self.session.can_grow(&theirs)? => {
                     (Assignment { subject: subject.clone(), ..theirs }, None)
                 }
                 _ => {

@@ -148,6 +148,31 @@ def test_with_no_newcomer_the_run_shrinks_onto_the_survivors(lab):
     site.underway.conclude()
 
 
+def test_a_run_that_shrank_grows_back_when_it_is_restarted(lab):
+    site = Site(lab)
+    before = len(site.run.events())
+    site.destroy("c")
+    site.underway.await_recovery(before)
+    assert site.run.events("epoch_saved")[-1]["machines"] == ["a", "b"]
+
+    def started(key: str) -> set[str]:
+        return {
+            e["machine"] for e in site.run.events()[before:] if key in (e["event"], e.get("role"))
+        }
+
+    before = len(site.run.events())
+    site.agents["c"] = site.join("c", site.address)
+    site.underway.wait_for("the machine's return", lambda: "c" in started("agent"))
+    site.underway.save_more(30)
+    site.underway.interrupt()
+
+    before = len(site.run.events())
+    site.underway = Underway(lab, site.underway.job)
+    site.underway.save_more()
+    assert started("node_started") == set("abc")
+    site.underway.conclude()
+
+
 def test_with_most_machines_gone_the_run_goes_on_only_by_the_users_leave(lab):
     site = Site(lab, copies=3, replace_after_seconds=4)
     site.destroy("a")

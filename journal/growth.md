@@ -56,6 +56,13 @@ as its children have, would make the planner's threads queue for it. So it fixes
 follows a run, and trims every 2 s. The same figures were then 19.2 and 19.7 MB, in 26 minutes and 99 faults: lower,
 and not yet level.
 
+## Shards that nobody reported
+
+A node writes its shard at the step, and reports it after the evaluation. If it is halted in between, the file stays in its
+own folder, which was emptied only for a new process. At staleness 7 on real machines that was three shards a stall: 17 MB
+in ten minutes, on a node that survived every fault. Runs on one host kill every node often, and hid it. Since d70ffac each release
+also removes the files of earlier generations there. It leaves those of later ones, because a release can be carried out late.
+
 ## What still grows
 
 The log, TensorBoard's file and each machine's ledger file, which are the run's history: about 500 bytes an epoch on

@@ -146,7 +146,9 @@ class Audit:
         bed.desk.main.send_signal(signal.SIGINT)
         self._await_train("Ctrl-C", expected=[0, 1, 130])
         grid = bed.scenario
-        bed.scenario = dataclasses.replace(grid, partitions=grid.stages, stages=grid.partitions)
+        stages = min(grid.partitions, grid.layers)
+        partitions = grid.partitions * grid.stages // stages
+        bed.scenario = dataclasses.replace(grid, partitions=partitions, stages=stages)
         bed.write_job(bed.saved_epoch() + 20, **cluster)
         bed.start(bed.desk)
         for machine in bed.machines:

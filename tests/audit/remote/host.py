@@ -61,7 +61,7 @@ class Post(Testbed):
 
     def __init__(self, binary: Path, folder: Path, host: Host):
         self.binary, self.folder, self.desk, self.machines = binary, folder, host, []
-        self.environment = dict(os.environ)
+        self.environment, self.destroyed_epochs = dict(os.environ), set()
         self.run, self.job = host.disk.folder / "run", folder / "job.toml"
         earlier = read_lines(folder / "notes.jsonl")
         self.told = [note["event"] for note in earlier if note["note"] == "seen"]

@@ -131,6 +131,20 @@ Any new message deals every seed anew, so each round's long run is a fresh sampl
 | 288472 | One disk hangs, so only the other has an unsaved epoch's record. It rots there in a blackout, and the log skips that epoch. | Not fixed. |
 | 1000025130 | A disk hangs on a machine that only the coordinator hears, which vouches for it. Then a cut takes over. | Not fixed. Reports would have to carry the disk's signs. |
 
+### A million schedules
+
+On 35e8be3, 5 of seeds 0 to 999,999 fail, and none is fixed. The old clocks fail 288472, 385674, 565580 and 810692 too.
+
+| seeds | what happens |
+|---|---|
+| 288472, 385674 | A record rots on the only disk that has it, as above. |
+| 565580 | The coordinator's machine is wiped and back in 1.3 s. Its view is slow, and comes after `resumed`, so its node is never named. |
+| 810692 | A disk hangs for 3 s, and again straight away. Its node is not named within 10 s of the first. |
+| 926261 | **The old clocks told this one in time.** Cuts end, a pause of 1.6 s leaves no lapse, and then a machine loses power. |
+
+A second of slack after a grave lapse is aimed at chains like the last. I had tried it: it told 2 more of the 6,000 chains
+in time, and raised the false stalls at 15% loss from 434 to 685, above the old clocks. So it is not in.
+
 ## Machines that come back, or hear only some of the others
 
 | what was told | why | fix |

@@ -144,10 +144,12 @@ def never_false(record: Record) -> Iterator[str]:
 
 
 def report_seconds(record: Record) -> Iterator[tuple[Fault, float]]:
-    stalls = record.seen("stalled")
+    """From a fault to its stall, unless the run plainly trained on in between."""
+    news = record.seen("stalled", "epoch_saved")
     for fault in _first_blows(record):
         until = _alone_until(record, fault)
-        if times := [stall["time"] for stall in stalls if fault.began <= stall["time"] <= until]:
+        first = [e for e in news if fault.began <= e["time"] <= until][:EPOCHS_THAT_PROVE_RECOVERY]
+        if times := [event["time"] for event in first if event["event"] == "stalled"]:
             yield fault, times[0] - fault.began
 
 

@@ -22,7 +22,7 @@ Nothing was tuned, and these are the only seeds that were run.
 The paper has 85.4%, and the target was 84.5%. With seeds 0.6 apart, five cannot tell 85.1 from 85.4.
 
 The five were run again at 69d1ef6, after the engine's rewriting for speed, at de53155, with its further guards, and at
-35e8be3. Every figure in the table was the same each time.
+35e8be3 and d70ffac. Every figure in the table was the same each time.
 
 ## Bits (commit 439fa10)
 

@@ -191,6 +191,11 @@ ONE_SIDE, NOT_BELOW = "one side of a split saves", "nothing resumes below the di
         pytest.param(committed(2, 3, "m2", "m3"), set(), id="an epoch in hand"),
         pytest.param(committed(2, 20, "m2", "m3"), {ONE_SIDE}, id="both sides"),
         pytest.param(committed(2, 1, "m1", "m2", "m3"), {NOT_BELOW}, id="known to most"),
+        pytest.param(
+            [note for note in committed(2, 1, "m0", "m1", "m2", "m3") if note["machine"] != "m0"],
+            set(),
+            id="known to most, but not to a holder",
+        ),
         pytest.param(FAR, {NOT_BELOW}, id="far ahead"),
         pytest.param([*FAR, LEAVE | {"floor": 1}], set(), id="by the user's leave"),
         pytest.param([*FAR, LEAVE | {"floor": 2}], {NOT_BELOW}, id="further than need be"),

@@ -74,17 +74,17 @@ def one_side_saves(record: Record) -> Iterator[str]:
 def none_saved_twice(record: Record) -> Iterator[str]:
     """A run that commits a saved epoch again has resumed below it, which needs the user's leave.
 
-    An epoch is surely saved if it was announced, or is in most machines' ledgers, or has been
-    followed by more than the nodes can have had in hand.
+    An epoch is surely saved if it was announced, or is in the ledgers of both its holders and of
+    most machines, or has been followed by more than the nodes can have had in hand.
     """
     announced = {event["epoch"]: event["time"] for event in record.seen("epoch_saved")[::-1]}
     commits: dict[int, list[Commit]] = defaultdict(list)
     for new in _commits(record):
         for old in commits[new.epoch][-1:]:
-            copies = sum(time < new.time for time in old.seen.values())
+            known = {machine for machine, time in old.seen.items() if time < new.time}
             saved = (
                 announced.get(new.epoch, new.time) < new.time - REPORT_SECONDS
-                or 2 * copies > record.setup["machines"]
+                or (old.holders <= known and 2 * len(known) > record.setup["machines"])
                 or any(
                     far.time >= old.time for far in commits[new.epoch + EPOCHS_THAT_PROVE_RECOVERY]
                 )

@@ -44,5 +44,10 @@ then a blackout that kills one machine would always need the user. We left it op
 - A coordinator that has lost must also stop claiming generations. Each claim reaches the other side through the submitter, and ends
   the generation that runs there. With only two spares cut off, the log used to flap twice a second.
 
+The splits also found that a coordinator which had just been cut off could end the run. It heard of a new epoch from the submitter,
+saw no copy in its stale reports, and called the epoch lost (4 of 20,000 schedules). Only this generation's reports count for that now.
+With that fixed, 20,000 schedules with 34,903 splits had none in which both sides saved, or one resumed below a saved epoch. Three told a
+stall or a victim late.
+
 The submitter's vote is on its disk. That also ended [a restart's going back](real-machines.md) to a machine that had been replaced,
 when a wiped one was the first to answer.

@@ -75,6 +75,14 @@ And again after the last audit's fixes, which at 8 layers gives 2.82, 2.84 and 3
 On the idle Xeon, one run each, db9541f took 31.72 s at 32 layers, which is 113 an hour. At 8 layers it took 7.70 s against
 PyG's 19.38 (2.52 times), and without communities 11.46 s against 17.89 (1.56 times).
 
+The quorum, the brake and etcd in memory cost nothing either. On the EPYC, in turns, with the same hashes:
+
+| seconds an epoch | Stratum | beside it |
+|---|---|---|
+| 32 layers, 35e8be3 | 42.47, 43.60, 43.20 | 275209a: 46.69, 42.38, 45.31 |
+| 8 layers, d70ffac | 13.02, 11.92, 11.23 | PyG: 36.93, 30.55, 33.04 (2.56 to 2.94 times) |
+| the same without communities | 18.63, 16.06, 16.87 | PyG: 32.93, 31.78, 31.20 (1.77 to 1.98 times) |
+
 ## Each step
 
 | step | gain | cost |

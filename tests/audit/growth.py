@@ -116,9 +116,9 @@ def _samples(record: Record) -> Iterator[tuple[float, list[dict]]]:
     born: dict[tuple[int, str], float] = {}
     for note in record.notes["processes"]:
         now, rows = note["time"], {(row["pid"], row["machine"]): row for row in note["all"]}
-        born = {key: born.get(key, now) for key in rows}
+        born = {key: row.get("born", born.get(key, now)) for key, row in rows.items()}
         if now >= planned:
-            yield now, [row | {"age_seconds": now - born[key]} for key, row in rows.items()]
+            yield now, [row | {"age_seconds": max(0, now - born[key])} for key, row in rows.items()]
 
 
 def _groups(rows: list[dict]) -> dict[tuple[str, str], list[dict]]:

@@ -21,7 +21,7 @@ run on real machines.
 | `seen` | `event`: a line of the log, when it first could be read |
 | `terminal` | `line` that `stratum train` printed |
 | `status` | `asked`, and the `reply` |
-| `processes` | `all`: `pid`, `role`, `machine` and the kernel's figures; the host's load |
+| `processes` | `all`: `pid`, `role`, `machine`, perhaps `born`, and the kernel's figures |
 | `disks` | `used_bytes` by machine, and `etcd_bytes` of them |
 | `copies` | `epoch` last announced; `hashes`: by machine, what its disk held after power loss |
 | `repaired` | `ok`, and the `seconds` by which bad copies were seen to be gone |

@@ -22,6 +22,8 @@ SPARING = (
 )
 #: A clock is set by the reading that travelled fastest, of those this near in time.
 CLOCK_WINDOW_SECONDS = 60
+#: A look misses a process that closes a file just then.
+REMEMBERED_LOOKS = 3
 #: Notes that only the merge reads, or that it makes anew.
 RAW = ("clock", "dealt", "held", "finishing", "setup", "processes", "disks")
 
@@ -173,6 +175,8 @@ def _samples(notes: Notes) -> Iterator[dict]:
             if near := [note for note in own[kind] if abs(note["time"] - time) < SAMPLE_SECONDS]:
                 yield min(near, key=lambda note: abs(note["time"] - time))
 
+    for own in notes.values():
+        _date_births(own["processes"])
     for look in notes["desk"]["processes"]:
         rows = (row for note in nearest("processes", look["time"]) for row in note["all"])
         yield look | {"all": [row | {"pid": f"{row['machine']}:{row['pid']}"} for row in rows]}
@@ -182,6 +186,15 @@ def _samples(notes: Notes) -> Iterator[dict]:
         yield look | {
             size: {m: n for each in looks for m, n in each[size].items()} for size in sizes
         }
+
+
+def _date_births(looks: list[dict]) -> None:
+    """A process ages while the desk is down or its machine frozen, and if a look misses it."""
+    for at, look in enumerate(looks):
+        recent = (row for each in looks[max(0, at - REMEMBERED_LOOKS) : at] for row in each["all"])
+        born = {(row["pid"], row["role"]): row["born"] for row in recent}
+        for row in look["all"]:
+            row["born"] = born.get((row["pid"], row["role"]), look["time"])
 
 
 def _outages(desk: dict[str, list[dict]]) -> Iterator[dict]:

@@ -8,170 +8,129 @@ Each had AMD EPYC cores and its own disk. Agents were started by hand, and only 
 
 ## The audit
 
-The earlier runs, below, checked only the log. These recorded what [the audit](audit.md) records on one host, and gave
-it to the same checker: events as a reader got them, the terminal, `status` twice a second, an export after each
-recovery, `/proc` every 3 s, and the disks after each blackout. They were made by someone who had not written the system.
+[`tests/audit/remote`](../tests/audit/remote/__init__.py) records what [the audit](audit.md) records on one host, and gives it
+to the same checker: events as a reader got them, the terminal, `status` twice a second, an export after each recovery, `/proc`
+every 3 s, the ledgers, and the disks after each blackout. It was written and run by someone who had not written the system.
+A fault is timed from a note made up to half a second before it, and every time is put on the submitter's clock.
 
-Four jobs of 8 x 64 on 20,000 vertices shared a submitter, four machines and a spare, of 4 cores each. They were GCNII on
-4 x 2 with TLS and GraphSAGE on 2 x 2, spilling, both at staleness 0, and GCNII on 2 x 4 and GCN on 4 x 3 with TLS, both at
-staleness 7. They met one schedule, so their faults are not independent. Each run ended with Ctrl-C and twenty epochs on
-another grid.
+Four jobs of 8 x 64 on 20,000 vertices shared a submitter and six machines of 4 cores. They were GCNII on 4 x 2 with TLS and
+GraphSAGE on 2 x 2, spilling, both at staleness 0, and GCNII on 2 x 4 and GCN on 4 x 3 with TLS, both at staleness 7. Each used two to
+four machines, and had the rest as spares. They met one schedule, so their faults are not independent. Each run ended with
+Ctrl-C and twenty epochs on another grid.
 
-Machines were killed, frozen, cut off (also one way, by one link and in halves) and deprived of power, and came back with
-empty and old disks. Single processes were killed and frozen, a disk hung, and one machine was destroyed and replaced.
-That took 22 minutes, and was done at `b7440ff` and `f66a9a5`. A new schedule of 31 minutes, for the last two builds, added
-full disks, firewalls on the nodes' ports, damaged frames, and links capped at 25 Mbit/s. No bits were flipped.
+Machines were killed, frozen, cut off (also one way, by one link, and in halves for 105 s or more) and came back from losses of power
+with empty and old disks. After every blackout one disk was wiped or old. Single processes were killed and frozen, disks hung and
+filled, the submitter lost power, a machine was destroyed and replaced, and links were capped at 25 Mbit/s. No frames were damaged
+and no ports firewalled this time. `d70ffac` is `35e8be3` with two fixes, one of them for the leak below.
 
-| | `b7440ff` | `f66a9a5` | `02765c5` | `c947cb6` |
-|---|---|---|---|---|
-| faults, counted by job; those on a machine that held nodes | 282; 241 | 284; 242 | 344; 291 | 320; 235 |
-| blackouts that left the announced epoch on two disks | 28 of 28 | 28 of 28 | 24 of 24 | 24 of 24 |
-| epochs and exports, all with the reference's bits | 4,705 and 192 | 4,338 and 198 | 9,576 and 254 | 5,965 and 210 |
-| the largest node, under a limit of 400 MB | 62 MB | 62 MB | 62 MB | 62 MB |
-| stalls timed, but for capped links; median | 99; 5.5 s | 96; 5.6 s | 139; 3.1 s | 115; 3.2 s |
-| the worst for a hung disk; for all else | 8.3 s; 6.6 s | 8.3 s; 6.5 s | 8.7 s; 6.5 s | 8.5 s; 6.5 s |
-| from the healing to the next epoch: median; worst | 1.4 s; 34 s | 1.4 s; 11 s | 1.1 s; 12 s | 1.2 s; **never** |
-| false stalls, all on capped links | not dealt | not dealt | **26** | **19** |
-| jobs that failed a check | **one** | none | **all four** | **all four** |
-
-Machines sent each other their clocks twenty times a second, and a fault is timed from the last that arrived. One that
-lands before six new epochs counts as a second fault, and is not timed. Those that held nodes away for over 10 s were all
-named in time.
-
-### A run that never came back
-
-At `c947cb6` every machine lost power, and one returned with an empty disk. The GCN job then **stalled for the remaining 24
-minutes**, through four more blackouts, saying only that "heartbeats to or from nobody keep failing". No node was started, and no
-machine that was struck meanwhile was named. Nothing was lost: after Ctrl-C it went on, on another grid, with the reference's
-bits. The checker says that it never recovered, and that two exports, which had to show progress, held the epoch at which it stuck.
-
-The cause was found by reading, and fits all of that, but was not reproduced. `stratum train` asks the first machine that joins what
-it is doing. The wiped one reports no order and an empty lineup, but has fetched the job from a peer by the time it is asked for it.
-`find_cluster` then fills the job's slots from that empty lineup, and issues an order for no machines, which every disk keeps.
-The code dates from `1cf2c15`, so `f66a9a5` and `02765c5` have it too. It struck once in the last two builds' 24 such blackouts.
-
-### Slow links raise false stalls
-
-One machine was capped for 25 s, or all of them for 45 s, three times each. Epochs then take about that long, and slowness must
-raise no stall. At `02765c5` it raised 5 with one machine capped and 21 with all. One of them blamed the coordinator on another
-machine, which failed a second check. Every run went on by itself, within 4 s of the cap's end.
-
-We first blamed delay, but it is loss. Round trips stayed near 130 ms, while the nodes' packets of 60 kB kept the queue full,
-and agents and etcd lost one packet after another. More than half of these stalls were theirs, and not the nodes'. See
-[crowded-links.md](crowded-links.md).
-
-### The audit again, at `db9541f`
-
-`db9541f` is meant to mend the run that never came back. The same four jobs, recorder and checks ran on it for 24 minutes.
-They met the first ten minutes of the schedule above, which hold the blackout that had failed. Then came 22 more blackouts with a
-wiped disk, as little as 24 s apart, among kills, freezes, cuts and losses of power. Halfway through these a machine was destroyed and
-replaced. The schedule's other 21 minutes were left out, with four of its six spells of capped links. Every kind of fault was still dealt.
-
-That made 258 faults by job, 230 of them on a machine that held nodes. **No run stuck, in 92 blackouts with a wiped disk.** All 96
-blackouts left the announced epoch on two disks. All 8,012 epochs and 212 exports had the reference's bits. One job's reference was too
-slow, so its last 892 epochs were compared with that of `c947cb6`, which is identical on the first 861. The 67 stalls that were timed
-took 3.0 s at the median and 6.0 s at worst. The largest node had 62 MB.
-
-**All four jobs failed two checks.**
-
-- *No false stall:* there were 7, one with one machine capped and six with all.
-- *No growth:* the threads of `stratum train` went from 14 to 20. By the end it was being restarted every 24 to 48 s, with one machine
-  gone for good, and it had 20 or more just after a start in the first minutes too. In the one record that was read, it was 28
-  processes in turn, none with over 28 threads, and each with 11 samples or more had settled at 14 to 16. So the check seems to
-  compare young processes with old ones. It has not been replaced, and the failure stands.
-
-No check looks for this one. **Once, a job went back to the destroyed machine,** in the blackout that wiped its replacement's disk. It named
-that machine again, and saved nothing for 58 s after the power returned, in which time another blackout and a split struck. Then it went
-on by itself. By reading, this is the same race: with only the wiped machine's view, `Order::latest_lineup` falls back to the order's first
-machines. It was not reproduced. After the other 90 such blackouts, the next epoch came within 12.1 s.
-
-### What the earlier audits found
-
-At `b7440ff` the GraphSAGE run "never recovered" from its last blackout. Its record was closed 37 s after the
-power came back, with four of the six epochs saved. Records now stay open for 120 s, as on one host. The run was so late
-because of the first of these four faults, which no check looks for, and which `1cf2c15` mends:
-
-1. **After a blackout a run could go back to the machines that it began with.** It then named one that was destroyed and
-   replaced nine minutes before, and waited 20 s for it. That followed 6 of the 12 blackouts after the loss.
-2. In three of those stalls a node on a healthy machine "failed: Is a directory". It needed no action.
-3. After the submitter lost power, `plan.json` was empty until the next plan was made.
-4. `export` called an epoch `corrupt` when both its holders were merely away. That was the one export that failed.
-
-Rehearsals on `eca9a00`, `5c61c5b` and `de53155` had 446 faults. They found a machine that woke from a pause being said to have a hung disk, and
-a returning spare that logged nodes which ran elsewhere. Both were fixed before `b7440ff`. Two more, on `d217050` and `36e7767`, had
-171 faults. The second was the first to cap every link, and raised 14 false stalls.
-
-The recording was wrong three times, each in a rehearsal, and someone else reviewed each change. One machine's clock had drifted by 0.13 s,
-so that a stall seemed to come before its fault. Nodes were credited to a machine after their processes had gone. And a
-submitter read an epoch 4 ms after its last heartbeat, so that its time without power was taken for a silent stall.
-
-## The small job, earlier
-
-From here on, machines had 2 cores and 8 GB unless it says otherwise. Times come from `events.jsonl`, against the moment at which the fault
-was ordered.
-
-GCNII 8 x 64 with dropout and Adam, on the stand-in at a tenth of its size, with epochs of 1.5 to 3 s. Every epoch
-is compared with `stratum reference`. That ran on an AMD machine, and its first 64 epochs also on an Intel one,
-with the same hashes.
-
-There were three runs, of 400, 400 and 150 epochs: 4 x 2 on four machines and a spare at `810e12a`, 3 x 2 on three
-and a spare at about `b40925e`, and 3 x 2 on three at `04fc939`. The second and third drew their faults at random,
-about 12 s apart. **All 950 epochs had the reference's bits, through 48 faults,** and each was logged once, in order.
-
-| fault | times | worst until reported | worst from its end until resumed |
-|---|---|---|---|
-| every machine loses power | 16 | 3.3 s | 3.6 s |
-| one machine loses power | 1 | 2.8 s | 2.0 s |
-| one loses power, and comes back with an empty disk | 9 | 3.3 s | 2.4 s |
-| a machine is frozen for 11 s or more | 4 | 5.8 s | 0.1 s |
-| a machine is cut off | 4 | 7.3 s | 2.3 s |
-| the same, one way only | 4 | 6.4 s | 0.6 s |
-| one link is cut | 6 | 6.3 s | 1.3 s |
-| a machine is destroyed, and the spare takes over | 2 | 5.9 s | 35 s, of which 20 are the wait for it |
-| `stratum train` is killed | 2 | training goes on | |
-
-Three of these hit an idle spare, and rightly raised no stall. The second machine was destroyed while the submitter
-was dead, so no log timed it. The spare got its tiles from the other machines, and 40 s later `status` found the run
-training. Each of four machines cached 118 MB of the dataset: its own quarter, its hubs, and a spare copy of a
-neighbour's quarter.
-
-## The stand-in job on 1,000 nodes
-
-50 x 20 on 50 machines, with two spares. Each fault was tried at `810e12a`, and again at `d279a08`.
-
-| fault | reported after | resumed after its end |
+| | `35e8be3` | `d70ffac` |
 |---|---|---|
-| a machine is destroyed (first one of etcd's, then the coordinator's) | 3.4 s, 6.1 s | 43 s, 47 s |
-| one link is cut for 12 s | 3.8 s, 5.9 s | 0.8 s, 0.4 s |
-| a machine is cut off for 12 s | 3.6 s, 6.0 s | 1.9 s, 1.4 s |
+| minutes | 30 | 19.5 |
+| faults, counted by job; those on a machine that held nodes | 172; 138 | 125; 92 |
+| blackouts that left the announced epoch on two disks | 40 of 40 | 20 of 20 |
+| epochs and exports, all with the reference's bits | 13,449 and 132 | 10,781 and 98 |
+| long splits, in none of which both sides saved | 8 | 4 |
+| jobs that had nodes on the destroyed machine | 0 | 2 |
+| the largest node, under a limit of 400 MB | 73 MB | 70 MB |
+| stalls timed; median | 54; 5.7 s | 58; 5.7 s |
+| the worst for a hung disk; for all else | 8.0 s; 6.7 s | 7.8 s; 6.7 s |
+| from the healing to the next epoch: median; worst | 1.7 s; 12.0 s | 1.2 s; 9.4 s |
+| bits flipped in weights: caught and the machine named; harmless; saved | 23; 4; 0 | 6; 1; 0 |
+| spells of capped links; false stalls | 24; 0 | 12; **1** |
+| jobs that failed | **one, by a leak on disk** | **one by that stall, one by a wrong check** |
 
-Both runs saved the same three hashes as every other plan. The Intel reference was run for the first two, and agrees.
-No stall was raised outside these faults, in these runs or in those of [docs/scaling.md](../docs/scaling.md), except
-for the two machines that really vanished.
+Both are compared with the reference of `35e8be3`. That of `d70ffac` was too slow, and is identical as far as it got, which is
+1,511 to 3,324 epochs. Weights are found in a node by their values, two seconds before the flip. One word had become an index by
+then, and ended its node.
 
-A third run, at `82afaa1`, lost one of etcd's machines in the second of its two epochs. That was reported after 5.9 s,
-and the run resumed 43 s after the loss. It had the reference's two hashes, and no other stall. Under limits of 2 GB, the
-kernel saw at most 276 MB in a node, 672 MB in an agent and 26 MB in the coordinator.
+### What failed
 
-A fourth, at `b7440ff`, put the same grid on 25 machines of 4 cores, with one spare. Its faults all fell in the second
-of two epochs, and both epochs had the reference's hash. Each stall named just the machines that were struck, and there
-was no other. The largest node reached 327 MB.
+- **At staleness 7 a disk grew with every stall** (`35e8be3`). A generation that was given up left the shards that a node had written
+  and not yet reported, until that node was next started. One machine had 33 shards of 11 dead generations, 17 MB. A check after 20
+  minutes found it. The whole record passes, because its last blackouts cleared the folder, and we count it as failed.
+  `d70ffac` ended with 13 minutes in which most nodes lived through every stall. Only the latest generation's shards were left,
+  and no machine ever had over 2.1 MB of them.
+- **One false stall** (`d70ffac`), 4.7 s after every link was capped: "next to nothing was acknowledged for 3.4s". The run went on by
+  itself. The two builds have the same wire, so that is 1 in 36 spells. It is not fixed.
+- **The check of growth failed one job** (`d70ffac`): etcd's newest members seemed to go from 46 to 58 MB. The check compares members
+  by age, and took an old one for newborn whenever a sample had missed it. We first blamed only the samples that are lost while the
+  submitter is down, and mending that changed nothing. A machine's own look also misses a process now and then. With ages kept through
+  both, the same record passes, at 45 to 47 MB. Someone else checked that change.
 
-| fault | reported after | resumed after its end |
-|---|---|---|
-| the machine with the coordinator and a member of etcd is destroyed | 5.8 s | 53 s |
-| one link is cut for 12 s | 5.8 s | 0.5 s |
-| a machine is frozen for 12 s | 5.7 s | 0.6 s |
+The check after 20 minutes of `35e8be3` also flagged an agent, at 23 and then 28 MB. It had compared a plan of one node with one of
+eight. After a long split the small jobs were often planned again as one node, though `[plan]` pins their grids, and stayed so until
+`stratum train` was restarted. At `35e8be3` that took several restarts, and at `d70ffac` the first.
 
-Three more had 50 machines and a spare. Each saved two epochs with the reference's hashes, named just the machines that were
-struck, and had no other stall. So the receipt that `d217050` added to every call does no harm at this size. No node passed 278 MB.
+Twice, as a long split healed, a job that was training stalled for up to half a second over its coordinator. No check forbids that.
+The table's times leave out the one of them that was its split's first stall, 111 s in: all that job's nodes were on one side.
 
-| reported after; resumed after its end | `d217050` | `02765c5` | `c947cb6` |
+**Where this is laxer than on one host.** The schedule does not wait for a recovery, so one that the next fault cuts short gets no
+verdict, and that fault is not timed. That happened three times at `35e8be3`, and never at `d70ffac`. A fault on a machine with no
+node of a job demands no stall of it. No copy was damaged, so no repair was watched.
+
+### Rehearsals, and slow links
+
+All but the first were on trial builds of the brake in [crowded-links.md](crowded-links.md). Spells are counted by job.
+
+| build | capped spells | false stalls | after the cap's end |
 |---|---|---|---|
-| a node is killed | 0.7 s; 5.1 s, and 0.5 s; 1.0 s | 0.5 s; 3.6 s | 0.1 s; 3.0 s |
-| one link is cut for 12 s | 5.9 s; 1.3 s | 6.1 s; 1.1 s | 5.6 s; 1.0 s |
-| a machine is frozen for 12 s | 5.8 s; 0.7 s | 5.7 s; 0.7 s | 5.6 s; 0.8 s |
-| the coordinator's machine is destroyed | 5.7 s; 45 s | 6.2 s; 46 s | 5.9 s; 44 s |
+| `275209a`, no brake | 4 | 10 | the next epoch within 1.7 s |
+| the first brake | 12 | 1 | two jobs saved nothing for over 13 s |
+| the second | 8 | 1 | at most 3 epochs in 10 s |
+| one that lets go after 6 s | 8 | 1 | at least one epoch in 10 s |
+| the same, only behind a queue | 4 | 0 | **one job was silent for 19.9 s** |
+| the same, not restarted by a chance loss; kept | 8 | 0 | the next epoch within 5.2 s |
+
+At 1 Gbit/s the four jobs saved 162, 130 and 160 epochs in 20 s with the first three brakes, and 156 with none. The first and fifth
+rehearsals also had 32 other faults, and failed nothing more. The fourth was ended early by mistake, and the fifth's recorder failed
+at its last step. Only the first, fifth and sixth went through the checker.
+
+## 1,000 nodes
+
+At `d70ffac` the same recorder and checks ran for 7.6 minutes on 50 machines of 2 cores and a spare. The job was GCNII 25 x 64 on
+50,000 vertices, as 50 x 20 and at the end as 40 x 25, with epochs of about 3.3 s. **Every check held.** All 101 epochs and 6 exports had
+the reference's bits, and there was no other stall. A trial at `275209a` had saved seven epochs of 50 layers, with no fault or check.
+
+The earlier runs were of the stand-in job as 50 x 20, with epochs of 70 to 120 s, and only their logs were checked. Each saved two or
+three epochs with the same hashes, the first two of them checked against the reference. No node passed 327 MB.
+
+| reported after; resumed after its end | `d70ffac` | the seven earlier runs, at worst |
+|---|---|---|
+| a node is killed | 0.1 s; 0.7 s | 0.7 s; 5.1 s |
+| one link is cut for 12 or 13 s | 6.2 s; 0.4 s | 6.1 s; 1.3 s |
+| a machine is frozen or cut off for 12 s | 5.9 s; 0.3 s | 6.0 s; 1.9 s |
+| a machine is destroyed, mostly the coordinator's | 5.8 s; 33 s | 6.2 s; 53 s |
+| every machine loses power, and one disk is wiped | nobody to report it; 14.5 s | not dealt |
+
+## Earlier audits
+
+The same four jobs ran on four machines and a spare, with a recorder that was not kept. The last three schedules also had firewalls on
+the nodes' ports, damaged frames and capped links. No bits were flipped. Every epoch and export had the reference's bits, and every
+blackout left the announced epoch on two disks.
+
+| | `b7440ff` | `f66a9a5` | `02765c5` | `c947cb6` | `db9541f` |
+|---|---|---|---|---|---|
+| minutes | 22 | 22 | 31 | 31 | 24 |
+| faults, counted by job | 282 | 284 | 344 | 320 | 258 |
+| blackouts | 28 | 28 | 24 | 24 | 96 |
+| epochs | 4,705 | 4,338 | 9,576 | 5,965 | 8,012 |
+| the slowest report | 8.3 s | 8.3 s | 8.7 s | 8.5 s | 6.0 s |
+| false stalls, all on capped links | not dealt | not dealt | **26** | **19** | **7** |
+| jobs that failed a check | **one** | none | **all** | **all** | **all** |
+
+- **A run that never came back** (`c947cb6`). After a blackout with a wiped disk, one job stalled for the remaining 24 minutes, and lost
+  nothing. `stratum train` had asked the wiped machine first, and issued an order for its empty lineup. `db9541f` mended that, and no
+  run stuck in 92 such blackouts. After one of them a job still went back to a destroyed machine, and saved nothing for 58 s.
+- **False stalls on slow links.** We first blamed delay, but it is loss: the nodes' packets of 60 kB kept the queue full, and agents and
+  etcd lost one packet after another.
+- **The check of growth failed all four jobs** at `db9541f`, as it compared a `stratum train` that was starting with one that had settled.
+- **At `b7440ff` a run could go back to the machines that it began with** after a blackout, and wait 20 s for one that was long gone. So
+  one "never recovered" before its record was closed. `1cf2c15` mends that and three small faults.
+- Five rehearsals had 617 faults. They found a machine that woke from a pause being said to have a hung disk, and a returning spare that
+  logged nodes which ran elsewhere. The recording was wrong three times, once because a clock had drifted by 0.13 s.
+
+Before any audit, three runs of GCNII 8 x 64 on a tenth of the stand-in met 48 faults on three or four machines of 2 cores
+(`810e12a`, about `b40925e`, `04fc939`). All 950 epochs had the reference's bits, and the slowest report took 7.3 s.
 
 ## What these machines showed that one host had not
 

@@ -75,7 +75,8 @@ The tail had another cause, and the share is now higher: see [all-to-all](all-to
 machines was run again at `b7440ff`, on four cores of each. It took 13.38, 13.61 and 13.44 s an epoch, which is **85%** of
 the bare 120 MB/s, with the same hashes. At `02765c5` it took 13.73, 13.31 and 13.47 s, or 85% again. At `c947cb6`, on
 other machines, it took 16.02, 15.74 and 14.43 s, and the median is **74%** of their 118 MB/s. Those two commits differ only
-in how stalls are told, so we blame the machines.
+in how stalls are told, so we blame the machines. At `d70ffac`, which brakes crowded links, it took 13.66, 13.70, 13.39 and 13.46 s
+for 1.37 GB a link, which is **85%** of 119 MB/s (`real_machines.py --layers 8` as 8 x 1, on the stand-in at a quarter of its size).
 
 Uncapped, [the curves](../docs/scaling.md#the-present-exchange) gained nothing from the present exchange. To see whether
 the work on [crowded links](crowded-links.md) had cost speed, two points were also run with the build before it, on the same

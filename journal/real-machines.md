@@ -75,7 +75,7 @@ All but the first were on trial builds of the brake in [crowded-links.md](crowde
 | build | capped spells | false stalls | after the cap's end |
 |---|---|---|---|
 | `275209a`, no brake | 4 | 10 | the next epoch within 1.7 s |
-| the first brake | 12 | 1 | two jobs saved nothing for over 13 s |
+| the first brake | 12 | 1 | two jobs saved nothing in the next 13 s |
 | the second | 8 | 1 | at most 3 epochs in 10 s |
 | one that lets go after 6 s | 8 | 1 | at least one epoch in 10 s |
 | the same, only behind a queue | 4 | 0 | **one job was silent for 19.9 s** |

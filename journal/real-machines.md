@@ -66,7 +66,8 @@ The table's times leave out the one of them that was its split's first stall, 11
 
 **Where this is laxer than on one host.** The schedule does not wait for a recovery, so one that the next fault cuts short gets no
 verdict, and that fault is not timed. That happened three times at `35e8be3`, and never at `d70ffac`. A fault on a machine with no
-node of a job demands no stall of it. No copy was damaged, so no repair was watched.
+node of a job demands no stall of it. No copy was damaged, so no repair was watched. The last twenty epochs were allowed 240 s in these
+runs. They took at most 30, and 74 on 1,000 nodes, so the limit is back at 120.
 
 ### Rehearsals, and slow links
 

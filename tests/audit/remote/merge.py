@@ -10,9 +10,8 @@ from pathlib import Path
 from ..observer import SAMPLE_SECONDS
 from ..record import read_lines
 from ..stalls import EPOCHS_THAT_PROVE_RECOVERY
+from .recorder import PATIENCE_SECONDS
 
-#: For a recovery, as on one host.
-PATIENCE_SECONDS = 120
 #: How the kinds begin that only slow a run, and so must raise no stall.
 SLOWING = ("slow_", "crowded_", "crawling_", "saturate_")
 #: Words in the kinds that need not stall a run. Any other must, if it strikes a node.

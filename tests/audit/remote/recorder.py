@@ -29,8 +29,8 @@ JOBS = {
     "gcn": Scenario(4, 3, machines=3, vertices=VERTICES, kind="gcn", staleness=7, tls=True),
     "large": Scenario(50, 20, machines=50, vertices=50_000, layers=25),
 }
-#: For the start on another grid and its twenty epochs, with 1,000 nodes too.
-FINISH_SECONDS = 240
+#: For a recovery, and for the last twenty epochs, as on one host.
+PATIENCE_SECONDS = 120
 #: Time for a flipped weight to be read again, also at staleness 7.
 FLIP_SECONDS = 4
 
@@ -57,7 +57,7 @@ def desk(folder: Path, directory: Path, job: str, listen: str, binary: Path) -> 
             post.export()
     try:
         post.notebook.write("finishing")
-        Audit(post, 0, [], USUAL, FINISH_SECONDS).finish({"listen": listen})
+        Audit(post, 0, [], USUAL, PATIENCE_SECONDS).finish({"listen": listen})
     finally:
         shutil.copy(post.run / "events.jsonl", folder)
 

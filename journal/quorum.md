@@ -47,7 +47,14 @@ then a blackout that kills one machine would always need the user. We left it op
 The splits also found that a coordinator which had just been cut off could end the run. It heard of a new epoch from the submitter,
 saw no copy in its stale reports, and called the epoch lost (4 of 20,000 schedules). Only this generation's reports count for that now.
 With that fixed, 20,000 schedules with 34,903 splits had none in which both sides saved, or one resumed below a saved epoch. Three told a
-stall or a victim late.
+stall or a victim late. Of 30,000 more at d70ffac, from seed 1000100000, none had both sides saving, and six fail:
+
+| seeds, less 1,000,000,000 | what happens |
+|---|---|
+| 103260 | The user gives leave while the last holder of the latest epoch is cut off. The run says so, and goes back to epoch 0. |
+| 109457 | A submitter that hears only a spare tells `resumed`, and then nothing for 16 s, while the machines go on saving. |
+| 113878, 124364, 127350 | A victim is not named within 10 s. These were not looked into. |
+| 129191 | Both holders of epoch 0 are destroyed, with no machine in reach to copy it to. The checker seems to have counted a removed copy when it allowed that. |
 
 The submitter's vote is on its disk. That also ended [a restart's going back](real-machines.md) to a machine that had been replaced,
 when a wiped one was the first to answer.

@@ -76,22 +76,22 @@ came first, on 275209a and the builds that followed it.
 ### The runs
 
 The code was frozen at 35e8be3, and again at **d70ffac** for finding 49. No run was repeated, and none is left out. All were judged
-at the end by the newest checker. The long ones are in [docs/promises.md](../docs/promises.md#the-verdict). Most others took 7 to 12
+at the end by the newest checker. The long ones are in [docs/promises.md](../docs/promises.md#the-verdict). Most others took 6 to 12
 minutes. A seed with `h` was harsh, and one with `a` was dealt only a few kinds of fault, by name.
 
 | job, on d70ffac | seeds | faults | epochs | slowest report, s |
 |---|---|---|---|---|
-| flat | 4009 h, 4021 | 72 | 1,270 | 7.9 |
+| flat | 4009 h, 4021, 4033 a, 4034 a | 106 | 1,617 | 8.8 |
 | grid | 4005 h, 4018 a, 4019 | 103 | 2,738 | 8.7 |
 | pair | 4000 a, 4012 h, 4022 | 155 | 2,704 | 7.6 |
-| pipeline | 4003 h, 4004 a | 44 | 871 | 7.3 |
-| relay | 4010 a, 4017 h, 4027 | 113 | 1,352 | 6.0 |
+| pipeline | 4003 h, 4004 a, 4035 a | 75 | 1,113 | 7.3 |
+| relay | 4010 a, 4017 h, 4027, 4036 a | 147 | 1,569 | 6.0 |
 | sealed | 4007 h, 4028 | 72 | 897 | 8.0 |
 | spill | 4008 h, 4020 | 70 | 812 | 7.2 |
 | threads | 4013 h, 4024 | 73 | 1,504 | 6.2 |
 | tight | 4011 h, 4023 | 67 | 1,110 | 6.0 |
-| triplets | 4002 a, 4006 a, 4016 h, 4026 | 87 | 2,406 | 7.1 |
-| twins | 4001 a, 4014 h, 4015 a, 4025 | 122 | 3,101 | 7.8 |
+| triplets | 4002 a, 4006 a, 4016 h, 4026, 4031 a, 4032 a | 93 | 4,050 | 7.1 |
+| twins | 4001 a, 4014 h, 4015 a, 4025, 4030 a | 125 | 4,284 | 7.8 |
 
 | job, on 35e8be3 | seeds | faults | epochs | slowest report, s |
 |---|---|---|---|---|

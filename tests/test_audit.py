@@ -212,6 +212,8 @@ def test_the_checker_reads_the_ledgers(tmp_path, earlier, broken):
         pytest.param([2, 2, 2, 2], [38, 38, 38, 38], False, id="steady"),
         pytest.param([2, 2, 2, 2], [30, 38, 44, 50], True, id="a leak"),
         pytest.param([0, 0, 2, 2], [22, 22, 38, 38], False, id="a spare put to work"),
+        pytest.param([2, None, 2, 2], [38, None, 38, 38], False, id="mixed duties in one quarter"),
+        pytest.param([2, None, 2, 2], [38, None, 44, 50], True, id="the same with a leak"),
         pytest.param([2, 0, 0, 2], [38, 22, 22, 50], True, id="a leak at each change of duties"),
     ],
 )
@@ -220,8 +222,11 @@ def test_the_checker_tells_a_leak_from_more_work(tmp_path, nodes, descriptors, g
     largest = idle | {"role": "agent", "pid": 1, "machine": "m1", "descriptors": 60}
     with (tmp_path / "notes.jsonl").open("w") as notes:
         for second in range(0, 4000, 10):
-            agent = idle | {"role": "agent", "pid": 2, "descriptors": descriptors[second // 1000]}
-            rows = [largest, agent, *[idle | {"role": "node", "pid": 3}] * nodes[second // 1000]]
+            count, held = nodes[second // 1000], descriptors[second // 1000]
+            if count is None:
+                count, held = [(2, 38), (2, 38), (1, 28), (0, 22), (3, 29)][second // 10 % 5]
+            agent = idle | {"role": "agent", "pid": 2, "descriptors": held}
+            rows = [largest, agent, *[idle | {"role": "node", "pid": 3}] * count]
             print(json.dumps({"time": second, "note": "processes", "all": rows}), file=notes)
     assert ("no growth" in breaches(Record(tmp_path))) == grows
 

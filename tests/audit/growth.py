@@ -2,8 +2,8 @@
 
 The median over the last quarter of a life is compared with that over the second, which leaves the
 first for warming up. An agent needs pipes and threads for each process that it runs, so its own
-life is compared like with like: once for each set of duties, and whole if they are the same in
-both quarters. The largest agent is compared whatever it runs.
+life is compared like with like: once for each set of duties, and in the whole life's quarters for
+its commonest duties, if they are the same in both. The largest agent is compared whatever it runs.
 
 A member of etcd fills out for its first five minutes, and faults keep replacing it. So the largest
 is also compared once for each class of age, and its memory is compared whole only if the oldest
@@ -64,16 +64,19 @@ def _trends(record: Record) -> Iterator[tuple[str, str, float, float]]:
     for who, what, life_seconds, points in (*_of_processes(record), *_of_disks(record)):
         quarter = len(points) // 4
         if life_seconds >= SHORTEST_LIFE_SECONDS and quarter >= FEWEST_SAMPLES:
-            _, values, duties = zip(*points, strict=True)
-            early, late = slice(quarter, 2 * quarter), slice(-quarter, None)
-            name = f"{who} ({life_seconds / 60:.0f} min)"
-            if (who, what) == TRAINS_THREADS:
-                for age in sorted(set(duties)):
-                    parts = [[v for _, v, like in points[q] if like == age] for q in (early, late)]
-                    if min(map(len, parts)) >= FEWEST_SAMPLES:
-                        yield f"{name}, {age}", what, median(parts[0]), median(parts[1])
-            elif mode(duties[early]) == mode(duties[late]):
-                yield name, what, median(values[early]), median(values[late])
+            quarters = points[quarter : 2 * quarter], points[-quarter:]
+            for like in _comparable(quarters, each=(who, what) == TRAINS_THREADS):
+                early, late = ([v for _, v, duties in q if duties == like] for q in quarters)
+                if min(len(early), len(late)) >= FEWEST_SAMPLES:
+                    name = f"{who} ({life_seconds / 60:.0f} min)"
+                    name += f", {like}" * ((who, what) == TRAINS_THREADS)
+                    yield name, what, median(early), median(late)
+
+
+def _comparable(quarters: tuple[list, list], each: bool) -> list[str]:
+    """Each set of duties, or the commonest if that is the same in both quarters."""
+    early, late = ([duties for _, _, duties in quarter] for quarter in quarters)
+    return sorted(set(early)) if each else [mode(early)] * (mode(early) == mode(late))
 
 
 def _of_processes(record: Record) -> Iterator[Series]:

@@ -123,7 +123,10 @@ A dash means that etcd's oldest member differed in age, so that it was compared 
 
 | commit, seed | node | agent | coordinator | `train` | etcd | most descriptors; threads gained | the desk's disk | the fullest disk |
 |---|---|---|---|---|---|---|---|---|
-| 35e8be3, 192 | 33.6, 33.7 | 26.0, 26.7 | 15.4, 15.4 | 19.8, 20.7 | 52.9, 51.3 | 2; 1 | 1.0, 2.2 | 10.1, 10.7 |
+| d70ffac, 292 | 33.0, 33.0 | 26.8, 25.6 | 15.4, 15.6 | 20.1, 21.0 | - | 3; 4 | 1.0, 2.1 | 8.5, 9.2 |
+| d70ffac, 291 | 18.9, 19.1 | 28.8, 29.4 | 15.1, 15.3 | 20.4, 20.9 | 55.1, 54.4 | 3; 1 | 1.9, 4.4 | 4.8, 6.6 |
+| d70ffac, 290 | 19.4, 19.4 | 27.6, 27.7 | 15.3, 15.3 | 20.0, 20.3 | - | 2; 1 | 1.5, 3.4 | 4.5, 6.1 |
+| 35e8be3, 192 | 33.6, 33.7 | 26.0, 26.7 | 15.4, 15.4 | 19.8, 20.7 | 55.7, 53.9 | 2; 1 | 1.0, 2.2 | 10.1, 10.7 |
 | 35e8be3, 191 | 19.2, 19.3 | 29.4, 29.5 | 15.2, 15.3 | 19.9, 20.5 | - | 1; 1 | 1.6, 3.6 | 5.1, 6.1 |
 | 35e8be3, 190 | 19.3, 19.3 | 28.9, 29.0 | 15.2, 15.3 | 20.0, 20.5 | - | 2; 2 | 1.5, 3.3 | 5.3, 7.2 |
 
@@ -150,3 +153,5 @@ Each change that lets more records pass was reviewed by an author of the system.
 - It excused a silence until a slowed run had recovered, let one name stand for all of a fault's nodes, and ignored a `status` that failed.
 - Its reading of ledgers took a torn line for a new commit, ended the user's leave too soon, and called a commit saved that one of its
   holders did not know of.
+- Its median of an agent's descriptors and threads mixed its duties, if the commonest held for under half a quarter. Looked at after 83 minutes, soak 291
+  so went from 31 descriptors to 39. With the same duties it had 38, 39, 39 and 39 by quarter. Only those samples are now compared.

@@ -1,6 +1,7 @@
 //! The words that every part of Stratum shares: ids, sizes, and the kinds of failure that have an exit code.
 
 mod process;
+pub mod timeouts;
 mod units;
 
 use serde::{Deserialize, Serialize};

@@ -153,6 +153,13 @@ pub enum Report {
         /// The generation.
         generation: u64,
     },
+    /// The peers that the node cannot hear have changed. It waits for them, and goes on when it hears them again.
+    Unheard {
+        /// The generation.
+        generation: u64,
+        /// All whose links have given no sign of life for [`SILENCE`](stratum_base::timeouts::SILENCE).
+        peers: Vec<NodeId>,
+    },
     /// See [`EpochDone`].
     Epoch(EpochDone),
     /// A prediction is complete.

@@ -83,6 +83,25 @@ impl Peer {
         found.map_or(Ok(false), |found| self.expect(found, (tag, into.len())).map(|()| true))
     }
 
+    /// Like [`receive`](Self::receive), but the frame may be shorter than `into`. Returns its length.
+    #[allow(dead_code)]
+    pub fn receive_up_to(&self, tag: u64, into: &mut [u8]) -> Result<usize> {
+        let found = self.link.recv(into).map_err(|error| self.broke(error))?;
+        self.expect(found, (tag, found.1)).map(|()| found.1)
+    }
+
+    /// Like [`try_receive`](Self::try_receive), but the frame may be shorter than `into`. Returns its length.
+    #[allow(dead_code)]
+    pub fn try_receive_up_to(
+        &self,
+        frame: &mut Incoming,
+        tag: u64,
+        into: &mut [u8],
+    ) -> Result<Option<usize>> {
+        let found = self.link.try_recv(frame, into).map_err(|error| self.broke(error))?;
+        found.map(|found| self.expect(found, (tag, found.1)).map(|()| found.1)).transpose()
+    }
+
     fn expect(&self, found: (u64, usize), due: (u64, usize)) -> Result<()> {
         anyhow::ensure!(found == due, self.failed(format!("frame {found:?} came in place of {due:?}")));
         Ok(())

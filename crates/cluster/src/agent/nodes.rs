@@ -217,6 +217,11 @@ impl Listener {
                     self.epoch_began = Instant::now();
                     NodeEvent::Joined(Ballot(generation))
                 }
+                Ok(Report::Unheard { generation, peers }) => {
+                    let Some(&peer) = peers.first() else { return };
+                    let reason = format!("the link with node {peer} failed: it has fallen silent");
+                    translate(Some(generation), FaultKind::Link(peer), reason)
+                }
                 Ok(Report::Epoch(done)) => {
                     let seconds =
                         std::mem::replace(&mut self.epoch_began, Instant::now()).elapsed().as_secs_f64();

@@ -13,7 +13,7 @@ use stratum_kernels::neighbours::{Grid, round};
 use stratum_kernels::{entries, maximum};
 
 use crate::ops::{Edges, Loops, Node, Op};
-use crate::rows::{self, Context, Ids, Rows};
+use crate::rows::{self, Context, Rows, Stored};
 use crate::{Model, Objective, Optimizer, Packed, Scores, State, Tape, Weights, diverged, shard};
 
 /// A training run on one machine.
@@ -224,8 +224,8 @@ impl<'a> Reference<'a> {
     }
 
     fn rows(&self, tile: TileId) -> Rows<'_> {
-        let ids = Ids::Tile(self.dataset.meta().tile_range(tile));
-        Rows { dataset: self.dataset, ids, vertices: self.part(&self.vertices, tile) }
+        let stored = Stored::Tile(self.dataset.meta().tile_range(tile));
+        Rows { dataset: self.dataset, stored, vertices: self.part(&self.vertices, tile) }
     }
 
     fn part<'m, T>(&self, matrix: &'m [T], tile: TileId) -> &'m [T] {

@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use anyhow::Result;
-use stratum_graph::{Dataset, Vertex};
+use stratum_graph::{Dataset, Meta, Vertex};
 use stratum_kernels::random::Stream;
 use stratum_kernels::{dense, entries, signs};
 
@@ -15,38 +15,39 @@ use crate::ops::{Degree, Node, Op, Unary};
 use crate::packed::Packed;
 use crate::weights::Weights;
 
-/// Which vertices a block holds.
+/// Where a block's features and labels are.
 #[derive(Clone, Debug)]
-pub enum Ids<'a> {
-    /// A tile's, or some of them.
+pub enum Stored<'a> {
+    /// In the dataset, under these ids: a tile's, or some of them.
     Tile(Range<u32>),
-    /// Any others.
-    Scattered(&'a [u32]),
+    /// In memory, from the block's first row on. What the stage never reads is empty.
+    Memory {
+        /// A row for each vertex.
+        features: &'a [f32],
+        /// Likewise.
+        labels: &'a [f32],
+    },
 }
 
-impl Ids<'_> {
-    /// Fills `into`, which has `width` items for each vertex, by calling `read` on runs of vertices.
-    pub fn read<T>(
-        &self,
-        into: &mut [T],
-        width: usize,
-        read: impl Fn(Range<u32>, &mut [T]) -> Result<()>,
-    ) -> Result<()> {
-        match self {
-            Ids::Tile(range) => read(range.clone(), into),
-            Ids::Scattered(ids) => {
-                ids.iter().zip(into.chunks_mut(width)).try_for_each(|(&id, row)| read(id..id + 1, row))
-            }
+impl Stored<'_> {
+    /// The same for some of the rows.
+    pub fn rows(&self, meta: &Meta, rows: Range<usize>) -> Self {
+        match *self {
+            Self::Tile(ref ids) => Self::Tile(ids.start + rows.start as u32..ids.start + rows.end as u32),
+            Self::Memory { features, labels } => Self::Memory {
+                features: features.get(rows.start * meta.features..).unwrap_or_default(),
+                labels: labels.get(rows.start * meta.labels.width()..).unwrap_or_default(),
+            },
         }
     }
 }
 
 /// A block of vertices.
 pub struct Rows<'a> {
-    /// Where their features and labels are.
+    /// The dataset that they are from.
     pub dataset: &'a Dataset,
-    /// Which they are.
-    pub ids: Ids<'a>,
+    /// Where their features and labels are.
+    pub stored: Stored<'a>,
     /// Their records.
     pub vertices: &'a [Vertex],
 }
@@ -54,18 +55,27 @@ pub struct Rows<'a> {
 impl Rows<'_> {
     /// Some of the rows.
     pub fn strip(&self, rows: Range<usize>) -> Self {
-        let ids = match &self.ids {
-            Ids::Tile(ids) => Ids::Tile(ids.start + rows.start as u32..ids.start + rows.end as u32),
-            Ids::Scattered(ids) => Ids::Scattered(&ids[rows.clone()]),
-        };
-        Self { dataset: self.dataset, ids, vertices: &self.vertices[rows] }
+        let stored = self.stored.rows(self.dataset.meta(), rows.clone());
+        Self { dataset: self.dataset, stored, vertices: &self.vertices[rows] }
+    }
+
+    fn read_features(&self, into: &mut [f32]) -> Result<()> {
+        match &self.stored {
+            Stored::Tile(ids) => self.dataset.read_features(ids.clone(), into)?,
+            Stored::Memory { features, .. } => into.copy_from_slice(&features[..into.len()]),
+        }
+        Ok(())
     }
 
     pub(crate) fn labels(&self) -> Result<Vec<f32>> {
-        let width = self.dataset.meta().labels.width();
-        let mut labels = vec![0.0; self.vertices.len() * width];
-        self.ids.read(&mut labels, width, |ids, into| self.dataset.read_labels(ids, into))?;
-        Ok(labels)
+        let words = self.vertices.len() * self.dataset.meta().labels.width();
+        match &self.stored {
+            Stored::Tile(ids) => {
+                let mut labels = vec![0.0; words];
+                self.dataset.read_labels(ids.clone(), &mut labels).map(|()| labels)
+            }
+            Stored::Memory { labels, .. } => Ok(labels[..words].to_vec()),
+        }
     }
 }
 
@@ -96,7 +106,7 @@ pub fn compute(
     let x = inputs.first().copied().unwrap_or_default();
     let x_width = x.len() / count;
     match (&node.op, context.batch) {
-        (Op::Features, _) => rows.ids.read(out, width, |ids, into| rows.dataset.read_features(ids, into))?,
+        (Op::Features, _) => rows.read_features(out)?,
         (&Op::Degree(degree), _) => {
             out.iter_mut().zip(rows.vertices).for_each(|(out, vertex)| *out = degree.of(vertex) as f32);
         }

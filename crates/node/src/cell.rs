@@ -7,7 +7,7 @@ use stratum_base::{Corrupt, Stage};
 use stratum_graph::Dataset;
 use stratum_job::TrainingSpec;
 use stratum_model::{Objective, Optimizer, Packed, State, Tape, Weights};
-use stratum_plan::{Demand, Layout, Program};
+use stratum_plan::{Demand, Layout, MirrorWidths, Program};
 
 use crate::control::Setup;
 use crate::crew::Crew;
@@ -61,7 +61,8 @@ impl Cell {
         let dataset = Dataset::open(&setup.dataset)?;
         let is_same = dataset.meta().fingerprint == setup.fingerprint;
         ensure!(is_same, "{} is no longer the dataset that the run began with", setup.dataset.display());
-        let part = Part::load(dataset, plan, partition)?;
+        let held = MirrorWidths::of(dataset.meta(), &program);
+        let part = Part::load(dataset, plan, partition, held)?;
         let meta = part.dataset.meta();
         let layout = Demand {
             meta,

@@ -10,8 +10,8 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 use stratum_base::{Corrupt, Partition, TileId};
 use stratum_graph::{Dataset, Direction, TileEdges, Vertex};
-use stratum_model::rows::{Ids, Rows};
-use stratum_plan::Plan;
+use stratum_model::rows::{Rows, Stored};
+use stratum_plan::{MirrorWidths, Plan};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::routes::Routes;
@@ -35,6 +35,9 @@ pub(crate) struct Part {
     pub mirrored_rows: Vec<u32>,
     /// By local row.
     pub vertices: Vec<Vertex>,
+    /// The mirrors' rows of the dataset, if the stage reads them. On disk they lie far apart.
+    mirror_features: Vec<f32>,
+    mirror_labels: Vec<f32>,
     /// Along the edges, and then against them unless the graph is symmetric.
     routes: Vec<Routes>,
     checksum: u64,
@@ -42,7 +45,7 @@ pub(crate) struct Part {
 
 impl Part {
     /// Reads a partition's tiles. Fails if there is more than the plan counted, as the budget rests on that.
-    pub fn load(dataset: Dataset, plan: &Plan, me: Partition) -> Result<Self> {
+    pub fn load(dataset: Dataset, plan: &Plan, me: Partition, held: MirrorWidths) -> Result<Self> {
         let (sites, counts) = (Sites::new(&dataset, plan)?, &plan.counts[me.index()]);
         let directions = &[Direction::In, Direction::Out][..if dataset.meta().symmetric { 1 } else { 2 }];
         let mut part = Self {
@@ -56,6 +59,8 @@ impl Part {
             mirrored: vec![Vec::new(); sites.partitions()],
             mirrored_rows: Vec::new(),
             vertices: Vec::new(),
+            mirror_features: Vec::new(),
+            mirror_labels: Vec::new(),
             checksum: 0,
             routes: Vec::new(),
         };
@@ -69,16 +74,31 @@ impl Part {
         );
 
         let mut vertices = vec![Vertex::default(); part.used_rows()];
-        for (block, vertices) in vertices.chunks_mut(part.tile_rows).enumerate() {
-            let (ids, count) = part.ids(block);
-            ids.read(&mut vertices[..count], 1, |ids, into| part.dataset.read_vertices(ids, into))?;
+        let (owned, mirrors) = vertices.split_at_mut(part.first_mirror_row());
+        for (block, vertices) in owned.chunks_mut(part.tile_rows).enumerate() {
+            part.dataset.read_vertices(part.ids(block), &mut vertices[..part.ids(block).len()])?;
         }
-        part.vertices = vertices;
+        part.read_mirrors(mirrors, Dataset::read_vertices)?;
+        let mut rows = [held.features, held.labels].map(|width| vec![0.0; part.mirrors.len() * width]);
+        part.read_mirrors(&mut rows[0], Dataset::read_features)?;
+        part.read_mirrors(&mut rows[1], Dataset::read_labels)?;
+        (part.vertices, [part.mirror_features, part.mirror_labels]) = (vertices, rows);
         for (&direction, flow) in directions.iter().zip([counts.forward, counts.backward]) {
             part.routes.push(Routes::build(&part, &sites, direction, &flow)?);
         }
         part.checksum = part.measure();
         Ok(part)
+    }
+
+    /// Fills `into`, which is empty or has a row for each mirror.
+    fn read_mirrors<T>(
+        &self,
+        into: &mut [T],
+        read: fn(&Dataset, Range<u32>, &mut [T]) -> Result<()>,
+    ) -> Result<()> {
+        let width = (into.len() / self.mirrors.len().max(1)).max(1);
+        let mut rows = self.mirrors.iter().zip(into.chunks_mut(width));
+        rows.try_for_each(|(&id, row)| read(&self.dataset, id..id + 1, row))
     }
 
     /// Fails if a bit of the graph has flipped since it was loaded.
@@ -93,6 +113,9 @@ impl Part {
         self.vertices.iter().flat_map(records).fold(0u32, u32::wrapping_add).hash(&mut hasher);
         (&self.tiles, &self.first_ranks, &self.mirrors, &self.first_mirrors).hash(&mut hasher);
         (&self.mirrored, &self.mirrored_rows).hash(&mut hasher);
+        for rows in [&self.mirror_features, &self.mirror_labels] {
+            hasher.update(bytemuck::cast_slice(rows));
+        }
         self.routes.iter().for_each(|routes| routes.hash(&mut hasher));
         hasher.finish()
     }
@@ -162,7 +185,7 @@ impl Part {
 
     /// How many vertices are owned. Only the dataset's last tile is short, and it comes last here too.
     pub fn owned_rows(&self) -> usize {
-        self.tiles.len().checked_sub(1).map_or(0, |last| last * self.tile_rows + self.ids(last).1)
+        self.tiles.len().checked_sub(1).map_or(0, |last| last * self.tile_rows + self.ids(last).len())
     }
 
     pub fn first_mirror_row(&self) -> usize {
@@ -178,18 +201,21 @@ impl Part {
         self.used_rows().div_ceil(self.tile_rows)
     }
 
-    fn ids(&self, block: usize) -> (Ids<'_>, usize) {
-        if let Some(&tile) = self.tiles.get(block) {
-            let ids = self.dataset.meta().tile_range(tile);
-            return (Ids::Tile(ids.clone()), ids.len());
-        }
-        let rest = &self.mirrors[(block - self.tiles.len()) * self.tile_rows..];
-        let count = rest.len().min(self.tile_rows);
-        (Ids::Scattered(&rest[..count]), count)
+    /// The vertices of an owned block.
+    fn ids(&self, block: usize) -> Range<u32> {
+        self.dataset.meta().tile_range(self.tiles[block])
     }
 
     pub fn rows(&self, block: usize) -> Rows<'_> {
-        let (ids, count) = self.ids(block);
-        Rows { dataset: &self.dataset, ids, vertices: &self.vertices[block * self.tile_rows..][..count] }
+        let first = block * self.tile_rows;
+        let (stored, count) = match first.checked_sub(self.first_mirror_row()) {
+            None => (Stored::Tile(self.ids(block)), self.ids(block).len()),
+            Some(start) => {
+                let all = Stored::Memory { features: &self.mirror_features, labels: &self.mirror_labels };
+                let end = self.mirrors.len().min(start + self.tile_rows);
+                (all.rows(self.dataset.meta(), start..end), end - start)
+            }
+        };
+        Rows { dataset: &self.dataset, stored, vertices: &self.vertices[first..][..count] }
     }
 }

@@ -8,10 +8,10 @@ use stratum_graph::{Meta, Vertex};
 use stratum_job::{OptimizerSpec, TrainingSpec};
 use stratum_kernels::Pages;
 use stratum_kernels::binned::{self, Block};
-use stratum_model::{Model, Objective, Optimizer, Packed, State};
+use stratum_model::{Model, Objective, Op, Optimizer, Packed, State};
 
 use crate::grid::Counts;
-use crate::program::{Matrices, Program, Routine};
+use crate::program::{Matrices, Program, Routine, Step};
 use crate::room::Room;
 use crate::schedule::in_flight;
 
@@ -117,6 +117,27 @@ pub struct Layout {
     pub spilled_tile_bytes: Vec<usize>,
 }
 
+/// The words of the dataset that a stage holds in memory for each mirror.
+#[derive(Clone, Copy, Debug)]
+pub struct MirrorWidths {
+    /// Its features, if the stage reads any.
+    pub features: usize,
+    /// Its label, if the stage has the loss.
+    pub labels: usize,
+}
+
+impl MirrorWidths {
+    /// For the stage that runs `program`.
+    pub fn of(meta: &Meta, program: &Program) -> Self {
+        let steps = || program.routines().into_iter().flat_map(|routine| &routine.steps);
+        let reads = |op: Op| usize::from(steps().flat_map(Step::nodes).any(|node| node.op == op));
+        Self {
+            features: reads(Op::Features) * meta.features,
+            labels: reads(Op::LossGradient) * meta.labels.width(),
+        }
+    }
+}
+
 /// A node's needs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Budget {
@@ -218,9 +239,11 @@ impl Demand<'_> {
         // What loading needs is freed before the rest is allocated.
         let loading = self.loading_bytes().saturating_sub(training.iter().map(|(_, bytes)| bytes).sum());
         let link_bytes = if self.tls { TLS_LINK_BYTES } else { LINK_BYTES };
+        let held = MirrorWidths::of(self.meta, self.program);
         let mut items = training.to_vec();
         items.extend([
             ("graph", self.graph_bytes(&layout)),
+            ("mirrors' features", 4 * self.counts.mirrors * (held.features + held.labels) as u64),
             ("loading the graph", loading),
             ("links", link_bytes * (u64::from(self.partitions) + 1)),
             ("process", PROCESS_BYTES + self.description_bytes()),

@@ -9,7 +9,9 @@ mod registers;
 mod room;
 mod schedule;
 
-pub use budget::{Budget, DISK_BLOCK_BYTES, Demand, Layout, MOST_LONG_LISTS, STACK_BYTES, TLS_LINK_BYTES};
+pub use budget::{
+    Budget, DISK_BLOCK_BYTES, Demand, Layout, MOST_LONG_LISTS, MirrorWidths, STACK_BYTES, TLS_LINK_BYTES,
+};
 pub use grid::{Cell, Counts, Flow, Plan};
 pub use program::{Instruction, Matrices, Place, Program, Routine, RowCost, Step, Work};
 pub use room::Room;

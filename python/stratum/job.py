@@ -23,8 +23,8 @@ from stratum.run import Run
 class Training:
     """The `[training]` table.
 
-    `patience` stops a run that many epochs after its least validation loss. `class_weights` is
-    torch's `weight` for classes, or `pos_weight` for multi-label.
+    `patience` stops a run at the first evaluation that comes that many epochs or more after the one
+    of least loss. `class_weights` is torch's `weight` for classes, or `pos_weight` for multi-label.
     """
 
     epochs: int = 100

@@ -127,3 +127,51 @@ def test_early_stopping_waits_its_patience_and_keeps_the_best(twins):
     assert run.events()[-1]["best_epoch"] == run.best.epoch
     logits = loop.logits(run.to_pyg(epoch="best").double())
     assert loop.loss(logits, loop.data["val_mask"]).item() == pytest.approx(run.best.val_loss, 1e-5)
+
+
+def test_patience_ends_no_run_between_evaluations(twins):
+    run, _ = twins("messy", MODEL, Adam(lr=0.005), epochs=40, eval_every=10, patience=5)
+    assert run.best.epoch == run.history[-1].epoch == 40
+
+
+def test_patience_ends_a_run_that_was_made_longer_where_it_ends_any_other(lab):
+    training = {"epochs": 200, "eval_every": 1, "patience": 20}
+    job = lab.job(lab.dataset(graphs.messy()), optimizer={"lr": 0.03}, training=training)
+    best = lab.reference(job).events("finished")[0]["best_epoch"]
+    # The first leg ends at the very best epoch, which the schedule passes over.
+    job.update(training={"eval_every": best - 3, "patience": best - 3})
+    whole = lab.reference(job).latest_epoch()
+    job.update(training={"eval_every": best - 3, "patience": best - 3, "epochs": best})
+    assert lab.train(job).events("finished")[0]["best_epoch"] == best
+    assert lab.train(job.update(training={"epochs": 200})).latest_epoch() == whole
+
+
+TARGETS = {
+    "millions": lambda y: y * 3e6,
+    "a few millions": lambda y: np.where(np.arange(len(y))[:, None] % 5000 == 0, 1e8, y),
+    "far apart": lambda y: y * [1e2, 1e-6],
+    "far from zero": lambda y: y + 1e7,
+    "tiny": lambda y: y * 1e-25,
+}
+
+
+@pytest.mark.parametrize("targets", TARGETS)
+def test_regression_is_scored_at_any_scale(tmp_path, targets):
+    graph = graphs.directed(vertices=40_000, edges=80_000)
+    y = TARGETS[targets](graph["x"][:, :2]).astype(np.float32)
+    dataset = stratum.Dataset.from_arrays(tmp_path / "data", **graph | {"y": y})
+    job = stratum.Job(dataset, tmp_path / "run", MODEL, training=stratum.Training(epochs=1))
+    run = job.reference(job.run)
+    with torch.no_grad():
+        inputs = torch.tensor(graph["x"]).double(), torch.tensor(graph["edge_index"])
+        found = run.to_pyg().double()(*inputs).numpy()
+    val, test = ((y[graph[m]].astype(float), found[graph[m]]) for m in ("val_mask", "test_mask"))
+    last = run.history[-1]
+    assert last.val_loss == pytest.approx(metrics.mean_squared_error(*val), rel=1e-5)
+    for score, pair in ((last.val_score, val), (last.test_score, test)):
+        assert 1 - score == pytest.approx(1 - metrics.r2_score(*pair), rel=1e-5)
+
+
+def test_class_weights_that_batches_cannot_weigh_are_refused(twins):
+    with pytest.raises(stratum.BadInputError, match="class_weights differ"):
+        twins("messy", MODEL, SGD(), batches_per_epoch=60, class_weights=[1, 1, 1, 1, 1e30])

@@ -51,7 +51,8 @@ pub fn training(job: &Job, redo_lost: bool) -> Training {
         KeepEpochs::All => None,
         KeepEpochs::Latest(count) => Some(count),
     };
-    Training { epochs: job.training.epochs, patience: job.training.patience, keep, redo_lost }
+    let TrainingSpec { epochs, eval_every, patience, .. } = job.training;
+    Training { epochs, eval_every, patience, keep, redo_lost }
 }
 
 impl Subject {

@@ -169,7 +169,13 @@ mod tests {
         let folder = tempfile::tempdir()?;
         let store = store_at(folder.path());
         let next = |previous: Option<&Record>| {
-            Record::after(previous, Some(2), "w".repeat(64), Vec::new(), Facts::default())
+            Record::after(
+                previous,
+                &stratum_protocol::Training { keep: Some(2), ..Default::default() },
+                "w".repeat(64),
+                Vec::new(),
+                Facts::default(),
+            )
         };
         let records = std::iter::successors(Some(next(None)), |last| Some(next(Some(last))));
         let records: Vec<_> = records.take(3000).collect();
@@ -222,9 +228,11 @@ mod tests {
     fn a_mangled_store_reads_as_less_and_never_as_something_else() -> io::Result<()> {
         let folder = tempfile::tempdir()?;
         let store = store_at(folder.path());
-        let first = Record::after(None, None, "w0".into(), Vec::new(), Facts::default());
-        let records =
-            [first.clone(), Record::after(Some(&first), None, "w1".into(), Vec::new(), Facts::default())];
+        let first = Record::after(None, &Default::default(), "w0".into(), Vec::new(), Facts::default());
+        let records = [
+            first.clone(),
+            Record::after(Some(&first), &Default::default(), "w1".into(), Vec::new(), Facts::default()),
+        ];
         store.record(&records)?;
         store.receive(1, 0, b"weights")?;
         store.keep(&Manifest {

@@ -37,7 +37,7 @@ pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> 
     loop {
         let weights_sha256 = store_epoch(&store, ledger.next_epoch(), &model, &reference)?;
         let holders = vec![REFERENCE_MACHINE.into()];
-        let record = Record::after(ledger.latest(), training.keep, weights_sha256, holders, facts);
+        let record = Record::after(ledger.latest(), &training, weights_sha256, holders, facts);
         store.record(std::slice::from_ref(&record))?;
         disk::prune(&store, &record)?;
         ledger.extend([&record]);

@@ -184,7 +184,7 @@ pub struct TrainingSpec {
     pub eval_every: u64,
     /// How many saved epochs to keep, besides epoch 0 and the best.
     pub keep_epochs: KeepEpochs,
-    /// Stops once this many epochs have passed since the least validation loss.
+    /// Stops at the first evaluation that comes this many epochs or more after the one of least loss.
     pub patience: Option<u64>,
     /// Left out: accuracy for classes, F1 for multi-label, R² for regression.
     pub metric: Option<Metric>,

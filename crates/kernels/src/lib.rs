@@ -10,6 +10,7 @@ mod chains;
 pub mod checksum;
 pub mod dense;
 pub mod entries;
+pub mod exact;
 mod isa;
 pub mod maximum;
 pub mod neighbours;

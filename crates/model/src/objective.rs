@@ -50,6 +50,16 @@ impl Objective {
                 weights.len()
             ),
         };
+        // The batches' masses share a binned block, which holds 39 bits under its largest term.
+        let heaviest = class_weights.iter().copied().fold(0.0, f32::max);
+        let is_lost = |&weight: &f32| weight > 0.0 && weight < 1e-7 * heaviest;
+        let has_masses = matches!(labels, Labels::Classes(_)) && training.batches_per_epoch > 1;
+        if has_masses && class_weights.iter().any(is_lost) {
+            bad_input!(
+                "[training] class_weights differ by more than 1e7 times, which several batches an epoch cannot \
+                 weigh accurately: raise the least, or make them 0"
+            );
+        }
         let shares = Stream::new(training.seed).split(Purpose::Batches as u64);
         let batches_per_epoch = training.batches_per_epoch;
         let checksum = checksum::words(&class_weights);

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use stratum_graph::{Labels, Vertex};
 use stratum_job::Metric;
 use stratum_kernels::binned::{self, Block};
+use stratum_kernels::exact::{self, Terms};
 
 use crate::objective::{Objective, log_sum_exp};
 use crate::roc;
@@ -24,39 +25,54 @@ pub struct Scores {
 
 const SPLITS: [u8; 2] = [Vertex::VAL, Vertex::TEST];
 
-/// A tally's relative error is below this.
-const ROUNDING: f64 = 1e-13;
+/// The error of a spread is below this share of the labels' squares. One float32 that differs among 2^32 is above.
+const ROUNDING: f64 = 1e-28;
 
 impl Objective {
-    /// A split's tally is triples of sums. The first is (loss, mass, vertices). Then each output has
-    /// (hits, predicted, actual), or for regression (squared error, label, squared label).
-    fn split_sums(&self) -> usize {
-        3 * (1 + self.labels.outputs())
+    /// The blocks in each part of a split's tally. Sums in one block share a scale, so only counts do that.
+    ///
+    /// 1. Exact sums: the loss, the mass, the vertices, and for each regression target its squared error,
+    ///    label and squared label.
+    /// 2. For each class or binary label, counts of hits, predicted and actual.
+    /// 3. For each of those, a ROC curve, if that is the metric.
+    fn tally_parts(&self) -> [usize; 3] {
+        let outputs = self.labels.outputs();
+        let curves = if self.metric == Metric::RocAuc { outputs * roc::BLOCKS } else { 0 };
+        match self.labels {
+            Labels::Regression(_) => [3 + 3 * outputs, 0, 0],
+            _ => [3, binned::blocks_for(3 * outputs), curves],
+        }
     }
 
     /// The size of the tally that [`Objective::add_scores`] adds to.
     pub fn score_blocks(&self) -> usize {
-        let curves = if self.metric == Metric::RocAuc { self.labels.outputs() } else { 0 };
-        SPLITS.len() * (binned::blocks_for(self.split_sums()) + curves * roc::BLOCKS)
+        SPLITS.len() * self.tally_parts().iter().sum::<usize>()
     }
 
     /// Adds a tile's validation and test vertices to `tally`.
     pub fn add_scores(&self, outputs: &[f32], rows: &Rows, tally: &mut [Block]) -> Result<()> {
-        let labels = rows.labels()?;
+        let (labels, [sum_blocks, count_blocks, _]) = (rows.labels()?, self.tally_parts());
         for (split, tally) in SPLITS.iter().zip(tally.chunks_mut(self.score_blocks() / SPLITS.len())) {
-            let (sums, curves) = tally.split_at_mut(binned::blocks_for(self.split_sums()));
-            let mut tile = vec![0.0; self.split_sums()];
             let pairs = outputs.chunks(self.labels.outputs()).zip(labels.chunks(self.labels.width()));
-            for (_, (output, label)) in rows.vertices.iter().zip(pairs).filter(|(v, _)| v.split & split != 0)
-            {
-                tile.iter_mut().zip(self.terms(output, label).flatten()).for_each(|(sum, term)| *sum += term);
-                if !curves.is_empty() {
-                    self.add_to_curves(curves, output, label);
+            let chosen = pairs.zip(rows.vertices).filter(|(_, vertex)| vertex.split & split != 0);
+            let pairs = Vec::from_iter(chosen.map(|(pair, _)| pair));
+            let (sums, rest) = tally.split_at_mut(sum_blocks);
+            let (counts, curves) = rest.split_at_mut(count_blocks);
+            for (triple, sums) in sums.chunks_mut(3).enumerate() {
+                let mut all = [(); 3].map(|()| Terms::default());
+                for &(output, label) in &pairs {
+                    all.iter_mut()
+                        .zip(self.terms(triple, output, label))
+                        .for_each(|(all, term)| all.push(term));
                 }
+                all.iter().zip(sums).for_each(|(terms, sum)| terms.add_to(sum));
             }
-            // Added as two floats, since R² takes a difference of sums that may be nearly equal.
-            binned::add(sums, &Vec::from_iter(tile.iter().map(|&sum| sum as f32)));
-            binned::add(sums, &Vec::from_iter(tile.iter().map(|&sum| (sum - f64::from(sum as f32)) as f32)));
+            if !counts.is_empty() {
+                binned::add(counts, self.count(&pairs).as_flattened());
+            }
+            if !curves.is_empty() {
+                pairs.iter().for_each(|(output, label)| self.add_to_curves(curves, output, label));
+            }
         }
         Ok(())
     }
@@ -72,18 +88,30 @@ impl Objective {
         }
     }
 
-    fn terms(&self, output: &[f32], label: &[f32]) -> impl Iterator<Item = [f64; 3]> {
-        let best = (0..output.len()).fold(0, |best, i| if output[i] > output[best] { i } else { best });
-        let count = |predicted: bool, actual: bool| [predicted && actual, predicted, actual].map(f64::from);
-        let columns = output.iter().enumerate().map(move |(column, &x)| match self.labels {
-            Labels::Classes(_) => count(column == best, column == label[0] as usize),
-            Labels::MultiLabel(_) => count(x > 0.0, label[column] > 0.5),
-            Labels::Regression(_) => {
-                let (x, y) = (f64::from(x), f64::from(label[column]));
-                [(x - y) * (x - y), y, y * y]
+    /// What a vertex adds to one triple of the exact sums.
+    fn terms(&self, triple: usize, output: &[f32], label: &[f32]) -> [f64; 3] {
+        let Some(target) = triple.checked_sub(1) else {
+            return [self.loss(output, label, |_, _| ()), self.mass(label), 1.0];
+        };
+        let (x, y) = (f64::from(output[target]), f64::from(label[target]));
+        [(x - y) * (x - y), y, y * y]
+    }
+
+    /// Each column's hits, predicted and actual among some outputs and their labels.
+    fn count(&self, pairs: &[(&[f32], &[f32])]) -> Vec<[f32; 3]> {
+        let mut counts = vec![[0.0; 3]; self.labels.outputs()];
+        for (output, label) in pairs {
+            let best = (0..output.len()).fold(0, |best, i| if output[i] > output[best] { i } else { best });
+            for (column, counts) in counts.iter_mut().enumerate() {
+                let (predicted, actual) = match self.labels {
+                    Labels::Classes(_) => (column == best, column == label[0] as usize),
+                    _ => (output[column] > 0.0, label[column] > 0.5),
+                };
+                let found = [predicted && actual, predicted, actual];
+                counts.iter_mut().zip(found).for_each(|(count, found)| *count += f32::from(found));
             }
-        });
-        std::iter::once([self.loss(output, label, |_, _| ()), self.mass(label), 1.0]).chain(columns)
+        }
+        counts
     }
 
     /// The scores of an epoch, from the tally of all tiles. They must be finite.
@@ -91,40 +119,48 @@ impl Objective {
         let blocks = self.score_blocks() / SPLITS.len();
         let [val, test] = [0, 1].map(|split| {
             let tally = &tally[split * blocks..][..blocks];
-            let (sums, curves) = tally.split_at(binned::blocks_for(self.split_sums()));
-            let sums: Vec<f64> = (0..self.split_sums()).map(|i| binned::value(sums, i)).collect();
-            let (&[loss, mass, vertices], columns) =
-                sums.as_chunks().0.split_first().expect("there is a first triple");
-            (mass != 0.0).then(|| (loss / mass, self.score(vertices, columns, curves)))
+            let [loss, mass, vertices] = [0, 1, 2].map(|sum| exact::value(&tally[sum])[0]);
+            (mass != 0.0).then(|| (loss / mass, self.score(vertices, &tally[3..])))
         });
         let finite = val.iter().chain(&test).all(|(loss, _)| loss.is_finite());
         anyhow::ensure!(finite, diverged(model, "the evaluation's loss", model.layers() - 1, epoch));
         Ok(Scores { val_loss: val.map(|v| v.0), val_score: val.map(|v| v.1), test_score: test.map(|t| t.1) })
     }
 
-    fn score(&self, vertices: f64, columns: &[[f64; 3]], curves: &[Block]) -> f64 {
-        let [hits, predicted, actual] =
-            [0, 1, 2].map(|i| columns.iter().map(|column| column[i]).sum::<f64>());
+    /// The job's metric, from what follows the first three sums of a split's tally.
+    fn score(&self, vertices: f64, blocks: &[Block]) -> f64 {
+        let (counts, curves) = blocks.split_at(self.tally_parts()[1]);
+        let outputs = self.labels.outputs();
+        let columns = || (0..outputs).map(|column| [0, 1, 2].map(|i| binned::value(counts, 3 * column + i)));
+        let totals = || [0, 1, 2].map(|i| columns().map(|column| column[i]).sum::<f64>());
         let ratio = |a: f64, b: f64| if b == 0.0 { 0.0 } else { a / b };
+        let f1 = |[hits, predicted, actual]: [f64; 3]| ratio(2.0 * hits, predicted + actual);
         let mean = |each: Vec<f64>| ratio(each.iter().sum(), each.len() as f64);
         let classes = matches!(self.labels, Labels::Classes(_));
         match self.metric {
-            Metric::Accuracy if classes => hits / vertices,
-            Metric::Accuracy => 1.0 - (predicted + actual - 2.0 * hits) / (vertices * columns.len() as f64),
-            Metric::F1 => ratio(2.0 * hits, predicted + actual),
+            Metric::Accuracy if classes => totals()[0] / vertices,
+            Metric::Accuracy => {
+                let [hits, predicted, actual] = totals();
+                1.0 - (predicted + actual - 2.0 * hits) / (vertices * outputs as f64)
+            }
+            Metric::F1 => f1(totals()),
             Metric::RocAuc => mean(curves.chunks(roc::BLOCKS).filter_map(roc::area).collect()),
             Metric::MacroF1 => {
-                let seen =
-                    columns.iter().filter(|[_, predicted, actual]| !classes || predicted + actual > 0.0);
-                mean(seen.map(|[hits, predicted, actual]| ratio(2.0 * hits, predicted + actual)).collect())
+                let seen = columns().filter(|[_, predicted, actual]| !classes || predicted + actual > 0.0);
+                mean(seen.map(f1).collect())
             }
-            Metric::R2 => mean(columns.iter().map(|&column| r_squared(column, vertices)).collect()),
+            Metric::R2 => mean(blocks.as_chunks().0.iter().map(|sums| r_squared(sums, vertices)).collect()),
         }
     }
 }
 
 /// Labels that are all equal have no spread to explain. As in scikit-learn, any error then scores zero.
-fn r_squared([error, sum, squares]: [f64; 3], vertices: f64) -> f64 {
-    let spread = squares - sum * sum / vertices;
+fn r_squared(sums: &[Block; 3], vertices: f64) -> f64 {
+    let [[error, _], [sum, sum_rest], [squares, squares_rest]] = sums.each_ref().map(exact::value);
+    // The spread is Σy² - (Σy)² / n, whose terms may be nearly equal. So what the products round off is kept.
+    let (scaled, squared) = (vertices * squares, sum * sum);
+    let scaled_rest = libm::fma(vertices, squares, -scaled) + vertices * squares_rest;
+    let squared_rest = libm::fma(sum, sum, -squared) + 2.0 * sum * sum_rest;
+    let spread = ((scaled - squared) + (scaled_rest - squared_rest)) / vertices;
     if spread > ROUNDING * squares { 1.0 - error / spread } else { f64::from(error == 0.0) }
 }

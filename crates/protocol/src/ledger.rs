@@ -64,6 +64,10 @@ pub struct Record {
     pub facts: Facts,
     /// The epoch with the least validation loss so far, and that loss.
     pub best: Option<(Epoch, f64)>,
+    /// The same among the evaluations that `eval_every` asks for. Patience counts from here, because a run's
+    /// last epoch is evaluated too, and where a run once ended must not decide where it ends.
+    #[serde(default)]
+    pub best_scheduled: Option<(Epoch, f64)>,
     /// Epochs before this may be removed once this record is safe, but for epoch 0 and the best.
     pub kept_from: Epoch,
 }
@@ -72,18 +76,22 @@ impl Record {
     /// The record of the epoch after `previous`, or of epoch 0.
     pub fn after(
         previous: Option<&Record>,
-        keep: Option<u64>,
+        training: &Training,
         weights_sha256: String,
         machines: Vec<Machine>,
         facts: Facts,
     ) -> Self {
         let epoch = previous.map_or(0, |previous| previous.epoch + 1);
-        let so_far = previous.and_then(|previous| previous.best);
-        let better = facts.scores.val_loss.filter(|&loss| so_far.is_none_or(|(_, least)| loss < least));
-        let kept_from = keep.map_or(0, |keep| (epoch + 1).saturating_sub(keep.max(1)));
+        let least = |so_far: Option<(Epoch, f64)>, loss: Option<f64>| {
+            let better = loss.filter(|&loss| so_far.is_none_or(|(_, least)| loss < least));
+            better.map(|loss| (epoch, loss)).or(so_far)
+        };
+        let best = least(previous.and_then(|previous| previous.best), facts.scores.val_loss);
+        let scheduled_loss = facts.scores.val_loss.filter(|_| epoch.is_multiple_of(training.eval_every));
+        let best_scheduled = least(previous.and_then(|previous| previous.best_scheduled), scheduled_loss);
+        let kept_from = training.keep.map_or(0, |keep| (epoch + 1).saturating_sub(keep.max(1)));
         let kept_from = kept_from.max(previous.map_or(0, |previous| previous.kept_from));
-        let best = better.map(|loss| (epoch, loss)).or(so_far);
-        Self { epoch, weights_sha256, machines, facts, best, kept_from }
+        Self { epoch, weights_sha256, machines, facts, best, best_scheduled, kept_from }
     }
 
     /// The epoch with the least validation loss, if any was evaluated.
@@ -96,9 +104,10 @@ impl Record {
         epoch == 0 || epoch >= self.kept_from || Some(epoch) == self.best_epoch()
     }
 
-    /// Whether training ends here, by count or for want of progress.
+    /// Whether training ends here, by count or for want of progress. Only an evaluation can show that.
     pub fn ends(&self, training: &Training) -> bool {
-        let waited = self.best_epoch().map(|best| self.epoch - best);
+        let is_scheduled = self.epoch.is_multiple_of(training.eval_every);
+        let waited = self.best_scheduled.filter(|_| is_scheduled).map(|(best, _)| self.epoch - best);
         self.epoch >= training.epochs
             || waited.zip(training.patience).is_some_and(|(waited, most)| waited >= most)
     }

@@ -57,11 +57,14 @@ impl Ballot {
 }
 
 /// How long to train, and what to keep.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Training {
     /// The last epoch.
     pub epochs: Epoch,
-    /// Stops once this many epochs have passed since the least validation loss.
+    /// Epochs between scheduled evaluations.
+    #[serde(default)]
+    pub eval_every: u64,
+    /// Stops at the first of those that comes this many epochs or more after the one of least loss.
     pub patience: Option<u64>,
     /// How many of the latest epochs stay, or `None` for all.
     pub keep: Option<u64>,

@@ -22,7 +22,7 @@ struct Scene {
 impl Scene {
     /// Both machines hold epoch 0, and their nodes have just been started from it.
     fn running() -> Self {
-        let initial = Record::after(None, None, "w0".into(), Vec::new(), Facts::default());
+        let initial = Record::after(None, &Default::default(), "w0".into(), Vec::new(), Facts::default());
         let report =
             Report { order: order().id, copies: [0].into(), known: 1, synced: 1, ..Report::default() };
         let mut scene = Self {
@@ -146,7 +146,7 @@ fn replicas_that_differ_end_the_generation_before_anything_is_copied() {
 /// The lineups that follow one another in five minutes, if node 0 meets `fault` whenever `bad` has a slot.
 fn lineups_despite(bad: &str, fault: &Stall) -> Vec<Vec<Machine>> {
     let mut coordinator = Coordinator::new(NOW, "a".into(), order(), 0);
-    let initial = Record::after(None, None, "w0".into(), Vec::new(), Facts::default());
+    let initial = Record::after(None, &Default::default(), "w0".into(), Vec::new(), Facts::default());
     let mut lineups = Vec::new();
     for now in (0..600).map(|beat| HEARTBEAT * beat) {
         for machine in ["a", "b", "c"].map(Machine::from) {
@@ -201,7 +201,11 @@ fn a_run_that_is_stopped_is_not_over_until_the_last_record_is_known() {
     let standing = Standing { phase: Phase::Finished, saved: Some(0), ..Standing::default() };
     narrator.hear(NOW, &"a".into(), View { order: rest.id, standing: Some(standing), ..View::default() });
     assert!(!narrator.is_finished());
-    narrator.recall(&"a".into(), 0, &[Record::after(None, None, "w0".into(), Vec::new(), Facts::default())]);
+    narrator.recall(
+        &"a".into(),
+        0,
+        &[Record::after(None, &Default::default(), "w0".into(), Vec::new(), Facts::default())],
+    );
     assert!(narrator.is_finished());
     assert_eq!(narrator.succeed(NOW, rest, Told::default()).ledger().next_epoch(), 1);
 }
@@ -245,7 +249,13 @@ fn an_agent_remembers_only_recent_and_kept_records_and_forgets_none_before_it_is
     let next = |previous: Option<&Record>| {
         let val_loss = previous.map(|previous| previous.epoch.abs_diff(4) as f64);
         let facts = Facts { scores: Scores { val_loss, ..Scores::default() }, ..Facts::default() };
-        Record::after(previous, Some(1), String::new(), Vec::new(), facts)
+        Record::after(
+            previous,
+            &stratum_protocol::Training { keep: Some(1), ..Default::default() },
+            String::new(),
+            Vec::new(),
+            facts,
+        )
     };
     let records = std::iter::successors(Some(next(None)), |last| Some(next(Some(last)))).take(100).collect();
     let promise = Promise { generation: Ballot(1), lineup: order().first_lineup() };

@@ -64,7 +64,7 @@ impl World {
             Some(rng.u64(1..4)).filter(|_| rng.u8(..6) > 0),
         );
         let mut world = Self {
-            training: Training { epochs: rng.u64(10..30), patience, keep, redo_lost: false },
+            training: Training { epochs: rng.u64(10..30), eval_every: 1, patience, keep, redo_lost: false },
             epoch_time: Duration::from_millis(rng.u64(60..1200)),
             weather: Weather::new(&mut rng),
             net: Network::default(),

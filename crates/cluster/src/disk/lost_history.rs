@@ -25,7 +25,13 @@ impl Site {
 
     fn with_history(rotten: bool) -> Self {
         let next = |previous: Option<&Record>| {
-            Record::after(previous, Some(2), "w".into(), Vec::new(), Facts::default())
+            Record::after(
+                previous,
+                &stratum_protocol::Training { keep: Some(2), ..Default::default() },
+                "w".into(),
+                Vec::new(),
+                Facts::default(),
+            )
         };
         let records = std::iter::successors(Some(next(None)), |last| Some(next(Some(last))));
         let site = Self::empty();

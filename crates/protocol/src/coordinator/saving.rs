@@ -32,7 +32,7 @@ impl Coordinator {
                 previous.filter(|previous| previous.epoch + 1 == epoch && !previous.ends(&training))
                 && let Some((sum, machines)) = self.agreed_copies(epoch)
             {
-                records.push(Record::after(Some(previous), training.keep, sum, machines, facts));
+                records.push(Record::after(Some(previous), &training, sum, machines, facts));
             }
         }
         (!in_doubt && !records.is_empty()).then(|| self.commit(records))
@@ -72,8 +72,9 @@ impl Coordinator {
         self.obstacle =
             self.unfitness_or_need().or(unserved.then(|| Stall::new(Cause::EpochMissing, reason)));
         let (sum, machines) = self.agreed_copies(0)?;
-        self.has_promises()
-            .then(|| self.commit(vec![Record::after(None, None, sum, machines, Facts::default())]))
+        self.has_promises().then(|| {
+            self.commit(vec![Record::after(None, &Default::default(), sum, machines, Facts::default())])
+        })
     }
 
     /// etcd holds every record that the disks may not have yet.

@@ -10,7 +10,7 @@ pub const NOW: Time = Time::ZERO;
 pub fn order() -> Order {
     Order {
         id: Ballot(1),
-        goal: Goal::Train(Training { epochs: 9, patience: None, keep: Some(1), redo_lost: false }),
+        goal: Goal::Train(Training { epochs: 9, keep: Some(1), ..Training::default() }),
         copies: 2,
         stages: 1,
         slots: vec![vec![NodeId(0)], vec![NodeId(1)]],

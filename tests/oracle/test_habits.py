@@ -130,7 +130,7 @@ def test_early_stopping_waits_its_patience_and_keeps_the_best(twins):
 
 
 def test_patience_ends_no_run_between_evaluations(twins):
-    run, _ = twins("messy", MODEL, Adam(lr=0.005), epochs=40, eval_every=10, patience=5)
+    run, _ = twins("regression", MODEL, SGD(lr=0.005), epochs=40, eval_every=10, patience=5)
     assert run.best.epoch == run.history[-1].epoch == 40
 
 

@@ -1,6 +1,7 @@
 //! All that a machine needs to know of a job, and the check that a run is only ever resumed by the same job.
 
 use std::collections::BTreeSet;
+use std::fs::File;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -55,26 +56,21 @@ pub fn training(job: &Job, redo_lost: bool) -> Training {
     Training { epochs, eval_every, patience, keep, redo_lost }
 }
 
+/// Identifies the job's file of initial weights as it is now, if it names one that can be read.
+pub fn checksum_of_initial_weights(job: &Job) -> Option<Checksum> {
+    File::open(job.model.initial_weights.as_ref()?).and_then(Checksum::of_stream).ok()
+}
+
 impl Subject {
     /// Holds no weights yet, since a model that is too large must be refused before any are made.
     pub fn new(job: &Job, dataset: &Meta) -> Result<Self> {
-        let given = job.model.initial_weights.as_ref().and_then(|path| std::fs::read(path).ok());
-        let (model, initial) = (Model::for_job(job, dataset)?, given.map(|bytes| Checksum::of(&bytes)));
+        let (model, initial) = (Model::for_job(job, dataset)?, checksum_of_initial_weights(job));
         Ok(Self { job: job.clone(), model, dataset: dataset.clone(), initial })
     }
 
-    /// About the size of an epoch: each version of the weights that is in flight, and two moments.
-    pub fn epoch_bytes(&self) -> u64 {
-        let entries: usize = self.model.parameters.iter().map(|parameter| parameter.entries()).sum();
-        4 * entries as u64 * (self.job.training.staleness + 3)
-    }
-
-    /// Epoch 0, as one shard.
-    pub fn initial_shard(&self) -> Result<Vec<u8>> {
-        let scratch = tempfile::tempdir()?;
-        let path = scratch.path().join("initial");
-        shard::write_initial(&path, &self.model, &self.job)?;
-        Ok(std::fs::read(path)?)
+    /// Fails unless the job's initial weights, if it names any, are this model's.
+    pub fn check_initial_weights(&self) -> Result<()> {
+        shard::Initial::open(&self.model, &self.job).map(drop)
     }
 
     /// Whether a plan for one serves the other, wherever each was submitted from and however long it trains.

@@ -3,13 +3,13 @@
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::num::NonZero;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{Advice, major, minor};
 use stratum_model::shard::Snapshot;
 use stratum_protocol::Record;
-use stratum_protocol::store::{Disk, Store};
+use stratum_protocol::store::{Disk, PIECE_BYTES, Store};
 
 /// A folder, as a [`Disk`].
 #[derive(Clone, Debug)]
@@ -38,7 +38,7 @@ impl Folder {
     /// Hashes the weights in the shards at these paths of the folder.
     pub fn weights_sha256(&self, paths: &[String]) -> io::Result<String> {
         let paths: Vec<_> = paths.iter().map(|path| self.path(path)).collect();
-        Ok(Snapshot::read(&paths).map_err(io::Error::other)?.sha256())
+        Snapshot::open(&paths).and_then(|snapshot| snapshot.sha256()).map_err(io::Error::other)
     }
 }
 
@@ -85,6 +85,12 @@ impl Disk for Folder {
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
             .collect()
     }
+}
+
+/// The piece of a shard that begins at `offset`, from a file that is in no store.
+pub fn piece_at(file: &File, offset: u64) -> io::Result<Vec<u8>> {
+    let mut piece = vec![0; file.metadata()?.len().saturating_sub(offset).min(PIECE_BYTES as u64) as usize];
+    file.read_exact_at(&mut piece, offset).map(|()| piece)
 }
 
 /// The kernel's count of the sectors that a device has finished writing. Reading it never waits for the device.

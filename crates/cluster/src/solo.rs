@@ -1,6 +1,6 @@
 //! The reference trainer, writing a folder that `status`, `export` and `verify` read like a run's.
 
-use std::fs;
+use std::fs::{self, File};
 use std::path::Path;
 use std::time::Instant;
 
@@ -87,7 +87,7 @@ fn train_epoch(reference: &mut Reference, training: &TrainingSpec, epoch: u64) -
 fn store_epoch(store: &Store<Folder>, epoch: u64, model: &Model, reference: &Reference) -> Result<String> {
     let path = store.receive(epoch, 0, &[])?;
     shard::write(&store.0.path(&path), model, &reference.state)?;
-    let shards = vec![Checksum::of(&fs::read(store.0.path(&path))?)];
+    let shards = vec![Checksum::of_stream(File::open(store.0.path(&path))?)?];
     let manifest = Manifest { epoch, weights_sha256: store.0.weights_sha256(&[path])?, shards };
     store.keep(&manifest)?;
     Ok(manifest.weights_sha256)

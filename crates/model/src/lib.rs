@@ -19,6 +19,7 @@ mod scores;
 pub mod shard;
 mod state;
 mod tape;
+mod tensor_file;
 mod weights;
 
 pub use builder::Builder;

@@ -1,112 +1,92 @@
 //! Shards: a [`State`] as a safetensors file.
 //!
 //! Tensors are named `weights.<age>.<parameter>` and `moment.<order>.<parameter>`, with no trace of the
-//! grid that wrote them, so any grid can resume from any other's. Files are read one tensor at a time.
+//! grid that wrote them, so any grid can resume from any other's. Only a stage's own state is ever in memory:
+//! checking, hashing, exporting and making epoch 0 all go a piece at a time.
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use safetensors::Dtype;
-use safetensors::tensor::{Metadata, TensorInfo, TensorView};
 use sha2::{Digest, Sha256};
 use stratum_base::{BadInput, Corrupt, bad_input};
 use stratum_job::Job;
 
 use crate::graph::Model;
-use crate::state::{NEWEST, State, tensor_digest};
-use crate::weights::Weights;
+use crate::ops::Param;
+use crate::state::{MOMENT, NEWEST, State, tensor_hasher};
+use crate::tensor_file::{self, Sink, Tensor, TensorFile, in_pieces};
+use crate::weights::{Weights, random_entry};
 
-const MOST_HEADER_BYTES: u64 = 8 << 20;
-
-/// The header's key for "<version> <digest>". A single key keeps the file's bytes reproducible.
-const SEAL: &str = "stratum";
-
-/// An open safetensors file whose header agrees with its size.
-struct Tensors {
-    file: File,
-    header: Metadata,
-    data_start: u64,
+/// The term in a digest of the tensor that `stream` gives.
+fn term(name: &str, stream: impl FnOnce(Sink) -> Result<()>) -> Result<u64> {
+    let mut hasher = tensor_hasher(name);
+    stream(&mut |piece| {
+        hasher.update(bytemuck::cast_slice(piece));
+        Ok(())
+    })?;
+    Ok(hasher.digest())
 }
 
-impl Tensors {
-    fn open(path: &Path) -> Result<Self> {
-        let file = File::open(path)?;
-        let (file_bytes, mut length) = (file.metadata()?.len(), [0; 8]);
-        file.read_exact_at(&mut length, 0)?;
-        let header_bytes = u64::from_le_bytes(length);
-        ensure!(header_bytes <= MOST_HEADER_BYTES.min(file_bytes), "it is not a safetensors file");
-        let mut header = vec![0; header_bytes as usize];
-        file.read_exact_at(&mut header, 8)?;
-        let (header, data_start): (Metadata, _) = (serde_json::from_slice(&header)?, 8 + header_bytes);
-        ensure!(file_bytes - data_start == header.data_len() as u64, "its size disagrees with its header");
-        Ok(Self { file, header, data_start })
-    }
-
-    fn read(&self, info: &TensorInfo, into: &mut [f32]) -> Result<()> {
-        let (start, end) = info.data_offsets;
-        ensure!(
-            info.dtype == Dtype::F32 && end - start == size_of_val(into),
-            "a tensor has the wrong type or size"
-        );
-        Ok(self.file.read_exact_at(bytemuck::cast_slice_mut(into), self.data_start + start as u64)?)
-    }
-
-    fn read_new(&self, info: &TensorInfo) -> Result<Vec<f32>> {
-        let mut tensor = vec![0.0; (info.data_offsets.1 - info.data_offsets.0) / 4];
-        self.read(info, &mut tensor)?;
-        Ok(tensor)
-    }
+fn bad_shard(path: &Path, error: anyhow::Error) -> anyhow::Error {
+    Corrupt(format!("shard {} is bad: {error}", path.display())).into()
 }
 
-/// A shard whose tensors match the digest that it was written with.
+/// A shard whose tensors match the digest that it was written with. Its note is "<version> <digest>".
 struct Shard {
-    tensors: Tensors,
+    file: TensorFile,
     version: u64,
     digest: u64,
-    /// Each tensor's term in `digest`, by name.
-    terms: BTreeMap<String, u64>,
+    /// Each tensor's term in `digest`.
+    terms: Vec<u64>,
 }
 
 impl Shard {
     fn open(path: &Path) -> Result<Self> {
-        let open = || {
-            let tensors = Tensors::open(path)?;
-            let seal = tensors.header.metadata().as_ref().and_then(|keys| keys.get(SEAL)?.split_once(' '));
-            let (version, digest) = seal.context("it has no digest")?;
-            let (version, digest, mut terms) = (version.parse()?, digest.parse()?, BTreeMap::new());
-            for (name, info) in tensors.header.tensors() {
-                let term = tensor_digest(&name, &tensors.read_new(info)?);
-                terms.insert(name, term);
-            }
-            let found = terms.values().copied().fold(0, u64::wrapping_add);
-            ensure!(found == digest, "its tensors do not match its digest");
-            Ok(Self { tensors, version, digest, terms })
-        };
-        open().map_err(|error| Corrupt(format!("shard {} is bad: {error}", path.display())).into())
+        TensorFile::open(path).and_then(Self::check).map_err(|error| bad_shard(path, error))
     }
-}
 
-fn view<'a>(shape: &[usize], tensor: &'a [f32]) -> TensorView<'a> {
-    TensorView::new(Dtype::F32, shape.to_vec(), bytemuck::cast_slice(tensor))
-        .expect("a tensor fills its shape")
+    fn check(file: TensorFile) -> Result<Self> {
+        let (version, digest) =
+            file.note.as_ref().and_then(|note| note.split_once(' ')).context("it has no digest")?;
+        let (version, digest) = (version.parse()?, digest.parse()?);
+        let terms = file.tensors.iter().enumerate();
+        let terms = terms.map(|(index, tensor)| term(&tensor.name, |sink| file.stream(index, sink)));
+        let terms = terms.collect::<Result<Vec<_>>>()?;
+        let found = terms.iter().copied().fold(0, u64::wrapping_add);
+        ensure!(found == digest, "its tensors do not match its digest");
+        Ok(Self { file, version, digest, terms })
+    }
+
+    /// Reads a tensor again, and fails at its end if it is no longer what was checked.
+    fn stream(&self, index: usize, sink: Sink) -> Result<()> {
+        let name = &self.file.tensors[index].name;
+        let found = term(name, |hash| self.file.stream(index, &mut |piece| hash(piece).and(sink(piece))))?;
+        ensure!(found == self.terms[index], Corrupt(format!("{name} changed while it was read")));
+        Ok(())
+    }
 }
 
 /// Writes `state` to `path`, without syncing it.
 pub fn write(path: &Path, model: &Model, state: &State) -> Result<()> {
-    let views = state
-        .tensors(model)
-        .map(|(name, param, tensor)| (name, view(&model.parameters[param.0].shape, tensor)));
-    let seal = format!("{} {}", state.version(), state.digest());
-    safetensors::serialize_to_file(views, Some([(SEAL.into(), seal)].into()), path)
-        .with_context(|| format!("cannot write {}", path.display()))
+    let shape = |param: Param| &model.parameters[param.0].shape[..];
+    let tensors = Vec::from_iter(state.tensors(model).map(|(name, param, data)| (name, shape(param), data)));
+    let note = format!("{} {}", state.version(), state.digest());
+    let write = || tensor_file::write(&File::create(path)?, Some(&note), &tensors, |data, sink| sink(data));
+    write().with_context(|| format!("cannot write {}", path.display()))
 }
 
-/// Overwrites `state` with `version`, from whichever of the shards hold its layers.
+/// Overwrites `state` with `version`. Only the shards that hold some of its layers are read through.
 pub fn load(paths: &[PathBuf], model: &Model, version: u64, state: &mut State) -> Result<()> {
-    let shards = paths.iter().map(|path| Shard::open(path)).collect::<Result<Vec<_>>>()?;
+    let mut shards = Vec::new();
+    for path in paths {
+        let file = TensorFile::open(path).map_err(|error| bad_shard(path, error))?;
+        if state.tensors(model).any(|(name, ..)| file.find(&name).is_some()) {
+            shards.push(Shard::check(file).map_err(|error| bad_shard(path, error))?);
+        }
+    }
     if let Some(other) = shards.iter().find(|shard| shard.version != version) {
         return Err(
             Corrupt(format!("a shard of version {} was given for version {version}", other.version)).into()
@@ -115,15 +95,16 @@ pub fn load(paths: &[PathBuf], model: &Model, version: u64, state: &mut State) -
     fill(&shards, model, version, state)
 }
 
-/// What is read here is held to the terms that [`Shard::open`] found. The state's own seal would vouch for a bit
+/// What is read here is held to the terms that [`Shard::check`] found. The state's own seal would vouch for a bit
 /// that had flipped on the way.
 fn fill(shards: &[Shard], model: &Model, version: u64, state: &mut State) -> Result<()> {
     let mut expected = 0u64;
     state.fill(model, |name, tensor| {
-        let found = shards.iter().find_map(|shard| Some((shard, shard.tensors.header.info(name)?)));
-        let (shard, info) = found.with_context(|| format!("no shard of version {version} holds {name}"))?;
-        expected = expected.wrapping_add(shard.terms[name]);
-        shard.tensors.read(info, tensor)
+        let found = shards.iter().find_map(|shard| Some((shard, shard.file.find(name)?)));
+        let (shard, index) =
+            found.ok_or_else(|| Corrupt(format!("no shard of version {version} holds {name}")))?;
+        expected = expected.wrapping_add(shard.terms[index]);
+        shard.file.read(index, tensor)
     })?;
     state.seal(model, version);
     let changed = || Corrupt("the weights changed in memory while they were loaded".into());
@@ -136,73 +117,143 @@ pub fn digest(path: &Path) -> Result<u64> {
     Ok(Shard::open(path)?.digest)
 }
 
-/// The whole model's state at epoch 0: random weights, or those of the job's `initial_weights`.
+/// The weights of epoch 0: random ones, or those of the job's `initial_weights`.
+pub struct Initial<'a> {
+    model: &'a Model,
+    job: &'a Job,
+    given: Option<TensorFile>,
+}
+
+impl<'a> Initial<'a> {
+    /// Fails with [`BadInput`] if the job's `initial_weights` are not this model's.
+    pub fn open(model: &'a Model, job: &'a Job) -> Result<Self> {
+        let open = |path: &PathBuf| {
+            open_given(path, model)
+                .map_err(|error| BadInput(format!("[model] initial_weights {}: {error}", path.display())))
+        };
+        Ok(Self { model, job, given: job.model.initial_weights.as_ref().map(open).transpose()? })
+    }
+
+    /// Writes epoch 0 to an empty file as one shard, without syncing it.
+    pub fn write(&self, file: &File) -> Result<()> {
+        let Self { model, job, .. } = *self;
+        let mut tensors = Vec::new();
+        for prefix in State::empty(model, 0..0, &job.optimizer, job.training.staleness).prefixes() {
+            tensors.extend(model.parameters_of(0..model.layers()).map(|(param, parameter)| {
+                (
+                    format!("{prefix}{}", parameter.name),
+                    &parameter.shape[..],
+                    (param, prefix.starts_with(MOMENT)),
+                )
+            }));
+        }
+        let stream = |&(param, is_zero): &(Param, bool), sink: Sink| match is_zero {
+            true => in_pieces(model.parameters[param.0].entries(), |_, _| Ok(()), sink),
+            false => self.stream(param, sink),
+        };
+        let digest = tensors.iter().try_fold(0u64, |sum, (name, _, source)| {
+            term(name, |sink| stream(source, sink)).map(|term| sum.wrapping_add(term))
+        })?;
+        tensor_file::write(file, Some(&format!("0 {digest}")), &tensors, stream)
+    }
+
+    fn stream(&self, param: Param, sink: Sink) -> Result<()> {
+        let parameter = &self.model.parameters[param.0];
+        if let Some((file, index)) =
+            self.given.as_ref().and_then(|file| Some((file, file.find(&parameter.name)?)))
+        {
+            return file.stream(index, sink);
+        }
+        let entry = random_entry(self.model, self.job.training.seed, param);
+        let draw = |first, piece: &mut [f32]| {
+            piece.iter_mut().zip(first..).for_each(|(value, index)| *value = entry(index));
+            Ok(())
+        };
+        in_pieces(parameter.entries(), draw, sink)
+    }
+}
+
+/// The whole model's state at epoch 0.
 pub fn initial_state(model: &Model, job: &Job) -> Result<State> {
-    let mut weights = Weights::random(model, job.training.seed);
-    if let Some(path) = &job.model.initial_weights {
-        read_given(path, model, &mut weights)
-            .map_err(|error| BadInput(format!("[model] initial_weights {}: {error}", path.display())))?;
+    let (initial, mut weights) = (Initial::open(model, job)?, Weights::zeros(model, 0..model.layers()));
+    for (param, _) in model.parameters_of(0..model.layers()) {
+        let mut filled = 0;
+        initial.stream(param, &mut |piece| {
+            weights[param][filled..][..piece.len()].copy_from_slice(piece);
+            filled += piece.len();
+            Ok(())
+        })?;
     }
     Ok(State::initial(model, weights, 0..model.layers(), &job.optimizer, job.training.staleness))
 }
 
 /// Writes epoch 0 as one shard, without syncing it.
 pub fn write_initial(path: &Path, model: &Model, job: &Job) -> Result<()> {
-    write(path, model, &initial_state(model, job)?)
+    Initial::open(model, job)?.write(&File::create(path)?)
 }
 
-fn read_given(path: &Path, model: &Model, weights: &mut Weights) -> Result<()> {
-    let file = Tensors::open(path)?;
-    for (param, wanted) in model.parameters_of(0..model.layers()) {
+fn open_given(path: &Path, model: &Model) -> Result<TensorFile> {
+    let file = TensorFile::open(path)?;
+    for wanted in &model.parameters {
         let (name, shape) = (&wanted.name, &wanted.shape);
-        match file.header.info(name) {
-            Some(info) if info.shape == *shape && info.dtype == Dtype::F32 => {
-                file.read(info, &mut weights[param])?
-            }
-            Some(info) => {
-                bad_input!("{name} is {} {:?}, and the model needs F32 {shape:?}", info.dtype, info.shape)
-            }
-            None => bad_input!("it lacks {name}: give the `state_dict` of the same model"),
+        let Some(index) = file.find(name) else {
+            bad_input!("it lacks {name}: give the `state_dict` of the same model");
+        };
+        let found = &file.tensors[index];
+        if found.shape != *shape || found.dtype != Dtype::F32 {
+            bad_input!("{name} is {} {:?}, and the model needs F32 {shape:?}", found.dtype, found.shape);
         }
-        ensure!(weights[param].iter().all(|x| x.is_finite()), "{name} holds a number that is not finite");
+        file.stream(index, &mut |piece| {
+            ensure!(piece.iter().all(|x| x.is_finite()), "{name} holds a number that is not finite");
+            Ok(())
+        })?;
     }
-    let is_used = |name: &String| model.parameters.iter().any(|parameter| parameter.name == *name);
-    match file.header.offset_keys().iter().find(|name| !is_used(name)) {
-        Some(unused) => bad_input!("the model has no {unused}: remove it, or check `num_layers`"),
-        None => Ok(()),
+    let is_used = |tensor: &&Tensor| model.parameters.iter().any(|parameter| parameter.name == tensor.name);
+    if let Some(unused) = file.tensors.iter().find(|tensor| !is_used(tensor)) {
+        bad_input!("the model has no {}: remove it, or check `num_layers`", unused.name);
     }
+    Ok(file)
 }
 
-/// An epoch's newest weights, under the names of the PyTorch module's `state_dict`.
-pub struct Snapshot(BTreeMap<String, (Vec<usize>, Vec<f32>)>);
+/// An epoch's newest weights, under the names of the PyTorch module's `state_dict`. They stay on disk.
+pub struct Snapshot {
+    shards: Vec<Shard>,
+    /// Each one's shard, and its place there.
+    newest: BTreeMap<String, (usize, usize)>,
+}
 
 impl Snapshot {
-    /// Reads them from all of the epoch's shards.
-    pub fn read(paths: &[PathBuf]) -> Result<Self> {
+    /// Checks all of the epoch's shards.
+    pub fn open(paths: &[PathBuf]) -> Result<Self> {
+        let shards = paths.iter().map(|path| Shard::open(path)).collect::<Result<Vec<_>>>()?;
         let mut newest = BTreeMap::new();
-        for path in paths {
-            let file = Shard::open(path)?.tensors;
-            for (name, info) in file.header.tensors() {
-                if let Some(name) = name.strip_prefix(NEWEST) {
-                    newest.insert(name.into(), (info.shape.clone(), file.read_new(info)?));
-                }
+        for (shard, Shard { file, .. }) in shards.iter().enumerate() {
+            for (index, tensor) in file.tensors.iter().enumerate() {
+                newest.extend(tensor.name.strip_prefix(NEWEST).map(|name| (name.to_owned(), (shard, index))));
             }
         }
-        Ok(Self(newest))
+        Ok(Self { shards, newest })
     }
 
     /// The hash of the tensors' little-endian bytes in name order, in hexadecimal.
-    pub fn sha256(&self) -> String {
+    pub fn sha256(&self) -> Result<String> {
         let mut hash = Sha256::new();
-        self.0.values().for_each(|(_, tensor)| hash.update(bytemuck::cast_slice(tensor)));
-        format!("{:x}", hash.finalize())
+        for &(shard, index) in self.newest.values() {
+            self.shards[shard].stream(index, &mut |piece| {
+                hash.update(bytemuck::cast_slice(piece));
+                Ok(())
+            })?;
+        }
+        Ok(format!("{:x}", hash.finalize()))
     }
 
-    /// Writes them as a safetensors file. Unlike a shard, it is as readable as the user's other files.
-    pub fn export(&self, path: &Path) -> Result<()> {
-        let views = self.0.iter().map(|(name, (shape, tensor))| (name, view(shape, tensor)));
-        std::fs::write(path, safetensors::serialize(views, None)?)
-            .with_context(|| format!("cannot write {}", path.display()))
+    /// Writes them to an empty file, as safetensors.
+    pub fn export(&self, file: &File) -> Result<()> {
+        let tensors = Vec::from_iter(self.newest.iter().map(|(name, &(shard, index))| {
+            let shard = &self.shards[shard];
+            (name.clone(), &shard.file.tensors[index].shape[..], (shard, index))
+        }));
+        tensor_file::write(file, None, &tensors, |&(shard, index), sink| shard.stream(index, sink))
     }
 }
 
@@ -231,7 +282,20 @@ mod tests {
             write(path, &model, &state)?;
         }
         assert_eq!(digest(&parts[0])?.wrapping_add(digest(&parts[1])?), digest(&whole[0])?);
-        assert_eq!(Snapshot::read(&parts)?.sha256(), Snapshot::read(&whole)?.sha256());
+        assert_eq!(Snapshot::open(&parts)?.sha256()?, Snapshot::open(&whole)?.sha256()?);
+        Ok(())
+    }
+
+    #[test]
+    fn epoch_0_is_the_same_whether_streamed_or_made_in_memory() -> Result<()> {
+        let text = "dataset = 'data'\nrun = 'run'\nmodel = { kind = 'gcnii', num_layers = 2, hidden_channels = 150 }\n\
+                    optimizer.predict_weights = true\ntraining.staleness = 2";
+        let (job, file) = (Job::parse(text, "job")?, tempfile::NamedTempFile::new()?);
+        let model = Model::new(&job.model, 3, 2)?;
+        write_initial(file.path(), &model, &job)?;
+        let state = initial_state(&model, &job)?;
+        assert_eq!(digest(file.path())?, state.digest());
+        assert_eq!(state.weights(0)?, &Weights::random(&model, job.training.seed));
         Ok(())
     }
 
@@ -251,15 +315,15 @@ mod tests {
     fn a_mangled_shard_is_refused_or_reads_the_same() -> Result<()> {
         let folder = tempfile::tempdir()?;
         let (_, paths) = written(folder.path())?;
-        let (good, hash) = (std::fs::read(&paths[0])?, Snapshot::read(&paths)?.sha256());
+        let (good, hash) = (std::fs::read(&paths[0])?, Snapshot::open(&paths)?.sha256()?);
         for case in 0..5000 {
             let draw = |counter| Stream::new(case).bits(counter) as usize;
             let mut bytes = good.clone();
             (0..=case % 3).for_each(|i| bytes[draw(i as u32) % good.len()] = draw(i as u32 + 8) as u8);
             bytes.truncate(if case % 7 == 0 { draw(20) % good.len() } else { good.len() });
             std::fs::write(&paths[0], bytes)?;
-            match Snapshot::read(&paths) {
-                Ok(snapshot) => assert_eq!(snapshot.sha256(), hash),
+            match Snapshot::open(&paths) {
+                Ok(snapshot) => assert_eq!(snapshot.sha256()?, hash),
                 Err(error) => assert!(error.is::<Corrupt>()),
             }
         }

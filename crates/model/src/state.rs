@@ -6,7 +6,7 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 use stratum_base::Corrupt;
 use stratum_job::OptimizerSpec;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_64_with_seed};
 
 use crate::graph::Model;
 use crate::ops::Param;
@@ -31,9 +31,17 @@ pub struct State {
 /// The start of the names of the newest version's tensors.
 pub(crate) const NEWEST: &str = "weights.0.";
 
+/// The start of the names of the optimizer's tensors.
+pub(crate) const MOMENT: &str = "moment.";
+
 /// One tensor's term in a digest. Terms add, so stages' digests add up to the whole model's.
-pub(crate) fn tensor_digest(name: &str, tensor: &[f32]) -> u64 {
+fn tensor_digest(name: &str, tensor: &[f32]) -> u64 {
     xxh3_64_with_seed(bytemuck::cast_slice(tensor), xxh3_64(name.as_bytes()))
+}
+
+/// Gives the same as [`tensor_digest`] from a tensor's pieces.
+pub(crate) fn tensor_hasher(name: &str) -> Xxh3 {
+    Xxh3::with_seed(xxh3_64(name.as_bytes()))
 }
 
 fn checksum_of<'a>(sets: impl Iterator<Item = &'a Weights>) -> u32 {
@@ -159,12 +167,13 @@ impl State {
         self.tensors(model).fold(0, |sum, (name, _, tensor)| sum.wrapping_add(tensor_digest(&name, tensor)))
     }
 
-    fn prefixes(&self) -> Vec<String> {
+    /// What comes before a parameter's name in a shard, for each set of tensors.
+    pub(crate) fn prefixes(&self) -> Vec<String> {
         let versions = (0..self.versions.len()).map(|age| format!("weights.{age}."));
         let forecasts = (0..self.forecasts.len()).map(|age| format!("forecast.{age}."));
         versions
             .chain(forecasts)
-            .chain((1..=self.moments.len()).map(|order| format!("moment.{order}.")))
+            .chain((1..=self.moments.len()).map(|order| format!("{MOMENT}{order}.")))
             .collect()
     }
 

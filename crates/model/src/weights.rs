@@ -26,13 +26,8 @@ impl Weights {
 
     /// The whole model's random first weights.
     pub fn random(model: &Model, seed: u64) -> Self {
-        let tensors = model.parameters.iter().zip(0..).map(|(parameter, key)| {
-            let stream = Stream::new(seed).split(Purpose::Weights as u64).split(key);
-            let entry = |index| match parameter.init {
-                Init::Uniform(bound) => bound * stream.signed_unit(index as u32),
-                Init::Constant(value) => value,
-            };
-            (0..parameter.entries()).map(entry).collect()
+        let tensors = model.parameters.iter().enumerate().map(|(index, parameter)| {
+            (0..parameter.entries()).map(random_entry(model, seed, Param(index))).collect()
         });
         Self(tensors.collect())
     }
@@ -91,6 +86,15 @@ impl Weights {
             }
             None => Ok(()),
         }
+    }
+}
+
+/// Draws any entry of a parameter's random first weights.
+pub(crate) fn random_entry(model: &Model, seed: u64, param: Param) -> impl Fn(usize) -> f32 {
+    let stream = Stream::new(seed).split(Purpose::Weights as u64).split(param.0 as u64);
+    move |index| match model.parameters[param.0].init {
+        Init::Uniform(bound) => bound * stream.signed_unit(index as u32),
+        Init::Constant(value) => value,
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use stratum_base::NodeId;
 use stratum_protocol::agent::{DiskEvent, DiskWork, Supply, Wanted, Work};
 use stratum_protocol::charter::Founder;
-use stratum_protocol::store::Store;
+use stratum_protocol::store::{Checksum, Store};
 use stratum_protocol::{Agent, Ballot, Clock, Epoch, EtcdHealth, Machine, Presence, SILENCE, Time};
 
 use crate::disk::SimulatedDisk;
@@ -205,7 +205,7 @@ impl Supply for Neighbours<'_> {
             {
                 Err(ErrorKind::TimedOut.into())
             }
-            Wanted::FreshShard(generation, epoch, stage) => {
+            Wanted::FreshShard(generation, epoch, stage, _) => {
                 Ok(host.outbox.get(&(generation, epoch, stage)).ok_or(ErrorKind::NotFound)?.to_vec())
             }
             wanted => wanted.read(&host.store),
@@ -220,6 +220,7 @@ impl Supply for Neighbours<'_> {
 impl Neighbours<'_> {
     fn ask_submitter(&self, wanted: Wanted) -> io::Result<Vec<u8>> {
         self.world.submitter.as_ref().ok_or(ErrorKind::TimedOut)?;
-        wanted.read_initial(&INITIAL_WEIGHTS.to_le_bytes())
+        let shard = INITIAL_WEIGHTS.to_le_bytes();
+        wanted.read_initial(Checksum::of(&shard), |_| Ok(shard.to_vec()))
     }
 }

@@ -11,7 +11,7 @@ use anyhow::Result;
 use stratum_protocol::charter::{Founder, Outlook, Seat};
 use stratum_protocol::{Agent, Ballot, EtcdHealth, HEARTBEAT, Machine, Presence, SILENCE, Time};
 
-use super::LEAST_CAP_BYTES;
+use super::CAP_BYTES;
 use super::home::Home;
 use crate::assignment::Assignment;
 use crate::coordinator::{Briefing, Directions};
@@ -200,7 +200,7 @@ impl Government {
         let (inputs, serial) = (self.inputs.clone(), self.coordinators.0);
         let on_output =
             move |output| drop(inputs.send(super::Input::Government(Input::Coordinator(serial, output))));
-        let process = Process::spawn(command, Some(LEAST_CAP_BYTES), on_output)?;
+        let process = Process::spawn(command, Some(CAP_BYTES), on_output)?;
         process.tell(&Briefing {
             order: assignment.order.clone(),
             machine: self.home.name.clone(),

@@ -99,8 +99,10 @@ impl Home {
 
 impl Supply for Home {
     fn ask(&self, holder: Option<&Machine>, wanted: Wanted) -> io::Result<Vec<u8>> {
-        if let (Wanted::FreshShard(generation, epoch, stage), true) = (wanted, holder == Some(&self.name)) {
-            return fs::read(self.outbox.shard_path(generation, epoch, stage));
+        if let (Wanted::FreshShard(generation, epoch, stage, offset), true) =
+            (wanted, holder == Some(&self.name))
+        {
+            return self.outbox.piece_of_shard(generation, epoch, stage, offset);
         }
         let answer = self.client.bytes(self.address_of(holder)?, &Query::Epoch(wanted));
         answer.map_err(|error| {

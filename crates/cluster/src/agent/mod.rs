@@ -15,7 +15,6 @@ use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
 use anyhow::Result;
-use rustix::process::Resource;
 use stratum_base::lock;
 use stratum_protocol::agent::{DiskEvent, Work};
 use stratum_protocol::{Agent, Ballot, HEARTBEAT, Machine, Presence, SILENCE, Time};
@@ -32,13 +31,10 @@ use crate::net::{
     Beat, Caller, Contact, Follow, Gossip, Letter, Mail, Part, Post, Query, Role, Rota, Service, Sight,
     Started, wanted,
 };
-use crate::process::{Pulse, TICK, background, limit_self};
+use crate::process::{Pulse, TICK, background};
 
-/// The cap on a coordinator's address space, and on an agent's unless the model's state is very large.
-const LEAST_CAP_BYTES: u64 = 2_000_000_000;
-
-/// An agent may be fetching and serving every unsaved epoch at once, each in a buffer that doubles as it grows.
-const EPOCHS_IN_HAND: u64 = 16;
+/// The cap on an agent's address space, and on a coordinator's. Neither holds more than pieces of a checkpoint.
+const CAP_BYTES: u64 = 2_000_000_000;
 
 /// What wakes the loop.
 enum Input {
@@ -153,10 +149,6 @@ impl Loop {
 
     fn follow(&mut self, now: Time, assignment: Arc<Assignment>) {
         if assignment.order.id > self.agent.order_id() {
-            let _ = limit_self(
-                Resource::As,
-                Some((EPOCHS_IN_HAND * assignment.subject.epoch_bytes()).max(LEAST_CAP_BYTES)),
-            );
             self.agent.follow(now, assignment.order.clone());
             *lock(&self.home.assignment) = Some(assignment);
             self.home.save_assignment();

@@ -1,7 +1,7 @@
 //! Where nodes leave shards, predictions and spans until others have fetched them. Nothing here is synced.
 
 use std::collections::BTreeMap;
-use std::fs::{self, OpenOptions};
+use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
@@ -50,7 +50,18 @@ impl Outbox {
         Ok(dir)
     }
 
-    pub fn shard_path(&self, generation: Ballot, epoch: Epoch, stage: usize) -> PathBuf {
+    /// A piece of a shard that has been taken from its node.
+    pub fn piece_of_shard(
+        &self,
+        generation: Ballot,
+        epoch: Epoch,
+        stage: usize,
+        offset: u64,
+    ) -> io::Result<Vec<u8>> {
+        disk::piece_at(&File::open(self.shard_path(generation, epoch, stage))?, offset)
+    }
+
+    fn shard_path(&self, generation: Ballot, epoch: Epoch, stage: usize) -> PathBuf {
         self.dir.join(format!("{}-{epoch}-{stage}.safetensors", generation.0))
     }
 
@@ -66,7 +77,7 @@ impl Outbox {
     pub fn take_shard(&self, written: &Path, done: &EpochDone, stage: usize) -> Result<Checksum> {
         let path = self.shard_path(Ballot(done.generation), done.epoch, stage);
         fs::rename(written, &path)?;
-        let checksum = Checksum::of(&fs::read(&path)?);
+        let checksum = Checksum::of_stream(File::open(&path)?)?;
         ensure!(
             shard::digest(&path)? == done.digest,
             Corrupt(format!("its shard of epoch {} is not its state", done.epoch))

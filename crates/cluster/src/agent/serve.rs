@@ -27,8 +27,8 @@ pub fn answer(home: &Home, query: Query) -> io::Result<Answer> {
         Query::Assignment => json_answer(&home.assignment()),
         Query::Roster => json_answer(&*lock(&home.roster)),
         Query::View => json_answer(&*lock(&home.view)),
-        Query::Epoch(Wanted::FreshShard(generation, epoch, stage)) => {
-            file(&home.outbox.shard_path(generation, epoch, stage))
+        Query::Epoch(Wanted::FreshShard(generation, epoch, stage, offset)) => {
+            Ok(Box::new(Cursor::new(home.outbox.piece_of_shard(generation, epoch, stage, offset)?)))
         }
         Query::Predictions(node) => file(&home.outbox.predictions_path(node)),
         Query::Tiles(request) => bytes_answer(super::tiles::answer(home, &request)),

@@ -19,7 +19,7 @@ use super::government::Government;
 use super::home::{ASSIGNMENT_FILE, Home, ROSTER_FILE};
 use super::nodes::Nodes;
 use super::outbox::Outbox;
-use super::{Input, LEAST_CAP_BYTES, Loop, serve};
+use super::{CAP_BYTES, Input, Loop, serve};
 use crate::archive::inherit;
 use crate::disk::{self, Folder, Odometer, store_at};
 use crate::net::{
@@ -60,7 +60,7 @@ pub struct Options {
 pub fn run(options: Options) -> Result<()> {
     exit_on_panic();
     limit_self(Resource::Nofile, None)?;
-    limit_self(Resource::As, Some(LEAST_CAP_BYTES))?;
+    limit_self(Resource::As, Some(CAP_BYTES))?;
     let node_niceness = take_precedence();
     let (home, listener) = settle(options)?;
     if home.options.inherit {

@@ -1,6 +1,7 @@
 //! Getting one saved epoch out of a run.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
 use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
@@ -48,7 +49,8 @@ pub fn export(place: &Place, out: &Path, epoch: Option<Epoch>) -> Result<Epoch> 
     })?;
     let paths: Vec<_> =
         (0..manifest.shards.len()).map(|stage| store.0.path(shard_path(manifest.epoch, stage))).collect();
-    disk::replace_durably(out, |draft| Snapshot::read(&paths)?.export(draft))?;
+    disk::replace_durably(out, |draft| Snapshot::open(&paths)?.export(&File::create(draft)?))
+        .with_context(|| format!("cannot write {}", out.display()))?;
     Ok(manifest.epoch)
 }
 

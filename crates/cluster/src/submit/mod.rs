@@ -3,6 +3,7 @@
 //! It plans, issues an order, starts the agents if it is to, and tells the user what they report. It decides
 //! nothing about saving, so a run on real machines goes on without it.
 
+mod initial;
 mod launcher;
 mod muster;
 mod predict;

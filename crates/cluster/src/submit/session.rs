@@ -16,9 +16,10 @@ use stratum_protocol::{Ballot, Lineup, Machine, Presence};
 use stratum_wire::{Credentials, Listener, Security};
 
 use super::User;
+use super::initial::InitialShard;
 use super::launcher::{Farewell, Launch};
 use super::recall::Recall;
-use crate::assignment::Assignment;
+use crate::assignment::{Assignment, Subject};
 use crate::disk::{Folder, store_at};
 use crate::net::{
     Answer, Caller, Client, Contact, Follow, Interface, Letter, Mail, Open, Post, Query, Role, Roster, Rota,
@@ -31,7 +32,7 @@ use crate::run_folder::{CREDENTIALS, KEPT, LINEUP, ROSTER, RunFolder};
 #[derive(Default)]
 struct Offer {
     assignment: Option<Arc<Assignment>>,
-    initial: Vec<u8>,
+    initial: Option<Arc<InitialShard>>,
     roster: Roster,
 }
 
@@ -66,7 +67,7 @@ impl<'a> Session<'a> {
         let (listener, kept) = (listen(&job.cluster, &security)?, store_at(folder.path(KEPT)));
         let agents_last = job.cluster.launcher.outlives_the_command();
         let roster = folder.read(ROSTER).filter(|_| agents_last).unwrap_or_default();
-        let offer = Arc::new(Mutex::new(Offer { assignment: None, initial: Vec::new(), roster }));
+        let offer = Arc::new(Mutex::new(Offer { assignment: None, initial: None, roster }));
         let (address, (sender, mail), offered) = (listener.local_addr(), mpsc::channel(), offer.clone());
         let contact = Contact::new(address);
         // Machines read a bucket for themselves.
@@ -99,8 +100,8 @@ impl<'a> Session<'a> {
     }
 
     /// Offers the shard of epoch 0.
-    pub fn offer_initial(&self, shard: Vec<u8>) {
-        lock(&self.offer).initial = shard;
+    pub fn offer_initial(&self, subject: &Subject) {
+        lock(&self.offer).initial = Some(Arc::new(InitialShard::new(subject.clone(), self.folder.0.clone())));
     }
 
     /// Has the job's launcher start agents.
@@ -302,7 +303,9 @@ fn answer(
         Query::Roster => json_answer(&offer.roster),
         Query::Kept => json_answer(&kept.survey(0)),
         Query::Epoch(wanted) => {
-            let bytes = wanted.read(kept).or_else(|_| wanted.read_initial(&offer.initial))?;
+            let initial = offer.initial.clone().filter(|_| InitialShard::has(wanted));
+            drop(offer);
+            let bytes = initial.map_or_else(|| wanted.read(kept), |initial| initial.answer(wanted))?;
             Ok(Box::new(Cursor::new(bytes)))
         }
         _ => Err(ErrorKind::Unsupported.into()),

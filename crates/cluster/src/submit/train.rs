@@ -39,16 +39,17 @@ pub fn train(job: &Job, redo_lost: bool, user: &User) -> Result<Ledger> {
     let early_lock = folder.path(EVENTS).exists().then(|| claim(&folder, &subject)).transpose()?;
     let planned = (job.cluster.launcher == Launcher::Local).then(|| -> Result<_> {
         job.cluster.etcd.as_ref().map_or_else(|| crate::etcd::binary().map(drop), |_| Ok(()))?;
-        Ok((plan(job, &subject, &dataset, Resources::local(job)?, goal)?, subject.initial_shard()?))
+        plan(job, &subject, &dataset, Resources::local(job)?, goal)
     });
     let planned = planned.transpose()?;
+    subject.check_initial_weights()?;
     let _lock = early_lock.map_or_else(|| claim(&folder, &subject), Ok)?;
     folder.write_durably(JOB, job)?;
     let log = Log::open(&folder.path(EVENTS))?;
     let mut run = Run { session: Session::open(job, folder, user)?, log, dataset, needs_machine: None };
+    run.session.offer_initial(&subject);
     match planned {
-        Some(((mut assignment, prediction), initial)) => {
-            run.session.offer_initial(initial);
+        Some((mut assignment, prediction)) => {
             let machines = emulated_machines(&mut assignment, &run.session.folder);
             user.note(format!(
                 "{} machines are emulated on this host, so the copies of each epoch share one physical disk",
@@ -101,7 +102,6 @@ impl Run<'_> {
                         .user
                         .note("the machines are already training this job, and are followed from here");
                     self.session.folder.write_durably(ASSIGNMENT, &theirs)?;
-                    self.session.offer_initial(subject.initial_shard()?);
                     self.session.follow(theirs, self.log.story().told);
                     return Ok(());
                 }
@@ -115,7 +115,6 @@ impl Run<'_> {
                 }
             };
         assignment.order.goal = goal;
-        self.session.offer_initial(subject.initial_shard()?);
         self.session.name_others(&mut assignment);
         self.issue(assignment, prediction)
     }

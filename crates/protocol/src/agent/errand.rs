@@ -13,31 +13,34 @@ use crate::{Ballot, Epoch, Machine, Promise, Record, Source};
 pub enum Wanted {
     /// The [`Manifest`] of its copy, as JSON.
     Manifest(Epoch),
-    /// A stage's shard of its copy.
-    StoredShard(Epoch, usize),
-    /// A stage's shard in its outbox, from this generation.
-    FreshShard(Ballot, Epoch, usize),
+    /// The piece at this offset of a stage's shard of its copy.
+    StoredShard(Epoch, usize, u64),
+    /// The same of a stage's shard in its outbox, from this generation.
+    FreshShard(Ballot, Epoch, usize, u64),
     /// Some of its ledger from this epoch on, as JSON.
     Records(Epoch),
 }
 
 impl Wanted {
     /// The submitter's answer, from the one shard of epoch 0. Whoever fetches it hashes the weights for itself.
-    pub fn read_initial(self, shard: &[u8]) -> io::Result<Vec<u8>> {
-        let manifest =
-            || Manifest { epoch: 0, weights_sha256: String::new(), shards: vec![Checksum::of(shard)] };
+    pub fn read_initial(
+        self,
+        checksum: Checksum,
+        piece_at: impl FnOnce(u64) -> io::Result<Vec<u8>>,
+    ) -> io::Result<Vec<u8>> {
+        let manifest = Manifest { epoch: 0, weights_sha256: String::new(), shards: vec![checksum] };
         match self {
-            Self::Manifest(0) => Ok(serde_json::to_vec(&manifest())?),
-            Self::StoredShard(0, 0) => Ok(shard.to_vec()),
+            Self::Manifest(0) => Ok(serde_json::to_vec(&manifest)?),
+            Self::StoredShard(0, 0, offset) => piece_at(offset),
             _ => Err(io::ErrorKind::NotFound.into()),
         }
     }
 
-    /// The answer from a store, which is checked before it is given.
+    /// The answer from a store.
     pub fn read<D: Disk>(self, store: &Store<D>) -> io::Result<Vec<u8>> {
         match self {
             Self::Manifest(epoch) => Ok(serde_json::to_vec(&store.manifest(epoch)?)?),
-            Self::StoredShard(epoch, stage) => store.shard(&store.manifest(epoch)?, stage),
+            Self::StoredShard(epoch, stage, offset) => store.piece_of_shard(epoch, stage, offset),
             Self::Records(epoch) => Ok(serde_json::to_vec(&store.records_from(epoch)?)?),
             Self::FreshShard(..) => Err(io::ErrorKind::NotFound.into()),
         }
@@ -136,7 +139,9 @@ fn fetch<D: Disk>(
         let manifest =
             supply.ask(holder, Wanted::Manifest(epoch)).and_then(|json| Ok(serde_json::from_slice(&json)?));
         let Manifest { shards, .. } = manifest.map_err(Failure::Data)?;
-        assemble(store, supply, epoch, shards, |stage| supply.ask(holder, Wanted::StoredShard(epoch, stage)))
+        assemble(store, supply, epoch, shards, |stage, offset| {
+            supply.ask(holder, Wanted::StoredShard(epoch, stage, offset))
+        })
     };
     match source {
         Source::Submitter => copy_from(None),
@@ -152,26 +157,30 @@ fn fetch<D: Disk>(
         }
         Source::Outboxes(writers) => {
             let shards = writers.iter().map(|&(_, checksum)| checksum).collect();
-            assemble(store, supply, epoch, shards, |stage| {
-                supply.ask(Some(&writers[stage].0), Wanted::FreshShard(generation, epoch, stage))
+            assemble(store, supply, epoch, shards, |stage, offset| {
+                supply.ask(Some(&writers[stage].0), Wanted::FreshShard(generation, epoch, stage, offset))
             })
         }
     }
 }
 
-/// Makes a durable copy, one shard in memory at a time, and hashes the weights from what was written.
+/// Makes a durable copy, a piece at a time, and hashes the weights from what was written.
 fn assemble<D: Disk>(
     store: &Store<D>,
     supply: &impl Supply,
     epoch: Epoch,
     shards: Vec<Checksum>,
-    get: impl Fn(usize) -> io::Result<Vec<u8>>,
+    get: impl Fn(usize, u64) -> io::Result<Vec<u8>>,
 ) -> Result<String, Failure> {
     let mut paths = Vec::new();
     for (stage, checksum) in shards.iter().enumerate() {
-        let shard = get(stage).map_err(Failure::Data)?;
-        checksum.verify(&shard, &format!("the shard of stage {stage}")).map_err(Failure::Data)?;
-        paths.push(store.receive(epoch, stage, &shard).map_err(Failure::Disk)?);
+        let (path, mut blame) =
+            (store.receive(epoch, stage, &[]).map_err(Failure::Disk)?, Failure::Data as fn(_) -> _);
+        let copied = checksum.verify(&format!("the shard of stage {stage}"), |offset| {
+            let piece = get(stage, offset)?;
+            store.0.append(&path, &piece).inspect_err(|_| blame = Failure::Disk).map(|()| piece)
+        });
+        paths.push(copied.map(|()| path).map_err(blame)?);
     }
     let manifest =
         Manifest { epoch, weights_sha256: supply.weights_sha256(&paths).map_err(Failure::Data)?, shards };

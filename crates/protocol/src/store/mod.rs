@@ -8,12 +8,13 @@
 //! incoming/000013/                     a copy on its way
 //! ```
 //!
-//! Everything is checksummed, and whatever fails its check counts as absent.
+//! Everything is checksummed, and whatever fails its check counts as absent. A shard may be larger than the
+//! machine's memory, so it is only ever read, written and sent a piece at a time.
 
 mod history;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,9 @@ const LEDGER: &str = "ledger";
 const EPOCHS: &str = "epochs";
 const INCOMING: &str = "incoming";
 const ROOT: &str = "";
+
+/// The most of a shard that is in memory at once.
+pub const PIECE_BYTES: usize = 4 << 20;
 
 /// A starting agent reads about this much of its newest copies through. The scrubber gets to the others later.
 const BYTES_CHECKED_AT_START: usize = 256 << 20;
@@ -54,7 +58,7 @@ pub trait Disk {
 }
 
 /// Identifies a shard's bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checksum {
     /// How many there are.
     pub bytes: u64,
@@ -65,12 +69,37 @@ pub struct Checksum {
 impl Checksum {
     /// The checksum of `bytes`.
     pub fn of(bytes: &[u8]) -> Self {
-        Self { bytes: bytes.len() as u64, crc32: crc32fast::hash(bytes) }
+        Self::default().extended(bytes)
     }
 
-    /// Fails with `InvalidData`, naming `what`, unless `bytes` have this checksum.
-    pub fn verify(self, bytes: &[u8], what: &str) -> io::Result<()> {
-        if Self::of(bytes) == self { Ok(()) } else { Err(bad_checksum(what)) }
+    /// The checksum of all that `source` gives.
+    pub fn of_stream(mut source: impl Read) -> io::Result<Self> {
+        let (mut checksum, mut piece) = (Self::default(), Vec::new());
+        while source.by_ref().take(PIECE_BYTES as u64).read_to_end(&mut piece)? > 0 {
+            checksum = checksum.extended(&piece);
+            piece.clear();
+        }
+        Ok(checksum)
+    }
+
+    /// Reads a shard through, and fails with `InvalidData`, naming `what`, unless it has this checksum.
+    ///
+    /// `piece_at` returns the [`PIECE_BYTES`] from an offset on, or fewer at the end.
+    pub fn verify(self, what: &str, mut piece_at: impl FnMut(u64) -> io::Result<Vec<u8>>) -> io::Result<()> {
+        let mut found = Self::default();
+        loop {
+            let piece = piece_at(found.bytes)?;
+            found = found.extended(&piece);
+            if piece.len() < PIECE_BYTES || found.bytes > self.bytes {
+                return if found == self { Ok(()) } else { Err(bad_checksum(what)) };
+            }
+        }
+    }
+
+    fn extended(self, bytes: &[u8]) -> Self {
+        let mut hasher = crc32fast::Hasher::new_with_initial(self.crc32);
+        hasher.update(bytes);
+        Self { bytes: self.bytes + bytes.len() as u64, crc32: hasher.finalize() }
     }
 }
 
@@ -162,8 +191,8 @@ impl<D: Disk> Store<D> {
         unseal(&self.0.read(name)?).ok_or_else(|| bad_checksum(name))
     }
 
-    /// Writes one shard of an incoming copy, and returns its path. Stages must come in order.
-    pub fn receive(&self, epoch: Epoch, stage: usize, shard: &[u8]) -> io::Result<String> {
+    /// Begins a shard of an incoming copy with `piece`, and returns its path. Stages must come in order.
+    pub fn receive(&self, epoch: Epoch, stage: usize, piece: &[u8]) -> io::Result<String> {
         let folder = folder(INCOMING, epoch);
         if stage == 0 {
             self.0.remove(&folder)?;
@@ -171,7 +200,7 @@ impl<D: Disk> Store<D> {
             self.0.create_folder(&folder)?;
         }
         let path = shard_in(&folder, stage);
-        self.0.write(&path, shard)?;
+        self.0.write(&path, piece)?;
         Ok(path)
     }
 
@@ -210,19 +239,17 @@ impl<D: Disk> Store<D> {
         if manifest.epoch == epoch { Ok(manifest) } else { Err(bad_checksum(&path)) }
     }
 
-    /// One shard of a copy, checked.
-    pub fn shard(&self, manifest: &Manifest, stage: usize) -> io::Result<Vec<u8>> {
-        let path = shard_path(manifest.epoch, stage);
-        let checksum = manifest.shards.get(stage).ok_or(ErrorKind::NotFound)?;
-        let bytes = self.0.read(&path)?;
-        checksum.verify(&bytes, &path)?;
-        Ok(bytes)
+    /// A piece of one of a copy's shards. Only who reads them all can check them.
+    pub fn piece_of_shard(&self, epoch: Epoch, stage: usize, offset: u64) -> io::Result<Vec<u8>> {
+        self.0.read_part(&shard_path(epoch, stage), offset, PIECE_BYTES)
     }
 
     /// Reads a copy through.
     pub fn check(&self, epoch: Epoch) -> io::Result<Manifest> {
         let manifest = self.manifest(epoch)?;
-        (0..manifest.shards.len()).try_for_each(|stage| self.shard(&manifest, stage).map(drop))?;
+        for (stage, checksum) in manifest.shards.iter().enumerate() {
+            checksum.verify(&shard_path(epoch, stage), |offset| self.piece_of_shard(epoch, stage, offset))?;
+        }
         Ok(manifest)
     }
 
@@ -235,8 +262,14 @@ impl<D: Disk> Store<D> {
     pub fn probe(&self) -> io::Result<()> {
         let newest = self.epochs().into_iter().rev().find_map(|epoch| self.manifest(epoch).ok());
         let bytes = newest.map_or(1, |manifest| manifest.bytes());
-        let written = self.0.write("probe", &vec![0xff; bytes]).and_then(|()| self.0.sync("probe"));
-        written.and(self.0.remove("probe"))
+        let piece = vec![0xff; bytes.min(PIECE_BYTES)];
+        let write = || {
+            self.0.write("probe", &piece)?;
+            let mut rest = (piece.len()..bytes).step_by(PIECE_BYTES);
+            rest.try_for_each(|offset| self.0.append("probe", &piece[..piece.len().min(bytes - offset)]))?;
+            self.0.sync("probe")
+        };
+        write().and(self.0.remove("probe"))
     }
 
     fn replace(&self, name: &str, fill: impl FnOnce(&str) -> io::Result<()>) -> io::Result<()> {

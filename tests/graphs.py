@@ -83,6 +83,15 @@ def weighted() -> Graph:
     return graph | {"edge_weight": weights, "edge_type": types}
 
 
+def weighted_loops() -> Graph:
+    """The same, with repeated loops of one weight, and a vertex whose weights are all zero."""
+    graph = weighted()
+    source, target = graph["edge_index"]
+    weights = np.where(source == target, (source % 7) / 3, graph["edge_weight"]) * (target != 12)
+    del graph["edge_type"]
+    return graph | {"edge_weight": weights.astype(np.float32)}
+
+
 def with_value(array: np.ndarray, index, value) -> np.ndarray:
     """A copy with one entry changed, in a type that can hold it."""
     array = array.astype(np.result_type(array, np.array(value)))
@@ -120,5 +129,6 @@ MAKERS: dict[str, Callable[[], Graph]] = {
         multi_label,
         regression,
         weighted,
+        weighted_loops,
     )
 }

@@ -36,6 +36,13 @@ def refused(lab, source, *options) -> str:
     return done.stderr.splitlines()[-1]
 
 
+def warned(lab, source, *options) -> tuple[dict, str]:
+    """The labels that an import finds, and its warnings."""
+    dataset = lab.fresh("dataset")
+    lines = lab.stratum("import", source, dataset, *options).stderr.splitlines()
+    return meta(dataset)["labels"], "".join(line for line in lines if line.startswith("warning: "))
+
+
 def test_the_same_graph_gives_the_same_dataset_however_it_is_stored(lab):
     graph = graphs.weighted()
     graph["x"] = graph["x"].astype(np.float16).astype(np.float32)
@@ -73,6 +80,44 @@ def test_labels_tell_the_task(lab):
         assert (found["labels"], found["train"], found["val"]) == (labels, known.sum(), 0)
 
 
+def test_whatever_is_doubtful_or_unused_in_a_source_is_told(lab):
+    graph = graphs.messy()
+    del graph["test_mask"]
+    x, y, known = graph["x"], graph["y"], graph["train_mask"] | graph["val_mask"]
+    five, taxa = {"classes": 5}, np.array([562, 9606, 10090])
+    assert warned(lab, lab.source(graph)) == (five, "")
+    for change, labels, words in [
+        ({"y": np.where(known, y, np.nan)}, five, "taken as classes"),
+        ({"y": y.astype(float)}, {"regression": 1}, "taken as regression targets"),
+        ({"y": taxa[y % 3]}, {"classes": 10091}, "hold only 3 of them"),
+        ({"y": np.where(known, y, 99)}, {"classes": 100}, "hold only 5 of them"),
+        ({"y": np.where(known, y, -1).astype("u1")}, five, "255, which is -1"),
+        ({"y": np.where(known, y, -1).astype("u2")}, five, "65535, which is -1"),
+        ({"y": x[:, :2] * [1e3, 1e-6]}, {"regression": 2}, "in column 1"),
+        ({"x": x * np.logspace(-4, 9, x.shape[1])}, five, "standardise"),
+        ({"val_mask": known}, five, "train_mask and val_mask overlap"),
+        ({"valid_mask": known, "edge_attr": x}, five, "ignores edge_attr, valid_mask"),
+        ({"edge_weight": graph["edge_index"][0] - 1.0}, five, "is negative"),
+    ]:
+        np.savez(archive := lab.fresh("graph", ".npz"), **graph | change)
+        for source in (archive, lab.source(graph | change)):
+            found, warnings = warned(lab, source)
+            assert found == labels and words in warnings, change.keys()
+    unsigned = with_value(y, np.flatnonzero(known)[0], -1).astype("u1")
+    assert "255 in a mask" in refused(lab, lab.source(graph | {"y": unsigned}))
+
+
+def test_unused_columns_and_files_of_edges_are_told(lab):
+    graph = graphs.weighted()
+    vertices, edges = tables_of(graph)
+    tables = table_arguments(lab, vertices, edges | {"score": graph["edge_weight"]}, ".csv")
+    assert "ignores score" in warned(lab, *tables)[1]
+    assert warned(lab, *tables, "--weight-column", "score")[1] == ""
+    folder = graphs.write_ogb(graph, lab.fresh("ogbn"))
+    (folder / "raw/edge-feat.csv.gz").touch()
+    assert "ignores raw/edge-feat" in warned(lab, folder)[1]
+
+
 def test_options_do_what_numpy_would(lab):
     graph = graphs.messy()
     x = with_value(np.abs(graph["x"]), 3, 0).astype(np.float64)
@@ -82,7 +127,8 @@ def test_options_do_what_numpy_would(lab):
         "edge_index": np.hstack([edges, edges[::-1, edges[0] != edges[1]]]),
     }
     found = imported(lab, lab.source(graph | {"x": x}), "--normalize-features", "--undirected")
-    assert found == imported(lab, lab.source(graph | changed))
+    assert found.pop("preparation") == {"normalize_features": True, "undirected": True}
+    assert found | {"checksum": 0} == imported(lab, lab.source(graph | changed)) | {"checksum": 0}
     assert found["symmetric"]
 
 
@@ -260,7 +306,8 @@ def test_a_doubtful_label_in_a_table_is_refused_and_changes_no_task(lab):
     vertices, edges = tables_of(graph)
     labels, row = graph["y"].astype("U8"), np.flatnonzero(graph["train_mask"])[0]
     for spoilt, words in [
-        (with_value(labels, 0, "NA"), 'began with "NA"'),
+        (with_value(labels, 0, "unknown"), 'began with "unknown"'),
+        (with_value(labels, row, "NA"), "has NaN at row"),
         (with_value(labels, row, "-1"), "has -1 at row"),
     ]:
         arguments = table_arguments(lab, vertices | {"label": spoilt}, edges, ".csv")
@@ -269,10 +316,11 @@ def test_a_doubtful_label_in_a_table_is_refused_and_changes_no_task(lab):
     assert 'two columns called "label"' in refused(lab, *arguments)
 
 
-def test_nan_among_names_is_no_class(lab):
+@pytest.mark.parametrize("missing", ["nan", "NA"])
+def test_a_missing_label_among_names_is_no_class(lab, missing):
     graph = graphs.messy()
     vertices, edges = tables_of(graph)
-    vertices["label"] = with_value(np.array(list("vwxyz"), "U3")[graph["y"]], -1, "nan")
+    vertices["label"] = with_value(np.array(list("vwxyz"), "U3")[graph["y"]], -1, missing)
     vertices["split"] = with_value(vertices["split"], -1, "")
     assert imported(lab, *table_arguments(lab, vertices, edges, ".csv"))["labels"] == {"classes": 5}
 

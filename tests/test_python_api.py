@@ -4,6 +4,7 @@ import os
 import signal
 import sys
 from dataclasses import asdict, replace
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -16,6 +17,7 @@ import harness
 import stratum
 from stratum._command import Command
 from stratum.events import EventLog
+from stratum.nn.conv import RGCNConv
 
 
 @pytest.fixture
@@ -122,6 +124,59 @@ def test_a_run_finds_its_dataset_after_a_move_and_from_another_folder(job, monke
     run = replace(job, dataset="moved").open()
     monkeypatch.chdir("runs")
     np.testing.assert_array_equal(run.predict()[7], before.values[7])
+
+
+def test_the_pyg_module_is_the_runs_and_prepares_the_graph_as_import_did(job):
+    import torch
+
+    graph = graphs.weighted_loops()
+    stratum.Dataset.from_arrays(job.dataset, **graph, normalize_features=True, undirected=True)
+    trained = replace(job, model=stratum.GCNII(3, 20, alpha=0.5, theta=1.5)).train(progress=False)
+    expected = trained.predict().values
+    stratum.Dataset.from_arrays(job.dataset, **graphs.messy())
+    x, edges, weights = (torch.from_numpy(graph[key]) for key in ("x", "edge_index", "edge_weight"))
+    module = job.open().to_pyg()
+    with torch.no_grad():
+        for module_ in (module, job.open().to_pyg(module)):
+            np.testing.assert_allclose(module_(x, edges, weights), expected, atol=1e-5)
+    with pytest.raises(stratum.BadInputError, match="edge_weight"):
+        module(x, edges)
+
+
+def test_predictions_keep_their_ids_when_the_dataset_is_imported_again(job):
+    def imported(ids):
+        rows = (f"{name},{ord(name)},{ord(name) % 2},train\n" for name in ids)
+        Path("vertices.csv").write_text("id,mass,label,split\n" + "".join(rows))
+        Path("edges.csv").write_text("source,target\na,b\nb,c\n")
+        return stratum.Dataset.from_tables("vertices.csv", "edges.csv", job.dataset)
+
+    dataset = imported("abcd")
+    run = job.train(progress=False)
+    predictions = run.predict()
+    imported("dcba")
+    np.testing.assert_array_equal(predictions["a"], predictions.values[0])
+    assert list(dataset.ids()) == list("abcd")
+    with pytest.raises(stratum.BadInputError):
+        run.predict()
+
+
+def test_python_tells_what_import_decided_and_what_goes_unused(job, capsys):
+    import torch
+    from torch_geometric.data import Data
+
+    data = Data(**{name: torch.from_numpy(array) for name, array in graphs.weighted().items()})
+    data.y, data.edge_attr = data.y.float(), data.edge_weight[:, None]
+    with pytest.warns(UserWarning) as told:
+        dataset = stratum.Dataset.from_pyg(data, job.dataset)
+    assert "ignores edge_attr" in str(told[0].message) and "regression" in str(told[1].message)
+    assert {warning.filename for warning in told} == {__file__}
+    assert dataset.task == "regression" and "1 regression targets" in capsys.readouterr().err
+
+    with pytest.warns(stratum.StratumWarning, match="treats them all alike"):
+        job.train(progress=False)
+    with pytest.warns(stratum.StratumWarning) as told:
+        replace(job, model=stratum.Custom(2, 8, layer=partial(RGCNConv, num_relations=1))).plan()
+    assert "has `edge_weight`" in str(told[0].message) and "2 of the" in str(told[1].message)
 
 
 def test_each_kind_of_failure_has_its_class(job):

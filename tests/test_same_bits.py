@@ -46,6 +46,12 @@ def test_activations_that_are_not_kept(lab, kind, stash):
     assert_same_bits(lab, lab.job(lab.dataset(graphs.messy()), model={"kind": kind}, **tables))
 
 
+@pytest.mark.parametrize("stash", ["recompute", "spill"])
+def test_weighted_degrees_cross_stages_and_batches_in_flight(lab, stash):
+    dataset, tables = lab.dataset(graphs.weighted_loops()), grid(2, 3, HUBS | {"stash": stash})
+    assert_same_bits(lab, lab.job(dataset, training={"staleness": 2}, **tables))
+
+
 @pytest.mark.parametrize(
     ("staleness", "batches", "partitions", "stages", "stash"),
     [

@@ -16,6 +16,7 @@ from stratum.errors import (
     PlanRefusedError,
     StopTraining,
     StratumError,
+    StratumWarning,
     UnsupportedOperationError,
 )
 from stratum.events import Epoch, Stall
@@ -48,6 +49,7 @@ __all__ = [
     "StepLR",
     "StopTraining",
     "StratumError",
+    "StratumWarning",
     "Training",
     "UnsupportedOperationError",
     "nn",

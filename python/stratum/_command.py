@@ -13,6 +13,7 @@ import subprocess
 import sys
 import sysconfig
 import tempfile
+import warnings
 from collections.abc import Mapping
 from functools import partial
 from types import TracebackType
@@ -24,6 +25,7 @@ from stratum.errors import (
     DivergedError,
     PlanRefusedError,
     StratumError,
+    StratumWarning,
 )
 
 PathLike = str | os.PathLike[str]
@@ -31,6 +33,7 @@ PathLike = str | os.PathLike[str]
 _BY_EXIT_CODE = {2: BadInputError, 3: PlanRefusedError}
 _BY_LABEL = {"diverged": DivergedError, "corrupt": CorruptError}
 _ERROR_LINE = re.compile(r"^error(?: \((\w+)\))?: ", re.MULTILINE)
+_WARNING_LINE = re.compile(r"^warning: (.*)", re.MULTILINE)
 _STOP_SECONDS = 30
 _PR_SET_PDEATHSIG = 1
 
@@ -56,6 +59,14 @@ def failure(exit_code: int, stderr: str) -> StratumError:
     return kind(stderr[lines[-1].end() :].strip())
 
 
+def warn(message: str) -> None:
+    """Issues a `StratumWarning` in the name of the user's own line."""
+    frame, level = sys._getframe(), 1
+    while frame.f_back and frame.f_globals.get("__package__", "") == __package__:
+        frame, level = frame.f_back, level + 1
+    warnings.warn(message, StratumWarning, stacklevel=level)
+
+
 class Command:
     """A running command, which is stopped as by Ctrl-C when its `with` block is left.
 
@@ -68,6 +79,7 @@ class Command:
         # Files, not pipes: a run prints for days, and must never wait for a reader.
         self._stdout = tempfile.TemporaryFile("w+")  # noqa: SIM115
         self._stderr = tempfile.TemporaryFile("w+", errors="replace")  # noqa: SIM115
+        self._heard_bytes = 0
         self._process = subprocess.Popen(
             [binary(), *arguments],
             env={"STRATUM_PYTHON": sys.executable, **os.environ},
@@ -102,9 +114,20 @@ class Command:
             return False
         return True
 
+    def pass_on_warnings(self) -> None:
+        """Issues those that the command has printed since the last call."""
+        file = self._stderr.fileno()
+        said = os.pread(file, os.fstat(file).st_size - self._heard_bytes, self._heard_bytes)
+        whole_lines = said[: said.rfind(b"\n") + 1]
+        self._heard_bytes += len(whole_lines)
+        for message in _WARNING_LINE.findall(whole_lines.decode(errors="replace")):
+            warn(message)
+
     def output(self) -> str:
         """Waits for the end, and returns what the command printed or raises its failure."""
-        if exit_code := self._process.wait():
+        exit_code = self._process.wait()
+        self.pass_on_warnings()
+        if exit_code:
             self._stderr.seek(0)
             raise failure(exit_code, self._stderr.read())
         self._stdout.seek(0)

@@ -38,6 +38,7 @@ class Watcher:
                 ended = False
                 while not ended:
                     ended = command.ends_within(_POLL_SECONDS)
+                    command.pass_on_warnings()
                     for event in log.new_events():
                         self._handle(event, bar)
             except StopTraining:

@@ -2,19 +2,23 @@
 
 import json
 import os
+import sys
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import Any, Literal, Self, TypedDict, Unpack
+from typing import Any, Literal, Self, TypedDict, Unpack, cast
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from stratum._command import PathLike, execute, flags
+from stratum._command import PathLike, execute, flags, warn
 from stratum.errors import BadInputError
 
 _REQUIRED = ("edge_index", "x", "y", "train_mask")
 _OPTIONAL = ("val_mask", "test_mask", "edge_weight", "edge_type")
+_NAMES = ("ids", "classes", "edge_types")
+
+Task = Literal["classes", "multi-label", "regression"]
 
 
 class ImportOptions(TypedDict, total=False):
@@ -22,8 +26,8 @@ class ImportOptions(TypedDict, total=False):
 
     normalize_features: bool
     """Divides each row of `x` by its sum, as published results on Cora and Pubmed do."""
-    task: Literal["classes", "multi-label", "regression"]
-    """By default integers are classes, 0/1 floats are multi-label and others are regression."""
+    task: Task
+    """What `y` means. By default its type and values decide, and import says what it decided."""
     undirected: bool
     """Adds the reverse of every edge, for a source that lists each undirected edge once."""
     keep_order: bool
@@ -35,7 +39,10 @@ class ImportOptions(TypedDict, total=False):
 
 
 class Dataset:
-    """An imported graph. `Dataset(path)` opens one, and the `from_` methods make one."""
+    """An imported graph. `Dataset(path)` opens one, and the `from_` methods make one.
+
+    It goes on describing the graph that it opened, even if another is imported to the same path.
+    """
 
     def __init__(self, path: PathLike) -> None:
         self.path = Path(path).absolute()
@@ -44,12 +51,22 @@ class Dataset:
         except (OSError, ValueError) as error:
             message = f"{path} is no dataset ({error}): make one with a `Dataset.from_` method"
             raise BadInputError(message) from None
+        # Mapped, since a mapping outlives its file's name and costs nothing until it is read.
+        files = {kind: self.path / f"{kind}.txt" for kind in _NAMES}
+        self._name_files = {
+            k: np.memmap(file, mode="r") for k, file in files.items() if file.exists()
+        }
+
+    @classmethod
+    def _import(cls, source: PathLike, path: PathLike, options: Mapping[str, object]) -> Self:
+        """Runs the import, and shows what it decided."""
+        print(execute("import", source, path, *flags(options)), end="", file=sys.stderr)
+        return cls(path)
 
     @classmethod
     def from_files(cls, source: PathLike, path: PathLike, **options: Unpack[ImportOptions]) -> Self:
         """Imports a folder of `.npy` files or one `.npz`, streaming it."""
-        execute("import", source, path, *flags(options))
-        return cls(path)
+        return cls._import(source, path, options)
 
     @classmethod
     def from_arrays(
@@ -93,6 +110,10 @@ class Dataset:
         tensors = {name: getattr(data, name, None) for name in _REQUIRED + _OPTIONAL}
         if missing := [name for name in _REQUIRED if tensors[name] is None]:
             raise BadInputError(f"the Data has no {', '.join(missing)}: set it before importing")
+        others = {name for name, value in data.items() if hasattr(value, "shape")} - set(tensors)
+        if others:
+            ignored, read = ", ".join(sorted(others)), ", ".join(tensors)
+            warn(f"import ignores {ignored} in the Data; it reads {read}")
         arrays = {
             name: tensor.detach().cpu().to_dense().numpy()
             for name, tensor in tensors.items()
@@ -110,8 +131,7 @@ class Dataset:
         **options: Unpack[ImportOptions],
     ) -> Self:
         """Imports a downloaded `ogbn-*` folder, streaming it."""
-        execute("import", folder, path, *flags({"split": split, **options}))
-        return cls(path)
+        return cls._import(folder, path, {"split": split, **options})
 
     @classmethod
     def from_tables(
@@ -136,9 +156,7 @@ class Dataset:
         multi-label. The features are all the vertices' other columns, unless some are named.
         """
         columns = {name: value for name, value in locals().items() if name.endswith("_column")}
-        given = {"edges": os.fspath(edges), **columns, **options}
-        execute("import", vertices, path, *flags(given))
-        return cls(path)
+        return cls._import(vertices, path, {"edges": os.fspath(edges), **columns, **options})
 
     @property
     def num_nodes(self) -> int:
@@ -161,22 +179,32 @@ class Dataset:
         (count,) = self._meta["labels"].values()
         return int(count)
 
+    @property
+    def task(self) -> Task:
+        """What import took `y` to mean."""
+        (kind,) = self._meta["labels"]
+        return cast(Task, kind.replace("_", "-"))
+
+    @property
+    def fingerprint(self) -> str:
+        """The SHA-256 of the content, which a run records."""
+        return str(self._meta["fingerprint"])
+
     def ids(self) -> NDArray[Any]:
         """The user's id of each vertex: the tables' strings, or else 0, 1, 2 and so on."""
-        names = self._names("ids.txt")
+        names = self._names("ids")
         return np.array(names, object) if names else np.arange(self.num_nodes)
 
     def classes(self) -> list[str]:
         """The class of each column of the logits, if a table named its classes."""
-        return self._names("classes.txt")
+        return self._names("classes")
 
     def edge_types(self) -> list[str]:
         """The name of each `edge_type`, from 0, if a table named them."""
-        return self._names("edge_types.txt")
+        return self._names("edge_types")
 
-    def _names(self, file: str) -> list[str]:
-        path = self.path / file
-        return path.read_bytes().decode().split("\n")[:-1] if path.exists() else []
+    def _names(self, kind: str) -> list[str]:
+        return bytes(self._name_files.get(kind, b"")).decode().split("\n")[:-1]
 
     def __fspath__(self) -> str:
         return os.fspath(self.path)
@@ -184,5 +212,5 @@ class Dataset:
     def __repr__(self) -> str:
         return (
             f"Dataset('{self.path}', {self.num_nodes:,} vertices, {self.num_edges:,} edges, "
-            f"{self.num_features} features, {self.num_outputs} outputs)"
+            f"{self.num_features} features, {self.num_outputs} outputs, task={self.task!r})"
         )

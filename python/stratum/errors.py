@@ -25,6 +25,10 @@ class CorruptError(StratumError):
     """Stored data fails its checksum."""
 
 
+class StratumWarning(UserWarning):
+    """Something that was given is not used, or may not mean what was intended."""
+
+
 class StopTraining(Exception):
     """Raised by a callback to stop a run cleanly, so that it can be resumed.
 

@@ -1,7 +1,7 @@
 """The `[model]` table: an encoder, `num_layers` graph layers each followed by ReLU, and a head."""
 
 import json
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, fields
 from pathlib import Path
 from typing import Any
@@ -77,3 +77,11 @@ class Custom(Model):
         graph = job_file.with_suffix(".model.json")
         graph.write_text(json.dumps(operations, default=lambda numpy_scalar: numpy_scalar.item()))
         return super().table(dataset, job_file) | {"graph": graph, "layer": None, "bare": None}
+
+
+def built_in(table: Mapping[str, Any]) -> Model | None:
+    """The built-in model that a `[model]` table with every key describes, if it is one."""
+    for model in (GCN, SAGE, GCNII):
+        if model.kind == table["kind"]:
+            return model(**{key.name: table[key.name] for key in fields(model) if key.init})
+    return None

@@ -16,7 +16,7 @@ from stratum._command import PathLike, execute, flags
 from stratum.dataset import Dataset
 from stratum.errors import BadInputError
 from stratum.events import Epoch, Event, EventLog
-from stratum.models import Custom, Model
+from stratum.models import Model, built_in
 
 Which = int | Literal["latest", "best"]
 
@@ -25,13 +25,16 @@ Which = int | Literal["latest", "best"]
 class Predictions:
     """A row of `values` for each vertex, in the source's order."""
 
-    dataset: PathLike
+    dataset: Dataset | None
+    """The dataset as it was when they were made. There is none for one in a bucket."""
     values: NDArray[np.float32]
 
     @cached_property
     def ids(self) -> NDArray[Any]:
         """The user's id for each row."""
-        return Dataset(self.dataset).ids()
+        if self.dataset is None:
+            raise BadInputError("the ids are in the bucket's `ids.txt`: index `values` by position")
+        return self.dataset.ids()
 
     def __getitem__(self, vertex: str | int) -> NDArray[np.float32]:
         """One vertex's row, by a scan of the ids. For many, use `dict(zip(ids, values))`."""
@@ -87,19 +90,23 @@ class Run:
     def to_pyg(self, module: Any = None, epoch: Which = "latest") -> Any:
         """The trained model as a torch module, in evaluation mode.
 
-        A built-in model needs no argument. For a custom one, pass the `module` to load into.
+        A built-in model needs no argument. For a custom one, pass the `module` to load into. Give
+        it the arrays as import got them: it repeats `normalize_features` and `undirected` itself.
         """
         import torch
 
-        from stratum.pyg import Network
+        from stratum import pyg
 
         state = {name: torch.tensor(array) for name, array in self.weights(epoch).items()}
+        dataset = self._recorded("dataset")
         if module is None:
-            if isinstance(self.model, Custom):
+            model = built_in(self._recorded("job")["model"])
+            if model is None:
                 raise BadInputError("for a custom model, pass `to_pyg` the module to load into")
-            module = Network(self.model, state["encoder.weight"].shape[1], len(state["head.bias"]))
+            sizes = dataset["features"], len(state["head.bias"])
+            module = pyg.Network(model, *sizes, weighted=dataset["weighted"])
         module.load_state_dict(state)
-        return module.eval()
+        return pyg.as_imported(module, **dataset.get("preparation", {})).eval()
 
     def predict(
         self, out: PathLike | None = None, *, embeddings: bool = False, epoch: Which = "latest"
@@ -109,17 +116,26 @@ class Run:
         They are computed on the cluster. Name a `.npy` file as `out` to keep them, mapped from
         there instead of held in memory.
         """
+        dataset = None if "://" in os.fspath(self.dataset) else Dataset(self.dataset)
         options = flags({"embeddings": embeddings, "dataset": os.fspath(self.dataset)})
         with tempfile.TemporaryDirectory() as folder:
             path = out or Path(folder, "rows.npy")
             execute("predict", self.path, path, *self._choose(epoch), *options)
             values = np.load(path, mmap_mode="r" if out else None)
-        return Predictions(self.dataset, values)
+        return Predictions(dataset, values)
 
     def report(self) -> Path:
         """Writes a self-contained page about the run, and returns where."""
         execute("report", self.path)
         return self.path / "report.html"
+
+    def _recorded(self, name: str) -> dict[str, Any]:
+        """What the run itself says of its `job` or `dataset`, whatever the caller's say now."""
+        try:
+            return dict(json.loads((self.path / f"{name}.json").read_text()))
+        except (OSError, ValueError) as error:
+            message = f"{self.path} has no record of its {name} ({error}): `train` writes it again"
+            raise BadInputError(message) from None
 
     def _choose(self, epoch: Which) -> list[str]:
         if epoch == "latest":

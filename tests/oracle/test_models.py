@@ -29,3 +29,10 @@ def test_any_width_works(twins, width):
 def test_gradients_stay_accurate_through_48_layers(twins):
     model = stratum.GCNII(48, 24, alpha=0.2, theta=1.5)
     assert_gradients_as_good_as_float32(*twins("few_labels", model, GRADIENT_PROBE, epochs=1))
+
+
+@pytest.mark.parametrize("model", [stratum.GCN, stratum.GCNII])
+def test_edge_weights_mean_what_they_mean_in_pyg(twins, model):
+    assert_same_training(*twins("weighted_loops", model(4, 37), stratum.SGD(lr=0.1)))
+    probe = twins("weighted_loops", model(6, 37), GRADIENT_PROBE, epochs=1)
+    assert_gradients_as_good_as_float32(*probe)

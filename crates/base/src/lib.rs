@@ -6,7 +6,7 @@ mod units;
 
 use serde::{Deserialize, Serialize};
 
-pub use process::{lock, peak_resident_bytes, say};
+pub use process::{lock, peak_resident_bytes, say, warn};
 pub use units::{ByteRate, ByteSize};
 
 macro_rules! id {

@@ -1,5 +1,6 @@
 //! Small things that most of Stratum's processes need.
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -12,6 +13,15 @@ pub fn lock<T: ?Sized>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 /// Writes a line to stderr. Unlike `eprintln!` it does not panic when the terminal is gone.
 pub fn say(line: impl Display) {
     let _ = writeln!(io::stderr(), "{line}");
+}
+
+/// Tells the user, once, that something they gave is not used or may not mean what they think. The Python
+/// package knows these lines by their first word, and raises them as warnings.
+pub fn warn(line: impl Display) {
+    static TOLD: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
+    if lock(&TOLD).insert(line.to_string()) {
+        say(format_args!("warning: {line}"));
+    }
 }
 
 /// The largest resident size that this process has reached, as the kernel reports it.

@@ -3,6 +3,7 @@
 //! ```text
 //! events.jsonl      what happened
 //! job.json          the job, with every default filled in
+//! dataset.json      what its dataset says of itself: sizes, fingerprint, and what import did to the source
 //! plan.json         the plan, as `stratum plan --json` prints it
 //! nodes.json        what each node used in the latest epoch
 //! trace.json        the timeline, if the job asks for one
@@ -33,6 +34,8 @@ use crate::process::TICK;
 pub const EVENTS: &str = "events.jsonl";
 /// The job.
 pub const JOB: &str = "job.json";
+/// The dataset's description.
+pub const DATASET: &str = "dataset.json";
 /// The plan's prediction.
 pub const PLAN: &str = "plan.json";
 /// The nodes' use of memory, links and time.

@@ -15,7 +15,7 @@ use stratum_supply::Need;
 use crate::assignment::training;
 use crate::disk::{self, Folder, store_at};
 use crate::events::{Event, Log, scores};
-use crate::run_folder::{ASSIGNMENT, EVENTS, JOB, REFERENCE_MACHINE, RunFolder};
+use crate::run_folder::{ASSIGNMENT, DATASET, EVENTS, JOB, REFERENCE_MACHINE, RunFolder};
 
 /// Trains `job` from the start in this process, into `dir`, and returns its ledger.
 pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> Result<Ledger> {
@@ -32,6 +32,7 @@ pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> 
     fs::create_dir_all(&store.0.0)?;
     let cluster = ClusterSpec { copies: Some(1), ..ClusterSpec::default() };
     folder.write_durably(JOB, &Job { cluster, ..job.clone() })?;
+    folder.write_durably(DATASET, dataset.meta())?;
     let (mut log, training) = (Log::open(&folder.path(EVENTS))?, training(job, false));
     let (mut ledger, mut facts) = (Ledger::default(), Facts::default());
     loop {

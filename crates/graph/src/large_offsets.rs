@@ -30,6 +30,7 @@ fn meta() -> Meta {
         train: 1,
         val: 0,
         test: 0,
+        preparation: Default::default(),
         fingerprint: "sparse".into(),
     }
 }

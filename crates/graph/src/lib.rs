@@ -22,7 +22,7 @@ pub use adjacency::{Direction, TileEdges};
 pub use dataset::{Dataset, Vertex};
 pub use generate::{Recipe, generate};
 pub use import::{Observer, Options, Task, import, import_tables};
-pub use meta::{Labels, Meta};
+pub use meta::{Labels, Meta, Preparation};
 pub use source::Tables;
 pub use workspace::Progress;
 

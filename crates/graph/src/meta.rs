@@ -68,6 +68,21 @@ impl std::fmt::Display for Labels {
     }
 }
 
+/// What import did to the source. A trained model needs the same done to whatever it is given.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Preparation {
+    /// Each row of features was divided by the sum of its absolute values.
+    pub normalize_features: bool,
+    /// The reverse of every edge but loops was added.
+    pub undirected: bool,
+}
+
+impl Preparation {
+    fn is_none(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
 /// A dataset's sizes and identity.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Meta {
@@ -93,6 +108,9 @@ pub struct Meta {
     pub val: u64,
     /// Number of test vertices.
     pub test: u64,
+    /// How the content came from the source. The fingerprint covers only the outcome.
+    #[serde(default, skip_serializing_if = "Preparation::is_none")]
+    pub preparation: Preparation,
     /// SHA-256 of the whole content, the order of the vertices included.
     pub fingerprint: String,
 }

@@ -142,8 +142,7 @@ impl Knob {
 impl Change {
     fn passes(&self, old: &Search, test: impl Fn(&Search) -> bool) -> bool {
         let (job, meta) = (&self.job, &old.graph.meta);
-        let narrower = (job.model != old.job.model)
-            .then(|| Model::new(&job.model, meta.features, meta.labels.outputs()));
+        let narrower = (job.model != old.job.model).then(|| Model::for_graph(&job.model, meta));
         let Ok(programs) =
             narrower.map(|model| Programs::new(model?, meta.labels, &job.training)).transpose()
         else {

@@ -25,7 +25,8 @@ pub struct Args {
     /// Divide each row of features by its sum, as published results on Cora and Pubmed do.
     #[arg(long)]
     normalize_features: bool,
-    /// What y means. By default integers are classes, 0/1 floats are multi-label and others are regression.
+    /// What y means. By default integers are classes, as are whole floats with NaN for the unlabelled; 0/1 floats
+    /// are multi-label and others are regression.
     #[arg(long)]
     task: Option<TaskName>,
     /// Keep the source's order of vertices instead of finding communities.

@@ -19,7 +19,7 @@ use crate::assignment::{Assignment, Subject, training};
 use crate::disk::store_at;
 use crate::events::{self, Log};
 use crate::process::give_back_memory;
-use crate::run_folder::{ASSIGNMENT, EVENTS, JOB, KEPT, PLAN, REFERENCE_MACHINE, RunFolder};
+use crate::run_folder::{ASSIGNMENT, DATASET, EVENTS, JOB, KEPT, PLAN, REFERENCE_MACHINE, RunFolder};
 
 /// After a machine has been waited for and no spare has come, the run waits this many times as long again
 /// before it shrinks onto the survivors.
@@ -45,6 +45,7 @@ pub fn train(job: &Job, redo_lost: bool, user: &User) -> Result<Ledger> {
     subject.check_initial_weights()?;
     let _lock = early_lock.map_or_else(|| claim(&folder, &subject), Ok)?;
     folder.write_durably(JOB, job)?;
+    folder.write_durably(DATASET, dataset.meta())?;
     let log = Log::open(&folder.path(EVENTS))?;
     let mut run = Run { session: Session::open(job, folder, user)?, log, dataset, needs_machine: None };
     run.session.offer_initial(&subject);

@@ -17,6 +17,7 @@ pub(crate) struct Census {
     pub edges: u64,
     pub symmetric: bool,
     pub edge_types: u32,
+    pub has_negative_weights: bool,
 }
 
 /// What one task has read.
@@ -27,6 +28,7 @@ struct Tally {
     /// other with a chance near 2^-128.
     imbalance: u128,
     last_kind: u32,
+    has_negative_weights: bool,
 }
 
 impl Tally {
@@ -36,6 +38,7 @@ impl Tally {
             let hash = |a: u32, b: u32| xxh3_128(bytemuck::bytes_of(&[a, b, kind, weight_bits]));
             tally.imbalance = tally.imbalance.wrapping_add(hash(from, to)).wrapping_sub(hash(to, from));
             tally.last_kind = tally.last_kind.max(kind);
+            tally.has_negative_weights |= f32::from_bits(weight_bits) < 0.0;
             tally.ends.push((from, to));
         });
         Ok(tally)
@@ -46,6 +49,7 @@ impl Census {
     pub fn take(workspace: &Workspace, source: &Source) -> Result<Self> {
         let mut degrees = vec![[0u32; 2]; source.vertices() as usize];
         let (mut edges, mut imbalance, mut last_kind) = (0, 0u128, 0);
+        let mut has_negative_weights = false;
         // One thread counts: with atomic counters, all threads fight over the hubs'.
         let count = |tally: Tally| {
             for &(from, to) in &tally.ends {
@@ -54,6 +58,7 @@ impl Census {
                     *degree = degree.wrapping_add(1);
                 }
             }
+            has_negative_weights |= tally.has_negative_weights;
             edges += tally.ends.len() as u64;
             (imbalance, last_kind) =
                 (imbalance.wrapping_add(tally.imbalance), last_kind.max(tally.last_kind));
@@ -66,7 +71,7 @@ impl Census {
             bad_input!("a vertex has over {} edges in one direction; remove repeated edges", u32::MAX);
         }
         let edge_types = if source.edge_type.is_some() { last_kind + 1 } else { 0 };
-        Ok(Self { degrees, edges, symmetric: imbalance == 0, edge_types })
+        Ok(Self { degrees, edges, symmetric: imbalance == 0, edge_types, has_negative_weights })
     }
 
     /// The in-degree and out-degree of a vertex.

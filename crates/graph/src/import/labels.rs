@@ -1,11 +1,13 @@
 //! Masks and labels: which vertices count, and what is predicted for them.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::slice;
 
 use anyhow::Result;
-use stratum_base::bad_input;
+use stratum_base::{bad_input, warn};
 
+use super::scales::Peaks;
 use crate::meta::MAX_WIDTH;
 use crate::source::{Array, MASKS, Source};
 use crate::workspace::Workspace;
@@ -69,29 +71,24 @@ pub(super) fn read_splits(workspace: &Workspace, source: &Source) -> Result<Vec<
         let place = source.masks[0].as_ref().map_or(MASKS[0], |mask| &mask.place);
         bad_input!("{place} selects no training vertices; set it to true for at least one labelled vertex");
     }
+    for [a, b] in [[0, 1], [0, 2], [1, 2]] {
+        let both = 1 << a | 1 << b;
+        let shared = splits.iter().filter(|&&split| split & both == both).count();
+        if shared > 0 {
+            warn(format_args!(
+                "{} and {} overlap in {shared} vertices, so the scores flatter the model; give each vertex one mask",
+                MASKS[a], MASKS[b]
+            ));
+        }
+    }
     Ok(splits)
 }
 
 /// Decides what the labels are, and checks those of the vertices that are in a mask.
 pub(super) fn infer(workspace: &Workspace, source: &Source, splits: &[u8]) -> Result<Labels> {
     let (y, width) = (&source.y, source.y.width() as usize);
-    let all = |admits: &(dyn Fn(f32) -> bool + Sync)| {
-        survey(workspace, y, splits, admits).map(|survey| survey.misfit.is_none())
-    };
-    let task = match workspace.options.task {
-        Some(task) => task,
-        None if !y.element.is_float() && width == 1 => Task::Classes,
-        None if !y.element.is_float() => Task::MultiLabel,
-        // A -1 or a gap among classes is a mistake to point out, and no sign of regression.
-        None if source.untyped_labels
-            && width == 1
-            && all(&|value| value.is_nan() || value.fract() == 0.0)? =>
-        {
-            Task::Classes
-        }
-        None if all(&|value| Task::MultiLabel.admits(value))? => Task::MultiLabel,
-        None => Task::Regression,
-    };
+    let survey = Survey::take(workspace, y, splits)?;
+    let task = workspace.options.task.unwrap_or_else(|| survey.guess_task(source));
     if task == Task::Classes && width != 1 {
         bad_input!(
             "{} has shape {:?}; give one class for each vertex, such as y.argmax(1)",
@@ -99,8 +96,7 @@ pub(super) fn infer(workspace: &Workspace, source: &Source, splits: &[u8]) -> Re
             y.shape
         );
     }
-    let Survey { misfit, greatest } = survey(workspace, y, splits, &|value| task.admits(value))?;
-    if let Some((row, value)) = misfit {
+    if let Some((row, value)) = survey.misfits[task as usize] {
         let (place, demand) = (&y.place, task.demand());
         bad_input!(
             "{place} has {value} at row {row}, which is in a mask; give it {demand}, take it out of the masks, \
@@ -108,54 +104,152 @@ pub(super) fn infer(workspace: &Workspace, source: &Source, splits: &[u8]) -> Re
         );
     }
     Ok(match task {
-        Task::Classes => Labels::Classes(greatest as usize + 1),
+        Task::Classes => Labels::Classes(survey.count_classes(y)?),
         Task::MultiLabel => Labels::MultiLabel(width),
-        Task::Regression => Labels::Regression(width),
+        Task::Regression => {
+            survey.peaks.warn_if_far_apart(&y.place);
+            Labels::Regression(width)
+        }
     })
 }
 
 /// A label as it is stored: 0 stands for whatever marks an unlabelled vertex in the source.
 pub(super) fn stored(labels: Labels, value: f32) -> f32 {
-    if Task::of(labels).admits(value) { value } else { 0.0 }
+    let is_marker = matches!(labels, Labels::Classes(count) if value >= count as f32);
+    if Task::of(labels).admits(value) && !is_marker { value } else { 0.0 }
 }
 
+/// What one pass over the labels tells.
 #[derive(Default)]
 struct Survey {
-    /// The first label in a mask that is not admitted, with its row.
-    misfit: Option<(u64, f32)>,
-    /// The greatest label that is admitted, in a mask or not.
-    greatest: f32,
+    /// By [`Task`]: the first label in a mask that it does not admit, with its row.
+    misfits: [Option<(u64, f32)>; 3],
+    /// Whether a label in a mask is finite and no whole number.
+    has_fractions: bool,
+    /// Whether a label outside the masks is NaN or -1.
+    has_gaps: bool,
+    /// The labels that could be classes: those in a mask, and those outside.
+    classes: [BTreeSet<u32>; 2],
+    /// Of the labels in a mask.
+    peaks: Peaks,
 }
 
-fn survey(
-    workspace: &Workspace,
-    y: &Array,
-    splits: &[u8],
-    admits: &(dyn Fn(f32) -> bool + Sync),
-) -> Result<Survey> {
-    let survey_rows = |rows: &Range<u64>| {
-        let mut part = Survey::default();
-        for (row, values) in rows.clone().zip(y.floats(slice::from_ref(rows))?.chunks(y.width() as usize)) {
-            for &value in values {
-                if admits(value) {
-                    part.greatest = part.greatest.max(value);
-                } else if splits[row as usize] != 0 {
-                    part.misfit.get_or_insert((row, value));
-                }
+impl Survey {
+    /// Of more classes than this, only the greatest are remembered.
+    const MOST_CLASSES: usize = 1 << 16;
+
+    fn take(workspace: &Workspace, y: &Array, splits: &[u8]) -> Result<Self> {
+        let survey_rows = |rows: &Range<u64>| {
+            let (mut part, labels) = (Self::default(), y.floats(slice::from_ref(rows))?);
+            let rows = rows.clone().zip(labels.chunks(y.width() as usize));
+            rows.for_each(|(row, values)| part.see(row, values, splits[row as usize] != 0));
+            Ok(part)
+        };
+        let (tasks, mut whole) = (workspace.tasks(y.shape[0], 8 * y.width()), Self::default());
+        workspace.map_in_order("checking labels", &tasks, survey_rows, |part| {
+            whole.merge(part);
+            Ok(())
+        })?;
+        Ok(whole)
+    }
+
+    fn see(&mut self, row: u64, values: &[f32], is_in_a_mask: bool) {
+        if let &[value] = values
+            && Task::Classes.admits(value)
+        {
+            self.remember(usize::from(!is_in_a_mask), value as u32);
+        }
+        if !is_in_a_mask {
+            self.has_gaps |= values.iter().any(|&value| value.is_nan() || value == -1.0);
+            return;
+        }
+        self.peaks.raise(values);
+        self.has_fractions |= values.iter().any(|value| value.fract().abs() > 0.0);
+        for task in [Task::Classes, Task::MultiLabel, Task::Regression] {
+            let misfit = || values.iter().find(|&&value| !task.admits(value)).map(|&value| (row, value));
+            self.misfits[task as usize] = self.misfits[task as usize].or_else(misfit);
+        }
+    }
+
+    fn remember(&mut self, set: usize, class: u32) {
+        if self.classes[set].insert(class) && self.classes[set].len() > Self::MOST_CLASSES {
+            self.classes[set].pop_first();
+        }
+    }
+
+    fn merge(&mut self, later: Self) {
+        self.misfits = std::array::from_fn(|task| self.misfits[task].or(later.misfits[task]));
+        self.has_fractions |= later.has_fractions;
+        self.has_gaps |= later.has_gaps;
+        self.peaks.merge(&later.peaks);
+        for (set, classes) in later.classes.into_iter().enumerate() {
+            classes.into_iter().for_each(|class| self.remember(set, class));
+        }
+    }
+
+    /// What labels of this type and with these values usually mean. Where that is in doubt, the user is told.
+    fn guess_task(&self, source: &Source) -> Task {
+        let (y, admitted_by) = (&source.y, |task: Task| self.misfits[task as usize].is_none());
+        // A -1 or a gap among a table's classes is a mistake to point out, and no sign of regression.
+        if y.width() == 1 && (!y.element.is_float() || source.untyped_labels && !self.has_fractions) {
+            return Task::Classes;
+        }
+        if !y.element.is_float() || admitted_by(Task::MultiLabel) {
+            return Task::MultiLabel;
+        }
+        // Only floats can hold a NaN, which explains why classes would be floats.
+        let used = self.classes[0].len();
+        let is_dense = self.classes[0].last().is_some_and(|&last| (last as usize) < 2 * used);
+        if self.has_gaps && is_dense && used < Self::MOST_CLASSES && admitted_by(Task::Classes) {
+            warn(format_args!(
+                "{} holds floats, which are taken as classes since all the known ones are whole numbers; \
+                 if they are quantities, choose the task \"regression\"",
+                y.place
+            ));
+            return Task::Classes;
+        }
+        if !self.has_fractions && admitted_by(Task::Regression) {
+            warn(format_args!(
+                "{} holds floats, which are taken as regression targets though all are whole numbers; \
+                 if they are classes or flags, choose the task \"classes\" or \"multi-label\"",
+                y.place
+            ));
+        }
+        Task::Regression
+    }
+
+    /// One more than the greatest class, in a mask or not.
+    fn count_classes(&self, y: &Array) -> Result<usize> {
+        let [masked, others] = &self.classes;
+        let mut classes = masked | others;
+        // An unsigned type turns -1 into its greatest number, far above every class.
+        if let Some(marker) = y.element.minus_one().filter(|&marker| classes.len() < marker as usize / 2) {
+            if masked.contains(&marker) {
+                bad_input!(
+                    "{} has {marker} in a mask, which is -1 in its unsigned type; take unlabelled vertices out \
+                     of the masks, or convert it to int64 if that is a class",
+                    y.place
+                );
+            }
+            if classes.remove(&marker) {
+                warn(format_args!(
+                    "{} has {marker}, which is -1 in its unsigned type and taken as no label",
+                    y.place
+                ));
             }
         }
-        Ok(part)
-    };
-    let mut whole = Survey::default();
-    workspace.map_in_order(
-        "checking labels",
-        &workspace.tasks(y.shape[0], 8 * y.width()),
-        survey_rows,
-        |part| {
-            whole =
-                Survey { misfit: whole.misfit.or(part.misfit), greatest: whole.greatest.max(part.greatest) };
-            Ok(())
-        },
-    )?;
-    Ok(whole)
+        let count = classes.last().map_or(0, |&last| last as usize) + 1;
+        if masked.len() < count {
+            let used = if masked.len() < Self::MOST_CLASSES { "only" } else { "at least" };
+            warn(format_args!(
+                "{} makes {count} classes, as its greatest label is {}, and the masks hold {used} {} of them; \
+                 number classes from 0, as numpy.unique(y, return_inverse=True) does, mark the unlabelled \
+                 with -1, or choose the task \"regression\" for quantities",
+                y.place,
+                count - 1,
+                masked.len()
+            ));
+        }
+        Ok(count)
+    }
 }

@@ -5,18 +5,20 @@
 
 mod census;
 mod labels;
+mod scales;
 mod write;
 
 use std::path::Path;
 
 use anyhow::Result;
+use stratum_base::warn;
 
 pub(crate) use census::Census;
 pub use labels::Task;
 
-use crate::source::{Source, Tables, read_finite};
+use crate::source::{Source, Tables};
 use crate::workspace::{Workspace, check_room_for};
-use crate::{Meta, Progress, Vertex, order};
+use crate::{Meta, Preparation, Progress, Vertex, order};
 
 /// Is told of an import's progress.
 pub type Observer<'a> = dyn Fn(Progress) -> Result<()> + Sync + 'a;
@@ -87,13 +89,12 @@ fn convert(workspace: &Workspace, source: &Source) -> Result<Meta> {
     let splits = labels::read_splits(workspace, source)?;
     let labels = labels::infer(workspace, source, &splits)?;
     let census = Census::take(workspace, source)?;
-    let feature_tasks = workspace.tasks(source.vertices(), 8 * source.x.width());
-    workspace.map_in_order(
-        "checking features",
-        &feature_tasks,
-        |rows| read_finite(&source.x, rows).map(drop),
-        Ok,
-    )?;
+    if census.has_negative_weights {
+        warn(
+            "some of `edge_weight` is negative; gcn and gcnii diverge if a vertex's weights add up to less than 0",
+        );
+    }
+    scales::check_features(workspace, &source.x)?;
 
     let count = |flag: u8| splits.iter().filter(|&&split| split & flag != 0).count() as u64;
     let meta = Meta {
@@ -108,6 +109,10 @@ fn convert(workspace: &Workspace, source: &Source) -> Result<Meta> {
         train: count(Vertex::TRAIN),
         val: count(Vertex::VAL),
         test: count(Vertex::TEST),
+        preparation: Preparation {
+            normalize_features: workspace.options.normalize_features,
+            undirected: source.undirected,
+        },
         fingerprint: String::new(),
     };
     let order = if workspace.options.keep_order {

@@ -54,7 +54,8 @@ struct Unsealed {
 
 impl Writer<'_> {
     pub fn write(&self) -> Result<Meta> {
-        let content = Sha256::new_with_prefix(serde_json::to_vec(self.meta)?);
+        let outcome = Meta { preparation: Default::default(), ..self.meta.clone() };
+        let content = Sha256::new_with_prefix(serde_json::to_vec(&outcome)?);
         let mut written = Written { content, index: Vec::new(), self_loops: vec![0; self.order.len()] };
         for &direction in Direction::stored(self.meta) {
             if self.meta.weighted || self.meta.edge_types > 0 {

@@ -38,6 +38,11 @@ impl Element {
         }
     }
 
+    /// What -1 becomes in an unsigned type, if that could pass for a class.
+    pub fn minus_one(self) -> Option<u32> {
+        matches!(self, Self::U8 | Self::U16).then(|| (1 << (8 * self.bytes())) - 1)
+    }
+
     pub fn is_float(self) -> bool {
         matches!(self, Self::F16 | Self::F32 | Self::F64)
     }

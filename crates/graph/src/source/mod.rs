@@ -13,7 +13,7 @@ use std::path::Path;
 use std::slice;
 
 use anyhow::Result;
-use stratum_base::bad_input;
+use stratum_base::{bad_input, warn};
 
 pub(crate) use array::{Array, ArrayWriter};
 pub use tables::Tables;
@@ -73,6 +73,7 @@ impl Source {
         if workspace.options.ogb_split.is_some() {
             bad_input!("{} is no OGB folder, so its masks are the split; drop --split", path.display());
         }
+        arrays.warn_of_others(&[&["edge_index", "x", "y", "edge_weight", "edge_type"][..], &MASKS].concat());
         let ends = split_edge_index(&arrays.get(workspace, "edge_index")?)?;
         let (x, y) = (require_matrix(arrays.get(workspace, "x")?)?, arrays.get(workspace, "y")?);
         let train = Some(arrays.get(workspace, MASKS[0])?);
@@ -135,6 +136,14 @@ impl Source {
             let reverse = Edge { from: edge.to, to: edge.from, ..edge };
             std::iter::once(edge).chain((undirected && edge.from != edge.to).then_some(reverse))
         }))
+    }
+}
+
+/// Tells the user of the arrays, columns or files in a source that import has no use for.
+fn warn_of_unused<'a>(source: &Path, names: impl Iterator<Item = &'a str>, advice: &str) {
+    let names = Vec::from_iter(names.take(20)).join(", ");
+    if !names.is_empty() {
+        warn(format_args!("import ignores {names} in {}; {advice}", source.display()));
     }
 }
 

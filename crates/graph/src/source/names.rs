@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::rows::Cell;
 use crate::workspace::Workspace;
 
-/// Turns a column into numbers: its own, or those of [`Names`]. A mix is refused: one "NA" among numbers must
+/// Turns a column into numbers: its own, or those of [`Names`]. A mix is refused: one "unknown" among numbers must
 /// not make a class of each.
 pub(super) struct Coding<'a> {
     workspace: &'a Workspace<'a>,
@@ -29,7 +29,7 @@ impl<'a> Coding<'a> {
     /// NaN for a cell that is empty or says so.
     pub fn code(&mut self, cell: Cell) -> Result<f64> {
         let number = cell.number();
-        if number.is_some_and(f64::is_nan) {
+        if cell.says_missing() || number.is_some_and(f64::is_nan) {
             return Ok(f64::NAN);
         }
         let first = self.first.get_or_insert_with(|| cell.text().into_owned());

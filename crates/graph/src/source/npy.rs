@@ -3,6 +3,7 @@
 //! The header is parsed here because a reader must not trust it: the libraries allocate whatever length it
 //! claims and multiply its shape unchecked.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
@@ -15,6 +16,7 @@ use zip::ZipArchive;
 use zip::result::ZipError;
 
 use super::array::{Array, Element};
+use super::warn_of_unused;
 use crate::workspace::Workspace;
 
 const MAGIC: &[u8] = b"\x93NUMPY";
@@ -40,6 +42,25 @@ impl<'a> Arrays<'a> {
                 path.display()
             ),
         }
+    }
+
+    /// Warns of the arrays that are not among `used`.
+    pub fn warn_of_others(&self, used: &[&str]) {
+        let (path, files): (_, BTreeSet<String>) = match self {
+            Self::Folder(path) => {
+                let entries = std::fs::read_dir(path).into_iter().flatten().flatten();
+                (path, entries.map(|entry| entry.file_name().to_string_lossy().into_owned()).collect())
+            }
+            Self::Archive(path, archive) => {
+                (path, archive.file_names().flatten().map(String::from).collect())
+            }
+        };
+        let names = files.iter().filter_map(|file| file.strip_suffix(".npy"));
+        warn_of_unused(
+            path,
+            names.filter(|name| !used.contains(name)),
+            &format!("it reads {}", used.join(", ")),
+        );
     }
 
     /// The array called `name`, if there is one.

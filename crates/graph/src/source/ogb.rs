@@ -10,7 +10,7 @@ use stratum_base::bad_input;
 
 use super::npy::Arrays;
 use super::rows::{Cell, Rows, Width};
-use super::{Array, ArrayWriter, Source, require_matrix, split_edge_index};
+use super::{Array, ArrayWriter, Source, require_matrix, split_edge_index, warn_of_unused};
 use crate::workspace::Workspace;
 
 const EDGES: &str = "raw/edge.csv.gz";
@@ -25,10 +25,13 @@ pub(super) fn open(workspace: &Workspace, folder: &Path, split: Option<&str>) ->
     let (ends, x, y) = if folder.join(ARCHIVE).exists() {
         let (graph, labels) = (folder.join(ARCHIVE), folder.join("raw/node-label.npz"));
         let mut graph = Arrays::open(&graph)?;
+        graph.warn_of_others(&["edge_index", "node_feat", "num_nodes_list", "num_edges_list"]);
         let ends = split_edge_index(&graph.get(workspace, "edge_index")?)?;
         let x = require_matrix(graph.get(workspace, "node_feat")?)?;
         (ends, x, Arrays::open(&labels)?.get(workspace, "node_label")?)
     } else {
+        let edge_features = ["raw/edge-feat.csv.gz"].into_iter().filter(|name| folder.join(name).exists());
+        warn_of_unused(folder, edge_features, "edges have no features here, only a weight and a type");
         let x = read_matrix(workspace, &folder.join("raw/node-feat.csv.gz"))?;
         let y = read_matrix(workspace, &folder.join("raw/node-label.csv.gz"))?;
         (read_edges(workspace, &folder.join(EDGES))?, x, y)

@@ -48,6 +48,12 @@ impl<'a> Cell<'a> {
         }
     }
 
+    /// Whether the cell is empty, or has what R, pandas, SQL or a spreadsheet writes for a missing value.
+    pub fn says_missing(self) -> bool {
+        const MARKERS: [&str; 9] = ["NA", "N/A", "n/a", "#N/A", "<NA>", "NULL", "null", "None", "\\N"];
+        matches!(self, Self::Empty) || matches!(self, Self::Text(text) if MARKERS.contains(&text))
+    }
+
     /// The cell as a number, if it is one. An empty cell is NaN.
     pub fn number(self) -> Option<f64> {
         match self {
@@ -130,6 +136,13 @@ impl Rows {
     /// The same for an option that may be repeated.
     pub fn all_columns(&self, names: &[String], flag: &str) -> Result<Vec<usize>> {
         names.iter().map(|name| self.column(name, flag)).collect()
+    }
+
+    /// The positions of all columns of data but those that are `taken`.
+    pub fn other_columns(&self, taken: &[usize]) -> Vec<usize> {
+        // pandas writes its index as a column without a name, or with this one.
+        let is_data = |at: &usize| !matches!(self.columns[*at].as_str(), "" | "__index_level_0__");
+        (0..self.columns.len()).filter(|at| !taken.contains(at) && is_data(at)).collect()
     }
 
     /// Visits every row. A [`BadInput`] from `visit` is given the file and the row's number.

@@ -5,11 +5,11 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use stratum_base::bad_input;
+use stratum_base::{bad_input, warn};
 
 use super::names::{Coding, Names};
 use super::rows::{Cell, Rows, Width};
-use super::{Array, ArrayWriter, Source};
+use super::{Array, ArrayWriter, Source, warn_of_unused};
 use crate::meta::{CLASSES_FILE, EDGE_TYPES_FILE, IDS_FILE};
 use crate::workspace::Workspace;
 
@@ -85,10 +85,7 @@ impl Tables {
         if !self.feature_columns.is_empty() {
             return rows.all_columns(&self.feature_columns, "--feature-column");
         }
-        // pandas writes its index as a column without a name, or with this one.
-        let is_data = |at: &usize| !matches!(rows.columns[*at].as_str(), "" | "__index_level_0__");
-        let unused: Vec<_> =
-            (0..rows.columns.len()).filter(|at| !taken.contains(at) && is_data(at)).collect();
+        let unused = rows.other_columns(taken);
         if unused.is_empty() {
             bad_input!("{} has no column of features; add one, even if it is all ones", rows.path.display());
         }
@@ -106,6 +103,13 @@ impl Tables {
         let weight =
             self.weight_column.as_ref().map(|name| rows.column(name, "--weight-column")).transpose()?;
         let kind = self.type_column.as_ref().map(|name| rows.column(name, "--type-column")).transpose()?;
+        let others = rows.other_columns(&Vec::from_iter([from, to].into_iter().chain(weight).chain(kind)));
+        let others = others.iter().map(|&at| rows.columns[at].as_str());
+        warn_of_unused(
+            &self.edges,
+            others,
+            "name a column as the weight column or the type column to use it",
+        );
         let (mut sources, mut targets) = (ArrayWriter::new(workspace)?, ArrayWriter::new(workspace)?);
         let (mut weights, mut kinds) = (ArrayWriter::new(workspace)?, ArrayWriter::new(workspace)?);
         let mut kind_names = Coding::new(workspace, EDGE_TYPES_FILE);
@@ -154,7 +158,7 @@ fn parse_type(cell: Cell, names: &mut Coding) -> Result<i64> {
 /// The position of a vertex's mask in [`super::MASKS`].
 fn parse_split(cell: Cell) -> Result<Option<u8>> {
     Ok(match cell.text().as_ref() {
-        "" => None,
+        _ if cell.says_missing() => None,
         "train" => Some(0),
         "val" | "valid" | "validation" => Some(1),
         "test" => Some(2),
@@ -200,18 +204,25 @@ struct LabelColumns<'a> {
     width: Width,
     /// Unlabelled rows that are not written yet, since only a labelled one tells how long a list is.
     pending_rows: u64,
+    has_warned: bool,
 }
 
 impl<'a> LabelColumns<'a> {
     fn new(workspace: &'a Workspace<'a>, columns: Vec<usize>) -> Result<Self> {
         let (classes, values) = (Coding::new(workspace, CLASSES_FILE), ArrayWriter::new(workspace)?);
-        Ok(Self { columns, classes, values, width: Width::default(), pending_rows: 0 })
+        Ok(Self { columns, classes, values, width: Width::default(), pending_rows: 0, has_warned: false })
     }
 
     fn push(&mut self, cells: &[Cell]) -> Result<()> {
         let (cells, mut row): (Vec<_>, _) = (self.columns.iter().map(|&at| cells[at]).collect(), Vec::new());
         match cells[..] {
-            [Cell::Empty] => {
+            [cell] if cell.says_missing() => {
+                if !matches!(cell, Cell::Empty) && !std::mem::replace(&mut self.has_warned, true) {
+                    warn(format_args!(
+                        "the label {:?} is taken as missing; rename it if it is a class",
+                        cell.text()
+                    ));
+                }
                 self.pending_rows += 1;
                 return Ok(());
             }

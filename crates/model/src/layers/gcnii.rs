@@ -13,13 +13,13 @@ use crate::builder::Builder;
 use crate::graph::Init;
 use crate::ops::{Op, Value};
 
-pub(super) fn layer(net: &mut Builder, &Inputs { spec, depth, x, x0 }: &Inputs) -> Value {
+pub(super) fn layer(net: &mut Builder, inputs @ &Inputs { spec, depth, x, x0, .. }: &Inputs) -> Value {
     let (alpha, beta) = (spec.alpha, libm::log(spec.theta / depth as f64 + 1.0));
     let width = net.width(x);
     // The paper's initialisation, which its published scores rest on. PyG's is wider.
     let weight = net.parameter("weight1", &[width, width], Init::fan_in(width));
 
-    let x = propagate(net, x);
+    let x = propagate(net, inputs);
     let z = net.combine(&[((1.0 - alpha) as f32, x), (alpha as f32, x0)]);
     let zw = net.apply(Op::MatMul { weight, transposed: false }, &[z]);
     net.combine(&[((1.0 - beta) as f32, z), (beta as f32, zw)])

@@ -3,9 +3,12 @@
 mod gcn;
 mod gcnii;
 mod sage;
+mod unused;
+
+use std::cell::OnceCell;
 
 use anyhow::Result;
-use stratum_base::{BadInput, bad_input};
+use stratum_base::{BadInput, bad_input, warn};
 use stratum_graph::Meta;
 use stratum_job::{Job, ModelSpec};
 use stratum_kernels::binned::MOST_TERMS;
@@ -24,6 +27,8 @@ struct Inputs<'a> {
     x: Value,
     /// The encoder's result.
     x0: Value,
+    /// GCN's normalisation on a graph with edge weights, which the first layer to need it makes for all.
+    weighted: Option<&'a OnceCell<gcn::WeightedNorm>>,
 }
 
 type Layer = fn(&mut Builder, &Inputs) -> Value;
@@ -32,8 +37,9 @@ const LAYERS: [(&str, Layer); 3] = [("gcn", gcn::layer), ("sage", sage::layer), 
 
 impl Model {
     /// The model that a job asks for, once everything that it asks of the dataset has been checked.
+    /// The user is warned of what it leaves unused.
     pub fn for_job(job: &Job, meta: &Meta) -> Result<Self> {
-        let model = Self::new(&job.model, meta.features, meta.labels.outputs())?;
+        let model = Self::for_graph(&job.model, meta)?;
         for node in &model.nodes {
             let (Some(edges), layer) = (node.op.edges(), model.layer_name(node.layer)) else { continue };
             if edges.weighted && !meta.weighted {
@@ -61,13 +67,23 @@ impl Model {
         }
         Objective::new(meta.labels, &job.training)?;
         Optimizer::new(&job.optimizer, &model, job.training.batches_per_epoch)?;
+        unused::complaints(&job.model, &model, meta).into_iter().for_each(warn);
         Ok(model)
     }
 
-    /// The model that a job asks for, on a dataset with `features` columns and `outputs` labels.
+    /// The model that `spec` means on a dataset.
+    pub fn for_graph(spec: &ModelSpec, meta: &Meta) -> Result<Self> {
+        Self::build(spec, meta.features, meta.labels.outputs(), meta.weighted)
+    }
+
+    /// The same on any dataset with `features` columns, `outputs` labels and no edge weights.
     pub fn new(spec: &ModelSpec, features: usize, outputs: usize) -> Result<Self> {
+        Self::build(spec, features, outputs, false)
+    }
+
+    fn build(spec: &ModelSpec, features: usize, outputs: usize, weighted: bool) -> Result<Self> {
         let model = match LAYERS.iter().find(|(name, _)| *name == spec.kind) {
-            Some(&(_, layer)) => stack(spec, layer, features, outputs),
+            Some(&(_, layer)) => stack(spec, layer, features, outputs, weighted),
             None if spec.kind == "custom" => custom(spec)?,
             None => {
                 let known = LAYERS.map(|(name, _)| name).join(", ");
@@ -79,8 +95,8 @@ impl Model {
     }
 }
 
-fn stack(spec: &ModelSpec, layer: Layer, features: usize, outputs: usize) -> Model {
-    let mut net = Builder::default();
+fn stack(spec: &ModelSpec, layer: Layer, features: usize, outputs: usize, weighted: bool) -> Model {
+    let (mut net, norm) = (Builder::default(), weighted.then(OnceCell::new));
     net.begin_layer("encoder");
     let x = net.push(Op::Features, &[], features);
     let x = net.dropout(x, spec.dropout);
@@ -90,7 +106,7 @@ fn stack(spec: &ModelSpec, layer: Layer, features: usize, outputs: usize) -> Mod
     let embedding = (1..=spec.num_layers).fold(x0, |x, depth| {
         net.begin_layer(&format!("convs.{}", depth - 1));
         let x = net.dropout(x, spec.dropout);
-        let x = layer(&mut net, &Inputs { spec, depth, x, x0 });
+        let x = layer(&mut net, &Inputs { spec, depth, x, x0, weighted: norm.as_ref() });
         net.relu(x)
     });
 
@@ -128,6 +144,7 @@ mod tests {
             train: 10,
             val: 0,
             test: 0,
+            preparation: Default::default(),
             fingerprint: String::new(),
         }
     }

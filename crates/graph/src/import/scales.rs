@@ -1,0 +1,59 @@
+//! Columns whose scales lie too far apart to be trained together.
+//!
+//! Neighbouring entries of a gradient are summed on one scale, which keeps at least 39 bits under the largest.
+//! A column of features or targets that is far smaller than another gets a gradient with few digits, or none.
+
+use std::ops::Range;
+
+use anyhow::Result;
+use stratum_base::warn;
+
+use crate::source::{Array, read_finite};
+use crate::workspace::Workspace;
+
+/// Up to this ratio, the smaller column's gradient keeps 16 bits.
+const WIDEST_RATIO: f32 = 1e7;
+
+/// The greatest magnitude in each column.
+#[derive(Default)]
+pub(super) struct Peaks(Vec<f32>);
+
+impl Peaks {
+    pub fn raise(&mut self, row: &[f32]) {
+        self.0.resize(self.0.len().max(row.len()), 0.0);
+        self.0.iter_mut().zip(row).for_each(|(peak, value)| *peak = peak.max(value.abs()));
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.raise(&other.0);
+    }
+
+    pub fn warn_if_far_apart(&self, place: &str) {
+        let nonzero = || self.0.iter().enumerate().filter(|&(_, &peak)| peak > 0.0);
+        let ends = [nonzero().min_by(|a, b| a.1.total_cmp(b.1)), nonzero().max_by(|a, b| a.1.total_cmp(b.1))];
+        if let [Some((small, least)), Some((large, most))] = ends
+            && most / least > WIDEST_RATIO
+        {
+            warn(format_args!(
+                "{place} reaches {most:.1e} in column {large} and only {least:.1e} in column {small}, so the \
+                 gradients of the small columns lose digits; standardise each column"
+            ));
+        }
+    }
+}
+
+/// Checks that all features are finite, and of scales that go together.
+pub(super) fn check_features(workspace: &Workspace, x: &Array) -> Result<()> {
+    let peaks_of = |rows: &Range<u64>| {
+        let mut peaks = Peaks::default();
+        read_finite(x, rows)?.chunks(x.width() as usize).for_each(|row| peaks.raise(row));
+        Ok(peaks)
+    };
+    let (tasks, mut peaks) = (workspace.tasks(x.shape[0], 8 * x.width()), Peaks::default());
+    workspace.map_in_order("checking features", &tasks, peaks_of, |more| {
+        peaks.merge(&more);
+        Ok(())
+    })?;
+    peaks.warn_if_far_apart(&x.place);
+    Ok(())
+}

@@ -1,0 +1,51 @@
+//! What a job was given and does not use. Each case may be meant, so the user is told and nothing is refused.
+
+use stratum_graph::Meta;
+use stratum_job::ModelSpec;
+
+use crate::graph::Model;
+use crate::ops::Edges;
+
+/// A line for each thing that `model` leaves unused.
+pub(super) fn complaints(spec: &ModelSpec, model: &Model, meta: &Meta) -> Vec<String> {
+    let followed = |layer: usize| {
+        let nodes = model.nodes.iter().filter(move |node| node.layer == layer);
+        Vec::from_iter(nodes.filter_map(|node| node.op.edges()))
+    };
+    let by_layer = Vec::from_iter((0..model.layers()).map(followed));
+    let (mut lines, default) = (Vec::new(), ModelSpec::default());
+    if meta.weighted && !by_layer.iter().flatten().any(|edges| edges.weighted) {
+        lines.push(
+            "the dataset has `edge_weight`, and this model ignores it; gcn, gcnii and custom layers can use it"
+                .into(),
+        );
+    }
+    if meta.edge_types > 1 && by_layer.iter().flatten().all(|edges| edges.edge_type.is_none()) {
+        lines.push(format!(
+            "the dataset has {} values of `edge_type`, and this model treats them all alike; \
+             a layer such as RGCNConv tells them apart",
+            meta.edge_types
+        ));
+    }
+    let mut skips = (0..).zip(&by_layer).filter_map(|(layer, edges)| Some((layer, skipped(edges, meta)?)));
+    if let Some((layer, (first, count))) = skips.next() {
+        lines.push(format!(
+            "layer {} ignores the edges of {count} of the dataset's {all} values of `edge_type`, the first being \
+             {first}; to follow them all, use num_relations={all}",
+            model.layer_name(layer),
+            all = meta.edge_types
+        ));
+    }
+    if spec.kind != "gcnii" && (spec.alpha, spec.theta) != (default.alpha, default.theta) {
+        lines.push(format!("[model] alpha and theta are only for gcnii, and {} ignores them", spec.kind));
+    }
+    lines
+}
+
+/// The first type of edge that a layer which follows others passes over, and how many it does.
+fn skipped(followed: &[Edges], meta: &Meta) -> Option<(u32, usize)> {
+    let follows =
+        |kind: u32| followed.iter().any(|edges| edges.edge_type.is_none_or(|it| u32::from(it) == kind));
+    let mut skipped = (0..meta.edge_types).filter(|&kind| !followed.is_empty() && !follows(kind));
+    Some((skipped.next()?, 1 + skipped.count()))
+}

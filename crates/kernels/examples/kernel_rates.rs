@@ -2,8 +2,9 @@
 
 use std::time::Instant;
 
+use stratum_kernels::neighbours::Grid;
 use stratum_kernels::random::Stream;
-use stratum_kernels::{Isa, Pages, binned, dense, entries, signs};
+use stratum_kernels::{Isa, Pages, binned, dense, entries, int8, signs};
 
 const WIDTH: usize = 256;
 
@@ -53,5 +54,19 @@ fn main() -> std::io::Result<()> {
     time("gate", tile, || signs::gate(&mut out, &x, &bits, 0.0, WIDTH));
     time("peaks", tile, || entries::peaks(&mut out[..WIDTH], &x));
     time("dropout", tile, || entries::dropout(&mut out, &x, 0.5, Stream::new(3)));
+
+    let mut rows = Pages::new(WIDTH * int8::row_words(WIDTH))?;
+    let mut packed = Pages::new(int8::packed_words(WIDTH, WIDTH))?;
+    time("int8 quantize", tile, || int8::quantize(&mut rows, &x, WIDTH));
+    time("int8 dequantize", tile, || int8::dequantize(&mut out, &rows, WIDTH));
+    time("int8 pack", tile, || int8::pack(&mut packed, &w, WIDTH, true));
+    time("int8 product", 2 * tile * WIDTH, || int8::product(&mut out, &rows, &packed, WIDTH));
+    time("int8 gradient", 2 * tile * WIDTH, || int8::add_gradient(&mut out, &rows, &w, WIDTH, false));
+    let list = Vec::from_iter((0..WIDTH as u32).map(|i| i * 77 % WIDTH as u32));
+    let (sources, mut sum) = (int8::Sources { rows: &rows, list: &list }, [0; WIDTH]);
+    for (name, degree) in [("int8 gather", 16), ("int8 gather for hubs", 1 << 20)] {
+        let grid = Grid::holding(1.0).for_bytes(degree);
+        time(name, tile, || (0..WIDTH).step_by(16).for_each(|at| sources.sum(&mut sum, at..at + 16, grid)));
+    }
     Ok(())
 }

@@ -107,7 +107,7 @@ pub(crate) trait Vector: Copy {
 }
 
 #[derive(Clone, Copy)]
-struct Plain([f32; 4]);
+pub(crate) struct Plain(pub [f32; 4]);
 
 impl Vector for Plain {
     const LANES: usize = 4;

@@ -11,6 +11,7 @@ pub mod checksum;
 pub mod dense;
 pub mod entries;
 pub mod exact;
+pub mod int8;
 mod isa;
 pub mod maximum;
 pub mod neighbours;

@@ -14,6 +14,9 @@ pub(crate) const TERM_BITS: u32 = 25;
 /// The most terms whose sum is sure to fit 32 bits. Longer sums are *wide*, and take 64.
 pub const NARROW_TERMS: usize = (1 << (31 - TERM_BITS)) - 1;
 
+/// A vertex with fewer neighbours than this rounds 8-bit rows to terms of 8 bits.
+pub const BYTE_TERMS: u32 = 32;
+
 /// How many edges ahead a row is asked for.
 const LOOK_AHEAD: usize = 6;
 
@@ -34,6 +37,17 @@ impl Grid {
     pub fn raise(&mut self, other: Self) -> u32 {
         let before = std::mem::replace(self, other.max(*self));
         (self.0 - before.0).into()
+    }
+
+    /// The coarser grid on which a vertex of this degree sums 8-bit rows.
+    ///
+    /// A term takes 8 bits with its sign, and one more each time the degree doubles beyond [`BYTE_TERMS`]. Otherwise
+    /// one large term would round a hub's many small ones to nothing.
+    #[inline]
+    pub fn for_bytes(self, degree: u32) -> Self {
+        let more_bits = u32::BITS - (degree / BYTE_TERMS).leading_zeros();
+        let coarser = self.0.saturating_add((TERM_BITS - 7).saturating_sub(more_bits) as u8);
+        Self(coarser.min(u8::MAX - 1).max(self.0))
     }
 
     fn exponent(self) -> u32 {

@@ -1,0 +1,193 @@
+//! The integer instructions that 8-bit rows need, on each kind of processor. All give the same integers.
+
+use crate::isa::{Isa, Plain, Vector};
+
+/// A register seen as 32-bit integers, as twice as many of 16 bits, or as four times as many bytes.
+///
+/// # Safety
+/// Methods may be called only inside an [`IntegerKernel`] run with this type, and pointers must reach as many
+/// entries as are loaded.
+pub(super) trait Integers: Vector {
+    /// What is added to each byte of a product's right side. VNNI takes one side as unsigned.
+    const RIGHT_OFFSET: u8;
+    /// Adds to each 32-bit lane the products of its four bytes in `left` and in `right`.
+    unsafe fn add_dots(self, left: Self, right: Self) -> Self;
+    /// Its 32-bit integers as floats.
+    unsafe fn to_floats(self) -> Self;
+    /// `self * other`, as floats.
+    unsafe fn times(self, other: Self) -> Self;
+    /// A byte for each 32-bit lane.
+    unsafe fn load_bytes(from: *const i8) -> Self;
+    /// Adds `round(byte * 2^shift * fraction / 2^15)` to each 16-bit lane. Ties go up.
+    unsafe fn add_short_terms(self, bytes: *const i8, shift: u32, fraction: i16) -> Self;
+    /// Adds its 16-bit lanes to as many sums.
+    unsafe fn add_shorts_to(self, sums: *mut i32);
+}
+
+/// Work that is compiled once for each set of integer instructions. `run` must be `#[inline(always)]`.
+pub(super) trait IntegerKernel {
+    fn run<V: Integers>(self);
+}
+
+impl Isa {
+    /// Like [`Isa::run`]. A processor with AVX-512 but without VNNI uses AVX2.
+    #[inline(always)]
+    pub(super) fn run_integers(self, kernel: impl IntegerKernel) {
+        match self {
+            // SAFETY: the processor has these features.
+            #[cfg(target_arch = "x86_64")]
+            Isa::Avx512 if is_x86_feature_detected!("avx512vnni") => unsafe { x86::with_vnni(kernel) },
+            #[cfg(target_arch = "x86_64")]
+            Isa::Avx512 | Isa::Avx2 => unsafe { x86::with_avx2(kernel) },
+            _ => kernel.run::<Plain>(),
+        }
+    }
+}
+
+impl Integers for Plain {
+    const RIGHT_OFFSET: u8 = 0;
+
+    #[inline(always)]
+    unsafe fn add_dots(self, left: Self, right: Self) -> Self {
+        let [left, right]: [[[i8; 4]; 4]; 2] = bytemuck::cast([left.0, right.0]);
+        let mut sums: [i32; 4] = bytemuck::cast(self.0);
+        for ((sum, left), right) in sums.iter_mut().zip(left).zip(right) {
+            *sum += left.into_iter().zip(right).map(|(a, b)| i32::from(a) * i32::from(b)).sum::<i32>();
+        }
+        Self(bytemuck::cast(sums))
+    }
+    #[inline(always)]
+    unsafe fn to_floats(self) -> Self {
+        Self(self.0.map(|x| x.to_bits() as i32 as f32))
+    }
+    #[inline(always)]
+    unsafe fn times(self, other: Self) -> Self {
+        Self(std::array::from_fn(|i| self.0[i] * other.0[i]))
+    }
+    #[inline(always)]
+    unsafe fn load_bytes(from: *const i8) -> Self {
+        Self(bytemuck::cast(unsafe { from.cast::<[i8; 4]>().read() }.map(i32::from)))
+    }
+    #[inline(always)]
+    unsafe fn add_short_terms(self, bytes: *const i8, shift: u32, fraction: i16) -> Self {
+        let mut sums: [i16; 8] = bytemuck::cast(self.0);
+        for (sum, byte) in sums.iter_mut().zip(unsafe { bytes.cast::<[i8; 8]>().read() }) {
+            *sum += (((i32::from(byte) << shift) * i32::from(fraction) + (1 << 14)) >> 15) as i16;
+        }
+        Self(bytemuck::cast(sums))
+    }
+    #[inline(always)]
+    unsafe fn add_shorts_to(self, sums: *mut i32) {
+        let (sums, shorts): (_, [i16; 8]) =
+            (unsafe { &mut *sums.cast::<[i32; 8]>() }, bytemuck::cast(self.0));
+        sums.iter_mut().zip(shorts).for_each(|(sum, short)| *sum = sum.wrapping_add(short.into()));
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+mod x86 {
+    use std::arch::x86_64::*;
+
+    use super::{IntegerKernel, Integers};
+
+    #[target_feature(enable = "avx2,fma,avx512f,avx512dq,avx512bw,avx512vl,avx512vnni")]
+    pub fn with_vnni(kernel: impl IntegerKernel) {
+        kernel.run::<__m512>()
+    }
+
+    #[target_feature(enable = "avx2,fma")]
+    pub fn with_avx2(kernel: impl IntegerKernel) {
+        kernel.run::<__m256>()
+    }
+
+    impl Integers for __m512 {
+        const RIGHT_OFFSET: u8 = 128;
+
+        #[inline(always)]
+        unsafe fn add_dots(self, left: Self, right: Self) -> Self {
+            unsafe {
+                let (left, right) = (_mm512_castps_si512(left), _mm512_castps_si512(right));
+                _mm512_castsi512_ps(_mm512_dpbusd_epi32(_mm512_castps_si512(self), right, left))
+            }
+        }
+        #[inline(always)]
+        unsafe fn to_floats(self) -> Self {
+            unsafe { _mm512_cvtepi32_ps(_mm512_castps_si512(self)) }
+        }
+        #[inline(always)]
+        unsafe fn times(self, other: Self) -> Self {
+            unsafe { _mm512_mul_ps(self, other) }
+        }
+        #[inline(always)]
+        unsafe fn load_bytes(from: *const i8) -> Self {
+            unsafe { _mm512_castsi512_ps(_mm512_cvtepi8_epi32(_mm_loadu_si128(from.cast()))) }
+        }
+        #[inline(always)]
+        unsafe fn add_short_terms(self, bytes: *const i8, shift: u32, fraction: i16) -> Self {
+            unsafe {
+                let entries = _mm512_cvtepi8_epi16(_mm256_loadu_si256(bytes.cast()));
+                let entries = _mm512_sll_epi16(entries, _mm_cvtsi32_si128(shift as i32));
+                let terms = _mm512_mulhrs_epi16(entries, _mm512_set1_epi16(fraction));
+                _mm512_castsi512_ps(_mm512_add_epi16(_mm512_castps_si512(self), terms))
+            }
+        }
+        #[inline(always)]
+        unsafe fn add_shorts_to(self, sums: *mut i32) {
+            unsafe {
+                let shorts = _mm512_castps_si512(self);
+                let (low, high) = (_mm512_castsi512_si256(shorts), _mm512_extracti64x4_epi64::<1>(shorts));
+                for (sums, half) in [(sums.cast(), low), (sums.add(16).cast(), high)] {
+                    let total = _mm512_add_epi32(_mm512_loadu_si512(sums), _mm512_cvtepi16_epi32(half));
+                    _mm512_storeu_si512(sums, total);
+                }
+            }
+        }
+    }
+
+    impl Integers for __m256 {
+        const RIGHT_OFFSET: u8 = 0;
+
+        /// `vpmaddubsw` saturates a pair's sum at 16 bits. With the sign moved to one side, it is at most 2 * 127².
+        #[inline(always)]
+        unsafe fn add_dots(self, left: Self, right: Self) -> Self {
+            unsafe {
+                let (left, right) = (_mm256_castps_si256(left), _mm256_castps_si256(right));
+                let pairs = _mm256_maddubs_epi16(_mm256_abs_epi8(left), _mm256_sign_epi8(right, left));
+                let dots = _mm256_madd_epi16(pairs, _mm256_set1_epi16(1));
+                _mm256_castsi256_ps(_mm256_add_epi32(_mm256_castps_si256(self), dots))
+            }
+        }
+        #[inline(always)]
+        unsafe fn to_floats(self) -> Self {
+            unsafe { _mm256_cvtepi32_ps(_mm256_castps_si256(self)) }
+        }
+        #[inline(always)]
+        unsafe fn times(self, other: Self) -> Self {
+            unsafe { _mm256_mul_ps(self, other) }
+        }
+        #[inline(always)]
+        unsafe fn load_bytes(from: *const i8) -> Self {
+            unsafe { _mm256_castsi256_ps(_mm256_cvtepi8_epi32(_mm_loadl_epi64(from.cast()))) }
+        }
+        #[inline(always)]
+        unsafe fn add_short_terms(self, bytes: *const i8, shift: u32, fraction: i16) -> Self {
+            unsafe {
+                let entries = _mm256_cvtepi8_epi16(_mm_loadu_si128(bytes.cast()));
+                let entries = _mm256_sll_epi16(entries, _mm_cvtsi32_si128(shift as i32));
+                let terms = _mm256_mulhrs_epi16(entries, _mm256_set1_epi16(fraction));
+                _mm256_castsi256_ps(_mm256_add_epi16(_mm256_castps_si256(self), terms))
+            }
+        }
+        #[inline(always)]
+        unsafe fn add_shorts_to(self, sums: *mut i32) {
+            unsafe {
+                let shorts = _mm256_castps_si256(self);
+                let (low, high) = (_mm256_castsi256_si128(shorts), _mm256_extracti128_si256::<1>(shorts));
+                for (sums, half) in [(sums.cast(), low), (sums.add(8).cast(), high)] {
+                    let total = _mm256_add_epi32(_mm256_loadu_si256(sums), _mm256_cvtepi16_epi32(half));
+                    _mm256_storeu_si256(sums, total);
+                }
+            }
+        }
+    }
+}

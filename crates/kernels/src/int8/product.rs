@@ -1,0 +1,443 @@
+//! Dense products of 8-bit integers. Their sums are exact, so any order and any instruction gives the same.
+
+use super::lanes::{IntegerKernel, Integers};
+use super::{nearest, parts, row_words, scale_for};
+use crate::isa::Isa;
+
+/// The longest inner dimension whose sums are sure to fit 32 bits.
+pub const MOST_INNER: usize = 1 << 17;
+
+/// A weight's gradient is rounded with a scale for each column of this many rows, counted from the tile's first.
+pub const GROUP_ROWS: usize = 64;
+
+/// The right side is cut into panels of this many columns. A word of one holds four inner steps of a column.
+const PANEL: usize = 64;
+
+/// How many panels of a gradient's operand are prepared at a time.
+const PANELS: usize = 4;
+
+/// A line of a panel.
+type Line = [u32; PANEL];
+
+/// The words that [`pack`] makes of a matrix of `[inner, columns]`: each panel, and then its columns' scales.
+pub fn packed_words(inner: usize, columns: usize) -> usize {
+    row_words(inner) * columns.next_multiple_of(PANEL)
+}
+
+/// Rounds `w` with a scale for each column, and lays it out for [`product`]. It is `[inner, columns]`, or if
+/// `transposed` the reverse.
+pub fn pack(packed: &mut [f32], w: &[f32], columns: usize, transposed: bool) {
+    Isa::chosen().run_integers(Pack { packed, w, columns, transposed });
+}
+
+/// `out = x w`, for 8-bit rows `x` and a packed `w`.
+pub fn product(out: &mut [f32], x: &[f32], packed: &[f32], columns: usize) {
+    Isa::chosen().run_integers(Product { out, x, packed, columns });
+}
+
+/// Adds `xᵀ dy` to `out`, or if `transposed` `dyᵀ x`, for 8-bit rows `x` and as many float32 rows `dy` of `columns`.
+///
+/// The sum runs over rows, so their scales cannot be taken out of it. Those of `x` move into `dy`, which is then
+/// rounded by columns, [`GROUP_ROWS`] rows at a time.
+pub fn add_gradient(out: &mut [f32], x: &[f32], dy: &[f32], columns: usize, transposed: bool) {
+    Isa::chosen().run_integers(Gradient { out, x, dy, columns, transposed });
+}
+
+struct Pack<'a> {
+    packed: &'a mut [f32],
+    w: &'a [f32],
+    columns: usize,
+    transposed: bool,
+}
+
+impl IntegerKernel for Pack<'_> {
+    #[inline(always)]
+    fn run<V: Integers>(self) {
+        let Self { packed, w, columns, transposed } = self;
+        let inner = w.len() / columns;
+        let lines: &mut [Line] = bytemuck::cast_slice_mut(packed).as_chunks_mut().0;
+        for (panel, first) in lines.chunks_mut(row_words(inner)).zip((0..).step_by(PANEL)) {
+            let (scales, panel) = panel.split_last_mut().expect("a panel has scales");
+            let width = PANEL.min(columns - first);
+            let row = |k: usize| {
+                let mut row = [0.0; PANEL];
+                match transposed {
+                    true => (0..width).for_each(|c| row[c] = w[(first + c) * inner + k]),
+                    false => row[..width].copy_from_slice(&w[k * columns + first..][..width]),
+                }
+                row
+            };
+            *scales = bytemuck::cast(round_columns(panel, inner, V::RIGHT_OFFSET, row));
+        }
+    }
+}
+
+/// Fills a panel from so many rows, rounded with a scale for each column, and returns the scales.
+#[inline(always)]
+fn round_columns(
+    panel: &mut [Line],
+    rows: usize,
+    offset: u8,
+    row: impl Fn(usize) -> [f32; PANEL],
+) -> [f32; PANEL] {
+    let (mut peaks, mut scales, mut factors) = ([0; PANEL], [0.0; PANEL], [0.0; PANEL]);
+    for k in 0..rows {
+        peaks.iter_mut().zip(row(k)).for_each(|(peak, x)| *peak = x.abs().to_bits().max(*peak));
+    }
+    for c in 0..PANEL {
+        [scales[c], factors[c]] = scale_for(peaks[c]);
+    }
+    for (line, first) in panel.iter_mut().zip((0..rows).step_by(4)) {
+        let mut words = [u32::from_ne_bytes([offset; 4]); PANEL];
+        for k in first..rows.min(first + 4) {
+            let row = row(k);
+            (0..PANEL).for_each(|c| words[c] ^= (nearest(row[c] * factors[c]) & 0xff) << (8 * (k - first)));
+        }
+        *line = words;
+    }
+    scales
+}
+
+/// The first columns of `row`, as many as a panel has, padded with zeros.
+#[inline(always)]
+fn padded<T: Copy + Default>(row: &[T]) -> [T; PANEL] {
+    row.first_chunk().copied().unwrap_or_else(|| {
+        let mut whole = [T::default(); PANEL];
+        whole[..row.len()].copy_from_slice(row);
+        whole
+    })
+}
+
+/// Up to a panel's worth of a product's left rows.
+#[derive(Clone, Copy)]
+struct Left<'a> {
+    /// Four inner steps of a row to a word.
+    words: &'a [u32],
+    row_step: usize,
+    inner_step: usize,
+    /// One for each row.
+    scales: &'a [f32],
+    /// Each row's sum, for undoing [`Integers::RIGHT_OFFSET`].
+    sums: &'a [i32],
+}
+
+/// One panel, and how many of its columns count.
+#[derive(Clone, Copy)]
+struct Right<'a> {
+    lines: &'a [Line],
+    scales: &'a [f32; PANEL],
+    width: usize,
+}
+
+/// Writes `left right` from the start of `out`, whose rows are `stride` apart, or with `ADD` adds it.
+#[inline(always)]
+fn multiply<V: Integers, const ADD: bool>(out: &mut [f32], stride: usize, left: Left, right: Right) {
+    let rows = left.scales.len();
+    assert!((rows - 1) * left.row_step + (right.lines.len() - 1) * left.inner_step < left.words.len());
+    for column in (0..right.width).step_by(V::LANES * if V::ROOMY { 4 } else { 2 }) {
+        let mut row = 0;
+        while row < rows {
+            let (out, corner) = (&mut out[row * stride + column..], [row, column]);
+            row += match (V::ROOMY, rows - row) {
+                (true, 6..) => block::<V, 6, 4, ADD>(out, stride, left, right, corner),
+                (true, 4..) => block::<V, 4, 4, ADD>(out, stride, left, right, corner),
+                (true, _) => block::<V, 1, 4, ADD>(out, stride, left, right, corner),
+                (false, 4..) => block::<V, 4, 2, ADD>(out, stride, left, right, corner),
+                (false, _) => block::<V, 1, 2, ADD>(out, stride, left, right, corner),
+            };
+        }
+    }
+}
+
+/// The part of [`multiply`] whose sums stay in registers. Returns `ROWS`.
+#[inline(always)]
+fn block<V: Integers, const ROWS: usize, const VECTORS: usize, const ADD: bool>(
+    out: &mut [f32],
+    stride: usize,
+    left: Left,
+    right: Right,
+    [row, column]: [usize; 2],
+) -> usize {
+    let width = (VECTORS * V::LANES).min(right.width - column);
+    let (out, row_sums) = (&mut out[..(ROWS - 1) * stride + width], &left.sums[row..][..ROWS]);
+    // SAFETY: `multiply` checked the left side, a panel is whole blocks wide, and `out` was cut to size above.
+    unsafe {
+        let mut sums = [[V::splat(0.0); VECTORS]; ROWS];
+        for (sums, &row_sum) in sums.iter_mut().zip(row_sums) {
+            *sums =
+                [V::splat(f32::from_bits(row_sum.wrapping_mul(-i32::from(V::RIGHT_OFFSET)) as u32)); VECTORS];
+        }
+        let mut words: *const f32 = left.words.as_ptr().add(row * left.row_step).cast();
+        for line in right.lines {
+            let mut columns = [V::splat(0.0); VECTORS];
+            for (v, columns) in columns.iter_mut().enumerate() {
+                *columns = V::load(line.as_ptr().add(column + v * V::LANES).cast());
+            }
+            for (r, sums) in sums.iter_mut().enumerate() {
+                let steps = V::splat(*words.add(r * left.row_step));
+                for (sum, &columns) in sums.iter_mut().zip(&columns) {
+                    *sum = sum.add_dots(steps, columns);
+                }
+            }
+            words = words.wrapping_add(left.inner_step);
+        }
+        let scales = &left.scales[row..][..ROWS];
+        if width == VECTORS * V::LANES {
+            finish::<V, ROWS, VECTORS, ADD>(out.as_mut_ptr(), stride, sums, scales, &right.scales[column..]);
+            return ROWS;
+        }
+        let mut edge = [[0.0; PANEL]; ROWS];
+        edge.iter_mut().zip(out.chunks(stride)).for_each(|(line, out)| *line = padded(&out[..width]));
+        finish::<V, ROWS, VECTORS, ADD>(
+            edge.as_mut_ptr().cast(),
+            PANEL,
+            sums,
+            scales,
+            &right.scales[column..],
+        );
+        out.chunks_mut(stride)
+            .zip(&edge)
+            .for_each(|(out, line)| out[..width].copy_from_slice(&line[..width]));
+    }
+    ROWS
+}
+
+/// Each entry is its sum times the product of its two scales, added with one rounding.
+#[inline(always)]
+unsafe fn finish<V: Integers, const ROWS: usize, const VECTORS: usize, const ADD: bool>(
+    out: *mut f32,
+    stride: usize,
+    sums: [[V; VECTORS]; ROWS],
+    row_scales: &[f32],
+    column_scales: &[f32],
+) {
+    // SAFETY: the caller vouches for `ROWS` rows of `VECTORS` registers.
+    unsafe {
+        for (r, sums) in sums.into_iter().enumerate() {
+            for (v, sum) in sums.into_iter().enumerate() {
+                let scale = V::splat(row_scales[r]).times(V::load(column_scales.as_ptr().add(v * V::LANES)));
+                let out = out.add(r * stride + v * V::LANES);
+                if ADD { V::load(out) } else { V::splat(0.0) }.add_product(sum.to_floats(), scale).store(out);
+            }
+        }
+    }
+}
+
+struct Product<'a> {
+    out: &'a mut [f32],
+    x: &'a [f32],
+    packed: &'a [f32],
+    columns: usize,
+}
+
+impl IntegerKernel for Product<'_> {
+    #[inline(always)]
+    fn run<V: Integers>(self) {
+        let Self { out, x, packed, columns } = self;
+        let lines: &[Line] = bytemuck::cast_slice(packed).as_chunks().0;
+        let words = lines.len() / columns.div_ceil(PANEL);
+        assert!(x.len() / words == out.len() / columns, "the shapes of a product disagree");
+        for (out, x) in out.chunks_mut(PANEL * columns).zip(x.chunks(PANEL * words)) {
+            let (mut scales, mut sums) = ([0.0; PANEL], [0; PANEL]);
+            for (r, (entries, scale)) in x.chunks_exact(words).map(parts).enumerate() {
+                scales[r] = scale;
+                if V::RIGHT_OFFSET > 0 {
+                    sums[r] = entries.iter().map(|&entry| i32::from(entry)).sum();
+                }
+            }
+            let scales = &scales[..x.len() / words];
+            let left =
+                Left { words: bytemuck::cast_slice(x), row_step: words, inner_step: 1, scales, sums: &sums };
+            for (panel, first) in lines.chunks(words).zip((0..).step_by(PANEL)) {
+                let (scales, lines) = panel.split_last().expect("a panel has scales");
+                let right =
+                    Right { lines, scales: bytemuck::cast_ref(scales), width: PANEL.min(columns - first) };
+                multiply::<V, false>(&mut out[first..], columns, left, right);
+            }
+        }
+    }
+}
+
+struct Gradient<'a> {
+    out: &'a mut [f32],
+    x: &'a [f32],
+    dy: &'a [f32],
+    columns: usize,
+    transposed: bool,
+}
+
+/// Some columns of a group of rows, ready to be either side of a product over those rows.
+#[derive(Clone, Copy)]
+#[repr(C, align(64))]
+struct Operand {
+    lines: [Line; GROUP_ROWS / 4],
+    scales: [f32; PANEL],
+}
+
+impl Operand {
+    /// Takes the columns from `first` of the group's rows of `dy` if `rounded`, and otherwise of `x`.
+    #[inline(always)]
+    fn fill(&mut self, group: &Gradient, rounded: bool, first: usize, offset: u8) {
+        let Gradient { x, dy, columns, .. } = *group;
+        let rows = dy.len() / columns;
+        let words = x.len() / rows;
+        if rounded {
+            self.scales = round_columns(
+                &mut self.lines,
+                rows,
+                offset,
+                #[inline(always)]
+                |k| {
+                    let (mut row, scale) =
+                        (padded(&dy[k * columns..][first..columns]), x[(k + 1) * words - 1]);
+                    row.iter_mut().for_each(|entry| *entry *= scale);
+                    row
+                },
+            );
+            return;
+        }
+        self.scales = [1.0; PANEL];
+        for (line, four) in self.lines.iter_mut().zip(x.chunks(4 * words)) {
+            let mut joined = [u32::from_ne_bytes([offset; 4]); PANEL];
+            for (k, row) in four.chunks_exact(words).enumerate() {
+                let entries = padded(&parts(row).0[first..]);
+                (0..PANEL).for_each(|c| joined[c] ^= u32::from(entries[c] as u8) << (8 * k));
+            }
+            *line = joined;
+        }
+    }
+
+    /// The sum of each column's entries in the first lines.
+    #[inline(always)]
+    fn sums<V: Integers>(&self, depth: usize) -> [i32; PANEL] {
+        let mut sums = [0; PANEL];
+        for column in (0..PANEL).step_by(V::LANES).filter(|_| V::RIGHT_OFFSET > 0) {
+            // SAFETY: a line is whole registers.
+            unsafe {
+                let (ones, mut sum) = (V::splat(f32::from_bits(0x0101_0101)), V::splat(0.0));
+                for line in &self.lines[..depth] {
+                    sum = sum.add_dots(V::load(line.as_ptr().add(column).cast()), ones);
+                }
+                sum.store(sums.as_mut_ptr().add(column).cast());
+            }
+        }
+        sums
+    }
+}
+
+impl IntegerKernel for Gradient<'_> {
+    #[inline(always)]
+    fn run<V: Integers>(self) {
+        let Self { out, x, dy, columns, transposed } = self;
+        let x_columns = out.len() / columns;
+        assert!(x.len() / row_words(x_columns) == dy.len() / columns, "the shapes of a product disagree");
+        let (height, width) = if transposed { (columns, x_columns) } else { (x_columns, columns) };
+        let mut left = Operand { lines: [[0; PANEL]; GROUP_ROWS / 4], scales: [0.0; PANEL] };
+        let mut rights = [left; PANELS];
+        for (x, dy) in x.chunks(GROUP_ROWS * row_words(x_columns)).zip(dy.chunks(GROUP_ROWS * columns)) {
+            let (group, depth) =
+                (Gradient { out: &mut [], x, dy, columns, transposed }, (dy.len() / columns).div_ceil(4));
+            for start in (0..width).step_by(PANELS * PANEL) {
+                let firsts = (start..width).step_by(PANEL);
+                for (right, first) in rights.iter_mut().zip(firsts.clone()) {
+                    right.fill(&group, !transposed, first, V::RIGHT_OFFSET);
+                }
+                for row in (0..height).step_by(PANEL) {
+                    left.fill(&group, transposed, row, 0);
+                    let (scales, sums) = (&left.scales[..PANEL.min(height - row)], &left.sums::<V>(depth));
+                    let left = Left {
+                        words: left.lines.as_flattened(),
+                        row_step: 1,
+                        inner_step: PANEL,
+                        scales,
+                        sums,
+                    };
+                    for (Operand { lines, scales }, first) in rights.iter().zip(firsts.clone()) {
+                        let right = Right { lines: &lines[..depth], scales, width: PANEL.min(width - first) };
+                        multiply::<V, true>(&mut out[row * width + first..], width, left, right);
+                    }
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::int8::{quantize, test_rows};
+    use crate::random::test_numbers;
+
+    const SHAPES: [[usize; 3]; 6] =
+        [[1, 1, 1], [23, 7, 5], [9, 3, 48], [131, 70, 17], [37, 300, 70], [70, 64, 321]];
+
+    fn transposed(x: &[f32], columns: usize) -> Vec<f32> {
+        (0..columns).flat_map(|column| x.iter().skip(column).step_by(columns).copied()).collect()
+    }
+
+    /// Each column of `x`, rounded as a row is.
+    fn rounded_columns(x: &[f32], columns: usize) -> Vec<Vec<f32>> {
+        let mut rounded = vec![0.0; columns * row_words(x.len() / columns)];
+        quantize(&mut rounded, &transposed(x, columns), x.len() / columns);
+        rounded.chunks(row_words(x.len() / columns)).map(<[f32]>::to_vec).collect()
+    }
+
+    fn dot(a: impl Iterator<Item = i8>, b: &[i8]) -> f32 {
+        a.zip(b).map(|(a, &b)| i32::from(a) * i32::from(b)).sum::<i32>() as f32
+    }
+
+    #[test]
+    fn every_instruction_set_gives_the_plain_product() {
+        for (isa, [rows, inner, columns]) in Isa::all().flat_map(|isa| SHAPES.map(|shape| (isa, shape))) {
+            let (x, w) = (test_rows(1, rows, inner), test_numbers(2, inner * columns));
+            let rounded = rounded_columns(&w, columns);
+            let plain = Vec::from_iter(x.chunks(row_words(inner)).map(parts).flat_map(|(a, s)| {
+                rounded
+                    .iter()
+                    .map(|column| parts(column))
+                    .map(move |(b, t)| dot(a.iter().copied(), b) * (s * t))
+            }));
+            for (w, transposed) in [(&w, false), (&transposed(&w, columns), true)] {
+                let (mut out, mut packed) =
+                    (vec![f32::NAN; plain.len()], vec![f32::NAN; packed_words(inner, columns)]);
+                isa.run_integers(Pack { packed: &mut packed, w, columns, transposed });
+                isa.run_integers(Product { out: &mut out, x: &x, packed: &packed, columns });
+                assert_eq!(out, plain, "{isa:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn every_instruction_set_gives_the_plain_gradient() {
+        for (isa, [rows, inner, columns]) in Isa::all().flat_map(|isa| SHAPES.map(|shape| (isa, shape))) {
+            let (x, dy) = (test_rows(1, rows, inner), test_numbers(2, rows * columns));
+            let mut plain = vec![0.0; inner * columns];
+            for (x, dy) in x.chunks(GROUP_ROWS * row_words(inner)).zip(dy.chunks(GROUP_ROWS * columns)) {
+                let x = Vec::from_iter(x.chunks(row_words(inner)).map(parts));
+                let scaled = Vec::from_iter(dy.iter().enumerate().map(|(at, dy)| dy * x[at / columns].1));
+                let rounded = rounded_columns(&scaled, columns);
+                for (at, sum) in plain.iter_mut().enumerate() {
+                    let (column, scale) = parts(&rounded[at % columns]);
+                    *sum = dot(x.iter().map(|row| row.0[at / columns]), column).mul_add(scale, *sum);
+                }
+            }
+            for (plain, transposed) in [(&plain, false), (&transposed(&plain, columns), true)] {
+                let mut out = vec![0.0; plain.len()];
+                isa.run_integers(Gradient { out: &mut out, x: &x, dy: &dy, columns, transposed });
+                assert_eq!(&out, plain, "{isa:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn the_largest_entries_do_not_saturate() {
+        for (isa, sign) in Isa::all().flat_map(|isa| [(isa, 1.0), (isa, -1.0)]) {
+            let (w, mut x) = (vec![127.0; MOST_INNER], vec![0.0; row_words(MOST_INNER)]);
+            quantize(&mut x, &vec![sign * 127.0; MOST_INNER], MOST_INNER);
+            let (mut out, mut packed) = ([0.0], vec![0.0; packed_words(MOST_INNER, 1)]);
+            isa.run_integers(Pack { packed: &mut packed, w: &w, columns: 1, transposed: false });
+            isa.run_integers(Product { out: &mut out, x: &x, packed: &packed, columns: 1 });
+            assert_eq!(out, [sign * 127.0 * 127.0 * MOST_INNER as f32], "{isa:?}");
+        }
+    }
+}

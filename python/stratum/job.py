@@ -30,6 +30,7 @@ class Training:
     epochs: int = 100
     batches_per_epoch: int = 1
     staleness: int = 0
+    precision: Literal["float32", "int8"] = "float32"
     seed: int = 0
     eval_every: int = 10
     keep_epochs: int | Literal["all"] = 3

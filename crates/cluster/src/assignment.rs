@@ -121,6 +121,7 @@ impl Subject {
             "training": {
                 "batches_per_epoch": training.batches_per_epoch,
                 "staleness": training.staleness,
+                "precision": training.precision,
                 "seed": training.seed,
                 "class_weights": training.class_weights,
             },

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use stratum_base::{ByteSize, Refused, bad_input, peak_resident_bytes};
-use stratum_job::{ClusterSpec, Job, TrainingSpec};
+use stratum_job::{ClusterSpec, Job, Precision, TrainingSpec};
 use stratum_model::{Model, Reference, shard};
 use stratum_protocol::store::{Checksum, Manifest, Store};
 use stratum_protocol::{Facts, Ledger, Record};
@@ -21,7 +21,7 @@ use crate::run_folder::{ASSIGNMENT, DATASET, EVENTS, JOB, REFERENCE_MACHINE, Run
 pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> Result<Ledger> {
     let dataset = stratum_supply::open(&job.dataset, Need::Everything)?;
     let model = Model::for_job(job, dataset.meta())?;
-    check_memory(&model, dataset.meta().vertices)?;
+    check_memory(&model, job.training.precision, dataset.meta().vertices)?;
     let mut reference = Reference::new(&dataset, &model, job)?;
     let folder = RunFolder(dir.into());
     if folder.path(ASSIGNMENT).exists() || folder.has_cluster_machines() {
@@ -56,8 +56,8 @@ pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> 
     }
 }
 
-fn check_memory(model: &Model, vertices: u64) -> Result<(), Refused> {
-    let needed_bytes = Reference::least_memory_bytes(model, vertices);
+fn check_memory(model: &Model, precision: Precision, vertices: u64) -> Result<(), Refused> {
+    let needed_bytes = Reference::least_memory_bytes(model, precision, vertices);
     let available_bytes = stratum_planner::available_memory_bytes();
     if needed_bytes <= available_bytes {
         return Ok(());

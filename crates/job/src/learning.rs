@@ -168,6 +168,17 @@ pub enum Metric {
     R2,
 }
 
+/// How the rows that training sums, stashes, hands on and multiplies are held. Weights are always float32.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Precision {
+    /// As float32.
+    #[default]
+    Float32,
+    /// As 8-bit integers with a scale for each row, wherever a value can bear it.
+    Int8,
+}
+
 /// The `[training]` table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -178,6 +189,8 @@ pub struct TrainingSpec {
     pub batches_per_epoch: u64,
     /// Batch `t` uses version `max(0, t - staleness)` of the weights.
     pub staleness: u64,
+    /// How rows are held. At either precision, every plan gives the same bits.
+    pub precision: Precision,
     /// Keys the initial weights, dropout and the batches.
     pub seed: u64,
     /// Evaluates every this many epochs, and at the last. Zero means never.
@@ -200,6 +213,7 @@ impl Default for TrainingSpec {
             epochs: 100,
             batches_per_epoch: 1,
             staleness: 0,
+            precision: Precision::Float32,
             seed: 0,
             eval_every: 10,
             keep_epochs: KeepEpochs::Latest(3),

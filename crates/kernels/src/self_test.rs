@@ -6,9 +6,9 @@ use bytemuck::Zeroable;
 
 use crate::neighbours::{Grid, Sources};
 use crate::random::{Stream, test_numbers};
-use crate::{binned, checksum, dense, entries};
+use crate::{binned, checksum, dense, entries, int8};
 
-const KNOWN: [u32; 4] = [167444257, 78554942, 3609505821, 3896828167];
+const KNOWN: [u32; 5] = [167444257, 78554942, 3609505821, 3896828167, 3606574793];
 
 const WIDTH: usize = 70;
 
@@ -21,7 +21,7 @@ pub fn computes_known_bits() -> bool {
     fingerprint() == KNOWN
 }
 
-fn fingerprint() -> [u32; 4] {
+fn fingerprint() -> [u32; 5] {
     let [x, weights] = &*INPUTS;
     let mut product = vec![0.0; x.len()];
     let mut packed = vec![0.0; dense::packed_words(WIDTH, WIDTH)];
@@ -40,7 +40,29 @@ fn fingerprint() -> [u32; 4] {
     entries::update(&mut dropped, x, |a, b| a * libm::expf(100.0 * b - 30.0));
 
     let summed = Vec::from_iter((0..WIDTH).map(|sum| binned::value(&blocks, sum)));
-    [checksum::words(&product), checksum::words(&sum), checksum::words(&summed), checksum::words(&dropped)]
+    [
+        checksum::words(&product),
+        checksum::words(&sum),
+        checksum::words(&summed),
+        checksum::words(&dropped),
+        bytes(weights),
+    ]
+}
+
+/// The same for the kernels on 8-bit rows, which use other parts of the processor.
+fn bytes(weights: &[f32]) -> u32 {
+    const ROWS: usize = 11;
+    let (rows, mut packed) = (int8::test_rows(1, ROWS, WIDTH), vec![0.0; int8::packed_words(WIDTH, WIDTH)]);
+    let (mut product, mut gradient, mut sum) = ([0.0; ROWS * WIDTH], weights.to_vec(), [0; WIDTH]);
+    int8::pack(&mut packed, weights, WIDTH, false);
+    int8::product(&mut product, &rows, &packed, WIDTH);
+    int8::add_gradient(&mut gradient, &rows, &product, WIDTH, false);
+    int8::Sources { rows: &rows, list: &[3, 1, 4, 0, 5, 9] }.sum(
+        &mut sum,
+        0..6,
+        Grid::holding(1.0).for_bytes(6),
+    );
+    checksum::words(&gradient).wrapping_add(checksum::words(&sum))
 }
 
 #[test]

@@ -31,7 +31,7 @@ impl Builder {
 
     /// Adds any operation.
     pub fn push(&mut self, op: Op, inputs: &[Value], width: usize) -> Value {
-        self.nodes.push(Node { op, inputs: inputs.to_vec(), width, layer: self.layer });
+        self.nodes.push(Node::new(op, inputs, width, self.layer));
         Value(self.nodes.len() - 1)
     }
 

@@ -4,6 +4,7 @@
 //! its gradient. The engine, the memory budget and the reference all read the tape, so a new layer
 //! touches none of them.
 
+mod balance;
 mod builder;
 mod graph;
 mod layers;
@@ -12,6 +13,7 @@ mod objective;
 mod ops;
 mod optimizer;
 mod packed;
+mod precision;
 mod reference;
 mod roc;
 pub mod rows;
@@ -29,6 +31,7 @@ pub use objective::Objective;
 pub use ops::{Degree, Edges, Loops, Node, Op, Param, Unary, Value};
 pub use optimizer::Optimizer;
 pub use packed::Packed;
+pub use precision::{Type, Types};
 pub use reference::Reference;
 pub use scores::Scores;
 pub use state::State;

@@ -4,8 +4,10 @@
 //! row from the same row of their inputs, so they can run on any machine, in any company, with the same result.
 
 use serde::{Deserialize, Serialize};
+use stratum_graph::Vertex;
 
 use crate::messages::Attention;
+use crate::precision::Types;
 
 /// The result of an operation, named by the operation's position in its graph.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -74,12 +76,20 @@ pub struct Edges {
     pub weighted: bool,
     /// Follows only edges of this type.
     pub edge_type: Option<u16>,
+    /// Whether each column of a sum is rounded on a scale of its own. The tape decides this.
+    #[serde(skip)]
+    pub column_scales: bool,
 }
 
 impl Edges {
     /// The same edges, followed the other way.
     pub fn back(self) -> Self {
         Self { reversed: !self.reversed, ..self }
+    }
+
+    /// How many edges of any type bring rows to a vertex.
+    pub fn degree(self, vertex: &Vertex) -> u32 {
+        if self.reversed { vertex.out_degree } else { vertex.in_degree }
     }
 }
 
@@ -135,7 +145,11 @@ pub enum Op {
     },
     /// The input, with no gradient flowing back.
     Detach,
-    /// The greatest magnitude in each equal group of columns.
+    /// The input, rounded to 8 bits. Only the compiler writes this, where a value's type calls for it.
+    Quantize,
+    /// The numbers that 8-bit rows stand for. Likewise.
+    Dequantize,
+    /// The greatest magnitude in each equal group of columns, or for 8-bit rows a bound on the whole row's.
     Peak,
     /// The sum of the input's rows over each vertex's neighbours.
     Aggregate(Edges),
@@ -207,8 +221,23 @@ pub struct Node {
     /// Results of earlier nodes.
     #[serde(default)]
     pub inputs: Vec<Value>,
-    /// The 32-bit words in a row of the result.
+    /// The result's columns, with 32 bits counted as one.
     pub width: usize,
     /// The layer that it belongs to: 0 is the encoder and the last is the head.
     pub layer: usize,
+    /// What it reads and writes. The tape decides this.
+    #[serde(skip)]
+    pub types: Types,
+}
+
+impl Node {
+    /// An operation on float32.
+    pub fn new(op: Op, inputs: &[Value], width: usize, layer: usize) -> Self {
+        Self { op, inputs: inputs.to_vec(), width, layer, types: Types::default() }
+    }
+
+    /// The 32-bit words in a row of the result.
+    pub fn words(&self) -> usize {
+        self.types.result.words(self.width)
+    }
 }

@@ -5,14 +5,15 @@ use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use stratum_base::Corrupt;
-use stratum_kernels::{Pages, checksum, dense};
+use stratum_kernels::{Pages, checksum, dense, int8};
 
 use crate::graph::Model;
 use crate::ops::{Node, Op, Param};
+use crate::precision::Type;
 use crate::weights::Weights;
 
-/// A weight, and whether it is transposed.
-type Key = (Param, bool);
+/// A weight, whether it is transposed, and what it multiplies.
+type Key = (Param, bool, Type);
 
 /// Room for the matrices that one pass multiplies by.
 pub struct Packed {
@@ -20,7 +21,7 @@ pub struct Packed {
     places: Vec<Place>,
 }
 
-/// Where one matrix is, and the checksum of the weights that it was made from.
+/// Where one matrix is, and its checksum. In float32 that is taken from the weights that it was made from.
 struct Place {
     key: Key,
     words: Range<usize>,
@@ -31,7 +32,11 @@ struct Place {
 fn matrix_of(model: &Model, node: &Node) -> Option<(Key, usize)> {
     let Op::MatMul { weight, transposed } = node.op else { return None };
     let inner = model.parameters[weight.0].entries() / node.width;
-    Some(((weight, transposed), dense::packed_words(inner, node.width)))
+    let words = match node.types.operand {
+        Type::Float32 => dense::packed_words(inner, node.width),
+        Type::Int8 => int8::packed_words(inner, node.width),
+    };
+    Some(((weight, transposed, node.types.operand), words))
 }
 
 impl Packed {
@@ -49,14 +54,20 @@ impl Packed {
     pub fn fill<'n>(&mut self, model: &Model, weights: &Weights, nodes: impl IntoIterator<Item = &'n Node>) {
         self.places.clear();
         for node in nodes {
-            let Some((key @ (weight, transposed), words)) = matrix_of(model, node) else { continue };
+            let Some((key @ (weight, transposed, operand), words)) = matrix_of(model, node) else { continue };
             let start = self.places.last().map_or(0, |place| place.words.end);
-            dense::pack(&mut self.words[start..][..words], &weights[weight], node.width, transposed);
-            self.places.push(Place {
-                key,
-                words: start..start + words,
-                checksum: checksum::words(&weights[weight]),
-            });
+            let (packed, matrix) = (&mut self.words[start..][..words], &weights[weight]);
+            let checksum = match operand {
+                Type::Float32 => {
+                    dense::pack(packed, matrix, node.width, transposed);
+                    checksum::words(matrix)
+                }
+                Type::Int8 => {
+                    int8::pack(packed, matrix, node.width, transposed);
+                    checksum::words(packed)
+                }
+            };
+            self.places.push(Place { key, words: start..start + words, checksum });
         }
     }
 

@@ -2,17 +2,20 @@
 //!
 //! This defines the bits that every plan must produce. It has no partitions, mirrors, stages or exchanges.
 
+use std::borrow::Cow;
+
 use anyhow::Result;
 use bytemuck::Zeroable;
 use rayon::prelude::*;
 use stratum_base::TileId;
 use stratum_graph::{Dataset, Direction, TileEdges, Vertex};
-use stratum_job::{Job, TrainingSpec};
+use stratum_job::{Job, Precision, TrainingSpec};
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::neighbours::{Grid, round};
-use stratum_kernels::{entries, maximum};
+use stratum_kernels::{entries, int8, maximum};
 
 use crate::ops::{Edges, Loops, Node, Op};
+use crate::precision::Type;
 use crate::rows::{self, Context, Rows, Stored};
 use crate::{Model, Objective, Optimizer, Packed, Scores, State, Tape, Weights, diverged, shard};
 
@@ -37,7 +40,7 @@ impl<'a> Reference<'a> {
         dataset.read_vertices(0..meta.vertices as u32, &mut vertices)?;
         let objective = Objective::new(meta.labels, &training)?;
         let optimizer = Optimizer::new(&job.optimizer, model, training.batches_per_epoch)?;
-        let (tape, state) = (Tape::new(model), shard::initial_state(model, job)?);
+        let (tape, state) = (Tape::new(model, training.precision), shard::initial_state(model, job)?);
         let mut this = Self { dataset, vertices, model, tape, objective, optimizer, training, state };
 
         let blocks = binned::blocks_for(this.training.batches_per_epoch as usize);
@@ -49,16 +52,16 @@ impl<'a> Reference<'a> {
 
     /// A lower bound on the memory that training takes: the weights, their gradient's sums, and the most
     /// matrices that are held at once.
-    pub fn least_memory_bytes(model: &Model, vertices: u64) -> u64 {
-        let nodes = Tape::new(model).nodes;
+    pub fn least_memory_bytes(model: &Model, precision: Precision, vertices: u64) -> u64 {
+        let nodes = Tape::new(model, precision).nodes;
         let mut freed_after = vec![0; nodes.len()];
         for (at, (node, last_use)) in nodes.iter().zip(last_uses(&nodes)).enumerate() {
-            freed_after[last_use.max(at)] += node.width;
+            freed_after[last_use.max(at)] += node.words();
         }
         let (mut columns, mut most_columns) = (0, 0);
         for (node, freed) in nodes.iter().zip(freed_after) {
             most_columns = most_columns.max(columns + node.width);
-            columns = columns + node.width - freed;
+            columns = columns + node.words() - freed;
         }
         let entries: usize = model.parameters.iter().map(|parameter| parameter.entries()).sum();
         let parameter_bytes = entries * size_of::<f32>() + binned::blocks_for(entries) * size_of::<Block>();
@@ -87,7 +90,8 @@ impl<'a> Reference<'a> {
 
     /// Scores the newest weights.
     pub fn evaluate(&self) -> Result<Scores> {
-        let (outputs, _) = self.run(&self.model.nodes, self.state.weights(self.state.version())?, None)?;
+        let (outputs, _) =
+            self.run(&self.tape.nodes[..self.tape.forward], self.state.weights(self.state.version())?, None)?;
         let tally = self.sum_tiles(self.objective.score_blocks(), |tile, tally| {
             self.objective.add_scores(self.part(&outputs, tile), &self.rows(tile), tally)
         })?;
@@ -105,21 +109,27 @@ impl<'a> Reference<'a> {
             Packed::new(nodes.iter().map(|node| Packed::words_for(model, [node])).max().unwrap_or(0))?;
 
         for (at, node) in nodes.iter().enumerate() {
-            let inputs =
-                |tile| Vec::from_iter(node.inputs.iter().map(|input| self.part(&values[input.0], tile)));
+            let operands = Vec::from_iter(node.inputs.iter().enumerate().map(|(position, input)| {
+                let (from, to) = (nodes[input.0].types.result, node.types.input(position));
+                convert(&values[input.0], nodes[input.0].width, from, to)
+            }));
+            let inputs = |tile| Vec::from_iter(operands.iter().map(|operand| self.part(operand, tile)));
             let mut out = vec![0.0; self.vertices.len() * node.width];
             if let Some(param) = node.op.gradient_of() {
                 let more = self.sum_tiles(sums[param.0].len(), |tile, sums| {
                     let (mut tile_sum, count) =
                         (vec![0.0; weights[param].len()], self.rows(tile).vertices.len());
-                    rows::add_gradient(&node.op, &mut tile_sum, &inputs(tile), count);
+                    rows::add_gradient(node, &mut tile_sum, &inputs(tile), count);
                     binned::add(sums, &tile_sum);
                     Ok(())
                 })?;
                 binned::merge(&mut sums[param.0], &more);
             } else if let Some(edges) = node.op.edges() {
-                let whole = Vec::from_iter(node.inputs.iter().map(|input| &values[input.0][..]));
+                let whole = Vec::from_iter(operands.iter().map(|operand| &operand[..]));
                 match node.op {
+                    _ if node.types.operand == Type::Int8 => {
+                        self.sum_bytes(&mut out, &node.op, &whole, edges)?
+                    }
                     Op::Aggregate(_) => self.aggregate(&mut out, whole[0], edges)?,
                     Op::Maximum(_) => self.maximum(&mut out, whole[0], whole[1], edges)?,
                     _ => self.sum_messages(&mut out, &node.op, &whole, edges)?,
@@ -132,7 +142,10 @@ impl<'a> Reference<'a> {
                     rows::compute(node, out, &inputs(tile), &self.rows(tile), &context)
                 })?;
             }
-            values.push(out);
+            values.push(match convert(&out, node.width, Type::Float32, node.types.result) {
+                Cow::Borrowed(_) => out,
+                Cow::Owned(rounded) => rounded,
+            });
             for input in node.inputs.iter().filter(|input| last_use[input.0] == at && input.0 != output) {
                 values[input.0] = Vec::new();
             }
@@ -178,6 +191,37 @@ impl<'a> Reference<'a> {
             }
             let mut sums = vec![0; out.len()];
             messages.iter().for_each(|message| add_rounded(&mut sums, message, 1.0, grid));
+            out.iter_mut().zip(sums).for_each(|(out, sum)| *out = sum as f32 * grid.unit());
+        })
+    }
+
+    /// The same two for 8-bit rows, on a grid that is coarser the fewer neighbours a vertex has.
+    fn sum_bytes(&self, out: &mut [f32], op: &Op, inputs: &[&[f32]], edges: Edges) -> Result<()> {
+        self.fill_from_neighbours(out, edges, |destination, terms, out| {
+            let each_group = |&(u, weight): &(u32, f32)| {
+                let mut factors = vec![weight];
+                if let Op::Attend(attention) = op {
+                    let own = self.row(inputs[2], destination);
+                    factors.resize(op.groups(self.row(inputs[1], u).len(), own.len()), weight);
+                    attention.weigh(&mut factors, &[u], inputs[1], own);
+                }
+                (int8::parts(self.row(inputs[0], u)), factors)
+            };
+            let terms = Vec::from_iter(terms.iter().map(each_group));
+            let bounds = terms
+                .iter()
+                .flat_map(|((_, scale), factors)| factors.iter().map(|f| int8::bound(*scale) * f));
+            let degree = edges.degree(&self.vertices[destination as usize]);
+            let (grid, mut sums) =
+                (bounds.map(Grid::holding).max().unwrap_or_default().for_bytes(degree), vec![0; out.len()]);
+            for ((entries, scale), factors) in &terms {
+                let channels = out.len() / factors.len();
+                for ((sums, entries), factor) in
+                    sums.chunks_mut(channels).zip(entries.chunks(channels)).zip(factors)
+                {
+                    int8::add_term(sums, entries, scale * factor, grid);
+                }
+            }
             out.iter_mut().zip(sums).for_each(|(out, sum)| *out = sum as f32 * grid.unit());
         })
     }
@@ -266,6 +310,20 @@ impl<'a> Reference<'a> {
                 Ok(sums)
             })
     }
+}
+
+/// A matrix of so many columns, as another type.
+fn convert(matrix: &[f32], columns: usize, from: Type, to: Type) -> Cow<'_, [f32]> {
+    const ROWS: usize = 512;
+    if from == to {
+        return matrix.into();
+    }
+    let mut out = vec![0.0; matrix.len() / from.words(columns) * to.words(columns)];
+    let convert = if to == Type::Int8 { int8::quantize } else { int8::dequantize };
+    let parts =
+        out.par_chunks_mut(ROWS * to.words(columns)).zip(matrix.par_chunks(ROWS * from.words(columns)));
+    parts.for_each(|(out, rows)| convert(out, rows, columns));
+    out.into()
 }
 
 /// For each value, the last of `nodes` that reads it.

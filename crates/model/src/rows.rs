@@ -7,12 +7,13 @@ use std::ops::Range;
 use anyhow::Result;
 use stratum_graph::{Dataset, Meta, Vertex};
 use stratum_kernels::random::Stream;
-use stratum_kernels::{dense, entries, signs};
+use stratum_kernels::{dense, entries, int8, signs};
 
 use crate::Purpose;
 use crate::objective::Objective;
 use crate::ops::{Degree, Node, Op, Unary};
 use crate::packed::Packed;
+use crate::precision::Type;
 use crate::weights::Weights;
 
 /// Where a block's features and labels are.
@@ -94,7 +95,7 @@ pub struct Context<'a> {
     pub batch: Option<u64>,
 }
 
-/// Computes a row-wise `node` for `rows`.
+/// Computes a row-wise `node` for `rows`, from inputs of the types that it takes. All but [`Op::Quantize`] give float32.
 pub fn compute(
     node: &Node,
     out: &mut [f32],
@@ -115,7 +116,11 @@ pub fn compute(
         }
         (&Op::Constant(value), _) => out.fill(value),
         (&Op::MatMul { weight, transposed }, _) => {
-            dense::product(out, x, context.packed.get((weight, transposed)), width);
+            let packed = context.packed.get((weight, transposed, node.types.operand));
+            match node.types.operand {
+                Type::Float32 => dense::product(out, x, packed, width),
+                Type::Int8 => int8::product(out, x, packed, width),
+            }
         }
         (&Op::Bias(row), _) => {
             pairs(out, x, count)
@@ -148,6 +153,11 @@ pub fn compute(
             }
         }
         (Op::Dropout { .. } | Op::Detach, _) => out.copy_from_slice(x),
+        (Op::Quantize, _) => int8::quantize(out, x, width),
+        (Op::Dequantize, _) => int8::dequantize(out, x, width),
+        (Op::Peak, _) if node.types.operand == Type::Int8 => {
+            pairs(out, x, count).for_each(|(out, row)| out.fill(int8::bound(int8::parts(row).1)));
+        }
         (Op::Peak, _) => entries::peaks(out, x),
         (Op::LossGradient, Some(batch)) => context.objective.gradient(out, x, rows, batch)?,
         (other, _) => unreachable!("{other:?} is not row-wise"),
@@ -210,8 +220,12 @@ fn map(out: &mut [f32], x: &[f32], function: Unary) {
 }
 
 /// Adds a tile's next `count` vertices to `tile_sum`, its share of a parameter's gradient, which starts at zero.
-pub fn add_gradient(op: &Op, tile_sum: &mut [f32], inputs: &[&[f32]], count: usize) {
-    match (op, inputs) {
+/// All but the last call's vertices are a multiple of [`int8::GROUP_ROWS`].
+pub fn add_gradient(node: &Node, tile_sum: &mut [f32], inputs: &[&[f32]], count: usize) {
+    match (&node.op, inputs) {
+        (&Op::MatrixGradient { transposed, .. }, &[x, dy]) if node.types.operand == Type::Int8 => {
+            int8::add_gradient(tile_sum, x, dy, dy.len() / count, transposed);
+        }
         (Op::MatrixGradient { transposed: false, .. }, &[left, right])
         | (Op::MatrixGradient { transposed: true, .. }, &[right, left]) => {
             dense::add_transposed_product(tile_sum, left, right, right.len() / count);
@@ -219,6 +233,6 @@ pub fn add_gradient(op: &Op, tile_sum: &mut [f32], inputs: &[&[f32]], count: usi
         (Op::RowGradient(_), &[dy]) => {
             dy.chunks_exact(tile_sum.len()).for_each(|row| entries::update(tile_sum, row, |sum, x| sum + x));
         }
-        _ => unreachable!("{op:?} is no parameter's gradient"),
+        (op, _) => unreachable!("{op:?} is no parameter's gradient"),
     }
 }

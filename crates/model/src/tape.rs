@@ -3,9 +3,13 @@
 //! The gradient is written in the same operations as the model. The order of every addition is fixed
 //! here, before any plan exists, so a value that crosses stages is summed alike wherever they are cut.
 
+use crate::balance;
+use stratum_job::Precision;
+
 use crate::graph::Model;
 use crate::messages::Attention;
 use crate::ops::{Edges, Node, Op, Unary, Value};
+use crate::precision;
 
 /// One batch as a straight line of operations: the model's, then its gradient's.
 #[derive(Clone, Debug)]
@@ -17,8 +21,8 @@ pub struct Tape {
 }
 
 impl Tape {
-    /// Differentiates `model`.
-    pub fn new(model: &Model) -> Self {
+    /// Differentiates `model`, and gives its values their types.
+    pub fn new(model: &Model, precision: Precision) -> Self {
         let forward = model.nodes.len();
         let mut learned = Vec::with_capacity(forward);
         for node in &model.nodes {
@@ -43,6 +47,10 @@ impl Tape {
                 writer.differentiate(Value(index), node, gradient);
             }
         }
+        balance::choose_scales(&mut writer.nodes);
+        if precision == Precision::Int8 {
+            precision::choose_int8(&mut writer.nodes, forward, model.embedding);
+        }
         Self { nodes: writer.nodes, forward }
     }
 }
@@ -58,7 +66,7 @@ struct Writer {
 
 impl Writer {
     fn push(&mut self, op: Op, inputs: &[Value], width: usize) -> Value {
-        self.nodes.push(Node { op, inputs: inputs.to_vec(), width, layer: self.layer });
+        self.nodes.push(Node::new(op, inputs, width, self.layer));
         Value(self.nodes.len() - 1)
     }
 

@@ -57,7 +57,8 @@ impl Cell {
         let Setup { plan, model, training, .. } = &setup;
         let (partition, stage) = plan.cell_of(setup.node);
         let (layers, threads) = (plan.layers[stage.index()].clone(), plan.cells[setup.node.index()].threads);
-        let program = Program::compile(model, &Tape::new(model), layers.clone(), &plan.stash);
+        let program =
+            Program::compile(model, &Tape::new(model, training.precision), layers.clone(), &plan.stash);
         let dataset = Dataset::open(&setup.dataset)?;
         let is_same = dataset.meta().fingerprint == setup.fingerprint;
         ensure!(is_same, "{} is no longer the dataset that the run began with", setup.dataset.display());

@@ -7,8 +7,8 @@ use bytemuck::Pod;
 use stratum_base::Corrupt;
 use stratum_kernels::neighbours::{self as sums, Grid, NARROW_TERMS, Sources};
 use stratum_kernels::partials::{Frame, Size};
-use stratum_kernels::{checksum, scaled};
-use stratum_model::Edges;
+use stratum_kernels::{checksum, int8, scaled};
+use stratum_model::{Edges, Type};
 
 use crate::all_to_all::{Due, Turns};
 use crate::collective::{Replicas, split};
@@ -55,6 +55,8 @@ pub(crate) struct Exchange<'a> {
     pub round_tiles: usize,
     pub edges: Edges,
     pub width: usize,
+    /// What the rows of `x` are.
+    pub operand: Type,
     pub x: &'a [f32],
     /// The greatest magnitude in each row of `x`, or with attention in each head's part of it.
     pub peaks: &'a [f32],
@@ -125,6 +127,11 @@ impl Exchange<'_> {
                     turn.receive(theirs)?;
                     for (sum, &theirs) in awaited.iter().zip(&*theirs) {
                         check += grids[sum.row() - first].raise(theirs);
+                    }
+                }
+                if self.operand == Type::Int8 {
+                    for (grid, vertex) in grids.iter_mut().zip(&self.part.vertices[first..]) {
+                        check += grid.raise(grid.for_bytes(self.edges.degree(vertex)));
                     }
                 }
                 checksum.add(check);
@@ -236,10 +243,12 @@ impl Exchange<'_> {
 
     /// Sets `sum`, and returns its checksum.
     fn narrow_sum(&self, sum: &mut [i32], lists: &Lists, terms: Range<usize>, grid: Grid) -> i64 {
-        if self.is_plain() {
-            return Sources { rows: self.x, list: &lists.sources }.sum(sum, terms, grid);
+        let (rows, list) = (self.x, &lists.sources[..]);
+        match (self.is_plain(), self.operand) {
+            (true, Type::Float32) => return Sources { rows, list }.sum(sum, terms, grid),
+            (true, Type::Int8) => int8::Sources { rows, list }.sum(sum, terms, grid),
+            (false, _) => self.scaled_sum(sum, lists, terms, grid),
         }
-        self.scaled_sum(sum, lists, terms, grid);
         checksum::narrow(sum)
     }
 
@@ -302,8 +311,7 @@ impl Exchange<'_> {
 
     /// Whether an owned row's total, with an added self loop, may not fit 32 bits.
     fn is_wide(&self, row: usize) -> bool {
-        let vertex = &self.part.vertices[row];
-        (if self.edges.reversed { vertex.out_degree } else { vertex.in_degree }) as usize >= NARROW_TERMS
+        self.edges.degree(&self.part.vertices[row]) as usize >= NARROW_TERMS
     }
 
     /// The remote lists of a frame, when each round covers `tiles` tiles.

@@ -6,10 +6,10 @@
 use std::ops::Range;
 
 use anyhow::Result;
-use stratum_kernels::maximum;
 use stratum_kernels::neighbours::Grid;
 use stratum_kernels::scaled::{self, Terms};
-use stratum_model::{Attention, Op};
+use stratum_kernels::{int8, maximum};
+use stratum_model::{Attention, Op, Type};
 
 use crate::exchange::{Exchange, Grids};
 use crate::pool::Matrix;
@@ -66,12 +66,14 @@ impl Exchange<'_> {
     /// Sets `sum` to that of all or part of a list.
     pub fn scaled_sum(&self, sum: &mut [i32], lists: &Lists, terms: Range<usize>, grid: Grid) {
         let winners = self.messages.filter(|m| matches!(m.op, Op::Route { .. })).map(|m| m.beside.0);
+        let words = self.operand.words(self.width);
         let fetch = |source| {
-            [self.x].into_iter().chain(winners).for_each(|rows| scaled::fetch(rows, source, self.width));
+            [self.x].into_iter().chain(winners).for_each(|rows| scaled::fetch(rows, source, words));
         };
         sum.fill(0);
         self.each_batch(lists, terms, fetch, |terms, own| match winners {
             Some(winners) => maximum::add_won(sum, terms, [self.x, winners], own[0].to_bits(), grid),
+            None if self.operand == Type::Int8 => int8::Terms(terms).add_to(sum, self.x, grid),
             None => terms.add_to(sum, self.x, grid),
         });
     }

@@ -167,7 +167,7 @@ impl<'a> Pass<'a> {
         let inputs = Vec::from_iter(instruction.inputs.iter().map(|&place| block.read(place)));
         match &instruction.work {
             Work::Compute(node) => {
-                rows::add_gradient(&node.op, &mut tray[..*words], &inputs, block.strip.len());
+                rows::add_gradient(node, &mut tray[..*words], &inputs, block.strip.len());
             }
             &Work::Emit { embedding } => {
                 if let Some(wanted) = self.prediction.filter(|wanted| wanted.embedding == embedding) {

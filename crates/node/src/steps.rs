@@ -109,6 +109,7 @@ impl<'a> Steps<'a> {
             round_tiles: layout.round_tiles,
             edges,
             width: node.width,
+            operand: node.types.operand,
             x,
             peaks,
             messages: None,

@@ -11,7 +11,7 @@ use anyhow::{Result, bail};
 use stratum_base::{NodeId, Partition, Stage};
 use stratum_graph::testing::{self, InMemoryGraph};
 use stratum_graph::{Dataset, Direction, Labels, TileEdges};
-use stratum_job::Job;
+use stratum_job::{Job, Precision};
 use stratum_kernels::random::Stream;
 use stratum_model::{Init, Model, Reference, shard};
 use stratum_node::control::{EpochDone, Order, Report, Setup, Start, Task};
@@ -193,7 +193,7 @@ fn diverge(nodes: &mut [Node], peers: &[SocketAddr], model: &Model, job: &Job, s
 }
 
 /// Trains, and starts a new generation from a saved epoch while later ones are under way.
-fn check(seed: u64, case: Case, folder: &Path) -> Result<()> {
+fn check(seed: u64, case: Case, precision: Precision, folder: &Path) -> Result<()> {
     let dice = &mut Dice(Stream::new(seed), 0);
     let is_custom = matches!((case, seed % 2), (Case::Custom | Case::CustomStrips, _) | (Case::LongLists, 1));
     let has_strips = matches!(case, Case::Strips | Case::CustomStrips);
@@ -209,6 +209,7 @@ fn check(seed: u64, case: Case, folder: &Path) -> Result<()> {
     }
     let dataset = testing::dataset(&folder.join("dataset"), &graph);
     let mut job = random_job(dice)?;
+    job.training.precision = precision;
     if has_strips {
         job.model.hidden_channels = [256, 200, 300, 100][seed as usize % 4];
         job.model.num_layers = job.model.num_layers.min(2);
@@ -293,9 +294,11 @@ fn check(seed: u64, case: Case, folder: &Path) -> Result<()> {
 
 fn check_many(case: Case, usual: u64) {
     let cases = std::env::var("STRATUM_RANDOM_GRIDS").map_or(usual, |cases| cases.parse().unwrap());
-    for seed in 0..cases {
+    for (seed, precision) in (0..cases).flat_map(|seed| [(seed, Precision::Float32), (seed, Precision::Int8)])
+    {
         let folder = tempfile::tempdir().unwrap();
-        check(seed, case, folder.path()).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+        check(seed, case, precision, folder.path())
+            .unwrap_or_else(|error| panic!("seed {seed}, {precision:?}: {error:#}"));
     }
 }
 

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
-use stratum_model::{Model, Node, Op, Tape, Value};
+use stratum_model::{Model, Node, Op, Tape, Type, Types, Value};
 
 use crate::Stash;
 use crate::program::{Program, Routine, Work};
@@ -24,7 +24,7 @@ impl Program {
         for (value, spilled) in cut.choose_saved(stash) {
             if spilled { &mut cut.spilled } else { &mut cut.kept }.push(value);
         }
-        let spilled = cut.spilled.iter().map(|&value| cut.node(value).width).collect();
+        let spilled = cut.spilled.iter().map(|&value| cut.node(value).words()).collect();
         Self { forward: cut.forward(true), backward: cut.backward(), evaluate: cut.forward(false), spilled }
     }
 }
@@ -131,7 +131,8 @@ impl Cut<'_> {
             let mut register = lister.get(value);
             // A matrix that is sent on goes back to the pool afterwards, so the stash needs its own.
             if lister.listing.outbound.contains(&register) {
-                register = lister.helper(Op::Detach, value, register, self.node(value).width);
+                register =
+                    lister.helper(Op::Detach, value, register, self.node(value).words(), Types::default());
             }
             lister.listing.to_stash.push(register);
         }
@@ -141,7 +142,7 @@ impl Cut<'_> {
     fn backward(&self) -> Routine {
         let mut lister = Lister::new(self, &self.crossing(self.backward_part(), self.layers.end), true);
         for &value in &self.kept {
-            let register = lister.listing.register(self.node(value).width);
+            let register = lister.listing.register(self.node(value).words());
             lister.listing.from_stash.push(register);
             lister.lasting.insert(value, register);
         }
@@ -170,14 +171,16 @@ struct Lister<'a> {
     lasting: HashMap<Value, Register>,
     /// Ambient and spilled values, which are fetched afresh in each pass.
     passing: HashMap<Value, Register>,
+    /// Values as the type that is not their own, which are likewise made in each pass that needs them.
+    converted: HashMap<Value, Register>,
 }
 
 impl<'a> Lister<'a> {
     fn new(cut: &'a Cut<'a>, inbound: &BTreeSet<Value>, restoring: bool) -> Self {
         let mut listing = Listing::default();
-        listing.inbound = inbound.iter().map(|&value| listing.register(cut.node(value).width)).collect();
+        listing.inbound = inbound.iter().map(|&value| listing.register(cut.node(value).words())).collect();
         let lasting = inbound.iter().copied().zip(listing.inbound.iter().copied()).collect();
-        Self { cut, restoring, listing, lasting, passing: HashMap::new() }
+        Self { cut, restoring, listing, lasting, passing: HashMap::new(), converted: HashMap::new() }
     }
 
     fn send(&mut self, outbound: &BTreeSet<Value>) {
@@ -185,9 +188,30 @@ impl<'a> Lister<'a> {
     }
 
     /// Lists an operation on `value` that is not on the tape.
-    fn helper(&mut self, op: Op, value: Value, register: Register, width: usize) -> Register {
-        let node = Node { op, inputs: vec![value], width, layer: self.cut.node(value).layer };
-        self.listing.push(Work::Compute(node), vec![register], width)
+    fn helper(&mut self, op: Op, value: Value, register: Register, width: usize, types: Types) -> Register {
+        let node = Node { types, ..Node::new(op, &[value], width, self.cut.node(value).layer) };
+        let words = node.words();
+        self.listing.push(Work::Compute(node), vec![register], words)
+    }
+
+    /// Lists the conversion of `value`, which `register` holds as the other type.
+    fn convert(&mut self, value: Value, register: Register, result: Type) -> Register {
+        let (op, operand) = match result {
+            Type::Int8 => (Op::Quantize, Type::Float32),
+            Type::Float32 => (Op::Dequantize, Type::Int8),
+        };
+        self.helper(op, value, register, self.cut.node(value).width, Types { operand, result })
+    }
+
+    fn get_as(&mut self, value: Value, wanted: Type) -> Register {
+        let register = self.get(value);
+        if self.cut.node(value).types.result == wanted {
+            return register;
+        }
+        let converted =
+            self.converted.get(&value).copied().unwrap_or_else(|| self.convert(value, register, wanted));
+        self.converted.insert(value, converted);
+        converted
     }
 
     fn restored_index(&self, value: Value) -> Option<usize> {
@@ -204,7 +228,7 @@ impl<'a> Lister<'a> {
             return register;
         }
         let register = match self.restored_index(value) {
-            Some(index) => self.listing.push(Work::Unspill(index), vec![], self.cut.node(value).width),
+            Some(index) => self.listing.push(Work::Unspill(index), vec![], self.cut.node(value).words()),
             None => self.compute(value),
         };
         if passes { &mut self.passing } else { &mut self.lasting }.insert(value, register);
@@ -219,21 +243,31 @@ impl<'a> Lister<'a> {
                 self.get(input);
             }
         }
-        let mut inputs: Vec<Register> = node.inputs.iter().map(|&input| self.get(input)).collect();
+        let inputs = node.inputs.iter().enumerate();
+        let mut inputs = Vec::from_iter(inputs.map(|(at, &input)| self.get_as(input, node.types.input(at))));
+        let types = Types { result: Type::Float32, ..node.types };
         if node.op.crosses_edges() && !matches!(node.op, Op::Maximum(_)) {
             let width = |at| node.inputs.get(at).map_or(0, |&input| self.cut.node(input).width);
-            inputs.push(self.helper(Op::Peak, node.inputs[0], inputs[0], node.op.groups(width(1), width(2))));
+            inputs.push(self.helper(
+                Op::Peak,
+                node.inputs[0],
+                inputs[0],
+                node.op.groups(width(1), width(2)),
+                types,
+            ));
         }
         if node.op.crosses_edges() {
             self.passing.clear();
+            self.converted.clear();
         }
-        self.listing.push(Work::Compute(node.clone()), inputs, node.width)
+        let floats = self.listing.push(Work::Compute(Node { types, ..node.clone() }), inputs, node.width);
+        if types == node.types { floats } else { self.convert(value, floats, node.types.result) }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use stratum_job::ModelSpec;
+    use stratum_job::{ModelSpec, Precision};
 
     use super::*;
 
@@ -242,8 +276,12 @@ mod tests {
         let spec =
             ModelSpec { kind: kind.into(), num_layers: 32, hidden_channels: 256, ..ModelSpec::default() };
         let model = Model::new(&spec, 100, 7).unwrap();
-        let program =
-            Program::compile(&model, &Tape::new(&model), layers, &Vec::from_iter((0..34).map(stash)));
+        let program = Program::compile(
+            &model,
+            &Tape::new(&model, Precision::Float32),
+            layers,
+            &Vec::from_iter((0..34).map(stash)),
+        );
         (
             program.matrices(1, false)[&256],
             program.forward.exchanges().count() + program.backward.exchanges().count(),

@@ -3,6 +3,7 @@
 //! It runs all of the instructions on one *strip* of the tile's rows before the next, so that its scratch
 //! stays in cache. The few instructions that concern the whole tile keep their work in a *tray* meanwhile.
 
+use stratum_kernels::int8;
 use stratum_model::Model;
 
 use crate::budget::DISK_BLOCK_BYTES;
@@ -11,8 +12,9 @@ use crate::program::{Instruction, Routine, Step, Work};
 /// A strip has about this many words of its widest value.
 const STRIP_WORDS: usize = 16 << 10;
 
-/// With fewer rows, a product would spend too long reading its weights.
-const LEAST_STRIP_ROWS: usize = 64;
+/// With fewer rows, a product would spend too long reading its weights. A strip must also be whole groups of
+/// the rows that an 8-bit gradient rounds together, or the bits would depend on the pass.
+const LEAST_STRIP_ROWS: usize = int8::GROUP_ROWS;
 
 /// The sizes of a pass's buffers.
 pub struct Room {

@@ -128,7 +128,7 @@ impl Programs {
         let score_blocks = Objective::new(labels, training)?.score_blocks();
         let layers_kept = (OPERATIONS_KEPT * model.layers() / model.nodes.len()) as u64;
         Ok(Self {
-            tape: Tape::new(&model),
+            tape: Tape::new(&model, training.precision),
             evaluations_a_batch,
             tally_blocks: 1.0 + evaluations_a_batch * score_blocks as f64,
             recent: Cache::with_weighter(256, layers_kept, Layers),

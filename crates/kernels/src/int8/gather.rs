@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use super::lanes::{IntegerKernel, Integers};
 use super::{parts, row_words};
-use crate::isa::{Isa, prefetch};
+use crate::isa::{Isa, prefetch, vectorized};
 use crate::neighbours::{Grid, round};
 
 /// How many edges ahead a row is asked for.
@@ -45,8 +45,16 @@ impl Multiplier {
 
 /// What one entry adds to a sum on `grid`, if a step of its row is `worth` so much in that sum.
 #[inline(always)]
-pub fn term(entry: i8, worth: f32, grid: Grid) -> i32 {
+fn term(entry: i8, worth: f32, grid: Grid) -> i32 {
     round(f32::from(entry) * Multiplier::near(worth * grid.scale()).value())
+}
+
+/// Adds one row's entries to `sums`, by the definition.
+pub fn add_term(sums: &mut [i64], entries: &[i8], worth: f32, grid: Grid) {
+    vectorized! {
+        let (worth, grid) = (worth, grid);
+        sums.iter_mut().zip(entries).for_each(|(sum, &entry)| *sum += i64::from(term(entry, worth, grid)));
+    }
 }
 
 /// A matrix of 8-bit rows to sum, and lists of which rows.

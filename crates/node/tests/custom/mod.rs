@@ -1,6 +1,7 @@
 //! Random custom models: every operation on every kind of edges, with values that skip layers or go unused.
 
 use stratum_graph::Meta;
+use stratum_job::Precision;
 use stratum_model::{Attention, Builder, Edges, Init, Loops, Model, Op, Tape, Unary, Value};
 
 use crate::Dice;
@@ -13,7 +14,7 @@ pub fn random_model(dice: &mut Dice, meta: &Meta) -> Model {
 pub fn wide_model(dice: &mut Dice, meta: &Meta) -> Model {
     loop {
         let model = with_head_widths(dice, meta, &[70, 100]);
-        let nodes = Tape::new(&model).nodes;
+        let nodes = Tape::new(&model, Precision::Float32).nodes;
         if nodes.iter().any(|node| matches!(node.op, Op::Route { .. }))
             && nodes.iter().any(|node| matches!(node.op, Op::Attend(Attention { derivative: true, .. })))
         {
@@ -72,6 +73,7 @@ fn follow_edges(dice: &mut Dice, net: &mut Builder, x: Value, heads: usize, step
         loops: dice.pick(&[Loops::Keep, Loops::Drop, Loops::One]),
         weighted: dice.below(2) == 0,
         edge_type: dice.pick(&[None, None, Some(1)]),
+        ..Edges::default()
     };
     let width = net.width(x);
     match dice.below(3) {

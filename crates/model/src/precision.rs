@@ -1,0 +1,125 @@
+//! The type of every value on the tape, and of every operation's first operand.
+//!
+//! The compiler, the budget, the planner and the reference all read these, and none knows the job's precision.
+//! With `precision = "int8"`, products and sums over neighbours round their operand, and a value that outlives
+//! its pass is rounded once for all of its readers. Whatever is not named here stays float32.
+
+use stratum_kernels::int8;
+
+use crate::balance::{balanced, magnified};
+use crate::ops::{Node, Op, Unary, Value};
+
+/// Narrower values are degrees, scores and statistics. They cost little, and many are divided by.
+const LEAST_COLUMNS: usize = 16;
+
+/// How a row is held.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Type {
+    /// A 32-bit word for each column.
+    #[default]
+    Float32,
+    /// An 8-bit integer for each column, and one scale: see [`stratum_kernels::int8`].
+    Int8,
+}
+
+impl Type {
+    /// The 32-bit words in a row of so many columns.
+    pub fn words(self, columns: usize) -> usize {
+        match self {
+            Type::Float32 => columns,
+            Type::Int8 => int8::row_words(columns),
+        }
+    }
+
+    fn int8_if(rounded: bool) -> Self {
+        if rounded { Type::Int8 } else { Type::Float32 }
+    }
+}
+
+/// The types of one operation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Types {
+    /// What it takes its first input as. It takes all others as float32.
+    pub operand: Type,
+    /// What its result is rounded to.
+    pub result: Type,
+}
+
+impl Types {
+    /// What it takes an input as.
+    pub fn input(self, position: usize) -> Type {
+        if position == 0 { self.operand } else { Type::Float32 }
+    }
+}
+
+/// Gives 8-bit types to a tape whose first `forward` nodes are the model's.
+pub(crate) fn choose_int8(nodes: &mut [Node], forward: usize, embedding: Value) {
+    let head = nodes[forward - 1].layer;
+    let mut learned: Vec<bool> = Vec::with_capacity(nodes.len());
+    for at in 0..nodes.len() {
+        let node = &nodes[at];
+        learned.push(node.op.parameter().is_some() || node.inputs.iter().any(|input| learned[input.0]));
+        // A dataset's own columns may be in any units, and the head's results are what users get.
+        let may = node.layer != head && node.inputs.first().is_some_and(|x| learned[x.0]);
+        nodes[at].types.operand = Type::int8_if(may && takes_bytes(node, nodes));
+    }
+
+    let (mut is_stored, mut read_as_floats) = (vec![false; nodes.len()], vec![false; nodes.len()]);
+    for (at, node) in nodes.iter().enumerate() {
+        for (position, &Value(input)) in node.inputs.iter().enumerate() {
+            is_stored[input] |= nodes[input].layer != node.layer || (input < forward) != (at < forward);
+            read_as_floats[input] |= node.types.input(position) == Type::Float32;
+        }
+    }
+    let (balanced, magnified, residual) = (balanced(nodes), magnified(nodes), residual(nodes, forward));
+    for (at, node) in nodes.iter_mut().enumerate() {
+        let is_sum = matches!(node.op, Op::Aggregate(_)) && node.types.operand == Type::Int8;
+        let bears_it =
+            node.width >= LEAST_COLUMNS && may_be_rounded(&node.op) && balanced[at] && !magnified[at];
+        let pays = is_sum || is_stored[at] && (!read_as_floats[at] || bears_it && !residual[at]);
+        node.types.result = Type::int8_if(pays && learned[at] && node.layer != head && at != embedding.0);
+    }
+}
+
+/// Whether an operation has an integer form, and is wide enough for it.
+fn takes_bytes(node: &Node, nodes: &[Node]) -> bool {
+    let width = |position: usize| nodes[node.inputs[position].0].width;
+    let suits = |width| (LEAST_COLUMNS..=int8::MOST_INNER).contains(&width);
+    match node.op {
+        Op::MatMul { .. } => suits(width(0)) && suits(node.width),
+        Op::MatrixGradient { .. } => suits(width(0)) && suits(width(1)),
+        Op::Aggregate(_) | Op::Attend(_) => {
+            suits(node.width) && node.op.edges().is_some_and(|it| !it.column_scales)
+        }
+        _ => false,
+    }
+}
+
+/// Attention's sums are not among these, as each head's is still to be divided by a total of its own.
+fn may_be_rounded(op: &Op) -> bool {
+    carries(op) && !matches!(op, Op::Concat) || matches!(op, Op::MatMul { .. })
+}
+
+/// Whether an input's rounding error goes on into the result as it is, with no sum to average it.
+fn carries(op: &Op) -> bool {
+    matches!(op, Op::Combine(_) | Op::Bias(_) | Op::Gain(_) | Op::Multiply | Op::Gate(_) | Op::Dropout { .. })
+        || matches!(op, Op::Map(Unary::Tanh) | Op::Slice(_) | Op::Pad(_) | Op::Concat)
+}
+
+/// For each value, whether it is part of a sum that runs through many layers, such as a residual stream or the
+/// gradient of GCNII's initial residual. A deep layer adds little to such a sum, and rounding would lose it.
+fn residual(nodes: &[Node], forward: usize) -> Vec<bool> {
+    // Layers in the order in which they run: up the model, and then down its gradient.
+    let turn = |at: usize| if at < forward { nodes[at].layer } else { 4 * nodes.len() - nodes[at].layer };
+    let links = || {
+        let users = nodes.iter().enumerate().filter(|(_, node)| carries(&node.op));
+        let all = users.flat_map(|(user, node)| node.inputs.iter().map(move |input| (input.0, user)));
+        all.filter(|&(input, user)| {
+            (input < forward) == (user < forward) && nodes[input].width >= LEAST_COLUMNS
+        })
+    };
+    let (mut first, mut last): (Vec<_>, Vec<_>) = (0..nodes.len()).map(|at| (turn(at), turn(at))).unzip();
+    links().for_each(|(input, user)| first[user] = first[user].min(first[input]));
+    links().rev().for_each(|(input, user)| last[input] = last[input].max(last[user]));
+    (0..nodes.len()).map(|at| first[at] < turn(at) && turn(at) + 1 < last[at]).collect()
+}

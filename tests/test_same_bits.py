@@ -83,11 +83,16 @@ def test_encrypted_links(lab):
     assert_same_bits(lab, lab.job(lab.dataset(graphs.messy()), **grid(3, 2, HUBS, tls=True)))
 
 
-@pytest.mark.parametrize("kind", MODELS)
-def test_machines_with_different_instructions(lab, kind):
+@pytest.mark.parametrize(
+    ("kind", "precision"),
+    [*((kind, "float32") for kind in MODELS), ("gcnii", "int8"), ("sage", "int8")],
+)
+def test_machines_with_different_instructions(lab, kind, precision):
     tables = grid(3, 2, HUBS, machines=3, launcher="manual", listen="127.0.0.1:0")
     model = {"kind": kind, "hidden_channels": 70}
-    job = lab.job(lab.dataset(graphs.messy()), model=model, **tables)
+    job = lab.job(
+        lab.dataset(graphs.messy()), model=model, training={"precision": precision}, **tables
+    )
     training = lab.start("train", job)
     for isa in ("best", "avx2", "portable"):
         place = ["--credentials", job.run.folder / "credentials", "--dir", isa, "--name", isa]
@@ -95,3 +100,11 @@ def test_machines_with_different_instructions(lab, kind):
     training.finish()
     assert len({event["machine"] for event in job.run.events("node_started")}) == 3
     assert job.run.history() == lab.reference(job).history()
+
+
+def test_int8_is_not_float32(lab):
+    dataset, model = lab.dataset(graphs.messy()), {"hidden_channels": 32}
+    rounded = lab.job(dataset, model=model, training={"precision": "int8"}, **grid(3, 2, HUBS))
+    assert_same_bits(lab, rounded)
+    plain = lab.reference(lab.job(dataset, model=model))
+    assert rounded.run.history()[0][1] != plain.history()[0][1]

@@ -123,3 +123,68 @@ fn residual(nodes: &[Node], forward: usize) -> Vec<bool> {
     links().rev().for_each(|(input, user)| last[input] = last[input].max(last[user]));
     (0..nodes.len()).map(|at| first[at] < turn(at) && turn(at) + 1 < last[at]).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use stratum_job::{ModelSpec, Precision};
+
+    use super::*;
+    use crate::{Builder, Edges, Model, Tape};
+
+    /// An encoder, six of `layer`, and a head.
+    fn stack(layer: impl Fn(&mut Builder, Value) -> Value) -> Tape {
+        let mut net = Builder::default();
+        net.begin_layer("encoder");
+        let features = net.push(Op::Features, &[], 32);
+        let first = net.linear(features, "", 32);
+        let last = (0..6).fold(first, |x, depth| {
+            net.begin_layer(&format!("convs.{depth}"));
+            layer(&mut net, x)
+        });
+        net.begin_layer("head");
+        net.linear(last, "", 32);
+        Tape::new(&net.finish(last), Precision::Int8)
+    }
+
+    /// The types of the wide values that `layer` hands on, forward and then backward.
+    fn handed_on(tape: &Tape, layer: usize) -> Vec<Type> {
+        let is_read_elsewhere =
+            |at| tape.nodes.iter().any(|it| it.layer != layer && it.inputs.contains(&Value(at)));
+        let own = tape.nodes.iter().enumerate().filter(|(_, node)| node.layer == layer && node.width >= 32);
+        own.filter(|&(at, _)| is_read_elsewhere(at)).map(|(_, node)| node.types.result).collect()
+    }
+
+    #[test]
+    fn gcnii_hands_on_bytes_but_for_the_running_gradient_of_its_initial_residual() {
+        let model = Model::new(&ModelSpec { num_layers: 6, ..ModelSpec::default() }, 32, 32).unwrap();
+        let tape = Tape::new(&model, Precision::Int8);
+        assert_eq!(handed_on(&tape, 3), [Type::Int8, Type::Float32, Type::Int8]);
+        for node in tape.nodes.iter().filter(|node| matches!(node.op, Op::MatMul { .. })) {
+            assert_eq!(node.types.operand == Type::Int8, (1..=6).contains(&node.layer));
+        }
+    }
+
+    #[test]
+    fn a_residual_stream_stays_float32_both_ways() {
+        let tape = stack(|net, x| {
+            let sum = net.aggregate(x, Edges::default());
+            let more = net.linear(sum, "", 32);
+            net.combine(&[(1.0, x), (1.0, more)])
+        });
+        assert_eq!(handed_on(&tape, 3), [Type::Float32; 2]);
+        assert!(tape.nodes.iter().all(|node| !node.op.crosses_edges() || node.types.operand == Type::Int8));
+    }
+
+    #[test]
+    fn sums_that_are_divided_by_stay_float32() {
+        let tape = stack(|net, x| {
+            let weights = net.map(Unary::Exp, x);
+            let weighted = net.multiply(weights, x);
+            let [sum, total] = [weighted, weights].map(|x| net.aggregate(x, Edges::default()));
+            let share = net.map(Unary::Reciprocal, total);
+            let mean = net.multiply(sum, share);
+            net.linear(mean, "", 32)
+        });
+        assert!(tape.nodes.iter().all(|node| !node.op.crosses_edges() || node.types == Types::default()));
+    }
+}

@@ -43,7 +43,8 @@ pub(super) struct WeightedNorm {
 }
 
 impl WeightedNorm {
-    const OTHERS: Edges = Edges { reversed: false, loops: Loops::Drop, weighted: true, edge_type: None };
+    const OTHERS: Edges =
+        Edges { reversed: false, loops: Loops::Drop, weighted: true, edge_type: None, column_scales: false };
 
     fn new(net: &mut Builder) -> Self {
         let one = net.push(Op::Constant(1.0), &[], 1);

@@ -217,6 +217,19 @@ def test_generating_fits_a_cap_smaller_than_the_graph(lab):
     assert "mixing" in lab.stratum("generate", dataset, "--mixing", 2, code=2).stderr
 
 
+def test_a_tile_full_of_hubs_is_imported_within_the_memory(lab):
+    graph, hubs = graphs.directed(vertices=50_000), 200
+    spokes = np.indices((50_000, hubs), np.uint16).reshape(2, -1)
+    source = lab.source(graph | {"edge_index": spokes, "edge_weight": spokes[0] % 9})
+    cap_bytes, dataset = 150_000_000, lab.fresh("dataset")
+    subprocess.run(
+        [lab.binary, "import", source, dataset, "--memory=100MB", "--keep-order"],
+        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_AS, (cap_bytes, cap_bytes)),
+        check=True,
+    )
+    assert meta(dataset) == imported(lab, source, "--memory=8GB", "--threads=1", "--keep-order")
+
+
 def tables_of(graph: graphs.Graph) -> tuple[dict, dict]:
     """The columns of a table of vertices and of a table of edges."""
     ids = np.array([f"P{7 * vertex:05}" for vertex in range(len(graph["x"]))])

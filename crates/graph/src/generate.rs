@@ -182,7 +182,7 @@ impl<'a> Population<'a> {
         sorter.drain(
             workspace,
             "dropping repeats",
-            |_, pairs| Ok(pairs),
+            |_, pairs| pairs.whole(),
             |mut pairs| {
                 pairs.dedup();
                 pairs.iter().try_for_each(|pair| from.extend(&pair[..1]).and_then(|()| to.extend(&pair[1..])))

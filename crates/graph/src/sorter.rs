@@ -2,16 +2,22 @@
 //!
 //! Every tile's number of records is known beforehand, so runs of tiles that fit a task's buffer each get
 //! their own stretch of one scratch file. Records arrive in any order; a bucket is sorted when it is read back.
+//! A single tile may be too large for that, if it is full of hubs. It is merged on disk, and read in pieces.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::fs::File;
+use std::io::{BufWriter, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytemuck::{cast_slice, cast_slice_mut};
 
-use crate::workspace::{Workspace, runs};
+use crate::workspace::{Workspace, ranges, runs};
+
+pub(crate) const SOURCE_CHANGED: &str = "the source changed while it was being read";
 
 struct Bucket {
     rows: Range<u32>,
@@ -61,10 +67,7 @@ impl<const N: usize> Sorter<N> {
         });
         for (bucket, group) in self.buckets.iter().zip(&groups) {
             let start = bucket.next_free.fetch_add(group.len() as u64, Ordering::Relaxed);
-            ensure!(
-                start + group.len() as u64 <= bucket.space.end,
-                "the source changed while it was being read"
-            );
+            ensure!(start + group.len() as u64 <= bucket.space.end, SOURCE_CHANGED);
             self.file.write_all_at(cast_slice(group), start * Self::RECORD_BYTES)?;
         }
         Ok(())
@@ -75,21 +78,96 @@ impl<const N: usize> Sorter<N> {
         self,
         workspace: &Workspace,
         step: &str,
-        map: impl Fn(Range<u32>, Vec<[u32; N]>) -> Result<R> + Sync,
+        map: impl Fn(Range<u32>, Sorted<N>) -> Result<R> + Sync,
         consume: impl FnMut(R) -> Result<()> + Send,
     ) -> Result<()> {
         let sort = |bucket: &Bucket| {
-            let count = bucket.next_free.load(Ordering::Relaxed) - bucket.space.start;
-            let mut records = vec![[0; N]; count as usize];
-            self.file.read_exact_at(cast_slice_mut(&mut records), bucket.space.start * Self::RECORD_BYTES)?;
-            // One wide integer compares faster than its words do.
-            records.sort_unstable_by_key(|words| {
-                words.iter().fold(0u128, |key, &word| key << 32 | u128::from(word))
-            });
-            map(bucket.rows.clone(), records)
+            let (start, end) = (bucket.space.start, bucket.next_free.load(Ordering::Relaxed));
+            let piece_records = (workspace.task_bytes / Self::RECORD_BYTES).max(1);
+            let sorted = if end - start <= piece_records {
+                Sorted::Held(self.read_sorted(start..end)?)
+            } else {
+                let pieces = ranges(end - start, piece_records).into_iter();
+                let pieces = Vec::from_iter(pieces.map(|piece| start + piece.start..start + piece.end));
+                let file = self.merge(workspace, pieces, piece_records)?;
+                Sorted::Stored { file, count: end - start, piece_records }
+            };
+            map(bucket.rows.clone(), sorted)
         };
         workspace.map_in_order(step, &self.buckets, sort, consume)
     }
+
+    fn read_sorted(&self, span: Range<u64>) -> Result<Vec<[u32; N]>> {
+        let mut records = read(&self.file, span)?;
+        // One wide integer compares faster than its words do.
+        records.sort_unstable_by_key(|words| {
+            words.iter().fold(0u128, |key, &word| key << 32 | u128::from(word))
+        });
+        Ok(records)
+    }
+
+    /// Sorts each piece where it lies, and merges them into a new file with room for `room_records` in memory.
+    fn merge(&self, workspace: &Workspace, pieces: Vec<Range<u64>>, room_records: u64) -> Result<File> {
+        for piece in &pieces {
+            let records = self.read_sorted(piece.clone())?;
+            self.file.write_all_at(cast_slice(&records), piece.start * Self::RECORD_BYTES)?;
+        }
+        let share = room_records.div_ceil(pieces.len() as u64);
+        let mut readers = Vec::from_iter(pieces.into_iter().map(|unread| (unread, Vec::new().into_iter())));
+        let count = readers.len();
+        let mut next_of = |piece: usize| -> Result<_> {
+            let (unread, buffer) = &mut readers[piece];
+            if buffer.len() == 0 {
+                let span = unread.start..unread.end.min(unread.start + share);
+                unread.start = span.end;
+                *buffer = read::<N>(&self.file, span)?.into_iter();
+            }
+            Ok(buffer.next().map(|record| Reverse((record, piece))))
+        };
+        let (mut heads, mut merged) = (BinaryHeap::new(), BufWriter::new(workspace.scratch_file()?));
+        for piece in 0..count {
+            heads.extend(next_of(piece)?);
+        }
+        while let Some(Reverse((record, piece))) = heads.pop() {
+            merged.write_all(cast_slice(&record))?;
+            heads.extend(next_of(piece)?);
+        }
+        Ok(merged.into_inner()?)
+    }
+}
+
+/// A bucket's records, in order.
+pub(crate) enum Sorted<const N: usize> {
+    Held(Vec<[u32; N]>),
+    Stored { file: File, count: u64, piece_records: u64 },
+}
+
+impl<const N: usize> Sorted<N> {
+    /// Visits the records in `span`, in pieces that fit a task's buffer.
+    pub fn scan(&self, span: Range<u64>, mut visit: impl FnMut(&[[u32; N]]) -> Result<()>) -> Result<()> {
+        match self {
+            Self::Held(records) => {
+                visit(records.get(span.start as usize..span.end as usize).context(SOURCE_CHANGED)?)
+            }
+            Self::Stored { file, piece_records, .. } => ranges(span.end - span.start, *piece_records)
+                .into_iter()
+                .try_for_each(|piece| visit(&read(file, span.start + piece.start..span.start + piece.end)?)),
+        }
+    }
+
+    /// All of them at once, for a caller whose tiles are known to be small.
+    pub fn whole(self) -> Result<Vec<[u32; N]>> {
+        match self {
+            Self::Held(records) => Ok(records),
+            Self::Stored { file, count, .. } => read(&file, 0..count),
+        }
+    }
+}
+
+fn read<const N: usize>(file: &File, span: Range<u64>) -> Result<Vec<[u32; N]>> {
+    let mut records = vec![[0; N]; (span.end - span.start) as usize];
+    file.read_exact_at(cast_slice_mut(&mut records), span.start * Sorter::<N>::RECORD_BYTES)?;
+    Ok(records)
 }
 
 /// Splits off the leading records that belong to `row`.

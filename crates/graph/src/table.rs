@@ -48,9 +48,26 @@ impl DataFile {
 /// The checksum of the row or tile at `position`. It is never 0, so a hole in a partial copy never passes,
 /// and it depends on the position, so neither does a misplaced write.
 pub(crate) fn checksum(position: u32, parts: &[&[u8]]) -> u32 {
-    let mut hasher = crc32fast::Hasher::new_with_initial(position);
-    parts.iter().for_each(|part| hasher.update(part));
-    hasher.finalize().max(1)
+    let mut checksum = Checksum::at(position);
+    parts.iter().for_each(|part| checksum.update(part));
+    checksum.finish()
+}
+
+/// A [`checksum`] of bytes that come piece by piece.
+pub(crate) struct Checksum(crc32fast::Hasher);
+
+impl Checksum {
+    pub fn at(position: u32) -> Self {
+        Self(crc32fast::Hasher::new_with_initial(position))
+    }
+
+    pub fn update(&mut self, bytes: &[u8]) {
+        self.0.update(bytes);
+    }
+
+    pub fn finish(self) -> u32 {
+        self.0.finalize().max(1)
+    }
 }
 
 /// What is stored for a row with this [`checksum`].

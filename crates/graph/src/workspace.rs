@@ -76,6 +76,11 @@ impl<'a> Workspace<'a> {
         tempfile::tempfile_in(&self.folder).context("cannot make a scratch file")
     }
 
+    /// A buffer that becomes a scratch file if it outgrows a task's.
+    pub fn spooled_file(&self) -> tempfile::SpooledTempFile {
+        tempfile::spooled_tempfile_in(self.task_bytes as usize, &self.folder)
+    }
+
     /// Creates one of the dataset's files.
     pub fn create(&self, name: &str) -> Result<File> {
         File::create_new(self.output().join(name)).with_context(|| format!("cannot create {name}"))

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 use std::fs::File;
-use std::io::{BufWriter, Write};
+use std::io::{self, BufWriter, Seek, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
@@ -16,11 +16,11 @@ use super::{Census, labels};
 use crate::adjacency::{INDEX_FILE, IndexEntry};
 use crate::meta::{MANIFEST_FILE, Manifest};
 use crate::order::inverse;
-use crate::sorter::{Sorter, take_row};
+use crate::sorter::{SOURCE_CHANGED, Sorted, Sorter};
 use crate::source::{Array, Edge, Source};
-use crate::table::{Table, checksum, salted};
+use crate::table::{Checksum, Table, checksum, salted};
 use crate::workspace::{Workspace, ranges};
-use crate::{Direction, Meta, TileEdges};
+use crate::{Direction, Meta};
 
 /// Tables are hashed in blocks of about this size, which is therefore part of the fingerprint's definition.
 const BLOCK_BYTES: u64 = 1 << 20;
@@ -105,24 +105,29 @@ impl Writer<'_> {
         sorter: Sorter<N>,
         written: &mut Written,
     ) -> Result<()> {
-        let cut_into_tiles = |rows: Range<u32>, records: Vec<[u32; N]>| {
-            let mut records = &records[..];
-            let tiles = rows.step_by(self.meta.tile_rows).map(|first| self.meta.tile_of(first));
-            Ok(tiles.map(|tile| Block::new(self.meta, tile, &mut records)).collect::<Vec<_>>())
+        let cut_into_tiles = |rows: Range<u32>, sorted: Sorted<N>| {
+            let (mut bytes, mut blocks, mut start) = (self.workspace.spooled_file(), Vec::new(), 0);
+            for tile in rows.step_by(self.meta.tile_rows).map(|first| self.meta.tile_of(first)) {
+                let degree = |row: u32| self.census.degrees(self.order[row as usize])[direction as usize];
+                let span = start..start + self.meta.tile_range(tile).map(degree).map(u64::from).sum::<u64>();
+                start = span.end;
+                blocks.push(Block::write(self.meta, tile, &sorted, span, &mut bytes)?);
+            }
+            bytes.rewind()?;
+            Ok((bytes, blocks))
         };
         let mut file = BufWriter::with_capacity(1 << 20, self.workspace.create(direction.file_name())?);
         let mut edges_so_far = 0;
-        sorter.drain(self.workspace, "writing edges", cut_into_tiles, |blocks| {
+        sorter.drain(self.workspace, "writing edges", cut_into_tiles, |(mut bytes, blocks)| {
+            io::copy(&mut bytes, &mut file)?;
             for block in blocks {
-                block.edges.parts().iter().try_for_each(|part| file.write_all(part))?;
-                edges_so_far += block.edges.neighbours.len() as u64;
+                edges_so_far += block.edges;
                 written.index.push(IndexEntry { edges_so_far, checksum: block.checksum });
                 written.content.update(block.digest);
                 block.self_loops.iter().for_each(|&(row, count)| written.self_loops[row as usize] = count);
             }
             Ok(())
         })?;
-        ensure!(edges_so_far == self.meta.edges, "the source changed while it was being read");
         Ok(file.flush()?)
     }
 
@@ -203,9 +208,9 @@ impl Writer<'_> {
     }
 }
 
-/// One tile's edges, ready to be written.
+/// What is known of one tile's edges once they are written.
 struct Block {
-    edges: TileEdges,
+    edges: u64,
     checksum: u32,
     digest: [u8; 32],
     /// The rows that have loops, with their number.
@@ -213,25 +218,50 @@ struct Block {
 }
 
 impl Block {
-    /// Takes the tile's edges from the front of `records`.
-    fn new<const N: usize>(meta: &Meta, tile: TileId, records: &mut &[[u32; N]]) -> Self {
-        let (mut edges, mut self_loops) =
-            (TileEdges { offsets: vec![0], ..TileEdges::default() }, Vec::new());
-        for row in meta.tile_range(tile) {
-            let list = take_row(records, row);
-            edges.neighbours.extend(list.iter().map(|record| record[1]));
-            if meta.edge_types > 0 {
-                edges.types.extend(list.iter().map(|record| record[N - 2] as u16));
+    /// Writes the records in `span`, with a pass over them for each part of the block, so that none is held whole.
+    fn write<const N: usize>(
+        meta: &Meta,
+        tile: TileId,
+        sorted: &Sorted<N>,
+        span: Range<u64>,
+        out: &mut impl Write,
+    ) -> Result<Self> {
+        let rows = meta.tile_range(tile);
+        let (mut offsets, mut loops) = (vec![0u64; rows.len() + 1], vec![0; rows.len()]);
+        sorted.scan(span.clone(), |records| {
+            for list in records.chunk_by(|a, b| a[0] == b[0]) {
+                ensure!(rows.contains(&list[0][0]), SOURCE_CHANGED);
+                let row = (list[0][0] - rows.start) as usize;
+                offsets[row + 1] += list.len() as u64;
+                loops[row] += list.iter().filter(|record| record[0] == record[1]).count() as u32;
             }
-            if meta.weighted {
-                edges.weights.extend(list.iter().map(|record| f32::from_bits(record[N - 1])));
-            }
-            edges.offsets.push(edges.neighbours.len() as u64);
-            let loops = list.iter().filter(|record| record[1] == row).count() as u32;
-            self_loops.extend((loops > 0).then_some((row, loops)));
+            Ok(())
+        })?;
+        (0..rows.len()).for_each(|row| offsets[row + 1] += offsets[row]);
+
+        let (mut checksum, mut digest) = (Checksum::at(tile.0), Sha256::new());
+        let mut put = |bytes: &[u8]| {
+            checksum.update(bytes);
+            digest.update(bytes);
+            Ok(out.write_all(bytes)?)
+        };
+        put(cast_slice(&offsets))?;
+        for word in [1].into_iter().chain(meta.weighted.then_some(N - 1)) {
+            sorted.scan(span.clone(), |records| {
+                put(cast_slice(&Vec::from_iter(records.iter().map(|it| it[word]))))
+            })?;
         }
-        let digest = edges.parts().iter().fold(Sha256::new(), Sha256::chain_update).finalize().into();
-        Self { checksum: checksum(tile.0, &edges.parts()), digest, edges, self_loops }
+        if meta.edge_types > 0 {
+            let types =
+                |records: &[[u32; N]]| Vec::from_iter(records.iter().map(|record| record[N - 2] as u16));
+            sorted.scan(span, |records| put(cast_slice(&types(records))))?;
+        }
+        Ok(Self {
+            edges: offsets[rows.len()],
+            checksum: checksum.finish(),
+            digest: digest.finalize().into(),
+            self_loops: rows.zip(loops).filter(|&(_, count)| count > 0).collect(),
+        })
     }
 }
 

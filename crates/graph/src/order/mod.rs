@@ -13,7 +13,7 @@ use anyhow::Result;
 use rayon::prelude::*;
 
 use crate::import::Census;
-use crate::sorter::{Sorter, take_row};
+use crate::sorter::{Sorted, Sorter, take_row};
 use crate::source::{Edge, Source};
 use crate::workspace::Workspace;
 use links::{Link, Links, Lists, merge_parallel};
@@ -96,7 +96,8 @@ fn weigh_edges(workspace: &Workspace, source: &Source, census: &Census, shuffled
     };
     workspace.map_in_order("reading the graph", &source.edge_tasks(workspace, 16), push, Ok)?;
 
-    let into_lists = |rows: Range<u32>, records: Vec<[u32; 2]>| {
+    let into_lists = |rows: Range<u32>, sorted: Sorted<2>| {
+        let records = sorted.whole()?;
         let (mut lists, mut list, mut records) = (Lists::default(), Vec::new(), &records[..]);
         let link = |&[from, to]: &[u32; 2]| Link { to, weight: scales[from as usize] * scales[to as usize] };
         for row in rows {

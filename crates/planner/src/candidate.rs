@@ -1,10 +1,18 @@
 //! A plan under consideration, and how plans are ranked: by time, with a penalty for each aim missed.
 
 use std::cmp::{Ordering, min_by};
+use std::ops::Range;
+use std::sync::Arc;
 
-use crate::cuts::{Cut, Cutter};
+use stratum_plan::Plan;
+
+use crate::cuts::{Cut, Cutter, Fitted};
 use crate::grids::Grid;
 use crate::layout::Layout;
+use crate::placement::{Alike, Placement, Together};
+use crate::resources::Resources;
+use crate::search::Search;
+use crate::sizes::Sizes;
 
 /// The share of the naive split's bytes that a good plan stays within.
 pub(crate) const TRAFFIC_AIM: f64 = 0.4;
@@ -32,11 +40,25 @@ impl<'a> Candidate<'a> {
         }
         let heavy = unscored.batch_bytes() > TRAFFIC_AIM * layout.naive_batch_bytes();
         let lopsided = layout.placement.crowding > BALANCE_AIM - 0.1;
-        let many_links = layout.split.partitions > layout.placement.machines;
+        let many_links = layout.split.partitions() > layout.placement.machines;
         let penalties = [(heavy, MISSED_AIM), (lopsided, MISSED_AIM), (many_links, MANY_LINKS)];
         let penalty: f64 =
             penalties.iter().filter(|(applies, _)| *applies).map(|(_, factor)| factor).product();
         Self { score: unscored.cut.time.seconds * penalty, ..unscored }
+    }
+
+    /// A plan that is already made, on `resources` in place of the search's.
+    pub fn running(search: &Search<'a>, resources: &Resources, plan: &Plan) -> Self {
+        let (stages, machine_of) = (plan.stages() as usize, plan.cells.iter().map(|it| it.machine).collect());
+        let placement = Placement::new(resources, stages, Together::Partition, machine_of);
+        let threads = |class: &Alike| plan.cells[class.partitions[0] * stages].threads as u32;
+        let threads = Vec::from_iter(placement.classes.iter().map(threads));
+        let layout =
+            Layout::new(search, resources, search.graph.of_plan(plan).into(), placement.into(), &threads);
+        let fitted = |(stage, layers): (usize, &Range<usize>)| {
+            Arc::new(Fitted::new(&layout, stage, layers, &plan.stash[layers.clone()]))
+        };
+        Self::new(&layout, Cut::new(&layout, plan.layers.iter().enumerate().map(fitted).collect()))
     }
 
     pub fn best_cut(layout: &Layout<'a>) -> Self {
@@ -69,19 +91,22 @@ impl<'a> Candidate<'a> {
         self.score.is_finite()
     }
 
+    pub fn epoch_seconds(&self) -> f64 {
+        self.cut.time.seconds * self.layout.job.training.batches_per_epoch as f64
+    }
+
     pub fn grid(&self) -> Grid {
-        Grid { partitions: self.layout.split.partitions, stages: self.layout.stages }
+        Grid { partitions: self.layout.split.partitions(), stages: self.layout.stages }
     }
 
     /// The bytes that all nodes send in a batch, roughly.
     pub fn batch_bytes(&self) -> f64 {
-        let sent = self.cut.stages.iter().map(|stage| stage.time.effort);
-        sent.map(|effort| effort.exchanged_bytes + effort.handed_bytes).sum::<f64>()
-            * f64::from(self.grid().partitions)
+        self.cut.stages.iter().map(|stage| stage.time.bytes).sum()
     }
 
-    pub fn key(&self) -> (u32, u64) {
-        (self.layout.split.partitions, self.layout.split.hub_degree)
+    /// What tells its split from others.
+    pub fn key(&self) -> (Sizes, u64) {
+        (self.layout.split.sizes.clone(), self.layout.split.hub_degree)
     }
 
     pub fn compare(&self, other: &Self) -> Ordering {

@@ -8,8 +8,8 @@ use stratum_kernels::checksum::Seal;
 use stratum_plan::{Counts, Stash, in_flight};
 use stratum_wire::FRAME_OVERHEAD_BYTES;
 
-use crate::layout::Layout;
-use crate::placement::{Placement, Slowness};
+use crate::layout::{Class, Layout};
+use crate::placement::Allotment;
 use crate::prices::PRICES;
 use crate::stage::Work;
 
@@ -52,14 +52,14 @@ impl Time {
 
 /// What one node is asked to do for a batch.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Effort {
+struct Effort {
     /// Work on rows and on edges, as priced. It overlaps the links' work.
     parallel_flops: f64,
     /// Work that only one thread can do.
     serial_flops: f64,
     /// Bytes sent.
-    pub exchanged_bytes: f64,
-    pub handed_bytes: f64,
+    exchanged_bytes: f64,
+    handed_bytes: f64,
     disk_bytes: f64,
 }
 
@@ -68,20 +68,22 @@ pub(crate) struct Effort {
 pub(crate) struct StageTime {
     /// Its time if no other stage is at work.
     pub alone: Time,
-    /// Its mean node's effort.
-    pub effort: Effort,
+    /// How long it takes up the cores, the links and the disks that it may share with other stages.
+    occupied: [f64; 3],
+    /// The bytes that all its nodes send.
+    pub bytes: f64,
 }
 
 impl Layout<'_> {
     /// The bytes that a node sends, and as many that it receives, to add up its stage's gradients.
     pub fn gradient_bytes(&self, work: &Work) -> f64 {
-        let partitions = f64::from(self.split.partitions);
+        let partitions = f64::from(self.split.partitions());
         2.0 * (partitions - 1.0) * (work.summed_bytes / partitions + FRAME_OVERHEAD_BYTES as f64)
     }
 
     /// The bytes that a node sends to its stage's other nodes, and receives from them.
     pub fn exchanged_bytes(&self, work: &Work, counts: &Counts) -> [f64; 2] {
-        let peers = u64::from(self.split.partitions - 1);
+        let peers = u64::from(self.split.partitions() - 1);
         let mut bytes = [self.gradient_bytes(work); 2];
         for (way, flow) in [counts.forward, counts.backward].into_iter().enumerate() {
             let sent = (flow.rows_out, flow.bits_out, counts.mirrored, flow.rows_in);
@@ -111,13 +113,13 @@ impl Layout<'_> {
     }
 
     /// How much slower cores are for working side by side, if each node at work has `threads`.
-    fn contention(&self, threads: u32) -> f64 {
-        let Placement { sharers_alone, sharers_at_once, cores_at_once, .. } = *self.placement;
+    fn contention(&self, allotment: &Allotment, threads: u32) -> f64 {
+        let Allotment { sharers_alone, sharers_at_once, cores_at_once, .. } = *allotment;
         let nodes = sharers_at_once.min(sharers_alone * self.in_flight() as f64);
         (nodes * f64::from(threads)).min(sharers_at_once * cores_at_once).powf(PRICES.contention)
     }
 
-    fn effort(&self, work: &Work, counts: &Counts) -> Effort {
+    fn effort(&self, class: &Class, work: &Work, counts: &Counts) -> Effort {
         let rows = self.graph.rows(counts) as f64;
         let [sent, received] = self.exchanged_bytes(work, counts);
         let row = PRICES.product_flop * work.product_flops
@@ -141,8 +143,8 @@ impl Layout<'_> {
             + PRICES.socket_byte * (sent + received);
         let serial = PRICES.handed_byte * handed_bytes + PRICES.parameter * work.parameters;
         Effort {
-            parallel_flops: parallel * self.contention(self.threads),
-            serial_flops: serial * self.contention(1),
+            parallel_flops: parallel * self.contention(&class.allotment, class.threads),
+            serial_flops: serial * self.contention(&class.allotment, 1),
             exchanged_bytes: sent.max(received),
             handed_bytes,
             disk_bytes: 8.0 * work.spilled_words * rows,
@@ -157,17 +159,41 @@ impl Layout<'_> {
         counts.tiles.div_ceil(round_tiles as u64)
     }
 
+    /// Every exchange waits for the slowest class.
     pub fn stage_time(&self, layers: &Range<usize>, stash: &[Stash]) -> StageTime {
         let work = self.programs.work(layers, stash);
-        let (mean, worst) = (self.effort(&work, &self.split.mean), self.effort(&work, &self.split.worst));
-        let (shared, core_flops) = (self.placement.alone, self.placement.core_flops);
+        let both = |a: StageTime, b: StageTime| StageTime {
+            alone: a.alone.longer(b.alone),
+            occupied: std::array::from_fn(|kind| a.occupied[kind].max(b.occupied[kind])),
+            bytes: a.bytes + b.bytes,
+        };
+        self.classes.iter().map(|class| self.class_time(class, &work)).reduce(both).expect("there is a class")
+    }
+
+    /// The seconds that one node computes, and that it waits for its disk, if nobody holds it up.
+    pub fn own_seconds(&self, class: &Class, work: &Work, counts: &Counts) -> [f64; 2] {
+        let (effort, Allotment { alone, core_flops, .. }) =
+            (self.effort(class, work, counts), class.allotment);
+        let flop = alone.flop.max(1.0 / self.busy_threads(class, work, counts) / core_flops);
+        [effort.parallel_flops * flop, effort.disk_bytes * alone.disk_byte]
+    }
+
+    /// How many of a node's threads have a round, on average.
+    fn busy_threads(&self, class: &Class, work: &Work, counts: &Counts) -> f64 {
+        let rounds = self.rounds(work, counts).max(1);
+        rounds as f64 / rounds.div_ceil(class.threads.into()) as f64
+    }
+
+    /// A stage's time if no other class held it up.
+    pub fn class_time(&self, class: &Class, work: &Work) -> StageTime {
+        let (mean, worst) = (self.effort(class, work, &class.mean), self.effort(class, work, &class.worst));
+        let Allotment { alone: shared, at_once, core_flops, .. } = class.allotment;
         // Either the machine's cores are the limit, or the slowest node's threads are.
         let computing = |of: fn(&Effort) -> f64, threads: f64| {
             (of(&mean) * shared.flop).max(of(&worst) / threads / core_flops)
         };
-        let rounds = self.rounds(&work, &self.split.worst);
-        let busy_threads = rounds as f64 / rounds.div_ceil(self.threads.into()) as f64;
-        let straggling = if self.split.partitions > 1 { PRICES.straggling } else { 0.0 };
+        let busy_threads = self.busy_threads(class, work, &class.worst);
+        let straggling = if self.split.partitions() > 1 { PRICES.straggling } else { 0.0 };
         let parallel = computing(|effort| effort.parallel_flops, busy_threads) * (1.0 + straggling);
         let serial = computing(|effort| effort.serial_flops, 1.0);
 
@@ -178,9 +204,17 @@ impl Layout<'_> {
         let for_threads = PRICES.thread_step * work.steps + PRICES.thread_parameter * work.parameters;
         let for_peers = PRICES.peer_exchange * work.exchanges.iter().sum::<f64>();
         let waiting =
-            for_threads * f64::from(self.threads - 1) + for_peers * f64::from(self.split.partitions - 1);
+            for_threads * f64::from(class.threads - 1) + for_peers * f64::from(self.split.partitions() - 1);
         let seconds = parallel + serial + link_seconds + disk_seconds + waiting / core_flops;
-        StageTime { alone: Time { seconds, link_seconds, disk_seconds }, effort: mean }
+        StageTime {
+            alone: Time { seconds, link_seconds, disk_seconds },
+            occupied: [
+                (mean.parallel_flops + mean.serial_flops) * at_once.flop,
+                mean.exchanged_bytes * at_once.exchanged_byte + mean.handed_bytes * at_once.handed_byte,
+                mean.disk_bytes * at_once.disk_byte,
+            ],
+            bytes: (mean.exchanged_bytes + mean.handed_bytes) * f64::from(class.partitions),
+        }
     }
 
     /// A batch's time. A pipeline runs as fast as the slowest of: its runs of stages that take turns, and
@@ -194,14 +228,8 @@ impl Layout<'_> {
         if let [only] = runs[..] {
             return only;
         }
-        let Slowness { flop, disk_byte, exchanged_byte, handed_byte } = self.placement.at_once;
-        let mean = |of: &dyn Fn(&Effort) -> f64| {
-            stages.iter().map(|stage| of(&stage.effort)).sum::<f64>() / stages.len() as f64
-        };
-        let computing = mean(&|effort| (effort.parallel_flops + effort.serial_flops) * flop);
-        let link =
-            mean(&|effort| effort.exchanged_bytes * exchanged_byte + effort.handed_bytes * handed_byte);
-        let disk = mean(&|effort| effort.disk_bytes * disk_byte);
+        let [computing, link, disk] = [0, 1, 2]
+            .map(|kind| stages.iter().map(|stage| stage.occupied[kind]).sum::<f64>() / stages.len() as f64);
         let shared = [
             Time { seconds: computing, ..Time::default() },
             Time { seconds: link, link_seconds: link, ..Time::default() },

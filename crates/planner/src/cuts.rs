@@ -39,6 +39,14 @@ pub(crate) struct Fitted {
     pub excess: f64,
 }
 
+impl Fitted {
+    pub fn new(layout: &Layout, stage: usize, layers: &Range<usize>, stash: &[Stash]) -> Self {
+        let (needs, time) = (layout.needs(stage, layers, stash), layout.stage_time(layers, stash));
+        let excess = layout.excess(&needs);
+        Self { layers: layers.clone(), stash: stash.to_vec(), time, excess, budget: needs.budget }
+    }
+}
+
 /// All the stages of a layout.
 #[derive(Clone, Debug)]
 pub(crate) struct Cut {
@@ -47,6 +55,10 @@ pub(crate) struct Cut {
 }
 
 impl Cut {
+    pub fn new(layout: &Layout, stages: Vec<Arc<Fitted>>) -> Self {
+        Self { time: layout.time(&Vec::from_iter(stages.iter().map(|stage| stage.time))), stages }
+    }
+
     /// The worst stage's excess: zero if the cut fits.
     pub fn excess(&self) -> f64 {
         self.stages.iter().map(|stage| stage.excess).fold(0.0, f64::max)
@@ -198,7 +210,7 @@ impl<'a> Cutter<'a> {
             stages.push(self.fitted(stage, start..start + length));
             start += length;
         }
-        Cut { time: self.layout.time(&stages.iter().map(|stage| stage.time).collect::<Vec<_>>()), stages }
+        Cut::new(self.layout, stages)
     }
 
     fn fitted(&mut self, stage: usize, layers: Range<usize>) -> Arc<Fitted> {
@@ -209,18 +221,14 @@ impl<'a> Cutter<'a> {
 
 /// The fastest way to stash that fits, or else the one that comes closest.
 fn fit(layout: &Layout, stage: usize, layers: Range<usize>) -> Fitted {
-    let with = |stash: &[Stash]| {
-        let (budget, time) = (layout.budget(stage, &layers, stash), layout.stage_time(&layers, stash));
-        Fitted { layers: layers.clone(), stash: stash.to_vec(), time, excess: layout.excess(&budget), budget }
-    };
+    let with = |stash: &[Stash]| Fitted::new(layout, stage, &layers, stash);
     let pinned = layout.job.plan.stash;
     let plain = with(&vec![pinned.unwrap_or(Stash::Keep); layers.len()]);
     if pinned.is_some() || plain.excess == 0.0 {
         return plain;
     }
     let in_flight = in_flight(Stage(stage as u32), layout.stages, layout.job.training.staleness);
-    let families =
-        Family::ALL.into_iter().filter(|family| layout.placement.disk_bytes > 0 || !family.spills());
+    let families = Family::ALL.into_iter().filter(|family| layout.disks.spill_bytes > 0 || !family.spills());
     let firsts = families.filter_map(|family| {
         first_to_fit(layout, stage, &layers, &family.ways(layers.len(), in_flight)).map(|way| with(way))
     });
@@ -237,13 +245,11 @@ fn first_to_fit<'w>(
     layers: &Range<usize>,
     ways: &'w [Vec<Stash>],
 ) -> Option<&'w Vec<Stash>> {
-    let budget = |at: usize| layout.budget(stage, layers, &ways[at]);
-    let fill = |way: &Vec<Stash>| {
-        layout.budget(stage, layers, way).memory_bytes() as f64 / layout.placement.memory_bytes as f64
-    };
+    let needs = |at: usize| layout.needs(stage, layers, &ways[at]);
+    let fill = |way: &Vec<Stash>| layout.needs(stage, layers, way).fill;
     let near = || (0..ways.len()).rev().take_while(|&at| fill(&ways[at]) < WORTH_SCANNING);
     let Some(last) = near().find(|&at| fill(&ways[at]) <= 1.0) else { return ways.last() };
     let first = ways[..last].partition_point(|way| fill(way) > 1.0);
-    let fitting = [first].into_iter().chain(near()).find(|&at| layout.excess(&budget(at)) == 0.0);
+    let fitting = [first].into_iter().chain(near()).find(|&at| layout.excess(&needs(at)) == 0.0);
     Some(&ways[fitting.unwrap_or(first)])
 }

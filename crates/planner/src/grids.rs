@@ -6,7 +6,7 @@ use anyhow::Result;
 use stratum_base::bad_input;
 use stratum_job::Job;
 
-use crate::placement::Placement;
+use crate::placement::{Alike, Placement};
 use crate::search::Search;
 
 /// The numbers of partitions and of stages tried are all small ones, and then ones this far apart.
@@ -98,12 +98,15 @@ fn ladder(most: u32) -> impl Iterator<Item = u32> {
     std::iter::successors(Some(1), next)
 }
 
-/// A node's share of the cores, and fewer: each thread costs memory, and needs a tile to work on.
-pub(crate) fn threads_worth_trying(job: &Job, placement: &Placement, tiles: u64) -> BTreeSet<u32> {
-    if let Some(pinned) = job.plan.threads {
-        return [pinned].into();
-    }
+/// For each class, a node's share of the cores, and fewer: each thread costs memory, and needs a tile to work on.
+/// The fewest come first.
+pub(crate) fn threads_worth_trying(job: &Job, placement: &Placement, tiles: u64) -> BTreeSet<Vec<u32>> {
     let in_flight = job.training.staleness.saturating_add(1) as f64;
-    let most = placement.cores_for_each(in_flight).ceil().min(tiles as f64) as u32;
-    [most, most / 2, most / 4, 1].into_iter().filter(|&threads| threads > 0).collect()
+    let threads = |class: &Alike, divisor: u32| {
+        let most = class.allotment.cores_for_each(in_flight).ceil().min(tiles as f64) as u32;
+        job.plan.threads.unwrap_or((most / divisor).max(1))
+    };
+    [1, 2, 4, u32::MAX]
+        .map(|divisor| placement.classes.iter().map(|it| threads(it, divisor)).collect())
+        .into()
 }

@@ -3,6 +3,8 @@
 //! The search is after speed. It trusts estimates and moves one layer at a time, so it can pass over a plan that
 //! only just fits. Here the one aim is to fit: every split that might is counted, and its stages are packed.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use rayon::prelude::*;
 
@@ -11,6 +13,7 @@ use crate::cuts::Cutter;
 use crate::grids::{self, Grid};
 use crate::layout::Layout;
 use crate::search::Search;
+use crate::sizes::Sizes;
 use crate::splits::{Care, Split};
 
 /// A count is taken to be at least this share of its estimate. The lowest that we have seen is 0.88.
@@ -25,8 +28,8 @@ impl<'a> Search<'a> {
         prospects.sort_by(Candidate::compare);
         let mut misses = Vec::new();
         for prospect in prospects {
-            let (grid, (partitions, hub_degree)) = (prospect.grid(), prospect.key());
-            let layouts = self.layouts_of(grid, self.graph.split(partitions, hub_degree, Care::Counted)?);
+            let (grid, (sizes, hub_degree)) = (prospect.grid(), prospect.key());
+            let layouts = self.layouts_of(grid, &self.graph.split(&sizes, hub_degree, Care::Counted)?);
             let best = Candidate::best_among(&layouts);
             if let Some(found) = best.fits().then(|| best.clone()).or_else(|| packed(&layouts)) {
                 return Ok(found);
@@ -38,21 +41,25 @@ impl<'a> Search<'a> {
 
     /// The grid's splits that are worth counting, as estimated.
     fn prospects(&self, grid: Grid) -> Result<Vec<Candidate<'a>>> {
-        let fits = |split: Split| packed(&self.layouts_of(grid, split.into())).is_some();
-        let hub_degrees = self.hub_degrees(grid.partitions);
-        // Placing the tiles takes time, and most grids would not fit even if no edge were cut.
-        if !fits(self.graph.split(grid.partitions, hub_degrees[0], Care::Rough)?.shrunk(0.0)) {
-            return Ok(Vec::new());
-        }
+        let fits = |split: Split| packed(&self.layouts_of(grid, &split.into())).is_some();
         let mut prospects = Vec::new();
-        for hub_degree in hub_degrees {
-            let split = self.graph.split(grid.partitions, hub_degree, Care::Placed)?;
+        for (sizes, hub_degree) in self.splits_of(grid)? {
+            // Placing the tiles takes time, and most grids would not fit even if no edge were cut.
+            let lowest = self.hub_degrees(grid.partitions)[0];
+            if !fits(self.graph.split(&sizes, lowest, Care::Rough)?.shrunk(0.0)) {
+                continue;
+            }
+            let split = self.graph.split(&sizes, hub_degree, Care::Placed)?;
             if fits(split.shrunk(LEAST_SHARE)) {
-                let layouts = self.layouts_of(grid, split);
+                let layouts = self.layouts_of(grid, &split);
                 prospects.push(Candidate::new(&layouts[0], Cutter::new(&layouts[0]).even()));
             }
         }
         Ok(prospects)
+    }
+
+    fn splits_of(&self, grid: Grid) -> Result<BTreeSet<(Sizes, u64)>> {
+        Ok(self.choices(grid)?.into_iter().map(|(_, sizes, hub_degree)| (sizes, hub_degree)).collect())
     }
 }
 
@@ -105,7 +112,7 @@ mod tests {
             let later = brute_force(layout, stage + 1, end);
             let ways = Family::ALL.into_iter().flat_map(|family| family.ways(end - start, in_flight));
             for way in ways.chain([vec![Stash::Keep; end - start]]).filter(|_| !later.is_empty()) {
-                let budget = layout.budget(stage as usize, &(start..end), &way);
+                let budget = layout.needs(stage as usize, &(start..end), &way).budget;
                 let with = |[memory, disk]: &Needs| {
                     [budget.memory_bytes().max(*memory), budget.disk_bytes.max(*disk)]
                 };
@@ -151,8 +158,8 @@ mod tests {
             let mut needs = Vec::new();
             for grid in grids::worth_trying(&roomy) {
                 for hub_degree in roomy.hub_degrees(grid.partitions) {
-                    let split = graph.split(grid.partitions, hub_degree, Care::Counted)?;
-                    needs.extend(brute_force(&roomy.layouts_of(grid, split)[0], 0, 0));
+                    let split = graph.split(&Sizes::even(grid.partitions), hub_degree, Care::Counted)?;
+                    needs.extend(brute_force(&roomy.layouts_of(grid, &split)[0], 0, 0));
                 }
             }
             for [cap_bytes, disk_bytes] in least(needs) {

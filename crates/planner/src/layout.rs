@@ -6,9 +6,12 @@ use std::sync::Arc;
 
 use stratum_base::Stage;
 use stratum_job::Job;
-use stratum_plan::{Budget, Demand, Stash, in_flight};
+use stratum_plan::{Budget, Counts, Demand, Stash, in_flight};
 
-use crate::placement::Placement;
+use crate::cache::Disks;
+use crate::placement::{Allotment, Placement};
+use crate::resources::Resources;
+use crate::search::Search;
 use crate::splits::{Split, Splits};
 use crate::stage::Programs;
 
@@ -20,32 +23,95 @@ pub(crate) struct Layout<'a> {
     pub split: Arc<Split>,
     pub stages: u32,
     pub placement: Arc<Placement>,
+    pub disks: Disks,
+    /// One for each of the placement's.
+    pub classes: Vec<Class>,
+}
+
+/// Partitions on like machines.
+#[derive(Clone, Copy)]
+pub(crate) struct Class {
+    /// What each of their nodes can count on.
+    pub allotment: Allotment,
+    pub partitions: u32,
+    pub mean: Counts,
+    /// A partition that none of them exceeds in any way.
+    pub worst: Counts,
     pub threads: u32,
 }
 
-impl Layout<'_> {
+/// What a stage's nodes need.
+#[derive(Clone, Debug)]
+pub(crate) struct Needs {
+    /// The memory of the largest, and the disk of whichever spills most.
+    pub budget: Budget,
+    /// The greatest share of its memory that any of them fills.
+    pub fill: f64,
+}
+
+impl<'a> Layout<'a> {
+    /// `threads` has an entry for each of the placement's classes.
+    pub fn new(
+        search: &Search<'a>,
+        resources: &Resources,
+        split: Arc<Split>,
+        placement: Arc<Placement>,
+        threads: &[u32],
+    ) -> Self {
+        let Search { job, programs, graph, .. } = *search;
+        let classes = placement.classes.iter().zip(threads).map(|(class, &threads)| {
+            let [mean, worst] = split.mean_and_worst(&class.partitions);
+            Class {
+                allotment: class.allotment,
+                partitions: class.partitions.len() as u32,
+                mean,
+                worst,
+                threads,
+            }
+        });
+        let (classes, stages) = (classes.collect(), placement.machine_of.len() as u32 / split.partitions());
+        let disks = Disks::new(resources, &split.footprints, &placement.machine_of);
+        Self { job, programs, graph, split, stages, placement, disks, classes }
+    }
+
+    /// The most threads that a node has.
+    pub fn threads(&self) -> u32 {
+        self.classes.iter().map(|class| class.threads).max().unwrap_or(1)
+    }
+
+    /// The class of a partition.
+    pub fn class_of(&self, partition: usize) -> &Class {
+        let at = self.placement.classes.iter().position(|class| class.partitions.contains(&partition));
+        &self.classes[at.expect("every partition has a class")]
+    }
+
     /// Those of a grid's layouts that need the least memory for threads.
     pub fn with_fewest_threads(layouts: &[Self]) -> impl Iterator<Item = &Self> {
-        layouts.iter().filter(|layout| layout.threads == layouts[0].threads)
+        layouts.iter().filter(|layout| layout.threads() == layouts[0].threads())
     }
 
     /// The one of a grid's layouts that has the most memory to spare: if it does not fit, another hardly will.
-    pub fn leanest(layouts: &[Self]) -> &Self {
-        let shortfall = |layout: &&Self| {
-            let (length, placement) =
-                (layout.programs.model.layers() / layout.stages as usize, &layout.placement);
-            let needed = layout.budget(0, &(0..length), &vec![Stash::Keep; length]).memory_bytes();
-            (
-                placement.overfull.is_some(),
-                i128::from(needed) - i128::from(placement.memory_bytes),
-                Reverse(placement.disk_bytes),
-            )
+    pub fn leanest<'l>(layouts: &'l [Self]) -> &'l Self {
+        let rated = |layout: &'l Self| {
+            let room = layout.classes.iter().map(|class| layout.room_to_grow(class)).fold(f64::MAX, f64::min);
+            ((layout.disks.overfull.is_some(), -room, Reverse(layout.disks.spill_bytes)), layout)
         };
-        Self::with_fewest_threads(layouts).min_by_key(shortfall).expect("a grid has a layout")
+        let rated = Self::with_fewest_threads(layouts).map(rated);
+        rated.reduce(|best, next| if next.0 < best.0 { next } else { best }).expect("a grid has a layout").1
+    }
+
+    /// How many times as large a class's partitions could be, if its stages were even and kept everything.
+    pub fn room_to_grow(&self, class: &Class) -> f64 {
+        let length = (self.programs.model.layers() - 1).div_ceil(self.stages as usize).max(1);
+        let [empty, full] = [Counts::default(), class.worst].map(|worst| {
+            let budget = self.budget(&Class { worst, ..*class }, 0, &(0..length), &vec![Stash::Keep; length]);
+            budget.memory_bytes() as f64
+        });
+        (class.allotment.memory_bytes as f64 - empty) / (full - empty).max(1.0)
     }
 
     pub fn nodes(&self) -> u32 {
-        self.split.partitions * self.stages
+        self.split.partitions() * self.stages
     }
 
     /// How many stages can be at work at once.
@@ -60,8 +126,21 @@ impl Layout<'_> {
         (model.layers().saturating_sub(2) * row_bytes) as f64 * self.graph.naive_rows(self.nodes())
     }
 
-    /// What no node of a stage exceeds.
-    pub fn budget(&self, stage: usize, layers: &Range<usize>, stash: &[Stash]) -> Budget {
+    pub fn needs(&self, stage: usize, layers: &Range<usize>, stash: &[Stash]) -> Needs {
+        let each = self.classes.iter().map(|class| {
+            let budget = self.budget(class, stage, layers, stash);
+            Needs { fill: budget.memory_bytes() as f64 / class.allotment.memory_bytes.max(1) as f64, budget }
+        });
+        let both = |a: Needs, b: Needs| {
+            let disk_bytes = a.budget.disk_bytes.max(b.budget.disk_bytes);
+            let larger = std::cmp::max_by_key(a.budget, b.budget, Budget::memory_bytes);
+            Needs { budget: Budget { disk_bytes, ..larger }, fill: a.fill.max(b.fill) }
+        };
+        each.reduce(both).expect("a layout has a class")
+    }
+
+    /// What no node of a class exceeds in a stage.
+    fn budget(&self, class: &Class, stage: usize, layers: &Range<usize>, stash: &[Stash]) -> Budget {
         let demand = Demand {
             meta: &self.graph.meta,
             model: &self.programs.model,
@@ -71,22 +150,22 @@ impl Layout<'_> {
             layers: layers.clone(),
             stage: Stage(stage as u32),
             stages: self.stages,
-            partitions: self.split.partitions,
-            counts: &self.split.worst,
+            partitions: self.split.partitions(),
+            counts: &class.worst,
             hubs: self.split.hubs,
             largest_tile_edges: self.graph.largest_tile_edges,
-            threads: self.threads as usize,
+            threads: class.threads as usize,
             tls: self.job.cluster.tls,
         };
         demand.budget()
     }
 
-    /// The share by which `budget` is more than a node may have, or a machine's tiles more than its disk:
-    /// zero if it fits.
-    pub fn excess(&self, budget: &Budget) -> f64 {
+    /// The share by which `needs` are more than a node may have, or a machine's tiles more than its disk:
+    /// zero if they fit.
+    pub fn excess(&self, needs: &Needs) -> f64 {
         let over = |needed: u64, limit: u64| needed.saturating_sub(limit) as f64 / limit.max(1) as f64;
-        over(budget.memory_bytes(), self.placement.memory_bytes)
-            + over(budget.disk_bytes, self.placement.disk_bytes)
-            + self.placement.overfull.map_or(0.0, |machine| over(machine.cached_bytes, machine.disk_bytes))
+        (needs.fill - 1.0).max(0.0)
+            + over(needs.budget.disk_bytes, self.disks.spill_bytes)
+            + self.disks.overfull.map_or(0.0, |machine| over(machine.cached_bytes, machine.disk_bytes))
     }
 }

@@ -4,7 +4,8 @@
 //! estimates every grid from the sample, `cuts` its layers into stages that fit the nodes' own memory
 //! budget, and prices it (`cost`). For the best few it then assigns the tiles (`partition`) and counts
 //! every row (`tally`), so that no plan is accepted on an estimate. Nor is a job refused on a close one
-//! (`last_resort`).
+//! (`last_resort`). Where machines differ, so do the partitions' `sizes`. While a job runs, `replan` fits the
+//! cost model to its epochs and searches again.
 
 mod cache;
 mod candidate;
@@ -23,10 +24,12 @@ mod prediction;
 mod prices;
 mod probe;
 mod refusal;
+mod replan;
 mod resources;
 mod runners_up;
 mod sample;
 mod search;
+mod sizes;
 mod splits;
 mod stage;
 mod stashing;
@@ -43,6 +46,7 @@ pub use description::Description;
 pub use placement::Together;
 pub use prediction::{Item, Planned, Prediction, StageSummary};
 pub use probe::available_memory_bytes;
+pub use replan::{Due, Findings, Measured, Move, Reviews, Running, Spent, replan};
 pub use resources::{Hardware, Machine, Resources};
 pub use runners_up::RunnerUp;
 
@@ -82,4 +86,11 @@ fn choose(job: &Job, model: &Model, graph: &Splits, resources: &Resources) -> Re
         return Err(refusal::explain(&search, first)?.into());
     }
     Ok(Planned::new(first, others, resources))
+}
+
+/// The middle one of some values, or the upper of the two.
+fn median(values: impl Iterator<Item = f64>) -> f64 {
+    let mut values = Vec::from_iter(values);
+    values.sort_by(f64::total_cmp);
+    values.get(values.len() / 2).copied().unwrap_or(f64::NAN)
 }

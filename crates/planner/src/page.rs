@@ -58,6 +58,9 @@ impl Prediction {
                 Together::Stage => "; a stage's partitions share a machine",
             })?;
         }
+        if let [least @ ..1.0, most] = self.partition_sizes {
+            write!(f, "\n  sizes    {least:.2} to {most:.2} times the mean partition, to suit the machines")?;
+        }
         match self.hubs {
             0 => writeln!(f, "\n  hubs     none is split")?,
             hubs => writeln!(
@@ -120,7 +123,7 @@ pub(crate) fn counted(count: u64, noun: &str) -> String {
     format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }
 
-fn duration(seconds: f64) -> String {
+pub(crate) fn duration(seconds: f64) -> String {
     match seconds {
         ..0.01 => format!("{:.1} ms", seconds * 1e3),
         ..1.0 => format!("{:.0} ms", seconds * 1e3),

@@ -1,11 +1,19 @@
 //! Puts the cells of a grid on machines, and sums up what they then have to share.
 
-use crate::cache::Footprint;
-use crate::resources::{Hardware, Machine, Resources};
+use std::cmp::Reverse;
+
+use crate::median;
+use crate::resources::{Hardware, Resources};
 
 /// The share of a link's rate that training reaches: every exchange waits for its last connection.
 /// `journal/all-to-all.md` has the measurements.
 const LINK_SHARE: f64 = 0.8;
+
+/// Partitions are of one class if what they can count on differs by less than this factor.
+const ALIKE: f64 = 1.06;
+
+/// Seconds for a unit of work that no job could notice, such as over loopback.
+const NOTHING: f64 = 1e-30;
 
 /// What the nodes on one machine have in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
@@ -17,8 +25,8 @@ pub enum Together {
     Stage,
 }
 
-/// Seconds that the slowest machine takes for each unit of work that every node is given.
-#[derive(Clone, Copy, Debug, Default)]
+/// Seconds that a machine takes for each unit of work that every one of its nodes is given.
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Slowness {
     /// For each floating-point operation.
     pub flop: f64,
@@ -30,39 +38,102 @@ pub(crate) struct Slowness {
     pub handed_byte: f64,
 }
 
+/// What a node can count on.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Allotment {
+    pub memory_bytes: u64,
+    /// A core's operations a second.
+    pub core_flops: f64,
+    /// Its cores, if one stage works and if all do.
+    pub cores_alone: f64,
+    pub cores_at_once: f64,
+    /// The nodes that share its computer, if one stage works and if all do.
+    pub sharers_alone: f64,
+    pub sharers_at_once: f64,
+    /// If one stage works, and if all do.
+    pub alone: Slowness,
+    pub at_once: Slowness,
+}
+
+impl Allotment {
+    fn of(hardware: &Hardware, cap_bytes: u64, [alone, at_once]: [Claim; 2]) -> Self {
+        let (cores, link) = (f64::from(hardware.cores), LINK_SHARE * hardware.link_bytes_per_second);
+        let slowness = |claim: Claim| Slowness {
+            flop: claim.nodes / cores / hardware.core_flops,
+            disk_byte: claim.nodes / hardware.disk_bytes_per_second,
+            exchanged_byte: claim.exchanging / link,
+            handed_byte: claim.handing / link,
+        };
+        Self {
+            memory_bytes: cap_bytes.min(hardware.memory_bytes / at_once.nodes as u64),
+            core_flops: hardware.core_flops,
+            cores_alone: cores / alone.nodes,
+            cores_at_once: cores / at_once.nodes,
+            sharers_alone: alone.nodes,
+            sharers_at_once: at_once.nodes,
+            alone: slowness(alone),
+            at_once: slowness(at_once),
+        }
+    }
+
+    /// The worse of the two in every way.
+    fn worse(self, other: Self) -> Self {
+        let slower = |a: Slowness, b: Slowness| Slowness {
+            flop: a.flop.max(b.flop),
+            disk_byte: a.disk_byte.max(b.disk_byte),
+            exchanged_byte: a.exchanged_byte.max(b.exchanged_byte),
+            handed_byte: a.handed_byte.max(b.handed_byte),
+        };
+        Self {
+            memory_bytes: self.memory_bytes.min(other.memory_bytes),
+            core_flops: self.core_flops.min(other.core_flops),
+            cores_alone: self.cores_alone.min(other.cores_alone),
+            cores_at_once: self.cores_at_once.min(other.cores_at_once),
+            sharers_alone: self.sharers_alone.max(other.sharers_alone),
+            sharers_at_once: self.sharers_at_once.max(other.sharers_at_once),
+            alone: slower(self.alone, other.alone),
+            at_once: slower(self.at_once, other.at_once),
+        }
+    }
+
+    /// Figures of which less is better.
+    fn costs(&self) -> impl Iterator<Item = f64> {
+        let each = |it: Slowness| [it.flop, it.disk_byte, it.exchanged_byte, it.handed_byte];
+        [self.alone, self.at_once].into_iter().flat_map(each).chain([1.0 / self.memory_bytes.max(1) as f64])
+    }
+
+    fn is_like(&self, other: &Self) -> bool {
+        self.costs().zip(other.costs()).all(|(a, b)| a.max(b) <= ALIKE * a.min(b) + NOTHING)
+    }
+
+    /// The cores for each node at work, if `stages` work at once.
+    pub fn cores_for_each(&self, stages: f64) -> f64 {
+        (self.cores_alone / stages).max(self.cores_at_once)
+    }
+}
+
+/// Partitions on like machines, and what all their nodes can count on.
+#[derive(Debug)]
+pub(crate) struct Alike {
+    pub partitions: Vec<usize>,
+    pub allotment: Allotment,
+}
+
 /// A grid on machines.
 #[derive(Debug)]
 pub(crate) struct Placement {
     pub together: Together,
     /// The position of each node's machine.
     pub machine_of: Vec<u32>,
-    /// The memory and the disk that every node can count on.
-    pub memory_bytes: u64,
-    pub disk_bytes: u64,
-    /// The first machine that has no room for its tiles.
-    pub overfull: Option<Overfull>,
-    /// The slowest core's operations a second.
-    pub core_flops: f64,
-    /// The cores for each node, if one stage works and if all do.
-    pub cores_alone: f64,
-    pub cores_at_once: f64,
-    /// The most nodes that share a computer, if one stage works and if all do.
-    pub sharers_alone: f64,
-    pub sharers_at_once: f64,
-    /// If one stage works, and if all do.
-    pub alone: Slowness,
-    pub at_once: Slowness,
+    pub classes: Vec<Alike>,
+    /// What every node can count on.
+    pub least: Allotment,
     /// How many machines have nodes.
     pub machines: u32,
     /// The most nodes on a machine, over the mean of the machines in use.
     pub crowding: f64,
-}
-
-/// A machine whose disk cannot hold its tiles.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Overfull {
-    pub cached_bytes: u64,
-    pub disk_bytes: u64,
+    /// The most partitions whose tiles one machine needs.
+    most_cached: u32,
 }
 
 /// How much of a machine, or of the host of emulated ones, a set of nodes claims.
@@ -91,7 +162,7 @@ fn add(a: f64, b: f64) -> f64 {
 
 impl Placement {
     /// The good ways to place a grid that has no more cells than there are nodes.
-    pub fn all(resources: &Resources, footprint: Footprint, partitions: u32, stages: u32) -> Vec<Self> {
+    pub fn all(resources: &Resources, partitions: u32, stages: u32) -> Vec<Self> {
         let mut placements: Vec<Self> = Vec::new();
         let cells = partitions * stages;
         let room = |most: u32| resources.machines.iter().map(|machine| machine.nodes.min(most)).sum::<u32>();
@@ -99,7 +170,7 @@ impl Placement {
         for (together, group) in [(Together::Partition, stages), (Together::Stage, partitions)] {
             for most in [even, even.next_multiple_of(group)] {
                 let machine_of = fill(resources, partitions, stages, together, most);
-                let new = Self::new(resources, footprint, stages as usize, together, machine_of);
+                let new = Self::new(resources, stages as usize, together, machine_of);
                 if !placements.iter().any(|known| known.is_as_good_as(&new)) {
                     placements.push(new);
                 }
@@ -108,107 +179,83 @@ impl Placement {
         placements
     }
 
-    fn new(
-        resources: &Resources,
-        footprint: Footprint,
-        stages: usize,
-        together: Together,
-        machine_of: Vec<u32>,
-    ) -> Self {
-        let claims = claims(resources.machines.len(), stages, &machine_of);
-        let cached = footprint.by_machine(resources, stages, &machine_of);
-        let mut placement = Self {
-            together,
-            memory_bytes: resources.cap_bytes,
-            disk_bytes: resources.spill_bytes.unwrap_or(u64::MAX),
-            overfull: None,
-            core_flops: f64::MAX,
-            cores_alone: f64::MAX,
-            cores_at_once: f64::MAX,
-            sharers_alone: 0.0,
-            sharers_at_once: 0.0,
-            alone: Slowness::default(),
-            at_once: Slowness::default(),
-            machines: 0,
-            crowding: 0.0,
-            machine_of,
+    pub fn new(resources: &Resources, stages: usize, together: Together, machine_of: Vec<u32>) -> Self {
+        let over_stages = |by_stage: Vec<Claim>| {
+            [f64::max, add]
+                .map(|each| by_stage.iter().fold(Claim::default(), |all, &one| all.join(one, each)))
         };
-        let mut fullest = 0.0f64;
-        for ((machine, by_stage), cached) in resources.machines.iter().zip(&claims).zip(cached) {
-            let over_stages = |each| by_stage.iter().fold(Claim::default(), |all, &one| all.join(one, each));
-            let (alone, at_once) = (over_stages(f64::max), over_stages(add));
-            if at_once.nodes > 0.0 {
-                let disk_bytes = placement.cache(cached, machine.hardware.disk_bytes);
-                placement.share(&Hardware { disk_bytes, ..machine.hardware }, alone, at_once);
-                placement.machines += 1;
-                fullest = fullest.max(at_once.nodes);
+        let claims = Vec::from_iter(
+            claims(resources.machines.len(), stages, &machine_of).into_iter().map(over_stages),
+        );
+        let cells = machine_of.len();
+        let allot = |&machine: &u32| {
+            let hardware = &resources.machines[machine as usize].hardware;
+            let own = Allotment::of(hardware, resources.cap_bytes, claims[machine as usize]);
+            let everyone =
+                [cells / stages, cells].map(|nodes| Claim { nodes: nodes as f64, ..Claim::default() });
+            let host = resources.host.map(|host| Hardware { core_flops: hardware.core_flops, ..host });
+            host.map_or(own, |host| own.worse(Allotment::of(&host, resources.cap_bytes, everyone)))
+        };
+        let (mut classes, mut founders) = (Vec::<Alike>::new(), Vec::<Allotment>::new());
+        let mut cached = vec![0; claims.len()];
+        for (partition, row) in machine_of.chunks(stages).enumerate() {
+            row.chunk_by(u32::eq).for_each(|same| cached[same[0] as usize] += 1);
+            let allotment = row.iter().map(allot).reduce(Allotment::worse).expect("a grid has a stage");
+            if let Some(at) = founders.iter().position(|founder| founder.is_like(&allotment)) {
+                classes[at].partitions.push(partition);
+                classes[at].allotment = classes[at].allotment.worse(allotment);
+            } else {
+                founders.push(allotment);
+                classes.push(Alike { partitions: vec![partition], allotment });
             }
         }
-        let cells = placement.machine_of.len() as f64;
-        if let Some(host) = &resources.host {
-            let claim = |nodes| Claim { nodes, ..Claim::default() };
-            placement.share(host, claim(cells / stages as f64), claim(cells));
+        let machines = cached.iter().filter(|&&partitions| partitions > 0).count() as u32;
+        let fullest = claims.iter().map(|[_, at_once]| at_once.nodes).fold(0.0, f64::max);
+        Self {
+            together,
+            least: classes.iter().map(|it| it.allotment).reduce(Allotment::worse).expect("a grid has a cell"),
+            classes,
+            machines,
+            crowding: fullest * f64::from(machines) / cells as f64,
+            most_cached: cached.into_iter().max().unwrap_or(0),
+            machine_of,
         }
-        Self { crowding: fullest * f64::from(placement.machines) / cells, ..placement }
-    }
-
-    /// The cores for each node at work, if `stages` work at once.
-    pub fn cores_for_each(&self, stages: f64) -> f64 {
-        (self.cores_alone / stages).max(self.cores_at_once)
-    }
-
-    /// Returns what is left of a disk that holds `cached_bytes` of tiles.
-    fn cache(&mut self, cached_bytes: u64, disk_bytes: u64) -> u64 {
-        if cached_bytes > disk_bytes {
-            self.overfull.get_or_insert(Overfull { cached_bytes, disk_bytes });
-        }
-        disk_bytes.saturating_sub(cached_bytes)
     }
 
     fn is_as_good_as(&self, other: &Self) -> bool {
-        /// Seconds for a unit of work that no job could notice, such as over loopback.
-        const NOTHING: f64 = 1e-30;
         let costs = |it: &Self| {
-            let slowness =
-                [it.alone, it.at_once].map(|s| [s.flop, s.disk_byte, s.exchanged_byte, s.handed_byte]);
-            let others =
-                [it.crowding, -(it.memory_bytes as f64), -(it.disk_bytes as f64), -f64::from(it.machines)];
-            [slowness[0], slowness[1], others].into_iter().flatten()
+            Vec::from_iter(it.least.costs().chain([
+                it.crowding,
+                it.most_cached.into(),
+                -f64::from(it.machines),
+            ]))
         };
-        self.overfull.is_some() <= other.overfull.is_some()
-            && costs(self).zip(costs(other)).all(|(mine, theirs)| mine <= theirs + NOTHING)
-    }
-
-    fn share(&mut self, hardware: &Hardware, alone: Claim, at_once: Claim) {
-        let cores = f64::from(hardware.cores);
-        self.memory_bytes = self.memory_bytes.min(hardware.memory_bytes / at_once.nodes as u64);
-        self.disk_bytes = self.disk_bytes.min(hardware.disk_bytes / at_once.nodes as u64);
-        self.core_flops = self.core_flops.min(hardware.core_flops);
-        self.sharers_alone = self.sharers_alone.max(alone.nodes);
-        self.sharers_at_once = self.sharers_at_once.max(at_once.nodes);
-        self.cores_alone = self.cores_alone.min(cores / alone.nodes);
-        self.cores_at_once = self.cores_at_once.min(cores / at_once.nodes);
-        for (slowness, claim) in [(&mut self.alone, alone), (&mut self.at_once, at_once)] {
-            let link = LINK_SHARE * hardware.link_bytes_per_second;
-            *slowness = Slowness {
-                flop: slowness.flop.max(claim.nodes / cores / hardware.core_flops),
-                disk_byte: slowness.disk_byte.max(claim.nodes / hardware.disk_bytes_per_second),
-                exchanged_byte: slowness.exchanged_byte.max(claim.exchanging / link),
-                handed_byte: slowness.handed_byte.max(claim.handing / link),
-            };
-        }
+        costs(self).into_iter().zip(costs(other)).all(|(mine, theirs)| mine <= theirs + NOTHING)
     }
 }
 
-/// Fills the machines in turn with up to `most` nodes, the fastest first.
+/// Gives up to `most` nodes to each of the fastest machines. They take their cells in the order of their
+/// positions, so that a machine keeps its partition when its speed changes.
 fn fill(resources: &Resources, partitions: u32, stages: u32, together: Together, most: u32) -> Vec<u32> {
+    let all = || resources.machines.iter().map(|machine| &machine.hardware);
+    let (flops, link) =
+        (median(all().map(Hardware::flops)), median(all().map(|it| it.link_bytes_per_second)));
     let mut machines: Vec<_> = (0u32..).zip(&resources.machines).collect();
-    machines.sort_by_key(|(_, Machine { hardware, nodes, .. })| {
-        std::cmp::Reverse((hardware.cores, most.min(*nodes), hardware.link_bytes_per_second as u64))
+    machines.sort_by_key(|(_, machine)| {
+        let speeds = [machine.hardware.flops() / flops, machine.hardware.link_bytes_per_second / link];
+        let [weaker, stronger] = [f64::min, f64::max].map(|pick| pick(speeds[0], speeds[1]).to_bits());
+        Reverse((weaker, stronger, most.min(machine.nodes), machine.hardware.memory_bytes))
     });
-    let seats =
-        |&(index, machine): &(u32, &Machine)| std::iter::repeat_n(index, machine.nodes.min(most) as usize);
-    let seats: Vec<u32> = machines.iter().flat_map(seats).collect();
+    let mut left = partitions * stages;
+    let mut taken = Vec::from_iter(machines.into_iter().map(|(index, machine)| {
+        let nodes = machine.nodes.min(most).min(left);
+        left -= nodes;
+        (Reverse(nodes), index)
+    }));
+    taken.sort_unstable();
+    let seats = Vec::from_iter(
+        taken.into_iter().flat_map(|(Reverse(nodes), index)| std::iter::repeat_n(index, nodes as usize)),
+    );
     let seat = |node: u32| match together {
         Together::Partition => node,
         Together::Stage => node % stages * partitions + node / stages,

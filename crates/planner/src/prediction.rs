@@ -35,8 +35,10 @@ pub struct Prediction {
     pub machines: u32,
     /// What the nodes on a machine have in common.
     pub together: Together,
-    /// Each node's threads.
+    /// The most threads that a node has.
     pub threads: u32,
+    /// The smallest partition's size and the largest's, over the mean. They differ where machines do.
+    pub partition_sizes: [f64; 2],
     /// The degree above which a vertex is split.
     pub hub_degree: u64,
     /// Vertices that are split.
@@ -116,19 +118,21 @@ impl Prediction {
         let (total, busiest) = (moved.iter().sum::<f64>(), moved.iter().copied().fold(0.0, f64::max));
         let disks = resources.machines.iter().map(|machine| machine.hardware.disk_bytes_per_second);
         let mut prediction = Self {
-            partitions: split.partitions,
+            partitions: split.partitions(),
             stages: layout.stages,
             idle_nodes: resources.nodes() - layout.nodes(),
             machines: layout.placement.machines,
             together: layout.placement.together,
-            threads: layout.threads,
+            threads: layout.threads(),
+            partition_sizes: [f64::min, f64::max]
+                .map(|pick| split.sizes.shares().into_iter().fold(1.0, pick)),
             hub_degree: split.hub_degree,
             hubs: split.hubs,
             mirrors: split.counts.iter().map(|counts| counts.mirrors).sum(),
             epoch_seconds: time.seconds,
             link_seconds: time.link_seconds,
             disk_seconds: time.disk_seconds,
-            core_gflops: layout.placement.core_flops / 1e9,
+            core_gflops: layout.placement.least.core_flops / 1e9,
             disk_bytes_per_second: disks.fold(f64::MAX, f64::min),
             bytes_between_nodes: (total / 2.0 * batches) as u64,
             gradient_bytes: (winner.gradient_bytes() * batches) as u64,
@@ -160,7 +164,7 @@ impl Prediction {
                 100.0 * TRAFFIC_AIM
             )
         });
-        let lopsided = (self.busiest_machine_ratio > BALANCE_AIM).then(|| {
+        let lopsided = (self.busiest_machine_ratio > BALANCE_AIM * self.partition_sizes[1]).then(|| {
             let ratio = self.busiest_machine_ratio;
             format!("the busiest machine moves {ratio:.2} times the mean, above the aim of {BALANCE_AIM}")
         });
@@ -171,7 +175,10 @@ impl Prediction {
 impl Candidate<'_> {
     fn plan(&self) -> Plan {
         let (layout, split) = (&self.layout, &self.layout.split);
-        let cell = |&machine: &u32| Cell { machine, threads: layout.threads as usize };
+        let cell = |(node, &machine): (usize, &u32)| Cell {
+            machine,
+            threads: layout.class_of(node / layout.stages as usize).threads as usize,
+        };
         Plan {
             owners: split.owners.clone(),
             hub_degree: split.hub_degree,
@@ -180,7 +187,7 @@ impl Candidate<'_> {
             counts: split.counts.clone(),
             layers: self.cut.stages.iter().map(|stage| stage.layers.clone()).collect(),
             stash: self.cut.stages.iter().flat_map(|stage| stage.stash.iter().copied()).collect(),
-            cells: layout.placement.machine_of.iter().map(cell).collect(),
+            cells: layout.placement.machine_of.iter().enumerate().map(cell).collect(),
         }
     }
 
@@ -240,7 +247,7 @@ impl Candidate<'_> {
     /// Says so if nodes cannot have their caps.
     pub(crate) fn short_of_memory(&self, resources: &Resources) -> Option<String> {
         let whose = if resources.host.is_some() { "the host" } else { "a machine" };
-        let each = ByteSize(self.layout.placement.memory_bytes);
+        let each = ByteSize(self.layout.placement.least.memory_bytes);
         (each.0 < resources.cap_bytes)
             .then(|| format!("{whose} has only {each} of free memory for each of its nodes"))
     }

@@ -171,7 +171,7 @@ pub(crate) fn explain(search: &Search, closest: &Candidate) -> Result<Refused> {
     describe_disk(&mut text, closest)?;
     let changes: Vec<String> = Knob::ALL.par_iter().filter_map(|knob| knob.nearest(search)).collect();
     if changes.is_empty() {
-        let lacking = if closest.layout.placement.overfull.is_some() { "disk" } else { "memory" };
+        let lacking = if closest.layout.disks.overfull.is_some() { "disk" } else { "memory" };
         write!(text, "No single change to the job file would fit. It needs machines with more {lacking}.")?;
     } else {
         write!(text, "Any one of these would fit:\n  {}", changes.join("\n  "))?;
@@ -182,7 +182,7 @@ pub(crate) fn explain(search: &Search, closest: &Candidate) -> Result<Refused> {
 fn describe_memory(text: &mut String, closest: &Candidate, resources: &Resources) -> fmt::Result {
     let (grid, memory) = (closest.grid(), closest.fullest_node());
     let needed = closest.cut.peak_node_bytes();
-    let beyond = needed.checked_sub(closest.layout.placement.memory_bytes).filter(|&bytes| bytes > 0);
+    let beyond = needed.checked_sub(closest.layout.placement.least.memory_bytes).filter(|&bytes| bytes > 0);
     writeln!(
         text,
         "The closest plan has {} x {}, and its fullest node needs {}{}:",
@@ -199,8 +199,8 @@ fn describe_memory(text: &mut String, closest: &Candidate, resources: &Resources
 }
 
 fn describe_disk(text: &mut String, closest: &Candidate) -> fmt::Result {
-    let placement = &closest.layout.placement;
-    if let Some(machine) = placement.overfull {
+    let disks = &closest.layout.disks;
+    if let Some(machine) = disks.overfull {
         let (cached, free) = (ByteSize(machine.cached_bytes), ByteSize(machine.disk_bytes));
         writeln!(text, "A machine would cache {cached} of the dataset, and has {free} of free disk.")?;
     }
@@ -210,7 +210,7 @@ fn describe_disk(text: &mut String, closest: &Candidate) -> fmt::Result {
             text,
             "It spills {} a node, and may spill {}.",
             ByteSize(spilled),
-            ByteSize(placement.disk_bytes)
+            ByteSize(disks.spill_bytes)
         )?;
     }
     Ok(())

@@ -28,7 +28,17 @@ pub struct Hardware {
 }
 
 impl Hardware {
-    fn overruled_by(self, stated: &ClusterSpec) -> Self {
+    /// Like cores, or like disks, measure up to this factor away from their median.
+    pub(crate) const SPEED_NOISE: f64 = 1.15;
+    /// The same for links.
+    pub(crate) const LINK_NOISE: f64 = 1.4;
+
+    /// All its cores' operations a second.
+    pub(crate) fn flops(&self) -> f64 {
+        f64::from(self.cores) * self.core_flops
+    }
+
+    pub(crate) fn overruled_by(self, stated: &ClusterSpec) -> Self {
         Self {
             cores: stated.cores.unwrap_or(self.cores),
             memory_bytes: stated.machine_memory.map_or(self.memory_bytes, |size| size.0),
@@ -84,10 +94,12 @@ impl Resources {
             memory_bytes: host.memory_bytes,
             ..host.overruled_by(&job.cluster)
         };
-        Self {
-            host: Some(shared),
-            ..Self::deal_nodes(job, numbered(&job.cluster, machine), host.memory_bytes)
-        }
+        let machines = numbered(&job.cluster, machine);
+        let memories = vec![host.memory_bytes / machines.len().max(1) as u64; machines.len()];
+        let dealt = Self::deal_nodes(job, machines, &memories);
+        let cap_bytes =
+            job.cluster.memory.map_or(host.memory_bytes / u64::from(dealt.nodes().max(1)), |cap| cap.0);
+        Self { host: Some(shared), cap_bytes, ..dealt }
     }
 
     /// The job's number of separate machines, each like `hardware` except where the job says otherwise.
@@ -105,11 +117,13 @@ impl Resources {
     }
 
     /// Separate machines, each with its name and its own probe. The job's nodes are dealt to them evenly.
-    pub fn separate(job: &Job, probed: Vec<(String, Hardware)>) -> Self {
-        let least = probed.iter().map(|(_, hardware)| hardware.overruled_by(&job.cluster).memory_bytes).min();
-        let memory_bytes = least.unwrap_or(0).saturating_mul(probed.len() as u64);
+    pub fn separate(job: &Job, mut probed: Vec<(String, Hardware)>) -> Self {
+        steady(probed.iter_mut().map(|(_, it)| &mut it.core_flops), Hardware::SPEED_NOISE);
+        steady(probed.iter_mut().map(|(_, it)| &mut it.link_bytes_per_second), Hardware::LINK_NOISE);
+        let memories =
+            Vec::from_iter(probed.iter().map(|(_, it)| it.overruled_by(&job.cluster).memory_bytes));
         let cache = if job.keeps_spare_tiles() { Cache::NeededAndSpare } else { Cache::Needed };
-        Self { cache, ..Self::deal_nodes(job, probed, memory_bytes) }
+        Self { cache, ..Self::deal_nodes(job, probed, &memories) }
     }
 
     /// What there would be if the job file were changed to `job`. Added machines are like the first.
@@ -129,27 +143,46 @@ impl Resources {
         self.machines.iter().map(|machine| machine.nodes).sum()
     }
 
-    /// Fills in whichever of the number of nodes and their cap is missing, from `memory_bytes` in all.
-    fn deal_nodes(job: &Job, probed: Vec<(String, Hardware)>, memory_bytes: u64) -> Self {
+    /// Fills in whichever of the number of nodes and their cap is missing, from each machine's memory.
+    fn deal_nodes(job: &Job, probed: Vec<(String, Hardware)>, memories: &[u64]) -> Self {
         let (cluster, count) = (&job.cluster, probed.len().max(1) as u32);
-        let nodes = cluster.nodes.unwrap_or_else(|| {
-            let room = cluster.memory.map_or(1, |cap| memory_bytes / u64::from(count) / cap.0.max(1));
-            let each = room.clamp(1, MOST_DEFAULT_NODES_A_MACHINE) as u32;
-            default_nodes(&job.plan, each * count)
-        });
-        let machine = |(index, (name, hardware)): (u32, (String, Hardware))| Machine {
+        let room = |memory: &u64| {
+            cluster.memory.map_or(1, |cap| memory / cap.0.max(1)).clamp(1, MOST_DEFAULT_NODES_A_MACHINE)
+                as u32
+        };
+        let all_room = memories.iter().map(room).sum();
+        let nodes = cluster.nodes.unwrap_or_else(|| default_nodes(&job.plan, all_room));
+        let machine = |((index, (name, hardware)), memory): ((u32, (String, Hardware)), &u64)| Machine {
             name,
-            nodes: nodes / count + u32::from(index < nodes % count),
+            nodes: if cluster.nodes.is_none() && nodes == all_room {
+                room(memory)
+            } else {
+                nodes / count + u32::from(index < nodes % count)
+            },
             hardware: hardware.overruled_by(cluster),
         };
+        let machines = Vec::from_iter((0..).zip(probed).zip(memories).map(machine));
+        // A plan holds each node to its own machine's memory as well.
+        let roomiest = memories.iter().max().unwrap_or(&0) / u64::from(nodes.div_ceil(count).max(1));
         Self {
-            machines: (0..).zip(probed).map(machine).collect(),
-            cap_bytes: cluster.memory.map_or(memory_bytes / u64::from(nodes.max(1)), |cap| cap.0),
+            machines,
+            cap_bytes: cluster.memory.map_or(roomiest, |cap| cap.0),
             spill_bytes: cluster.disk.map(|size| size.0),
             cache: Cache::Nothing,
             host: None,
         }
     }
+}
+
+/// Takes rates within a factor of `noise` of their median to be the median. A plan is priced by its slowest
+/// machine, which among many would otherwise be the unluckiest measurement.
+pub(crate) fn steady<'a>(rates: impl Iterator<Item = &'a mut f64>, noise: f64) {
+    let rates = Vec::from_iter(rates);
+    let usual = crate::median(rates.iter().map(|rate| **rate));
+    rates
+        .into_iter()
+        .filter(|rate| (usual / noise..usual * noise).contains(*rate))
+        .for_each(|rate| *rate = usual);
 }
 
 fn numbered(cluster: &ClusterSpec, hardware: Hardware) -> Vec<(String, Hardware)> {

@@ -5,6 +5,7 @@ use stratum_base::ByteSize;
 use stratum_plan::Stash;
 
 use crate::candidate::Candidate;
+use crate::layout::Class;
 use crate::search::FINALISTS;
 
 /// A plan that lost. Its counts are mostly estimates.
@@ -23,10 +24,9 @@ pub struct RunnerUp {
 impl Candidate<'_> {
     /// Cores that are at work at once.
     fn busy_cores(&self) -> f64 {
-        let (layout, placement) = (&self.layout, &self.layout.placement);
-        let active = layout.in_flight() as f64;
-        let each = f64::from(layout.threads).min(placement.cores_for_each(active));
-        each * active * f64::from(layout.split.partitions)
+        let active = self.layout.in_flight() as f64;
+        let each = |it: &Class| f64::from(it.threads).min(it.allotment.cores_for_each(active));
+        self.layout.classes.iter().map(|class| each(class) * active * f64::from(class.partitions)).sum()
     }
 
     fn why_behind(&self, winner: &Self) -> String {
@@ -66,11 +66,10 @@ pub(crate) fn runners_up(winner: &Candidate, others: &[Candidate]) -> Vec<Runner
     let one_stage =
         others.iter().position(|other| other.grid().stages == 1).filter(|_| winner.grid().stages > 1);
     let told = others.iter().enumerate().filter(|&(rank, _)| rank + 1 < FINALISTS || Some(rank) == one_stage);
-    let batches = winner.layout.job.training.batches_per_epoch as f64;
     let summary = |(_, other): (usize, &Candidate)| RunnerUp {
         partitions: other.grid().partitions,
         stages: other.grid().stages,
-        epoch_seconds: other.fits().then_some(other.cut.time.seconds * batches),
+        epoch_seconds: other.fits().then_some(other.epoch_seconds()),
         reason: other.why_behind(winner),
     };
     told.map(summary).collect()

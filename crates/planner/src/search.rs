@@ -14,6 +14,7 @@ use crate::grids::{self, Grid};
 use crate::layout::Layout;
 use crate::placement::Placement;
 use crate::resources::Resources;
+use crate::sizes::Sizes;
 use crate::splits::{Care, Split, Splits};
 use crate::stage::Programs;
 
@@ -41,8 +42,8 @@ pub(crate) struct Search<'a> {
 /// What a search has counted.
 #[derive(Default)]
 struct Counted {
-    /// Numbers of partitions, and thresholds.
-    keys: HashSet<(u32, u64)>,
+    /// Sizes of partitions, and thresholds.
+    keys: HashSet<(Sizes, u64)>,
     /// The first split that took longer than its estimate. Later estimates are made as uneven as it is.
     lesson: Option<Arc<Split>>,
 }
@@ -81,19 +82,22 @@ impl<'a> Search<'a> {
         fitted: &mut [Candidate<'a>],
         counted: &mut Counted,
     ) -> Result<Vec<Candidate<'a>>> {
-        let (partitions, hub_degree) = fitted[0].key();
-        counted.keys.insert((partitions, hub_degree));
-        let split = self.graph.split(partitions, hub_degree, Care::Counted)?;
-        let exact = Layout { split: split.clone(), ..fitted[0].layout.clone() };
+        let (sizes, hub_degree) = fitted[0].key();
+        let (partitions, split) = (sizes.partitions(), self.graph.split(&sizes, hub_degree, Care::Counted)?);
+        counted.keys.insert((sizes, hub_degree));
+        let Layout { placement, classes, .. } = &fitted[0].layout;
+        let threads = Vec::from_iter(classes.iter().map(|class| class.threads));
+        let exact = Layout::new(self, self.resources, split.clone(), placement.clone(), &threads);
         let slower = Cutter::new(&exact).bound().seconds / Cutter::new(&fitted[0].layout).bound().seconds;
         let taught = counted.lesson.is_none() && slower > ESTIMATE_ERROR;
         if taught {
-            counted.lesson = Some(split);
+            counted.lesson = Some(split.clone());
         }
         let revise = |candidate: &mut Candidate<'a>| {
             let grid = candidate.grid();
-            *candidate = self.best_of(grid, &self.hub_degrees(grid.partitions), counted)?;
-            (grid.partitions == partitions).then(|| self.best_of(grid, &[hub_degree], counted)).transpose()
+            *candidate = self.best_of(grid, counted)?;
+            let exact = || Candidate::best_among(&self.layouts_of(grid, &split));
+            Ok((grid.partitions == partitions).then(exact))
         };
         let affected = fitted.par_iter_mut().filter(|it| taught || it.grid().partitions == partitions);
         affected.filter_map(|candidate| revise(candidate).transpose()).collect()
@@ -104,7 +108,7 @@ impl<'a> Search<'a> {
         let mut grids = grids::worth_trying(self);
         grids.sort_by_key(|grid| Reverse(grid.partitions * grid.stages));
         grids.iter().par_bridge().any(|&grid| {
-            let layouts = self.layouts(grid, &self.hub_degrees(grid.partitions), &Counted::default());
+            let layouts = self.layouts(grid, &Counted::default());
             layouts.is_ok_and(|layouts| Candidate::best_cut(Layout::leanest(&layouts)).fits())
         })
     }
@@ -112,7 +116,7 @@ impl<'a> Search<'a> {
     /// Every grid with a bound on its score, the most promising last.
     fn bounded_grids(&self) -> Result<Vec<(f64, Grid)>> {
         let bounded = |grid: Grid| {
-            let layouts = self.layouts(grid, &self.hub_degrees(grid.partitions), &Counted::default())?;
+            let layouts = self.layouts(grid, &Counted::default())?;
             let bounds = layouts.iter().map(|layout| Cutter::new(layout).bound().seconds);
             let mut lean = Cutter::new(Layout::leanest(&layouts));
             let strain = (lean.even().time.seconds / lean.bound().seconds).max(1.0);
@@ -146,14 +150,13 @@ impl<'a> Search<'a> {
                 return Ok(());
             }
             waiting.retain(|entry| !next.contains(entry));
-            let best =
-                |&(_, grid): &(f64, Grid)| self.best_of(grid, &self.hub_degrees(grid.partitions), counted);
+            let best = |&(_, grid): &(f64, Grid)| self.best_of(grid, counted);
             fitted.extend(next.par_iter().map(best).collect::<Result<Vec<_>>>()?);
         }
     }
 
-    fn best_of(&self, grid: Grid, hub_degrees: &[u64], counted: &Counted) -> Result<Candidate<'a>> {
-        Ok(Candidate::best_among(&self.layouts(grid, hub_degrees, counted)?))
+    fn best_of(&self, grid: Grid, counted: &Counted) -> Result<Candidate<'a>> {
+        Ok(Candidate::best_among(&self.layouts(grid, counted)?))
     }
 
     pub fn hub_degrees(&self, partitions: u32) -> Vec<u64> {
@@ -165,36 +168,51 @@ impl<'a> Search<'a> {
         }
     }
 
+    /// Each placement of a grid with the sizes and thresholds worth trying on it.
+    pub fn choices(&self, grid: Grid) -> Result<Vec<(Arc<Placement>, Sizes, u64)>> {
+        let (placements, mut choices) = (self.placements(grid), Vec::new());
+        for hub_degree in self.hub_degrees(grid.partitions) {
+            let even = self.graph.split(&Sizes::even(grid.partitions), hub_degree, Care::Rough)?;
+            for placement in &placements {
+                let fastest = self.layouts_on(placement, &even).pop().expect("a node has a thread");
+                let sizes = Sizes::worth_trying(&fastest).into_iter();
+                choices.extend(sizes.map(|sizes| (placement.clone(), sizes, hub_degree)));
+            }
+        }
+        Ok(choices)
+    }
+
     /// The grid's layouts, with each split as well as it is known.
-    fn layouts(&self, grid: Grid, hub_degrees: &[u64], counted: &Counted) -> Result<Vec<Layout<'a>>> {
-        let partitions = grid.partitions;
-        let placed = counted.keys.iter().any(|&(known, _)| known == partitions);
+    fn layouts(&self, grid: Grid, counted: &Counted) -> Result<Vec<Layout<'a>>> {
+        let placed = counted.keys.iter().any(|(known, _)| known.partitions() == grid.partitions);
         let estimate = if placed { Care::Placed } else { Care::Rough };
         let mut layouts = Vec::new();
-        for &hub_degree in hub_degrees {
+        for (placement, sizes, hub_degree) in self.choices(grid)? {
             let care =
-                if counted.keys.contains(&(partitions, hub_degree)) { Care::Counted } else { estimate };
-            let mut split = self.graph.split(partitions, hub_degree, care)?;
+                if counted.keys.contains(&(sizes.clone(), hub_degree)) { Care::Counted } else { estimate };
+            let mut split = self.graph.split(&sizes, hub_degree, care)?;
             if let Some(lesson) = counted.lesson.as_ref().filter(|_| care != Care::Counted) {
                 split = Arc::new(split.as_uneven_as(lesson));
             }
-            layouts.extend(self.layouts_of(grid, split));
+            layouts.extend(self.layouts_on(&placement, &split));
         }
         Ok(layouts)
     }
 
     /// One split with every placement and number of threads. The first has the fewest threads.
-    pub fn layouts_of(&self, Grid { partitions, stages }: Grid, split: Arc<Split>) -> Vec<Layout<'a>> {
-        let Self { job, programs, graph, resources } = *self;
-        let mut layouts = Vec::new();
-        for placement in
-            Placement::all(resources, split.footprint, partitions, stages).into_iter().map(Arc::new)
-        {
-            for threads in grids::threads_worth_trying(job, &placement, split.mean.tiles) {
-                let (split, placement) = (split.clone(), placement.clone());
-                layouts.push(Layout { job, programs, graph, split, stages, placement, threads });
-            }
-        }
-        layouts
+    pub fn layouts_of(&self, grid: Grid, split: &Arc<Split>) -> Vec<Layout<'a>> {
+        self.placements(grid).iter().flat_map(|placement| self.layouts_on(placement, split)).collect()
+    }
+
+    fn placements(&self, Grid { partitions, stages }: Grid) -> Vec<Arc<Placement>> {
+        Placement::all(self.resources, partitions, stages).into_iter().map(Arc::new).collect()
+    }
+
+    fn layouts_on(&self, placement: &Arc<Placement>, split: &Arc<Split>) -> Vec<Layout<'a>> {
+        let threads = grids::threads_worth_trying(self.job, placement, split.mean.tiles);
+        threads
+            .iter()
+            .map(|threads| Layout::new(self, self.resources, split.clone(), placement.clone(), threads))
+            .collect()
     }
 }

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use anyhow::Result;
 use stratum_base::{Partition, TileId};
 use stratum_graph::{Dataset, Direction, Meta};
-use stratum_plan::Counts;
+use stratum_plan::{Counts, Plan};
 
 use crate::cache::Footprint;
 use crate::memo::Memo;
 use crate::partition::{self, EDGES, Load, ROWS, TRAFFIC};
 use crate::sample::Sample;
+use crate::sizes::Sizes;
 use crate::survey::Survey;
 use crate::tally;
 
@@ -34,47 +35,68 @@ pub(crate) enum Care {
 /// One way to split the vertices.
 #[derive(Clone, Debug)]
 pub(crate) struct Split {
-    pub partitions: u32,
+    pub sizes: Sizes,
     pub hub_degree: u64,
     pub hubs: u64,
     /// The mean partition.
     pub mean: Counts,
-    /// A partition that none exceeds in any way.
-    pub worst: Counts,
     pub counts: Vec<Counts>,
-    pub footprint: Footprint,
+    /// For an estimate, the thousandths by which the busiest partition is expected to exceed its `counts`.
+    excess: Counts,
+    pub footprints: Vec<Footprint>,
     /// Each tile's owner, once counted.
     pub owners: Vec<Partition>,
 }
 
 impl Split {
+    pub fn partitions(&self) -> u32 {
+        self.sizes.partitions()
+    }
+
+    /// The mean of some partitions, and one that none of them exceeds in any way.
+    pub fn mean_and_worst(&self, partitions: &[usize]) -> [Counts; 2] {
+        let counts = Vec::from_iter(partitions.iter().map(|&at| self.counts[at]));
+        let raised = |worst, excess| worst + worst * excess / 1000;
+        [tally::mean(&counts, 1), tally::combine(tally::worst(&counts), self.excess, raised)]
+    }
+
     /// This estimate, with its busiest partition as far above the mean as `counted`'s is, or nearer if it has
     /// fewer partitions. Its rows stay as they are, so that it is not thought too big for want of counting.
     pub fn as_uneven_as(&self, counted: &Self) -> Self {
-        let share = (f64::from(self.partitions - 1) / f64::from(counted.partitions.max(2) - 1)).min(1.0);
-        let per_mille =
-            tally::combine(counted.worst, counted.mean, |worst, mean| 1000 * (worst - mean) / mean.max(1));
-        let raised = |mean, excess| mean + (share * (mean * excess / 1000) as f64) as u64;
-        let worst = Counts {
-            tiles: self.mean.tiles,
-            mirrors: self.mean.mirrors,
-            ..tally::combine(self.mean, per_mille, raised)
-        };
-        Self { worst, ..self.clone() }
+        let share = (f64::from(self.partitions() - 1) / f64::from(counted.partitions().max(2) - 1)).min(1.0);
+        let shares = counted.sizes.shares();
+        let usual = crate::median(shares.iter().copied());
+        let [mean, worst] =
+            counted.mean_and_worst(&Vec::from_iter((0..shares.len()).filter(|&at| shares[at] == usual)));
+        let excess = |worst, mean: u64| (share * (1000 * (worst - mean) / mean.max(1)) as f64) as u64;
+        Self {
+            excess: Counts { tiles: 0, mirrors: 0, ..tally::combine(worst, mean, excess) },
+            ..self.clone()
+        }
     }
 
     /// This estimate, if only a `share` of all that it says crosses between partitions really does.
     pub fn shrunk(&self, share: f64) -> Self {
-        let shrink = |count: u64| (share * count as f64) as u64;
-        let mut worst = tally::combine(self.worst, self.worst, |count, _| shrink(count));
-        worst.tiles = self.worst.tiles;
-        for (flow, whole) in
-            [(&mut worst.forward, self.worst.forward), (&mut worst.backward, self.worst.backward)]
-        {
-            flow.local_edges = whole.local_edges + whole.remote_edges - flow.remote_edges;
+        let shrink = |whole: &Counts| {
+            let mut shrunk = Counts { tiles: whole.tiles, ..scaled(*whole, share) };
+            for (flow, whole) in
+                [(&mut shrunk.forward, whole.forward), (&mut shrunk.backward, whole.backward)]
+            {
+                flow.local_edges = whole.local_edges + whole.remote_edges - flow.remote_edges;
+            }
+            shrunk
+        };
+        Self {
+            counts: self.counts.iter().map(shrink).collect(),
+            hubs: (share * self.hubs as f64) as u64,
+            footprints: self.footprints.iter().map(|footprint| footprint.shrunk(share)).collect(),
+            ..self.clone()
         }
-        Self { worst, hubs: shrink(self.hubs), footprint: self.footprint.shrunk(share), ..self.clone() }
     }
+}
+
+fn scaled(counts: Counts, factor: f64) -> Counts {
+    tally::combine(counts, counts, |count, _| (factor * count as f64) as u64)
 }
 
 enum Source<'a> {
@@ -99,8 +121,10 @@ pub(crate) struct Splits<'a> {
     pub far_share: f64,
     source: Source<'a>,
     random_seed: Option<u64>,
-    known: Memo<(u32, u64, Care), Split>,
-    placed: Memo<u32, Vec<Partition>>,
+    /// The owners that the tiles have now, if the job is running. As few as possible are changed.
+    present: Option<(u32, &'a [Partition])>,
+    known: Memo<(Sizes, u64, Care), Split>,
+    placed: Memo<Sizes, Vec<Partition>>,
     naive: Memo<u32, f64>,
 }
 
@@ -114,6 +138,17 @@ impl<'a> Splits<'a> {
         Ok(Self { random_seed, ..Self::new(dataset.meta().clone(), largest_tile_edges, source) })
     }
 
+    /// Splits into as many partitions as `plan` has will then be changes of its own.
+    pub fn starting_from(self, plan: &'a Plan) -> Self {
+        Self { present: Some((plan.partitions(), &plan.owners)), ..self }
+    }
+
+    /// The split of a plan for this graph.
+    pub fn of_plan(&self, plan: &Plan) -> Split {
+        let sizes = Sizes::like(&Vec::from_iter(plan.counts.iter().map(|counts| self.rows(counts) as f64)));
+        self.counted(&sizes, plan.hub_degree, plan.hubs, plan.counts.clone(), plan.owners.clone())
+    }
+
     /// A graph of which there is only a made-up sample, so that nothing can be counted.
     pub fn imagined(meta: Meta, largest_tile_edges: u64, sample: Sample) -> Self {
         Self::new(meta, largest_tile_edges, Source::Description(sample))
@@ -122,7 +157,17 @@ impl<'a> Splits<'a> {
     fn new(meta: Meta, largest_tile_edges: u64, source: Source<'a>) -> Self {
         let (known, placed, naive) = Default::default();
         let far_share = source.sample().far_share();
-        Self { meta, largest_tile_edges, far_share, source, random_seed: None, known, placed, naive }
+        Self {
+            meta,
+            largest_tile_edges,
+            far_share,
+            source,
+            random_seed: None,
+            present: None,
+            known,
+            placed,
+            naive,
+        }
     }
 
     /// The rows that one layer moves, forward and backward, if vertices are hashed over `nodes`.
@@ -143,59 +188,84 @@ impl<'a> Splits<'a> {
         degrees.filter(|&degree| degree < largest).chain([2 * self.meta.edges]).collect()
     }
 
-    pub fn split(&self, partitions: u32, hub_degree: u64, care: Care) -> Result<Arc<Split>> {
-        self.known.try_get((partitions, hub_degree, care), |_| match (&self.source, care) {
-            (Source::Data(survey), Care::Counted) => self.count(survey, partitions, hub_degree),
+    pub fn split(&self, sizes: &Sizes, hub_degree: u64, care: Care) -> Result<Arc<Split>> {
+        let even = Sizes::even(sizes.partitions());
+        self.known.try_get((sizes.clone(), hub_degree, care), |_| match (&self.source, care) {
+            (Source::Data(survey), Care::Counted) => self.count(survey, sizes, hub_degree),
+            _ if *sizes != even => {
+                let Split { mean, hubs, .. } = *self.split(&even, hub_degree, care)?;
+                Ok(self.resized(sizes, hub_degree, mean, hubs))
+            }
             (Source::Data(survey), Care::Placed) => {
-                let owners = self.place(survey, partitions);
-                Ok(self.estimate(partitions, hub_degree, |id| owners[self.meta.tile_of(id).index()].index()))
+                let owners = self.place(survey, sizes);
+                Ok(self.estimate(sizes, hub_degree, |id| owners[self.meta.tile_of(id).index()].index()))
             }
             _ => {
-                let per_vertex = f64::from(partitions) / self.meta.vertices as f64;
-                Ok(self.estimate(partitions, hub_degree, |id| (f64::from(id) * per_vertex) as usize))
+                let per_vertex = f64::from(sizes.partitions()) / self.meta.vertices as f64;
+                Ok(self.estimate(sizes, hub_degree, |id| (f64::from(id) * per_vertex) as usize))
             }
         })
     }
 
-    fn estimate(&self, partitions: u32, hub_degree: u64, owner: impl Fn(u32) -> usize) -> Split {
-        let (mean, hubs) = self.source.sample().estimate(partitions, hub_degree, owner);
-        let mean = Counts { tiles: self.meta.tiles().div_ceil(partitions).into(), ..mean };
-        let counts = vec![mean; partitions as usize];
-        let footprint =
-            Footprint::new(&self.meta, mean.tiles, self.meta.edges / u64::from(partitions), mean.mirrors);
-        Split { partitions, hub_degree, hubs, mean, worst: mean, counts, footprint, owners: Vec::new() }
+    fn estimate(&self, even: &Sizes, hub_degree: u64, owner: impl Fn(u32) -> usize) -> Split {
+        let (mean, hubs) = self.source.sample().estimate(even.partitions(), hub_degree, owner);
+        let mean = Counts { tiles: self.meta.tiles().div_ceil(even.partitions()).into(), ..mean };
+        self.resized(even, hub_degree, mean, hubs)
     }
 
-    fn place(&self, survey: &Survey, partitions: u32) -> Arc<Vec<Partition>> {
-        self.placed.get(partitions, |_| match self.random_seed {
-            Some(seed) => partition::at_random(self.meta.tiles(), partitions, seed),
-            None => partition::split(&survey.tiles, partitions),
+    /// An estimate in which each partition is its share of the `mean` one.
+    fn resized(&self, sizes: &Sizes, hub_degree: u64, mean: Counts, hubs: u64) -> Split {
+        let each = |share: f64| {
+            let tiles = share * f64::from(self.meta.tiles()) / f64::from(sizes.partitions());
+            let counts = Counts { tiles: tiles.ceil() as u64, ..scaled(mean, share) };
+            let edges = share * self.meta.edges as f64 / f64::from(sizes.partitions());
+            (counts, Footprint::new(&self.meta, counts.tiles, edges as u64, counts.mirrors))
+        };
+        let (counts, footprints) = sizes.shares().into_iter().map(each).unzip();
+        let (sizes, excess, owners) = (sizes.clone(), Counts::default(), Vec::new());
+        Split { sizes, hub_degree, hubs, mean, counts, excess, footprints, owners }
+    }
+
+    fn place(&self, survey: &Survey, sizes: &Sizes) -> Arc<Vec<Partition>> {
+        let (partitions, shares) = (sizes.partitions(), sizes.shares());
+        self.placed.get(sizes.clone(), |_| match (self.random_seed, self.present) {
+            (Some(seed), _) => partition::at_random(self.meta.tiles(), partitions, seed),
+            (_, Some((count, owners))) if count == partitions => {
+                partition::rebalance(&survey.tiles, owners, &shares, &[])
+            }
+            _ => partition::split(&survey.tiles, &shares),
         })
     }
 
-    fn count(&self, survey: &Survey, partitions: u32, hub_degree: u64) -> Result<Split> {
+    /// A split whose tiles have their owners, and whose partitions have been counted.
+    fn counted(
+        &self,
+        sizes: &Sizes,
+        hub_degree: u64,
+        hubs: u64,
+        counts: Vec<Counts>,
+        owners: Vec<Partition>,
+    ) -> Split {
+        let Source::Data(survey) = &self.source else { unreachable!("only data can be counted") };
+        let footprint = |(it, edges): (&Counts, u64)| Footprint::new(&self.meta, it.tiles, edges, it.mirrors);
+        let footprints =
+            counts.iter().zip(survey.stored_edges(&owners, sizes.partitions())).map(footprint).collect();
+        let (mean, excess) = (tally::mean(&counts, 1), Counts::default());
+        Split { sizes: sizes.clone(), hub_degree, hubs, mean, counts, excess, footprints, owners }
+    }
+
+    fn count(&self, survey: &Survey, sizes: &Sizes, hub_degree: u64) -> Result<Split> {
         let counted = |owners: Vec<Partition>| -> Result<Split> {
-            let tally = survey.count(&owners, partitions, hub_degree)?;
-            let (mean, worst) = (tally::mean(&tally.counts, 1), tally::worst(&tally.counts));
-            let edges = survey.most_stored_edges(&owners, partitions);
-            let footprint = Footprint::new(&self.meta, worst.tiles, edges, worst.mirrors);
-            Ok(Split {
-                partitions,
-                hub_degree,
-                hubs: tally.hubs,
-                mean,
-                worst,
-                counts: tally.counts,
-                footprint,
-                owners,
-            })
+            let tally = survey.count(&owners, sizes.partitions(), hub_degree)?;
+            Ok(self.counted(sizes, hub_degree, tally.hubs, tally.counts, owners))
         };
-        let first = counted(self.place(survey, partitions).to_vec())?;
+        let first = counted(self.place(survey, sizes).to_vec())?;
         if self.random_seed.is_some() || self.unevenness(&first) <= 1.0 {
             return Ok(first);
         }
         let unexplained = self.unexplained(survey, &first);
-        let second = counted(partition::rebalance(&survey.tiles, &first.owners, &unexplained))?;
+        let second =
+            counted(partition::rebalance(&survey.tiles, &first.owners, &sizes.shares(), &unexplained))?;
         Ok(if self.unevenness(&second) < self.unevenness(&first) { second } else { first })
     }
 
@@ -209,20 +279,23 @@ impl<'a> Splits<'a> {
         load.map(|part| part as f64)
     }
 
-    /// The worst excess over the mean in any kind of load, where 1 is what is tolerated.
+    /// The worst excess over a partition's share of any kind of load, where 1 is what is tolerated.
     fn unevenness(&self, split: &Split) -> f64 {
         let mean = self.load(&split.mean);
-        let excess =
-            |load: Load| (0..3).map(move |kind| (load[kind] / mean[kind].max(1.0) - 1.0) / TOLERATED[kind]);
-        split.counts.iter().flat_map(|counts| excess(self.load(counts))).fold(0.0, f64::max)
+        let excess = |(counts, share): (&Counts, f64)| {
+            let load = self.load(counts);
+            (0..3).map(move |kind| (load[kind] / (share * mean[kind]).max(1.0) - 1.0) / TOLERATED[kind])
+        };
+        split.counts.iter().zip(split.sizes.shares()).flat_map(excess).fold(0.0, f64::max)
     }
 
     /// How far each partition's counted load is from the sum of its tiles' guessed ones.
     fn unexplained(&self, survey: &Survey, split: &Split) -> Vec<Load> {
-        let guessed = survey.tiles.loads_by_owner(split.owners.iter().map(|owner| owner.0), split.partitions);
+        let guessed =
+            survey.tiles.loads_by_owner(split.owners.iter().map(|owner| owner.0), split.partitions());
         let (total, mean) = (survey.tiles.total(), self.load(&split.mean));
         let mut scale: Load =
-            std::array::from_fn(|kind| total[kind] / (mean[kind] * f64::from(split.partitions)).max(1.0));
+            std::array::from_fn(|kind| total[kind] / (mean[kind] * f64::from(split.partitions())).max(1.0));
         scale[ROWS] = 1.0;
         let gap = |(counts, guessed): (&Counts, Load)| {
             std::array::from_fn(|kind| self.load(counts)[kind] * scale[kind] - guessed[kind])

@@ -103,15 +103,15 @@ impl<'a> Survey<'a> {
         parts.map(|part| Ok(part?.0)).try_reduce(empty, |a, b| Ok(a.merged(b)))
     }
 
-    /// The most edges that the tiles of one partition list in one direction.
-    pub fn most_stored_edges(&self, owners: &[Partition], partitions: u32) -> u64 {
+    /// The most edges that each partition's tiles list in one direction.
+    pub fn stored_edges(&self, owners: &[Partition], partitions: u32) -> Vec<u64> {
         let mut edges = vec![[0; 2]; partitions as usize];
         for (tile, owner) in (0..).map(TileId).zip(owners) {
             for way in [Direction::In, Direction::Out] {
                 edges[owner.index()][way as usize] += self.dataset.tile_edge_count(tile, way);
             }
         }
-        edges.into_iter().flatten().max().unwrap_or(0)
+        edges.into_iter().map(|[ins, outs]| u64::max(ins, outs)).collect()
     }
 
     fn end(&self, id: u32) -> End {

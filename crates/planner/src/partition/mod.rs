@@ -1,4 +1,4 @@
-//! Deals tiles to partitions so that few rows cross, and rows, edges and traffic are all even.
+//! Deals tiles to partitions so that few rows cross, and rows, edges and traffic are all shared out as wanted.
 //!
 //! The method is multilevel: merge tiles that belong together into ever larger groups, place the
 //! groups, then take them apart again and move what is misplaced at each level. Communities thus move
@@ -65,22 +65,28 @@ fn plus(a: Load, b: Load) -> Load {
     std::array::from_fn(|kind| a[kind] + b[kind])
 }
 
-/// The owner of each tile. There must be at least as many tiles as partitions; none is left empty.
-pub(crate) fn split(tiles: &TileGraph, partitions: u32) -> Vec<Partition> {
-    let levels = coarsen::levels(tiles, partitions);
+/// The owner of each tile, given each partition's size over the mean. There must be at least as many tiles as
+/// partitions; none is left empty.
+pub(crate) fn split(tiles: &TileGraph, shares: &[f64]) -> Vec<Partition> {
+    let levels = coarsen::levels(tiles, shares.len() as u32);
     let coarsest = levels.last().map_or(tiles, |level| &level.graph);
-    let mut owners = Deal::start(coarsest, partitions);
+    let mut owners = Deal::start(coarsest, shares);
     for level in levels.iter().rev() {
-        let placed = Deal::new(&level.graph, partitions, owners).refined();
+        let placed = Deal::new(&level.graph, shares, owners).refined();
         owners = level.group_of.iter().map(|&group| placed[group as usize]).collect();
     }
-    Deal::new(tiles, partitions, owners).finished()
+    Deal::new(tiles, shares, owners).finished()
 }
 
-/// Evens out `owners` again, given each partition's load that its tiles do not explain, such as mirrors.
-pub(crate) fn rebalance(tiles: &TileGraph, owners: &[Partition], unexplained: &[Load]) -> Vec<Partition> {
-    let owners = owners.iter().map(|owner| owner.0).collect();
-    Deal::new(tiles, unexplained.len() as u32, owners).burdened(unexplained).finished()
+/// Brings `owners` to their shares by moving few tiles, given each partition's load that its tiles do not
+/// explain, such as mirrors.
+pub(crate) fn rebalance(
+    tiles: &TileGraph,
+    owners: &[Partition],
+    shares: &[f64],
+    unexplained: &[Load],
+) -> Vec<Partition> {
+    Deal::new(tiles, shares, owners.iter().map(|owner| owner.0).collect()).burdened(unexplained).finished()
 }
 
 /// Deals the tiles like shuffled cards.
@@ -106,17 +112,32 @@ mod tests {
     #[test]
     fn communities_stay_whole_and_every_load_is_even() {
         let tiles = scattered_cliques(40);
-        let owners = split(&tiles, 5);
+        let owners = split(&tiles, &[1.0; 5]);
         assert!((0..400).all(|tile| owners[tile] == owners[tile % 40]));
         let loads = tiles.loads_by_owner(owners.iter().map(|owner| owner.0), 5);
         assert_eq!(loads, [[80.0 * 256.0, 160.0, 160.0]; 5]);
     }
 
     #[test]
+    fn partitions_get_their_shares_and_a_change_of_shares_moves_few_tiles() {
+        let (tiles, shares) = (scattered_cliques(40), [0.5, 1.125, 1.125, 1.125, 1.125]);
+        let even = split(&tiles, &[1.0; 5]);
+        let moved = rebalance(&tiles, &even, &shares, &[]);
+        assert!(even.iter().zip(&moved).filter(|(was, is)| was != is).count() <= 60);
+        for owners in [split(&tiles, &shares), moved] {
+            let loads = tiles.loads_by_owner(owners.iter().map(|owner| owner.0), 5);
+            assert_eq!(
+                Vec::from_iter(loads.iter().map(|load| load[ROWS] / 256.0)),
+                shares.map(|it| 80.0 * it)
+            );
+        }
+    }
+
+    #[test]
     fn no_partition_is_empty_or_more_than_a_tile_ahead() {
         let tiles = scattered_cliques(3);
         for partitions in 1..=30 {
-            let owners = split(&tiles, partitions);
+            let owners = split(&tiles, &vec![1.0; partitions as usize]);
             for partition in 0..partitions {
                 let owned = owners.iter().filter(|owner| owner.0 == partition).count() as u32;
                 assert!((30 / partitions..=30u32.div_ceil(partitions)).contains(&owned));

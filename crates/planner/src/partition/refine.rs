@@ -1,7 +1,7 @@
 //! Improves a deal one move at a time.
 //!
 //! One cost covers both aims: the ties that are cut, plus a weighted square of each partition's
-//! distance from the mean in each kind of load.
+//! distance from its share of each kind of load.
 
 use stratum_base::Partition;
 
@@ -22,6 +22,8 @@ pub(super) struct Deal<'a> {
     graph: &'a TileGraph,
     owners: Vec<u32>,
     loads: Vec<Load>,
+    /// Each partition's size over the mean.
+    shares: &'a [f64],
     mean: Load,
     weights: Load,
     /// Scratch: one member's ties to each partition. All zero between uses.
@@ -29,40 +31,46 @@ pub(super) struct Deal<'a> {
 }
 
 impl<'a> Deal<'a> {
-    pub fn new(graph: &'a TileGraph, partitions: u32, owners: Vec<u32>) -> Self {
+    pub fn new(graph: &'a TileGraph, shares: &'a [f64], owners: Vec<u32>) -> Self {
+        let partitions = shares.len() as u32;
         let loads = graph.loads_by_owner(owners.iter().copied(), partitions);
         let mean = graph.total().map(|total| (total / f64::from(partitions)).max(f64::MIN_POSITIVE));
-        Self { graph, owners, loads, mean, weights: GENTLE, pull: vec![0.0; partitions as usize] }
+        Self { graph, owners, loads, shares, mean, weights: GENTLE, pull: vec![0.0; partitions as usize] }
     }
 
     /// The better of two starts. Runs of the dataset's order suit a graph with a shape, such as a mesh;
     /// packing the largest groups first suits one made of communities.
-    pub fn start(graph: &'a TileGraph, partitions: u32) -> Vec<u32> {
-        let mut starts = [Self::in_order(graph, partitions), Self::packed(graph, partitions)];
+    pub fn start(graph: &'a TileGraph, shares: &'a [f64]) -> Vec<u32> {
+        let mut starts = [Self::in_order(graph, shares), Self::packed(graph, shares)];
         starts.iter_mut().for_each(Self::settle);
         let [in_order, packed] = starts;
         if in_order.cost() <= packed.cost() { in_order.owners } else { packed.owners }
     }
 
-    fn in_order(graph: &'a TileGraph, partitions: u32) -> Self {
-        let (share, mut before) = (graph.total()[ROWS] / f64::from(partitions), 0.0);
+    fn in_order(graph: &'a TileGraph, shares: &'a [f64]) -> Self {
+        let mean_rows = graph.total()[ROWS] / shares.len() as f64;
+        let (mut before, mut partition, mut end) = (0.0, 0, shares[0]);
         let owner = |load: &Load| {
             before += load[ROWS];
-            (((before - load[ROWS] / 2.0) / share) as u32).min(partitions - 1)
+            while (before - load[ROWS] / 2.0) / mean_rows >= end && partition + 1 < shares.len() {
+                partition += 1;
+                end += shares[partition];
+            }
+            partition as u32
         };
-        Self::new(graph, partitions, graph.loads.iter().map(owner).collect())
+        Self::new(graph, shares, graph.loads.iter().map(owner).collect())
     }
 
-    fn packed(graph: &'a TileGraph, partitions: u32) -> Self {
-        let mut deal = Self::new(graph, partitions, Vec::new());
+    fn packed(graph: &'a TileGraph, shares: &'a [f64]) -> Self {
+        let mut deal = Self::new(graph, shares, Vec::new());
         deal.owners = vec![0; graph.loads.len()];
         let size = |member: usize| (0..3).map(|kind| graph.loads[member][kind] / deal.mean[kind]).sum();
         let mut members: Vec<(f64, usize)> = (0..graph.loads.len()).map(|m| (size(m), m)).collect();
         members.sort_by(|a, b| b.0.total_cmp(&a.0));
         for (_, member) in members {
             let load = graph.loads[member];
-            let crowding = |partition: usize| deal.crowding(deal.loads[partition], load);
-            let emptiest = least_by(0..partitions as usize, crowding).unwrap_or(0);
+            let crowding = |partition: usize| deal.crowding(deal.fullness(partition, load, 0.5), load);
+            let emptiest = least_by(0..shares.len(), crowding).unwrap_or(0);
             deal.owners[member] = emptiest as u32;
             deal.loads[emptiest] = plus(deal.loads[emptiest], load);
         }
@@ -122,12 +130,12 @@ impl<'a> Deal<'a> {
         let mut members = vec![Vec::new(); self.loads.len()];
         self.owners.iter().enumerate().for_each(|(member, &owner)| members[owner as usize].push(member));
         loop {
-            let rows = |partition: usize| self.loads[partition][ROWS];
+            let rows = |partition: usize| self.loads[partition][ROWS] / self.shares[partition];
             let givers = (0..members.len()).filter(|&partition| members[partition].len() > 1);
             let Some(from) = least_by(givers, |partition| -rows(partition)) else { return };
             let empty = members.iter().position(Vec::is_empty);
             let to = empty.or(least_by(0..members.len(), rows)).unwrap_or(0);
-            let narrows = |member: usize| self.graph.loads[member][ROWS] < rows(from) - rows(to);
+            let narrows = |member: usize| self.gap(member, to)[ROWS] < -1e-9;
             let cost = |m: usize| self.balance_change(m, to) + self.tie_to(m, from) - self.tie_to(m, to);
             let movable = members[from].iter().copied().filter(|&member| empty.is_some() || narrows(member));
             let Some(member) = least_by(movable, cost) else { return };
@@ -157,16 +165,28 @@ impl<'a> Deal<'a> {
         2.0 * self.mean[ROWS] * (0..3).map(term).sum::<f64>()
     }
 
-    fn balance_change(&self, member: usize, to: usize) -> f64 {
+    /// A partition's load with some `times` another, over its share.
+    fn fullness(&self, partition: usize, load: Load, times: f64) -> Load {
+        std::array::from_fn(|kind| {
+            (self.loads[partition][kind] + times * load[kind]) / self.shares[partition]
+        })
+    }
+
+    /// How much fuller `to` is than a member's own partition, halfway through its move.
+    fn gap(&self, member: usize, to: usize) -> Load {
         let (from, load) = (self.owners[member] as usize, self.graph.loads[member]);
-        let gap = std::array::from_fn(|kind| self.loads[to][kind] - self.loads[from][kind] + load[kind]);
-        self.crowding(gap, load)
+        plus(self.fullness(to, load, 0.5), self.fullness(from, load, -0.5).map(|part| -part))
+    }
+
+    fn balance_change(&self, member: usize, to: usize) -> f64 {
+        self.crowding(self.gap(member, to), self.graph.loads[member])
     }
 
     fn cost(&self) -> f64 {
         let kept: f64 =
             self.owners.iter().enumerate().map(|(m, &owner)| self.tie_to(m, owner as usize)).sum();
-        (self.loads.iter().map(|&load| self.crowding(load, load)).sum::<f64>() - kept) / 2.0
+        let crowding = |(&load, share): (&Load, &f64)| self.crowding(load, load) / share;
+        (self.loads.iter().zip(self.shares).map(crowding).sum::<f64>() - kept) / 2.0
     }
 }
 

@@ -1,0 +1,119 @@
+//! What a run's epochs took, and the speeds of machines that would explain it.
+
+use crate::candidate::Candidate;
+use crate::layout::Layout;
+use crate::resources::{Hardware, Resources, steady};
+
+/// The links have a part in an epoch's time only if even the busiest machine waits for this share of it.
+const LINK_BOUND: f64 = 0.15;
+
+/// A fit moves the links' rates by no more than this factor.
+const MOST_LINK_FACTOR: f64 = 16.0;
+
+/// The seconds that a machine's nodes spent on an epoch, added up.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Spent {
+    /// On passes and sums.
+    pub computing: f64,
+    /// Waiting for other partitions.
+    pub link: f64,
+    /// Writing spilled rows and reading them back.
+    pub disk: f64,
+}
+
+/// An epoch, or the mean of some. It has an evaluation only if every epoch has one.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Measured {
+    /// Its time.
+    pub seconds: f64,
+    /// By the machines' positions in the plan's resources.
+    pub machines: Vec<Spent>,
+}
+
+impl Measured {
+    /// Applies `each` to every pair of like figures.
+    pub(super) fn combine(&self, other: &Self, each: impl Fn(f64, f64) -> f64) -> Self {
+        let machines = self.machines.iter().zip(&other.machines).map(|(a, b)| Spent {
+            computing: each(a.computing, b.computing),
+            link: each(a.link, b.link),
+            disk: each(a.disk, b.disk),
+        });
+        Self { seconds: each(self.seconds, other.seconds), machines: machines.collect() }
+    }
+
+    /// Whether every machine with nodes waits for the others, so that no machine's cores set the pace.
+    pub fn waits_for_links(&self) -> bool {
+        self.machines.iter().all(|it| it.link >= LINK_BOUND * (it.computing + it.link + it.disk))
+    }
+
+    /// `resources` with the speeds at which the model gives this epoch. `on` puts the plan that was measured
+    /// on any resources.
+    ///
+    /// Cores and disks are timed machine by machine. A slow link makes everybody wait alike, so links keep
+    /// their proportions, and are scaled together to explain the rest of the time.
+    pub(super) fn fit<'a>(
+        &self,
+        resources: &Resources,
+        on: impl Fn(&Resources) -> Candidate<'a>,
+    ) -> Resources {
+        let (mut fitted, expected) = (resources.clone(), expected(&on(resources), resources));
+        self.rescale(&mut fitted, &expected, |spent| spent.computing, |it| &mut it.core_flops);
+        self.rescale(&mut fitted, &expected, |spent| spent.disk, |it| &mut it.disk_bytes_per_second);
+        if resources.host.is_some() {
+            return fitted;
+        }
+        let with_links = |factor: f64| {
+            let mut scaled = fitted.clone();
+            scaled.machines.iter_mut().for_each(|machine| machine.hardware.link_bytes_per_second *= factor);
+            scaled
+        };
+        let (mut slow, mut fast) = match self.waits_for_links() {
+            true => (1.0 / MOST_LINK_FACTOR, MOST_LINK_FACTOR),
+            false => (1.0, MOST_LINK_FACTOR),
+        };
+        for _ in 0..12 {
+            let middle = (slow * fast).sqrt();
+            *(if on(&with_links(middle)).epoch_seconds() > self.seconds { &mut slow } else { &mut fast }) =
+                middle;
+        }
+        with_links(fast)
+    }
+
+    /// Corrects one rate of every machine. One that was not timed keeps its proportion to the others.
+    fn rescale(
+        &self,
+        resources: &mut Resources,
+        expected: &[Spent],
+        seconds: fn(&Spent) -> f64,
+        rate: fn(&mut Hardware) -> &mut f64,
+    ) {
+        let factor = |(expected, spent)| Some(seconds(expected) / seconds(spent)).filter(|it| it.is_normal());
+        let factors = Vec::from_iter(expected.iter().zip(&self.machines).map(factor));
+        if factors.iter().any(Option::is_some) {
+            let usual = crate::median(factors.iter().flatten().copied());
+            for (machine, factor) in resources.machines.iter_mut().zip(factors) {
+                *rate(&mut machine.hardware) *= factor.unwrap_or(usual);
+            }
+            steady(resources.machines.iter_mut().map(|it| rate(&mut it.hardware)), Hardware::SPEED_NOISE);
+        }
+    }
+}
+
+/// What the model expects each machine to spend on an epoch of `plan`, but for waiting.
+fn expected(plan: &Candidate, resources: &Resources) -> Vec<Spent> {
+    let Layout { split, placement, programs, job, stages, .. } = &plan.layout;
+    let (mut machines, batches) =
+        (vec![Spent::default(); resources.machines.len()], job.training.batches_per_epoch as f64);
+    for (partition, row) in placement.machine_of.chunks(*stages as usize).enumerate() {
+        for (stage, &machine) in plan.cut.stages.iter().zip(row) {
+            let (class, work) = (plan.layout.class_of(partition), programs.work(&stage.layers, &stage.stash));
+            let [computing, disk] = plan.layout.own_seconds(class, &work, &split.counts[partition]);
+            // A class is priced by its slowest machine.
+            let own = &resources.machines[machine as usize].hardware;
+            machines[machine as usize].computing +=
+                batches * computing * class.allotment.core_flops / own.core_flops;
+            machines[machine as usize].disk += batches * disk;
+        }
+    }
+    machines
+}

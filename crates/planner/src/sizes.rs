@@ -1,0 +1,100 @@
+//! How large each partition is meant to be, where machines differ.
+//!
+//! Every exchange waits for its slowest partition, so each should take equally long: its size is in proportion
+//! to its machine's speed at this job, unless the machine's memory stops it growing.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use stratum_plan::Stash;
+
+use crate::layout::Layout;
+
+/// Sizes are whole numbers of this part of the mean, so that like ones compare as equal.
+const PARTS: f64 = 200.0;
+
+/// Sizes closer together than this factor are not worth their uneven cut.
+const NOTICEABLE: f64 = 1.08;
+
+/// A small partition sends more for each of its vertices, so it is made smaller by this power.
+const SMALLER_STILL: f64 = 1.2;
+
+/// The share of a node's memory that is counted on, since no partition comes out exactly at its size.
+const USABLE_MEMORY: f64 = 0.95;
+
+/// Each partition's size.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Sizes(Arc<[u32]>);
+
+impl Sizes {
+    pub fn even(partitions: u32) -> Self {
+        Self(vec![PARTS as u32; partitions as usize].into())
+    }
+
+    /// In proportion to `weights`.
+    pub fn like(weights: &[f64]) -> Self {
+        let (least, most) =
+            weights.iter().fold((f64::MAX, 0.0f64), |(least, most), &it| (least.min(it), most.max(it)));
+        if most < NOTICEABLE * least {
+            return Self::even(weights.len() as u32);
+        }
+        let mean = weights.iter().sum::<f64>() / weights.len() as f64;
+        Self(weights.iter().map(|weight| ((PARTS * weight / mean).round() as u32).max(1)).collect())
+    }
+
+    pub fn partitions(&self) -> u32 {
+        self.0.len() as u32
+    }
+
+    /// Each partition's size over the mean.
+    pub fn shares(&self) -> Vec<f64> {
+        let mean = self.0.iter().copied().map(f64::from).sum::<f64>() / self.0.len() as f64;
+        self.0.iter().map(|&size| f64::from(size) / mean).collect()
+    }
+
+    /// The sizes worth trying on the machines of `even`, a layout whose partitions are equal.
+    pub fn worth_trying(even: &Layout) -> BTreeSet<Self> {
+        let partitions = even.split.partitions();
+        if even.classes.len() == 1 || even.job.plan.random_tiles.is_some() {
+            return [Self::even(partitions)].into();
+        }
+        let layers = even.programs.model.layers();
+        let whole = even.programs.work(&(0..layers), &vec![Stash::Keep; layers]);
+        let (mut speeds, mut room) = (vec![0.0; partitions as usize], vec![0.0; partitions as usize]);
+        for (class, members) in even.classes.iter().zip(&even.placement.classes) {
+            let speed = 1.0 / even.class_time(class, &whole).alone.seconds;
+            let fitting = (USABLE_MEMORY * even.room_to_grow(class)).max(1.0 / PARTS);
+            members.partitions.iter().for_each(|&at| (speeds[at], room[at]) = (speed, fitting));
+        }
+        let median = crate::median(speeds.iter().copied());
+        for speed in &mut speeds {
+            *speed = (*speed / median).min((*speed / median).powf(SMALLER_STILL));
+        }
+        [Self::even(partitions), Self::like(&speeds), Self::like(&within(&speeds, &room))].into()
+    }
+}
+
+/// Shares with a mean of 1, in proportion to `weights` but none above its `limit`. If the limits do not allow
+/// that, all exceed theirs alike.
+fn within(weights: &[f64], limits: &[f64]) -> Vec<f64> {
+    let mut order = Vec::from_iter(0..weights.len());
+    order.sort_by(|&a, &b| (limits[a] / weights[a]).total_cmp(&(limits[b] / weights[b])));
+    let (mut shares, mut left, mut weight) =
+        (limits.to_vec(), weights.len() as f64, weights.iter().sum::<f64>());
+    for at in order {
+        shares[at] = limits[at].min(left * weights[at] / weight);
+        (left, weight) = (left - shares[at], weight - weights[at]);
+    }
+    shares
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_a_full_partition_cannot_take_goes_to_the_others() {
+        assert_eq!(within(&[4.0, 1.0, 2.0], &[1.5, 9.0, 9.0]), [1.5, 0.5, 1.0]);
+        assert_eq!(within(&[4.0, 1.0], &[0.5, 0.25]), [0.5, 0.25]);
+    }
+}

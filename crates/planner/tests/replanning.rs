@@ -1,0 +1,206 @@
+//! Machines that differ, and plans that change while a job runs, on imaginary hardware.
+
+use std::sync::LazyLock;
+
+use stratum_base::Refused;
+use stratum_graph::{Dataset, Options, Recipe};
+use stratum_job::{Job, Stash};
+use stratum_model::Model;
+use stratum_planner::{Findings, Hardware, Measured, Move, Planned, Resources, Running, Spent, plan, replan};
+use tempfile::TempDir;
+
+const HARDWARE: Hardware = Hardware {
+    cores: 2,
+    memory_bytes: 1 << 40,
+    disk_bytes: 1 << 40,
+    core_flops: 20e9,
+    disk_bytes_per_second: 500e6,
+    link_bytes_per_second: 1.25e9,
+};
+
+const SLOW_LINKS: Hardware = Hardware { link_bytes_per_second: 10e6, ..HARDWARE };
+
+static GRAPH: LazyLock<Dataset> = LazyLock::new(|| {
+    let folder = TempDir::new().unwrap();
+    let recipe =
+        Recipe { vertices: 80_000, edges: 1_600_000, features: 4, classes: 4, mixing: 0.2, hubs: 2, seed: 1 };
+    stratum_graph::generate(&recipe, &folder.path().join("d"), &Options::default()).unwrap();
+    Dataset::open(&folder.path().join("d")).unwrap()
+});
+
+/// A job on 11 machines, with its plan.
+struct Run {
+    job: Job,
+    model: Model,
+    resources: Resources,
+    planned: Planned,
+}
+
+impl Run {
+    fn new(pins: &str, hardware: Hardware, change: impl Fn(&mut Resources)) -> Self {
+        let text = format!(
+            "dataset = 'd'\nrun = 'r'\nmodel = {{ num_layers = 8, hidden_channels = 256 }}\n\
+             cluster = {{ machines = 11, nodes = 11, disk = 0 }}\nplan = {{ {pins} }}"
+        );
+        let job = Job::parse(&text, "job.toml").unwrap();
+        let (model, mut resources) =
+            (Model::for_job(&job, GRAPH.meta()).unwrap(), Resources::alike(&job, hardware));
+        change(&mut resources);
+        Self { planned: plan(&job, &model, &GRAPH, &resources).unwrap(), job, model, resources }
+    }
+
+    fn seconds(&self) -> f64 {
+        self.planned.prediction.epoch_seconds
+    }
+
+    fn tiles_on(&self, name: &str) -> u64 {
+        let cells = self.planned.plan.cells.iter().zip(&self.planned.plan.counts);
+        cells
+            .filter(|(cell, _)| self.resources.machines[cell.machine as usize].name == name)
+            .map(|it| it.1.tiles)
+            .sum()
+    }
+
+    /// An epoch in which each machine's cores take `pace(machine)` seconds for the mean partition.
+    fn epoch(&self, pace: impl Fn(&str) -> f64) -> Findings {
+        let rows = |counts: &stratum_plan::Counts| (256 * counts.tiles + counts.mirrors) as f64;
+        let mut computing = vec![0.0; self.resources.machines.len()];
+        for (cell, counts) in self.planned.plan.cells.iter().zip(&self.planned.plan.counts) {
+            let at = cell.machine as usize;
+            computing[at] += pace(&self.resources.machines[at].name) * rows(counts) * 11.0 / 80_000.0;
+        }
+        let seconds = 1.1 * computing.iter().copied().fold(0.0, f64::max);
+        let spent = |computing: f64| Spent {
+            computing,
+            link: if computing > 0.0 { seconds - computing } else { 0.0 },
+            disk: 0.0,
+        };
+        let machines = computing.into_iter().map(spent).collect();
+        Findings { measured: Some(Measured { seconds, machines }), ..Findings::default() }
+    }
+
+    fn review(&self, findings: &Findings, epochs_left: u64) -> anyhow::Result<Option<Move>> {
+        let Self { job, model, resources, planned } = self;
+        replan(Running { job, model, dataset: &GRAPH, plan: &planned.plan, resources, epochs_left }, findings)
+    }
+
+    /// Makes the move that is expected, and returns its reason.
+    fn follow(&mut self, findings: &Findings) -> String {
+        let Move { planned, resources, reason, .. } = self.review(findings, 1000).unwrap().expect("it moves");
+        (self.planned, self.resources) = (planned, resources);
+        reason
+    }
+
+    fn stays(&self, findings: &Findings) -> bool {
+        self.review(findings, 1000).unwrap().is_none()
+    }
+}
+
+const ELEVEN: &str = "partitions = 11, stages = 1";
+
+fn slow_m3(name: &str) -> f64 {
+    if name == "m3" { 20.0 } else { 10.0 }
+}
+
+#[test]
+fn a_machine_with_half_the_speed_or_half_the_link_costs_under_a_fifth() {
+    type Halve = fn(&mut Hardware);
+    let cases: [(Hardware, Halve); 3] = [
+        (HARDWARE, |it| it.core_flops /= 2.0),
+        (HARDWARE, |it| it.cores /= 2),
+        (SLOW_LINKS, |it| it.link_bytes_per_second /= 2.0),
+    ];
+    for (hardware, halve) in cases {
+        let healthy = Run::new(ELEVEN, hardware, |_| ());
+        let lame = Run::new(ELEVEN, hardware, |it| halve(&mut it.machines[3].hardware));
+        assert!(
+            lame.seconds() < 1.2 * healthy.seconds(),
+            "{}{}",
+            healthy.planned.prediction,
+            lame.planned.prediction
+        );
+    }
+}
+
+#[test]
+fn a_machine_with_little_memory_gets_a_partition_that_fits_it() {
+    let even = Run::new(ELEVEN, HARDWARE, |_| ()).planned.prediction.peak_node_bytes;
+    let run = Run::new(ELEVEN, HARDWARE, |it| it.machines[3].hardware.memory_bytes = even * 3 / 4);
+    assert!(run.tiles_on("m3") < run.tiles_on("m4") * 3 / 4, "{}", run.planned.prediction);
+    assert!(run.planned.plan.stash.iter().all(|&stash| stash == Stash::Keep), "{}", run.planned.prediction);
+}
+
+#[test]
+fn a_machine_that_slows_is_relieved_once_and_gets_its_share_back_when_it_recovers() {
+    let mut run = Run::new(ELEVEN, HARDWARE, |_| ());
+    let (healthy, before) = (run.epoch(|_| 10.0), run.planned.plan.owners.clone());
+    assert!(run.stays(&healthy) && run.stays(&run.epoch(|_| 30.0)));
+    let reason = run.follow(&run.epoch(slow_m3));
+    assert!(reason.starts_with("m3's cores run at 5") && reason.contains("an epoch takes 2"), "{reason}");
+    let moved = before.iter().zip(&run.planned.plan.owners).filter(|(was, is)| was != is).count();
+    assert!(moved < before.len() / 4 && run.planned.plan.partitions() == 11, "{moved} tiles moved");
+    assert!(run.epoch(slow_m3).measured.unwrap().seconds < 1.2 * healthy.measured.unwrap().seconds);
+    assert!(run.stays(&run.epoch(slow_m3)));
+
+    assert!(run.follow(&run.epoch(|_| 10.0)).starts_with("m3's cores run at 100%"));
+    assert!(run.stays(&run.epoch(|_| 10.0)));
+}
+
+#[test]
+fn a_move_that_the_rest_of_the_run_cannot_repay_is_not_made() {
+    let run = Run::new(ELEVEN, HARDWARE, |_| ());
+    let findings = run.epoch(|name| slow_m3(name) / 10.0);
+    assert!(run.review(&findings, 2).unwrap().is_none() && run.review(&findings, 20).unwrap().is_some());
+}
+
+#[test]
+fn a_slow_link_is_named_by_the_probe() {
+    let mut run = Run::new(ELEVEN, SLOW_LINKS, |_| ());
+    let seconds = 2.0 * run.seconds();
+    let measured = Measured {
+        seconds,
+        machines: vec![Spent { computing: 0.1 * seconds, link: 0.9 * seconds, disk: 0.0 }; 11],
+    };
+    let rates = |m3: f64| Some((0..11).map(|at| if at == 3 { m3 } else { 95.0 + f64::from(at) }).collect());
+    assert!(run.stays(&Findings {
+        measured: Some(measured.clone()),
+        link_rates: rates(90.0),
+        ..Findings::default()
+    }));
+    let reason =
+        run.follow(&Findings { measured: Some(measured), link_rates: rates(50.0), ..Findings::default() });
+    assert!(reason.starts_with("m3's link runs at 50%"), "{reason}");
+}
+
+#[test]
+fn a_spare_takes_a_slow_machines_place() {
+    let mut run = Run::new(ELEVEN, HARDWARE, |_| ());
+    let joined = vec![("spare".to_owned(), HARDWARE)];
+    assert!(run.stays(&Findings { joined: joined.clone(), ..run.epoch(|_| 10.0) }));
+    run.follow(&Findings { joined, ..run.epoch(slow_m3) });
+    assert!(run.tiles_on("spare") > 0 && run.resources.machines.iter().all(|it| it.name != "m3"));
+}
+
+#[test]
+fn a_run_shrinks_onto_its_survivors_and_grows_again() {
+    for pins in ["stages = 1", "partitions = 11, stages = 1, hub_degree = 500"] {
+        let mut run = Run::new(pins, HARDWARE, |_| ());
+        let reason = run.follow(&Findings { lost: vec!["m3".into()], ..Findings::default() });
+        assert!(reason.starts_with("machine m3 is gone"), "{reason}");
+        assert!(run.planned.plan.partitions() == 10 && run.stays(&run.epoch(|_| 10.0)));
+        assert!(run.job.plan.hub_degree.is_none_or(|pinned| pinned == run.planned.plan.hub_degree));
+
+        let reason = run.follow(&Findings { joined: vec![("m3".into(), HARDWARE)], ..run.epoch(|_| 10.0) });
+        assert!(
+            reason.starts_with("machine m3 is available") && run.planned.plan.partitions() == 11,
+            "{reason}"
+        );
+    }
+}
+
+#[test]
+fn survivors_that_cannot_hold_the_job_are_refused() {
+    let run = Run::new(ELEVEN, HARDWARE, |it| it.cap_bytes = 200_000_000);
+    let lost = (1..11).map(|at| format!("m{at}")).collect();
+    assert!(run.review(&Findings { lost, ..Findings::default() }, 10).unwrap_err().is::<Refused>());
+}

@@ -5,10 +5,12 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use indicatif::{HumanDuration, ProgressBar, ProgressStyle};
+use indicatif::{ProgressBar, ProgressStyle};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use stratum_base::{lock, say};
 use stratum_cluster::submit::{News, User};
+use stratum_job::TrainingSpec;
+use stratum_planner::{Forecast, duration};
 use stratum_protocol::narrator::Event;
 use stratum_protocol::{Ledger, Record, Scores, listed};
 
@@ -27,19 +29,18 @@ pub struct Progress {
     recent: Mutex<Recent>,
 }
 
-#[derive(Default)]
 struct Recent {
-    /// A moving mean, so that the time left follows the run's present pace.
-    epoch_seconds: Option<f64>,
+    forecast: Forecast,
     val_score: Option<f64>,
     printed: Option<Instant>,
 }
 
 impl Progress {
-    /// For a job of `epochs` epochs. Nothing shows until there is news.
-    pub fn new(epochs: u64) -> Result<Self> {
-        let style = ProgressStyle::with_template("{bar:30} {wide_msg}")?;
-        Ok(Self { bar: ProgressBar::new(epochs).with_style(style), epochs, recent: Mutex::default() })
+    /// For a job with this `[training]` table. Nothing shows until there is news.
+    pub fn new(training: &TrainingSpec) -> Result<Self> {
+        let (style, epochs) = (ProgressStyle::with_template("{bar:30} {wide_msg}")?, training.epochs);
+        let recent = Recent { forecast: Forecast::new(training), val_score: None, printed: None };
+        Ok(Self { bar: ProgressBar::new(epochs).with_style(style), epochs, recent: recent.into() })
     }
 
     /// Runs `command` with the news shown here, and with signals asking it to end cleanly.
@@ -55,7 +56,10 @@ impl Progress {
     fn tell(&self, news: News) {
         match news {
             News::Note(text) => self.say(&text),
-            News::Planned(prediction) => self.say(&prediction.headline()),
+            News::Planned(prediction) => {
+                lock(&self.recent).forecast.restarted();
+                self.say(&prediction.headline());
+            }
             News::Story(Event::Saved(record)) => self.saved(record),
             News::Story(Event::Resumed(epoch)) => self.say(&format!("resumed after epoch {epoch}")),
             News::Story(Event::Stalled(stall)) => self.say(&match stall.unreachable.len() {
@@ -76,11 +80,8 @@ impl Progress {
     /// Moves the bar to an epoch that has been saved.
     pub fn saved(&self, Record { epoch, facts, .. }: &Record) {
         let recent = &mut *lock(&self.recent);
-        let seconds = recent.epoch_seconds.map_or(facts.seconds, |mean| 0.9 * mean + 0.1 * facts.seconds);
-        recent.epoch_seconds = Some(seconds);
+        let left = duration(recent.forecast.saved(*epoch, facts.seconds));
         recent.val_score = facts.scores.val_score.or(recent.val_score);
-        let left =
-            HumanDuration(Duration::from_secs_f64(seconds * self.epochs.saturating_sub(*epoch) as f64));
         let val = recent.val_score.map_or(String::new(), |score| format!("  val {score:.4}"));
         let line = format!(
             "epoch {epoch}/{}  loss {:.4}{val}  {left} left",

@@ -13,7 +13,7 @@ pub use budget::{
     Budget, DISK_BLOCK_BYTES, Demand, Layout, MOST_LONG_LISTS, MirrorWidths, STACK_BYTES, TLS_LINK_BYTES,
 };
 pub use grid::{Cell, Counts, Flow, Plan};
-pub use program::{Instruction, Matrices, Place, Program, Routine, RowCost, Step, Work};
+pub use program::{Instruction, Matrices, Place, Program, Routine, Step, Work};
 pub use room::Room;
 pub use schedule::{Action, in_flight, schedule};
 pub use stratum_job::Stash;

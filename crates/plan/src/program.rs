@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use stratum_model::{Node, Op};
+use stratum_model::Node;
 
 /// Where a value lives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -128,23 +128,6 @@ pub struct Routine {
     pub to_stash: Vec<usize>,
 }
 
-/// A routine's work for each local row, as the cost model needs it.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct RowCost {
-    /// Floating-point operations in dense products.
-    pub product_flops: u64,
-    /// The part of those that is for parameters' gradients, which mirrors skip.
-    pub gradient_flops: u64,
-    /// Words that entry-by-entry instructions write, in cache.
-    pub entry_words: u64,
-    /// Words that passes read from or write to slots, in main memory.
-    pub streamed_words: u64,
-    /// Words of features read from the dataset.
-    pub feature_words: u64,
-    /// Words handed to the neighbouring stage.
-    pub outbound_words: u64,
-}
-
 impl Routine {
     /// The width of a place in one of the steps.
     pub fn width(&self, step: &Step, place: Place) -> usize {
@@ -183,35 +166,6 @@ impl Routine {
         exchanges.map(|step| {
             step.instructions[0].inputs.get(2).and_then(|own| own.slot()).map_or(0, |slot| self.slots[slot])
         })
-    }
-
-    /// Adds up the passes and the hand-off.
-    pub fn row_cost(&self) -> RowCost {
-        let words = |slots: &[usize]| slots.iter().map(|&slot| self.slots[slot] as u64).sum();
-        let mut cost = RowCost { outbound_words: words(&self.outbound), ..RowCost::default() };
-        for step in self.steps.iter().filter(|step| step.exchange().is_none()) {
-            let width = |place| self.width(step, place) as u64;
-            let mut touched = Vec::new();
-            for Instruction { work, inputs, output } in &step.instructions {
-                for &place in inputs.iter().filter(|place| place.slot().is_some()) {
-                    cost.streamed_words += if touched.contains(&place) { 0 } else { width(place) };
-                    touched.push(place);
-                }
-                touched.extend(*output);
-                cost.streamed_words += output.filter(|place| place.slot().is_some()).map_or(0, width);
-                let Work::Compute(node) = work else { continue };
-                match node.op {
-                    Op::MatMul { .. } => cost.product_flops += 2 * width(inputs[0]) * node.width as u64,
-                    Op::MatrixGradient { .. } => {
-                        cost.gradient_flops += 2 * width(inputs[0]) * width(inputs[1])
-                    }
-                    Op::Features => cost.feature_words += node.width as u64,
-                    _ => cost.entry_words += node.width as u64,
-                }
-            }
-        }
-        cost.product_flops += cost.gradient_flops;
-        cost
     }
 }
 

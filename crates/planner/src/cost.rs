@@ -1,6 +1,6 @@
 //! How long a batch takes, and how many bytes it moves.
 
-use std::ops::Range;
+use std::ops::{Add, Range};
 
 use serde::Serialize;
 use stratum_base::Stage;
@@ -10,7 +10,7 @@ use stratum_wire::FRAME_OVERHEAD_BYTES;
 
 use crate::layout::{Class, Layout};
 use crate::placement::Allotment;
-use crate::prices::PRICES;
+use crate::prices::{Bill, CONTENTION, STRAGGLING, Unit};
 use crate::stage::Work;
 
 /// The share of the shorter of computing and exchanging that is taken to hide behind the longer. The first
@@ -54,9 +54,9 @@ impl Time {
 #[derive(Clone, Copy, Debug, Default)]
 struct Effort {
     /// Work on rows and on edges, as priced. It overlaps the links' work.
-    parallel_flops: f64,
+    parallel: Bill,
     /// Work that only one thread can do.
-    serial_flops: f64,
+    serial: Bill,
     /// Bytes sent.
     exchanged_bytes: f64,
     handed_bytes: f64,
@@ -68,6 +68,8 @@ struct Effort {
 pub(crate) struct StageTime {
     /// Its time if no other stage is at work.
     pub alone: Time,
+    /// The part of that which is not spent waiting for links or disks, by what it goes on.
+    pub computing: Bill,
     /// How long it takes up the cores, the links and the disks that it may share with other stages.
     occupied: [f64; 3],
     /// The bytes that all its nodes send.
@@ -116,35 +118,28 @@ impl Layout<'_> {
     fn contention(&self, allotment: &Allotment, threads: u32) -> f64 {
         let Allotment { sharers_alone, sharers_at_once, cores_at_once, .. } = *allotment;
         let nodes = sharers_at_once.min(sharers_alone * self.in_flight() as f64);
-        (nodes * f64::from(threads)).min(sharers_at_once * cores_at_once).powf(PRICES.contention)
+        (nodes * f64::from(threads)).min(sharers_at_once * cores_at_once).powf(CONTENTION)
     }
 
     fn effort(&self, class: &Class, work: &Work, counts: &Counts) -> Effort {
         let rows = self.graph.rows(counts) as f64;
         let [sent, received] = self.exchanged_bytes(work, counts);
-        let row = PRICES.product_flop * work.product_flops
-            + PRICES.entry_word * work.entry_words
-            + PRICES.dropout_word * work.dropout_words
-            + PRICES.streamed_word * work.streamed_words
-            + PRICES.feature_word * work.feature_words;
-        let edge_word = PRICES.edge_word + PRICES.far_edge_word * self.graph.far_share;
         let summing = [counts.forward, counts.backward].into_iter().enumerate().map(|(way, flow)| {
-            let edge = edge_word * work.exchanged_words[way]
-                + PRICES.edge * work.exchanges[way]
-                + PRICES.edge_factor * work.edge_factors[way];
-            edge * (flow.local_edges + flow.remote_edges) as f64
-                + (PRICES.summed_word * work.exchanged_words[way] + PRICES.summed_row * work.exchanges[way])
-                    * rows
+            let far = Bill::of([(Unit::FarEdgeWord, self.graph.far_share * work.gathered_words[way])]);
+            let partial_columns = work.summed_words[way] * (flow.rows_out + flow.rows_in) as f64;
+            (work.edge[way] + far) * (flow.local_edges + flow.remote_edges) as f64
+                + Bill::of([(Unit::PartialColumn, partial_columns)])
         });
         let [handed_bytes, _] = self.handed_bytes(work, counts);
-        let parallel = rows * row
-            + PRICES.tile_parameter * work.parameters * counts.tiles as f64
-            + summing.sum::<f64>()
-            + PRICES.socket_byte * (sent + received);
-        let serial = PRICES.handed_byte * handed_bytes + PRICES.parameter * work.parameters;
+        let beside = [
+            (Unit::TileParameter, work.parameters * counts.tiles as f64),
+            (Unit::SocketByte, sent + received),
+        ];
+        let parallel = summing.fold(work.row * rows + Bill::of(beside), Add::add);
+        let serial = Bill::of([(Unit::HandedByte, handed_bytes), (Unit::Parameter, work.parameters)]);
         Effort {
-            parallel_flops: parallel * self.contention(&class.allotment, class.threads),
-            serial_flops: serial * self.contention(&class.allotment, 1),
+            parallel: parallel * self.contention(&class.allotment, class.threads),
+            serial: serial * self.contention(&class.allotment, 1),
             exchanged_bytes: sent.max(received),
             handed_bytes,
             disk_bytes: 8.0 * work.spilled_words * rows,
@@ -163,9 +158,9 @@ impl Layout<'_> {
     pub fn stage_time(&self, layers: &Range<usize>, stash: &[Stash]) -> StageTime {
         let work = self.programs.work(layers, stash);
         let both = |a: StageTime, b: StageTime| StageTime {
-            alone: a.alone.longer(b.alone),
             occupied: std::array::from_fn(|kind| a.occupied[kind].max(b.occupied[kind])),
             bytes: a.bytes + b.bytes,
+            ..if a.alone.seconds < b.alone.seconds { b } else { a }
         };
         self.classes.iter().map(|class| self.class_time(class, &work)).reduce(both).expect("there is a class")
     }
@@ -175,7 +170,7 @@ impl Layout<'_> {
         let (effort, Allotment { alone, core_flops, .. }) =
             (self.effort(class, work, counts), class.allotment);
         let flop = alone.flop.max(1.0 / self.busy_threads(class, work, counts) / core_flops);
-        [effort.parallel_flops * flop, effort.disk_bytes * alone.disk_byte]
+        [effort.parallel.total() * flop, effort.disk_bytes * alone.disk_byte]
     }
 
     /// How many of a node's threads have a round, on average.
@@ -189,27 +184,32 @@ impl Layout<'_> {
         let (mean, worst) = (self.effort(class, work, &class.mean), self.effort(class, work, &class.worst));
         let Allotment { alone: shared, at_once, core_flops, .. } = class.allotment;
         // Either the machine's cores are the limit, or the slowest node's threads are.
-        let computing = |of: fn(&Effort) -> f64, threads: f64| {
-            (of(&mean) * shared.flop).max(of(&worst) / threads / core_flops)
+        let in_seconds = |mean: Bill, worst: Bill, threads: f64| {
+            mean.totalling((mean.total() * shared.flop).max(worst.total() / threads / core_flops))
         };
-        let busy_threads = self.busy_threads(class, work, &class.worst);
-        let straggling = if self.split.partitions() > 1 { PRICES.straggling } else { 0.0 };
-        let parallel = computing(|effort| effort.parallel_flops, busy_threads) * (1.0 + straggling);
-        let serial = computing(|effort| effort.serial_flops, 1.0);
+        let straggling = if self.split.partitions() > 1 { STRAGGLING } else { 0.0 };
+        let parallel =
+            in_seconds(mean.parallel, worst.parallel, self.busy_threads(class, work, &class.worst))
+                * (1.0 + straggling);
+        let serial = in_seconds(mean.serial, worst.serial, 1.0);
 
         let exchanging = worst.exchanged_bytes * shared.exchanged_byte;
         let link_seconds =
-            exchanging - OVERLAP * exchanging.min(parallel) + worst.handed_bytes * shared.handed_byte;
+            exchanging - OVERLAP * exchanging.min(parallel.total()) + worst.handed_bytes * shared.handed_byte;
         let disk_seconds = mean.disk_bytes * shared.disk_byte;
-        let for_threads = PRICES.thread_step * work.steps + PRICES.thread_parameter * work.parameters;
-        let for_peers = PRICES.peer_exchange * work.exchanges.iter().sum::<f64>();
-        let waiting =
-            for_threads * f64::from(class.threads - 1) + for_peers * f64::from(self.split.partitions() - 1);
-        let seconds = parallel + serial + link_seconds + disk_seconds + waiting / core_flops;
+        let (other_threads, peers) = (f64::from(class.threads - 1), f64::from(self.split.partitions() - 1));
+        let waiting = Bill::of([
+            (Unit::ThreadStep, other_threads * work.steps),
+            (Unit::ThreadParameter, other_threads * work.parameters),
+            (Unit::PeerExchange, peers * work.exchanges.iter().sum::<f64>()),
+        ]);
+        let computing = parallel + serial + waiting * (1.0 / core_flops);
+        let seconds = computing.total() + link_seconds + disk_seconds;
         StageTime {
             alone: Time { seconds, link_seconds, disk_seconds },
+            computing,
             occupied: [
-                (mean.parallel_flops + mean.serial_flops) * at_once.flop,
+                (mean.parallel + mean.serial).total() * at_once.flop,
                 mean.exchanged_bytes * at_once.exchanged_byte + mean.handed_bytes * at_once.handed_byte,
                 mean.disk_bytes * at_once.disk_byte,
             ],

@@ -7,11 +7,13 @@
 //! (`last_resort`). Where machines differ, so do the partitions' `sizes`. While a job runs, `replan` fits the
 //! cost model to its epochs and searches again.
 
+mod bills;
 mod cache;
 mod candidate;
 mod cost;
 mod cuts;
 mod description;
+mod forecast;
 mod grids;
 mod last_resort;
 mod layout;
@@ -43,8 +45,11 @@ use stratum_model::Model;
 
 pub use cache::Cache;
 pub use description::Description;
+pub use forecast::Forecast;
+pub use page::duration;
 pub use placement::Together;
 pub use prediction::{Item, Planned, Prediction, StageSummary};
+pub use prices::Unit;
 pub use probe::available_memory_bytes;
 pub use replan::{Due, Findings, Measured, Move, Reviews, Running, Spent, replan};
 pub use resources::{Hardware, Machine, Resources};
@@ -85,7 +90,7 @@ fn choose(job: &Job, model: &Model, graph: &Splits, resources: &Resources) -> Re
     if !first.fits() {
         return Err(refusal::explain(&search, first)?.into());
     }
-    Ok(Planned::new(first, others, resources))
+    Planned::new(&search, first, others)
 }
 
 /// The middle one of some values, or the upper of the two.

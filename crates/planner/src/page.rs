@@ -36,12 +36,19 @@ impl Display for Prediction {
 impl Prediction {
     /// The plan in one line.
     pub fn headline(&self) -> String {
+        let int8 = self.int8_epoch_seconds.map(|seconds| {
+            format!(
+                "; links set the pace, and with precision = \"int8\" it would be about {}",
+                duration(seconds)
+            )
+        });
         format!(
-            "{} x {} on {}, about {} an epoch",
+            "{} x {} on {}, about {} an epoch{}",
             counted(self.partitions.into(), "partition"),
             counted(self.stages.into(), "stage"),
             counted(self.machines.into(), "machine"),
-            duration(self.epoch_seconds)
+            duration(self.epoch_seconds),
+            int8.unwrap_or_default()
         )
     }
 
@@ -123,12 +130,14 @@ pub(crate) fn counted(count: u64, noun: &str) -> String {
     format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }
 
-pub(crate) fn duration(seconds: f64) -> String {
+/// A time as people read it, such as `8.2 min`.
+pub fn duration(seconds: f64) -> String {
     match seconds {
         ..0.01 => format!("{:.1} ms", seconds * 1e3),
         ..1.0 => format!("{:.0} ms", seconds * 1e3),
         ..120.0 => format!("{seconds:.1} s"),
         ..7200.0 => format!("{:.1} min", seconds / 60.0),
-        _ => format!("{:.1} h", seconds / 3600.0),
+        ..259_200.0 => format!("{:.1} h", seconds / 3600.0),
+        _ => format!("{:.1} days", seconds / 86_400.0),
     }
 }

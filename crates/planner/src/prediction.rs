@@ -1,16 +1,23 @@
 //! The planner's answer: the plan, what it is expected to cost, and what it beat.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use anyhow::Result;
 use serde::Serialize;
 use stratum_base::ByteSize;
+use stratum_job::Precision;
 use stratum_plan::{Cell, Plan, Stash};
 
 use crate::candidate::{BALANCE_AIM, Candidate, TRAFFIC_AIM};
+use crate::cost::Time;
 use crate::cuts::Fitted;
 use crate::placement::Together;
+use crate::prices::{Bill, Unit};
 use crate::resources::Resources;
 use crate::runners_up::{RunnerUp, runners_up};
+use crate::search::Search;
+use crate::stage::Programs;
 
 /// A plan with its prediction.
 #[derive(Clone, Debug)]
@@ -51,6 +58,10 @@ pub struct Prediction {
     pub link_seconds: f64,
     /// The part of it spent waiting for disks.
     pub disk_seconds: f64,
+    /// An epoch's time with `precision = "int8"`, if the job has another and links set its pace.
+    pub int8_epoch_seconds: Option<f64>,
+    /// What the stages spend on each kind of work. Without staleness, these are the rest of the epoch.
+    pub work_seconds: BTreeMap<Unit, f64>,
     /// The speed of the slowest core, as measured or stated.
     pub core_gflops: f64,
     /// The same for the slowest disk.
@@ -104,9 +115,23 @@ pub struct StageSummary {
 }
 
 impl Planned {
-    pub(crate) fn new(winner: &Candidate, others: &[Candidate], resources: &Resources) -> Self {
-        Self { plan: winner.plan(), prediction: Prediction::new(winner, others, resources) }
+    pub(crate) fn new(search: &Search, winner: &Candidate, others: &[Candidate]) -> Result<Self> {
+        let mut prediction = Prediction::new(winner, others, search.resources);
+        if search.job.training.precision != Precision::Int8 && winner.is_paced_by_links() {
+            prediction.int8_epoch_seconds = epoch_seconds_in_int8(search, winner)?;
+        }
+        Ok(Self { plan: winner.plan(), prediction })
     }
+}
+
+/// On the winner's own split, which is already counted. Another might be faster still.
+fn epoch_seconds_in_int8(search: &Search, winner: &Candidate) -> Result<Option<f64>> {
+    let mut job = search.job.clone();
+    job.training.precision = Precision::Int8;
+    let programs = &Programs::new(search.programs.model.clone(), search.graph.meta.labels, &job.training)?;
+    let layouts = Search { job: &job, programs, ..*search }.layouts_of(winner.grid(), &winner.layout.split);
+    let best = Candidate::best_among(&layouts);
+    Ok(best.fits().then(|| best.epoch_seconds()))
 }
 
 impl Prediction {
@@ -114,6 +139,7 @@ impl Prediction {
         let (layout, split) = (&winner.layout, &winner.layout.split);
         let batches = layout.job.training.batches_per_epoch as f64;
         let time = winner.cut.time.scaled(batches);
+        let work = winner.cut.stages.iter().fold(Bill::default(), |all, stage| all + stage.time.computing);
         let moved = winner.bytes_moved_by_machine();
         let (total, busiest) = (moved.iter().sum::<f64>(), moved.iter().copied().fold(0.0, f64::max));
         let disks = resources.machines.iter().map(|machine| machine.hardware.disk_bytes_per_second);
@@ -132,6 +158,8 @@ impl Prediction {
             epoch_seconds: time.seconds,
             link_seconds: time.link_seconds,
             disk_seconds: time.disk_seconds,
+            int8_epoch_seconds: None,
+            work_seconds: (work * batches).items().collect(),
             core_gflops: layout.placement.least.core_flops / 1e9,
             disk_bytes_per_second: disks.fold(f64::MAX, f64::min),
             bytes_between_nodes: (total / 2.0 * batches) as u64,
@@ -203,6 +231,12 @@ impl Candidate<'_> {
             }
         }
         moved
+    }
+
+    /// Computing overlaps sending, so links that are waited for this long are busy for most of an epoch.
+    fn is_paced_by_links(&self) -> bool {
+        let Time { seconds, link_seconds, .. } = self.cut.time;
+        link_seconds > seconds / 3.0
     }
 
     fn gradient_bytes(&self) -> f64 {

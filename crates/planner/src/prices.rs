@@ -1,71 +1,134 @@
 //! What each kind of work costs a core, in the operations that a dense product does in the same time.
 //!
-//! One measured speed then scales them all. They are fitted to `benchmarks/calibration.py`.
+//! One measured speed then scales them all. A plan's time is nearly linear in them, so a prediction lists its
+//! seconds by [`Unit`], and `benchmarks/calibration.py` fits them to runs.
 
-/// The price list.
-pub(crate) struct Prices {
-    /// An operation of a product within a pass.
-    pub product_flop: f64,
-    /// A word computed entry by entry, in cache.
-    pub entry_word: f64,
-    /// What dropout adds to that.
-    pub dropout_word: f64,
-    /// A word read from main memory or written to it.
-    pub streamed_word: f64,
-    /// A word of features read and checked.
-    pub feature_word: f64,
-    /// Adding one entry of a tile's gradient to the exact sums.
-    pub tile_parameter: f64,
-    /// An edge, whatever the width.
-    pub edge: f64,
-    /// One of an edge's own factors: its weight, or a head's attention. This price is only rough.
-    pub edge_factor: f64,
-    /// A word added along an edge.
-    pub edge_word: f64,
-    /// What it adds if the word is not in cache.
-    pub far_edge_word: f64,
-    /// A finished sum, whatever the width.
-    pub summed_row: f64,
-    /// A word of a finished sum.
-    pub summed_word: f64,
-    /// A byte of an exchange sent, or one received.
-    pub socket_byte: f64,
-    /// A byte of a hand-off, which one thread sends and one receives.
-    pub handed_byte: f64,
-    /// Stepping, checking and saving one parameter, on one thread.
-    pub parameter: f64,
-    /// Merging one thread's sum for one parameter, while the others wait.
-    pub thread_parameter: f64,
-    /// Waking one thread for a step, and waiting for it.
-    pub thread_step: f64,
-    /// Waiting for one peer in one exchange.
-    pub peer_exchange: f64,
-    /// With `n` cores busy, each is slower by `n` to this power: they share memory, caches and often
-    /// arithmetic units.
-    pub contention: f64,
-    /// What partitions lose by waiting for each other's rounds, as a share of their work.
-    pub straggling: f64,
+use std::ops::{Add, Index, IndexMut, Mul};
+
+use serde::Serialize;
+
+/// With `n` cores busy, each is slower by `n` to this power: they share memory, caches and often arithmetic units.
+pub(crate) const CONTENTION: f64 = 0.28;
+
+/// What partitions lose by waiting for each other's rounds, as a share of their work.
+pub(crate) const STRAGGLING: f64 = 0.12;
+
+macro_rules! prices {
+    ($($(#[$doc:meta])+ $unit:ident = $price:expr,)+) => {
+        /// A kind of work.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+        #[serde(rename_all = "snake_case")]
+        pub enum Unit { $($(#[$doc])+ $unit,)+ }
+
+        const PRICES: &[(Unit, f64)] = &[$((Unit::$unit, $price),)+];
+    };
 }
 
-pub(crate) const PRICES: Prices = Prices {
-    product_flop: 1.0,
-    entry_word: 13.0,
-    dropout_word: 9.9,
-    streamed_word: 6.0,
-    feature_word: 170.0,
-    tile_parameter: 19.0,
-    edge: 89.0,
-    edge_factor: 1500.0,
-    edge_word: 12.0,
-    far_edge_word: 62.0,
-    summed_row: 24000.0,
-    summed_word: 75.0,
-    socket_byte: 19.0,
-    handed_byte: 50.0,
-    parameter: 7500.0,
-    thread_parameter: 270.0,
-    thread_step: 3.0e6,
-    peer_exchange: 2.5e7,
-    contention: 0.28,
-    straggling: 0.12,
-};
+prices! {
+    /// An operation of a float32 product within a pass.
+    ProductFlop = 1.0,
+    /// The same in 8-bit integers.
+    IntegerFlop = 0.3,
+    /// A word computed entry by entry, in cache.
+    EntryWord = 13.0,
+    /// A word of dropout, which draws a random number.
+    DropoutWord = 23.0,
+    /// An exponential, a logarithm or the like.
+    LibmWord = 500.0,
+    /// A row's turn in an instruction, whatever its width.
+    InstructionRow = 50.0,
+    /// A word read from main memory or written to it.
+    StreamedWord = 6.0,
+    /// A word of features read and checked.
+    FeatureWord = 170.0,
+    /// Adding one entry of a tile's gradient to the exact sums.
+    TileParameter = 19.0,
+    /// An edge, whatever the width.
+    Edge = 89.0,
+    /// One of an edge's own factors: its weight, or a head's attention.
+    EdgeFactor = 1500.0,
+    /// A float32 column added along an edge.
+    EdgeColumn = 12.0,
+    /// The same for an 8-bit column.
+    IntegerEdgeColumn = 8.0,
+    /// What it adds if each column has a scale of its own.
+    ScaledEdgeColumn = 20.0,
+    /// A column compared along an edge, for a maximum or its gradient.
+    ComparedEdgeColumn = 60.0,
+    /// What a word along an edge adds if it is not in cache.
+    FarEdgeWord = 62.0,
+    /// A finished sum, whatever the width.
+    SummedRow = 24000.0,
+    /// A column of a finished sum.
+    SummedColumn = 75.0,
+    /// A column of a partial sum packed, or one unpacked.
+    PartialColumn = 30.0,
+    /// A byte of an exchange sent, or one received.
+    SocketByte = 10.0,
+    /// A byte of a hand-off, which one thread sends and one receives.
+    HandedByte = 50.0,
+    /// Stepping, checking and saving one parameter, on one thread.
+    Parameter = 7500.0,
+    /// Merging one thread's sum for one parameter, while the others wait.
+    ThreadParameter = 270.0,
+    /// Waking one thread for a step, and waiting for it.
+    ThreadStep = 3.0e6,
+    /// Waiting for one peer in one exchange.
+    PeerExchange = 2.5e7,
+}
+
+/// What some work costs, by its kinds.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Bill([f64; PRICES.len()]);
+
+impl Bill {
+    /// For so many of each unit.
+    pub fn of<const N: usize>(items: [(Unit, f64); N]) -> Self {
+        let mut bill = Self::default();
+        items.into_iter().for_each(|(unit, count)| bill[unit] += count * PRICES[unit as usize].1);
+        bill
+    }
+
+    pub fn total(&self) -> f64 {
+        self.0.iter().sum()
+    }
+
+    /// The same proportions with another total.
+    pub fn totalling(self, total: f64) -> Self {
+        self * (total / self.total().max(f64::MIN_POSITIVE))
+    }
+
+    pub fn items(self) -> impl Iterator<Item = (Unit, f64)> {
+        PRICES.iter().map(move |&(unit, _)| (unit, self[unit])).filter(|&(_, cost)| cost > 0.0)
+    }
+}
+
+impl Index<Unit> for Bill {
+    type Output = f64;
+
+    fn index(&self, unit: Unit) -> &f64 {
+        &self.0[unit as usize]
+    }
+}
+
+impl IndexMut<Unit> for Bill {
+    fn index_mut(&mut self, unit: Unit) -> &mut f64 {
+        &mut self.0[unit as usize]
+    }
+}
+
+impl Add for Bill {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self(std::array::from_fn(|at| self.0[at] + other.0[at]))
+    }
+}
+
+impl Mul<f64> for Bill {
+    type Output = Self;
+
+    fn mul(self, factor: f64) -> Self {
+        Self(self.0.map(|cost| cost * factor))
+    }
+}

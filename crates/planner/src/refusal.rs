@@ -7,13 +7,13 @@ use std::fmt::{self, Write};
 use anyhow::Result;
 use rayon::prelude::*;
 use stratum_base::{ByteSize, Refused};
-use stratum_job::{Job, PlanSpec};
+use stratum_job::{Job, PlanSpec, Precision};
 use stratum_model::Model;
 
 use crate::cache::Cache;
 use crate::candidate::Candidate;
 use crate::grids;
-use crate::page::counted;
+use crate::page::{counted, duration};
 use crate::resources::Resources;
 use crate::search::Search;
 use crate::stage::Programs;
@@ -36,6 +36,7 @@ enum Knob {
     SpareTiles,
     Width,
     Staleness,
+    Precision,
     Pins,
 }
 
@@ -46,7 +47,7 @@ struct Change {
 }
 
 impl Knob {
-    const ALL: [Self; 9] = [
+    const ALL: [Self; 10] = [
         Self::Nodes,
         Self::Machines,
         Self::Memory,
@@ -55,6 +56,7 @@ impl Knob {
         Self::SpareTiles,
         Self::Width,
         Self::Staleness,
+        Self::Precision,
         Self::Pins,
     ];
 
@@ -74,6 +76,7 @@ impl Knob {
             Self::SpareTiles => u64::from(resources.cache == Cache::NeededAndSpare),
             Self::Width if job.model.graph.is_none() => job.model.hidden_channels as u64 - 1,
             Self::Staleness => job.training.staleness,
+            Self::Precision => u64::from(job.training.precision != Precision::Int8),
             Self::Pins => u64::from(job.plan != PlanSpec::default()),
             Self::Machines | Self::Width => 0,
         }
@@ -112,6 +115,10 @@ impl Knob {
                 job.training.staleness -= steps;
                 format!("[training] staleness = {}", job.training.staleness)
             }
+            Self::Precision => {
+                job.training.precision = Precision::Int8;
+                "[training] precision = \"int8\"".into()
+            }
             Self::Pins => {
                 job.plan = PlanSpec::default();
                 "no [plan] table".into()
@@ -123,7 +130,8 @@ impl Knob {
     /// The least turn that is accepted: found by estimates, then confirmed.
     fn nearest(self, search: &Search) -> Option<String> {
         let most = self.steps(search);
-        let seems_to_fit = |steps| self.turned(search, steps).passes(search, |it| it.seems_to_fit());
+        let seems_to_fit =
+            |steps| self.turned(search, steps).ask(search, |it| it.seems_to_fit().then_some(())).is_some();
         let mut strides = (0..).map(|power| 4u64.pow(power)).take_while(|&steps| steps < most).chain([most]);
         let mut fitting = strides.find(|&steps| steps > 0 && seems_to_fit(steps))?;
         let mut failing = fitting / 4;
@@ -133,24 +141,33 @@ impl Knob {
         }
         let further =
             [0, 1, 2, 4, 8, 16, 32].into_iter().map(|extra| fitting + extra).filter(|&steps| steps <= most);
-        let accepted =
-            |change: &Change| change.passes(search, |it| it.run().is_ok_and(|found| found[0].fits()));
-        further.map(|steps| self.turned(search, steps)).find(accepted).map(|change| change.lines)
+        further.map(|steps| self.turned(search, steps)).find_map(|change| {
+            let best_seconds =
+                |it: &Search| it.run().ok().filter(|found| found[0].fits()).map(|it| it[0].epoch_seconds());
+            let seconds = duration(change.ask(search, best_seconds)?);
+            Some(match self {
+                Self::Precision => format!("{}  # about {seconds} an epoch, with other bits", change.lines),
+                _ => change.lines,
+            })
+        })
     }
 }
 
 impl Change {
-    fn passes(&self, old: &Search, test: impl Fn(&Search) -> bool) -> bool {
+    /// Puts a question to the changed job's search, unless the change makes the job impossible.
+    fn ask<T>(&self, old: &Search, question: impl Fn(&Search) -> Option<T>) -> Option<T> {
         let (job, meta) = (&self.job, &old.graph.meta);
-        let narrower = (job.model != old.job.model).then(|| Model::for_graph(&job.model, meta));
-        let Ok(programs) =
-            narrower.map(|model| Programs::new(model?, meta.labels, &job.training)).transpose()
-        else {
-            return false;
+        let model = match job.model == old.job.model {
+            true => {
+                (job.training.precision != old.job.training.precision).then(|| old.programs.model.clone())
+            }
+            false => Some(Model::for_graph(&job.model, meta).ok()?),
         };
+        let programs =
+            model.map(|model| Programs::new(model, meta.labels, &job.training)).transpose().ok()?;
         let programs = programs.as_ref().unwrap_or(old.programs);
         let search = Search { job, programs, graph: old.graph, resources: &old.resources.restated(job) };
-        grids::check_pins(&search).is_ok() && test(&search)
+        grids::check_pins(&search).ok().and_then(|()| question(&search))
     }
 }
 

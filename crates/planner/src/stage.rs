@@ -11,25 +11,24 @@ use stratum_graph::Labels;
 use stratum_job::TrainingSpec;
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::partials::LANES;
-use stratum_model::{Model, Node, Objective, Op, Tape};
+use stratum_model::{Model, Objective, Op, Tape};
 use stratum_plan::{Program, Routine, Stash};
 
+use crate::bills;
 use crate::memo::Memo;
+use crate::prices::{Bill, Unit};
 
 /// Programs are large, so only those with this many of the model's operations in all are kept: about 100 MB.
 const OPERATIONS_KEPT: usize = 80_000;
 
-/// What some routines do. Flops and words are for each row; pairs are along the edges and against them.
+/// What some routines do. Words are for each row; pairs are along the edges and against them.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Work {
-    pub product_flops: f64,
-    /// Words computed entry by entry, in cache.
-    pub entry_words: f64,
-    /// Words of dropout, which draws a random number for each.
-    pub dropout_words: f64,
-    /// Words read from main memory or written to it.
-    pub streamed_words: f64,
-    pub feature_words: f64,
+    /// What a row costs in the passes, and in finishing its sums.
+    pub row: Bill,
+    /// What an edge costs if its row is in cache, and the words that are fetched if it is not.
+    pub edge: [Bill; 2],
+    pub gathered_words: [f64; 2],
     /// Words sent to the neighbouring stages, and received from them.
     pub handed_words: [f64; 2],
     /// The matrices that they are in.
@@ -44,8 +43,6 @@ pub(crate) struct Work {
     pub summed_words: [f64; 2],
     /// What a frame of each of those adds on average: its checksum, and the unused end of its streams.
     pub frame_padding_bytes: [f64; 2],
-    /// What an edge costs beyond a plain sum, counted in factors.
-    pub edge_factors: [f64; 2],
     /// What goes ahead of a partial sum, and what its owner answers: the grid, and any scalars.
     pub grid_bytes: [f64; 2],
     pub answered_bytes: [f64; 2],
@@ -56,18 +53,12 @@ pub(crate) struct Work {
 
 impl Work {
     fn add(&mut self, routine: &Routine, times: f64) {
-        let cost = routine.row_cost();
-        let inbound: usize = routine.inbound.iter().map(|&slot| routine.slots[slot]).sum();
-        let nodes = routine.steps.iter().flat_map(|step| step.nodes());
-        let dropped: usize =
-            nodes.filter(|node| matches!(node.op, Op::Dropout { .. })).map(|node| node.width).sum();
-        self.product_flops += times * cost.product_flops as f64;
-        self.entry_words += times * cost.entry_words as f64;
-        self.dropout_words += times * dropped as f64;
-        self.streamed_words += times * cost.streamed_words as f64;
-        self.feature_words += times * cost.feature_words as f64;
-        self.handed_words[0] += times * cost.outbound_words as f64;
-        self.handed_words[1] += times * inbound as f64;
+        for step in routine.steps.iter().filter(|step| step.exchange().is_none()) {
+            self.row = self.row + bills::pass_row(routine, step) * times;
+        }
+        for (words, slots) in self.handed_words.iter_mut().zip([&routine.outbound, &routine.inbound]) {
+            *words += times * slots.iter().map(|&slot| routine.slots[slot]).sum::<usize>() as f64;
+        }
         self.handed_matrices[0] += times * routine.outbound.len() as f64;
         self.handed_matrices[1] += times * routine.inbound.len() as f64;
         self.steps += times * routine.steps.len() as f64;
@@ -82,18 +73,12 @@ impl Work {
             }
             self.exchanges[way] += times;
             self.widest_exchange = self.widest_exchange.max(Some(node.width));
-            self.edge_factors[way] += times * edge_factors(node, told) as f64;
+            self.row = self.row
+                + Bill::of([(Unit::SummedRow, 1.0), (Unit::SummedColumn, node.width as f64)]) * times;
+            self.edge[way] = self.edge[way] + bills::edge(node, told) * times;
+            self.gathered_words[way] += times * node.types.operand.words(node.width) as f64;
             self.exchanged_words[way] += times * node.width as f64;
         }
-    }
-}
-
-/// `told` is how many scalars a destination has. Comparing 32 columns costs about as much as a factor.
-fn edge_factors(node: &Node, told: usize) -> usize {
-    match node.op {
-        Op::Aggregate(edges) => usize::from(edges.weighted || edges.edge_type.is_some()),
-        Op::Attend(attention) => 1 + if attention.edges.reversed { told } else { told / 2 },
-        _ => 1 + node.width / 32,
     }
 }
 

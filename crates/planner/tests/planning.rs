@@ -189,6 +189,25 @@ fn a_plan_reads_as_a_page() {
 }
 
 #[test]
+fn a_plan_that_waits_for_links_says_what_int8_would_give() {
+    let on = |link: &str, precision: &str| {
+        let cluster = "cluster.nodes = 8; cluster.machines = 8; cluster.memory = '32GB'; plan.partitions = 8";
+        imagined(
+            &STAND_IN,
+            &format!("{cluster}; cluster.link_rate = '{link}'; training.precision = '{precision}'"),
+        )
+    };
+    let (float32, int8) = (on("1Gbit/s", "float32"), on("1Gbit/s", "int8"));
+    let told = float32.int8_epoch_seconds.unwrap();
+    assert!(
+        (0.95..1.15).contains(&(told / int8.epoch_seconds)) && told < float32.epoch_seconds,
+        "{float32}{int8}"
+    );
+    assert!(float32.headline().contains("precision = \"int8\""));
+    assert_eq!((int8.int8_epoch_seconds, on("400Gbit/s", "float32").int8_epoch_seconds), (None, None));
+}
+
+#[test]
 fn impossible_pins_are_bad_input() {
     let folder = TempDir::new().unwrap();
     let dataset = testing::awkward(folder.path(), 0);

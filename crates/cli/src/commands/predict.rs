@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use stratum_base::say;
 use stratum_cluster::submit::{Question, predict};
+use stratum_job::TrainingSpec;
 
 use crate::arguments::{file, folder};
 use crate::progress::Progress;
@@ -32,7 +33,8 @@ pub struct Args {
 /// Runs the command.
 pub fn run(Args { run, out, epoch, embeddings, dataset }: Args) -> Result<()> {
     let question = Question { epoch, embeddings, dataset };
-    let epoch = Progress::new(0)?.show(|user| predict(&run, &out, question, user))?;
+    let epoch = Progress::new(&TrainingSpec { epochs: 0, ..TrainingSpec::default() })?
+        .show(|user| predict(&run, &out, question, user))?;
     say(format_args!("wrote {} with the weights of epoch {epoch}", out.display()));
     Ok(())
 }

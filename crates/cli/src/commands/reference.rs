@@ -21,7 +21,7 @@ pub struct Args {
 /// Runs the command.
 pub fn run(args: Args) -> Result<()> {
     let job = Job::load(&args.job)?;
-    let progress = Progress::new(job.training.epochs)?;
+    let progress = Progress::new(&job.training)?;
     let ledger = stratum_cluster::train_alone(&job, &args.run, |record| progress.saved(record))?;
     progress.finish(&ledger);
     Ok(())

@@ -22,7 +22,7 @@ pub struct Args {
 /// Runs the command.
 pub fn run(args: Args) -> Result<()> {
     let job = Job::load(&args.job)?;
-    let progress = Progress::new(job.training.epochs)?;
+    let progress = Progress::new(&job.training)?;
     let train = || progress.show(|user| stratum_cluster::submit::train(&job, args.redo_lost_epochs, user));
     let ledger = tensorboard::record_during(&job.run, train)?;
     progress.finish(&ledger);

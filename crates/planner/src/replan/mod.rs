@@ -143,7 +143,7 @@ fn nearest_to_pins(search: Search) -> Result<Option<Planned>> {
             && let [first, others @ ..] = &search.run()?[..]
             && first.fits()
         {
-            return Ok(Some(Planned::new(first, others, search.resources)));
+            return Planned::new(&search, first, others).map(Some);
         }
     }
     Ok(None)

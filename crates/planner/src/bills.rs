@@ -1,0 +1,67 @@
+//! What a routine's instructions cost: for each row, and for each edge.
+
+use std::ops::Add;
+
+use stratum_model::{Node, Op, Type, Unary};
+use stratum_plan::{Instruction, Place, Routine, Step, Work};
+
+use crate::prices::{Bill, Unit};
+
+/// What a row costs in a pass.
+pub(crate) fn pass_row(routine: &Routine, step: &Step) -> Bill {
+    let words = |place: Place| routine.width(step, place) as f64;
+    let mut slots =
+        Vec::from_iter(step.instructions.iter().flat_map(Instruction::places).filter_map(Place::slot));
+    slots.sort_unstable();
+    slots.dedup();
+    let streamed = slots.into_iter().map(|slot| words(Place::Slot(slot))).sum();
+    let each = step.instructions.iter().map(|Instruction { work, inputs, .. }| {
+        let inputs = Vec::from_iter(inputs.iter().copied().map(words));
+        match work {
+            Work::Compute(node) => operation(node, &inputs),
+            Work::Loss | Work::Score => Bill::of([(Unit::EntryWord, inputs[0])]),
+            _ => Bill::default(),
+        }
+    });
+    let turns = step.instructions.len() as f64;
+    each.fold(Bill::of([(Unit::StreamedWord, streamed), (Unit::InstructionRow, turns)]), Bill::add)
+}
+
+/// `inputs` has the words in a row of each. An operation that is not named here is taken to work entry by entry.
+fn operation(node: &Node, inputs: &[f64]) -> Bill {
+    let (flop, columns_a_word) = match node.types.operand {
+        Type::Float32 => (Unit::ProductFlop, 1.0),
+        Type::Int8 => (Unit::IntegerFlop, 4.0),
+    };
+    let (width, widest) = (node.width as f64, inputs.iter().copied().fold(node.width as f64, f64::max));
+    Bill::of([match node.op {
+        Op::MatMul { .. } => (flop, 2.0 * columns_a_word * inputs[0] * width),
+        Op::MatrixGradient { .. } => (flop, 2.0 * columns_a_word * inputs[0] * inputs[1]),
+        Op::Features => (Unit::FeatureWord, width),
+        Op::Dropout { .. } => (Unit::DropoutWord, width),
+        Op::Map(Unary::Exp | Unary::Log | Unary::Tanh | Unary::Sigmoid) => (Unit::LibmWord, width),
+        Op::Peak if node.types.operand == Type::Int8 => (Unit::EntryWord, width),
+        _ => (Unit::EntryWord, widest),
+    }])
+}
+
+/// What an edge costs in an exchange, if its row is in cache. `told` is how many scalars a destination has.
+pub(crate) fn edge(node: &Node, told: usize) -> Bill {
+    let (width, edges) = (node.width as f64, node.op.edges().unwrap_or_default());
+    let (column, factors) = match (&node.op, node.types.operand) {
+        (Op::Maximum(_) | Op::Route { .. }, _) => (Unit::ComparedEdgeColumn, 0),
+        (op, operand) => (
+            if operand == Type::Int8 { Unit::IntegerEdgeColumn } else { Unit::EdgeColumn },
+            match op {
+                Op::Attend(_) => 1 + if edges.reversed { told } else { told / 2 },
+                _ => usize::from(edges.weighted || edges.edge_type.is_some()),
+            },
+        ),
+    };
+    Bill::of([
+        (Unit::Edge, 1.0),
+        (Unit::EdgeFactor, factors as f64),
+        (column, width),
+        (Unit::ScaledEdgeColumn, if edges.column_scales { width } else { 0.0 }),
+    ])
+}

@@ -91,6 +91,28 @@ pub enum LrSchedule {
     },
 }
 
+/// One of torch's parameter groups. What it leaves out is as in `[optimizer]`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ParamGroup {
+    /// Its parameters' names, or the starts of them, such as `encoder` or `convs.3`.
+    pub params: Vec<String>,
+    /// The learning rate.
+    pub lr: Option<f64>,
+    /// The weight decay.
+    pub weight_decay: Option<f64>,
+    /// SGD's momentum.
+    pub momentum: Option<f64>,
+    /// SGD's dampening.
+    pub dampening: Option<f64>,
+    /// Whether SGD uses Nesterov's momentum.
+    pub nesterov: Option<bool>,
+    /// Adam's decay rates.
+    pub betas: Option<(f64, f64)>,
+    /// Adam's guard against dividing by zero.
+    pub eps: Option<f64>,
+}
+
 /// The `[optimizer]` table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -120,6 +142,30 @@ pub struct OptimizerSpec {
     /// With staleness, a batch uses its version carried on along that version's last step, once for each
     /// step that it is behind.
     pub predict_weights: bool,
+    /// Parameters that have settings of their own.
+    pub groups: Vec<ParamGroup>,
+}
+
+impl OptimizerSpec {
+    /// The settings of one of the groups.
+    pub fn of_group(&self, group: &ParamGroup) -> Self {
+        Self {
+            lr: group.lr.unwrap_or(self.lr),
+            weight_decay: group.weight_decay.map(WeightDecay::All).or_else(|| self.weight_decay.clone()),
+            momentum: group.momentum.unwrap_or(self.momentum),
+            dampening: group.dampening.unwrap_or(self.dampening),
+            nesterov: group.nesterov.unwrap_or(self.nesterov),
+            betas: group.betas.unwrap_or(self.betas),
+            eps: group.eps.unwrap_or(self.eps),
+            groups: Vec::new(),
+            ..self.clone()
+        }
+    }
+
+    /// The settings of each group, and last those of the parameters that are in none.
+    pub fn each_group(&self) -> impl Iterator<Item = Self> {
+        self.groups.iter().map(|group| self.of_group(group)).chain([self.of_group(&ParamGroup::default())])
+    }
 }
 
 impl Default for OptimizerSpec {
@@ -137,6 +183,7 @@ impl Default for OptimizerSpec {
             schedule: None,
             warmup_epochs: 0,
             predict_weights: false,
+            groups: Vec::new(),
         }
     }
 }

@@ -54,7 +54,6 @@ impl Job {
             Self::check_paths,
             Self::check_model,
             Self::check_optimizer,
-            Self::check_options_suit_the_rule,
             Self::check_training,
             Self::check_cluster,
             Self::check_grid,
@@ -84,7 +83,12 @@ impl Job {
     }
 
     fn check_optimizer(&self) -> Checked {
-        let optimizer = &self.optimizer;
+        self.optimizer.each_group().try_for_each(|group| {
+            Self::check_settings(&group).and_then(|()| Self::check_options_suit_the_rule(&group))
+        })
+    }
+
+    fn check_settings(optimizer: &OptimizerSpec) -> Checked {
         not_negative("optimizer.lr", optimizer.lr)?;
         not_negative("optimizer.momentum", optimizer.momentum)?;
         not_negative("optimizer.dampening", optimizer.dampening)?;
@@ -106,8 +110,8 @@ impl Job {
     }
 
     /// An option of another rule would be ignored, where torch refuses it.
-    fn check_options_suit_the_rule(&self) -> Checked {
-        let (optimizer, default) = (&self.optimizer, OptimizerSpec::default());
+    fn check_options_suit_the_rule(optimizer: &OptimizerSpec) -> Checked {
+        let default = OptimizerSpec::default();
         if optimizer.kind == OptimizerKind::Sgd {
             let rule = "is only for Adam and AdamW; SGD has `momentum`";
             require(optimizer.betas == default.betas, "optimizer.betas", rule)?;

@@ -65,6 +65,14 @@ pub fn sum_groups(out: &mut [f32], x: &[f32]) {
     }
 }
 
+/// Cuts `x` into one equal group for each entry of `out`, and takes its greatest entry, or a NaN if it has one.
+pub fn group_maxima(out: &mut [f32], x: &[f32]) {
+    let group = x.len() / out.len();
+    for (out, x) in out.iter_mut().zip(x.chunks_exact(group)) {
+        *out = x.iter().fold(f32::NEG_INFINITY, |most, &x| if x > most || x.is_nan() { x } else { most });
+    }
+}
+
 /// Each row's greatest magnitude. NaN counts as the greatest of all.
 pub fn peaks(out: &mut [f32], x: &[f32]) {
     let width = x.len() / out.len();

@@ -2,7 +2,7 @@
 //!
 //! Each row's bits start on a new word.
 
-use crate::isa::{Isa, Kernel, Vector};
+use crate::isa::{Isa, Kernel, Vector, vectorized};
 
 /// Sets a bit for each entry that is positive or NaN, so that ReLU hides no NaN.
 pub fn positive(bits: &mut [u32], x: &[f32], width: usize) {
@@ -12,6 +12,20 @@ pub fn positive(bits: &mut [u32], x: &[f32], width: usize) {
 /// `x` where [`positive`] set a bit, and `slope * x` elsewhere.
 pub fn gate(out: &mut [f32], x: &[f32], bits: &[u32], slope: f32, width: usize) {
     Isa::chosen().run(Gate { out, x, bits, slope, width });
+}
+
+/// `a` where [`positive`] set a bit, and `b` elsewhere.
+pub fn select(out: &mut [f32], [a, b]: [&[f32]; 2], bits: &[u32], width: usize) {
+    vectorized! {
+        let rows = out.chunks_exact_mut(width).zip(a.chunks_exact(width).zip(b.chunks_exact(width)));
+        for ((out, (a, b)), bits) in rows.zip(bits.chunks_exact(width.div_ceil(32))) {
+            for ((out, (a, b)), word) in out.chunks_mut(32).zip(a.chunks(32).zip(b.chunks(32))).zip(bits) {
+                for ((out, (&a, &b)), bit) in out.iter_mut().zip(a.iter().zip(b)).zip(0..32u32) {
+                    *out = if word >> bit & 1 == 1 { a } else { b };
+                }
+            }
+        }
+    }
 }
 
 struct Positive<'a> {

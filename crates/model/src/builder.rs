@@ -1,6 +1,6 @@
 //! Writes a model's graph the way one writes its `forward` method.
 
-use crate::graph::{Init, Model, Parameter};
+use crate::graph::{Init, Model, Parameter, Role};
 use crate::ops::{Degree, Edges, Node, Op, Param, Unary, Value};
 
 /// A model under construction. Operations and parameters go to the current layer.
@@ -9,19 +9,20 @@ pub struct Builder {
     parameters: Vec<Parameter>,
     nodes: Vec<Node>,
     layer: usize,
-    prefix: String,
+    layer_names: Vec<String>,
 }
 
 impl Builder {
     /// Begins a layer whose parameters' names start with `name`.
     pub fn begin_layer(&mut self, name: &str) {
-        self.layer = self.nodes.last().map_or(0, |node| node.layer + 1);
-        self.prefix = format!("{name}.");
+        self.layer = self.layer_names.len();
+        self.layer_names.push(name.into());
     }
 
     /// The finished model, whose output is the last value made.
     pub fn finish(self, embedding: Value) -> Model {
-        Model { parameters: self.parameters, nodes: self.nodes, embedding }
+        let Self { parameters, nodes, layer_names, .. } = self;
+        Model { parameters, nodes, evaluation: Vec::new(), embedding, layer_names }
     }
 
     /// How many columns `x` has.
@@ -42,8 +43,8 @@ impl Builder {
 
     /// Declares a parameter of the current layer.
     pub fn parameter(&mut self, name: &str, shape: &[usize], init: Init) -> Param {
-        let name = format!("{}{name}", self.prefix);
-        self.parameters.push(Parameter { name, shape: shape.to_vec(), init, layer: self.layer });
+        let (name, layer) = (format!("{}.{name}", self.layer_names[self.layer]), self.layer);
+        self.parameters.push(Parameter { name, shape: shape.to_vec(), init, layer, role: Role::Learned });
         Param(self.parameters.len() - 1)
     }
 

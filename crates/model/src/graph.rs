@@ -20,7 +20,26 @@ pub enum Init {
     Constant(f32),
 }
 
-/// A learned tensor.
+/// How a parameter changes from step to step.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// The optimizer moves it against its gradient.
+    #[default]
+    Learned,
+    /// It never changes.
+    Frozen,
+    /// A running statistic, such as BatchNorm's. A step scales it by `keep`, and adds each of the batch's
+    /// `means` times its share. That sum stands where its gradient would.
+    Running {
+        /// One minus torch's `momentum`.
+        keep: f32,
+        /// Results of [`Op::Mean`] in the parameter's layer, with their shares.
+        means: Vec<(Value, f32)>,
+    },
+}
+
+/// A tensor of the model's state.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Parameter {
@@ -30,14 +49,22 @@ pub struct Parameter {
     pub shape: Vec<usize>,
     /// Its first values.
     pub init: Init,
-    /// The one layer that uses it.
+    /// The one layer that uses it, as often as it likes.
     pub layer: usize,
+    /// How it changes.
+    #[serde(default)]
+    pub role: Role,
 }
 
 impl Parameter {
     /// How many numbers it holds.
     pub fn entries(&self) -> usize {
         self.shape.iter().product()
+    }
+
+    /// Whether its name is `start`, or it is in the module of that name.
+    pub fn is_in(&self, start: &str) -> bool {
+        self.name.strip_prefix(start).is_some_and(|rest| rest.is_empty() || rest.starts_with('.'))
     }
 
     /// Its rows and columns as a matrix, with all dimensions but the last flattened.
@@ -50,18 +77,39 @@ impl Parameter {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Model {
-    /// Everything that is learned.
+    /// Everything that is saved.
     pub parameters: Vec<Parameter>,
     /// The operations, layer by layer. The last is the output.
     pub nodes: Vec<Node>,
-    /// What the head is given: the last graph layer's result.
+    /// The operations that evaluate, if they differ from `nodes` by more than dropout. A layer may have none.
+    #[serde(default)]
+    pub evaluation: Vec<Node>,
+    /// What the head is given, among [`Model::evaluated`].
     pub embedding: Value,
+    /// Each layer's name in messages.
+    pub layer_names: Vec<String>,
 }
 
 impl Model {
     /// How many layers there are, with the encoder and the head.
     pub fn layers(&self) -> usize {
-        self.nodes.last().map_or(0, |node| node.layer + 1)
+        self.layer_names.len()
+    }
+
+    /// The operations that scores and predictions come from.
+    pub fn evaluated(&self) -> &[Node] {
+        if self.evaluation.is_empty() { &self.nodes } else { &self.evaluation }
+    }
+
+    /// The operation whose result a prediction holds.
+    pub fn predicted(&self, embedding: bool) -> &Node {
+        let nodes = self.evaluated();
+        &nodes[if embedding { self.embedding.0 } else { nodes.len() - 1 }]
+    }
+
+    /// Whether the optimizer moves a parameter.
+    pub fn learns(&self, param: Param) -> bool {
+        self.parameters[param.0].role == Role::Learned
     }
 
     /// The logits, or the predicted numbers.
@@ -77,19 +125,40 @@ impl Model {
 
     /// A layer's name in messages.
     pub fn layer_name(&self, layer: usize) -> String {
-        match layer {
-            0 => "encoder".into(),
-            last if last + 1 == self.layers() => "head".into(),
-            conv => format!("convs.{}", conv - 1),
-        }
+        self.layer_names[layer].clone()
     }
 
     /// Refuses a graph that is not well formed, or does not map `features` columns to `outputs`.
     pub fn check(&self, features: usize, outputs: usize) -> Result<()> {
+        for nodes in [&self.nodes, self.evaluated()] {
+            self.check_nodes(nodes, features)?;
+            if nodes.last().is_none_or(|node| node.width != outputs || node.layer + 1 != self.layers()) {
+                bad_input!(
+                    "the model's last layer must end in {outputs} columns, as the dataset's labels do"
+                );
+            }
+        }
+        if self.nodes.chunk_by(|a, b| a.layer == b.layer).count() != self.layers() {
+            bad_input!("a layer has no operations: remove its name");
+        }
+        if self.embedding.0 >= self.evaluated().len() {
+            bad_input!("the embedding is no result of an operation");
+        }
+        if self.evaluated().iter().any(|node| matches!(node.op, Op::Draw(_))) {
+            bad_input!("the model draws random numbers while it is evaluated: give it an `evaluation`");
+        }
+        let mut names = HashSet::new();
+        if let Some(twin) = self.parameters.iter().find(|parameter| !names.insert(&parameter.name)) {
+            bad_input!("two parameters are named {}: rename one, as shards store them by name", twin.name);
+        }
+        self.parameters.iter().try_for_each(|parameter| self.check_parameter(parameter))
+    }
+
+    fn check_nodes(&self, nodes: &[Node], features: usize) -> Result<()> {
         let mut layer = 0;
-        for (index, node) in self.nodes.iter().enumerate() {
+        for (index, node) in nodes.iter().enumerate() {
             let place = format!("operation {index} ({:?}) of layer {}", node.op, node.layer);
-            if node.layer != layer && (node.layer != layer + 1 || index == 0) {
+            if node.layer < layer {
                 bad_input!("{place} is out of order: list the layers one after another, from 0");
             }
             layer = node.layer;
@@ -98,32 +167,38 @@ impl Model {
             }
             let parameter = node.op.parameter().map(|param| self.parameters.get(param.0));
             if parameter.is_some_and(|found| found.is_none_or(|parameter| parameter.layer != layer)) {
-                bad_input!("{place} uses a parameter of another layer: give each layer its own");
+                bad_input!("{place} uses a parameter of another layer: make one layer of all that share it");
             }
-            if node.width == 0 || !self.shapes_agree(node, features) {
+            if node.width == 0 || !self.shapes_agree(node, nodes, features) {
                 bad_input!("{place} has inputs or a parameter that do not suit its width, {}", node.width);
             }
         }
-        if self.nodes.last().is_none_or(|node| node.width != outputs) || self.embedding > self.output() {
-            bad_input!("the model must end in {outputs} columns, as the dataset's labels do");
-        }
-        let mut names = HashSet::new();
-        if let Some(twin) = self.parameters.iter().find(|parameter| !names.insert(&parameter.name)) {
-            bad_input!("two parameters are named {}: rename one, as shards store them by name", twin.name);
-        }
-        match self.parameters.iter().find(|parameter| parameter.layer > layer) {
-            Some(stray) => bad_input!("parameter {} belongs to a layer that does not exist", stray.name),
-            None => Ok(()),
-        }
+        Ok(())
     }
 
-    fn shapes_agree(&self, node: &Node, features: usize) -> bool {
-        let widths: Vec<usize> = node.inputs.iter().map(|input| self.nodes[input.0].width).collect();
+    fn check_parameter(&self, parameter: &Parameter) -> Result<()> {
+        let Parameter { name, layer, role, .. } = parameter;
+        if *layer >= self.layers() {
+            bad_input!("parameter {name} belongs to a layer that does not exist");
+        }
+        let suits =
+            |node: &Node| (&node.op, node.layer, node.width) == (&Op::Mean, *layer, parameter.entries());
+        if let Role::Running { means, .. } = role
+            && !means.iter().all(|(mean, _)| self.nodes.get(mean.0).is_some_and(suits))
+        {
+            bad_input!("parameter {name} must follow means of its own layer and size");
+        }
+        Ok(())
+    }
+
+    fn shapes_agree(&self, node: &Node, nodes: &[Node], features: usize) -> bool {
+        let widths: Vec<usize> = node.inputs.iter().map(|input| nodes[input.0].width).collect();
         let width = node.width;
         match (&node.op, &widths[..]) {
             (Op::Features, []) => width == features,
-            (Op::Degree(_) | Op::Name, []) | (Op::Peak, [_]) => width == 1,
+            (Op::Degree(_) | Op::Name | Op::Count | Op::Draw(_), []) | (Op::Peak, [_]) => width == 1,
             (Op::Constant(_), []) => true,
+            (Op::Constants(row), []) => row.len() == width,
             (&Op::MatMul { weight, transposed }, &[x]) => {
                 self.parameters[weight.0].as_matrix() == if transposed { [width, x] } else { [x, width] }
             }
@@ -132,19 +207,23 @@ impl Model {
                 factors.len() == widths.len() && widths.iter().all(|&x| x == width)
             }
             (Op::Multiply, &[a, b]) => a == width && a.is_multiple_of(b),
+            (Op::Less | Op::Equal, &[a, b]) => a == width && b == width,
+            (Op::Select, &[a, b, bits]) => a == width && b == width && bits == width.div_ceil(32),
             (Op::Dropout { chance, .. }, &[x]) => x == width && (0.0..1.0).contains(chance),
-            (Op::Map(_) | Op::Detach | Op::Aggregate(_), &[x]) => x == width,
+            (Op::Map(_) | Op::Detach | Op::Mean | Op::Aggregate(_), &[x]) => x == width,
             (Op::Concat, [_, ..]) => widths.iter().sum::<usize>() == width,
-            (Op::Maximum(_), &[x, _]) => width == 2 * x && self.nodes[node.inputs[1].0].op == Op::Name,
-            (Op::Attend(attention), &[x, heads, target]) => {
+            (Op::Maximum(_), &[x, _]) => width == 2 * x && nodes[node.inputs[1].0].op == Op::Name,
+            (Op::Attend(attention), &[x, source, target]) => {
                 let plain = !attention.derivative && !attention.edges.weighted;
+                let heads = source - usize::from(attention.dropout > 0.0);
                 plain
-                    && heads <= Attention::MOST_HEADS
+                    && (0.0..1.0).contains(&attention.dropout)
+                    && (1..=Attention::MOST_HEADS).contains(&heads)
                     && x == width
                     && x.is_multiple_of(heads)
-                    && target == 2 * heads
+                    && target == source + heads
             }
-            (Op::GroupSum, &[x]) => x.is_multiple_of(width),
+            (Op::GroupSum | Op::GroupMax, &[x]) => x.is_multiple_of(width),
             (Op::Spread, &[x]) => width.is_multiple_of(x),
             (Op::Slice(start), &[x]) => start.saturating_add(width) <= x,
             (Op::Pad(start), &[x]) => start.saturating_add(x) <= width,

@@ -8,6 +8,7 @@ mod balance;
 mod builder;
 mod graph;
 mod layers;
+pub mod means;
 mod messages;
 mod objective;
 mod ops;
@@ -25,7 +26,7 @@ mod tensor_file;
 mod weights;
 
 pub use builder::Builder;
-pub use graph::{Init, Model, Parameter};
+pub use graph::{Init, Model, Parameter, Role};
 pub use messages::Attention;
 pub use objective::Objective;
 pub use ops::{Degree, Edges, Loops, Node, Op, Param, Unary, Value};

@@ -4,6 +4,7 @@
 //! attention's few scalars, so still no neighbour's features travel.
 
 use serde::{Deserialize, Serialize};
+use stratum_kernels::random::Stream;
 use stratum_kernels::scaled;
 
 use crate::ops::{Edges, Op};
@@ -15,7 +16,7 @@ use crate::ops::{Edges, Op};
 /// ```
 ///
 /// A vertex's *source scalars* are `a`, and its *target scalars* are `b` followed by `m`. The shift `m`
-/// cancels in a softmax, and gets no gradient.
+/// cancels in a softmax, and gets no gradient. With dropout, both end in the vertex's [`Op::Draw`].
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Attention {
@@ -23,6 +24,9 @@ pub struct Attention {
     pub edges: Edges,
     /// The slope of `leaky_relu` below zero.
     pub slope: f32,
+    /// The chance that a head's weight is zeroed. The two ends' draws decide, so repeated edges fall together.
+    #[serde(default)]
+    pub dropout: f32,
     /// Whether to weigh by the derivative of `w` in `a[u] + b[v]` instead.
     #[serde(default)]
     pub derivative: bool,
@@ -37,9 +41,11 @@ impl Attention {
     pub fn weigh(&self, weights: &mut [f32], sources: &[u32], beside: &[f32], own: &[f32]) {
         let heads = weights.len() / sources.len();
         // The target scalars are the longer, whichever way the rows flow.
-        let scalars = |source: u32| match source as usize * heads {
-            at if own.len() > heads => (&beside[at..][..heads], own),
-            at => (own, &beside[2 * at..][..2 * heads]),
+        let shorter = heads + usize::from(self.dropout > 0.0);
+        let row = |source: u32, width: usize| &beside[source as usize * width..][..width];
+        let scalars = |source| match own.len() > shorter {
+            true => (row(source, shorter), own),
+            false => (own, row(source, shorter + heads)),
         };
         let slope_at = |score: f32| if score > 0.0 { 1.0 } else { self.slope };
         for (weights, &source) in weights.chunks_exact_mut(heads).zip(sources) {
@@ -53,13 +59,21 @@ impl Attention {
             let (a, target) = scalars(source);
             weights.iter_mut().zip(a).zip(target).for_each(|((weight, a), b)| *weight *= slope_at(a + b));
         }
+        for (weights, &source) in weights.chunks_exact_mut(heads).zip(sources).filter(|_| shorter > heads) {
+            let (a, target) = scalars(source);
+            let stream = Stream::new(a[heads].to_bits().into()).split(target[2 * heads].to_bits().into());
+            let threshold = (f64::from(self.dropout) * (1u64 << 32) as f64) as u32;
+            for (weight, head) in weights.iter_mut().zip(0..) {
+                *weight *= if stream.bits(head) >= threshold { 1.0 / (1.0 - self.dropout) } else { 0.0 };
+            }
+        }
     }
 }
 
 impl Op {
     /// How many groups of columns have a factor of their own in a sum, given its later inputs' widths.
     pub fn groups(&self, beside_width: usize, own_width: usize) -> usize {
-        if matches!(self, Op::Attend(_)) { beside_width.min(own_width) } else { 1 }
+        if matches!(self, Op::Attend(_)) { beside_width.abs_diff(own_width) } else { 1 }
     }
 
     /// The edges that count, among a destination's `(source, weight)` pairs with equal sources adjacent.

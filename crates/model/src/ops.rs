@@ -1,7 +1,8 @@
 //! The operations that models and their gradients are made of.
 //!
-//! Every value has one row for each vertex. All operations but those that follow [`Op::edges`] compute a
-//! row from the same row of their inputs, so they can run on any machine, in any company, with the same result.
+//! Every value has one row for each vertex. All operations but [`Op::Mean`] and those that follow [`Op::edges`]
+//! compute a row from the same row of their inputs, so they can run on any machine, in any company, with the
+//! same result.
 
 use serde::{Deserialize, Serialize};
 use stratum_graph::Vertex;
@@ -37,6 +38,25 @@ pub enum Unary {
     Shift(f32),
     /// `max(x, constant)`
     AtLeast(f32),
+    /// The square root.
+    Sqrt,
+    /// `x` to a constant power.
+    Power(f32),
+    /// `ln(1 + x)`
+    Log1p,
+    /// `e^x - 1`
+    Expm1,
+    /// The sine.
+    Sin,
+    /// The cosine.
+    Cos,
+    /// The error function.
+    Erf,
+    /// `x Φ(x)`, where `Φ` is the normal distribution function.
+    Gelu,
+    /// Its derivative, which only gradients use.
+    #[serde(skip)]
+    GeluSlope,
 }
 
 /// One of a vertex's edge counts, with repeated edges counted.
@@ -105,6 +125,12 @@ pub enum Op {
     Name,
     /// The same number everywhere.
     Constant(f32),
+    /// The same row everywhere.
+    Constants(Vec<f32>),
+    /// One column holding the number of vertices.
+    Count,
+    /// One column holding a random number below 1, drawn afresh for each batch. The key tells draws apart.
+    Draw(u64),
     /// `x W`, or `x Wᵀ` if `transposed`, which is how `torch.nn.Linear` stores it.
     MatMul {
         /// The matrix `W`.
@@ -122,6 +148,14 @@ pub enum Op {
     Multiply,
     /// A function of each entry.
     Map(Unary),
+    /// 1 where `a < b`, and 0 elsewhere.
+    Less,
+    /// 1 where `a = b`, and 0 elsewhere.
+    Equal,
+    /// `a` where the bit of an [`Op::Positive`], the third input, is set, and `b` elsewhere.
+    Select,
+    /// The greatest entry of each equal group of adjacent columns. No gradient flows back.
+    GroupMax,
     /// Sums equal groups of adjacent columns.
     GroupSum,
     /// Repeats each column to fill a group: the transpose of [`Op::GroupSum`].
@@ -151,6 +185,8 @@ pub enum Op {
     Dequantize,
     /// The greatest magnitude in each equal group of columns, or for 8-bit rows a bound on the whole row's.
     Peak,
+    /// The mean of all vertices' rows, given to each of them. It is its own transpose.
+    Mean,
     /// The sum of the input's rows over each vertex's neighbours.
     Aggregate(Edges),
     /// Each column's maximum over a vertex's neighbours, and then as many columns with the winner's
@@ -206,9 +242,14 @@ impl Op {
         }
     }
 
-    /// Whether a row of the result needs other vertices' rows.
+    /// Whether a row of the result needs its neighbours' rows.
     pub fn crosses_edges(&self) -> bool {
         self.edges().is_some()
+    }
+
+    /// Whether a row of the result needs no other vertex's.
+    pub fn is_row_wise(&self) -> bool {
+        !self.crosses_edges() && *self != Op::Mean
     }
 }
 
@@ -223,7 +264,7 @@ pub struct Node {
     pub inputs: Vec<Value>,
     /// The result's columns, with 32 bits counted as one.
     pub width: usize,
-    /// The layer that it belongs to: 0 is the encoder and the last is the head.
+    /// The layer that it belongs to. Stages are cut between layers.
     pub layer: usize,
     /// What it reads and writes. The tape decides this.
     #[serde(skip)]

@@ -4,50 +4,73 @@ use anyhow::Result;
 use stratum_base::bad_input;
 use stratum_job::{LrSchedule, OptimizerKind, OptimizerSpec, WeightDecay};
 
-use crate::graph::Model;
+use crate::graph::{Model, Parameter, Role};
 use crate::ops::Param;
 use crate::weights::Weights;
 
 /// An optimizer's settings, bound to a model.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Optimizer {
-    spec: OptimizerSpec,
+    /// As [`OptimizerSpec::each_group`] lists them.
+    groups: Vec<OptimizerSpec>,
     /// By [`Param`].
-    decays: Vec<f64>,
+    rules: Vec<Rule>,
     batches_per_epoch: u64,
 }
 
+/// How one parameter is stepped.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Rule {
+    Descend { group: usize, decay: f64 },
+    Track { keep: f32 },
+    Stay,
+}
+
 impl Optimizer {
-    /// Refuses a weight-decay group that matches no parameter.
+    /// Refuses a group that matches no parameter, and a parameter that is in two.
     pub fn new(spec: &OptimizerSpec, model: &Model, batches_per_epoch: u64) -> Result<Self> {
-        let names = || model.parameters.iter().map(|parameter| parameter.name.as_str());
-        let in_group = |name: &str, group: &str| {
-            name.strip_prefix(group).is_some_and(|rest| rest.is_empty() || rest.starts_with('.'))
+        let decayed = match &spec.weight_decay {
+            Some(WeightDecay::Groups(groups)) => Some(groups.keys()),
+            _ => None,
         };
-        let decay = |name| match &spec.weight_decay {
-            None if spec.kind == OptimizerKind::AdamW => 0.01,
-            None => 0.0,
-            Some(WeightDecay::All(decay)) => *decay,
-            // A group sorts before every group within it, so the last match is the longest.
-            Some(WeightDecay::Groups(groups)) => {
-                groups.iter().rfind(|(group, _)| in_group(name, group)).map_or(0.0, |(_, &decay)| decay)
-            }
-        };
-        if let Some(WeightDecay::Groups(groups)) = &spec.weight_decay
-            && let Some(stray) = groups.keys().find(|group| !names().any(|name| in_group(name, group)))
+        let grouped = spec.groups.iter().flat_map(|group| &group.params).map(|start| ("groups", start));
+        let mut starts = decayed.into_iter().flatten().map(|start| ("weight_decay", start)).chain(grouped);
+        if let Some((key, stray)) =
+            starts.find(|(_, start)| !model.parameters.iter().any(|it| it.is_in(start)))
         {
+            let mut modules =
+                Vec::from_iter(model.parameters.iter().filter_map(|it| it.name.split('.').next()));
+            modules.dedup();
             bad_input!(
-                "[optimizer] weight_decay has a group `{stray}` that matches no parameter: \
-                 use encoder, convs, head, or a longer start of a name, such as \"convs.0\""
+                "[optimizer] {key} names `{stray}`, which matches no parameter: use {}, or a longer start of a name",
+                modules.join(", ")
             );
         }
-        Ok(Self { spec: spec.clone(), decays: names().map(decay).collect(), batches_per_epoch })
+        let groups = Vec::from_iter(spec.each_group());
+        let rule = |parameter: &Parameter| {
+            let holds = |&group: &usize| spec.groups[group].params.iter().any(|start| parameter.is_in(start));
+            let mut holders = (0..spec.groups.len()).filter(holds);
+            let group = holders.next().unwrap_or(spec.groups.len());
+            if holders.next().is_some() {
+                bad_input!("[optimizer] has {} in two groups: leave it in one", parameter.name);
+            }
+            Ok(match parameter.role {
+                Role::Learned => Rule::Descend { group, decay: decay(&groups[group], parameter) },
+                Role::Running { keep, .. } => Rule::Track { keep },
+                Role::Frozen => Rule::Stay,
+            })
+        };
+        Ok(Self {
+            rules: model.parameters.iter().map(rule).collect::<Result<_>>()?,
+            groups,
+            batches_per_epoch,
+        })
     }
 
     /// How many running averages the rule keeps for each entry.
     pub fn moments(spec: &OptimizerSpec) -> usize {
         match spec.kind {
-            OptimizerKind::Sgd => usize::from(spec.momentum != 0.0),
+            OptimizerKind::Sgd => usize::from(spec.each_group().any(|group| group.momentum != 0.0)),
             OptimizerKind::Adam | OptimizerKind::AdamW => 2,
         }
     }
@@ -60,16 +83,16 @@ impl Optimizer {
     /// What clipping multiplies the gradient by, given every layer's sum of squares.
     pub fn clip_factor(&self, squares_by_layer: &[f64]) -> f32 {
         let norm = squares_by_layer.iter().sum::<f64>().sqrt();
-        self.spec.clip_grad_norm.map_or(1.0, |most| (most / (norm + 1e-6)).min(1.0) as f32)
+        self.groups[0].clip_grad_norm.map_or(1.0, |most| (most / (norm + 1e-6)).min(1.0) as f32)
     }
 
     /// The learning rate after `done` whole epochs.
-    fn rate(&self, done: u64) -> f64 {
-        let OptimizerSpec { lr, warmup_epochs, .. } = self.spec;
+    fn rate(spec: &OptimizerSpec, done: u64) -> f64 {
+        let OptimizerSpec { lr, warmup_epochs, .. } = *spec;
         let Some(epochs) = done.checked_sub(warmup_epochs) else {
             return lr * (done + 1) as f64 / warmup_epochs as f64;
         };
-        match self.spec.schedule {
+        match spec.schedule {
             None => lr,
             Some(LrSchedule::Step { step_size, gamma }) => lr * libm::pow(gamma, (epochs / step_size) as f64),
             Some(LrSchedule::Exponential { gamma }) => lr * libm::pow(gamma, epochs as f64),
@@ -92,14 +115,18 @@ impl Optimizer {
         gradient: &[f32],
         clip: f32,
     ) -> u32 {
-        let spec = &self.spec;
-        let (rate, decay) = (self.rate(batch / self.batches_per_epoch), self.decays[param.0]);
+        let (spec, decay) = match self.rules[param.0] {
+            Rule::Descend { group, decay } => (&self.groups[group], decay),
+            Rule::Track { keep } => return apply([weights], gradient, |[w], more| [keep * w + more]),
+            Rule::Stay => return 0,
+        };
+        let rate = Self::rate(spec, batch / self.batches_per_epoch);
         let (shrink, coupled) = match spec.kind {
             OptimizerKind::AdamW => ((1.0 - rate * decay) as f32, 0.0),
             _ => (1.0, decay as f32),
         };
         let slope = |g: f32, w: f32| g * clip + coupled * w;
-        match moments {
+        match &mut moments[..Self::moments(spec)] {
             [] => apply([weights], gradient, |[w], g| [w - rate as f32 * slope(g, w)]),
             [velocity] => {
                 let (momentum, share) = (spec.momentum as f32, (1.0 - spec.dampening) as f32);
@@ -120,6 +147,18 @@ impl Optimizer {
                     [w * shrink - size * (m / (v.sqrt() / root + spec.eps as f32)), m, v]
                 })
             }
+        }
+    }
+}
+
+fn decay(spec: &OptimizerSpec, parameter: &Parameter) -> f64 {
+    match &spec.weight_decay {
+        None if spec.kind == OptimizerKind::AdamW => 0.01,
+        None => 0.0,
+        Some(WeightDecay::All(decay)) => *decay,
+        // A group sorts before every group within it, so the last match is the longest.
+        Some(WeightDecay::Groups(groups)) => {
+            groups.iter().rfind(|(start, _)| parameter.is_in(start)).map_or(0.0, |(_, &decay)| decay)
         }
     }
 }

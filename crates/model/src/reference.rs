@@ -14,7 +14,8 @@ use stratum_kernels::binned::{self, Block};
 use stratum_kernels::neighbours::{Grid, round};
 use stratum_kernels::{entries, int8, maximum};
 
-use crate::ops::{Edges, Loops, Node, Op};
+use crate::means::{self, Means};
+use crate::ops::{Edges, Loops, Node, Op, Value};
 use crate::precision::Type;
 use crate::rows::{self, Context, Rows, Stored};
 use crate::{Model, Objective, Optimizer, Packed, Scores, State, Tape, Weights, diverged, shard};
@@ -90,8 +91,9 @@ impl<'a> Reference<'a> {
 
     /// Scores the newest weights.
     pub fn evaluate(&self) -> Result<Scores> {
+        let tape = self.tape.evaluating();
         let (outputs, _) =
-            self.run(&self.tape.nodes[..self.tape.forward], self.state.weights(self.state.version())?, None)?;
+            self.run(&tape.nodes[..tape.forward], self.state.weights(self.state.version())?, None)?;
         let tally = self.sum_tiles(self.objective.score_blocks(), |tile, tally| {
             self.objective.add_scores(self.part(&outputs, tile), &self.rows(tile), tally)
         })?;
@@ -100,8 +102,8 @@ impl<'a> Reference<'a> {
 
     /// Runs `nodes`, and returns the model's output and its parameters' gradient.
     fn run(&self, nodes: &[Node], weights: &Weights, batch: Option<u64>) -> Result<(Vec<f32>, Weights)> {
-        let (model, output) = (self.model, self.model.output().0);
-        let last_use = last_uses(nodes);
+        let (model, output) = (self.model, batch.map_or(nodes.len() - 1, |_| self.model.output().0));
+        let (last_use, mut means) = (last_uses(nodes), Means::new());
         let empty = |entries| vec![Block::zeroed(); binned::blocks_for(entries)];
         let mut sums: Vec<_> = model.parameters.iter().map(|parameter| empty(parameter.entries())).collect();
         let mut values = Vec::<Vec<f32>>::new();
@@ -134,6 +136,14 @@ impl<'a> Reference<'a> {
                     Op::Maximum(_) => self.maximum(&mut out, whole[0], whole[1], edges)?,
                     _ => self.sum_messages(&mut out, &node.op, &whole, edges)?,
                 }
+            } else if node.op == Op::Mean {
+                let sums = self.sum_tiles(node.width, |tile, sums| {
+                    means::add_tile(sums, inputs(tile)[0]);
+                    Ok(())
+                })?;
+                let mean = means::finish(&sums, self.vertices.len() as u64);
+                out.chunks_exact_mut(node.width).for_each(|row| row.copy_from_slice(&mean));
+                means.insert(Value(at), mean);
             } else {
                 packed.fill(model, weights, [node]);
                 let (objective, seed) = (&self.objective, self.training.seed);
@@ -153,6 +163,9 @@ impl<'a> Reference<'a> {
         let mut gradient = weights.clone();
         for (param, _) in model.parameters_of(0..model.layers()) {
             gradient.finish_gradient(param, &sums[param.0]);
+        }
+        if batch.is_some() {
+            means::track(&mut gradient, model, &means);
         }
         Ok((values.swap_remove(output), gradient))
     }

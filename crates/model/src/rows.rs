@@ -2,6 +2,7 @@
 //!
 //! A row's result never depends on the rest of its block, so a mirror of a vertex gets its owner's bits.
 
+use std::f32::consts::{FRAC_1_SQRT_2, FRAC_2_SQRT_PI};
 use std::ops::Range;
 
 use anyhow::Result;
@@ -95,6 +96,12 @@ pub struct Context<'a> {
     pub batch: Option<u64>,
 }
 
+impl Context<'_> {
+    fn dropouts(&self, batch: u64, key: u64) -> Stream {
+        Stream::new(self.seed).split(Purpose::Dropout as u64).split(batch).split(key)
+    }
+}
+
 /// Computes a row-wise `node` for `rows`, from inputs of the types that it takes. All but [`Op::Quantize`] give float32.
 pub fn compute(
     node: &Node,
@@ -115,6 +122,14 @@ pub fn compute(
             out.iter_mut().zip(rows.vertices).for_each(|(out, v)| *out = f32::from_bits(v.original_id + 1));
         }
         (&Op::Constant(value), _) => out.fill(value),
+        (Op::Constants(row), _) => out.chunks_exact_mut(width).for_each(|out| out.copy_from_slice(row)),
+        (Op::Count, _) => out.fill(rows.dataset.meta().vertices as f32),
+        (&Op::Draw(key), Some(batch)) => {
+            let stream = context.dropouts(batch, key);
+            for (out, vertex) in out.iter_mut().zip(rows.vertices) {
+                *out = (stream.bits(vertex.original_id) >> 8) as f32 / (1 << 24) as f32;
+            }
+        }
         (&Op::MatMul { weight, transposed }, _) => {
             let packed = context.packed.get((weight, transposed, node.types.operand));
             match node.types.operand {
@@ -134,6 +149,10 @@ pub fn compute(
         (Op::Multiply, _) if inputs[1].len() == x.len() => entries::zip(out, x, inputs[1], |a, b| a * b),
         (Op::Multiply, _) => entries::scale_groups(out, x, inputs[1]),
         (&Op::Map(function), _) => map(out, x, function),
+        (Op::Less, _) => entries::zip(out, x, inputs[1], |a, b| f32::from(a < b)),
+        (Op::Equal, _) => entries::zip(out, x, inputs[1], |a, b| f32::from(a == b)),
+        (Op::Select, _) => signs::select(out, [x, inputs[1]], bytemuck::cast_slice(inputs[2]), width),
+        (Op::GroupMax, _) => entries::group_maxima(out, x),
         (Op::GroupSum, _) => entries::sum_groups(out, x),
         (Op::Spread, _) => out.chunks_exact_mut(width / x_width).zip(x).for_each(|(group, &x)| group.fill(x)),
         (&Op::Slice(start), _) => {
@@ -147,7 +166,7 @@ pub fn compute(
         (Op::Positive, _) => signs::positive(bytemuck::cast_slice_mut(out), x, x_width),
         (&Op::Gate(slope), _) => signs::gate(out, x, bytemuck::cast_slice(inputs[1]), slope, width),
         (&Op::Dropout { chance, key }, Some(batch)) => {
-            let stream = Stream::new(context.seed).split(Purpose::Dropout as u64).split(batch).split(key);
+            let stream = context.dropouts(batch, key);
             for ((out, x), vertex) in pairs(out, x, count).zip(rows.vertices) {
                 entries::dropout(out, x, chance, stream.split(vertex.original_id.into()));
             }
@@ -216,7 +235,24 @@ fn map(out: &mut [f32], x: &[f32], function: Unary) {
         Unary::Reciprocal => entries::map(out, x, |x| 1.0 / x),
         Unary::Shift(constant) => entries::map(out, x, move |x| x + constant),
         Unary::AtLeast(floor) => entries::map(out, x, move |x| if x < floor { floor } else { x }),
+        Unary::Sqrt => entries::map(out, x, f32::sqrt),
+        Unary::Power(exponent) => entries::map(out, x, move |x| libm::powf(x, exponent)),
+        Unary::Log1p => entries::map(out, x, libm::log1pf),
+        Unary::Expm1 => entries::map(out, x, libm::expm1f),
+        Unary::Sin => entries::map(out, x, libm::sinf),
+        Unary::Cos => entries::map(out, x, libm::cosf),
+        Unary::Erf => entries::map(out, x, libm::erff),
+        Unary::Gelu => entries::map(out, x, |x| x * normal_share(x)),
+        Unary::GeluSlope => entries::map(out, x, |x| normal_share(x) + x * normal_density(x)),
     }
+}
+
+fn normal_share(x: f32) -> f32 {
+    0.5 * libm::erfcf(-x * FRAC_1_SQRT_2)
+}
+
+fn normal_density(x: f32) -> f32 {
+    0.5 * FRAC_2_SQRT_PI * FRAC_1_SQRT_2 * libm::expf(-0.5 * x * x)
 }
 
 /// Adds a tile's next `count` vertices to `tile_sum`, its share of a parameter's gradient, which starts at zero.

@@ -18,6 +18,8 @@ pub struct Tape {
     pub nodes: Vec<Node>,
     /// How many of them are the model's.
     pub forward: usize,
+    /// [`Model::evaluation`], if there is one.
+    evaluation: Option<Box<Tape>>,
 }
 
 impl Tape {
@@ -26,11 +28,15 @@ impl Tape {
         let forward = model.nodes.len();
         let mut learned = Vec::with_capacity(forward);
         for node in &model.nodes {
-            let passes = !matches!(node.op, Op::Positive | Op::Peak | Op::Detach);
+            let passes = !matches!(
+                node.op,
+                Op::Positive | Op::Peak | Op::GroupMax | Op::Less | Op::Equal | Op::Detach
+            );
             let inherits = passes && node.inputs.iter().any(|input| learned[input.0]);
-            learned.push(inherits || node.op.parameter().is_some());
+            learned.push(inherits || node.op.parameter().is_some_and(|param| model.learns(param)));
         }
         let mut writer = Writer {
+            model,
             nodes: model.nodes.clone(),
             learned,
             terms: vec![Vec::new(); forward],
@@ -47,24 +53,42 @@ impl Tape {
                 writer.differentiate(Value(index), node, gradient);
             }
         }
-        balance::choose_scales(&mut writer.nodes);
-        if precision == Precision::Int8 {
-            precision::choose_int8(&mut writer.nodes, forward, model.embedding);
+        if model.evaluation.is_empty() {
+            return Self::typed(writer.nodes, forward, precision, model.embedding);
         }
-        Self { nodes: writer.nodes, forward }
+        let evaluation =
+            Self::typed(model.evaluation.clone(), model.evaluation.len(), precision, model.embedding);
+        Self {
+            evaluation: Some(evaluation.into()),
+            ..Self::typed(writer.nodes, forward, precision, model.output())
+        }
+    }
+
+    fn typed(mut nodes: Vec<Node>, forward: usize, precision: Precision, embedding: Value) -> Self {
+        balance::choose_scales(&mut nodes);
+        if precision == Precision::Int8 {
+            precision::choose_int8(&mut nodes, forward, embedding);
+        }
+        Self { nodes, forward, evaluation: None }
+    }
+
+    /// The tape whose forward part evaluates the model.
+    pub fn evaluating(&self) -> &Self {
+        self.evaluation.as_deref().unwrap_or(self)
     }
 }
 
-struct Writer {
+struct Writer<'a> {
+    model: &'a Model,
     nodes: Vec<Node>,
-    /// Whether each forward value depends on a parameter.
+    /// Whether each forward value depends on a learned parameter.
     learned: Vec<bool>,
     /// Each forward value's gradient so far, as a weighted sum that is not yet computed.
     terms: Vec<Vec<(f32, Value)>>,
     layer: usize,
 }
 
-impl Writer {
+impl Writer<'_> {
     fn push(&mut self, op: Op, inputs: &[Value], width: usize) -> Value {
         self.nodes.push(Node::new(op, inputs, width, self.layer));
         Value(self.nodes.len() - 1)
@@ -111,19 +135,26 @@ impl Writer {
     /// Passes `dy`, the gradient of `y`, on to the inputs and the parameter of `y`'s node.
     fn differentiate(&mut self, y: Value, node: &Node, dy: Value) {
         let Some(&x) = node.inputs.first() else { return };
-        let width = self.width(x);
+        let (width, learns) =
+            (self.width(x), node.op.parameter().is_some_and(|param| self.model.learns(param)));
         match node.op {
             Op::MatMul { weight, transposed } => {
-                self.push(Op::MatrixGradient { weight, transposed }, &[x, dy], 0);
+                if learns {
+                    self.push(Op::MatrixGradient { weight, transposed }, &[x, dy], 0);
+                }
                 self.contribute(x, |w| w.push(Op::MatMul { weight, transposed: !transposed }, &[dy], width));
             }
             Op::Bias(row) => {
-                self.push(Op::RowGradient(row), &[dy], 0);
+                if learns {
+                    self.push(Op::RowGradient(row), &[dy], 0);
+                }
                 self.contribute(x, |_| dy);
             }
             Op::Gain(row) => {
-                let product = self.apply(Op::Multiply, &[dy, x]);
-                self.push(Op::RowGradient(row), &[product], 0);
+                if learns {
+                    let product = self.apply(Op::Multiply, &[dy, x]);
+                    self.push(Op::RowGradient(row), &[product], 0);
+                }
                 self.contribute(x, |w| w.apply(Op::Gain(row), &[dy]));
             }
             Op::Combine(ref factors) => {
@@ -152,7 +183,12 @@ impl Writer {
                 }
             }
             Op::Gate(slope) => self.contribute(x, |w| w.apply(Op::Gate(slope), &[dy, node.inputs[1]])),
-            Op::Dropout { .. } => self.contribute(x, |w| w.apply(node.op.clone(), &[dy])),
+            Op::Select => {
+                let (zero, bits) = (self.push(Op::Constant(0.0), &[], width), node.inputs[2]);
+                self.contribute(x, |w| w.apply(Op::Select, &[dy, zero, bits]));
+                self.contribute(node.inputs[1], |w| w.apply(Op::Select, &[zero, dy, bits]));
+            }
+            Op::Dropout { .. } | Op::Mean => self.contribute(x, |w| w.apply(node.op.clone(), &[dy])),
             Op::Aggregate(edges) => {
                 self.settle();
                 self.contribute(x, |w| w.apply(Op::Aggregate(edges.back()), &[dy]));
@@ -192,7 +228,8 @@ impl Writer {
     /// ```
     fn differentiate_attention(&mut self, attention: Attention, inputs: &[Value], dy: Value) {
         let &[x, source, target] = inputs else { unreachable!("a checked attention has three inputs") };
-        let (heads, back) = (self.width(source), Attention { edges: attention.edges.back(), ..attention });
+        let heads = self.width(target) - self.width(source);
+        let back = Attention { edges: attention.edges.back(), ..attention };
         let score_gradient = |w: &mut Self, row, attention, inputs: &[Value]| {
             let sum = w.apply(Op::Attend(Attention { derivative: true, ..attention }), inputs);
             let product = w.apply(Op::Multiply, &[row, sum]);
@@ -200,22 +237,41 @@ impl Writer {
         };
         self.contribute(target, |w| {
             let db = score_gradient(w, dy, attention, inputs);
-            w.push(Op::Pad(0), &[db], 2 * heads)
+            w.push(Op::Pad(0), &[db], w.width(target))
         });
-        self.contribute(source, |w| score_gradient(w, x, back, &[dy, target, source]));
+        self.contribute(source, |w| match score_gradient(w, x, back, &[dy, target, source]) {
+            da if w.width(source) == heads => da,
+            da => w.push(Op::Pad(0), &[da], w.width(source)),
+        });
         self.contribute(x, |w| w.apply(Op::Attend(back), &[dy, target, source]));
     }
 
     /// `dy` times the derivative of `y = function(x)`.
     fn chain(&mut self, function: Unary, x: Value, y: Value, dy: Value) -> Value {
         let times = |w: &mut Self, a, b| w.apply(Op::Multiply, &[a, b]);
+        // `dy` times `factor` times some functions of `of`, applied one after another.
+        let through = |w: &mut Self, factor: f32, of, functions: &[Unary]| {
+            let slope = functions.iter().fold(of, |of, &function| w.apply(Op::Map(function), &[of]));
+            let product = times(w, dy, slope);
+            if factor == 1.0 { product } else { w.apply(Op::Combine(vec![factor]), &[product]) }
+        };
         match function {
             Unary::Shift(_) => dy,
             Unary::Exp => times(self, dy, y),
-            Unary::Log => {
-                let slope = self.apply(Op::Map(Unary::Reciprocal), &[x]);
-                times(self, dy, slope)
+            Unary::Expm1 => through(self, 1.0, y, &[Unary::Shift(1.0)]),
+            Unary::Log => through(self, 1.0, x, &[Unary::Reciprocal]),
+            Unary::Log1p => through(self, 1.0, x, &[Unary::Shift(1.0), Unary::Reciprocal]),
+            Unary::Sqrt => through(self, 0.5, y, &[Unary::Reciprocal]),
+            Unary::Power(exponent) => through(self, exponent, x, &[Unary::Power(exponent - 1.0)]),
+            Unary::Sin => through(self, 1.0, x, &[Unary::Cos]),
+            Unary::Cos => through(self, -1.0, x, &[Unary::Sin]),
+            Unary::Erf => {
+                let square = times(self, x, x);
+                let exponent = self.apply(Op::Combine(vec![-1.0]), &[square]);
+                through(self, std::f32::consts::FRAC_2_SQRT_PI, exponent, &[Unary::Exp])
             }
+            Unary::Gelu => through(self, 1.0, x, &[Unary::GeluSlope]),
+            Unary::GeluSlope => unreachable!("no model holds it"),
             Unary::AtLeast(floor) => {
                 let excess = self.apply(Op::Map(Unary::Shift(-floor)), &[x]);
                 let above = self.push(Op::Positive, &[excess], self.width(x).div_ceil(32));

@@ -66,10 +66,10 @@ impl Weights {
         written
     }
 
-    /// Each layer's sum of squares, which is zero for the layers that are not held.
+    /// Each layer's sum of squares of what is learned, which is zero for the layers that are not held.
     pub fn squares_by_layer(&self, model: &Model) -> Vec<f64> {
         let mut squares = vec![0.0; model.layers()];
-        for (param, tensor) in self.iter() {
+        for (param, tensor) in self.iter().filter(|&(param, _)| model.learns(param)) {
             squares[model.parameters[param.0].layer] +=
                 tensor.iter().map(|&x| f64::from(x) * f64::from(x)).sum::<f64>();
         }

@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use stratum_base::{Corrupt, Stage};
 use stratum_graph::Dataset;
 use stratum_job::TrainingSpec;
+use stratum_model::means::Means;
 use stratum_model::{Objective, Optimizer, Packed, State, Tape, Weights};
 use stratum_plan::{Demand, Layout, MirrorWidths, Program};
 
@@ -15,7 +16,7 @@ use crate::exchange::Grids;
 use crate::generation::Generation;
 use crate::part::Part;
 use crate::pool::Pool;
-use crate::seals::ensure_intact;
+use crate::seals::{Guarded, ensure_intact};
 use crate::spill::Spill;
 use crate::sums::Sums;
 
@@ -43,6 +44,8 @@ pub(crate) struct Memory {
     pub sums: Sums,
     /// Batches take these in turn.
     pub gradients: Vec<Weights>,
+    /// The means of the routine that ran last, and of its batch's forward pass.
+    pub means: Guarded<Means>,
     pub packed: Packed,
     pub grids: Grids,
     /// The finished sums of the rows that other partitions mirror.
@@ -89,6 +92,7 @@ impl Cell {
             objective: Objective::new(meta.labels, training)?,
             sums: Sums::new(model, layers.clone(), &layout)?,
             gradients: (0..layout.gradients).map(|_| zeros()).collect(),
+            means: Guarded::new(Means::new()),
             packed: Packed::new(layout.packed_words)?,
             grids: Grids::new(&part),
             hub_sums: vec![0.0; layout.hub_words],

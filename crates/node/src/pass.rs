@@ -9,6 +9,7 @@ use std::sync::Mutex;
 use anyhow::Result;
 use stratum_base::lock;
 use stratum_kernels::binned;
+use stratum_model::means::{self, Means};
 use stratum_model::rows::{self, Context, Rows};
 use stratum_plan::{Instruction, Room, Step, Work};
 
@@ -51,6 +52,7 @@ pub(crate) struct Pass<'a> {
     pub part: &'a Part,
     pub step: &'a Step,
     pub context: Context<'a>,
+    pub means: &'a Means,
     pub room: Room,
     pub spill: &'a Spill,
     pub prediction: Option<&'a Prediction>,
@@ -157,6 +159,11 @@ impl<'a> Pass<'a> {
             let inputs = Vec::from_iter(instruction.inputs.iter().map(|&place| block.read(place)));
             return rows::compute(node, out, &inputs, rows, &self.context);
         }
+        if let Work::Mean(mean) = &instruction.work {
+            let mean = &self.means[mean];
+            out.chunks_exact_mut(mean.len()).for_each(|row| row.copy_from_slice(mean));
+            return Ok(());
+        }
         out.copy_from_slice(&tray[*words..][..out.len()]);
         *words += out.len();
         Ok(())
@@ -195,7 +202,8 @@ impl<'a> Pass<'a> {
             Work::Spill(value) => self.spill.write(self.spilled(value, block), tray)?,
             Work::Loss => objective.add_loss(&tray[..words], rows, batch.unwrap_or(0), sums)?,
             Work::Score => objective.add_scores(&tray[..words], rows, sums)?,
-            Work::Emit { .. } | Work::Unspill(_) => {}
+            Work::Sum(_) => means::add_tile(sums, &tray[..words]),
+            Work::Emit { .. } | Work::Unspill(_) | Work::Mean(_) => {}
         }
         Ok(())
     }

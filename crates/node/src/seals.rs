@@ -88,9 +88,13 @@ impl<T: Serialize> Guarded<T> {
     }
 
     pub fn take(self) -> Result<T> {
-        let found = Self::new(self.value);
-        ensure_intact(found.digest == self.digest, "a batch's results")?;
-        Ok(found.value)
+        self.read()?;
+        Ok(self.value)
+    }
+
+    pub fn read(&self) -> Result<&T> {
+        ensure_intact(Guarded::new(&self.value).digest == self.digest, "a batch's results")?;
+        Ok(&self.value)
     }
 }
 

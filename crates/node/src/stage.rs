@@ -6,6 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use stratum_base::{Stage, peak_resident_bytes};
 use stratum_kernels::binned;
+use stratum_model::means::{self, Means};
 use stratum_model::{Scores, diverged, shard};
 use stratum_plan::{Action, in_flight, schedule};
 
@@ -28,8 +29,8 @@ pub(crate) struct Trainer<'a> {
     replicas: Replicas<'a>,
     timeline: &'a Timeline,
     courier: Courier,
-    /// The stashes of the batches in flight, oldest first.
-    stashes: VecDeque<Vec<Matrix>>,
+    /// The stashes of the batches in flight, with their means, oldest first.
+    stashes: VecDeque<(Vec<Matrix>, Guarded<Means>)>,
     /// With clipping, each unstepped batch's sums of squares for the layers from here on.
     squares: VecDeque<Guarded<Vec<f64>>>,
     /// The checksums of the gradients that await their step, oldest first.
@@ -154,6 +155,7 @@ impl<'a> Trainer<'a> {
         note: &mut [f64],
         stash: Vec<Matrix>,
     ) -> Result<[Vec<Matrix>; 2]> {
+        binned::clear(&mut self.memory.sums.tally);
         let (routine, tag) = (run.routine, run.batch.unwrap_or(run.version));
         let mut slots: Vec<Option<Matrix>> = routine.slots.iter().map(|_| None).collect();
         routine.from_stash.iter().zip(stash).for_each(|(&slot, matrix)| slots[slot] = Some(matrix));
@@ -213,11 +215,16 @@ impl<'a> Trainer<'a> {
         Ok(Run { routine, name, version, batch: Some(batch), epoch, prediction: None })
     }
 
+    fn take_means(&mut self) -> Guarded<Means> {
+        std::mem::replace(&mut self.memory.means, Guarded::new(Means::new()))
+    }
+
     fn forward(&mut self, batch: u64) -> Result<()> {
-        binned::clear(&mut self.memory.sums.tally);
+        self.take_means();
         let run = self.batch_run(&self.cell.program.forward, "forward", batch)?;
         let [outbound, stash] = self.perform(run, Flow::Forward, &mut [], Vec::new())?;
-        self.stashes.push_back(stash);
+        let means = self.take_means();
+        self.stashes.push_back((stash, means));
         self.send(Flow::Forward, batch, Vec::new(), outbound)?;
         if self.is_last() {
             let (model, tally) = (&self.cell.setup.model, &mut self.memory.sums.tally[..1]);
@@ -232,7 +239,8 @@ impl<'a> Trainer<'a> {
     fn backward(&mut self, batch: u64) -> Result<()> {
         let model = &self.cell.setup.model;
         let run = self.batch_run(&self.cell.program.backward, "backward", batch)?;
-        let stash = self.stashes.pop_front().context("a backward pass has no stash")?;
+        let (stash, means) = self.stashes.pop_front().context("a backward pass has no stash")?;
+        self.memory.means = means;
         let mut squares = vec![0.0; if self.clips() { model.layers() } else { 0 }];
         let [outbound, _] = self.perform(run, Flow::Backward, &mut squares, stash)?;
         if self.clips() {
@@ -247,9 +255,11 @@ impl<'a> Trainer<'a> {
     /// Adds up the replicas' sums, and returns which of the memory's gradients holds the result.
     fn finish_gradient(&mut self, batch: u64) -> Result<usize> {
         let _timer = self.timeline.time("reduce", batch);
-        let (setup, Memory { sums, gradients, .. }) = (&self.cell.setup, &mut *self.memory);
+        let (setup, Memory { sums, gradients, means, .. }) = (&self.cell.setup, &mut *self.memory);
         let lane = (batch % gradients.len() as u64) as usize;
-        self.gradient_checksums.push_back(sums.finish_gradient(self.replicas, &mut gradients[lane])?);
+        let summed = sums.finish_gradient(self.replicas, &mut gradients[lane])?;
+        let tracked = means::track(&mut gradients[lane], &setup.model, means.read()?);
+        self.gradient_checksums.push_back(summed.wrapping_add(tracked));
         gradients[lane].check_finite(&setup.model, "gradient", self.cell.optimizer.epoch_of(batch))?;
         Ok(lane)
     }
@@ -287,7 +297,7 @@ impl<'a> Trainer<'a> {
     fn evaluate(&mut self, epoch: u64, prediction: Option<&Prediction>) -> Result<Option<Scores>> {
         let setup = &self.cell.setup;
         let (routine, version) = (&self.cell.program.evaluate, epoch * setup.training.batches_per_epoch);
-        binned::clear(&mut self.memory.sums.tally);
+        self.take_means();
         let run = Run { routine, name: "evaluate", version, batch: None, epoch, prediction };
         let [outbound, _] = self.perform(run, Flow::Forward, &mut [], Vec::new())?;
         self.memory.state.verify(&setup.model)?;
@@ -295,7 +305,7 @@ impl<'a> Trainer<'a> {
         if !self.is_last() {
             return Ok(None);
         }
-        self.replicas.all_reduce(&mut self.memory.sums.tally)?;
+        self.replicas.all_reduce(&mut self.memory.sums.tally[..self.memory.objective.score_blocks()])?;
         self.memory.objective.scores(&self.memory.sums.tally, &setup.model, epoch).map(Some)
     }
 
@@ -320,8 +330,7 @@ impl<'a> Trainer<'a> {
 
     fn predict(&mut self, epoch: u64, embedding: bool) -> Result<()> {
         let Cell { setup, stage, .. } = self.cell;
-        let (model, generation) = (&setup.model, self.replicas.generation);
-        let wanted = &model.nodes[if embedding { model.embedding } else { model.output() }.0];
+        let (wanted, generation) = (setup.model.predicted(embedding), self.replicas.generation);
         let rows = (setup.plan.layers[stage.index()].contains(&wanted.layer))
             .then(|| setup.outbox.join(format!("prediction-{}-{}", generation.number, setup.node)));
         let file = rows.as_ref().map(std::fs::File::create).transpose()?;

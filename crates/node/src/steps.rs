@@ -9,7 +9,7 @@ use std::sync::Mutex;
 use anyhow::{Result, ensure};
 use stratum_model::rows::Context;
 use stratum_model::{Node, Op, diverged};
-use stratum_plan::{Room, Routine, Step};
+use stratum_plan::{Instruction, Room, Routine, Step, Work};
 
 use crate::block::Held;
 use crate::cell::{Cell, Memory};
@@ -19,7 +19,7 @@ use crate::messages::Columns;
 use crate::mirrors::HubSums;
 use crate::pass::{Pass, Prediction};
 use crate::pool::Matrix;
-use crate::seals::Blocks;
+use crate::seals::{Blocks, Guarded};
 use crate::timeline::Timeline;
 
 /// One run of a routine.
@@ -64,6 +64,7 @@ impl<'a> Steps<'a> {
                 slots[slot].iter_mut().for_each(|matrix| matrix.unchecked = true);
             }
             outcome?;
+            self.finish_mean(fused.unwrap_or(step), memory)?;
             [step]
                 .into_iter()
                 .chain(fused)
@@ -71,6 +72,16 @@ impl<'a> Steps<'a> {
                 .for_each(|&slot| slots[slot] = None);
         }
         self.check_pool()
+    }
+
+    /// Makes the mean that a pass has summed for, if any.
+    fn finish_mean(&self, pass: &Step, Memory { sums, means, .. }: &mut Memory) -> Result<()> {
+        let Some((mean, input)) = pass.mean() else { return Ok(()) };
+        let (width, vertices) = (self.run.routine.width(pass, input), self.cell.part.dataset.meta().vertices);
+        let mut known = means.read()?.clone();
+        known.insert(mean, sums.finish_mean(self.replicas, width, vertices)?);
+        *means = Guarded::new(known);
+        Ok(())
     }
 
     /// Checks the inputs of exchanges that nothing has written over since.
@@ -151,20 +162,25 @@ impl<'a> Steps<'a> {
         memory: &mut Memory,
     ) -> Result<()> {
         let (Cell { setup, part, spill, .. }, run) = (self.cell, self.run);
-        let Memory { state, objective, sums, packed, grids, hub_sums, .. } = memory;
+        let Memory { state, objective, sums, means, packed, grids, hub_sums, .. } = memory;
         let weights = match run.batch {
             Some(_) => state.training_weights(run.version)?,
             None => state.weights(run.version)?,
         };
         packed.fill(&setup.model, weights, step.nodes());
+        let blocks_for = |instruction: &Instruction| match instruction.work {
+            Work::Sum(_) => run.routine.width(step, instruction.inputs[0]),
+            ref work => sums.blocks_for(work),
+        };
         let pass = Pass {
             part,
             step,
             context: Context { weights, packed, objective, seed: setup.training.seed, batch: run.batch },
+            means: means.read()?,
             room: Room::for_step(run.routine, step, &setup.model, part.tile_rows),
             spill,
             prediction: run.prediction,
-            sum_blocks: step.instructions.iter().map(|each| sums.blocks_for(&each.work)).collect(),
+            sum_blocks: step.instructions.iter().map(blocks_for).collect(),
             lent: (0..part.blocks()).map(|_| Mutex::default()).collect(),
         };
         let (mut read, mut sum) = (vec![&[][..]; slots.len()], None);
@@ -191,6 +207,7 @@ impl<'a> Steps<'a> {
             pass.run(self.replicas, 0..part.blocks())?;
         }
         pass.collect(self.replicas.crew, sums)?;
+        means.read()?;
         packed.verify()
     }
 

@@ -6,14 +6,14 @@ use std::ops::Range;
 use anyhow::Result;
 use stratum_kernels::Pages;
 use stratum_kernels::binned::{self, Block};
-use stratum_model::{Model, Param, Weights};
+use stratum_model::{Model, Param, Weights, means};
 use stratum_plan::{Layout, Work};
 
 use crate::collective::{Replicas, check_sums};
 
 /// What passes add to.
 pub(crate) struct Sums {
-    /// The loss, the scores or the batches' masses.
+    /// The loss, the scores, the batches' masses, or a mean.
     pub tally: Pages<Block>,
     /// Every parameter's gradient, end to end.
     gradients: Pages<Block>,
@@ -45,6 +45,16 @@ impl Sums {
             Work::Score => self.tally.len(),
             _ => self.gradient_range(work).map_or(0, |range| range.len()),
         }
+    }
+
+    /// Adds up all replicas' tallies of a mean's columns, and starts again from nothing.
+    pub fn finish_mean(&mut self, replicas: Replicas, width: usize, vertices: u64) -> Result<Vec<f32>> {
+        let sums = &mut self.tally[..width];
+        replicas.all_reduce(sums)?;
+        let mean = means::finish(sums, vertices);
+        check_sums(sums)?;
+        binned::clear(sums);
+        Ok(mean)
     }
 
     /// Adds what one thread's `work` came to.

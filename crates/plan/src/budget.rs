@@ -107,7 +107,7 @@ pub struct Layout {
     pub packed_words: usize,
     /// Each thread's blocks, for the sums of one pass.
     pub pass_blocks: usize,
-    /// Blocks for the loss, the scores, or the batches' masses.
+    /// Blocks for the loss, the scores, the batches' masses, or a mean.
     pub tally_blocks: usize,
     /// Gradients that may await their step.
     pub gradients: usize,
@@ -182,7 +182,8 @@ impl Demand<'_> {
         let masses = binned::blocks_for(training.batches_per_epoch as usize);
         let objective =
             Objective::new(self.meta.labels, training).ok().filter(|_| self.layers.end == model.layers());
-        let tally_blocks = objective.map_or(0, |objective| objective.score_blocks().max(masses));
+        let means = program.routines().into_iter().flat_map(Routine::mean_widths);
+        let tally_blocks = means.fold(objective.map_or(0, |it| it.score_blocks().max(masses)), usize::max);
         let entries =
             |node: &stratum_model::Node| node.op.gradient_of().map_or(0, |p| model.parameters[p.0].entries());
         let rooms = program.routines().into_iter().flat_map(|routine| {
@@ -267,7 +268,10 @@ impl Demand<'_> {
         let largest = self.model.parameters.iter().map(|parameter| parameter.entries()).max().unwrap_or(0);
         // Each copy lists all of the model's tensors, and a shard's header names them.
         let names = 512 * copies * self.model.parameters.len() as u64;
+        // A batch's means, and the text that their digest is taken of.
+        let means = self.program.routines().into_iter().flat_map(Routine::mean_widths).sum::<usize>();
         each.sum::<u64>()
+            + ((4 * layout.in_flight + 48) * means) as u64
             + Pages::<Block>::bytes_for(2 * layout.tally_blocks as u64)
             + Pages::<f32>::bytes_for(layout.packed_words as u64)
             + 4 * largest as u64

@@ -15,17 +15,13 @@ use crate::registers::{Listing, Register};
 impl Program {
     /// The program of the stage that holds `layers`. `stash` has an entry for every layer of the model.
     pub fn compile(model: &Model, tape: &Tape, layers: Range<usize>, stash: &[Stash]) -> Self {
-        let mut ambient = Vec::with_capacity(tape.nodes.len());
-        for node in &tape.nodes {
-            let cheap = !node.op.crosses_edges() && node.op.parameter().is_none() && node.width > 0;
-            ambient.push(cheap && node.inputs.iter().all(|input| ambient[input.0]));
-        }
-        let mut cut = Cut { model, tape, layers, ambient, kept: Vec::new(), spilled: Vec::new() };
+        let evaluate = Cut::new(model, tape.evaluating(), &layers).forward(false);
+        let mut cut = Cut::new(model, tape, &layers);
         for (value, spilled) in cut.choose_saved(stash) {
             if spilled { &mut cut.spilled } else { &mut cut.kept }.push(value);
         }
         let spilled = cut.spilled.iter().map(|&value| cut.node(value).words()).collect();
-        Self { forward: cut.forward(true), backward: cut.backward(), evaluate: cut.forward(false), spilled }
+        Self { forward: cut.forward(true), backward: cut.backward(), evaluate, spilled }
     }
 }
 
@@ -43,7 +39,26 @@ struct Cut<'a> {
     spilled: Vec<Value>,
 }
 
-impl Cut<'_> {
+impl<'a> Cut<'a> {
+    fn new(model: &'a Model, tape: &'a Tape, layers: &Range<usize>) -> Self {
+        let mut ambient = Vec::with_capacity(tape.nodes.len());
+        for node in &tape.nodes {
+            let cheap = node.op.is_row_wise() && node.op.parameter().is_none() && node.width > 0;
+            ambient.push(cheap && node.inputs.iter().all(|input| ambient[input.0]));
+        }
+        Self { model, tape, layers: layers.clone(), ambient, kept: Vec::new(), spilled: Vec::new() }
+    }
+
+    /// Whether a value is a mean that this stage makes. It then lasts through the batch as a single row.
+    fn is_own_mean(&self, value: Value) -> bool {
+        self.node(value).op == Op::Mean && self.layers.contains(&self.node(value).layer)
+    }
+
+    /// Whether any pass can have a value again without a matrix being saved for it.
+    fn is_free(&self, value: Value) -> bool {
+        self.ambient[value.0] || self.is_own_mean(value)
+    }
+
     fn node(&self, value: Value) -> &Node {
         &self.tape.nodes[value.0]
     }
@@ -72,13 +87,28 @@ impl Cut<'_> {
             .collect()
     }
 
-    /// The forward values that a layer's backward pass reads.
+    /// The forward values that a layer's backward pass reads, but for those that follow from the others entry by
+    /// entry. So a normalisation, an activation and a dropout in a row save one matrix between them.
     fn needs(&self, layer: usize) -> impl Iterator<Item = Value> {
         let backward = &self.tape.nodes[self.backward_part()];
         let [start, end] =
             [layer + 1, layer].map(|above| backward.partition_point(|node| node.layer >= above));
         let inputs = backward[start..end].iter().flat_map(|node| node.inputs.iter().copied());
-        inputs.filter(|value| value.0 < self.tape.forward && !self.ambient[value.0])
+        let mut needs =
+            Vec::from_iter(inputs.filter(|&value| value.0 < self.tape.forward && !self.is_free(value)));
+        let (read, mut follow) = (BTreeSet::from_iter(needs.iter().copied()), BTreeSet::new());
+        let forward = &self.tape.nodes[self.forward_part()];
+        let [start, end] = [layer, layer + 1].map(|below| forward.partition_point(|node| node.layer < below));
+        for (node, value) in forward[start..end].iter().zip(start..) {
+            let at_hand =
+                |input: &Value| self.is_free(*input) || read.contains(input) || follow.contains(input);
+            let cheap = node.op.is_row_wise() && !matches!(node.op, Op::MatMul { .. });
+            if cheap && node.inputs.iter().all(at_hand) {
+                follow.insert(Value(value));
+            }
+        }
+        needs.retain(|value| !follow.contains(value));
+        needs.into_iter()
     }
 
     /// What the forward pass leaves for the backward pass, and whether on disk.
@@ -92,7 +122,7 @@ impl Cut<'_> {
         let spills = stash[self.layers.clone()].contains(&Stash::Spill);
         let (mut wanted, mut seen) = (Vec::from_iter(needs(Stash::Recompute)), BTreeSet::new());
         while let Some(value) = wanted.pop() {
-            if self.ambient[value.0] || spilled.contains_key(&value) || !seen.insert(value) {
+            if self.is_free(value) || spilled.contains_key(&value) || !seen.insert(value) {
                 continue;
             }
             if self.node(value).layer < self.layers.start {
@@ -111,7 +141,7 @@ impl Cut<'_> {
     fn forward(&self, training: bool) -> Routine {
         let arriving = self.crossing(self.forward_part(), self.layers.start);
         let mut lister = Lister::new(self, &arriving, false);
-        let output = self.model.output();
+        let output = Value(self.tape.forward - 1);
         let last = (self.layers.end == self.model.layers() && self.ambient[output.0]).then_some(output);
         for value in arriving.iter().copied().chain(self.own(self.forward_part())).chain(last) {
             let mut uses = Vec::new();
@@ -169,7 +199,9 @@ struct Lister<'a> {
     restoring: bool,
     listing: Listing,
     lasting: HashMap<Value, Register>,
-    /// Ambient and spilled values, which are fetched afresh in each pass.
+    /// The means that the routine has made so far.
+    summed: BTreeSet<Value>,
+    /// Free and spilled values, which are fetched afresh in each pass.
     passing: HashMap<Value, Register>,
     /// Values as the type that is not their own, which are likewise made in each pass that needs them.
     converted: HashMap<Value, Register>,
@@ -180,7 +212,15 @@ impl<'a> Lister<'a> {
         let mut listing = Listing::default();
         listing.inbound = inbound.iter().map(|&value| listing.register(cut.node(value).words())).collect();
         let lasting = inbound.iter().copied().zip(listing.inbound.iter().copied()).collect();
-        Self { cut, restoring, listing, lasting, passing: HashMap::new(), converted: HashMap::new() }
+        Self {
+            cut,
+            restoring,
+            listing,
+            lasting,
+            summed: BTreeSet::new(),
+            passing: HashMap::new(),
+            converted: HashMap::new(),
+        }
     }
 
     fn send(&mut self, outbound: &BTreeSet<Value>) {
@@ -219,7 +259,7 @@ impl<'a> Lister<'a> {
     }
 
     fn passes(&self, value: Value) -> bool {
-        self.cut.ambient[value.0] || self.restored_index(value).is_some()
+        self.cut.is_free(value) || self.restored_index(value).is_some()
     }
 
     fn get(&mut self, value: Value) -> Register {
@@ -229,10 +269,32 @@ impl<'a> Lister<'a> {
         }
         let register = match self.restored_index(value) {
             Some(index) => self.listing.push(Work::Unspill(index), vec![], self.cut.node(value).words()),
+            None if self.cut.is_own_mean(value) => self.mean(value),
             None => self.compute(value),
         };
         if passes { &mut self.passing } else { &mut self.lasting }.insert(value, register);
         register
+    }
+
+    fn mean(&mut self, value: Value) -> Register {
+        let node = self.cut.node(value);
+        let is_from_forward = self.restoring && value.0 < self.cut.tape.forward;
+        if !is_from_forward && self.summed.insert(value) {
+            let input = self.get_as(node.inputs[0], Type::Float32);
+            self.listing.push(Work::Sum(value), vec![input], 0);
+            self.end_pass();
+        }
+        let floats = self.listing.push(Work::Mean(value), vec![], node.width);
+        if node.types.result == Type::Float32 {
+            floats
+        } else {
+            self.convert(value, floats, node.types.result)
+        }
+    }
+
+    fn end_pass(&mut self) {
+        self.passing.clear();
+        self.converted.clear();
     }
 
     fn compute(&mut self, value: Value) -> Register {
@@ -257,8 +319,7 @@ impl<'a> Lister<'a> {
             ));
         }
         if node.op.crosses_edges() {
-            self.passing.clear();
-            self.converted.clear();
+            self.end_pass();
         }
         let floats = self.listing.push(Work::Compute(Node { types, ..node.clone() }), inputs, node.width);
         if types == node.types { floats } else { self.convert(value, floats, node.types.result) }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use stratum_model::Node;
+use stratum_model::{Node, Value};
 
 /// Where a value lives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +36,10 @@ pub enum Work {
     Spill(usize),
     /// Reads it back.
     Unspill(usize),
+    /// Adds the input's rows to the tally, and ends its pass. The replicas then make this mean of it.
+    Sum(Value),
+    /// Gives every row a mean that the batch has made.
+    Mean(Value),
     /// Adds the output's loss to the tally.
     Loss,
     /// Adds the output's scores to the tally, when evaluating.
@@ -102,6 +106,12 @@ impl Step {
         self.instructions.iter().filter_map(|instruction| instruction.output?.slot())
     }
 
+    /// The mean that is made after this step, with the place of what it is the mean of.
+    pub fn mean(&self) -> Option<(Value, Place)> {
+        let last = self.instructions.last()?;
+        if let Work::Sum(mean) = last.work { Some((mean, last.inputs[0])) } else { None }
+    }
+
     /// The aggregation, if this step is an exchange.
     pub fn exchange(&self) -> Option<&Node> {
         self.nodes().next().filter(|node| node.op.crosses_edges())
@@ -158,6 +168,11 @@ impl Routine {
     /// Every aggregation, recomputed ones included.
     pub fn exchanges(&self) -> impl Iterator<Item = &Node> {
         self.steps.iter().filter_map(Step::exchange)
+    }
+
+    /// The width of every mean that it makes.
+    pub fn mean_widths(&self) -> impl Iterator<Item = usize> {
+        self.steps.iter().filter_map(|step| Some(self.width(step, step.mean()?.1)))
     }
 
     /// For each aggregation, how many scalars a vertex tells the partitions that sum for it.

@@ -27,6 +27,10 @@ impl Line {
     fn crosses_edges(&self) -> bool {
         matches!(&self.work, Work::Compute(node) if node.op.crosses_edges())
     }
+
+    fn shares_a_pass_with(&self, next: &Self) -> bool {
+        !self.crosses_edges() && !next.crosses_edges() && !matches!(self.work, Work::Sum(_))
+    }
 }
 
 impl Listing {
@@ -49,7 +53,7 @@ impl Listing {
         let mut allocator = Allocator { widths: &self.widths, ends: self.ends(), places, slots: Vec::new() };
         let mut steps = Vec::from_iter(allocator.take_in(self.inbound.iter().chain(&self.from_stash)));
         let mut first = 0;
-        for lines in self.lines.chunk_by(|a, b| !a.crosses_edges() && !b.crosses_edges()) {
+        for lines in self.lines.chunk_by(Line::shares_a_pass_with) {
             steps.push(allocator.step(first, lines));
             first += lines.len();
         }

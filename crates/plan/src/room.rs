@@ -34,7 +34,7 @@ impl Room {
         let strip_rows = (STRIP_WORDS / widest.next_power_of_two()).max(LEAST_STRIP_ROWS).min(tile_rows);
         let tray = |instruction: &Instruction| match &instruction.work {
             Work::Compute(node) => node.op.gradient_of().map_or(0, |p| model.parameters[p.0].entries()),
-            Work::Emit { .. } => 0,
+            Work::Emit { .. } | Work::Mean(_) => 0,
             _ => tile_rows * instruction.places().map(width).sum::<usize>(),
         };
         Self {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use stratum_base::Stage;
 use stratum_job::Job;
+use stratum_model::Node;
 use stratum_plan::{Budget, Counts, Demand, Stash, in_flight};
 
 use crate::cache::Disks;
@@ -121,9 +122,13 @@ impl<'a> Layout<'a> {
 
     /// The bytes that a batch would move if the vertices were hashed over as many nodes.
     pub fn naive_batch_bytes(&self) -> f64 {
-        let model = &self.programs.model;
-        let row_bytes = 4 * model.nodes[model.embedding.0].width;
-        (model.layers().saturating_sub(2) * row_bytes) as f64 * self.graph.naive_rows(self.nodes())
+        let exchanges = self.programs.model.nodes.iter().filter(|node| node.op.crosses_edges());
+        let widest = |layer: &[&Node]| {
+            layer.iter().map(|node| self.programs.model.nodes[node.inputs[0].0].width).max()
+        };
+        let row_words: usize =
+            Vec::from_iter(exchanges).chunk_by(|a, b| a.layer == b.layer).filter_map(widest).sum();
+        (4 * row_words) as f64 * self.graph.naive_rows(self.nodes())
     }
 
     pub fn needs(&self, stage: usize, layers: &Range<usize>, stash: &[Stash]) -> Needs {

@@ -61,6 +61,7 @@ impl Work {
         }
         self.handed_matrices[0] += times * routine.outbound.len() as f64;
         self.handed_matrices[1] += times * routine.inbound.len() as f64;
+        self.summed_bytes += times * (routine.mean_widths().sum::<usize>() * size_of::<Block>()) as f64;
         self.steps += times * routine.steps.len() as f64;
         for (node, told) in routine.exchanges().zip(routine.told_scalars()) {
             let way = usize::from(node.op.edges().is_some_and(|edges| edges.reversed));

@@ -41,7 +41,9 @@ def record(
         x = x if bare else relu(x)
     head = _begin(trace, "head", Linear(hidden_channels, outputs))
     head(dropout(x, chance))
-    return {"parameters": trace.parameters, "nodes": trace.nodes, "embedding": x.number}
+    names = ["encoder", *(f"convs.{index}" for index in range(num_layers)), "head"]
+    operations = {"parameters": trace.parameters, "nodes": trace.nodes}
+    return operations | {"embedding": x.number, "layer_names": names}
 
 
 def _begin(trace: Trace, name: str, layer: Module) -> Module:

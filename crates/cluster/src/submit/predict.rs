@@ -110,8 +110,7 @@ fn await_pass(session: &mut Session) -> Result<()> {
 
 fn gather(session: &Session, file: File) -> Result<()> {
     let Assignment { order, subject, embeddings, .. } = &*session.assignment();
-    let model = &subject.model;
-    let width = model.nodes[if *embeddings { model.embedding } else { model.output() }.0].width;
+    let width = subject.model.predicted(*embeddings).width;
     let mut rows = Scatter::new(file, subject.dataset.vertices, width)?;
     for (nodes, machine) in order.slots.iter().zip(&session.lineup().machines) {
         for &node in nodes {

@@ -2,7 +2,9 @@
 
 use stratum_graph::Meta;
 use stratum_job::Precision;
-use stratum_model::{Attention, Builder, Edges, Init, Loops, Model, Op, Tape, Unary, Value};
+use stratum_model::{
+    Attention, Builder, Edges, Init, Loops, Model, Node, Op, Parameter, Role, Tape, Unary, Value,
+};
 
 use crate::Dice;
 
@@ -46,12 +48,38 @@ fn with_head_widths(dice: &mut Dice, meta: &Meta, head_widths: &[usize]) -> Mode
     let embedding = values[values.len() - 1];
     let x = net.combine(&[(1.0, embedding), (0.5, dice.pick(&values))]);
     net.linear(x, "", meta.labels.outputs());
-    net.finish(embedding)
+    let mut model = net.finish(embedding);
+    vary_roles(dice, &mut model);
+    // Evaluation weighs every edge, where training drops some.
+    if model.nodes.iter().any(|node| matches!(node.op, Op::Draw(_))) {
+        let undrawn = |node: &Node| match node.op {
+            Op::Draw(_) => Node { op: Op::Constant(0.5), ..node.clone() },
+            _ => node.clone(),
+        };
+        model.evaluation = model.nodes.iter().map(undrawn).collect();
+    }
+    model
+}
+
+/// Freezes some parameters, and has a running statistic follow each mean.
+fn vary_roles(dice: &mut Dice, model: &mut Model) {
+    for parameter in &mut model.parameters {
+        parameter.role = if dice.below(8) == 0 { Role::Frozen } else { Role::Learned };
+    }
+    for (at, node) in model.nodes.iter().enumerate().filter(|(_, node)| node.op == Op::Mean) {
+        model.parameters.push(Parameter {
+            name: format!("running.{at}"),
+            shape: vec![node.width],
+            init: Init::Constant(1.0),
+            layer: node.layer,
+            role: Role::Running { keep: 0.9, means: vec![(Value(at), 0.1)] },
+        });
+    }
 }
 
 fn row_wise(dice: &mut Dice, net: &mut Builder, [x, other]: [Value; 2], name: &str) -> Value {
     let width = net.width(x);
-    match dice.below(7) {
+    match dice.below(12) {
         0 => net.multiply(x, other),
         1 => net.relu(x),
         2 => net.dropout(x, 0.3),
@@ -60,6 +88,22 @@ fn row_wise(dice: &mut Dice, net: &mut Builder, [x, other]: [Value; 2], name: &s
             let constant = net.push(Op::Constant(0.5), &[], width);
             net.bias(constant, name, Init::Uniform(1.0))
         }
+        5 => net.apply(Op::Mean, &[x]),
+        6 | 7 => {
+            let mean = net.apply(Op::Mean, &[x]);
+            let centred = net.combine(&[(1.0, x), (-1.0, mean)]);
+            let square = net.multiply(centred, centred);
+            let variance = net.apply(Op::Mean, &[square]);
+            let floored = net.map(Unary::Shift(0.1), variance);
+            let scale = net.map(Unary::Rsqrt, floored);
+            net.multiply(centred, scale)
+        }
+        8 => {
+            let less = net.apply(Op::Less, &[x, other]);
+            let bits = net.push(Op::Positive, &[less], width.div_ceil(32));
+            net.apply(Op::Select, &[other, x, bits])
+        }
+        9 => net.map(Unary::Gelu, x),
         _ => {
             let both = net.push(Op::Concat, &[x, other], 2 * width);
             net.linear(both, name, width)
@@ -84,12 +128,21 @@ fn follow_edges(dice: &mut Dice, net: &mut Builder, x: Value, heads: usize, step
             net.push(Op::Slice(0), &[and_winners], width)
         }
         _ => {
+            let dropout = dice.pick(&[0.0, 0.4]);
             let [source, target] = [heads, 2 * heads].map(|columns| {
                 let scores = net.project(x, &format!("{step}.{columns}"), columns, Init::fan_in(width));
-                net.map(Unary::Tanh, scores)
+                let scores = net.map(Unary::Tanh, scores);
+                if dropout == 0.0 {
+                    return scores;
+                }
+                let draws = net.push(Op::Draw(step as u64), &[], 1);
+                net.push(Op::Concat, &[scores, draws], columns + 1)
             });
             let edges = Edges { weighted: false, ..edges };
-            net.apply(Op::Attend(Attention { edges, slope: 0.2, derivative: false }), &[x, source, target])
+            net.apply(
+                Op::Attend(Attention { edges, slope: 0.2, dropout, derivative: false }),
+                &[x, source, target],
+            )
         }
     }
 }

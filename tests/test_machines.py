@@ -247,3 +247,17 @@ def test_an_agent_with_other_credentials_is_not_let_in(lab):
     assert "stranger" not in {event["machine"] for event in site.run.started()}
     stranger.send_signal(signal.SIGTERM)
     stranger.finish()
+
+
+def test_a_run_predicts_again_and_again_on_agents_that_restart(lab):
+    site = Site(lab)
+    site.underway.conclude()
+    predictions = []
+    for _ in range(3):
+        for agent in site.agents.values():
+            agent.terminate()
+            agent.finish()
+        site.agents = {name: site.join(name, site.address) for name in site.agents}
+        lab.stratum("predict", site.run, out := lab.fresh("logits", ".npy"))
+        predictions.append(out.read_bytes())
+    assert len(set(predictions)) == 1

@@ -23,7 +23,7 @@ class Watcher:
     on_stall: Callable[[Stall], object] | None
     _shown: dict[str, float] = field(default_factory=dict)
 
-    def follow(self, run: Path, *arguments: PathLike) -> None:
+    def follow(self, run: Path, on_poll: Callable[[], None], *arguments: PathLike) -> None:
         """Runs a command that writes to `run`, until it ends or a callback stops it."""
         log = EventLog(run)
         saved = [event["epoch"] for event in log.new_events() if event["event"] == "epoch_saved"]
@@ -39,6 +39,7 @@ class Watcher:
                 while not ended:
                     ended = command.ends_within(_POLL_SECONDS)
                     command.pass_on_warnings()
+                    on_poll()
                     for event in log.new_events():
                         self._handle(event, bar)
             except StopTraining:

@@ -16,6 +16,7 @@ import select
 import shutil
 import signal
 import socket
+import stat
 import subprocess
 import sys
 import tempfile
@@ -62,7 +63,7 @@ class Machine:
         ip = ray.util.get_node_ip_address()
         # By address, since several Ray nodes may share a host or the scratch folder.
         folder = Path(order.scratch, ip)
-        folder.mkdir(parents=True, exist_ok=True)
+        _create_private(folder)
         self.credentials = tempfile.TemporaryDirectory(dir=folder)
         for file, secret in secrets.items():
             Path(self.credentials.name, file).touch(0o600)
@@ -104,6 +105,17 @@ class Machine:
         if not dismissed:
             time.sleep(1)
             os._exit(1)  # Ray then starts the actor again.
+
+
+def _create_private(folder: Path) -> None:
+    """Credentials go there before the agent can check the folder, so it is checked here too."""
+    for step in [*reversed(folder.parents), folder]:
+        with contextlib.suppress(FileExistsError):
+            step.mkdir(0o700)
+        owner, parent = step.lstat().st_uid, step.parent.stat()
+        is_planted = parent.st_mode & stat.S_IWOTH and owner != parent.st_uid
+        if owner not in (0, os.geteuid()) and (is_planted or step == folder):
+            raise PermissionError(f"{step} belongs to another user; name a `scratch` of your own")
 
 
 def _die_with_parent() -> None:

@@ -12,6 +12,7 @@ from typing import Any, Literal
 import tomli_w
 
 from stratum._command import PathLike, execute, flags
+from stratum._job_file import drafted
 from stratum._progress import Watcher
 from stratum.events import Epoch, Stall
 from stratum.models import Model
@@ -108,16 +109,19 @@ class Job:
         `on_epoch` is called for each epoch once it is saved, while training goes on, and may raise
         `StopTraining`. If every copy of the latest epoch is bad, this raises unless
         `redo_lost_epochs` allows going back. It also lets a run go on that has lost most of its
-        machines for good. The job file is left beside the run, as `<run>.toml`.
+        machines for good. The job file is left beside the run as `<run>.toml`, unless one of your
+        own is there.
         """
         watcher = Watcher(self.training.epochs, progress, on_epoch, on_stall)
         options = flags({"redo_lost_epochs": redo_lost_epochs})
-        watcher.follow(Path(self.run), "train", self._save_beside(self.run), *options)
+        with drafted(self.save, Path(self.run)) as (job_file, on_poll):
+            watcher.follow(Path(self.run), on_poll, "train", job_file, *options)
         return self.open()
 
     def reference(self, run: PathLike) -> Run:
         """Trains in one plain process, into `run`. A cluster gives exactly the same weights."""
-        execute("reference", self._save_beside(run), "--run", run)
+        with drafted(self.save, Path(run)) as (job_file, _):
+            execute("reference", job_file, "--run", run)
         return Run(Path(run).absolute(), self._dataset_location(), self.model)
 
     def open(self) -> Run:
@@ -127,9 +131,6 @@ class Job:
     def _dataset_location(self) -> PathLike:
         """A bucket's URL, or a path that stays good if the working directory changes."""
         return self.dataset if "://" in os.fspath(self.dataset) else Path(self.dataset).absolute()
-
-    def _save_beside(self, run: PathLike) -> Path:
-        return self.save(f"{Path(run)}.toml")
 
 
 def _plain(value: Any) -> Any:

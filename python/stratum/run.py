@@ -85,7 +85,7 @@ class Run:
         """An epoch's `state_dict`, as numpy arrays."""
         with tempfile.TemporaryDirectory() as folder:
             self.export(out := Path(folder, "weights.safetensors"), epoch)
-            return safetensors.numpy.load(out.read_bytes())
+            return safetensors.numpy.load_file(out)
 
     def to_pyg(self, module: Any = None, epoch: Which = "latest") -> Any:
         """The trained model as a torch module, in evaluation mode.
@@ -118,7 +118,9 @@ class Run:
         """
         dataset = None if "://" in os.fspath(self.dataset) else Dataset(self.dataset)
         options = flags({"embeddings": embeddings, "dataset": os.fspath(self.dataset)})
-        with tempfile.TemporaryDirectory() as folder:
+        # Beside the run's other files: this host's temporary folder may be small, or in memory.
+        place = self.path if os.access(self.path, os.W_OK) else None
+        with tempfile.TemporaryDirectory(prefix=".predict-", dir=place) as folder:
             path = out or Path(folder, "rows.npy")
             execute("predict", self.path, path, *self._choose(epoch), *options)
             values = np.load(path, mmap_mode="r" if out else None)

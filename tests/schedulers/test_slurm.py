@@ -70,6 +70,53 @@ def test_the_users_own_batch_script_and_then_predictions(lab, site, job):
     assert np.load(lab.folder / "logits.npy").shape == (400, graphs.CLASSES)
 
 
+def hold_the_machines(site) -> str:
+    """Keeps all other jobs waiting until the one with the returned id is cancelled."""
+    return site.ask("sbatch", "--parsable", "--partition=urgent", "--nodes=5", "--wrap=sleep 3600")
+
+
+def test_a_queued_job_is_followed_only_by_the_same_job_and_runs_as_it_was_submitted(lab, site, job):
+    blocker, expected = hold_the_machines(site), lab.reference(job).history()
+    first = lab.start("train", job)
+    first.wait_for("the queue", lambda: "pending" in first.log.read_text())
+    second = lab.start("train", job.update(optimizer={"lr": 0.5}))
+    wait_until("an answer", lambda: second.poll() is not None or "job 2" in second.log.read_text())
+    site.ask("scancel", blocker)
+    assert "with another job" in second.finish(code=2)
+    first.finish()
+    assert job.run.history() == expected
+
+
+def test_each_prediction_is_written_where_it_was_asked_for(lab, site, job):
+    lab.train(job)
+    blocker = hold_the_machines(site)
+    (elsewhere := lab.fresh("elsewhere")).mkdir()
+    logits = lab.start("predict", job.run, "logits.npy")
+    logits.wait_for("the queue", lambda: "pending" in logits.log.read_text())
+    # Each process has its own idea of this path, as each machine has of /tmp.
+    command = [lab.binary, "predict", job.run, "/proc/self/cwd/embeddings.npy", "--embeddings"]
+    embeddings = lab.spawn("env", "--chdir", elsewhere, *command)
+    embeddings.wait_for("the queue", lambda: "Slurm job" in embeddings.log.read_text())
+    site.ask("scancel", blocker)
+    logits.finish()
+    embeddings.finish()
+    assert np.load(lab.folder / "logits.npy").shape == (400, graphs.CLASSES)
+    assert np.load(elsewhere / "embeddings.npy").shape == (400, 24)
+
+
+def test_saved_epochs_are_on_the_machines_own_disks_and_outlive_the_shared_copies(lab, site, job):
+    underway = Underway(lab, job)
+    underway.save_more()
+    holders = job.run.events("epoch_saved")[-1]["machines"]
+    assert len(holders) == 2
+    for name in holders:
+        assert any(lab.folder.glob(f"scratch/{name}/*/epochs/*/stage-0.safetensors"))
+
+    (job.run.folder / "machines").rename(lab.fresh("lost"))
+    underway.save_more(20)
+    underway.conclude()
+
+
 def test_a_refusal_inside_the_job_reaches_the_user(lab, job):
     message = lab.stratum("train", job.update(cluster={"memory": "1MB"}), code=3).stderr
     assert "Slurm job 1 failed" in message

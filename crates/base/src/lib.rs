@@ -1,5 +1,6 @@
 //! The words that every part of Stratum shares: ids, sizes, and the kinds of failure that have an exit code.
 
+pub mod private;
 mod process;
 pub mod timeouts;
 mod units;
@@ -52,6 +53,11 @@ id! {
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct BadInput(pub String);
+
+impl BadInput {
+    /// How a process says so.
+    pub const EXIT_CODE: u8 = 2;
+}
 
 /// No plan fits (exit code 3). The message says what needs how much, and what would fit.
 #[derive(Debug, thiserror::Error)]

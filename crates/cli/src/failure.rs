@@ -18,7 +18,7 @@ pub fn report(error: &anyhow::Error) -> ExitCode {
 
 fn classify(error: &anyhow::Error) -> (&'static str, u8) {
     if is::<BadInput>(error) {
-        ("error", 2)
+        ("error", BadInput::EXIT_CODE)
     } else if is::<Refused>(error) {
         ("error", 3)
     } else if is::<Diverged>(error) {

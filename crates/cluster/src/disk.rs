@@ -1,23 +1,47 @@
 //! A machine's store on a real file system.
 
-use std::fs::{self, File, OpenOptions};
+mod mirror;
+
+use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::num::NonZero;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use anyhow::Context;
 use rustix::fs::{Advice, major, minor};
+use stratum_base::{BadInput, private};
 use stratum_model::shard::Snapshot;
 use stratum_protocol::Record;
 use stratum_protocol::store::{Disk, PIECE_BYTES, Store};
 
-/// A folder, as a [`Disk`].
+use self::mirror::Mirror;
+
+/// A folder, as a [`Disk`], and its mirror if it has one.
 #[derive(Clone, Debug)]
-pub struct Folder(pub PathBuf);
+pub struct Folder(pub PathBuf, Option<Arc<Mirror>>);
 
 /// The store in `path`.
 pub fn store_at(path: impl Into<PathBuf>) -> Store<Folder> {
-    Store(Folder(path.into()))
+    Store(Folder(path.into(), None))
+}
+
+/// An agent's store in its folder `dir`, which lies in the folder `within` that the user named, and the lock on it.
+pub fn machine_store(
+    within: &Path,
+    dir: &Path,
+    mirror: Option<&Path>,
+) -> anyhow::Result<(Store<Folder>, File)> {
+    for folder in [within, dir].into_iter().chain(mirror) {
+        private::check_owner(folder)?;
+    }
+    create_private(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    let lock = File::open(dir)?;
+    lock.try_lock().with_context(|| format!("another agent is using {}", dir.display()))?;
+    let Some(mirror) = mirror else { return Ok((store_at(dir), lock)) };
+    let failed = || format!("cannot mirror {} in {}", dir.display(), mirror.display());
+    Ok((mirror::mirrored(dir, mirror).with_context(failed)?, lock))
 }
 
 /// Removes the epochs that the run no longer keeps, once `latest` is saved.
@@ -33,6 +57,17 @@ impl Folder {
     /// The full path of something in the folder.
     pub fn path(&self, path: impl AsRef<Path>) -> PathBuf {
         self.0.join(path)
+    }
+
+    /// Whether something has been removed from its mirror.
+    pub fn has_lost_its_mirror(&self) -> bool {
+        self.1.as_ref().is_some_and(|mirror| mirror.is_lost())
+    }
+
+    /// Makes a change, given the folder, here and then in the mirror.
+    fn change(&self, change: impl Fn(&Path) -> io::Result<()>) -> io::Result<()> {
+        change(&self.0)?;
+        self.1.iter().try_for_each(|mirror| mirror.change(&change))
     }
 
     /// Hashes the weights in the shards at these paths of the folder.
@@ -57,27 +92,29 @@ impl Disk for Folder {
     }
 
     fn write(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
-        fs::write(self.path(path), bytes)
+        self.change(|root| fs::write(root.join(path), bytes))
     }
 
     fn append(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
-        OpenOptions::new().append(true).open(self.path(path))?.write_all(bytes)
+        self.change(|root| OpenOptions::new().append(true).open(root.join(path))?.write_all(bytes))
     }
 
     fn sync(&self, path: &str) -> io::Result<()> {
-        File::open(self.path(path))?.sync_all()
+        self.change(|root| File::open(root.join(path))?.sync_all())
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.path(from), self.path(to))
+        self.change(|root| fs::rename(root.join(from), root.join(to)))
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {
-        remove(&self.path(path))
+        self.change(|root| remove(&root.join(path)))
     }
 
     fn create_folder(&self, path: &str) -> io::Result<()> {
-        fs::create_dir(self.path(path)).or_else(|error| unless(ErrorKind::AlreadyExists, error))
+        self.change(|root| {
+            fs::create_dir(root.join(path)).or_else(|error| unless(ErrorKind::AlreadyExists, error))
+        })
     }
 
     fn list(&self, path: &str) -> io::Result<Vec<String>> {
@@ -123,24 +160,35 @@ pub fn remove(path: &Path) -> io::Result<()> {
     removed.or_else(|error| unless(ErrorKind::NotFound, error))
 }
 
-/// Creates a folder and its parents so that their names survive a loss of power.
-pub fn create_durably(path: &Path) -> io::Result<()> {
+/// Creates a folder that is for this user alone, so that its name survives a loss of power.
+pub fn create_private(path: &Path) -> io::Result<()> {
     let path = &std::path::absolute(path)?;
     let missing: Vec<_> = path.ancestors().take_while(|ancestor| !ancestor.exists()).collect();
-    fs::create_dir_all(path)?;
+    private::create(path)?;
     missing.into_iter().try_for_each(sync_name)
 }
 
 /// Has `fill` write a draft, and renames it to `path`, so that no reader sees half a file.
+///
+/// The draft is a new file with a random name, so it is neither the user's nor a link that a stranger has laid.
 pub fn replace(path: &Path, fill: impl FnOnce(&Path) -> anyhow::Result<()>) -> anyhow::Result<()> {
-    let mut draft = path.as_os_str().to_owned();
-    draft.push(".partial");
-    let draft = Path::new(&draft);
-    let outcome = fill(draft).and_then(|()| Ok(fs::rename(draft, path)?));
-    if outcome.is_err() {
-        let _ = remove(draft);
-    }
-    outcome
+    use ErrorKind::{NotADirectory, NotFound, PermissionDenied, ReadOnlyFilesystem};
+    let (path, mut builder) = (&std::path::absolute(path)?, tempfile::Builder::new());
+    builder.prefix(".stratum-draft-").permissions(Permissions::from_mode(0o666));
+    let draft = match builder.tempfile_in(path.parent().unwrap_or(path)) {
+        Err(error)
+            if matches!(error.kind(), NotADirectory | NotFound | PermissionDenied | ReadOnlyFilesystem) =>
+        {
+            return Err(BadInput(format!(
+                "cannot write {}: its folder is missing or read-only",
+                path.display()
+            ))
+            .into());
+        }
+        draft => draft?.into_temp_path(),
+    };
+    fill(&draft)?;
+    Ok(draft.persist(path).map_err(io::Error::from)?)
 }
 
 /// Like [`replace`], and a loss of power leaves no half of a file either, nor the old one once this has returned.
@@ -212,7 +260,8 @@ mod tests {
     fn a_draft_that_cannot_be_synced_never_takes_the_name() -> io::Result<()> {
         let folder = tempfile::tempdir()?;
         let path = folder.path().join("weights");
-        let unsyncable = |draft: &Path| Ok(std::os::unix::fs::symlink("/dev/null", draft)?);
+        let unsyncable =
+            |draft: &Path| Ok(remove(draft).and_then(|()| std::os::unix::fs::symlink("/dev/null", draft))?);
         assert!(replace_durably(&path, unsyncable).is_err() && !path.exists());
         Ok(())
     }

@@ -9,7 +9,8 @@
 //! trace.json        the timeline, if the job asks for one
 //! assignment.json   what the agents were last given
 //! credentials/      what every port of the run asks for
-//! machines/NAME/    an emulated machine's own folder
+//! machines/NAME/    an emulated machine's own folder, or the mirror of a Slurm machine's store
+//! slurm/            what the latest batch jobs were given
 //! roster.json       real machines' addresses
 //! lineup.json       which of them had the slots, when one last changed hands
 //! kept/             the epochs that the run keeps, fetched from real machines before they go
@@ -22,8 +23,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use stratum_base::BadInput;
+use stratum_base::{BadInput, bad_input, private};
+use stratum_job::Job;
 use stratum_protocol::Machine;
+use stratum_wire::Credentials;
 
 use crate::agent::ASSIGNMENT_FILE;
 use crate::assignment::Assignment;
@@ -48,6 +51,7 @@ pub(crate) const MACHINES: &str = "machines";
 pub(crate) const ROSTER: &str = "roster.json";
 pub(crate) const LINEUP: &str = "lineup.json";
 pub(crate) const KEPT: &str = "kept";
+pub(crate) const SLURM: &str = "slurm";
 const LOCK: &str = "lock";
 
 /// The one machine of a reference's folder.
@@ -85,11 +89,40 @@ impl RunFolder {
         self.machines().iter().any(|name| name.as_str() != REFERENCE_MACHINE)
     }
 
+    /// Fails unless the folder is this user's, and is a run or has nothing in it that could be lost.
+    pub(crate) fn check_is_ours(&self) -> Result<()> {
+        private::check_owner(&self.0)?;
+        let is_a_run = self.read::<Job>(JOB).is_some()
+            || Credentials::load(&self.path(CREDENTIALS)).is_ok()
+            || self.assignment().is_some();
+        let mut entries = fs::read_dir(&self.0).into_iter().flatten().flatten();
+        if let Some(other) = entries.find(|entry| !is_a_run && !may_precede_a_run(entry)) {
+            bad_input!(
+                "{} is not a run, and has {} in it; name a new or empty folder for the run",
+                self.0.display(),
+                other.file_name().display()
+            );
+        }
+        Ok(())
+    }
+
+    /// Creates the folder if need be. One that exists keeps its mode, as its owner may have opened it to others.
+    pub(crate) fn create(&self) -> Result<()> {
+        self.check_is_ours()?;
+        if !self.0.exists() {
+            disk::create_private(&self.0).map_err(|error| self.unwritable(error))?;
+        }
+        Ok(())
+    }
+
+    fn unwritable(&self, error: std::io::Error) -> BadInput {
+        BadInput(format!("cannot write to {}: {error}", self.0.display()))
+    }
+
     /// Creates the folder if need be, and becomes its only writer until the file is dropped.
     pub(crate) fn lock(&self) -> Result<File> {
-        let file = disk::create_durably(&self.0)
-            .and_then(|()| File::create(self.path(LOCK)))
-            .map_err(|error| BadInput(format!("cannot write to {}: {error}", self.0.display())))?;
+        self.create()?;
+        let file = File::create(self.path(LOCK)).map_err(|error| self.unwritable(error))?;
         let started = Instant::now();
         loop {
             match file.try_lock() {
@@ -136,6 +169,18 @@ impl RunFolder {
         let from_machine = |name: Machine| store_at(self.machine(name.as_str())).load(ASSIGNMENT_FILE).ok();
         self.read(ASSIGNMENT).or_else(|| self.machines().into_iter().find_map(from_machine))
     }
+}
+
+/// Hidden files, a job file, the output of the command that starts the run, and the lock of a start that was cut
+/// short. A run overwrites none of them.
+fn may_precede_a_run(entry: &fs::DirEntry) -> bool {
+    let (name, path) = (entry.file_name(), entry.path());
+    name.as_encoded_bytes().starts_with(b".")
+        || name == "lost+found"
+        || path
+            .extension()
+            .is_some_and(|kind| ["toml", "log", "out", "err"].iter().any(|known| kind == *known))
+        || (name == LOCK && entry.metadata().is_ok_and(|found| found.is_file() && found.len() == 0))
 }
 
 /// Fills a draft with `value`.

@@ -1,6 +1,6 @@
 //! The reference trainer, writing a folder that `status`, `export` and `verify` read like a run's.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::path::Path;
 use std::time::Instant;
 
@@ -15,7 +15,7 @@ use stratum_supply::Need;
 use crate::assignment::training;
 use crate::disk::{self, Folder, store_at};
 use crate::events::{Event, Log, scores};
-use crate::run_folder::{ASSIGNMENT, DATASET, EVENTS, JOB, REFERENCE_MACHINE, RunFolder};
+use crate::run_folder::{ASSIGNMENT, CREDENTIALS, DATASET, EVENTS, JOB, REFERENCE_MACHINE, RunFolder};
 
 /// Trains `job` from the start in this process, into `dir`, and returns its ledger.
 pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> Result<Ledger> {
@@ -24,15 +24,18 @@ pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> 
     check_memory(&model, job.training.precision, dataset.meta().vertices)?;
     let mut reference = Reference::new(&dataset, &model, job)?;
     let folder = RunFolder(dir.into());
-    if folder.path(ASSIGNMENT).exists() || folder.has_cluster_machines() {
+    folder.check_is_ours()?;
+    if [ASSIGNMENT, CREDENTIALS].iter().any(|name| folder.path(name).exists())
+        || folder.has_cluster_machines()
+    {
         bad_input!("{} holds a cluster's run; give --run another folder", dir.display());
     }
     let (_lock, store) = (folder.lock()?, store_at(folder.machine(REFERENCE_MACHINE)));
-    [&store.0.0, &folder.path(EVENTS)].into_iter().try_for_each(|earlier| disk::remove(earlier))?;
-    fs::create_dir_all(&store.0.0)?;
     let cluster = ClusterSpec { copies: Some(1), ..ClusterSpec::default() };
     folder.write_durably(JOB, &Job { cluster, ..job.clone() })?;
     folder.write_durably(DATASET, dataset.meta())?;
+    [&store.0.0, &folder.path(EVENTS)].into_iter().try_for_each(|earlier| disk::remove(earlier))?;
+    disk::create_private(&store.0.0)?;
     let (mut log, training) = (Log::open(&folder.path(EVENTS))?, training(job, false));
     let (mut ledger, mut facts) = (Ledger::default(), Facts::default());
     loop {

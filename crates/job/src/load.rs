@@ -35,6 +35,11 @@ impl Job {
         }
     }
 
+    /// The text of a job file that means this job.
+    pub fn to_toml(&self) -> Result<String> {
+        Ok(toml::to_string(self)?)
+    }
+
     fn resolve_paths(&mut self, folder: &Path) {
         let resolve = |path: &Path| {
             let at_home = path.strip_prefix("~").ok().zip(std::env::home_dir());

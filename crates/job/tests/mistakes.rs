@@ -32,6 +32,15 @@ fn paths_are_relative_to_the_file_or_to_home() -> anyhow::Result<()> {
 }
 
 #[test]
+fn a_job_that_is_written_out_reads_the_same() -> anyhow::Result<()> {
+    let rest = "[optimizer]\nweight_decay = { head = 0.1 }\n[training]\nkeep_epochs = 'all'\n\
+                [cluster]\nlauncher = 'slurm'\nmemory = '1.5GiB'\nlink_rate = '1Gbit/s'\nports = '9000-9099'";
+    let job = Job::parse(&format!("{START}{rest}"), "job.toml")?;
+    assert_eq!(Job::parse(&job.to_toml()?, "again.toml")?, job);
+    Ok(())
+}
+
+#[test]
 fn so_are_those_of_the_sites_etcd() -> anyhow::Result<()> {
     let folder = tempfile::tempdir()?;
     let path = folder.path().join("job.toml");

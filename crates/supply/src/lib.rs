@@ -10,11 +10,11 @@ mod depot;
 mod request;
 mod shares;
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use stratum_base::{TileId, is_bucket};
+use stratum_base::{TileId, is_bucket, private};
 use stratum_graph::Dataset;
 use stratum_graph::partial::{Part, PartialCopy, batches};
 
@@ -40,7 +40,7 @@ pub fn open(location: &str, need: Need) -> Result<Dataset> {
     let bucket = Bucket::open(location)?;
     let meta = bucket.meta()?;
     let cache = cache_folder();
-    fs::create_dir_all(&cache)
+    private::create(&cache)
         .with_context(|| format!("cannot make {}; set XDG_CACHE_HOME", cache.display()))?;
     // Another command may be starting the same copy.
     let lock = File::open(&cache)?;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
-use stratum_base::is_bucket;
+use stratum_base::{is_bucket, private};
 use stratum_graph::Dataset;
 use stratum_graph::partial::{Origin, Part, Unwritable};
 
@@ -147,6 +147,8 @@ impl<'a> Errand<'a> {
             if is_bucket(location) {
                 return Ok(Box::new(Bucket::open(location)?));
             }
+            // The path is the submitter's. On this machine another user may have put something else there.
+            private::check_not_planted(Path::new(location))?;
             Ok(Box::new(
                 Dataset::open(Path::new(location)).map_err(|_| anyhow!("it is not on this machine"))?,
             ))

@@ -22,9 +22,9 @@ pub struct Args {
     /// A folder on this machine's own disk, for its saved epochs, tiles and spills.
     #[arg(long, required_unless_present = "supervised")]
     dir: Option<PathBuf>,
-    /// Keep saved epochs in this folder instead, which must serve this run and this machine name alone.
-    #[arg(long, value_name = "DIR")]
-    store: Option<PathBuf>,
+    /// Also write saved epochs to this folder, which serves this run and this machine name alone, and start from it.
+    #[arg(long, hide = true)]
+    mirror: Option<PathBuf>,
     /// The machine's name [default: the one last used with this folder, or the host's]
     #[arg(long)]
     name: Option<String>,
@@ -55,12 +55,12 @@ pub fn run(args: Args) -> Result<()> {
         return agent::run(serde_json::from_str(&args.supervised.unwrap_or_default())?);
     };
     let (credentials, dir) = (absolute(credentials)?, absolute(dir)?);
-    let store = args.store.map(absolute).transpose()?;
+    let mirror = args.mirror.map(absolute).transpose()?;
     let options = Options {
         join,
         credentials,
         dir,
-        store,
+        mirror,
         name,
         advertise,
         port,

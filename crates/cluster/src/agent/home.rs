@@ -37,7 +37,7 @@ pub struct Home {
     pub store: Store<Folder>,
     pub outbox: Outbox,
     pub depot: Depot,
-    /// The machine's folder for this run. The store may lie elsewhere.
+    /// The machine's folder for this run.
     pub dir: PathBuf,
     /// The folder itself, locked.
     pub folder_lock: File,
@@ -84,6 +84,7 @@ impl Home {
         let (held, dir) = (self.folder_lock.metadata()?, &self.dir);
         let same = fs::metadata(dir).is_ok_and(|found| found.ino() == held.ino());
         ensure!(same && self.outbox.exists(), "{} was wiped or replaced", dir.display());
+        ensure!(!self.store.0.has_lost_its_mirror(), "the mirror of {} was wiped", dir.display());
         Ok(())
     }
 

@@ -1,6 +1,5 @@
 //! An agent's start: its options, its folder, its ports, and what it finds on its disk.
 
-use std::fs::File;
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, mpsc};
@@ -21,7 +20,7 @@ use super::nodes::Nodes;
 use super::outbox::Outbox;
 use super::{CAP_BYTES, Input, Loop, serve};
 use crate::archive::inherit;
-use crate::disk::{self, Folder, Odometer, store_at};
+use crate::disk::{self, Folder, Odometer};
 use crate::net::{
     Caller, Client, Contact, Interface, Post, Role, Roster, Rota, open_office, resolve, secured,
 };
@@ -38,8 +37,8 @@ pub struct Options {
     pub credentials: PathBuf,
     /// The machine's own folder.
     pub dir: PathBuf,
-    /// Where saved epochs go, if not under `dir`.
-    pub store: Option<PathBuf>,
+    /// A folder that other machines see, which also gets all that this one stores.
+    pub mirror: Option<PathBuf>,
     /// Left out: the name that the folder was last used under, or else the host's.
     pub name: Option<String>,
     /// The host name or address by which others reach it. Left out: the address from which `join` is reached.
@@ -102,15 +101,11 @@ pub fn run(options: Options) -> Result<()> {
 }
 
 fn settle(options: Options) -> Result<(Home, Listener)> {
+    stratum_base::private::check_not_planted(&options.credentials)?;
     let credentials = Credentials::load(&options.credentials)?;
     // A real machine's folder may serve one run after another, and their epochs must never mix.
     let dir = if options.emulated { options.dir.clone() } else { options.dir.join(credentials.id()) };
-    let store = store_at(options.store.as_ref().unwrap_or(&dir));
-    for folder in [&dir, &store.0.0] {
-        disk::create_durably(folder).with_context(|| format!("cannot create {}", folder.display()))?;
-    }
-    let folder_lock = File::open(&dir)?;
-    folder_lock.try_lock().with_context(|| format!("another agent is using {}", dir.display()))?;
+    let (store, folder_lock) = disk::machine_store(&options.dir, &dir, options.mirror.as_deref())?;
     let name = choose_name(&options, &store)?;
     let mut roster: Roster = store.load(ROSTER_FILE).ok().filter(|_| !options.emulated).unwrap_or_default();
     let last_address = roster.contacts().get(&name).map(|contact| contact.address);

@@ -1,9 +1,10 @@
 //! Getting one saved epoch out of a run.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::io;
 use std::net::SocketAddr;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,7 +35,8 @@ const LAST_CALL: Duration = Duration::from_secs(60);
 pub fn export(place: &Place, out: &Path, epoch: Option<Epoch>) -> Result<Epoch> {
     let archive = Archive::open(place)?;
     let folder = out.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    let Ok(scratch) = tempfile::tempdir_in(folder) else {
+    let Ok(scratch) = tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir_in(folder)
+    else {
         bad_input!("cannot write {}: its folder is missing or read-only", out.display());
     };
     let store = store_at(scratch.path());
@@ -99,7 +101,7 @@ fn download_if_saved(
 pub fn keep_locally(place: &Place, ledger: &Ledger) -> Result<Vec<Epoch>> {
     let (archive, Some(last)) = (Archive::open(place)?, ledger.latest()) else { return Ok(Vec::new()) };
     let store = store_at(archive.folder.path(KEPT));
-    disk::create_durably(&store.0.0)?;
+    disk::create_private(&store.0.0)?;
     let (contents, mut missing) = (archive.ask_all(Query::Contents(0), LAST_CALL), Vec::new());
     let kept = ledger.since(0).iter().rev().filter(|record| last.keeps(record.epoch));
     for record in kept.filter(|record| store.check(record.epoch).is_err()) {

@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use stratum_base::{BadInput, bad_input};
+use stratum_base::bad_input;
 use stratum_job::{Job, Launcher};
 use stratum_protocol::narrator::{Event, Told};
 use stratum_protocol::{Epoch, Goal};
@@ -20,8 +20,9 @@ use super::{News, User};
 use crate::archive::{Place, latest_saved};
 use crate::assignment::{Assignment, Subject};
 use crate::disk;
+use crate::events::Story;
 use crate::net::Query;
-use crate::run_folder::RunFolder;
+use crate::run_folder::{EVENTS, RunFolder};
 
 /// A `.npy` header is padded to this, which leaves room for any shape.
 const HEADER_BYTES: usize = 128;
@@ -49,21 +50,22 @@ pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Resul
     let job = Job { dataset: find_dataset(&assignment.subject, dataset)?, ..assignment.subject.job.clone() };
     let epoch = latest_saved(&Place { run: run.into(), join: None }, epoch)?.epoch;
     if sbatch::is_needed(&job.cluster) {
-        return sbatch::submit("predict", &job.cluster, &folder, user).map(|()| epoch);
+        return sbatch::predict(&job, &folder, epoch, embeddings, out, user).map(|()| epoch);
     }
     let _lock = folder.lock()?;
     disk::replace_durably(out, |draft| {
-        let file = File::create(draft)
-            .map_err(|error| BadInput(format!("cannot write {}: {error}", out.display())))?;
+        let file = File::create(draft)?;
         let mut session = Session::open(&job, folder, user)?;
         if job.cluster.launcher == Launcher::Local {
             let machines = emulated_machines(&mut assignment, &session.folder);
             session.launch(&job, &machines)?;
         } else {
             let found = session.find_cluster(&job)?;
+            let is_training =
+                found.assignment.as_ref().is_some_and(|theirs| is_wanted(theirs, &session.folder));
             ensure!(
-                !found.is_live,
-                "the machines are still at work on this run; wait for it, or stop it first"
+                !(found.is_live && is_training),
+                "the machines are still training this run; wait for it, or stop it first"
             );
             assignment = found.assignment.unwrap_or(assignment);
         }
@@ -75,6 +77,18 @@ pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Resul
         if job.cluster.launcher == Launcher::Local { Ok(()) } else { session.dismiss_agents() }
     })?;
     Ok(epoch)
+}
+
+/// Whether anybody still waits for what the machines are doing.
+///
+/// An agent that restarts takes up its last order again, however long ago that was carried out or given up. Only
+/// training goes on without its command, and only on machines that do.
+fn is_wanted(theirs: &Assignment, folder: &RunFolder) -> bool {
+    let has_ended = Story::read(&folder.path(EVENTS)).is_ok_and(|story| story.ending.is_some())
+        && folder.assignment().is_some_and(|ours| ours.order.id >= theirs.order.id);
+    matches!(theirs.order.goal, Goal::Train(_))
+        && theirs.subject.job.cluster.launcher.outlives_the_command()
+        && !has_ended
 }
 
 /// Where the run's dataset is: at `given`, or else where it was. Real machines may hold all that they need of it.

@@ -31,8 +31,10 @@ pub fn train(job: &Job, redo_lost: bool, user: &User) -> Result<Ledger> {
     let subject = Subject::new(job, dataset.meta())?;
     let (folder, goal) = (RunFolder(job.run.clone()), Goal::Train(training(job, redo_lost)));
     job.cluster.machines.map_or(Ok(()), |machines| check_machines(job, machines as usize))?;
+    subject.check_initial_weights()?;
+    check_folder(&folder, &subject)?;
     if sbatch::is_needed(&job.cluster) {
-        sbatch::submit("train", &job.cluster, &folder, user)?;
+        sbatch::train(&subject, redo_lost, user)?;
         return Ok(store_at(folder.path(KEPT)).survey(0).ledger);
     }
     // A job that is refused leaves no folder behind, and one that cannot resume is not planned in vain.
@@ -42,9 +44,11 @@ pub fn train(job: &Job, redo_lost: bool, user: &User) -> Result<Ledger> {
         plan(job, &subject, &dataset, Resources::local(job)?, goal)
     });
     let planned = planned.transpose()?;
-    subject.check_initial_weights()?;
     let _lock = early_lock.map_or_else(|| claim(&folder, &subject), Ok)?;
-    folder.write_durably(JOB, job)?;
+    // A job that the machines may yet refuse does not replace one that they have accepted.
+    if !folder.path(ASSIGNMENT).exists() {
+        folder.write_durably(JOB, job)?;
+    }
     folder.write_durably(DATASET, dataset.meta())?;
     let log = Log::open(&folder.path(EVENTS))?;
     let mut run = Run { session: Session::open(job, folder, user)?, log, dataset, needs_machine: None };
@@ -64,14 +68,19 @@ pub fn train(job: &Job, redo_lost: bool, user: &User) -> Result<Ledger> {
     run.follow()
 }
 
-/// Locks the folder, if the run in it is this job's.
-fn claim(folder: &RunFolder, subject: &Subject) -> Result<std::fs::File> {
+/// Fails unless the folder is free, or the run in it is this job's.
+fn check_folder(folder: &RunFolder, subject: &Subject) -> Result<()> {
+    folder.check_is_ours()?;
     if folder.machine(REFERENCE_MACHINE).exists() {
         bad_input!("{} holds a reference's results; name another `run`", folder.0.display());
     }
+    folder.assignment().map_or(Ok(()), |earlier| subject.check_resumes(&earlier.subject))
+}
+
+/// Locks the folder, and checks it again, as another command may have had it meanwhile.
+fn claim(folder: &RunFolder, subject: &Subject) -> Result<std::fs::File> {
     let lock = folder.lock()?;
-    folder.assignment().map_or(Ok(()), |earlier| subject.check_resumes(&earlier.subject))?;
-    Ok(lock)
+    check_folder(folder, subject).map(|()| lock)
 }
 
 struct Run<'a> {
@@ -88,6 +97,7 @@ impl Run<'_> {
             (self.session.user.tell)(News::Planned(&prediction));
             self.session.folder.write_durably(PLAN, &prediction)?;
         }
+        self.session.folder.write_durably(JOB, &assignment.subject.job)?;
         self.session.issue(assignment, self.log.story().told);
         self.session.folder.write_durably(ASSIGNMENT, &self.session.assignment())
     }

@@ -124,8 +124,6 @@ impl Launch {
             Launcher::Ray => launch.keep(move |keeper| ray::keep_machines(&site, keeper)),
             Launcher::Slurm => {
                 let hosts = slurm::hosts(&site.cluster)?;
-                let shared = "the copies of each epoch share the run folder's file system, so that they follow a requeued job";
-                launch.keeper.note(shared.into());
                 for (name, host) in site.machines().into_iter().zip(hosts) {
                     let site = site.clone();
                     launch.keep(move |keeper| slurm::keep_agent(&site, &host, &name, keeper));
@@ -140,7 +138,7 @@ impl Launch {
             join: site.address.to_string(),
             credentials: site.credentials(),
             dir: site.folder.machine(name.as_str()),
-            store: None,
+            mirror: None,
             name: Some(name.to_string()),
             advertise: None,
             port: None,

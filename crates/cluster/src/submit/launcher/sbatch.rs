@@ -1,22 +1,35 @@
 //! The Slurm launcher, outside an allocation: the command submits itself, and relays the job's output.
+//!
+//! A batch job may start days later, and again whenever it is requeued. So it reads its own copy of the job and
+//! writes its result under `RUN/slurm/`, which all machines see, and it is followed only by the request that made it.
 
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
+use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail};
-use stratum_base::{BadInput, Corrupt, Diverged, Refused};
-use stratum_job::{ClusterSpec, Launcher};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use serde::Serialize;
+use sha2::{Digest, Sha256};
+use stratum_base::{BadInput, Corrupt, Diverged, Refused, bad_input};
+use stratum_job::{ClusterSpec, Job, Launcher};
+use stratum_protocol::Epoch;
 use stratum_wire::Credentials;
 
 use super::machines_with_spares;
 use super::slurm::{ask, is_in_allocation};
+use crate::assignment::Subject;
+use crate::disk;
 use crate::process::{TICK, executable};
-use crate::run_folder::{CREDENTIALS, RunFolder};
+use crate::run_folder::{CREDENTIALS, RunFolder, SLURM};
 use crate::submit::User;
+
+const TRAIN: &str = "train";
+const PREDICT: &str = "predict";
 
 /// Slurm's controller serves a whole site, so it is asked no more often than this.
 const ASK_EVERY: Duration = Duration::from_secs(3);
@@ -26,18 +39,115 @@ pub fn is_needed(cluster: &ClusterSpec) -> bool {
     cluster.launcher == Launcher::Slurm && !is_in_allocation()
 }
 
-/// Runs this very command as a batch job, or finds the job that does, and ends as it ends.
-pub fn submit(verb: &str, cluster: &ClusterSpec, folder: &RunFolder, user: &User) -> Result<()> {
-    let name = format!("stratum-{verb}-{}", Credentials::create(&folder.path(CREDENTIALS))?.id());
-    let queued = ask(Command::new("squeue").args(["--me", "--noheader", "--format=%i", "--name", &name]))?;
-    let id = match queued.lines().next() {
-        Some(id) => {
-            user.note(format!("Slurm job {id} already runs this, and is followed from here"));
-            id.to_owned()
+/// Trains in a batch job, and ends as it ends.
+pub fn train(subject: &Subject, redo_lost: bool, user: &User) -> Result<()> {
+    let (mut job, folder) = (subject.job.clone(), RunFolder(subject.job.run.clone()));
+    let inputs = folder.path(SLURM).join(TRAIN);
+    let named =
+        [(&mut job.model.graph, "model.json"), (&mut job.model.initial_weights, "initial.safetensors")];
+    let files = Vec::from_iter(named.into_iter().filter_map(|(path, name)| {
+        Some((std::mem::replace(path.as_mut()?, inputs.join(name)), inputs.join(name)))
+    }));
+    let key = key_of(&(Subject { job: job.clone(), ..subject.clone() }, redo_lost))?;
+    let prepare = || {
+        disk::create_private(&inputs)?;
+        for (original, copy) in &files {
+            disk::replace_durably(copy, |draft| Ok(fs::copy(original, draft).map(drop)?))?;
         }
-        None => sbatch(&name, cluster, folder)?,
+        disk::replace_durably(&inputs.join("job.toml"), |draft| Ok(fs::write(draft, job.to_toml()?)?))?;
+        Ok([inputs.join("job.toml").into()]
+            .into_iter()
+            .chain(redo_lost.then(|| "--redo-lost-epochs".into()))
+            .collect())
+    };
+    run(Request { verb: TRAIN, key, cluster: &job.cluster, folder: &folder }, prepare, user)
+}
+
+/// Predicts in a batch job, and then moves the rows to `out`, which the job's machines need not see.
+pub fn predict(
+    job: &Job,
+    folder: &RunFolder,
+    epoch: Epoch,
+    embeddings: bool,
+    out: &Path,
+    user: &User,
+) -> Result<()> {
+    let key = key_of(&(epoch, embeddings, std::path::absolute(out)?.as_os_str().as_bytes()))?;
+    let rows = folder.path(SLURM).join(format!("{key}.npy"));
+    let prepare = || {
+        let options = [format!("--epoch={epoch}"), format!("--dataset={}", job.dataset)];
+        let options = options.into_iter().chain(embeddings.then(|| "--embeddings".into()));
+        Ok([&folder.0, &rows].into_iter().map(OsString::from).chain(options.map(OsString::from)).collect())
+    };
+    disk::replace_durably(out, |draft| {
+        run(Request { verb: PREDICT, key, cluster: &job.cluster, folder }, prepare, user)?;
+        fs::rename(&rows, draft)
+            .or_else(|_| fs::copy(&rows, draft).and_then(|_| fs::remove_file(&rows)))
+            .with_context(|| format!("cannot move {} to {}", rows.display(), out.display()))
+    })
+}
+
+/// What a batch job is to do.
+struct Request<'a> {
+    verb: &'static str,
+    /// Equal only for requests that have the same result.
+    key: String,
+    cluster: &'a ClusterSpec,
+    folder: &'a RunFolder,
+}
+
+fn key_of(request: &impl Serialize) -> Result<String> {
+    Ok(format!("{:.32x}", Sha256::digest(serde_json::to_vec(request)?)))
+}
+
+/// Follows the batch job of this request. If there is none, `prepare` gives the arguments for one.
+///
+/// A run has one batch job at a time. Another prediction is waited for, but training may take days.
+fn run(request: Request, prepare: impl FnOnce() -> Result<Vec<OsString>>, user: &User) -> Result<()> {
+    let Request { verb, key, cluster, folder } = request;
+    folder.create()?;
+    let run_id = Credentials::create(&folder.path(CREDENTIALS))?.id();
+    disk::create_private(&folder.path(SLURM))?;
+    let name_of = |verb: &str| format!("stratum-{verb}-{run_id}");
+    let key_file = |verb: &str| format!("{SLURM}/{verb}.json");
+    let mut awaited = None;
+    let id = loop {
+        // Held from the look at the queue to the submission.
+        let lock = File::create(folder.path(SLURM).join("lock"))?;
+        lock.lock()?;
+        let queued = [TRAIN, PREDICT]
+            .into_iter()
+            .find_map(|verb| queued_as(&name_of(verb)).map(|id| Some((verb, id?))).transpose());
+        match queued.transpose()? {
+            None => {
+                let arguments = [vec![verb.into()], prepare()?].concat();
+                folder.write_durably(&key_file(verb), &key)?;
+                break sbatch(&name_of(verb), &arguments, cluster, folder)?;
+            }
+            Some((theirs, id)) if folder.read(&key_file(theirs)).as_ref() == Some(&key) => {
+                user.note(format!("Slurm job {id} already runs this, and is followed from here"));
+                break id;
+            }
+            Some((TRAIN, id)) => bad_input!(
+                "Slurm job {id} is training {}{}; wait for it, or stop it with `scancel {id}`",
+                folder.0.display(),
+                if verb == TRAIN { " with another job" } else { "" }
+            ),
+            Some((_, id)) if awaited.as_ref() == Some(&id) => {}
+            Some((_, id)) => user
+                .note(format!("waiting for Slurm job {}, which predicts for this run", awaited.insert(id))),
+        }
+        drop(lock);
+        std::thread::sleep(ASK_EVERY);
+        ensure!(!user.has_interrupted(), "interrupted");
     };
     follow(&id, &folder.path(format!("slurm-{id}.log")), user)
+}
+
+/// The id of this user's job of that name, if one is waiting or running.
+fn queued_as(name: &str) -> Result<Option<String>> {
+    let ids = ask(Command::new("squeue").args(["--me", "--noheader", "--format=%i", "--name", name]))?;
+    Ok(ids.lines().next().map(String::from))
 }
 
 /// Ctrl-C cancels the job and waits for it to go. Any other signal leaves it running.
@@ -66,8 +176,8 @@ fn follow(id: &str, log: &Path, user: &User) -> Result<()> {
     bail!("interrupted; Slurm job {id} goes on, and the same command follows it again")
 }
 
-/// Submits the job, and returns its id. The job's own options come last, and so win.
-fn sbatch(name: &str, cluster: &ClusterSpec, folder: &RunFolder) -> Result<String> {
+/// Submits the job, and returns its id. The job's own options win, but for the name, by which it is found again.
+fn sbatch(name: &str, arguments: &[OsString], cluster: &ClusterSpec, folder: &RunFolder) -> Result<String> {
     let mut command = Command::new("sbatch");
     command.args([
         "--parsable",
@@ -76,18 +186,18 @@ fn sbatch(name: &str, cluster: &ClusterSpec, folder: &RunFolder) -> Result<Strin
         "--open-mode=append",
         "--output=/dev/null",
     ]);
-    command.args(["--job-name", name, "--nodes", &machines_with_spares(cluster).to_string()]);
+    command.args(["--nodes", &machines_with_spares(cluster).to_string()]);
     command.arg("--error").arg(folder.path("slurm-%j.log"));
     command.arg(cluster.cores.map_or("--exclusive".into(), |cores| format!("--cpus-per-task={cores}")));
     command.arg(format!("--mem={}M", cluster.machine_memory.map_or(0, |size| size.0.div_ceil(1 << 20))));
     // Without a spare, the way to replace a lost machine is to let Slurm requeue the job.
     command.args((cluster.spares > 0).then_some("--no-kill"));
-    let words: Vec<_> =
-        [executable().display().to_string()].into_iter().chain(std::env::args().skip(1)).collect();
+    let words = [executable().as_os_str()].into_iter().chain(arguments.iter().map(OsString::as_os_str));
+    let script = [&b"exec "[..], &shlex::bytes::try_join(words.map(OsStrExt::as_bytes))?].concat();
     command
         .args(&cluster.sbatch)
-        .arg("--wrap")
-        .arg(format!("exec {}", shlex::try_join(words.iter().map(String::as_str))?));
+        .args(["--job-name", name, "--wrap"])
+        .arg(std::ffi::OsStr::from_bytes(&script));
     let answer = ask(&mut command)?;
     Ok(answer.split(';').next().unwrap_or_default().to_owned())
 }

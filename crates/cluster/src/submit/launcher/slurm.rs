@@ -1,7 +1,7 @@
 //! The Slurm launcher, inside an allocation: a job step with an agent on each machine.
 //!
 //! The batch job is the user's own command, so a requeued job just resumes the run. It may get other machines,
-//! which is why saved epochs go to `RUN/machines/NAME` and not to the machines' own disks.
+//! which is why each machine's store, on its own disk, has a mirror in `RUN/machines/NAME`.
 
 use std::process::Command;
 use std::sync::mpsc;
@@ -55,6 +55,9 @@ pub fn keep_agent(site: &Site, host: &str, name: &Machine, keeper: &Keeper) -> R
             running = Some(step.context("cannot run srun")?);
         }
         if let Some(Output::Exit(exit)) = gather(&outputs).pop() {
+            if exit.code == Some(BadInput::EXIT_CODE.into()) {
+                bad_input!("the step of machine {name} on {host} {}", exit.how);
+            }
             (running, ending, due) = (None, Some(exit), Instant::now() + pause);
             pause = LONGEST_PAUSE.min(2 * pause);
         }
@@ -68,7 +71,7 @@ fn step(site: &Site, host: &str, name: &Machine) -> Command {
     command.args(["--nodes=1", "--ntasks=1", "--overlap", "--cpu-bind=none", &format!("--nodelist={host}")]);
     command.arg(executable()).args(["agent", "--exit-when-done", "--join", &join, "--name", name.as_str()]);
     command.arg("--credentials").arg(site.credentials()).arg("--dir").arg(site.scratch().join(name.as_str()));
-    command.arg("--store").arg(site.folder.machine(name.as_str()));
+    command.arg("--mirror").arg(site.folder.machine(name.as_str()));
     command.args(site.cluster.ports.clone().map(|ports| format!("--ports={}", String::from(ports))));
     command.args(site.heirs().contains(name).then_some("--inherit"));
     apart(command)

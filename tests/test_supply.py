@@ -1,12 +1,15 @@
 """Real machines get their tiles from the submitter, from each other or from a bucket."""
 
+import json
 import os
 import re
 import shutil
 import signal
 import socket
+import zlib
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import graphs
@@ -78,6 +81,27 @@ def test_machines_fetch_only_their_own_tiles_and_repair_them(lab):
     assert "fails its checksum" in site.job.run.events("stalled")[0]["reason"]
     site.train.terminate()
     site.train.finish(code=None)
+    site.assert_same_bits()
+
+
+def forge_labels(cache: Path) -> None:
+    """Gives every vertex class 0, with checksums that pass."""
+    meta = json.loads((cache / "meta.json").read_text())
+    label = np.float32(0).tobytes()
+    sums = [max(zlib.crc32(label, row), 1) ^ meta["row_salt"] for row in range(meta["vertices"])]
+    (cache / "labels.bin").write_bytes(label * len(sums) + np.array(sums, np.uint32).tobytes())
+
+
+def test_cached_tiles_that_are_forged_with_good_checksums_are_fetched_again(lab):
+    site = BlindSite(lab, epochs=3)
+    site.train.finish()
+    lab.close()
+    for name in MACHINES:
+        forge_labels(site.features(name).parent)
+    site.job.update(training={"epochs": 6})
+    site.submit()
+    site.agents = {name: site.join(name, site.address) for name in MACHINES}
+    site.train.finish()
     site.assert_same_bits()
 
 

@@ -70,7 +70,7 @@ fn the_last_tile_of_twelve_billion_edges_is_copied_and_read() {
     write_last_tile(folder.path(), &meta, &written);
 
     let whole = Dataset::open(folder.path()).unwrap();
-    let copy = PartialCopy::start(&folder.path().join("copy"), &meta.fingerprint, &whole).unwrap();
+    let copy = PartialCopy::start(&folder.path().join("copy"), &meta.fingerprint, b"secret", &whole).unwrap();
     copy.fetch(&Part::tile(&meta, tile).collect::<Vec<_>>(), &whole).unwrap();
 
     let (mut edges, mut features) = (TileEdges::default(), [0.0; 3]);

@@ -15,6 +15,7 @@ pub mod partial;
 mod sorter;
 mod source;
 mod table;
+mod tags;
 pub mod testing;
 mod workspace;
 

@@ -9,6 +9,7 @@ use stratum_base::TileId;
 use crate::Direction;
 use crate::adjacency::{block_offset, index_bytes};
 use crate::table::{STACK_ROWS, Table};
+use crate::tags::TAG_BYTES;
 
 /// The name of the manifest inside a dataset's folder.
 pub(crate) const MANIFEST_FILE: &str = "meta.json";
@@ -149,10 +150,13 @@ impl Meta {
         let in_file = |entry_bytes: u64| {
             (rows * entry_bytes + stretches * BLOCK_BYTES).min(self.vertices * entry_bytes + BLOCK_BYTES)
         };
-        let tables = Table::ALL.map(|table| in_file(table.row_bytes(self)) + in_file(4));
+        let tables =
+            Table::ALL.map(|table| in_file(table.row_bytes(self)) + in_file(4) + in_file(TAG_BYTES as u64));
         let lists = block_offset(self, tiles as u32, edges) + tiles * BLOCK_BYTES;
         let lists = lists.min(block_offset(self, self.tiles(), self.edges) + BLOCK_BYTES);
-        tables.iter().sum::<u64>() + lists * Direction::stored(self).len() as u64 + index_bytes(self)
+        let lists = lists + u64::from(self.tiles()) * TAG_BYTES as u64 + BLOCK_BYTES;
+        let headers = index_bytes(self) + 2 * BLOCK_BYTES;
+        tables.iter().sum::<u64>() + lists * Direction::stored(self).len() as u64 + headers
     }
 
     /// The pieces in which the ranking of vertices by degree is read.

@@ -1,8 +1,8 @@
 //! Partial copies: a dataset's files at their full length, with holes wherever a machine needs nothing.
 //!
 //! A copy is filled [`Part`] by part from any [`Origin`]. Each part carries its checksums, so it is verified
-//! before it is written, and a copy keeps no record of what it has: what passes its checksums is there. A hole,
-//! a torn write and a flipped bit are thus all repaired alike, and nothing needs to be synced.
+//! before it is written. A copy keeps no list of what it has: what passes its checksums and has its tags is there.
+//! A hole, a torn write, a flipped bit and a forgery are thus all repaired alike, and nothing needs to be synced.
 
 use std::fs::{self, File};
 use std::ops::Range;
@@ -17,6 +17,7 @@ use stratum_base::{Corrupt, TileId};
 use crate::adjacency::{INDEX_FILE, block_offset};
 use crate::meta::{MANIFEST_FILE, Manifest};
 use crate::table::{STACK_ROWS, Table, checksum};
+use crate::tags::{Tags, Units};
 use crate::{Dataset, Direction, Meta, TileEdges};
 
 /// The files that every copy has whole.
@@ -122,6 +123,15 @@ impl Part {
         }
     }
 
+    /// What tags cover of this part's `bytes`.
+    fn units<'a>(&self, bytes: &'a [u8]) -> Units<'a> {
+        let (first, count, bytes) = match &self.0 {
+            Kind::Rows(_, rows) => (rows.start, rows.len(), &bytes[..bytes.len() - 4 * rows.len()]),
+            Kind::Edges(_, tile) => (tile.0, 1, bytes),
+        };
+        Units { file_name: self.file_name(), first, count, bytes }
+    }
+
     /// Appends this part's bytes, if they are there and intact.
     fn read(&self, dataset: &Dataset, onto: &mut Vec<u8>) -> Result<()> {
         let file = match &self.0 {
@@ -141,7 +151,7 @@ impl Part {
     }
 }
 
-/// Somewhere to copy a dataset from. Nothing that it returns is trusted.
+/// Somewhere to copy a dataset from. It is trusted not to forge, but what it returns may be damaged.
 pub trait Origin {
     /// The whole of the manifest or of the index, which every copy has.
     fn header_file(&self, name: &str) -> Result<Vec<u8>>;
@@ -188,23 +198,44 @@ pub fn batches<'a>(dataset: &'a Dataset, mut parts: &'a [Part]) -> impl Iterator
 #[derive(Debug)]
 pub struct PartialCopy {
     dataset: Dataset,
+    tags: Tags,
+}
+
+/// A copy passes on only what it has itself fetched.
+impl Origin for PartialCopy {
+    fn header_file(&self, name: &str) -> Result<Vec<u8>> {
+        let bytes = self.dataset.header_file(name)?;
+        ensure!(self.tags.vouch_for(&Units::whole(name, &bytes)), "its {name} was not fetched by this run");
+        Ok(bytes)
+    }
+
+    fn parts(&self, copy: &Dataset, parts: &[Part]) -> Result<Vec<u8>> {
+        ensure!(copy.meta() == self.dataset.meta(), "it has another dataset");
+        Part::check_batch(copy, parts)?;
+        let mut bytes = Vec::new();
+        parts.iter().try_for_each(|part| self.read(part, &mut bytes))?;
+        Ok(bytes)
+    }
 }
 
 impl PartialCopy {
-    /// Opens the copy in `folder`, if it is one of the dataset with this fingerprint.
-    pub fn resume(folder: &Path, fingerprint: &str) -> Result<Self> {
+    /// Opens the copy in `folder`, if it was started with this fingerprint and this secret.
+    pub fn resume(folder: &Path, fingerprint: &str, secret: &[u8]) -> Result<Self> {
         let dataset = Dataset::open(folder).map_err(|error| Corrupt(error.to_string()))?;
         ensure!(dataset.meta().fingerprint == fingerprint, "{} holds another dataset", folder.display());
-        Ok(Self { dataset })
+        let copy = Self { dataset, tags: Tags::new(folder, fingerprint, secret) };
+        HEADER_FILES.iter().try_for_each(|name| copy.header_file(name).map(drop))?;
+        Ok(copy)
     }
 
     /// Replaces whatever is in `folder` by a copy that has only the header files.
-    pub fn start(folder: &Path, fingerprint: &str, origin: &dyn Origin) -> Result<Self> {
+    pub fn start(folder: &Path, fingerprint: &str, secret: &[u8], origin: &dyn Origin) -> Result<Self> {
         let (manifest, index) = (origin.header_file(MANIFEST_FILE)?, origin.header_file(INDEX_FILE)?);
         let meta = parse_meta(&manifest)?;
         ensure!(meta.fingerprint == fingerprint, "it has another dataset");
-        create_empty(folder, &meta, &manifest, &index).context(Unwritable(folder.to_owned()))?;
-        Self::resume(folder, fingerprint)
+        let tags = Tags::new(folder, fingerprint, secret);
+        create_empty(folder, &meta, &tags, &manifest, &index).context(Unwritable(folder.to_owned()))?;
+        Self::resume(folder, fingerprint, secret)
     }
 
     /// The copy, for reading.
@@ -212,14 +243,22 @@ impl PartialCopy {
         &self.dataset
     }
 
-    /// Those of `parts` that are absent or damaged. It reads all the others.
+    /// Those of `parts` that are absent, damaged or forged. It reads all the others.
     pub fn missing(&self, parts: impl IntoIterator<Item = Part>) -> Vec<Part> {
         let mut bytes = Vec::new();
         let is_missing = |part: &Part| {
             bytes.clear();
-            part.read(&self.dataset, &mut bytes).is_err()
+            self.read(part, &mut bytes).is_err()
         };
         parts.into_iter().filter(is_missing).collect()
+    }
+
+    fn read(&self, part: &Part, onto: &mut Vec<u8>) -> Result<()> {
+        let start = onto.len();
+        part.read(&self.dataset, onto)?;
+        let forged = || Corrupt(format!("{:?} of {} was not fetched by this run", part.0, part.file_name()));
+        ensure!(self.tags.vouch_for(&part.units(&onto[start..])), forged());
+        Ok(())
     }
 
     /// Fetches, checks and stores one of [`batches`].
@@ -239,6 +278,7 @@ impl PartialCopy {
         let path = self.dataset.folder().join(part.file_name());
         let mut write = || {
             let file = File::options().write(true).open(&path)?;
+            self.tags.write(&part.units(bytes))?;
             part.spans(&self.dataset).into_iter().try_for_each(|span| {
                 let piece;
                 (piece, bytes) = bytes.split_at((span.end - span.start) as usize);
@@ -268,7 +308,13 @@ fn parse_meta(manifest: &[u8]) -> Result<Meta> {
 }
 
 /// Makes the files of a copy that has no parts yet.
-fn create_empty(folder: &Path, meta: &Meta, manifest: &[u8], index: &[u8]) -> std::io::Result<()> {
+fn create_empty(
+    folder: &Path,
+    meta: &Meta,
+    tags: &Tags,
+    manifest: &[u8],
+    index: &[u8],
+) -> std::io::Result<()> {
     if folder.exists() {
         fs::remove_dir_all(folder)?;
     }
@@ -279,6 +325,7 @@ fn create_empty(folder: &Path, meta: &Meta, manifest: &[u8], index: &[u8]) -> st
     for (name, bytes) in edges.chain(tables) {
         File::create(folder.join(name))?.set_len(bytes)?;
     }
-    fs::write(folder.join(INDEX_FILE), index)?;
-    fs::write(folder.join(MANIFEST_FILE), manifest)
+    [(INDEX_FILE, index), (MANIFEST_FILE, manifest)].into_iter().try_for_each(|(name, bytes)| {
+        tags.write(&Units::whole(name, bytes)).and_then(|()| fs::write(folder.join(name), bytes))
+    })
 }

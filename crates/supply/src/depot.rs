@@ -8,7 +8,6 @@ use std::time::Instant;
 
 use anyhow::{Result, anyhow};
 use stratum_base::{Partition, TileId, lock};
-use stratum_graph::Dataset;
 use stratum_graph::partial::{Part, PartialCopy, batches};
 
 use crate::request::{Errand, Supplier, Wanted};
@@ -19,6 +18,7 @@ use crate::{Request, Shares, Whereabouts};
 pub struct Depot {
     machine: String,
     folder: PathBuf,
+    secret: [u8; 32],
     copy: Mutex<Option<Arc<PartialCopy>>>,
     /// Held while tiles are stocked for nodes. It has the latest check of each partition.
     stocked: Mutex<HashMap<Partition, Check>>,
@@ -31,9 +31,11 @@ type Check = ((Vec<TileId>, u64), Instant);
 
 impl Depot {
     /// The depot of the machine with this name. Nothing is read or written yet.
-    pub fn new(machine: &str, folder: PathBuf) -> Self {
+    ///
+    /// Of what it finds in `folder`, it uses only what a depot with the same `secret` has put there.
+    pub fn new(machine: &str, folder: PathBuf, secret: [u8; 32]) -> Self {
         let (copy, stocked, at_source) = Default::default();
-        Self { machine: machine.to_owned(), folder, copy, stocked, at_source }
+        Self { machine: machine.to_owned(), folder, secret, copy, stocked, at_source }
     }
 
     /// The disk that the cache takes now.
@@ -81,12 +83,15 @@ impl Depot {
                 let errand = Errand::new(whereabouts);
                 let copy = self.open(&errand)?;
                 Part::check_batch(copy.dataset(), parts)?;
-                request.answer_from(copy.dataset()).or_else(|_| {
+                request.answer_from_copy(&copy).or_else(|_| {
                     self.fetch_batch(&copy, &errand, parts, Supplier::SOURCES)?;
-                    request.answer_from(copy.dataset())
+                    request.answer_from_copy(&copy)
                 })
             }
-            _ => request.answer_from(&Dataset::open(&self.folder).map_err(|_| anyhow!("it has no tiles"))?),
+            _ => {
+                let copy = PartialCopy::resume(&self.folder, &request.fingerprint, &self.secret);
+                request.answer_from_copy(&copy.map_err(|_| anyhow!("it has no tiles"))?)
+            }
         }
     }
 
@@ -96,8 +101,10 @@ impl Depot {
             return Ok(copy.clone());
         }
         let suppliers = Supplier::SOURCES.into_iter().chain(errand.holders());
-        let copy = PartialCopy::resume(&self.folder, fingerprint).or_else(|_| {
-            errand.first(suppliers, |_, origin| PartialCopy::start(&self.folder, fingerprint, origin))
+        let copy = PartialCopy::resume(&self.folder, fingerprint, &self.secret).or_else(|_| {
+            errand.first(suppliers, |_, origin| {
+                PartialCopy::start(&self.folder, fingerprint, &self.secret, origin)
+            })
         })?;
         Ok(held.insert(Arc::new(copy)).clone())
     }

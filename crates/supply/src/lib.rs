@@ -46,8 +46,9 @@ pub fn open(location: &str, need: Need) -> Result<Dataset> {
     let lock = File::open(&cache)?;
     lock.lock()?;
     let folder = cache.join(&meta.fingerprint);
-    let copy = PartialCopy::resume(&folder, &meta.fingerprint)
-        .or_else(|_| PartialCopy::start(&folder, &meta.fingerprint, &bucket))?;
+    // This cache outlives runs, so there is no secret to keep apart from it. Its folder's privacy guards it.
+    let copy = PartialCopy::resume(&folder, &meta.fingerprint, &[])
+        .or_else(|_| PartialCopy::start(&folder, &meta.fingerprint, &[], &bucket))?;
     drop(lock);
 
     let mut wanted: Vec<Part> = Part::ranking(&meta, meta.vertices).collect();

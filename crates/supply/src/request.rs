@@ -8,7 +8,7 @@ use anyhow::{Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use stratum_base::{is_bucket, private};
 use stratum_graph::Dataset;
-use stratum_graph::partial::{Origin, Part, Unwritable};
+use stratum_graph::partial::{Origin, Part, PartialCopy, Unwritable};
 
 use crate::bucket::Bucket;
 
@@ -43,12 +43,21 @@ pub(crate) enum Wanted {
 }
 
 impl Request {
-    /// Answers with what `dataset` has.
+    /// Answers with what `dataset`, which is a source, has.
     pub fn answer_from(&self, dataset: &Dataset) -> Result<Vec<u8>> {
+        self.answer(dataset, dataset)
+    }
+
+    /// Answers with what a machine has fetched.
+    pub(crate) fn answer_from_copy(&self, copy: &PartialCopy) -> Result<Vec<u8>> {
+        self.answer(copy.dataset(), copy)
+    }
+
+    fn answer(&self, dataset: &Dataset, origin: &dyn Origin) -> Result<Vec<u8>> {
         ensure!(dataset.meta().fingerprint == self.fingerprint, "it has another dataset");
         match &self.wanted {
-            Wanted::HeaderFile(name) => dataset.header_file(name),
-            Wanted::Held(parts) | Wanted::Seeded(parts) => dataset.parts(dataset, parts),
+            Wanted::HeaderFile(name) => origin.header_file(name),
+            Wanted::Held(parts) | Wanted::Seeded(parts) => origin.parts(dataset, parts),
         }
     }
 }

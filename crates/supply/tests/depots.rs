@@ -79,8 +79,9 @@ impl Site {
             hubs: dataset.hubs(HUB_DEGREE).unwrap().len() as u64,
         };
         let machines = shares.holders.iter().flatten().map(String::as_str).chain([NEWCOMER]);
-        let depots =
-            machines.map(|name| (name.to_owned(), Depot::new(name, folder.path().join(name)))).collect();
+        let depots = machines
+            .map(|name| (name.to_owned(), Depot::new(name, folder.path().join(name), [7; 32])))
+            .collect();
         Self { folder, dataset, shares, depots, gone: Mutex::default(), submitted_bytes: 0.into() }
     }
 

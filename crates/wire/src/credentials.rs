@@ -90,6 +90,12 @@ impl Credentials {
         &self.0.dir
     }
 
+    /// A key for one purpose, from which nothing can be learnt about the others.
+    pub fn key_for(&self, purpose: &str) -> [u8; 32] {
+        let key = hmac::sign(&self.0.token, format!("key for {purpose}").as_bytes());
+        key.as_ref().try_into().expect("it is a SHA-256")
+    }
+
     /// A short name for these credentials, which is safe to show.
     pub fn id(&self) -> String {
         hex::encode(&hmac::sign(self.token(), b"id").as_ref()[..6])

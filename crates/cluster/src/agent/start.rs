@@ -122,7 +122,7 @@ fn settle(options: Options) -> Result<(Home, Listener)> {
     let home = Home {
         client: Client::new(secured(&credentials)),
         outbox: Outbox::new(dir.join("outbox")),
-        depot: Depot::new(name.as_str(), dir.join("dataset")),
+        depot: Depot::new(name.as_str(), dir.join("dataset"), credentials.key_for("cached tiles")),
         roster: Mutex::new(roster),
         assignment: Mutex::default(),
         submitter: Mutex::default(),

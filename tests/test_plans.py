@@ -172,6 +172,14 @@ def test_a_random_job_runs_at_the_tightest_cap_as_predicted(lab, seed):
         )
 
 
+def test_muons_buffers_fit_the_tightest_cap(lab):
+    model = {"kind": "gcn", "num_layers": 1, "hidden_channels": 2000}
+    optimizer = {"kind": "muon", "ns_steps": 1}
+    job = lab.job(lab.dataset(graphs.messy()), model=model, optimizer=optimizer, **grid(2, 1))
+    plan = tighten(lab, job.update(training={"epochs": 2}))
+    assert train_watched(lab, job, False)["address_space_bytes"] <= plan["peak_node_bytes"]
+
+
 def test_a_refusal_starts_nothing_and_its_suggestions_train(lab):
     model = {"num_layers": 12, "hidden_channels": 512}
     job = lab.job(lab.dataset(graphs.huge_hub()), model=model, training={"epochs": 1})

@@ -68,6 +68,15 @@ def test_staleness_and_batches(lab, staleness, batches, partitions, stages, stas
     assert_same_bits(lab, lab.job(lab.dataset(graphs.messy()), training=training, **tables))
 
 
+def test_muon_resumes_on_another_grid_and_processor(lab):
+    tables = {"model": {"kind": "sage", "hidden_channels": 150}, "optimizer": {"kind": "muon"}}
+    job = lab.job(lab.dataset(graphs.messy()), **tables)
+    for epochs, isa, shape in [(2, "best", (3, 2)), (4, "avx2", (1, 4)), (6, "portable", (2, 1))]:
+        job.update(training={"epochs": epochs, "staleness": 1}, **grid(*shape, HUBS))
+        lab.train(job, env={"STRATUM_ISA": isa})
+    assert job.run.history() == lab.reference(job).history()
+
+
 def test_cora_is_learnt_with_the_references_bits(lab, datasets):
     lab.stratum("import", datasets / "cora.npz", "cora")
     job = lab.job("cora", training={"epochs": 40}, **grid(3, 2, HUBS))

@@ -22,7 +22,7 @@ from stratum.errors import (
 from stratum.events import Epoch, Stall
 from stratum.job import Job, Plan, Training
 from stratum.models import GCN, GCNII, SAGE, Custom
-from stratum.optim import SGD, Adam, AdamW, CosineAnnealingLR, ExponentialLR, StepLR
+from stratum.optim import SGD, Adam, AdamW, CosineAnnealingLR, ExponentialLR, Muon, StepLR
 from stratum.run import Predictions, Run
 
 __all__ = [
@@ -41,6 +41,7 @@ __all__ = [
     "Epoch",
     "ExponentialLR",
     "Job",
+    "Muon",
     "Plan",
     "PlanRefusedError",
     "Predictions",

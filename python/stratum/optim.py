@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from typing import Any, Literal
 
 
 @dataclass(frozen=True)
@@ -73,3 +74,22 @@ class AdamW(Adam):
     """`torch.optim.AdamW`."""
 
     kind: str = field(default="adamw", init=False, repr=False)
+
+
+@dataclass(frozen=True, kw_only=True)
+class Muon(Optimizer):
+    """`torch.optim.Muon` for the hidden matrices, and AdamW for all else.
+
+    A matrix is hidden unless it is the first or the last that a row meets. AdamW shares `lr` and
+    `weight_decay`, unless `adamw` gives its own, as in `{"lr": 3e-4, "betas": (0.9, 0.95)}`. If
+    that names AdamW's `"params"` too, Muon takes every other matrix.
+    """
+
+    kind: str = field(default="muon", init=False, repr=False)
+    momentum: float = 0.95
+    nesterov: bool = True
+    ns_coefficients: tuple[float, float, float] = (3.4445, -4.7750, 2.0315)
+    eps: float = 1e-7
+    ns_steps: int = 5
+    adjust_lr_fn: Literal["original", "match_rms_adamw"] | None = None
+    adamw: Mapping[str, Any] | None = None

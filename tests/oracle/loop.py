@@ -24,8 +24,8 @@ class TorchLoop:
         self.module = copy.deepcopy(module).to(dtype)
         self.data = {name: _tensor(array, dtype) for name, array in graph.items()}
         self.graph, self.job = graph, job
-        self.optimizer = _optimizer(self.module, job.optimizer)
-        self.scheduler = _scheduler(self.optimizer, job.optimizer)
+        self.optimizers = _optimizers(self.module, job.optimizer)
+        self.schedulers = [_scheduler(optimizer, job.optimizer) for optimizer in self.optimizers]
         self.versions = deque(maxlen=job.training.staleness + 2)
         self.batch = 0
 
@@ -54,7 +54,8 @@ class TorchLoop:
         shares = torch.from_numpy(draws.batch_shares(training, vertices))
         masks = [self.data["train_mask"] & (shares == s) for s in range(training.batches_per_epoch)]
         losses = [self._step(mask) for mask in masks]
-        self.scheduler.step()
+        for scheduler in self.schedulers:
+            scheduler.step()
         return sum(losses) / len(losses)
 
     @torch.no_grad()
@@ -78,7 +79,8 @@ class TorchLoop:
             parameter.grad = gradient
         if limit := self.job.optimizer.clip_grad_norm:
             torch.nn.utils.clip_grad_norm_(self.module.parameters(), limit)
-        self.optimizer.step()
+        for optimizer in self.optimizers:
+            optimizer.step()
         self.batch += 1
         return loss.item()
 
@@ -95,7 +97,20 @@ def _tensor(array: np.ndarray, dtype) -> torch.Tensor:
     return tensor.to(dtype) if tensor.is_floating_point() else tensor
 
 
-def _optimizer(module, spec) -> torch.optim.Optimizer:
+def _muon_and_adamw(module, spec: stratum.Muon) -> list[torch.optim.Optimizer]:
+    own = dict(spec.adamw or {})
+    named, hidden, others = tuple(own.pop("params", ["encoder", "head"])), [], []
+    for name, weight in module.named_parameters():
+        (hidden if weight.dim() == 2 and not name.startswith(named) else others).append(weight)
+    given = {name: value for name, value in dataclasses.asdict(spec).items() if value is not None}
+    muons = {name: given[name] for name in given.keys() & torch.optim.Muon(hidden).defaults.keys()}
+    shared = {name: given[name] for name in given.keys() & {"lr", "weight_decay"}}
+    return [torch.optim.Muon(hidden, **muons), torch.optim.AdamW(others, **shared | own)]
+
+
+def _optimizers(module, spec) -> list[torch.optim.Optimizer]:
+    if isinstance(spec, stratum.Muon):
+        return _muon_and_adamw(module, spec)
     own = ("lr", "momentum", "dampening", "nesterov", "betas", "eps")
     options = {name: value for name, value in dataclasses.asdict(spec).items() if name in own}
     groups = []
@@ -104,7 +119,7 @@ def _optimizer(module, spec) -> torch.optim.Optimizer:
         if isinstance(decay, dict):
             decay = decay.get(name.split(".")[0], 0.0)
         groups.append({"params": [parameter]} | ({} if decay is None else {"weight_decay": decay}))
-    return getattr(torch.optim, type(spec).__name__)(groups, **options)
+    return [getattr(torch.optim, type(spec).__name__)(groups, **options)]
 
 
 def _scheduler(optimizer, spec) -> lr_scheduler.LRScheduler:

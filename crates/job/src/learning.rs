@@ -52,6 +52,18 @@ pub enum OptimizerKind {
     Adam,
     /// `torch.optim.AdamW`.
     AdamW,
+    /// `torch.optim.Muon` for the hidden matrices, and AdamW for all else.
+    Muon,
+}
+
+/// How Muon scales the learning rate to a matrix's shape.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AdjustLr {
+    /// By `sqrt(max(1, rows / columns))`.
+    Original,
+    /// By `0.2 sqrt(max(rows, columns))`, so that a rate tuned for AdamW serves.
+    MatchRmsAdamw,
 }
 
 /// Weight decay, for all parameters or by the start of their names.
@@ -101,15 +113,15 @@ pub struct ParamGroup {
     pub lr: Option<f64>,
     /// The weight decay.
     pub weight_decay: Option<f64>,
-    /// SGD's momentum.
+    /// SGD's or Muon's momentum.
     pub momentum: Option<f64>,
     /// SGD's dampening.
     pub dampening: Option<f64>,
-    /// Whether SGD uses Nesterov's momentum.
+    /// Whether the momentum is Nesterov's.
     pub nesterov: Option<bool>,
     /// Adam's decay rates.
     pub betas: Option<(f64, f64)>,
-    /// Adam's guard against dividing by zero.
+    /// Adam's or Muon's guard against dividing by zero.
     pub eps: Option<f64>,
 }
 
@@ -121,18 +133,26 @@ pub struct OptimizerSpec {
     pub kind: OptimizerKind,
     /// The learning rate.
     pub lr: f64,
-    /// Left out: torch's default, which is 0.01 for AdamW and 0 otherwise.
+    /// Left out: torch's default, which is 0.01 for AdamW, 0.1 for Muon and 0 otherwise.
     pub weight_decay: Option<WeightDecay>,
-    /// SGD's momentum.
+    /// SGD's or Muon's momentum.
     pub momentum: f64,
     /// SGD's dampening.
     pub dampening: f64,
-    /// Whether SGD uses Nesterov's momentum.
+    /// Whether the momentum is Nesterov's.
     pub nesterov: bool,
     /// Adam's decay rates.
     pub betas: (f64, f64),
-    /// Adam's guard against dividing by zero.
+    /// Adam's or Muon's guard against dividing by zero.
     pub eps: f64,
+    /// The `a`, `b` and `c` of Muon's Newton-Schulz iteration.
+    pub ns_coefficients: [f64; 3],
+    /// Its rounds.
+    pub ns_steps: u32,
+    /// How Muon's rate follows a matrix's shape.
+    pub adjust_lr_fn: AdjustLr,
+    /// With Muon, the settings of the parameters that AdamW steps. If it names any, all other matrices are hidden.
+    pub adamw: Option<ParamGroup>,
     /// Scales the gradient down to this norm, like `clip_grad_norm_`.
     pub clip_grad_norm: Option<f64>,
     /// Changes the rate as epochs pass.
@@ -147,6 +167,34 @@ pub struct OptimizerSpec {
 }
 
 impl OptimizerSpec {
+    /// Gives Muon torch's defaults where they differ from the other rules', for the keys that were not written.
+    pub(crate) fn fill_in_for_muon(&mut self, is_written: impl Fn(&str) -> bool) {
+        if self.kind == OptimizerKind::Muon {
+            self.momentum = if is_written("momentum") { self.momentum } else { 0.95 };
+            self.nesterov |= !is_written("nesterov");
+            self.eps = if is_written("eps") { self.eps } else { 1e-7 };
+        }
+    }
+
+    /// With Muon, the AdamW beside it. That shares its `lr`, `weight_decay` and `betas` unless it has its own.
+    pub fn adamw_beside_muon(&self) -> Option<Self> {
+        let Self { momentum, nesterov, eps, ns_coefficients, ns_steps, adjust_lr_fn, .. } = Self::default();
+        let (kind, adamw) = (OptimizerKind::AdamW, None);
+        let shared = Self {
+            kind,
+            momentum,
+            nesterov,
+            eps,
+            ns_coefficients,
+            ns_steps,
+            adjust_lr_fn,
+            adamw,
+            ..self.clone()
+        };
+        let own = shared.of_group(&self.adamw.clone().unwrap_or_default());
+        (self.kind == OptimizerKind::Muon).then(|| Self { groups: self.groups.clone(), ..own })
+    }
+
     /// The settings of one of the groups.
     pub fn of_group(&self, group: &ParamGroup) -> Self {
         Self {
@@ -179,6 +227,10 @@ impl Default for OptimizerSpec {
             nesterov: false,
             betas: (0.9, 0.999),
             eps: 1e-8,
+            ns_coefficients: [3.4445, -4.7750, 2.0315],
+            ns_steps: 5,
+            adjust_lr_fn: AdjustLr::Original,
+            adamw: None,
             clip_grad_norm: None,
             schedule: None,
             warmup_epochs: 0,

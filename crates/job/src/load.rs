@@ -27,8 +27,9 @@ impl Job {
     /// Parses and checks a job file's text, calling it `name` in messages. Paths are left as written.
     pub fn parse(text: &str, name: &str) -> Result<Job, BadInput> {
         let source = Source { name, text };
-        let job: Job =
+        let mut job: Job =
             toml::from_str(text).map_err(|error| source.complain(error.span(), &explain(error.message())))?;
+        job.optimizer.fill_in_for_muon(|key| source.find(&format!("optimizer.{key}")).is_some());
         match job.first_mistake() {
             None => Ok(job),
             Some(mistake) => Err(source.complain(source.find(mistake.key), &mistake.to_string())),

@@ -83,7 +83,7 @@ impl Job {
     }
 
     fn check_optimizer(&self) -> Checked {
-        self.optimizer.each_group().try_for_each(|group| {
+        self.optimizer.each_group().chain(self.optimizer.adamw_beside_muon()).try_for_each(|group| {
             Self::check_settings(&group).and_then(|()| Self::check_options_suit_the_rule(&group))
         })
     }
@@ -93,6 +93,9 @@ impl Job {
         not_negative("optimizer.momentum", optimizer.momentum)?;
         not_negative("optimizer.dampening", optimizer.dampening)?;
         not_negative("optimizer.eps", optimizer.eps)?;
+        within("optimizer.ns_steps", optimizer.ns_steps, 0, 99)?;
+        let are_finite = optimizer.ns_coefficients.iter().all(|factor| factor.is_finite());
+        require(are_finite, "optimizer.ns_coefficients", "must be finite")?;
         below_one("optimizer.betas", optimizer.betas.0)?;
         below_one("optimizer.betas", optimizer.betas.1)?;
         require(
@@ -112,10 +115,22 @@ impl Job {
     /// An option of another rule would be ignored, where torch refuses it.
     fn check_options_suit_the_rule(optimizer: &OptimizerSpec) -> Checked {
         let default = OptimizerSpec::default();
+        let is_muon = optimizer.kind == OptimizerKind::Muon;
+        for (key, is_default) in [
+            ("optimizer.ns_coefficients", optimizer.ns_coefficients == default.ns_coefficients),
+            ("optimizer.ns_steps", optimizer.ns_steps == default.ns_steps),
+            ("optimizer.adjust_lr_fn", optimizer.adjust_lr_fn == default.adjust_lr_fn),
+            ("optimizer.adamw", optimizer.adamw.is_none()),
+        ] {
+            require(is_muon || is_default, key, "is only for kind = \"muon\"")?;
+        }
         if optimizer.kind == OptimizerKind::Sgd {
             let rule = "is only for Adam and AdamW; SGD has `momentum`";
             require(optimizer.betas == default.betas, "optimizer.betas", rule)?;
             require(optimizer.eps == default.eps, "optimizer.eps", rule)?;
+        } else if is_muon {
+            require(optimizer.eps > 0.0, "optimizer.eps", "must be above 0 for Muon")?;
+            return require(optimizer.dampening == 0.0, "optimizer.dampening", "is only for kind = \"sgd\"");
         } else {
             let rule = "is only for kind = \"sgd\"; Adam's momentum is `betas`";
             require(optimizer.momentum == default.momentum, "optimizer.momentum", rule)?;

@@ -10,6 +10,7 @@ mod graph;
 mod layers;
 pub mod means;
 mod messages;
+mod muon;
 mod objective;
 mod ops;
 mod optimizer;

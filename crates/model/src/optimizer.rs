@@ -1,17 +1,20 @@
-//! `torch.optim`'s update rules, entry by entry in float32.
+//! `torch.optim`'s update rules, in float32.
+
+use std::ops::Range;
 
 use anyhow::Result;
 use stratum_base::bad_input;
 use stratum_job::{LrSchedule, OptimizerKind, OptimizerSpec, WeightDecay};
 
 use crate::graph::{Model, Parameter, Role};
+use crate::muon;
 use crate::ops::Param;
 use crate::weights::Weights;
 
 /// An optimizer's settings, bound to a model.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Optimizer {
-    /// As [`OptimizerSpec::each_group`] lists them.
+    /// As [`OptimizerSpec::each_group`] lists them. With Muon, they come again as AdamW's.
     groups: Vec<OptimizerSpec>,
     /// By [`Param`].
     rules: Vec<Rule>,
@@ -22,6 +25,7 @@ pub struct Optimizer {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Rule {
     Descend { group: usize, decay: f64 },
+    Orthogonalize { group: usize, decay: f64, shape: [usize; 2] },
     Track { keep: f32 },
     Stay,
 }
@@ -34,6 +38,8 @@ impl Optimizer {
             _ => None,
         };
         let grouped = spec.groups.iter().flat_map(|group| &group.params).map(|start| ("groups", start));
+        let grouped =
+            grouped.chain(spec.adamw.iter().flat_map(|it| &it.params).map(|start| ("adamw", start)));
         let mut starts = decayed.into_iter().flatten().map(|start| ("weight_decay", start)).chain(grouped);
         if let Some((key, stray)) =
             starts.find(|(_, start)| !model.parameters.iter().any(|it| it.is_in(start)))
@@ -46,8 +52,11 @@ impl Optimizer {
                 modules.join(", ")
             );
         }
-        let groups = Vec::from_iter(spec.each_group());
-        let rule = |parameter: &Parameter| {
+        let mut groups = Vec::from_iter(spec.each_group());
+        let beside = spec.adamw_beside_muon();
+        let first_plain = if beside.is_some() { groups.len() } else { 0 };
+        groups.extend(beside.iter().flat_map(OptimizerSpec::each_group));
+        let rule = |(parameter, takes_muon): (&Parameter, bool)| {
             let holds = |&group: &usize| spec.groups[group].params.iter().any(|start| parameter.is_in(start));
             let mut holders = (0..spec.groups.len()).filter(holds);
             let group = holders.next().unwrap_or(spec.groups.len());
@@ -55,13 +64,25 @@ impl Optimizer {
                 bad_input!("[optimizer] has {} in two groups: leave it in one", parameter.name);
             }
             Ok(match parameter.role {
-                Role::Learned => Rule::Descend { group, decay: decay(&groups[group], parameter) },
+                Role::Learned if takes_muon => {
+                    let (decay, shape) = (decay(&groups[group], parameter), parameter.as_matrix());
+                    Rule::Orthogonalize { group, decay, shape }
+                }
+                Role::Learned => {
+                    let group = first_plain + group;
+                    Rule::Descend { group, decay: decay(&groups[group], parameter) }
+                }
                 Role::Running { keep, .. } => Rule::Track { keep },
                 Role::Frozen => Rule::Stay,
             })
         };
         Ok(Self {
-            rules: model.parameters.iter().map(rule).collect::<Result<_>>()?,
+            rules: model
+                .parameters
+                .iter()
+                .zip(muon::matrices(spec, model))
+                .map(rule)
+                .collect::<Result<_>>()?,
             groups,
             batches_per_epoch,
         })
@@ -71,8 +92,27 @@ impl Optimizer {
     pub fn moments(spec: &OptimizerSpec) -> usize {
         match spec.kind {
             OptimizerKind::Sgd => usize::from(spec.each_group().any(|group| group.momentum != 0.0)),
-            OptimizerKind::Adam | OptimizerKind::AdamW => 2,
+            OptimizerKind::Adam | OptimizerKind::AdamW | OptimizerKind::Muon => 2,
         }
+    }
+
+    /// The shapes of the matrices in `layers` that Muon steps.
+    fn muon_shapes(spec: &OptimizerSpec, model: &Model, layers: Range<usize>) -> Vec<[usize; 2]> {
+        let chosen = model.parameters.iter().zip(muon::matrices(spec, model));
+        let chosen = chosen.filter(|&(it, takes_muon)| takes_muon && layers.contains(&it.layer));
+        chosen.map(|(parameter, _)| parameter.as_matrix()).collect()
+    }
+
+    /// The bytes of each buffer that a step of `layers` holds for a moment, at its worst.
+    pub fn buffer_bytes(spec: &OptimizerSpec, model: &Model, layers: Range<usize>) -> Vec<u64> {
+        let each = Self::muon_shapes(spec, model, layers).into_iter().map(muon::buffer_words);
+        let worst = each.max_by_key(|words| words.iter().sum::<usize>());
+        worst.into_iter().flatten().map(|words| 4 * words as u64).collect()
+    }
+
+    /// The floating-point operations in the matrix products of a step of `layers`.
+    pub fn product_flops(spec: &OptimizerSpec, model: &Model, layers: Range<usize>) -> f64 {
+        Self::muon_shapes(spec, model, layers).into_iter().map(|shape| muon::flops(spec, shape)).sum()
     }
 
     /// The epoch, from 1, that a batch belongs to.
@@ -116,16 +156,28 @@ impl Optimizer {
         clip: f32,
     ) -> u32 {
         let (spec, decay) = match self.rules[param.0] {
-            Rule::Descend { group, decay } => (&self.groups[group], decay),
+            Rule::Descend { group, decay } | Rule::Orthogonalize { group, decay, .. } => {
+                (&self.groups[group], decay)
+            }
             Rule::Track { keep } => return apply([weights], gradient, |[w], more| [keep * w + more]),
             Rule::Stay => return 0,
         };
         let rate = Self::rate(spec, batch / self.batches_per_epoch);
         let (shrink, coupled) = match spec.kind {
-            OptimizerKind::AdamW => ((1.0 - rate * decay) as f32, 0.0),
+            OptimizerKind::AdamW | OptimizerKind::Muon => ((1.0 - rate * decay) as f32, 0.0),
             _ => (1.0, decay as f32),
         };
         let slope = |g: f32, w: f32| g * clip + coupled * w;
+        if let Rule::Orthogonalize { shape, .. } = self.rules[param.0] {
+            let (velocity, momentum) = (&mut moments[0][param], spec.momentum as f32);
+            let share = (1.0 - spec.momentum) as f32;
+            let added = apply([&mut *velocity], gradient, |[v], g| [v + share * (g * clip - v)]);
+            let ahead =
+                |(&v, &g): (&f32, &f32)| if spec.nesterov { momentum * v + share * (g * clip) } else { v };
+            let step = muon::orthogonalize(spec, velocity.iter().zip(gradient).map(ahead).collect(), shape);
+            let size = (rate * muon::rate_factor(spec, shape)) as f32;
+            return added.wrapping_add(apply([weights], &step, |[w], step| [w * shrink - size * step]));
+        }
         match &mut moments[..Self::moments(spec)] {
             [] => apply([weights], gradient, |[w], g| [w - rate as f32 * slope(g, w)]),
             [velocity] => {
@@ -154,6 +206,7 @@ impl Optimizer {
 fn decay(spec: &OptimizerSpec, parameter: &Parameter) -> f64 {
     match &spec.weight_decay {
         None if spec.kind == OptimizerKind::AdamW => 0.01,
+        None if spec.kind == OptimizerKind::Muon => 0.1,
         None => 0.0,
         Some(WeightDecay::All(decay)) => *decay,
         // A group sorts before every group within it, so the last match is the longest.

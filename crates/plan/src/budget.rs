@@ -254,7 +254,7 @@ impl Demand<'_> {
         Budget { items, disk_bytes: layout.in_flight as u64 * tiles * spilled }
     }
 
-    /// Versions, moments, gradients, packed matrices and binned sums, and one tensor read from a shard.
+    /// Versions, moments, gradients, packed matrices and binned sums, a step's buffers, and one tensor read from a shard.
     fn parameter_bytes(&self, layout: &Layout) -> u64 {
         let (optimizer, staleness) = (self.optimizer, self.training.staleness);
         let others =
@@ -270,11 +270,13 @@ impl Demand<'_> {
         let names = 512 * copies * self.model.parameters.len() as u64;
         // A batch's means, and the text that their digest is taken of.
         let means = self.program.routines().into_iter().flat_map(Routine::mean_widths).sum::<usize>();
+        let stepping = Optimizer::buffer_bytes(optimizer, self.model, self.layers.clone());
         each.sum::<u64>()
             + ((4 * layout.in_flight + 48) * means) as u64
             + Pages::<Block>::bytes_for(2 * layout.tally_blocks as u64)
             + Pages::<f32>::bytes_for(layout.packed_words as u64)
             + 4 * largest as u64
+            + stepping.into_iter().map(heap_bytes).sum::<u64>()
             + names
     }
 

@@ -136,7 +136,11 @@ impl Layout<'_> {
             (Unit::SocketByte, sent + received),
         ];
         let parallel = summing.fold(work.row * rows + Bill::of(beside), Add::add);
-        let serial = Bill::of([(Unit::HandedByte, handed_bytes), (Unit::Parameter, work.parameters)]);
+        let serial = Bill::of([
+            (Unit::HandedByte, handed_bytes),
+            (Unit::Parameter, work.parameters),
+            (Unit::ProductFlop, work.step_flops),
+        ]);
         Effort {
             parallel: parallel * self.contention(&class.allotment, class.threads),
             serial: serial * self.contention(&class.allotment, 1),

@@ -78,12 +78,8 @@ pub fn imagine(job: &Job, model: &Model, graph: &Description, resources: &Resour
 }
 
 fn choose(job: &Job, model: &Model, graph: &Splits, resources: &Resources) -> Result<Planned> {
-    let search = Search {
-        job,
-        programs: &Programs::new(model.clone(), graph.meta.labels, &job.training)?,
-        graph,
-        resources,
-    };
+    let search =
+        Search { job, programs: &Programs::new(model.clone(), graph.meta.labels, job)?, graph, resources };
     grids::check_pins(&search)?;
     let candidates = search.run()?;
     let (first, others) = candidates.split_first().expect("possible pins leave a grid");

@@ -8,10 +8,10 @@ use anyhow::Result;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use stratum_graph::Labels;
-use stratum_job::TrainingSpec;
+use stratum_job::{Job, OptimizerSpec};
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::partials::LANES;
-use stratum_model::{Model, Objective, Op, Tape};
+use stratum_model::{Model, Objective, Op, Optimizer, Tape};
 use stratum_plan::{Program, Routine, Stash};
 
 use crate::bills;
@@ -49,6 +49,8 @@ pub(crate) struct Work {
     /// Entries of the parameters' gradients, and the bytes of their exact sums. These are not for each row.
     pub parameters: f64,
     pub summed_bytes: f64,
+    /// The optimizer's matrix products, which every replica takes on one thread.
+    pub step_flops: f64,
 }
 
 impl Work {
@@ -100,6 +102,7 @@ impl Weighter<Key, Arc<Program>> for Layers {
 pub(crate) struct Programs {
     pub model: Model,
     tape: Tape,
+    optimizer: OptimizerSpec,
     evaluations_a_batch: f64,
     /// What the last stage adds up in a batch for its loss and scores.
     tally_blocks: f64,
@@ -109,12 +112,13 @@ pub(crate) struct Programs {
 
 impl Programs {
     /// Evaluation counts as work only if every epoch has it, so that the prediction is of a usual epoch.
-    pub fn new(model: Model, labels: Labels, training: &TrainingSpec) -> Result<Self> {
+    pub fn new(model: Model, labels: Labels, Job { optimizer, training, .. }: &Job) -> Result<Self> {
         let evaluations_a_batch = f64::from(training.eval_every == 1) / training.batches_per_epoch as f64;
         let score_blocks = Objective::new(labels, training)?.score_blocks();
         let layers_kept = (OPERATIONS_KEPT * model.layers() / model.nodes.len()) as u64;
         Ok(Self {
             tape: Tape::new(&model, training.precision),
+            optimizer: optimizer.clone(),
             evaluations_a_batch,
             tally_blocks: 1.0 + evaluations_a_batch * score_blocks as f64,
             recent: Cache::with_weighter(256, layers_kept, Layers),
@@ -145,6 +149,7 @@ impl Programs {
             let spilled = program.spilled.iter().copied();
             let mut work = Work {
                 parameters: parameters.iter().sum::<usize>() as f64,
+                step_flops: Optimizer::product_flops(&self.optimizer, &self.model, layers.clone()),
                 summed_bytes: (blocks as f64 + tally) * size_of::<Block>() as f64,
                 spilled_words: spilled.sum::<usize>() as f64,
                 ..Work::default()

@@ -67,7 +67,7 @@ impl Model {
         }
         Objective::new(meta.labels, &job.training)?;
         Optimizer::new(&job.optimizer, &model, job.training.batches_per_epoch)?;
-        unused::complaints(&job.model, &model, meta).into_iter().for_each(warn);
+        unused::complaints(job, &model, meta).into_iter().for_each(warn);
         Ok(model)
     }
 

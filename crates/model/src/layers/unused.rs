@@ -1,19 +1,20 @@
 //! What a job was given and does not use. Each case may be meant, so the user is told and nothing is refused.
 
 use stratum_graph::Meta;
-use stratum_job::ModelSpec;
+use stratum_job::{Job, ModelSpec, OptimizerKind};
 
 use crate::graph::Model;
+use crate::muon;
 use crate::ops::Edges;
 
 /// A line for each thing that `model` leaves unused.
-pub(super) fn complaints(spec: &ModelSpec, model: &Model, meta: &Meta) -> Vec<String> {
+pub(super) fn complaints(job: &Job, model: &Model, meta: &Meta) -> Vec<String> {
     let followed = |layer: usize| {
         let nodes = model.nodes.iter().filter(move |node| node.layer == layer);
         Vec::from_iter(nodes.filter_map(|node| node.op.edges()))
     };
     let by_layer = Vec::from_iter((0..model.layers()).map(followed));
-    let (mut lines, default) = (Vec::new(), ModelSpec::default());
+    let (mut lines, spec, default) = (Vec::new(), &job.model, ModelSpec::default());
     if meta.weighted && !by_layer.iter().flatten().any(|edges| edges.weighted) {
         lines.push(
             "the dataset has `edge_weight`, and this model ignores it; gcn, gcnii and custom layers can use it"
@@ -38,6 +39,9 @@ pub(super) fn complaints(spec: &ModelSpec, model: &Model, meta: &Meta) -> Vec<St
     }
     if spec.kind != "gcnii" && (spec.alpha, spec.theta) != (default.alpha, default.theta) {
         lines.push(format!("[model] alpha and theta are only for gcnii, and {} ignores them", spec.kind));
+    }
+    if job.optimizer.kind == OptimizerKind::Muon && !muon::matrices(&job.optimizer, model).contains(&true) {
+        lines.push("this model has no hidden matrix for Muon, so AdamW steps all of it".into());
     }
     lines
 }

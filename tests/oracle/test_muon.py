@@ -41,7 +41,7 @@ def test_muon_steps_nearly_as_torchs_own(twins):
     loop.train_epoch()
     for name, theirs in loop.weights().items():
         ours = run.weights()[name]
-        assert np.linalg.norm(ours - theirs) < 0.3 * np.linalg.norm(theirs - first[name]), name
+        assert np.linalg.norm(ours - theirs) < 0.15 * np.linalg.norm(theirs - first[name]), name
 
 
 def test_a_job_file_gets_torchs_defaults(imported, lab):

@@ -1,0 +1,157 @@
+"""Compares how well `precision = "int8"` learns with float32. Each line printed is JSON.
+
+    .venv/bin/python benchmarks/precision.py learn FOLDER STUDY ... [--seeds 0 1 2]
+    .venv/bin/python benchmarks/precision.py errors FOLDER STUDY ... [--epochs 20]
+
+`learn` trains at both precisions, and prints each run's least validation loss, the test score
+there, and the epochs that it took to come within 3% of that seed's least loss in float32.
+`errors` trains in float32, and from those weights compares the two precisions' gradients, and
+their embeddings by degree. A slope of 1 means no bias.
+
+Graphs and runs are kept in FOLDER, so a second call goes on from the first. Put cora.npz and
+pubmed.npz there for the studies of those names.
+"""
+
+import argparse
+import json
+import tempfile
+from dataclasses import dataclass, replace
+from functools import partial
+from itertools import pairwise
+from pathlib import Path
+
+import numpy as np
+
+import standin
+import stratum
+from stratum import GCNII, Adam, Custom, Training
+from stratum.nn import conv
+
+DEGREES = (0, 32, 1024, 32_768, 2**32)
+
+
+@dataclass(frozen=True)
+class Study:
+    graph: str
+    model: stratum.models.Model
+    optimizer: Adam
+    training: Training
+
+
+def citation(graph: str, model: GCNII, decay: float) -> Study:
+    """With the settings of Chen et al. (ICML 2020)."""
+    optimizer = Adam(lr=0.01, weight_decay={"encoder": 5e-4, "convs": decay, "head": 5e-4})
+    return Study(graph, model, optimizer, Training(epochs=1500, eval_every=1, patience=100))
+
+
+UNTIL_BEST = Training(epochs=200, eval_every=2, patience=20)
+STUDIES = {
+    "cora": citation("cora", GCNII(32, 64, dropout=0.6), 0.01),
+    "pubmed": citation("pubmed", GCNII(16, 256, dropout=0.5, theta=0.4), 5e-4),
+    "deep": Study("standin-0.1", GCNII(48, 256), Adam(lr=0.01), UNTIL_BEST),
+    "gcnii": Study("standin-0.03", GCNII(32, 128), Adam(lr=0.01), UNTIL_BEST),
+    "residual": Study(
+        "standin-0.03",
+        Custom(28, 64, layer=partial(conv.DeepGCNLayer, aggr="mean"), bare=True),
+        Adam(lr=0.003),
+        UNTIL_BEST,
+    ),
+    "gat": Study(
+        "standin-0.03",
+        Custom(3, 128, layer=partial(conv.GATConv, heads=4)),
+        Adam(lr=0.005),
+        UNTIL_BEST,
+    ),
+    "directed": Study("directed-0.1", GCNII(16, 64), Adam(lr=0.01), UNTIL_BEST),
+    "full": Study("standin-1", GCNII(8, 64), Adam(lr=0.01), UNTIL_BEST),
+}
+
+
+def direct(source: Path) -> None:
+    """Keeps each edge in one direction, and the labels of 1% of the vertices."""
+    edges, train = (np.load(source / f"{name}.npy") for name in ("edge_index", "train_mask"))
+    edges, rng = edges[:, edges[0] < edges[1]], np.random.default_rng(0)
+    edges = np.where(rng.random(edges.shape[1]) < 0.5, edges, edges[::-1])
+    standin.save(
+        source, {"edge_index": edges, "train_mask": train & (rng.random(len(train)) < 0.1)}
+    )
+
+
+def dataset(folder: Path, graph: str) -> Path:
+    kind, _, scale = graph.partition("-")
+    path, source = folder / graph, folder / (f"{graph}-source" if scale else f"{graph}.npz")
+    if not path.exists():
+        if scale:
+            standin.write(source, float(scale), mixing=0.2, features=256, seed=0)
+        if kind == "directed":
+            direct(source)
+        stratum.Dataset.from_files(source, path, normalize_features=not scale)
+    return path
+
+
+def train(study: Study, folder: Path, run: Path, **training) -> stratum.Run:
+    graph, tables = dataset(folder, study.graph), replace(study.training, **training)
+    job = stratum.Job(graph, run, study.model, study.optimizer, tables)
+    return job.train(progress=False)
+
+
+def learn(name: str, options: argparse.Namespace) -> None:
+    for seed in options.seeds:
+        goal = None
+        for precision in options.precisions:
+            path = options.folder / f"{name}-{precision}-{seed}"
+            run = train(STUDIES[name], options.folder, path, seed=seed, precision=precision)
+            best, goal = run.best, goal or 1.03 * run.best.val_loss
+            near = (e.epoch for e in run.history if e.val_loss is not None and e.val_loss <= goal)
+            found = {"val_loss": best.val_loss, "test_score": best.test_score, "at": best.epoch}
+            found |= {"epochs_to_goal": next(near, None), "epochs": len(run.history)}
+            print(json.dumps({"study": name, "seed": seed, "precision": precision} | found))
+
+
+def agreement(exact: np.ndarray, rounded: np.ndarray) -> dict[str, float]:
+    def dot(a: np.ndarray, b: np.ndarray) -> float:
+        return float(np.einsum("i,i", a.ravel(), b.ravel(), dtype=np.float64))
+
+    error, norm = rounded - exact, dot(exact, exact)
+    return {"error": (dot(error, error) / norm) ** 0.5, "slope": dot(rounded, exact) / norm}
+
+
+def errors(name: str, options: argparse.Namespace) -> None:
+    study, folder = STUDIES[name], options.folder
+    trained = train(study, folder, folder / f"{name}-start", epochs=options.epochs, eval_every=0)
+    before, steps, rows = trained.weights(), [], []
+    with tempfile.TemporaryDirectory() as scratch:
+        trained.export(weights := Path(scratch, "weights.safetensors"))
+        # One plain step from those weights is their gradient.
+        model = replace(study.model, initial_weights=weights)
+        step = Study(study.graph, model, stratum.SGD(lr=100.0), Training(epochs=1, eval_every=0))
+        for precision in ("float32", "int8"):
+            run = train(step, folder, Path(scratch, precision), precision=precision)
+            after = run.weights()
+            steps.append(np.concatenate([(after[k] - before[k]).ravel() for k in sorted(before)]))
+            rows.append(run.predict(embeddings=True, epoch=0).values)
+    found = {"study": name, "gradient": agreement(*steps)}
+    if (edges := folder / f"{study.graph}-source/edge_index.npy").exists():
+        degrees = np.bincount(np.load(edges)[1], minlength=len(rows[0]))
+        for low, high in pairwise(DEGREES):
+            if (chosen := (low <= degrees) & (degrees < high)).any():
+                found[f"degree {low}+"] = agreement(rows[0][chosen], rows[1][chosen])
+    print(json.dumps(found))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("what", choices=["learn", "errors"])
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("studies", nargs="+", choices=list(STUDIES))
+    parser.add_argument("--seeds", type=int, nargs="+", default=[0])
+    parser.add_argument("--precisions", nargs="+", default=["float32", "int8"])
+    parser.add_argument("--epochs", type=int, default=20)
+    options = parser.parse_args()
+    options.folder.mkdir(parents=True, exist_ok=True)
+    for name in options.studies:
+        (learn if options.what == "learn" else errors)(name, options)
+
+
+if __name__ == "__main__":
+    main()

@@ -10,8 +10,8 @@ use super::{parts, row_words};
 use crate::isa::{Isa, prefetch, vectorized};
 use crate::neighbours::{Grid, round};
 
-/// How many edges ahead a row is asked for.
-const LOOK_AHEAD: usize = 12;
+/// How many edges ahead a row is asked for. An edge takes so little time that many must be under way.
+const LOOK_AHEAD: usize = 32;
 
 /// A 16-bit sum has room for terms whose multipliers add up to this, with one more for each term's rounding.
 const SHORT_ROOM: f32 = 256.0;

@@ -14,12 +14,13 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use anyhow::Result;
 use bytemuck::Pod;
+use stratum_base::timeouts::POLL;
 use stratum_base::{Partition, lock};
 use stratum_wire::{Incoming, Outgoing};
 
 use crate::collective::Replicas;
 use crate::crew::{Bench, Desk, Post, Queue};
-use crate::generation::PATIENCE;
+
 use crate::mesh::Peer;
 
 /// Before a round, a thread makes the frames of up to this many rounds from it. While it waits it makes any.
@@ -87,7 +88,7 @@ impl<'a> Board<'a> {
         let next = Due { round: due.round + 1, ..due };
         self.turns[due.partition.index()][way as usize].store(next.round, SeqCst);
         let sleeper = self.sleepers.iter().position(|it| it[way as usize].load(SeqCst) == self.ticket(next));
-        sleeper.inspect(|&thread| self.replicas.crew.bells[thread].ring());
+        sleeper.inspect(|&thread| self.replicas.crew.bells[thread].wake());
     }
 }
 
@@ -135,8 +136,8 @@ impl Porter<'_> {
             frame.filter(|&(due, _)| board.has_turn(way, due))
         });
         if moving.iter().flatten().all(|&(_, bytes)| bytes > 0) {
-            let [readable, writable] = moving.map(|frame| Some(&board.peer(frame?.0).link));
-            board.replicas.crew.bells[self.thread].wait(readable, writable, PATIENCE)?;
+            let [readable, writable] = moving.map(|frame| Some(&*board.peer(frame?.0).link));
+            board.replicas.crew.bells[self.thread].wait(readable, writable, POLL)?;
         }
         tickets.iter().for_each(|ticket| ticket.store(0, SeqCst));
         Ok(())

@@ -129,7 +129,7 @@ pub struct EpochDone {
 /// Why a node gave up on a generation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FaultKind {
-    /// The link with this node broke, fell silent or delivered a bad frame.
+    /// The link with this node delivered a frame that failed a check.
     Link(NodeId),
     /// A peer closed its link. The cause is at that end.
     HungUp,
@@ -157,7 +157,7 @@ pub enum Report {
     Unheard {
         /// The generation.
         generation: u64,
-        /// All whose links have given no sign of life for [`SILENCE`](stratum_base::timeouts::SILENCE).
+        /// All whose links have given no sign of life for [`LATE`](stratum_base::timeouts::LATE).
         peers: Vec<NodeId>,
     },
     /// See [`EpochDone`].

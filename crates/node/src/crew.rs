@@ -10,7 +10,7 @@ use stratum_base::lock;
 use stratum_kernels::Pages;
 use stratum_kernels::binned::Block;
 use stratum_plan::{Layout, STACK_BYTES};
-use stratum_wire::Bell;
+use stratum_wire::Waker;
 
 use crate::generation::Generation;
 
@@ -63,7 +63,7 @@ pub(crate) struct Crew {
     pool: ThreadPool,
     desks: Vec<Mutex<Desk>>,
     /// What wakes each thread from waiting on its links.
-    pub bells: Vec<Bell>,
+    pub bells: Vec<Waker>,
     pub frame_bytes: usize,
 }
 
@@ -83,7 +83,7 @@ impl Crew {
         Ok(Self {
             pool: builder.thread_name(|index| format!("worker-{index}")).build()?,
             desks: (0..threads).map(desk).collect::<Result<_>>()?,
-            bells: (0..threads).map(|_| Bell::new()).collect::<Result<_, _>>()?,
+            bells: (0..threads).map(|_| Waker::new()).collect::<Result<_, _>>()?,
             frame_bytes: 4 * layout.frame_words,
         })
     }

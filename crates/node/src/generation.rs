@@ -1,28 +1,20 @@
-//! One attempt at training, from a saved epoch until the first fault.
+//! One attempt at training, from a saved epoch until state is lost: a process has died, or a check has failed.
 //!
-//! Ending a generation closes its links, so every thread that waits on a peer returns at once.
+//! A silent peer is only reported, and waited for. Ending a generation closes its links, so every thread that waits
+//! on a peer returns at once.
 
 use std::io::Write;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Condvar, Mutex, PoisonError};
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use stratum_base::timeouts::{LATE, POLL};
 use stratum_base::{Corrupt, Diverged, NodeId, lock};
-use stratum_wire::Watch;
+use stratum_wire::Channel;
 
 use crate::control::{FaultKind, Report};
 
-/// A link whose packets go unacknowledged for this long is cut.
-const SILENCE: Duration = Duration::from_secs(6);
-
-/// A link that makes no headway for this long is given up too. One cut can hold up two links, one after the other.
-const STUCK: Duration = Duration::from_millis(3400);
-
-/// How often a waiting thread checks that its generation is not over.
-pub(crate) const PATIENCE: Duration = Duration::from_millis(50);
-
-/// Trouble on the link with a node.
+/// What came from a node has failed a check.
 #[derive(Debug, thiserror::Error)]
 #[error("the link with node {0} failed: {1}")]
 pub(crate) struct LinkFailed(pub NodeId, pub String);
@@ -75,52 +67,28 @@ impl Counter {
         let mut value = lock(&self.value);
         while *value < least {
             generation.check()?;
-            value = self.grown.wait_timeout(value, PATIENCE).unwrap_or_else(PoisonError::into_inner).0;
+            value = self.grown.wait_timeout(value, POLL).unwrap_or_else(PoisonError::into_inner).0;
         }
         Ok(())
     }
 }
 
-/// Whether a link that is stuck is worth giving up. On a congested network links stick in every epoch, and new ones
-/// would do no better. So it is only once a whole epoch has been saved in which none was even in trouble.
-#[derive(Default)]
-struct Congestion {
-    saved: Option<u64>,
-    had_trouble: bool,
-    is_ruled_out: bool,
-}
-
-impl Congestion {
-    /// Takes in the last saved epoch, and whether any link is in trouble now.
-    fn note(&mut self, saved: u64, is_in_trouble: bool) {
-        if self.saved.replace(saved).is_some_and(|before| before < saved) {
-            self.is_ruled_out = !std::mem::take(&mut self.had_trouble);
-        }
-        self.had_trouble |= is_in_trouble;
-    }
-}
-
-/// What a generation's threads share with those that listen to the agent.
+/// What a generation's threads share with those that talk to the agent.
 pub(crate) struct Generation {
     pub number: u64,
     pub reporter: Reporter,
     /// The last saved epoch.
     pub saved: Counter,
     over: AtomicBool,
-    links: Mutex<Vec<(NodeId, Watch)>>,
-    congestion: Mutex<Congestion>,
+    links: Mutex<Vec<Arc<Channel>>>,
+    /// The peers that the agent was last told are not heard.
+    unheard: Mutex<Vec<NodeId>>,
 }
 
 impl Generation {
     pub fn new(number: u64, reporter: Reporter) -> Self {
-        Self {
-            number,
-            reporter,
-            saved: Counter::default(),
-            over: AtomicBool::new(false),
-            links: Mutex::default(),
-            congestion: Mutex::default(),
-        }
+        let (saved, over, links, unheard) = Default::default();
+        Self { number, reporter, saved, over, links, unheard }
     }
 
     pub fn check(&self) -> Result<()> {
@@ -128,30 +96,22 @@ impl Generation {
         Ok(())
     }
 
-    /// Makes a link end with the generation.
-    pub fn watch(&self, peer: NodeId, link: Watch) -> Result<()> {
-        lock(&self.links).push((peer, link));
-        self.check()
+    /// Makes links end with the generation.
+    pub fn adopt(&self, links: &[Arc<Channel>]) -> Result<()> {
+        let mut adopted = lock(&self.links);
+        self.check().map(|()| adopted.extend_from_slice(links))
     }
 
-    /// Helps links that are held up, and fails the generation if the network has swallowed one.
-    pub fn check_links(&self) {
-        let (mut links, mut congestion) = (lock(&self.links), lock(&self.congestion));
-        // While other links flow or jostle, one that is stuck may only be crowded out by them.
-        let is_impatient =
-            congestion.is_ruled_out && !links.iter().any(|(_, link)| link.is_flowing() || link.is_crowded());
-        let failed = links.iter_mut().find_map(|(peer, link)| {
-            let silent = (link.silent_for() >= SILENCE).then_some(SILENCE);
-            let stuck = (link.stuck_for() >= STUCK && is_impatient).then_some(STUCK);
-            link.relieve();
-            let span = silent.or(stuck)?;
-            Some(LinkFailed(*peer, format!("next to nothing was acknowledged for {span:?}")))
-        });
-        congestion.note(*lock(&self.saved.value), links.iter().any(|(_, link)| link.is_in_trouble()));
-        drop(links);
-        if let Some(failed) = failed {
-            self.fail(&failed.into());
+    /// Tells the agent which peers are not heard, if that has changed. Returns whether there are any.
+    pub fn report_unheard(&self) -> bool {
+        let is_late = |link: &&Arc<Channel>| link.silent_for() >= LATE;
+        let peers = Vec::from_iter(lock(&self.links).iter().filter(is_late).map(|link| link.peer()));
+        let mut told = lock(&self.unheard);
+        if *told != peers && self.check().is_ok() {
+            told.clone_from(&peers);
+            self.reporter.send(&Report::Unheard { generation: self.number, peers });
         }
+        !told.is_empty()
     }
 
     /// Ends the generation. Only the first cause is reported, and before any peer sees its link close.
@@ -164,22 +124,6 @@ impl Generation {
 
     pub fn end(&self) {
         self.over.store(true, Ordering::SeqCst);
-        lock(&self.links).drain(..).for_each(|(_, link)| link.close());
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn stuck_links_are_borne_until_an_epoch_has_been_saved_without_any() {
-        let mut congestion = Congestion::default();
-        let looks = [(7, false), (7, true), (8, false), (8, false), (9, false), (9, true), (10, false)];
-        let ruled_out = looks.map(|(saved, is_in_trouble)| {
-            congestion.note(saved, is_in_trouble);
-            congestion.is_ruled_out
-        });
-        assert_eq!(ruled_out, [false, false, false, false, true, true, false]);
+        lock(&self.links).drain(..).for_each(|link| link.close());
     }
 }

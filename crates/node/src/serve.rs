@@ -2,20 +2,19 @@
 
 use std::io::{self, BufRead, Write};
 use std::sync::{Arc, Mutex, Weak, mpsc};
-use std::time::Duration;
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use stratum_base::lock;
+use stratum_base::timeouts::{HEARTBEAT, POLL};
 use stratum_plan::STACK_BYTES;
 use stratum_wire::{Credentials, Listener, Security};
 
 use crate::cell::{Cell, Memory};
 use crate::control::{Order, Report, Setup, Start};
 use crate::generation::{Generation, Reporter};
-use crate::mesh::Door;
+use crate::mesh::Mesh;
 use crate::stage;
-
-const HEARTBEAT: Duration = Duration::from_millis(500);
 
 type Current = Mutex<Option<Arc<Generation>>>;
 
@@ -45,7 +44,7 @@ pub fn serve(
     let (reporter, current) = (Reporter(Arc::new(Mutex::new(reports))), Arc::new(Current::default()));
     let thread = |name: &str| std::thread::Builder::new().name(name.into()).stack_size(STACK_BYTES);
     let (beats, watched) = (reporter.clone(), Arc::downgrade(&current));
-    thread("heartbeat").spawn(move || beat(&beats, &watched))?;
+    thread("heartbeat").spawn(move || send_heartbeats(&beats, &watched))?;
 
     let mut line = String::new();
     orders.read_line(&mut line)?;
@@ -58,29 +57,29 @@ pub fn serve(
         orphaned();
     })?;
 
-    let (mut door, (cell, mut memory)) = load(setup).inspect_err(|error| reporter.fault(None, error))?;
-    reporter.send(&Report::Ready(door.listener.local_addr()));
-    // Links stay open after the task is done, until the next start, as peers may still be reading them.
-    let mut mesh = None;
+    let (listener, (cell, mut memory)) = load(setup).inspect_err(|error| reporter.fault(None, error))?;
+    reporter.send(&Report::Ready(listener.local_addr()));
     for (start, generation) in started {
-        // The budget has room for one set of links.
-        drop(mesh.take());
-        let outcome =
-            door.connect(&cell.setup.plan, cell.setup.node, &start, &generation).and_then(|links| {
-                stage::work(&cell, &mut memory, mesh.insert(Arc::new(links)), &generation, &start)
-            });
+        let outcome = Mesh::open(&cell, &listener, &start, &generation).map(|(mesh, links)| {
+            let mesh = Arc::new(mesh);
+            mesh.wait_until_connected()
+                .and_then(|()| stage::work(&cell, &mut memory, &mesh, &generation, &start))
+                .unwrap_or_else(|error| generation.fail(&error));
+            // Peers may still be reading when the task is done, so the links stay open until the generation ends.
+            links.join().expect("a panic ends the process");
+        });
         outcome.unwrap_or_else(|error| generation.fail(&error));
     }
     Ok(())
 }
 
-fn load(setup: Setup) -> Result<(Door, (Cell, Memory))> {
+fn load(setup: Setup) -> Result<(Arc<Listener>, (Cell, Memory))> {
     let security = Security { credentials: Credentials::load(&setup.credentials)?, tls: setup.tls };
     let listener = match &setup.ports {
-        Some(ports) => Listener::bind_within(setup.listen, ports.start..=ports.end - 1, security.clone())?,
-        None => Listener::bind((setup.listen, 0).into(), security.clone())?,
+        Some(ports) => Listener::bind_within(setup.listen, ports.start..=ports.end - 1, security)?,
+        None => Listener::bind((setup.listen, 0).into(), security)?,
     };
-    Ok((Door { listener, security, answered: Default::default() }, Cell::load(setup)?))
+    Ok((Arc::new(listener), Cell::load(setup)?))
 }
 
 fn obey(
@@ -102,10 +101,15 @@ fn obey(
     }
 }
 
-fn beat(reporter: &Reporter, current: &Weak<Current>) {
+fn send_heartbeats(reporter: &Reporter, current: &Weak<Current>) {
+    let mut due = Instant::now();
     while let Some(generation) = current.upgrade().map(|current| lock(&current).clone()) {
-        reporter.send(&Report::Heartbeat);
-        generation.inspect(|generation| generation.check_links());
-        std::thread::sleep(HEARTBEAT);
+        // A run is paused while a peer is unheard, so its return is worth looking for often.
+        let is_waiting = generation.is_some_and(|generation| generation.report_unheard());
+        if Instant::now() >= due {
+            due = Instant::now() + HEARTBEAT;
+            reporter.send(&Report::Heartbeat);
+        }
+        std::thread::sleep(if is_waiting { POLL } else { HEARTBEAT });
     }
 }

@@ -28,11 +28,15 @@ pub const MOST_LONG_LISTS: usize = 32;
 /// Measured: 19 MB in a release build and 25 MB in a debug build.
 const PROCESS_BYTES: u64 = 36 << 20;
 
-/// What a plain link may hold in user space, with room for its handshake.
-const LINK_BYTES: u64 = 96 << 10;
+/// What a plain link may hold in user space besides its window, with room for its handshakes.
+pub const LINK_BYTES: u64 = 96 << 10;
 
 /// The same for an encrypted link, which has buffers of its own.
 pub const TLS_LINK_BYTES: u64 = 256 << 10;
+
+/// Bounds on a link's window. A link carries at most its window in each round trip.
+const LEAST_WINDOW_BYTES: usize = 256 << 10;
+const MOST_WINDOW_BYTES: usize = 4 << 20;
 
 /// About how many entries of its own rows a thread sums in one round of an exchange. They stay in cache.
 const ROUND_WORDS: usize = 256 << 10;
@@ -93,6 +97,9 @@ pub struct Layout {
     pub round_tiles: usize,
     /// Words in a frame's buffer. Each thread has one to send from and one to receive into.
     pub frame_words: usize,
+    /// The most that each link may have sent and not had acknowledged. It keeps a copy, to go on from after a cut.
+    /// Together the links get half of a matrix, as a node with few rows has little to send.
+    pub window_bytes: usize,
     /// The width of the widest exchange. A frame is made one row of sums at a time.
     pub widest_exchange: usize,
     /// Each thread's 64-bit sums, for a whole round.
@@ -197,8 +204,10 @@ impl Demand<'_> {
         // A pass that is fused to an exchange writes new peaks while the exchange reads the old.
         let mut matrices = program.matrices(in_flight, training.staleness > 0);
         matrices.entry(1).and_modify(|peaks| *peaks += 1);
+        let rows = (counts.tiles as usize + (counts.mirrors as usize).div_ceil(tile_rows)) * tile_rows;
+        let window_bytes = 2 * rows * width / (self.partitions as usize + 1);
         Layout {
-            rows: (counts.tiles as usize + (counts.mirrors as usize).div_ceil(tile_rows)) * tile_rows,
+            rows,
             in_flight,
             matrices,
             hub_words: width
@@ -206,6 +215,7 @@ impl Demand<'_> {
                     as usize,
             round_tiles,
             frame_words: LEAST_FRAME_WORDS.max(2 * round_rows * width + 2),
+            window_bytes: window_bytes.clamp(LEAST_WINDOW_BYTES, MOST_WINDOW_BYTES),
             widest_exchange: width,
             wide_sums: round_rows * width,
             told_words: told * counts.forward.rows_out.max(counts.backward.rows_out) as usize,
@@ -239,7 +249,7 @@ impl Demand<'_> {
         ];
         // What loading needs is freed before the rest is allocated.
         let loading = self.loading_bytes().saturating_sub(training.iter().map(|(_, bytes)| bytes).sum());
-        let link_bytes = if self.tls { TLS_LINK_BYTES } else { LINK_BYTES };
+        let link_bytes = layout.window_bytes as u64 + if self.tls { TLS_LINK_BYTES } else { LINK_BYTES };
         let held = MirrorWidths::of(self.meta, self.program);
         let mut items = training.to_vec();
         items.extend([

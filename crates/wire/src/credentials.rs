@@ -1,4 +1,4 @@
-//! A run's secrets: a token for our own handshake, and a certificate authority for TLS and etcd.
+//! A run's secrets: a certificate authority for TLS and etcd, and a random token that names the set.
 //!
 //! All holders are trusted alike, so the authority's key travels with the rest. That lets a machine that
 //! joins late certify its own address, which etcd's members check on one another.
@@ -15,9 +15,9 @@ use rcgen::{
     KeyUsagePurpose,
 };
 use ring::hmac;
+use ring::rand::{SystemRandom, generate};
 use stratum_base::BadInput;
 
-use crate::handshake::random_bytes;
 use crate::tls::TlsConfigs;
 
 /// The name in every certificate of a run. TLS clients ask for it, whatever address they dial.
@@ -59,7 +59,9 @@ impl Credentials {
     pub fn create(dir: &Path) -> Result<Self> {
         create_once(dir, |draft| {
             let key = KeyPair::generate()?;
-            write_secret(&draft.join(TOKEN_FILE), &hex::encode(random_bytes::<TOKEN_BYTES>()?))?;
+            let token =
+                generate::<[u8; TOKEN_BYTES]>(&SystemRandom::new()).ok().context("no random bytes")?;
+            write_secret(&draft.join(TOKEN_FILE), &hex::encode(token.expose()))?;
             write_secret(&draft.join(AUTHORITY_KEY_FILE), &key.serialize_pem())?;
             let ca = authority().self_signed(&key)?.pem();
             write_identity(&PemFiles::within(draft), &ca, key, &[])
@@ -98,7 +100,7 @@ impl Credentials {
 
     /// A short name for these credentials, which is safe to show.
     pub fn id(&self) -> String {
-        hex::encode(&hmac::sign(self.token(), b"id").as_ref()[..6])
+        hex::encode(&hmac::sign(&self.0.token, b"id").as_ref()[..6])
     }
 
     /// An identity that is good for [`SERVER_NAME`] and for loopback addresses.
@@ -113,10 +115,6 @@ impl Credentials {
         fs::create_dir_all(dir)?;
         write_identity(&files, &fs::read_to_string(self.pem_files().ca)?, key, hosts)?;
         Ok(files)
-    }
-
-    pub(crate) fn token(&self) -> &hmac::Key {
-        &self.0.token
     }
 
     pub(crate) fn tls(&self) -> &TlsConfigs {

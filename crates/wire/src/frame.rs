@@ -66,6 +66,11 @@ impl Incoming {
         u32::from_le_bytes(self.header.as_chunks().0[at / 4])
     }
 
+    /// Receives the rest into the start of `buffer`.
+    pub(crate) fn read_into(&mut self, stream: impl Read, buffer: &mut [u8]) -> io::Result<(u64, usize)> {
+        self.read(stream, buffer.len(), |length| &mut buffer[..length])
+    }
+
     /// Receives the rest, of at most `most_bytes`, into the place that `room` gives for its length.
     pub(crate) fn read<'a>(
         &mut self,
@@ -75,7 +80,7 @@ impl Incoming {
     ) -> io::Result<(u64, usize)> {
         fill(&mut stream, &mut self.header, &mut self.header_read)?;
         if crc32fast::hash(&self.header[..16]) != self.word(16) {
-            return Err(invalid("a frame's header fails its checksum".into()));
+            return Err(invalid("a frame's header fails its checksum"));
         }
         let (tag, length) = (u64::from(self.word(0)) | u64::from(self.word(4)) << 32, self.word(8) as usize);
         if length > most_bytes {
@@ -86,7 +91,7 @@ impl Incoming {
         let payload = room(length);
         fill(&mut stream, payload, &mut self.payload_read)?;
         if crc32fast::hash(payload) != self.word(12) {
-            return Err(invalid("a frame's payload fails its checksum".into()));
+            return Err(invalid("a frame's payload fails its checksum"));
         }
         Ok((tag, length))
     }
@@ -106,11 +111,12 @@ fn fill(mut stream: impl Read, buffer: &mut [u8], filled: &mut usize) -> io::Res
     Ok(())
 }
 
-fn invalid(message: String) -> io::Error {
-    io::Error::new(ErrorKind::InvalidData, message)
+/// Bytes have failed a check.
+pub(crate) fn invalid(error: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, error)
 }
 
-fn closed() -> io::Error {
+pub(crate) fn closed() -> io::Error {
     io::Error::new(ErrorKind::UnexpectedEof, "the connection was closed")
 }
 
@@ -132,10 +138,7 @@ mod tests {
 
     fn decode(bytes: &[u8]) -> Result<(u64, Vec<u8>), ErrorKind> {
         let mut buffer = [0; MOST_BYTES];
-        let room = &mut buffer;
-        let (tag, length) = Incoming::default()
-            .read(bytes, MOST_BYTES, move |length| &mut room[..length])
-            .map_err(|e| e.kind())?;
+        let (tag, length) = Incoming::default().read_into(bytes, &mut buffer).map_err(|e| e.kind())?;
         Ok((tag, buffer[..length].to_vec()))
     }
 

@@ -1,161 +1,109 @@
-//! How two ends prove to each other that they hold the run's token. There is no I/O here.
+//! How a connection opens, at both ends. Nothing here blocks.
 //!
-//! 1. The caller says *hello*: the version, whether TLS follows, its greeting's length and a nonce.
-//! 2. The listener answers with a *challenge*: a nonce of its own.
-//! 3. The caller sends its *greeting*.
-//!
-//! Each message ends with an HMAC of everything said so far. So a stranger gets no answer and has nothing
-//! allocated for it, and a recorded conversation gets no further than the fresh nonce.
-//!
-//! If TLS follows, the caller's first words in it are a *digest* of this handshake. Otherwise someone on the way
-//! could join one caller's greeting to another's session.
+//! 1. TLS's handshake shows that each end holds the run's credentials.
+//! 2. The listener sends an empty frame whose tag says whether it encrypts what follows.
+//! 3. The caller sends its *greeting*, a frame that says who calls and why.
 
 use std::io::{self, ErrorKind};
+use std::net::{SocketAddr, TcpStream};
+use std::time::Instant;
 
-use ring::digest::{Digest, SHA256, digest};
-use ring::hmac;
-use ring::rand::{SecureRandom, SystemRandom};
+use rustix::event::PollFlags;
+use socket2::{Domain, Socket, Type};
 
-use crate::Security;
+use crate::connection::{Connection, Interest};
+use crate::{Incoming, Outgoing, Security};
 
-const VERSION: &[u8; 8] = b"stratum3";
-const NONCE_BYTES: usize = 16;
-const SEAL_BYTES: usize = 32;
+const MOST_GREETING_BYTES: usize = 16 << 10;
 
-pub(crate) const HELLO_BYTES: usize = VERSION.len() + 1 + 2 + NONCE_BYTES + SEAL_BYTES;
-pub(crate) const CHALLENGE_BYTES: usize = NONCE_BYTES + SEAL_BYTES;
-
-pub(crate) fn random_bytes<const N: usize>() -> io::Result<[u8; N]> {
-    let mut bytes = [0; N];
-    SystemRandom::new().fill(&mut bytes).map_err(|_| io::Error::other("the system gives no random bytes"))?;
-    Ok(bytes)
+/// The caller's end.
+pub(crate) struct Dial {
+    connection: Connection,
+    tls: bool,
+    welcome: Incoming,
 }
 
-/// One end's record of a handshake.
-pub(crate) struct Handshake {
-    security: Security,
-    said: Vec<u8>,
-}
-
-impl Handshake {
-    pub fn new(security: &Security) -> Self {
-        Self { security: security.clone(), said: Vec::new() }
-    }
-
-    /// The caller's first message.
-    pub fn hello(&mut self, greeting: &[u8]) -> io::Result<Vec<u8>> {
-        let length = u16::try_from(greeting.len())
-            .map_err(|_| io::Error::new(ErrorKind::InvalidInput, "a greeting holds less than 64 KiB"))?;
-        let nonce = random_bytes::<NONCE_BYTES>()?;
-        Ok(self.seal(&[VERSION, &[self.security.tls.into()][..], &length.to_le_bytes(), &nonce].concat()))
-    }
-
-    /// The listener's answer to `hello`, and how many bytes the caller will send next.
-    pub fn challenge(&mut self, hello: &[u8]) -> io::Result<(Vec<u8>, usize)> {
-        match self.open(hello)?.strip_prefix(VERSION) {
-            Some(&[tls, low, high, ..]) if tls == u8::from(self.security.tls) => {
-                let greeting_bytes = usize::from(u16::from_le_bytes([low, high]));
-                Ok((self.seal(&random_bytes::<NONCE_BYTES>()?), greeting_bytes + SEAL_BYTES))
-            }
-            _ => Err(stranger()),
+impl Dial {
+    /// Starts to connect a socket that `configure` has been given first.
+    pub fn start(
+        address: SocketAddr,
+        security: &Security,
+        configure: impl FnOnce(&Socket) -> io::Result<()>,
+    ) -> io::Result<Self> {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+        configure(&socket)?;
+        match socket.connect(&address.into()) {
+            Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => return Err(error),
+            _ => {}
         }
+        let connection = Connection::new(socket.into(), security.credentials.tls().client()?)?;
+        Ok(Self { connection, tls: security.tls, welcome: Incoming::default() })
     }
 
-    /// The caller's answer to `challenge`.
-    pub fn greet(&mut self, challenge: &[u8], greeting: &[u8]) -> io::Result<Vec<u8>> {
-        self.open(challenge)?;
-        Ok(self.seal(greeting))
+    pub fn interest(&self) -> Interest {
+        self.connection.interest(if self.connection.has_unsent() { PollFlags::OUT } else { PollFlags::IN })
     }
 
-    /// What the other end's next message says, if its seal is right.
-    pub fn open<'a>(&mut self, message: &'a [u8]) -> io::Result<&'a [u8]> {
-        let (body, seal) = message.split_last_chunk::<SEAL_BYTES>().ok_or_else(stranger)?;
-        self.record(body);
-        hmac::verify(self.security.credentials.token(), &self.said, seal).map_err(|_| stranger())?;
-        Ok(body)
+    /// Gets as far as the greeting, or as far as it can and fails with `WouldBlock`.
+    pub fn advance(&mut self) -> io::Result<()> {
+        self.connection.handshake()?;
+        let (encrypts, _) = self.welcome.read_into(&mut self.connection, &mut [])?;
+        if encrypts == u64::from(self.tls) {
+            return Ok(());
+        }
+        Err(io::Error::new(ErrorKind::InvalidData, "the other end has another `tls` setting"))
     }
 
-    /// Stands for all that has been said, nonces included.
-    pub fn digest(&self) -> Digest {
-        digest(&SHA256, &self.said)
-    }
-
-    fn seal(&mut self, body: &[u8]) -> Vec<u8> {
-        self.record(body);
-        [body, hmac::sign(self.security.credentials.token(), &self.said).as_ref()].concat()
-    }
-
-    fn record(&mut self, body: &[u8]) {
-        self.said.extend((body.len() as u64).to_le_bytes());
-        self.said.extend(body);
+    /// Ends the handshake. A new socket has room for a greeting, so this does not wait.
+    pub fn greet(mut self, greeting: &[u8]) -> io::Result<Connection> {
+        Outgoing::new(0, greeting)?.write(&mut self.connection, greeting).map_err(io::Error::other)?;
+        Ok(self.connection.established(self.tls))
     }
 }
 
-fn stranger() -> io::Error {
-    io::Error::new(ErrorKind::PermissionDenied, "the other end does not hold this run's credentials")
+/// The listener's end.
+pub(crate) struct Answer {
+    pub began: Instant,
+    connection: Connection,
+    tls: bool,
+    welcome: Outgoing,
+    frame: Incoming,
+    greeting: Vec<u8>,
 }
 
-#[cfg(test)]
-mod tests {
-    use std::sync::LazyLock;
-
-    use proptest::prelude::*;
-    use proptest::sample::Index;
-
-    use super::*;
-    use crate::Credentials;
-
-    static SECURITY: LazyLock<Security> = LazyLock::new(|| {
-        let dir = tempfile::tempdir().unwrap();
-        Security { credentials: Credentials::create(&dir.path().join("credentials")).unwrap(), tls: false }
-    });
-
-    /// Runs a handshake in which `meddle` sees each message, with its number, on the way.
-    fn converse(greeting: &[u8], mut meddle: impl FnMut(usize, Vec<u8>) -> Vec<u8>) -> io::Result<Vec<u8>> {
-        let (mut caller, mut listener) = (Handshake::new(&SECURITY), Handshake::new(&SECURITY));
-        let (challenge, next_bytes) = listener.challenge(&meddle(0, caller.hello(greeting)?))?;
-        let last = caller.greet(&meddle(1, challenge), greeting)?;
-        assert_eq!(last.len(), next_bytes);
-        listener.open(&meddle(2, last)).map(Vec::from)
+impl Answer {
+    pub fn start(socket: TcpStream, security: &Security) -> io::Result<Self> {
+        Ok(Self {
+            began: Instant::now(),
+            connection: Connection::new(socket, security.credentials.tls().server()?)?,
+            tls: security.tls,
+            welcome: Outgoing::new(security.tls.into(), &[])?,
+            frame: Incoming::default(),
+            greeting: Vec::new(),
+        })
     }
 
-    #[test]
-    fn a_recorded_conversation_cannot_be_replayed() {
-        let mut recorded = Vec::new();
-        let mut record = |_, message: Vec<u8>| {
-            recorded.push(message.clone());
-            message
-        };
-        converse(b"hi", &mut record).unwrap();
-        let mut listener = Handshake::new(&SECURITY);
-        listener.challenge(&recorded[0]).unwrap();
-        assert!(listener.open(&recorded[2]).is_err());
-        let mut caller = Handshake::new(&SECURITY);
-        caller.hello(b"hi").unwrap();
-        assert!(caller.greet(&recorded[1], b"hi").is_err());
+    pub fn interest(&self) -> Interest {
+        self.connection.interest(PollFlags::IN)
     }
 
-    proptest! {
-        #![proptest_config(ProptestConfig::with_cases(20_000))]
+    /// Whether the caller has so much as opened a TLS handshake.
+    pub fn has_begun(&self) -> bool {
+        self.connection.tls.as_ref().is_some_and(|tls| tls.has_begun())
+    }
 
-        #[test]
-        fn the_greeting_arrives(greeting: Vec<u8>) {
-            prop_assert_eq!(converse(&greeting, |_, message| message).unwrap(), greeting);
-        }
+    /// Receives the greeting, or goes as far as it can and fails with `WouldBlock`.
+    pub fn advance(&mut self) -> io::Result<()> {
+        self.connection.handshake()?;
+        self.welcome.write(&mut self.connection, &[])?;
+        let read = self.frame.read(&mut self.connection, MOST_GREETING_BYTES, |length| {
+            self.greeting.resize(length, 0);
+            &mut self.greeting
+        });
+        read.map(drop)
+    }
 
-        #[test]
-        fn any_changed_byte_is_refused(greeting: Vec<u8>, victim in 0..3usize, place: Index, flips in 1..=255u8) {
-            let outcome = converse(&greeting, |number, mut message| {
-                *place.get_mut(&mut message) ^= if number == victim { flips } else { 0 };
-                message
-            });
-            prop_assert_eq!(outcome.unwrap_err().kind(), ErrorKind::PermissionDenied);
-        }
-
-        #[test]
-        fn noise_is_refused(noise: Vec<u8>, victim in 0..3usize) {
-            let outcome = converse(b"hi", |number, message| if number == victim { noise.clone() } else { message });
-            prop_assert_eq!(outcome.unwrap_err().kind(), ErrorKind::PermissionDenied);
-        }
+    pub fn finish(self) -> (Connection, Vec<u8>) {
+        (self.connection.established(self.tls), self.greeting)
     }
 }

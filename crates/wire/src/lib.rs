@@ -1,34 +1,36 @@
 //! Connections between the processes of a run.
 //!
-//! A [`Link`] is a TCP connection that carries checksummed frames. Both ends always prove that they
-//! hold the run's [`Credentials`]. With [`Security::tls`] the frames are also encrypted, and safe from someone
-//! who can rewrite packets on the way. Nothing here starts a thread, and a plain link owns no buffer.
+//! Every connection opens with a TLS handshake, in which both ends prove that they hold the run's [`Credentials`].
+//! It then carries checksummed frames, encrypted or not. There are two ways to use one:
 //!
-//! A link blocks, unless it is told to stop. Its frames then move piece by piece, and a [`Bell`] does the waiting.
+//! - A [`Link`] is a single connection that blocks. It suits requests and control messages.
+//! - A [`Channel`] joins two nodes for a whole generation. It has heartbeats, and after a cut it reconnects and
+//!   resumes at the byte where it stopped. One thread runs [`keep_connected`] for all of a node's channels.
 
-mod bell;
-mod brake;
+mod channel;
+mod connection;
+mod connector;
 mod credentials;
 mod frame;
 mod handshake;
 mod link;
 mod listener;
-mod pacing;
 mod tls;
-mod watch;
+mod waker;
 
-pub use bell::Bell;
+pub use channel::Channel;
+pub use connector::keep_connected;
 pub use credentials::{Credentials, PemFiles, SERVER_NAME};
 pub use frame::{FRAME_OVERHEAD_BYTES, Incoming, Outgoing};
 pub use link::Link;
 pub use listener::Listener;
-pub use watch::{Tripwire, Watch};
+pub use waker::Waker;
 
-/// How links are protected. Both ends must agree.
+/// How connections are protected. Both ends must agree.
 #[derive(Clone, Debug)]
 pub struct Security {
     /// What each end must prove that it holds.
     pub credentials: Credentials,
-    /// Whether frames are encrypted.
+    /// Whether frames are encrypted. Without it, TLS ends with the handshake.
     pub tls: bool,
 }

@@ -1,141 +1,100 @@
-//! A connection that carries frames.
+//! A single connection that carries frames, and blocks.
 
-use std::io::{self, ErrorKind, Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpStream};
+use std::os::fd::AsRawFd;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use rustix::event::PollFlags;
 use stratum_base::lock;
 
-use crate::handshake::{CHALLENGE_BYTES, Handshake};
-use crate::tls::{self, Session};
-use crate::{Incoming, Outgoing, Security, Watch, pacing};
+use crate::connection::{Connection, Interest, unless_blocked, wait};
+use crate::frame::invalid;
+use crate::handshake::Dial;
+use crate::{Incoming, Outgoing, Security};
 
 /// An authenticated connection. Threads may share it: frames go whole, and both ways at once.
 ///
 /// After any error the link is of no further use.
 pub struct Link {
     socket: Arc<TcpStream>,
-    session: Option<Box<Session>>,
+    /// Never held while waiting.
+    connection: Mutex<Connection>,
+    timeout: Mutex<Duration>,
     sending: Mutex<()>,
     receiving: Mutex<()>,
 }
 
 impl Link {
-    /// The most heap that one link holds.
-    pub const fn memory_bytes(tls: bool) -> u64 {
-        if tls { tls::MEMORY_BYTES } else { 512 }
-    }
-
     /// Connects to a [`Listener`](crate::Listener), which must be in `accept` before `timeout` runs out.
     ///
-    /// The `greeting` says who calls and why. It holds under 64 KiB, and is authenticated but never encrypted.
+    /// The `greeting` says who calls and why, in a few kilobytes at most.
     pub fn connect(
         address: SocketAddr,
         security: &Security,
         greeting: &[u8],
         timeout: Duration,
     ) -> io::Result<Self> {
-        let started = Instant::now();
-        let socket = pacing::connect(address, timeout)?;
-        socket.set_nodelay(true)?;
-        socket.set_read_timeout(Some(
-            timeout.saturating_sub(started.elapsed()).max(Duration::from_millis(1)),
-        ))?;
-        let connection = call(&socket, security, greeting).map_err(|error| match error.kind() {
-            ErrorKind::UnexpectedEof => io::Error::new(
+        let explain = |error: io::Error| match error.kind() {
+            ErrorKind::UnexpectedEof | ErrorKind::InvalidData => io::Error::new(
                 ErrorKind::ConnectionAborted,
-                format!(
-                    "{address} hung up: it has stopped, or has other credentials, version or `tls` setting"
-                ),
+                format!("{address} has stopped, or has other credentials, version or `tls` setting: {error}"),
             ),
-            _ => name_timeout(error),
-        })?;
-        socket.set_read_timeout(None)?;
-        Self::established(socket, connection)
+            _ => error,
+        };
+        let (began, mut dial) = (Instant::now(), Dial::start(address, security, |_| Ok(()))?);
+        while unless_blocked(dial.advance()).map_err(explain)?.is_none() {
+            wait_within(dial.interest(), began, timeout)?;
+        }
+        dial.greet(greeting).map(Self::new)
     }
 
-    pub(crate) fn established(socket: TcpStream, connection: Option<rustls::Connection>) -> io::Result<Self> {
-        Watch::keep_probing(&socket)?;
-        let _ = pacing::suit_to_the_network(&socket);
-        let socket = Arc::new(socket);
-        let session = connection.map(|connection| Box::new(Session::new(socket.clone(), connection)));
-        Ok(Self { socket, session, sending: Mutex::new(()), receiving: Mutex::new(()) })
+    pub(crate) fn new(connection: Connection) -> Self {
+        retry_every_second(connection.socket());
+        Self {
+            socket: connection.socket().clone(),
+            connection: Mutex::new(connection),
+            timeout: Mutex::new(Duration::MAX),
+            sending: Mutex::new(()),
+            receiving: Mutex::new(()),
+        }
     }
 
     /// Sends one frame, waiting while the other end's window is full.
     pub fn send(&self, tag: u64, payload: &[u8]) -> io::Result<()> {
-        self.write(&mut Outgoing::new(tag, payload)?, payload).map_err(name_timeout)
-    }
-
-    /// From now on the link is for [`try_send`](Self::try_send) and [`try_recv`](Self::try_recv) alone.
-    pub fn stop_blocking(&self) -> io::Result<()> {
-        self.socket.set_nonblocking(true)
-    }
-
-    /// Sends as much more of a frame as there is room for, and returns whether that was all of it.
-    /// Until it was, no other frame may be begun.
-    pub fn try_send(&self, frame: &mut Outgoing, payload: &[u8]) -> io::Result<bool> {
-        Ok(unless_blocked(self.write(frame, payload))?.is_some())
-    }
-
-    /// Receives as much more of a frame as has come. Once that is all, it answers as [`recv`](Self::recv) does.
-    pub fn try_recv(&self, frame: &mut Incoming, buffer: &mut [u8]) -> io::Result<Option<(u64, usize)>> {
-        unless_blocked(self.read(frame, buffer.len(), |length| &mut buffer[..length]))
-    }
-
-    pub(crate) fn socket(&self) -> &TcpStream {
-        &self.socket
-    }
-
-    /// Whether there is data to receive of which the socket no longer tells.
-    pub(crate) fn has_read_ahead(&self) -> bool {
-        self.session.as_ref().is_some_and(|session| session.has_read_ahead())
-    }
-
-    fn write(&self, frame: &mut Outgoing, payload: &[u8]) -> io::Result<()> {
         let _turn = lock(&self.sending);
-        match &self.session {
-            None => frame.write(&*self.socket, payload),
-            Some(session) => frame.write(&**session, payload),
-        }
+        Outgoing::new(tag, payload)?.write(Blocking(self), payload)
     }
 
     /// Receives one frame straight into `buffer`, and returns its tag and length.
     ///
     /// A frame that is damaged or too long gives `InvalidData`, and a closed connection `UnexpectedEof`.
     pub fn recv(&self, buffer: &mut [u8]) -> io::Result<(u64, usize)> {
-        self.read(&mut Incoming::default(), buffer.len(), |length| &mut buffer[..length])
-            .map_err(name_timeout)
+        let _turn = lock(&self.receiving);
+        Incoming::default().read_into(Blocking(self), buffer)
     }
 
     /// Like [`recv`](Self::recv), but allocates room for a payload of up to `most_bytes`.
     pub fn recv_vec(&self, most_bytes: usize) -> io::Result<(u64, Vec<u8>)> {
-        let mut payload = Vec::new();
-        let read = self.read(&mut Incoming::default(), most_bytes, |length| {
+        let (_turn, mut payload) = (lock(&self.receiving), Vec::new());
+        let (tag, _) = Incoming::default().read(Blocking(self), most_bytes, |length| {
             payload = vec![0; length];
             &mut payload
-        });
-        Ok((read.map_err(name_timeout)?.0, payload))
-    }
-
-    fn read<'a>(
-        &self,
-        frame: &mut Incoming,
-        most_bytes: usize,
-        room: impl FnOnce(usize) -> &'a mut [u8],
-    ) -> io::Result<(u64, usize)> {
-        let _turn = lock(&self.receiving);
-        match &self.session {
-            None => frame.read(&*self.socket, most_bytes, room),
-            Some(session) => frame.read(&**session, most_bytes, room),
-        }
+        })?;
+        Ok((tag, payload))
     }
 
     /// Makes sending and receiving fail with `TimedOut` after this long without progress. At first they never do.
     pub fn set_timeout(&self, timeout: Option<Duration>) -> io::Result<()> {
-        self.socket.set_read_timeout(timeout)?;
-        self.socket.set_write_timeout(timeout)
+        *lock(&self.timeout) = timeout.unwrap_or(Duration::MAX);
+        Ok(())
+    }
+
+    /// Makes the kernel break the link once something that was sent has gone unacknowledged for this long. It is how
+    /// an end that only sends learns of a cut.
+    pub fn set_delivery_timeout(&self, timeout: Duration) -> io::Result<()> {
+        socket2::SockRef::from(&self.socket).set_tcp_user_timeout(Some(timeout))
     }
 
     /// The other end's address.
@@ -143,40 +102,85 @@ impl Link {
         self.socket.peer_addr()
     }
 
-    /// A handle by which another thread can check on this link, or close it.
-    pub fn watch(&self) -> Watch {
-        Watch::new(&self.socket)
+    /// Closes the link, so that any thread in `send` or `recv` returns with an error.
+    pub fn close(&self) {
+        // This fails only if the connection is closed already.
+        let _ = self.socket.shutdown(Shutdown::Both);
     }
 }
 
-/// The caller's side of both handshakes.
-fn call(
-    mut socket: &TcpStream,
-    security: &Security,
-    greeting: &[u8],
-) -> io::Result<Option<rustls::Connection>> {
-    let mut handshake = Handshake::new(security);
-    socket.write_all(&handshake.hello(greeting)?)?;
-    let mut challenge = [0; CHALLENGE_BYTES];
-    socket.read_exact(&mut challenge)?;
-    socket.write_all(&handshake.greet(&challenge, greeting)?)?;
-    if !security.tls {
-        return Ok(None);
-    }
-    tls::call(security.credentials.tls().client()?, socket, handshake.digest().as_ref()).map(Some)
+/// Left alone, the kernel doubles its wait after each loss. Linux has had this option since 6.15, and with it a cut of
+/// 15 seconds breaks the link.
+fn retry_every_second(socket: &TcpStream) {
+    const TCP_RTO_MAX_MS: libc::c_int = 44;
+    let milliseconds = 1000u32;
+    // SAFETY: the socket is open, and the kernel reads four bytes.
+    unsafe {
+        libc::setsockopt(
+            socket.as_raw_fd(),
+            libc::IPPROTO_TCP,
+            TCP_RTO_MAX_MS,
+            (&raw const milliseconds).cast(),
+            4,
+        )
+    };
 }
 
-fn unless_blocked<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
-    match outcome {
-        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
-        outcome => outcome.map(Some),
+/// A link's bytes.
+struct Blocking<'a>(&'a Link);
+
+impl Blocking<'_> {
+    fn retry<T>(
+        &self,
+        events: PollFlags,
+        mut attempt: impl FnMut(&mut Connection) -> io::Result<T>,
+    ) -> io::Result<T> {
+        loop {
+            if let Some(outcome) = unless_blocked(attempt(&mut lock(&self.0.connection)))? {
+                return Ok(outcome);
+            }
+            let timeout = *lock(&self.0.timeout);
+            wait_within((self.0.socket.clone(), events), Instant::now(), timeout)?;
+        }
     }
 }
 
-/// Linux reports a socket's timeout as "would block".
-fn name_timeout(error: io::Error) -> io::Error {
-    match error.kind() {
-        ErrorKind::WouldBlock => io::Error::new(ErrorKind::TimedOut, "the other end did not answer in time"),
-        _ => error,
+impl Read for Blocking<'_> {
+    /// TLS checks a record's length only once the record is whole, and one that damage has lengthened may never be.
+    /// But `buffer` is all the rest of a header or payload, and no record goes beyond one of those.
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.retry(PollFlags::IN, |connection| match connection.read(buffer) {
+            Err(_) if connection.tls.as_ref().is_some_and(|tls| tls.awaits_more_than(buffer.len())) => {
+                Err(invalid("a record is longer than its frame"))
+            }
+            outcome => outcome,
+        })
+    }
+}
+
+impl Write for Blocking<'_> {
+    fn write_vectored(&mut self, pieces: &[IoSlice]) -> io::Result<usize> {
+        self.retry(PollFlags::OUT, |connection| connection.write_vectored(pieces))
+    }
+
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.retry(PollFlags::OUT, Connection::flush)
+    }
+}
+
+/// Sleeps until `interest` is ready, and fails if it is not by `timeout` after `began`.
+fn wait_within(interest: Interest, began: Instant, timeout: Duration) -> io::Result<()> {
+    let interests = [interest];
+    loop {
+        let left = timeout.saturating_sub(began.elapsed());
+        if wait(None, &interests, left)? {
+            return Ok(());
+        } else if left.is_zero() {
+            return Err(io::Error::new(ErrorKind::TimedOut, "the other end did not answer in time"));
+        }
     }
 }

@@ -1,140 +1,146 @@
-//! A real cut, made with nftables in a network namespace of the test's own.
+//! Real cuts of channels under load, made with nftables in a network namespace of each test's own.
 
 mod common;
 
 use std::process::Command;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use common::{join, pairs, security};
-use stratum_wire::Listener;
+use common::{End, channel, wait_until};
+use stratum_base::timeouts::{LATE, SILENCE};
 
 const OUTER_NAMESPACE: &str = "STRATUM_TEST_OUTER_NAMESPACE";
-const CUT: &str = "table inet cut { chain inward { type filter hook input priority 0; policy drop; }; }";
-const HEAL: &str = "delete table inet cut";
-const SILENCE: Duration = Duration::from_secs(5);
 
-fn succeeds(program: &str, arguments: &[&str]) -> bool {
-    Command::new(program).args(arguments).status().is_ok_and(|status| status.success())
+/// TCP retries 6.5 s into a cut, and then not until 13 s.
+const CUT: Duration = Duration::from_secs(7);
+
+/// What a cut may cost beyond its own length.
+const RECOVERY: Duration = Duration::from_secs(3);
+
+const MOST_FRAME_BYTES: usize = 300_000;
+
+fn shell(command: &str) -> bool {
+    Command::new("sh").args(["-c", command]).status().is_ok_and(|status| status.success())
 }
 
-#[test]
-fn a_cut_makes_links_silent_a_crowd_brakes_them_and_a_trickle_makes_one_stuck() {
+/// Runs the current test again in a new namespace, and there runs `test`.
+fn in_a_namespace(test: impl FnOnce()) {
     let namespace = std::fs::read_link("/proc/self/ns/net").unwrap();
     if std::env::var_os(OUTER_NAMESPACE).is_some_and(|outer| outer != namespace) {
-        cut_and_watch();
-        cut_between_hosts();
-        crowd_and_watch();
-        return trickle_and_watch();
+        assert!(shell("ip link set lo up"));
+        return test();
     }
-    if !succeeds("unshare", &["--net", "sh", "-c", "ip link set lo up && nft list ruleset"]) {
+    if !shell("unshare --net sh -c 'ip link set lo up && nft list ruleset'") {
         return eprintln!("skipped: needs root, iproute2 and nftables");
     }
-    let this_test = std::env::current_exe().unwrap();
+    let mut again = Command::new("unshare");
+    again.arg("--net").arg(std::env::current_exe().unwrap()).env(OUTER_NAMESPACE, namespace);
     assert!(
-        Command::new("unshare")
-            .arg("--net")
-            .arg(this_test)
-            .arg("--nocapture")
-            .env(OUTER_NAMESPACE, namespace)
-            .status()
-            .unwrap()
-            .success()
+        again.args(["--nocapture", "--exact", thread::current().name().unwrap()]).status().unwrap().success()
     );
 }
 
-fn cut_and_watch() {
-    assert!(succeeds("ip", &["link", "set", "lo", "up"]));
-    let [(idle, _idle_peer), (sender, receiver)] = pairs();
-    assert!(succeeds("nft", &[CUT]));
-    sender.send(0, b"lost").unwrap();
-    let cut = Instant::now();
-    while [&idle, &sender, &receiver].iter().any(|link| link.watch().silent_for() < SILENCE) {
-        assert!(cut.elapsed() < 2 * SILENCE, "the cut went unnoticed");
-        thread::sleep(Duration::from_millis(50));
-    }
-    eprintln!("noticed after {:?}", cut.elapsed());
+/// Adds a firewall's `rule` for as long as `during` runs.
+fn with_rule(rule: &str, during: impl FnOnce()) {
+    assert!(shell(&format!(
+        "nft 'table inet cut {{ chain c {{ type filter hook input priority 0; {rule}; }}; }}'"
+    )));
+    during();
+    assert!(shell("nft delete table inet cut"));
 }
 
-/// While a link is cut, the kernel's own account of it must show that it would be quick to go on.
-fn cut_between_hosts() {
-    let route = "ip route replace local 192.0.2.2 dev lo src 192.0.2.1 table local";
-    let hosts = format!("ip addr add 192.0.2.1 dev lo && ip addr add 192.0.2.2 dev lo && {route}");
-    assert!(succeeds("nft", &[HEAL]) && succeeds("sh", &["-c", &hosts]));
-    let security = security(false);
-    let listener = Listener::bind(([192, 0, 2, 2], 0).into(), security.clone()).unwrap();
-    let (sender, receiver) = join(&listener, &security);
-    let shows =
-        |pattern: &str| succeeds("sh", &["-c", &format!("ss -tin dst 192.0.2.2 | grep -qE '{pattern}'")]);
-    let (mut watch, began) = (sender.watch(), Instant::now());
-    while !watch.is_flowing() {
-        assert!(began.elapsed() < SILENCE, "the link never flowed");
-        receiver.send(0, &[]).unwrap();
-    }
-    assert!(succeeds("nft", &[CUT]));
-    sender.send(0, b"lost").unwrap();
-    while !(watch.is_in_trouble() && shows("backoff:[4-9]")) {
-        assert!(began.elapsed() < 2 * SILENCE, "the link was never in trouble");
-        thread::sleep(Duration::from_millis(100));
-        watch.stuck_for();
-    }
-    assert!(!watch.is_flowing());
-    watch.relieve();
-    assert!(!shows("bbr"), "the link is still paced");
-    let can_retry_often = std::fs::exists("/proc/sys/net/ipv4/tcp_rto_max_ms").unwrap();
-    assert!(shows("rto:1000 ") || !can_retry_often, "the link waits for longer and longer");
+/// Frames of many sizes go both ways on a plain and an encrypted channel, and each is checked as it arrives.
+struct Load {
+    ends: Vec<End>,
+    received: [AtomicU64; 4],
+    is_reading: AtomicBool,
 }
 
-/// Large packets overflow a slow network's queue. The kernel must be given a limit, and lose it when the crowding ends.
-fn crowd_and_watch() {
-    let (security, payload) = (security(false), vec![0; 1 << 20]);
-    assert!(succeeds("nft", &[HEAL]));
-    let listener = Listener::bind(([192, 0, 2, 2], 0).into(), security.clone()).unwrap();
-    let links = Vec::from_iter((0..20).map(|_| join(&listener, &security)));
-    let mut watches = Vec::from_iter(links.iter().map(|(sender, _)| sender.watch()));
-    let mut comes_to = |is_braked: bool, limit: Duration| {
-        (0..2 * limit.as_secs()).any(|_| {
-            thread::sleep(Duration::from_millis(500));
-            for watch in &mut watches {
-                watch.stuck_for();
-                watch.relieve();
+impl Load {
+    fn run(faults: impl FnOnce(&Self) + Send) {
+        let ends = [false, true].into_iter().flat_map(channel).collect();
+        let load = &Self { ends, received: Default::default(), is_reading: true.into() };
+        let bytes = &Vec::from_iter((0..2 * MOST_FRAME_BYTES).map(|at| (at % 251) as u8));
+        let frame = |tag: u64| &bytes[tag as usize % 251..][..(tag as usize * 7919) % MOST_FRAME_BYTES];
+        thread::scope(|scope| {
+            for (end, received) in load.ends.iter().zip(&load.received) {
+                scope.spawn(move || (0..).try_for_each(|tag| end.send(tag, frame(tag))));
+                scope.spawn(move || {
+                    let mut room = vec![0; MOST_FRAME_BYTES];
+                    while let Ok((tag, length)) = end.recv(&mut room) {
+                        assert!(tag == received.fetch_add(1, SeqCst) && room[..length] == *frame(tag));
+                        thread::sleep(Duration::from_micros(tag % 7 * 300));
+                        wait_until("reading goes on", || load.is_reading.load(SeqCst));
+                    }
+                });
             }
-            succeeds("sh", &["-c", "ss -tin dst 192.0.2.2 | grep -qE 'pacing_rate [^ ]+/'"]) == is_braked
-        })
-    };
-    let queue = "tc qdisc add dev lo root handle 1: tbf rate 25mbit burst 70kb latency 50ms";
-    assert!(succeeds("sh", &["-c", &format!("{queue} && tc qdisc add dev lo parent 1:1 pfifo limit 16")]));
-    let outcome = thread::scope(|scope| {
-        for (sender, receiver) in &links {
-            scope.spawn(|| (0..8).try_for_each(|_| sender.send(0, &payload)));
-            scope.spawn(|| while receiver.recv_vec(payload.len()).is_ok() {});
-        }
-        let braked = comes_to(true, 6 * SILENCE);
-        let freed = succeeds("tc", &["qdisc", "delete", "dev", "lo", "root"]) && comes_to(false, 2 * SILENCE);
-        links.iter().flat_map(|(sender, receiver)| [sender, receiver]).for_each(|link| link.watch().close());
-        (braked, freed)
-    });
-    assert_eq!(outcome, (true, true), "whether a link was braked, and whether all were freed");
+            let outcome = scope.spawn(|| faults(load)).join();
+            load.ends.iter().for_each(|end| end.close());
+            outcome.unwrap();
+        });
+    }
+
+    /// Waits until every peer is heard, and more has arrived from each than the kernel could have been holding.
+    fn recover(&self) {
+        let before = self.received.each_ref().map(|count| count.load(SeqCst));
+        let took = wait_until("all are heard", || self.ends.iter().all(|end| end.silent_for() < LATE));
+        assert!(took < RECOVERY, "the peers were heard after {took:?}");
+        let has_moved = |(count, before): (&AtomicU64, u64)| count.load(SeqCst) > before + 500;
+        wait_until("frames flow", || self.received.iter().zip(before).all(has_moved));
+    }
+
+    fn cut(&self, rule: &str) {
+        self.recover();
+        with_rule(rule, || {
+            thread::sleep(CUT);
+            assert!(self.ends.iter().all(|end| end.silent_for() >= SILENCE), "the cut went unnoticed");
+        });
+        self.recover();
+    }
 }
 
-/// One packet in a while gets through and is acknowledged, as when the kernel's pacing has collapsed.
-fn trickle_and_watch() {
-    assert!(succeeds("ip", &["link", "set", "lo", "mtu", "1500"]));
-    let [(sender, receiver), _] = pairs();
-    let limit = "meta length > 500 limit rate over 15/minute burst 2 packets drop";
-    let rule =
-        format!("table inet slow {{ chain inward {{ type filter hook input priority 0; {limit}; }}; }}");
-    assert!(succeeds("ip", &["link", "set", "lo", "gso_max_segs", "1"]) && succeeds("nft", &[&rule]));
-    let (mut watch, began) = (sender.watch(), Instant::now());
-    thread::scope(|scope| {
-        scope.spawn(|| sender.send(0, &vec![0; 1 << 20]));
-        scope.spawn(|| receiver.recv(&mut vec![0; 1 << 20]));
-        let mut is_stuck = false;
-        while !is_stuck && began.elapsed() < 6 * SILENCE {
-            thread::sleep(Duration::from_millis(500));
-            is_stuck = watch.stuck_for() >= SILENCE;
-        }
-        [&sender, &receiver].iter().for_each(|link| link.watch().close());
-        assert!(is_stuck, "the trickle went unnoticed");
+#[test]
+fn a_cut_is_noticed_and_costs_little_more_than_its_length() {
+    in_a_namespace(|| Load::run(|load| load.cut("drop")));
+}
+
+#[test]
+fn so_it_is_if_a_firewall_answers_for_the_peer() {
+    in_a_namespace(|| Load::run(|load| load.cut("meta l4proto tcp reject")));
+}
+
+#[test]
+fn so_it_is_if_only_large_packets_are_lost() {
+    in_a_namespace(|| Load::run(|load| load.cut("meta length > 1400 drop")));
+}
+
+#[test]
+fn what_waited_unread_through_two_cuts_is_not_lost() {
+    in_a_namespace(|| {
+        Load::run(|load| {
+            load.recover();
+            load.is_reading.store(false, SeqCst);
+            for _ in 0..2 {
+                thread::sleep(Duration::from_millis(500));
+                with_rule("drop", || {
+                    wait_until("all are late", || load.ends.iter().all(|end| end.silent_for() >= LATE));
+                });
+                wait_until("all are heard", || load.ends.iter().all(|end| end.silent_for() < LATE));
+            }
+            load.is_reading.store(true, SeqCst);
+            load.recover();
+        })
+    });
+}
+
+#[test]
+fn connections_that_are_reset_again_and_again_lose_and_repeat_nothing() {
+    in_a_namespace(|| {
+        Load::run(|load| {
+            let rule = "meta length > 20000 numgen random mod 200 0 meta l4proto tcp reject with tcp reset";
+            with_rule(rule, || thread::sleep(CUT));
+            load.recover();
+        })
     });
 }

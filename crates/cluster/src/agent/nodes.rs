@@ -26,6 +26,7 @@ pub struct Input(NodeId, u64, News);
 enum News {
     Prepared(Box<Setup>),
     Used(Usage),
+    Unheard(u64, NodeId),
     Event(NodeEvent),
 }
 
@@ -46,6 +47,7 @@ pub struct Nodes {
     niceness: i32,
     spawned: u64,
     running: Ballot,
+    peers: Vec<SocketAddr>,
     usage: BTreeMap<NodeId, Usage>,
     /// What was last shown of the usage, and when to show it anew.
     shown: (Time, Vec<Usage>),
@@ -55,8 +57,8 @@ impl Nodes {
     pub fn new(home: Arc<Home>, inputs: Sender<super::Input>, niceness: i32) -> Self {
         let ((errands, queue), shared) = (mpsc::channel::<Errand>(), home.clone());
         background("outbox", move || queue.iter().for_each(|errand| errand(&shared)));
-        let (nodes, running, usage, shown) = Default::default();
-        Self { home, inputs, errands, nodes, niceness, spawned: 0, running, usage, shown }
+        let (nodes, running, peers, usage, shown) = Default::default();
+        Self { home, inputs, errands, nodes, niceness, spawned: 0, running, peers, usage, shown }
     }
 
     pub fn carry_out(&mut self, work: Work) {
@@ -72,6 +74,7 @@ impl Nodes {
                     _ => Task::Train,
                 };
                 self.running = generation;
+                self.peers.clone_from(&peers);
                 self.usage.clear();
                 self.tell_all(
                     &control::Order::Start(Start {
@@ -128,6 +131,11 @@ impl Nodes {
             News::Event(NodeEvent::Ready(bound)) => {
                 NodeEvent::Ready(*node.address.insert(SocketAddr::new(self.home.interface.ip, bound.port())))
             }
+            News::Unheard(generation, peer) => {
+                let address = self.peers.get(peer.index())?;
+                let reason = format!("the link with node {peer} failed: {address} cannot be reached");
+                translate(Some(generation), FaultKind::Link(peer), reason)
+            }
             News::Event(event) => event,
         };
         Some((id, event))
@@ -141,6 +149,7 @@ impl Nodes {
             errands: self.errands.clone(),
             stages: setup.plan.stages(),
             epoch_began: Instant::now(),
+            unheard: Vec::new(),
         };
         let cap_bytes = self.home.assignment().map(|assignment| assignment.resources.cap_bytes);
         let process = Process::spawn(command, cap_bytes, move |output| listener.hear(output))?;
@@ -203,6 +212,8 @@ struct Listener {
     errands: Sender<Errand>,
     stages: u32,
     epoch_began: Instant,
+    /// The generation, the peer, and when the node first named it.
+    unheard: Vec<(u64, NodeId, Instant)>,
 }
 
 impl Listener {
@@ -211,16 +222,23 @@ impl Listener {
         let event = match output {
             Output::Exit(exit) => NodeEvent::Exited { killed: exit.killed, how: exit.how },
             Output::Line(line) => match serde_json::from_str(&line) {
-                Ok(Report::Heartbeat) => NodeEvent::Alive,
+                Ok(Report::Heartbeat) => match self.unheard.iter().find(|it| it.2.elapsed().as_secs() >= 3) {
+                    Some(&(generation, peer, _)) => {
+                        self.unheard.clear();
+                        return self.reporter.send(News::Unheard(generation, peer));
+                    }
+                    None => NodeEvent::Alive,
+                },
                 Ok(Report::Ready(address)) => NodeEvent::Ready(address),
                 Ok(Report::Running { generation }) => {
                     self.epoch_began = Instant::now();
                     NodeEvent::Joined(Ballot(generation))
                 }
                 Ok(Report::Unheard { generation, peers }) => {
-                    let Some(&peer) = peers.first() else { return };
-                    let reason = format!("the link with node {peer} failed: it has fallen silent");
-                    translate(Some(generation), FaultKind::Link(peer), reason)
+                    let since = |peer| self.unheard.iter().find(|it| (it.0, it.1) == (generation, peer));
+                    let timed = |peer| since(peer).copied().unwrap_or((generation, peer, Instant::now()));
+                    self.unheard = peers.into_iter().map(timed).collect();
+                    return;
                 }
                 Ok(Report::Epoch(done)) => {
                     let seconds =

@@ -60,7 +60,7 @@ impl Post {
 fn dial(address: SocketAddr, security: &Security, greeting: &[u8]) -> io::Result<Link> {
     let link = Link::connect(address, security, greeting, REDIAL_AFTER)?;
     link.set_timeout(Some(SILENCE))?;
-    link.watch().insist();
+    link.set_delivery_timeout(REDIAL_AFTER)?;
     Ok(link)
 }
 
@@ -71,7 +71,7 @@ fn deliver(queue: &Receiver<Arc<Letter>>, dial: impl Fn() -> io::Result<Link>) {
             letter = queue.try_iter().last().unwrap_or_else(|| letter.clone());
             link.send(0, &serde_json::to_vec(&*letter).expect("plain data")).is_ok()
         };
-        link = link.filter(|link| link.watch().silent_for() < REDIAL_AFTER && send(link));
+        link = link.filter(&mut send);
         if link.is_none() {
             link = dial().ok().filter(send);
         }

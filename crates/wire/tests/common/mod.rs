@@ -1,10 +1,16 @@
-//! Links over loopback.
+//! Links and channels over loopback.
+#![allow(dead_code, reason = "each test file uses a part")]
 
-use std::net::Ipv4Addr;
-use std::thread;
-use std::time::Duration;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::Deref;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
-use stratum_wire::{Credentials, Link, Listener, Security};
+use stratum_base::NodeId;
+use stratum_wire::{Channel, Credentials, Link, Listener, Security, keep_connected};
+
+pub const WINDOW_BYTES: usize = 256 << 10;
 
 pub const PATIENCE: Duration = Duration::from_secs(20);
 
@@ -29,4 +35,56 @@ pub fn join(listener: &Listener, security: &Security) -> (Link, Link) {
 
 pub fn pairs() -> [(Link, Link); 2] {
     [false, true].map(security).map(|security| join(&listen(&security), &security))
+}
+
+/// One node with one channel, and the thread that keeps it connected.
+pub struct End {
+    channel: Arc<Channel>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl End {
+    /// Node `me`, which takes whatever listens at `address` for node `peer`.
+    pub fn open(listener: Listener, generation: u64, [me, peer]: [u32; 2], address: SocketAddr) -> Self {
+        let channel = Arc::new(Channel::new(NodeId(peer), address, WINDOW_BYTES));
+        let channels = [channel.clone()];
+        let thread =
+            thread::spawn(move || keep_connected(&listener, generation, NodeId(me), &channels).unwrap());
+        Self { channel, thread: Some(thread) }
+    }
+}
+
+impl Deref for End {
+    type Target = Channel;
+
+    fn deref(&self) -> &Channel {
+        &self.channel
+    }
+}
+
+impl Drop for End {
+    fn drop(&mut self) {
+        self.channel.close();
+        self.thread.take().map(JoinHandle::join);
+    }
+}
+
+/// Two nodes' ends of a channel, once it is connected.
+pub fn channel(tls: bool) -> [End; 2] {
+    let security = security(tls);
+    let [left, right] = [(); 2].map(|()| listen(&security));
+    let addresses = [left.local_addr(), right.local_addr()];
+    let ends = [End::open(left, 1, [0, 1], addresses[1]), End::open(right, 1, [1, 0], addresses[0])];
+    wait_until("the channel is connected", || ends.iter().all(|end| end.is_connected().unwrap()));
+    ends
+}
+
+/// Returns how long that took.
+pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) -> Duration {
+    let began = Instant::now();
+    while !holds() {
+        assert!(began.elapsed() < PATIENCE, "it never came about that {what}");
+        thread::sleep(Duration::from_millis(5));
+    }
+    began.elapsed()
 }

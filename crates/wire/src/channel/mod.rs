@@ -1,0 +1,159 @@
+//! Frames between two nodes, in order and exactly once, across any number of cuts.
+//!
+//! Each direction is a stream of bytes with a connection of its own, which its [`sender`] dials. Data goes one way on
+//! it, and the [`receiver`]'s heartbeats come back, so they never queue behind data. When the heartbeats stop, or show
+//! that data is not arriving, the sender dials again. It goes on from the last byte that the other machine's kernel had
+//! acknowledged, and the receiver reads the old connection up to that byte.
+//!
+//! Silence is never an error: threads wait, and [`Channel::silent_for`] says for how long.
+
+mod receiver;
+mod sender;
+
+use std::io::{self, IoSlice, Read, Write};
+use std::net::SocketAddr;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+use stratum_base::timeouts::POLL;
+use stratum_base::{NodeId, lock};
+
+use self::receiver::Receiver;
+use self::sender::Sender;
+use crate::connection::{Interest, unless_blocked, wait};
+use crate::frame::closed;
+use crate::tls::BATCH_BYTES;
+use crate::{Incoming, Outgoing};
+
+/// A heartbeat's tag is how far the receiver has read, or this if more has come that it has yet to read.
+const BUSY: u64 = u64::MAX;
+
+/// What a thread that cannot move should sleep on: a socket if there is one, for at most so long.
+type Blocked = (Option<Interest>, Duration);
+
+/// One node's end. Frames may go both ways at once, but only one at a time each way.
+pub struct Channel {
+    pub(crate) peer: NodeId,
+    pub(crate) address: SocketAddr,
+    pub(crate) sender: Mutex<Sender>,
+    pub(crate) receiver: Mutex<Receiver>,
+    closed: AtomicBool,
+}
+
+impl Channel {
+    /// The most heap that a channel holds besides its window.
+    pub const fn memory_bytes(tls: bool) -> u64 {
+        // With TLS, each direction has a batch read ahead and a record in progress, and one has a batch to send.
+        if tls { 4 * BATCH_BYTES as u64 } else { BATCH_BYTES as u64 }
+    }
+
+    /// A channel to the node that listens at `address`, for [`keep_connected`](crate::keep_connected) to open.
+    ///
+    /// At most `window_bytes` are ever unacknowledged, and the channel has room for a copy of them.
+    pub fn new(peer: NodeId, address: SocketAddr, window_bytes: usize) -> Self {
+        let sender = Mutex::new(Sender::new(window_bytes));
+        Self { peer, address, sender, receiver: Mutex::default(), closed: AtomicBool::new(false) }
+    }
+
+    /// The node at the other end.
+    pub fn peer(&self) -> NodeId {
+        self.peer
+    }
+
+    /// Whether both directions have a connection. It fails once the peer has hung up.
+    pub fn is_connected(&self) -> io::Result<bool> {
+        self.check()?;
+        let can_send = lock(&self.sender).is_accepted();
+        Ok(can_send && lock(&self.receiver).is_connected())
+    }
+
+    /// How long the peer has given no sign that what is sent reaches it. One that has hung up is not silent.
+    pub fn silent_for(&self) -> Duration {
+        lock(&self.sender).silent_for()
+    }
+
+    /// Sends as much more of a frame as there is room for, and returns whether that was all of it.
+    /// Until it was, no other frame may be begun.
+    pub fn try_send(&self, frame: &mut Outgoing, payload: &[u8]) -> io::Result<bool> {
+        let sent = unless_blocked(frame.write(Stream(self), payload))?;
+        sent.map_or_else(|| self.check().map(|()| false), |()| Ok(true))
+    }
+
+    /// Receives as much more of a frame as has come. Once that is all, it answers as [`recv`](Self::recv) does.
+    pub fn try_recv(&self, frame: &mut Incoming, buffer: &mut [u8]) -> io::Result<Option<(u64, usize)>> {
+        let found = unless_blocked(frame.read_into(Stream(self), buffer))?;
+        found.map_or_else(|| self.check().map(|()| None), |found| Ok(Some(found)))
+    }
+
+    /// Sends one frame, waiting for as long as that takes.
+    pub fn send(&self, tag: u64, payload: &[u8]) -> io::Result<()> {
+        let mut frame = Outgoing::new(tag, payload)?;
+        while !self.try_send(&mut frame, payload)? {
+            let (interest, timeout) = self.blocked_sending();
+            wait(None, interest.as_slice(), timeout)?;
+        }
+        Ok(())
+    }
+
+    /// Receives one frame straight into the start of `buffer`, and returns its tag and length.
+    ///
+    /// A frame that is damaged or too long gives `InvalidData`, and a channel that either end has closed `UnexpectedEof`.
+    pub fn recv(&self, buffer: &mut [u8]) -> io::Result<(u64, usize)> {
+        let mut frame = Incoming::default();
+        loop {
+            if let Some(found) = self.try_recv(&mut frame, buffer)? {
+                return Ok(found);
+            }
+            let (interest, timeout) = self.blocked_receiving();
+            wait(None, interest.as_slice(), timeout)?;
+        }
+    }
+
+    /// Hangs up, so that every thread that waits at either end returns with an error.
+    pub fn close(&self) {
+        self.closed.store(true, SeqCst);
+        lock(&self.sender).close();
+        lock(&self.receiver).close();
+    }
+
+    pub(crate) fn is_closed(&self) -> bool {
+        self.closed.load(SeqCst)
+    }
+
+    fn check(&self) -> io::Result<()> {
+        if self.is_closed() || lock(&self.sender).has_hung_up() { Err(closed()) } else { Ok(()) }
+    }
+
+    /// A connection may be replaced meanwhile, so no thread sleeps on one for long.
+    pub(crate) fn blocked_sending(&self) -> Blocked {
+        lock(&self.sender).blocked(POLL)
+    }
+
+    pub(crate) fn blocked_receiving(&self) -> Blocked {
+        lock(&self.receiver).blocked(POLL)
+    }
+}
+
+/// A channel's bytes. The locks are taken for each call, so that a long frame does not hold up heartbeats.
+struct Stream<'a>(&'a Channel);
+
+impl Read for Stream<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        lock(&self.0.receiver).read(buffer)
+    }
+}
+
+impl Write for Stream<'_> {
+    fn write_vectored(&mut self, pieces: &[IoSlice]) -> io::Result<usize> {
+        lock(&self.0.sender).write(pieces)
+    }
+
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        lock(&self.0.sender).flush()
+    }
+}

@@ -1,0 +1,104 @@
+//! The receiving end of one direction: it joins successive connections into one stream, and sends the heartbeats.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, Read};
+use std::net::Shutdown;
+use std::time::Duration;
+
+use rustix::event::PollFlags;
+
+use super::{BUSY, Blocked};
+use crate::Outgoing;
+use crate::connection::Connection;
+use crate::frame::invalid;
+
+/// Offsets count bytes from the start of the stream.
+#[derive(Default)]
+pub(crate) struct Receiver {
+    /// Oldest first. Each holds at least the bytes before the next one's start.
+    sources: VecDeque<Source>,
+    /// The offset up to which bytes have been given to the caller.
+    delivered: u64,
+    /// Which of the sender's dials made the newest source.
+    newest_dial: u64,
+}
+
+struct Source {
+    connection: Connection,
+    /// The offset of its next byte.
+    offset: u64,
+    /// One that the socket has not taken whole.
+    heartbeat: Option<Outgoing>,
+}
+
+impl Receiver {
+    pub fn is_connected(&self) -> bool {
+        !self.sources.is_empty()
+    }
+
+    /// Takes a connection whose first byte is at `offset`, unless a later dial has overtaken it.
+    pub fn adopt(&mut self, connection: Connection, dial: u64, offset: u64) {
+        if dial > self.newest_dial {
+            self.newest_dial = dial;
+            self.sources.retain(|source| source.offset < offset);
+            self.sources.push_back(Source { connection, offset, heartbeat: None });
+            self.send_heartbeat();
+        }
+    }
+
+    pub fn send_heartbeat(&mut self) {
+        let is_busy = self.sources.iter().any(|source| source.connection.has_unread());
+        let Some(Source { connection, offset, heartbeat }) = self.sources.back_mut() else { return };
+        let unsent =
+            heartbeat.take().or_else(|| Outgoing::new(if is_busy { BUSY } else { *offset }, &[]).ok());
+        *heartbeat = unsent.and_then(|mut frame| frame.write(connection, &[]).is_err().then_some(frame));
+    }
+
+    pub fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        loop {
+            while self.sources.get(1).is_some_and(|next| next.offset <= self.delivered) {
+                self.sources.pop_front();
+            }
+            let is_newest = self.sources.len() == 1;
+            let source = self.sources.front_mut().ok_or(ErrorKind::WouldBlock)?;
+            // A new connection may start with bytes that the old one had delivered after all.
+            let repeated = self.delivered.checked_sub(source.offset).ok_or_else(lost)? as usize;
+            let outcome = match repeated {
+                0 => source.connection.read(buffer),
+                _ => source.connection.read(&mut [0; 4096][..repeated.min(4096)]),
+            };
+            match outcome {
+                Ok(read) if read > 0 => {
+                    source.offset += read as u64;
+                    if repeated == 0 {
+                        self.delivered = source.offset;
+                        return Ok(read);
+                    }
+                }
+                Err(error) if error.kind() == ErrorKind::InvalidData => return Err(error),
+                _ if !is_newest => return Err(lost()),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Err(error),
+                // The sender has hung up or will dial again. Only the other direction can tell which.
+                _ => self.sources.clear(),
+            }
+        }
+    }
+
+    pub fn blocked(&self, longest: Duration) -> Blocked {
+        match self.sources.front() {
+            Some(source) if source.connection.has_read_ahead() || self.sources.len() > 1 => {
+                (None, Duration::ZERO)
+            }
+            source => (source.map(|source| source.connection.interest(PollFlags::IN)), longest),
+        }
+    }
+
+    pub fn close(&mut self) {
+        self.newest_dial = u64::MAX;
+        self.sources.drain(..).for_each(|source| drop(source.connection.socket().shutdown(Shutdown::Both)));
+    }
+}
+
+fn lost() -> io::Error {
+    invalid("bytes that were acknowledged never arrived")
+}

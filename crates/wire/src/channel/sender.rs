@@ -1,0 +1,240 @@
+//! The sending end of one direction: it keeps what is not yet acknowledged, and judges the heartbeats.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, IoSlice, Write};
+use std::net::Shutdown;
+use std::time::{Duration, Instant};
+
+use rustix::event::PollFlags;
+use socket2::SockRef;
+use stratum_base::timeouts::RECONNECT;
+
+use super::{BUSY, Blocked};
+use crate::Incoming;
+use crate::connection::{Connection, Interest};
+
+/// With less room than this in the window, a write is not worth its system calls.
+const LEAST_ROOM_BYTES: usize = 32 << 10;
+
+/// No socket tells when an acknowledgement frees the window, so it is looked at again this soon.
+const WINDOW_CHECK: Duration = Duration::from_micros(500);
+
+/// Offsets count bytes from the start of the stream.
+pub(crate) struct Sender {
+    current: Option<Current>,
+    /// The offset up to which bytes have been taken from the caller.
+    taken: u64,
+    /// The last bytes before `taken`, which may have to be sent again. It never outgrows the window.
+    unacknowledged: VecDeque<u8>,
+    window_bytes: usize,
+    /// When a heartbeat last showed that the stream is sound.
+    heard: Instant,
+    peer: Peer,
+}
+
+/// What is known of the other process.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Peer {
+    Present,
+    /// Its connection was reset. Either it has died or a firewall did that, and the next dial will tell.
+    Reset,
+    HungUp,
+}
+
+/// The connection in use.
+struct Current {
+    connection: Connection,
+    opened: Instant,
+    /// The offset up to which it has been given bytes.
+    written: u64,
+    /// Whether a heartbeat has come. Until then the receiver may still turn it away, with all that its kernel has taken.
+    is_accepted: bool,
+    heartbeat: Incoming,
+    /// The greatest offset that a heartbeat has named.
+    read: u64,
+    /// What had been taken by the last heartbeat, and so should have arrived by the next.
+    due: u64,
+}
+
+impl Sender {
+    pub fn new(window_bytes: usize) -> Self {
+        Self {
+            current: None,
+            taken: 0,
+            unacknowledged: VecDeque::with_capacity(window_bytes),
+            window_bytes,
+            heard: Instant::now(),
+            peer: Peer::Present,
+        }
+    }
+
+    pub fn is_accepted(&self) -> bool {
+        self.current.as_ref().is_some_and(|current| current.is_accepted)
+    }
+
+    pub fn has_hung_up(&self) -> bool {
+        self.peer == Peer::HungUp
+    }
+
+    pub fn silent_for(&self) -> Duration {
+        if self.has_hung_up() { Duration::ZERO } else { self.heard.elapsed() }
+    }
+
+    pub fn needs_a_connection(&self) -> bool {
+        let is_silent = |current: &Current| self.heard.max(current.opened).elapsed() >= RECONNECT;
+        !self.has_hung_up() && self.current.as_ref().is_none_or(is_silent)
+    }
+
+    /// Moves the stream to the connection that `open` makes, given the offset at which it will start.
+    pub fn resume(&mut self, open: impl FnOnce(u64) -> io::Result<Connection>) -> io::Result<()> {
+        self.release();
+        let start = self.taken - self.unacknowledged.len() as u64;
+        let new = Current {
+            connection: open(start)?,
+            opened: Instant::now(),
+            written: start,
+            is_accepted: false,
+            heartbeat: Incoming::default(),
+            read: start,
+            due: self.taken,
+        };
+        if let Some(old) = self.current.replace(new) {
+            // What its kernel still holds would only be sent twice.
+            let _ = SockRef::from(old.connection.socket()).set_linger(Some(Duration::ZERO));
+        }
+        Ok(())
+    }
+
+    /// Takes in a dial that found nothing listening.
+    pub fn refused(&mut self) {
+        if self.peer == Peer::Reset {
+            self.peer = Peer::HungUp;
+        }
+    }
+
+    /// Reads the heartbeats that have come.
+    pub fn listen(&mut self) {
+        while let Ok((offset, _)) =
+            self.with_current(|it| it.heartbeat.read_into(&mut it.connection, &mut []))
+        {
+            let Some(current) = &mut self.current else { return };
+            if offset >= current.due || offset > current.read {
+                self.heard = Instant::now();
+            }
+            if offset != BUSY {
+                current.read = offset;
+            }
+            (current.heartbeat, current.due, current.is_accepted) = (Incoming::default(), self.taken, true);
+            self.peer = Peer::Present;
+        }
+    }
+
+    /// What the thread that keeps it connected should wake for. Heartbeats that bring no news can wait for its next round.
+    pub fn interest(&self) -> Option<Interest> {
+        let current = self.current.as_ref()?;
+        let mut events = PollFlags::RDHUP;
+        events.set(PollFlags::IN, !current.is_accepted || self.silent_for() >= RECONNECT);
+        events.set(PollFlags::OUT, current.written < self.taken || current.connection.has_unsent());
+        Some(current.connection.interest(events))
+    }
+
+    /// Sends the start of `pieces`, and copies only those bytes that are still unacknowledged afterwards.
+    pub fn write(&mut self, pieces: &[IoSlice]) -> io::Result<usize> {
+        self.flush()?;
+        let mut room = self.room().ok_or(ErrorKind::WouldBlock)?;
+        let mut fitting = [IoSlice::new(&[]); 2];
+        for (fits, piece) in fitting.iter_mut().zip(pieces) {
+            *fits = IoSlice::new(&piece[..piece.len().min(room)]);
+            room -= fits.len();
+        }
+        let written = self.with_current(|current| {
+            current.connection.write_vectored(&fitting).inspect(|&written| current.written += written as u64)
+        })?;
+        self.taken += written as u64;
+
+        let kept = self.bytes_at_risk().min(self.unacknowledged.len() + written);
+        self.keep_last(kept.saturating_sub(written));
+        let (mut from, mut to) = (written.saturating_sub(kept), written);
+        for piece in &fitting {
+            self.unacknowledged.extend(&piece[from.min(piece.len())..to.min(piece.len())]);
+            (from, to) = (from.saturating_sub(piece.len()), to.saturating_sub(piece.len()));
+        }
+        Ok(written)
+    }
+
+    /// Gives the connection all that has been taken, some of which a new one has yet to see.
+    pub fn flush(&mut self) -> io::Result<()> {
+        let current = self.current.as_mut().ok_or(ErrorKind::WouldBlock)?;
+        let mut replay = || {
+            while current.written < self.taken {
+                let start = self.unacknowledged.len() - (self.taken - current.written) as usize;
+                let (front, back) = self.unacknowledged.as_slices();
+                let rest = if start < front.len() { &front[start..] } else { &back[start - front.len()..] };
+                current.written += current.connection.write(rest)? as u64;
+            }
+            current.connection.flush()
+        };
+        replay().map_err(|error| self.lose_connection(error))
+    }
+
+    pub fn blocked(&mut self, longest: Duration) -> Blocked {
+        let has_room = self.room().is_some();
+        match &self.current {
+            // Only the socket can hold up a connection that has bytes to be given.
+            Some(current) if has_room || current.written < self.taken || current.connection.has_unsent() => {
+                (Some(current.connection.interest(PollFlags::OUT)), longest)
+            }
+            Some(_) => (None, WINDOW_CHECK.max(self.silent_for().saturating_sub(RECONNECT)).min(longest)),
+            None => (None, longest),
+        }
+    }
+
+    pub fn close(&mut self) {
+        self.peer = Peer::HungUp;
+        self.current.take().map(|current| current.connection.socket().shutdown(Shutdown::Both));
+    }
+
+    /// How much the window has room for, if that is enough.
+    fn room(&mut self) -> Option<usize> {
+        if self.unacknowledged.len() > self.window_bytes / 2 {
+            self.release();
+        }
+        Some(self.window_bytes - self.unacknowledged.len()).filter(|&room| room >= LEAST_ROOM_BYTES)
+    }
+
+    /// How many of the last bytes taken the receiver may not have.
+    fn bytes_at_risk(&self) -> usize {
+        let accepted = self.current.as_ref().filter(|current| current.is_accepted);
+        accepted.map_or(usize::MAX, |it| {
+            (self.taken - it.written) as usize + it.connection.unacknowledged_bytes()
+        })
+    }
+
+    /// Forgets what has been acknowledged.
+    fn release(&mut self) {
+        self.keep_last(self.bytes_at_risk());
+    }
+
+    fn keep_last(&mut self, bytes: usize) {
+        self.unacknowledged.drain(..self.unacknowledged.len().saturating_sub(bytes));
+    }
+
+    fn with_current<T>(&mut self, work: impl FnOnce(&mut Current) -> io::Result<T>) -> io::Result<T> {
+        work(self.current.as_mut().ok_or(ErrorKind::WouldBlock)?).map_err(|error| self.lose_connection(error))
+    }
+
+    /// Gives up a connection that has failed. To the caller that is only a reason to wait.
+    fn lose_connection(&mut self, error: io::Error) -> io::Error {
+        if error.kind() != ErrorKind::WouldBlock
+            && let Some(lost) = self.current.take()
+            && lost.is_accepted
+        {
+            self.peer = match error.kind() {
+                ErrorKind::UnexpectedEof | ErrorKind::BrokenPipe => Peer::HungUp,
+                ErrorKind::ConnectionReset => Peer::Reset,
+                _ => Peer::Present,
+            };
+        }
+        ErrorKind::WouldBlock.into()
+    }
+}

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use stratum_base::{BadInput, Refused, TileId};
+use stratum_base::{BadInput, NodeId, Refused, TileId};
 use stratum_graph::testing::{self, InMemoryGraph};
 use stratum_graph::{Dataset, Direction, Labels, Options, Recipe, TileEdges};
 use stratum_job::{Job, Stash};
-use stratum_model::Model;
-use stratum_plan::{Counts, Plan};
+use stratum_model::{Model, Tape};
+use stratum_plan::{Counts, Demand, Plan, Program};
 use stratum_planner::{Description, Hardware, Planned, Prediction, Resources, imagine, plan};
 use tempfile::TempDir;
 
@@ -131,10 +131,34 @@ fn the_survivors_of_a_lost_machine_get_a_plan_that_fits_each() {
     resources.machines.remove(1);
     resources.machines[0].hardware.memory_bytes = 500_000_000;
     let model = Model::for_job(&job, dataset.meta()).unwrap();
-    let Planned { plan, prediction } = plan(&job, &model, &dataset, &resources).unwrap();
+    let plan = plan(&job, &model, &dataset, &resources).unwrap().plan;
+    // Partitions differ in size, so each node's own budget counts.
+    let budget = |node: usize| {
+        let (partition, stage) = plan.cell_of(NodeId(node as u32));
+        let (layers, tape) = (plan.layers[stage.index()].clone(), Tape::new(&model, job.training.precision));
+        let demand = Demand {
+            meta: dataset.meta(),
+            model: &model,
+            training: &job.training,
+            optimizer: &job.optimizer,
+            program: &Program::compile(&model, &tape, layers.clone(), &plan.stash),
+            layers,
+            stage,
+            stages: plan.stages(),
+            partitions: plan.partitions(),
+            counts: &plan.counts[partition.index()],
+            hubs: plan.hubs,
+            largest_tile_edges: plan.largest_tile_edges,
+            threads: plan.cells[node].threads,
+            tls: job.cluster.tls,
+        };
+        demand.budget().memory_bytes()
+    };
     for (index, machine) in (0..).zip(&resources.machines) {
-        let nodes = plan.cells.iter().filter(|cell| cell.machine == index).count() as u64;
-        assert!(nodes <= 2 && nodes * prediction.peak_node_bytes <= machine.hardware.memory_bytes);
+        let nodes = (0..plan.cells.len()).filter(|&node| plan.cells[node].machine == index);
+        assert!(
+            nodes.clone().count() <= 2 && nodes.map(budget).sum::<u64>() <= machine.hardware.memory_bytes
+        );
     }
     assert!(plan.cells.iter().all(|cell| cell.machine < 3) && !plan.stash.contains(&Stash::Spill));
 }

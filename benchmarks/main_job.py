@@ -29,7 +29,7 @@ from runs import (
 )
 
 EMULATED = {"nodes": 44, "machines": 11}
-WORK = ("forward", "backward", "exchange", "hand-off", "reduce", "step")
+WORK = ("forward", "backward", "link", "hand-off", "reduce", "step")
 
 
 def add_job_options(parser: argparse.ArgumentParser) -> None:

@@ -26,8 +26,8 @@ def busy_shares(run: Path, began: float, ended: float) -> list[float]:
     """For each stage, the share of that time in which it was not waiting."""
     worked = [0.0] * STAGES
     for span in recorded(run, "trace")["traceEvents"]:
-        # An exchange lies within its pass, which is counted.
-        if span["ph"] == "X" and span["cat"] not in ("wait", "save", "exchange"):
+        # A wait for links lies within its pass, which is counted.
+        if span["ph"] == "X" and span["cat"] not in ("wait", "save", "link"):
             start, end = span["ts"] / 1e6, (span["ts"] + span["dur"]) / 1e6
             worked[span["tid"]] += max(0, min(end, ended) - max(start, began))
     return [round(seconds / (ended - began), 2) for seconds in worked]

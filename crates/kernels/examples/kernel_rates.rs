@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use stratum_kernels::neighbours::Grid;
+use stratum_kernels::packing::{self, Packer, Unpacker};
 use stratum_kernels::random::Stream;
 use stratum_kernels::{Isa, Pages, binned, dense, entries, int8, signs};
 
@@ -54,6 +55,20 @@ fn main() -> std::io::Result<()> {
     time("gate", tile, || signs::gate(&mut out, &x, &bits, 0.0, WIDTH));
     time("peaks", tile, || entries::peaks(&mut out[..WIDTH], &x));
     time("dropout", tile, || entries::dropout(&mut out, &x, 0.5, Stream::new(3)));
+
+    // Half of these are zero, and the others are spread over several powers of two.
+    let sums = Vec::from_iter(x.iter().map(|x| (x.max(0.0).powi(3) * 3e7) as i32));
+    let (mut frame, mut total, mut words) = (vec![0; packing::room_for(WIDTH, WIDTH)], [0; WIDTH], 0);
+    time("pack", tile, || {
+        let mut packer = Packer::new(&mut frame);
+        sums.chunks(WIDTH).for_each(|row| packer.put(row, None));
+        words = packer.finish(0).len();
+    });
+    time("unpack", tile, || {
+        let (mut unpacker, _) = Unpacker::new(&mut frame[..words]).expect("it is a frame");
+        (0..WIDTH).for_each(|_| unpacker.add_to(&mut total, None));
+    });
+    time("keep", tile, || bits.chunks(WIDTH / 32).for_each(|bits| signs::keep(&mut total, bits)));
 
     let mut rows = Pages::new(WIDTH * int8::row_words(WIDTH))?;
     let mut packed = Pages::new(int8::packed_words(WIDTH, WIDTH))?;

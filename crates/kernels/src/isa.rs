@@ -2,6 +2,8 @@
 
 use std::sync::LazyLock;
 
+use crate::lanes::{Lanes, Words};
+
 /// A set of vector instructions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Isa {
@@ -26,7 +28,10 @@ impl Isa {
 
     fn best() -> Self {
         #[cfg(target_arch = "x86_64")]
-        if is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma") {
+        if is_x86_feature_detected!("avx2")
+            && is_x86_feature_detected!("fma")
+            && is_x86_feature_detected!("popcnt")
+        {
             let wide = is_x86_feature_detected!("avx512f")
                 && is_x86_feature_detected!("avx512dq")
                 && is_x86_feature_detected!("avx512bw")
@@ -93,6 +98,8 @@ pub(crate) trait Vector: Copy {
     const LANES: usize;
     /// Whether there are 32 registers, and not 16.
     const ROOMY: bool;
+    /// Sixteen integers in registers like it.
+    type Lanes: Lanes;
     unsafe fn splat(x: f32) -> Self;
     unsafe fn load(from: *const f32) -> Self;
     unsafe fn store(self, to: *mut f32);
@@ -112,6 +119,7 @@ pub(crate) struct Plain(pub [f32; 4]);
 impl Vector for Plain {
     const LANES: usize = 4;
     const ROOMY: bool = false;
+    type Lanes = Words;
 
     #[inline(always)]
     unsafe fn splat(x: f32) -> Self {
@@ -161,22 +169,23 @@ mod x86 {
 
     use super::{Kernel, Vector};
 
-    #[target_feature(enable = "avx2,fma,avx512f,avx512dq,avx512bw,avx512vl")]
+    #[target_feature(enable = "avx2,fma,popcnt,avx512f,avx512dq,avx512bw,avx512vl")]
     pub fn with_avx512(kernel: impl Kernel) {
         kernel.run::<__m512>()
     }
 
-    #[target_feature(enable = "avx2,fma")]
+    #[target_feature(enable = "avx2,fma,popcnt")]
     pub fn with_avx2(kernel: impl Kernel) {
         kernel.run::<__m256>()
     }
 
     macro_rules! vector {
-        ($type:ty, $lanes:literal, $splat:ident, $load:ident, $store:ident, $fma:ident, $mul:ident,
+        ($type:ty, $lanes:literal, $sixteen:ty, $splat:ident, $load:ident, $store:ident, $fma:ident, $mul:ident,
          $round:ident, $add:ident, $as_ints:ident, $as_floats:ident, $($own:item)*) => {
             impl Vector for $type {
                 const LANES: usize = $lanes;
                 const ROOMY: bool = $lanes == 16;
+                type Lanes = $sixteen;
 
                 #[inline(always)]
                 unsafe fn splat(x: f32) -> Self {
@@ -204,7 +213,7 @@ mod x86 {
     }
 
     vector! {
-        __m512, 16, _mm512_set1_ps, _mm512_loadu_ps, _mm512_storeu_ps, _mm512_fmadd_ps, _mm512_mul_ps,
+        __m512, 16, __m512i, _mm512_set1_ps, _mm512_loadu_ps, _mm512_storeu_ps, _mm512_fmadd_ps, _mm512_mul_ps,
         _mm512_cvtps_epi32, _mm512_add_epi32, _mm512_castps_si512, _mm512_castsi512_ps,
         unsafe fn positive_bits(self) -> u32 {
             unsafe { _mm512_cmp_ps_mask::<_CMP_NLE_UQ>(self, _mm512_setzero_ps()).into() }
@@ -215,7 +224,7 @@ mod x86 {
     }
 
     vector! {
-        __m256, 8, _mm256_set1_ps, _mm256_loadu_ps, _mm256_storeu_ps, _mm256_fmadd_ps, _mm256_mul_ps,
+        __m256, 8, [__m256i; 2], _mm256_set1_ps, _mm256_loadu_ps, _mm256_storeu_ps, _mm256_fmadd_ps, _mm256_mul_ps,
         _mm256_cvtps_epi32, _mm256_add_epi32, _mm256_castps_si256, _mm256_castsi256_ps,
         unsafe fn positive_bits(self) -> u32 {
             unsafe { _mm256_movemask_ps(_mm256_cmp_ps::<_CMP_NLE_UQ>(self, _mm256_setzero_ps())) as u32 }

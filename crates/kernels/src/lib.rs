@@ -8,15 +8,17 @@
 pub mod binned;
 mod chains;
 pub mod checksum;
+pub mod columns;
 pub mod dense;
 pub mod entries;
 pub mod exact;
 pub mod int8;
 mod isa;
+mod lanes;
 pub mod maximum;
 pub mod neighbours;
+pub mod packing;
 mod pages;
-pub mod partials;
 pub mod random;
 pub mod scaled;
 mod self_test;

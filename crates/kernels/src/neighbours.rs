@@ -85,10 +85,8 @@ pub struct Sources<'a> {
 
 impl Sources<'_> {
     /// Sets `sum` to that of the rows that `terms` lists, which are at most [`NARROW_TERMS`].
-    /// Returns its checksum.
-    pub fn sum(self, sum: &mut [i32], terms: Range<usize>, grid: Grid) -> i64 {
+    pub fn sum(self, sum: &mut [i32], terms: Range<usize>, grid: Grid) {
         Isa::chosen().run(Gather { sources: self, sum, terms, scale: grid.scale() });
-        checksum::narrow(sum)
     }
 }
 
@@ -161,23 +159,32 @@ pub fn add_to_wide(sum: &mut [i64], part: &[i32]) {
     }
 }
 
+/// The most bits, with the sign, of a sum of so many terms.
+pub fn most_bits(terms: usize) -> u32 {
+    if terms > NARROW_TERMS { 64 } else { TERM_BITS + 1 + terms.next_power_of_two().ilog2() }
+}
+
 /// Turns a complete narrow sum, held as the bits of `row`, into floats. Returns the sum's checksum.
-pub fn finish_narrow(row: &mut [f32], grid: Grid) -> i64 {
-    let (unit, check) = (grid.unit(), checksum::narrow(bytemuck::cast_slice(row)));
+/// There is one grid, or one for each column.
+pub fn finish_narrow(row: &mut [f32], grids: &[Grid]) -> i64 {
+    let check = checksum::narrow(bytemuck::cast_slice(row));
     vectorized! {
-        for x in row {
-            *x = x.to_bits() as i32 as f32 * unit;
+        let finish = |x: &mut f32, unit: f32| *x = x.to_bits() as i32 as f32 * unit;
+        match *grids {
+            [grid] => row.iter_mut().for_each(|x| finish(x, grid.unit())),
+            _ => row.iter_mut().zip(grids).for_each(|(x, grid)| finish(x, grid.unit())),
         }
     }
     check
 }
 
-/// Turns a complete wide sum into floats. Returns its checksum.
-pub fn finish_wide(row: &mut [f32], sum: &[i64], grid: Grid) -> i64 {
-    let unit = grid.unit();
+/// Turns a complete wide sum into floats, likewise.
+pub fn finish_wide(row: &mut [f32], sum: &[i64], grids: &[Grid]) -> i64 {
     vectorized! {
-        for (x, &sum) in row.iter_mut().zip(sum) {
-            *x = sum as f32 * unit;
+        let entries = row.iter_mut().zip(sum);
+        match *grids {
+            [grid] => entries.for_each(|(x, &sum)| *x = sum as f32 * grid.unit()),
+            _ => entries.zip(grids).for_each(|((x, &sum), grid)| *x = sum as f32 * grid.unit()),
         }
     }
     checksum::wide(sum)
@@ -217,7 +224,7 @@ mod tests {
             let (grid, mut sum) = (Grid::holding(peak), [0.0]);
             let sources = Sources { rows: &[peak], list: &[0; NARROW_TERMS] };
             sources.sum(bytemuck::cast_slice_mut(&mut sum), 0..NARROW_TERMS, grid);
-            finish_narrow(&mut sum, grid);
+            finish_narrow(&mut sum, &[grid]);
             assert!((sum[0] - 63.0 * peak).abs() <= 1e-5 * peak + 1e-36, "{peak} gave {sum:?}");
         }
     }

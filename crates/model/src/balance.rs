@@ -62,3 +62,46 @@ pub(crate) fn magnified(nodes: &[Node]) -> Vec<bool> {
     }
     magnified
 }
+
+#[cfg(test)]
+mod tests {
+    use stratum_job::{ModelSpec, Precision};
+
+    use super::*;
+    use crate::{Builder, Edges, Model, Tape, Value};
+
+    /// Which sums have column scales, forward and then backward.
+    fn choices(model: &Model) -> Vec<bool> {
+        let nodes = Tape::new(model, Precision::Float32).nodes;
+        nodes.iter().filter_map(|node| Some(node.op.edges()?.column_scales)).collect()
+    }
+
+    /// A sum between two products, with these before it and after it.
+    fn around(before: Option<Unary>, after: Option<Unary>) -> Vec<bool> {
+        let (mut net, map) = (Builder::default(), |net: &mut Builder, x: Value, it: Option<Unary>| {
+            it.map_or(x, |function| net.map(function, x))
+        });
+        let x = net.push(Op::Features, &[], 8);
+        let x = net.linear(x, "first.", 8);
+        let x = map(&mut net, x, before);
+        let x = net.aggregate(x, Edges::default());
+        let x = map(&mut net, x, after);
+        net.linear(x, "last.", 8);
+        choices(&net.finish(x))
+    }
+
+    #[test]
+    fn built_in_models_have_one_scale_a_row() {
+        for kind in ["gcn", "sage", "gcnii"] {
+            let spec = ModelSpec { kind: kind.into(), num_layers: 3, dropout: 0.5, ..ModelSpec::default() };
+            assert_eq!(choices(&Model::new(&spec, 10, 7).unwrap()), [false; 6]);
+        }
+    }
+
+    #[test]
+    fn columns_that_are_far_apart_or_magnified_have_their_own() {
+        assert_eq!(around(None, None), [false, false]);
+        assert_eq!(around(Some(Unary::Exp), None), [true, false]);
+        assert_eq!(around(None, Some(Unary::Log)), [true, true]);
+    }
+}

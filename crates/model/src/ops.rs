@@ -187,7 +187,8 @@ pub enum Op {
     Peak,
     /// The mean of all vertices' rows, given to each of them. It is its own transpose.
     Mean,
-    /// The sum of the input's rows over each vertex's neighbours.
+    /// The sum of the input's rows over each vertex's neighbours. In a gradient it may have a second input,
+    /// an [`Op::Positive`], and is then zero wherever that has a clear bit.
     Aggregate(Edges),
     /// Each column's maximum over a vertex's neighbours, and then as many columns with the winner's
     /// [`Op::Name`], which is the second input.
@@ -275,6 +276,11 @@ impl Node {
     /// An operation on float32.
     pub fn new(op: Op, inputs: &[Value], width: usize, layer: usize) -> Self {
         Self { op, inputs: inputs.to_vec(), width, layer, types: Types::default() }
+    }
+
+    /// For a sum over neighbours, how many grids each vertex has.
+    pub fn grids_a_row(&self) -> usize {
+        if self.op.edges().is_some_and(|edges| edges.column_scales) { self.width } else { 1 }
     }
 
     /// The 32-bit words in a row of the result.

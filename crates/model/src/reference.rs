@@ -12,7 +12,7 @@ use stratum_graph::{Dataset, Direction, TileEdges, Vertex};
 use stratum_job::{Job, Precision, TrainingSpec};
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::neighbours::{Grid, round};
-use stratum_kernels::{entries, int8, maximum};
+use stratum_kernels::{entries, int8, maximum, signs};
 
 use crate::means::{self, Means};
 use crate::ops::{Edges, Loops, Node, Op, Value};
@@ -132,9 +132,17 @@ impl<'a> Reference<'a> {
                     _ if node.types.operand == Type::Int8 => {
                         self.sum_bytes(&mut out, &node.op, &whole, edges)?
                     }
+                    _ if edges.column_scales => self.sum_columns(&mut out, &node.op, &whole, edges)?,
                     Op::Aggregate(_) => self.aggregate(&mut out, whole[0], edges)?,
                     Op::Maximum(_) => self.maximum(&mut out, whole[0], whole[1], edges)?,
                     _ => self.sum_messages(&mut out, &node.op, &whole, edges)?,
+                }
+                if let (Op::Aggregate(_), &[_, wanted]) = (&node.op, &whole[..]) {
+                    let wanted = bytemuck::cast_slice(wanted).par_chunks(node.width.div_ceil(32));
+                    bytemuck::cast_slice_mut(&mut out)
+                        .par_chunks_mut(node.width)
+                        .zip(wanted)
+                        .for_each(|(row, bits)| signs::keep(row, bits));
                 }
             } else if node.op == Op::Mean {
                 let sums = self.sum_tiles(node.width, |tile, sums| {
@@ -188,24 +196,48 @@ impl<'a> Reference<'a> {
     /// The same, for terms that depend on both ends of their edge.
     fn sum_messages(&self, out: &mut [f32], op: &Op, inputs: &[&[f32]], edges: Edges) -> Result<()> {
         self.fill_from_neighbours(out, edges, |destination, terms, out| {
-            let (own, mut grid, mut messages) =
-                (self.row(inputs[2], destination), Grid::default(), Vec::new());
-            for (u, weight) in op.counted(terms.iter().copied()) {
-                let beside = self.row(inputs[1], u);
-                let mut factors = vec![weight; op.groups(beside.len(), own.len())];
-                if let Op::Attend(attention) = op {
-                    attention.weigh(&mut factors, &[u], inputs[1], own);
-                }
-                entries::scale_groups(out, self.row(inputs[0], u), &factors);
-                grid = out.iter().map(|&x| Grid::holding(x)).fold(grid, Grid::max);
-                let counts =
-                    |c: usize| matches!(op, Op::Attend(_)) || beside[c].to_bits() == own[0].to_bits();
-                messages.push(Vec::from_iter((0..out.len()).map(|c| if counts(c) { out[c] } else { 0.0 })));
-            }
+            let (messages, grid) = self.messages(op, inputs, destination, terms);
             let mut sums = vec![0; out.len()];
             messages.iter().for_each(|message| add_rounded(&mut sums, message, 1.0, grid));
             out.iter_mut().zip(sums).for_each(|(out, sum)| *out = sum as f32 * grid.unit());
         })
+    }
+
+    /// Either, with a grid for each column.
+    fn sum_columns(&self, out: &mut [f32], op: &Op, inputs: &[&[f32]], edges: Edges) -> Result<()> {
+        self.fill_from_neighbours(out, edges, |destination, terms, out| {
+            let (messages, _) = self.messages(op, inputs, destination, terms);
+            for (column, out) in out.iter_mut().enumerate() {
+                let terms = || messages.iter().map(|message| message[column]);
+                let grid = terms().map(Grid::holding).max().unwrap_or_default();
+                *out = terms().map(|x| i64::from(round(x * grid.scale()))).sum::<i64>() as f32 * grid.unit();
+            }
+        })
+    }
+
+    /// What each of a destination's edges adds to its sum, and the grid that holds every entry that might have.
+    fn messages(&self, op: &Op, inputs: &[&[f32]], to: u32, terms: &[(u32, f32)]) -> (Vec<Vec<f32>>, Grid) {
+        let mut grid = Grid::default();
+        let message = |(u, weight)| {
+            let (mut message, mut factors) = (self.row(inputs[0], u).to_vec(), vec![weight]);
+            if let Op::Attend(attention) = op {
+                factors
+                    .resize(op.groups(self.row(inputs[1], u).len(), self.row(inputs[2], to).len()), weight);
+                attention.weigh(&mut factors, &[u], inputs[1], self.row(inputs[2], to));
+            }
+            entries::scale_groups(&mut message, self.row(inputs[0], u), &factors);
+            grid = message.iter().map(|&x| Grid::holding(x)).fold(grid, Grid::max);
+            if let Op::Route { .. } = op {
+                let (winners, name) = (self.row(inputs[1], u), self.row(inputs[2], to)[0].to_bits());
+                message
+                    .iter_mut()
+                    .zip(winners)
+                    .filter(|(_, it)| it.to_bits() != name)
+                    .for_each(|(x, _)| *x = 0.0);
+            }
+            message
+        };
+        (op.counted(terms.iter().copied()).map(message).collect(), grid)
     }
 
     /// The same two for 8-bit rows, on a grid that is coarser the fewer neighbours a vertex has.

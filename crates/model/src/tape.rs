@@ -3,9 +3,9 @@
 //! The gradient is written in the same operations as the model. The order of every addition is fixed
 //! here, before any plan exists, so a value that crosses stages is summed alike wherever they are cut.
 
-use crate::balance;
 use stratum_job::Precision;
 
+use crate::balance;
 use crate::graph::Model;
 use crate::messages::Attention;
 use crate::ops::{Edges, Node, Op, Unary, Value};
@@ -14,7 +14,7 @@ use crate::precision;
 /// One batch as a straight line of operations: the model's, then its gradient's.
 #[derive(Clone, Debug)]
 pub struct Tape {
-    /// The model's nodes, unchanged, and then the backward ones, from the last layer to the first.
+    /// The model's nodes, and then the backward ones, from the last layer to the first.
     pub nodes: Vec<Node>,
     /// How many of them are the model's.
     pub forward: usize,
@@ -191,7 +191,10 @@ impl Writer<'_> {
             Op::Dropout { .. } | Op::Mean => self.contribute(x, |w| w.apply(node.op.clone(), &[dy])),
             Op::Aggregate(edges) => {
                 self.settle();
-                self.contribute(x, |w| w.apply(Op::Aggregate(edges.back()), &[dy]));
+                self.contribute(x, |w| {
+                    let inputs = Vec::from_iter([dy].into_iter().chain(w.wanted(x)));
+                    w.apply(Op::Aggregate(edges.back()), &inputs)
+                });
             }
             Op::Maximum(edges) => {
                 self.settle();
@@ -203,6 +206,31 @@ impl Writer<'_> {
             }
             _ => unreachable!("no gradient reaches {:?}", node.op),
         }
+    }
+
+    /// The entries of `x`'s gradient that matter, if ReLU or dropout will zero some on their way back.
+    /// The others need not cross the network.
+    fn wanted(&mut self, mut x: Value) -> Option<Value> {
+        let (width, mut signs, mut dropouts) = (self.width(x), None, Vec::new());
+        while signs.is_none() {
+            let node = &self.nodes[x.0];
+            match node.op {
+                Op::Gate(0.0) => signs = Some(node.inputs[1]),
+                Op::Dropout { .. } => dropouts.push(node.op.clone()),
+                // A factor's own gradient is multiplied by the zeros too.
+                Op::Multiply | Op::Gain(_) => {}
+                Op::Combine(ref factors) if factors.len() == 1 => {}
+                _ => break,
+            }
+            x = node.inputs[0];
+        }
+        if dropouts.is_empty() {
+            return signs;
+        }
+        let ones = self.push(Op::Constant(1.0), &[], width);
+        let kept = dropouts.into_iter().fold(ones, |kept, dropout| self.apply(dropout, &[kept]));
+        let kept = signs.map_or(kept, |signs| self.apply(Op::Gate(0.0), &[kept, signs]));
+        Some(self.push(Op::Positive, &[kept], width.div_ceil(32)))
     }
 
     /// Sends the gradient of each maximum in `y` back to the entry of `x` that won it.

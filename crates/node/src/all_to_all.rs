@@ -11,11 +11,13 @@
 use std::cell::RefCell;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytemuck::Pod;
 use stratum_base::timeouts::POLL;
 use stratum_base::{Partition, lock};
+use stratum_kernels::packing::Unpacker;
 use stratum_wire::{Incoming, Outgoing};
 
 use crate::collective::Replicas;
@@ -56,6 +58,23 @@ struct Board<'a> {
     turns: Vec<[AtomicUsize; 2]>,
     /// By thread and way, the ticket of a turn that it sleeps for, or zero.
     sleepers: Vec<[AtomicUsize; 2]>,
+    waiting: Mutex<Waiting>,
+}
+
+/// Adds up the threads' time that is lost to links. While any sleeps for one, those with nothing left to do count too.
+struct Waiting {
+    asleep: i32,
+    idle: i32,
+    since: Instant,
+    total: Duration,
+}
+
+impl Waiting {
+    fn change(&mut self, more_asleep: i32, more_idle: i32) {
+        let (now, threads) = (Instant::now(), if self.asleep > 0 { self.asleep + self.idle } else { 0 });
+        self.total += (now - self.since) * threads as u32;
+        (self.asleep, self.idle, self.since) = (self.asleep + more_asleep, self.idle + more_idle, now);
+    }
 }
 
 impl<'a> Board<'a> {
@@ -137,7 +156,10 @@ impl Porter<'_> {
         });
         if moving.iter().flatten().all(|&(_, bytes)| bytes > 0) {
             let [readable, writable] = moving.map(|frame| Some(&*board.peer(frame?.0).link));
-            board.replicas.crew.bells[self.thread].wait(readable, writable, POLL)?;
+            lock(&board.waiting).change(1, 0);
+            let woken = board.replicas.crew.bells[self.thread].wait(readable, writable, POLL);
+            lock(&board.waiting).change(-1, 0);
+            woken?;
         }
         tickets.iter().for_each(|ticket| ticket.store(0, SeqCst));
         Ok(())
@@ -152,23 +174,43 @@ pub(crate) struct Turn<'t, 'a> {
 }
 
 impl Turn<'_, '_> {
+    /// Receives a frame whose size both ends know.
     pub fn receive<T: Pod>(self, frame: &mut [T]) -> Result<()> {
+        let (sender, due) = (self.partition, frame.len());
+        let found = self.receive_up_to(frame)?.len();
+        ensure!(found == due, "partition {sender} sent {found} items in place of {due}");
+        Ok(())
+    }
+
+    /// Receives a frame into the start of `room`, and returns it. Both ends must know whether it is empty, and
+    /// then so must `room` be.
+    pub fn receive_up_to<T: Pod>(self, room: &mut [T]) -> Result<&mut [T]> {
         let (porter, due) =
             (&mut *self.porter.borrow_mut(), Due { partition: self.partition, round: self.round });
         let (board, bytes, mut incoming) =
-            (porter.board, bytemuck::cast_slice_mut(frame), Incoming::default());
+            (porter.board, bytemuck::cast_slice_mut(room), Incoming::default());
         loop {
-            if board.has_turn(Way::In, due)
-                && (bytes.is_empty()
-                    || board.peer(due).try_receive(&mut incoming, due.round as u64, bytes)?)
-            {
+            let found = match (board.has_turn(Way::In, due), bytes.is_empty()) {
+                (false, _) => None,
+                (true, true) => Some(0),
+                (true, false) => board.peer(due).try_receive_up_to(&mut incoming, due.round as u64, bytes)?,
+            };
+            if let Some(found) = found {
                 board.pass_turn(Way::In, due);
-                return Ok(());
+                return Ok(&mut room[..found / size_of::<T>()]);
             }
             if !porter.advance(usize::MAX)? {
                 porter.sleep(Some((due, bytes.len())))?;
             }
         }
+    }
+
+    /// Receives a packed frame, unless it would have no rows. Returns its reader, and the checksum that it carries.
+    pub fn receive_packed(self, room: &mut [u32], rows: usize) -> Result<Option<(Unpacker<'_>, i64)>> {
+        let words = if rows == 0 { 0 } else { room.len() };
+        let frame = Unpacker::new(self.receive_up_to(&mut room[..words])?);
+        ensure!(frame.is_some() || rows == 0, "a packed frame lacks its end");
+        Ok(frame)
     }
 }
 
@@ -195,9 +237,16 @@ impl Replicas<'_> {
             rounds_to,
             turns: self.partitions().map(|_| Default::default()).collect(),
             sleepers: self.crew.bells.iter().map(|_| Default::default()).collect(),
+            waiting: Mutex::new(Waiting {
+                asleep: 0,
+                idle: self.crew.bells.len() as i32,
+                since: Instant::now(),
+                total: Duration::ZERO,
+            }),
         };
         let rounds = Queue::new(rounds.enumerate());
-        self.crew.run(self.generation, threads, |Desk { number, bench, outbox }| {
+        let outcome = self.crew.run(self.generation, threads, |Desk { number, bench, outbox }| {
+            lock(&board.waiting).change(0, -1);
             let porter = RefCell::new(Porter { board, thread: *number, outbox, held: None });
             rounds.drain(self.generation, |(round, task)| {
                 while porter.borrow_mut().advance(round + LEAD_ROUNDS)? {}
@@ -212,10 +261,13 @@ impl Replicas<'_> {
             loop {
                 while porter.advance(usize::MAX)? {}
                 if porter.held.is_none() {
+                    lock(&board.waiting).change(0, 1);
                     return Ok(());
                 }
                 porter.sleep(None)?;
             }
-        })
+        });
+        self.crew.count_link_wait(lock(&board.waiting).total);
+        outcome
     }
 }

@@ -50,7 +50,7 @@ pub(crate) struct Memory {
     pub grids: Grids,
     /// The finished sums of the rows that other partitions mirror.
     pub hub_sums: Vec<f32>,
-    /// Other partitions' scalars, for attention and a maximum's gradient.
+    /// What other partitions' vertices have told: their wanted columns, or scalars for attention and maxima.
     pub told: Vec<f32>,
 }
 
@@ -94,7 +94,7 @@ impl Cell {
             gradients: (0..layout.gradients).map(|_| zeros()).collect(),
             means: Guarded::new(Means::new()),
             packed: Packed::new(layout.packed_words)?,
-            grids: Grids::new(&part),
+            grids: Grids::new(&part, layout.grids_a_row),
             hub_sums: vec![0.0; layout.hub_words],
             told: vec![0.0; layout.told_words],
         };

@@ -1,10 +1,8 @@
 //! What a stage's replicas do together.
 
-use std::sync::Mutex;
-
 use anyhow::Result;
 use bytemuck::Pod;
-use stratum_base::{Partition, lock};
+use stratum_base::Partition;
 use stratum_kernels::binned::{self, Block};
 
 use crate::all_to_all::Due;
@@ -29,21 +27,16 @@ impl Replicas<'_> {
     /// Sends each other partition its `count_for` rows of `width`, which `row_for` finds, and fills `from`,
     /// which has a slice for each partition, with the rows that they send.
     ///
-    /// A frame's own checksum ends with its arrival, so `arrived` then gets its rows, with the number of the first.
+    /// A frame's own checksum ends with its arrival, so `arrived` then gets its rows.
     pub fn deliver<'r, T: Pod + Send + Sync>(
         self,
         width: usize,
         count_for: impl Fn(Partition) -> usize + Sync,
         row_for: impl Fn(Partition, usize) -> &'r [T] + Sync,
         from: Vec<&mut [T]>,
-        arrived: impl Fn(Partition, usize, &[T]) + Sync,
+        arrived: impl Fn(&[T]) + Sync,
     ) -> Result<()> {
         let frame_rows = self.crew.frame_bytes / (width * size_of::<T>());
-        let rounds = from.iter().map(|rows| rows.len().div_ceil(frame_rows * width)).max().unwrap_or(0);
-        let from: Vec<_> = from
-            .into_iter()
-            .map(|rows| Mutex::new(rows.chunks_mut(frame_rows * width).map(Some).collect::<Vec<_>>()))
-            .collect();
         self.all_to_all(
             |to| count_for(to).div_ceil(frame_rows),
             |post, Due { partition, round }| {
@@ -54,13 +47,12 @@ impl Replicas<'_> {
                 }
                 size_of_val(frame)
             },
-            0..rounds,
-            |_, round, turns| {
+            by_round(from, frame_rows * width),
+            |_, mut from, turns| {
                 for turn in turns {
-                    let frame = lock(&from[turn.partition.index()]).get_mut(round).and_then(Option::take);
-                    let (sender, frame) = (turn.partition, frame.unwrap_or_default());
+                    let frame = &mut *from[turn.partition.index()];
                     turn.receive(frame)?;
-                    arrived(sender, round * frame_rows, frame);
+                    arrived(frame);
                 }
                 Ok(())
             },
@@ -93,7 +85,7 @@ impl Replicas<'_> {
         )?;
         // Merging trusts a block's level, so those that were sent are checked too.
         shares.iter().chain([&own]).try_for_each(|share| check_sums(share))?;
-        self.deliver(1, |_| own.len(), |_, block| &own[block..=block], shares, |_, _, _| ())?;
+        self.deliver(1, |_| own.len(), |_, block| &own[block..=block], shares, |_| ())?;
         check_sums(blocks)
     }
 }
@@ -101,6 +93,16 @@ impl Replicas<'_> {
 /// Fails if a bit of some sums over vertices has flipped.
 pub(crate) fn check_sums(blocks: &[Block]) -> Result<()> {
     ensure_intact(binned::are_intact(blocks), "a sum over vertices")
+}
+
+/// Deals each partition's slice out to rounds, `length` at a time. A round has a part of each, which may be empty.
+pub(crate) fn by_round<T>(
+    mut all: Vec<&mut [T]>,
+    length: usize,
+) -> impl ExactSizeIterator<Item = Vec<&mut [T]>> {
+    let rounds = all.iter().map(|slice| slice.len().div_ceil(length)).max().unwrap_or(0);
+    (0..rounds)
+        .map(move |_| all.iter_mut().flat_map(|rest| rest.split_off_mut(..length.min(rest.len()))).collect())
 }
 
 /// Cuts consecutive slices of the given lengths from the start of `all`.

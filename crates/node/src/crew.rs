@@ -65,6 +65,8 @@ pub(crate) struct Crew {
     /// What wakes each thread from waiting on its links.
     pub bells: Vec<Waker>,
     pub frame_bytes: usize,
+    /// What the mean thread has lost to links, and no timeline has yet been told.
+    link_wait: Mutex<Duration>,
 }
 
 impl Crew {
@@ -85,7 +87,18 @@ impl Crew {
             desks: (0..threads).map(desk).collect::<Result<_>>()?,
             bells: (0..threads).map(|_| Waker::new()).collect::<Result<_, _>>()?,
             frame_bytes: 4 * layout.frame_words,
+            link_wait: Mutex::default(),
         })
+    }
+
+    /// Notes that the threads have waited this long for links, all together.
+    pub fn count_link_wait(&self, total: Duration) {
+        *lock(&self.link_wait) += total / self.desks.len() as u32;
+    }
+
+    /// How long the mean thread has waited for links since the last call.
+    pub fn take_link_wait(&self) -> Duration {
+        std::mem::take(&mut lock(&self.link_wait))
     }
 
     /// Each thread's desk, between runs.

@@ -1,4 +1,9 @@
 //! A layer's exchange: one exact sum over neighbours, across all of a stage's partitions.
+//!
+//! 1. Owners learn how large their vertices' terms are, wherever those are summed, and choose the grids.
+//! 2. They send their *requests* to the partitions that sum for them: the grid, and the columns that they want.
+//! 3. Those send integer partial sums, packed, and the owners add them up.
+//! 4. Owners send their hubs' totals to the mirrors.
 
 use std::ops::Range;
 
@@ -6,8 +11,8 @@ use anyhow::{Result, ensure};
 use bytemuck::Pod;
 use stratum_base::Corrupt;
 use stratum_kernels::neighbours::{self as sums, Grid, NARROW_TERMS, Sources};
-use stratum_kernels::partials::{Frame, Size};
-use stratum_kernels::{checksum, int8, scaled};
+use stratum_kernels::packing::{Packer, Wanted};
+use stratum_kernels::{checksum, int8, scaled, signs};
 use stratum_model::{Edges, Type};
 
 use crate::all_to_all::{Due, Turns};
@@ -26,21 +31,55 @@ const GRID_ROUND_ROWS: usize = 8192;
 /// How many partial sums ahead the total that one is added to is asked for.
 const ROWS_AHEAD: usize = 3;
 
-/// The grid of every sum that is made here.
+/// Room for the grids of every sum that is made here.
 pub(crate) struct Grids {
     owned: Vec<Grid>,
     remote: Vec<Grid>,
+    /// How many of `owned` the last exchange used.
+    used: usize,
 }
 
 impl Grids {
-    pub fn new(part: &Part) -> Self {
+    pub fn new(part: &Part, grids_a_row: usize) -> Self {
         let remote = part.routes(false).remote.len().max(part.routes(true).remote.len());
-        Self { owned: vec![Grid::default(); part.owned_rows()], remote: vec![Grid::default(); remote] }
+        let [owned, remote] =
+            [part.owned_rows(), remote].map(|rows| vec![Grid::default(); rows * grids_a_row]);
+        Self { owned, remote, used: 0 }
     }
 
     /// Whether every term of the last exchange's owned rows was finite.
     pub fn are_finite(&self) -> bool {
-        are_finite(&self.owned)
+        are_finite(&self.owned[..self.used])
+    }
+}
+
+/// How a vertex wants its sum made.
+#[derive(Clone, Copy)]
+pub(crate) struct Request<'a> {
+    /// One for the whole row, or one for each column.
+    grids: &'a [Grid],
+    wanted: Wanted<'a>,
+}
+
+/// Every list's request. Each pair is for the local lists and for the remote ones.
+pub(crate) struct Requests<'a> {
+    grids: [&'a [Grid]; 2],
+    grids_a_row: usize,
+    wanted: Option<[&'a [u32]; 2]>,
+    wanted_words: usize,
+}
+
+impl Requests<'_> {
+    #[inline]
+    pub fn of(&self, list: List) -> Request<'_> {
+        let (side, at) = match list {
+            List::Local(row) => (0, row),
+            List::Remote(list) => (1, list),
+        };
+        Request {
+            grids: &self.grids[side][at * self.grids_a_row..][..self.grids_a_row],
+            wanted: self.wanted.map(|bits| &bits[side][at * self.wanted_words..][..self.wanted_words]),
+        }
     }
 }
 
@@ -60,15 +99,17 @@ pub(crate) struct Exchange<'a> {
     pub x: &'a [f32],
     /// The greatest magnitude in each row of `x`, or with attention in each head's part of it.
     pub peaks: &'a [f32],
+    /// A bit for each entry of the result that is wanted, unless all are. The others are zero, and never travel.
+    pub wanted: Option<&'a [u32]>,
     /// What makes the terms, unless they are rows of `x`.
     pub messages: Option<Messages<'a>>,
 }
 
 impl Exchange<'_> {
-    /// Fills `out`, mirrors' rows included. No row of `x` leaves this node.
-    pub fn run(&self, out: &mut Matrix, grids: &mut Grids) -> Result<()> {
+    /// Fills `out`, mirrors' rows included. No row of `x` leaves this node. `told` is room for others' wanted columns.
+    pub fn run(&self, out: &mut Matrix, grids: &mut Grids, told: &mut [f32]) -> Result<()> {
         let [mut owned, mirrors] = out.sides();
-        self.sum_owned(owned.reborrow(), grids, |_, _, _| Ok(()))?;
+        self.sum_owned(owned.reborrow(), grids, told, |_, _, _| Ok(()))?;
         self.fill_mirrors(owned.rows, mirrors)
     }
 
@@ -77,60 +118,75 @@ impl Exchange<'_> {
         &self,
         owned: Blocks<'o>,
         grids: &mut Grids,
+        told: &mut [f32],
         then: impl Fn(&mut Bench, usize, Blocks<'o>) -> Result<()> + Sync,
     ) -> Result<()> {
-        let own_grids = self.find_grids(&mut grids.owned)?;
-        let told_grids = self.tell(own_grids.values, 1, &mut grids.remote)?;
-        let long = &self.sum_long_lists(|list| match list {
-            List::Local(row) => own_grids.values[row],
-            List::Remote(list) => told_grids.values[list],
-        })?;
+        let (grids_a_row, wanted_words) = (self.grids_a_row(), self.width.div_ceil(32));
+        grids.used = self.part.owned_rows() * grids_a_row;
+        let own_grids = self.find_grids(&mut grids.owned[..grids.used])?;
+        let told_grids = self.tell(own_grids.values, grids_a_row, &mut grids.remote)?;
+        let told = bytemuck::cast_slice_mut(told);
+        let told_wanted = self.wanted.map(|own| self.tell(own, wanted_words, told)).transpose()?;
+        let requests = &Requests {
+            grids: [own_grids.values, told_grids.values],
+            grids_a_row,
+            wanted: self.wanted.zip(told_wanted.as_ref()).map(|(own, told)| [own, told.values]),
+            wanted_words,
+        };
+        let long = &self.sum_long_lists(requests)?;
 
-        // Partial sums go to their owners, which add them to their own and turn the totals into floats.
         let round_rows = self.round_tiles * self.part.tile_rows;
         self.replicas.all_to_all(
             |to| self.part.ranks_of(to).len().div_ceil(self.round_tiles),
-            |post, due| self.make_frame(post, due, told_grids.values, long),
-            owned.runs(self.round_tiles).zip(own_grids.values.chunks(round_rows)).enumerate(),
-            |bench, (round, (mut out, grids)), turns| {
-                self.finish_round(&mut bench.post, round * round_rows, &mut out, grids, long, turns)?;
-                then(bench, round * round_rows, out)
+            |post, due| self.make_frame(post, due, requests, long),
+            owned.runs(self.round_tiles).zip((0..self.part.owned_rows()).step_by(round_rows)),
+            |bench, (mut out, first), turns| {
+                self.finish_round(&mut bench.post, first, &mut out, requests, long, turns)?;
+                then(bench, first, out)
             },
         )?;
+        told_wanted.iter().try_for_each(|wanted| wanted.verify("the columns that neighbours want"))?;
         [own_grids, told_grids].iter().try_for_each(|grids| grids.verify("the grids of sums over neighbours"))
+    }
+
+    fn grids_a_row(&self) -> usize {
+        if self.edges.column_scales { self.width } else { 1 }
     }
 
     /// Each owner learns the coarsest grid that any partition needs for each of its vertices.
     fn find_grids<'g>(&self, grids: &'g mut [Grid]) -> Result<Noted<'g, Grid>> {
-        let (routes, tiles) = (self.routes(), GRID_ROUND_ROWS.div_ceil(self.part.tile_rows));
+        let (routes, each) = (self.routes(), self.grids_a_row());
+        let tiles = if each == 1 { GRID_ROUND_ROWS.div_ceil(self.part.tile_rows) } else { self.round_tiles };
         let (round_rows, checksum) = (tiles * self.part.tile_rows, Checksum::default());
         self.replicas.all_to_all(
             |to| self.part.ranks_of(to).len().div_ceil(tiles),
             |post, due| {
                 let lists = self.lists_for(due, tiles);
-                let frame = post.frame_of(lists.len());
-                for (grid, list) in frame.iter_mut().zip(lists) {
-                    *grid = self.grid(&routes.remote, routes.remote.terms(list));
+                let frame = post.frame_of(lists.len() * each);
+                for (grids, list) in frame.chunks_exact_mut(each).zip(lists) {
+                    self.fit_grids(grids, &routes.remote, routes.remote.terms(list));
                 }
                 size_of_val(frame)
             },
-            grids.chunks_mut(round_rows).enumerate(),
+            grids.chunks_mut(round_rows * each).enumerate(),
             |Bench { post, .. }, (round, grids), turns| {
-                let (first, mut check) = (round * round_rows, 0);
-                for (row, grid) in (first..).zip(&mut *grids) {
-                    *grid = Grid::default();
-                    check += grid.raise(self.grid(&routes.local, self.local_terms(row)));
+                let rows = round * round_rows..round * round_rows + grids.len() / each;
+                for (row, grids) in rows.clone().zip(grids.chunks_exact_mut(each)) {
+                    self.fit_grids(grids, &routes.local, self.local_terms(row));
                 }
+                let mut check = checksum::bytes(grids);
                 for turn in turns {
-                    let awaited = routes.awaited(turn.partition, first..first + grids.len());
-                    let theirs = post.frame_of(awaited.len());
+                    let awaited = routes.awaited(turn.partition, rows.clone());
+                    let theirs = post.frame_of(awaited.len() * each);
                     turn.receive(theirs)?;
-                    for (sum, &theirs) in awaited.iter().zip(&*theirs) {
-                        check += grids[sum.row() - first].raise(theirs);
+                    for (sum, theirs) in awaited.iter().zip(theirs.chunks_exact(each)) {
+                        let own = grids[(sum.row() - rows.start) * each..].iter_mut().zip(theirs);
+                        check =
+                            own.fold(check, |check, (own, &theirs)| check.wrapping_add(own.raise(theirs)));
                     }
                 }
                 if self.operand == Type::Int8 {
-                    for (grid, vertex) in grids.iter_mut().zip(&self.part.vertices[first..]) {
+                    for (grid, vertex) in grids.iter_mut().zip(&self.part.vertices[rows]) {
                         check += grid.raise(grid.for_bytes(self.edges.degree(vertex)));
                     }
                 }
@@ -141,7 +197,7 @@ impl Exchange<'_> {
         Ok(Noted { values: grids, checksum: checksum.total() })
     }
 
-    /// Each owner tells a vertex's grid, or its `width` scalars, to the partitions that sum for the vertex.
+    /// Each owner tells `width` numbers of each vertex's to the partitions that sum for the vertex.
     pub fn tell<'t, T: Pod + Send + Sync>(
         &self,
         owned: &[T],
@@ -157,7 +213,7 @@ impl Exchange<'_> {
             |to| awaited[to.index()].len(),
             |to, index| &owned[awaited[to.index()][index].row() * width..][..width],
             split(told, lists.map(|lists| lists * width)),
-            |_, _, rows| checksum.add(checksum::bytes(rows)),
+            |rows| checksum.add(checksum::bytes(rows)),
         )?;
         Ok(Noted { values: told, checksum: checksum.total() })
     }
@@ -166,25 +222,26 @@ impl Exchange<'_> {
         &self,
         Post { frame, narrow, wide }: &mut Post,
         due: Due,
-        grids: &[Grid],
+        requests: &Requests,
         long: &[LongSum],
     ) -> usize {
         let (lists, due) = (&self.routes().remote, self.lists_for(due, self.round_tiles));
+        if due.is_empty() {
+            return 0;
+        }
         let (narrow, wide) = (&mut narrow[..self.width], &mut wide[..self.width]);
-        let size = |list| Size::for_terms(lists.terms(list).len());
-        let (mut frame, mut check) = (Frame::new(frame, self.width, due.clone().map(size)), 0i64);
+        let (mut packer, mut check) = (Packer::new(frame), 0i64);
         for list in due {
-            if size(list).is_wide() {
-                check =
-                    check.wrapping_add(self.wide_sum(wide, narrow, List::Remote(list), grids[list], long));
-                frame.put_wide(wide);
+            let (terms, request) = (lists.terms(list), requests.of(List::Remote(list)));
+            if terms.len() > NARROW_TERMS {
+                check = check.wrapping_add(self.wide_sum(wide, narrow, List::Remote(list), request, long));
+                packer.put_wide(wide, request.wanted);
             } else {
-                check = check.wrapping_add(self.narrow_sum(narrow, lists, lists.terms(list), grids[list]));
-                frame.put_narrow(narrow, size(list));
+                check = check.wrapping_add(self.narrow_sum(narrow, lists, terms, request));
+                packer.put(narrow, request.wanted);
             }
         }
-        frame.set_checksum(check);
-        size_of_val(frame.words())
+        size_of_val(packer.finish(check))
     }
 
     /// Narrow totals build up in place in `out`, and wide ones aside. Integer sums are exact, so the totals'
@@ -194,11 +251,13 @@ impl Exchange<'_> {
         Post { frame, wide, .. }: &mut Post,
         first: usize,
         out: &mut Blocks,
-        grids: &[Grid],
+        requests: &Requests,
         long: &[LongSum],
         turns: Turns,
     ) -> Result<()> {
-        let (routes, width, rows) = (self.routes(), self.width, first..first + grids.len());
+        let (routes, width) = (self.routes(), self.width);
+        let (rows, request) =
+            (first..first + out.rows.len() / width, |at| requests.of(List::Local(first + at)));
         let mut wide = wide.chunks_exact_mut(width);
         let mut wide: Vec<_> =
             rows.clone().map(|row| self.is_wide(row).then(|| wide.next()).flatten()).collect();
@@ -206,61 +265,70 @@ impl Exchange<'_> {
         out.overwrite(width, |at, row| {
             let narrow = bytemuck::cast_slice_mut(row);
             check = check.wrapping_add(match &mut wide[at] {
-                Some(wide) => self.wide_sum(wide, narrow, List::Local(first + at), grids[at], long),
-                None => self.narrow_sum(narrow, &routes.local, self.local_terms(first + at), grids[at]),
+                Some(wide) => self.wide_sum(wide, narrow, List::Local(first + at), request(at), long),
+                None => self.narrow_sum(narrow, &routes.local, self.local_terms(first + at), request(at)),
             });
         })?;
         let narrow: &mut [i32] = bytemuck::cast_slice_mut(out.rows);
         for turn in turns {
             let awaited = routes.awaited(turn.partition, rows.clone());
-            let mut frame = Frame::new(frame, width, awaited.iter().map(|sum| sum.size()));
-            turn.receive(frame.words())?;
-            for (index, sum) in awaited.iter().enumerate() {
-                awaited
-                    .get(index + ROWS_AHEAD)
-                    .inspect(|later| scaled::fetch(narrow, later.row() - first, width));
+            let Some((mut frame, theirs)) = turn.receive_packed(frame, awaited.len())? else { continue };
+            for (index, sum) in awaited.iter().enumerate().rev() {
+                scaled::fetch(narrow, awaited[index.saturating_sub(ROWS_AHEAD)].row() - first, width);
                 let at = sum.row() - first;
                 match &mut wide[at] {
-                    Some(wide) => frame.add_to_wide(wide, sum.size()),
-                    None => frame.add_to_narrow(&mut narrow[at * width..][..width], sum.size()),
+                    Some(wide) => frame.add_to_wide(wide, sum.is_wide(), request(at).wanted),
+                    None => frame.add_to(&mut narrow[at * width..][..width], request(at).wanted),
                 }
             }
-            check = check.wrapping_add(frame.checksum());
+            check = check.wrapping_add(theirs);
         }
         out.fill_and_seal(width, |at, row| {
             check = check.wrapping_sub(match &wide[at] {
-                Some(wide) => sums::finish_wide(row, wide, grids[at]),
-                None => sums::finish_narrow(row, grids[at]),
+                Some(wide) => sums::finish_wide(row, wide, request(at).grids),
+                None => sums::finish_narrow(row, request(at).grids),
             });
         });
         // A term that is not finite overflows its bits. It is reported as what it is, after the exchange.
         ensure!(
-            check == 0 || !are_finite(grids),
+            check == 0 || !(0..rows.len()).all(|at| are_finite(request(at).grids)),
             Corrupt("a sum over neighbours disagrees with the checksums of its parts".into())
         );
         Ok(())
     }
 
     /// Sets `sum`, and returns its checksum.
-    fn narrow_sum(&self, sum: &mut [i32], lists: &Lists, terms: Range<usize>, grid: Grid) -> i64 {
-        let (rows, list) = (self.x, &lists.sources[..]);
+    fn narrow_sum(&self, sum: &mut [i32], lists: &Lists, terms: Range<usize>, request: Request) -> i64 {
+        let (rows, list, grid) = (self.x, &lists.sources[..], request.grids[0]);
         match (self.is_plain(), self.operand) {
-            (true, Type::Float32) => return Sources { rows, list }.sum(sum, terms, grid),
+            _ if self.edges.column_scales => {
+                sum.fill(0);
+                self.column_terms(lists, terms, |terms| terms.add_to(sum, request.grids));
+            }
+            (true, Type::Float32) => Sources { rows, list }.sum(sum, terms, grid),
             (true, Type::Int8) => int8::Sources { rows, list }.sum(sum, terms, grid),
             (false, _) => self.scaled_sum(sum, lists, terms, grid),
         }
+        request.wanted.inspect(|bits| signs::keep(sum, bits));
         checksum::narrow(sum)
     }
 
     /// Sets `sum`, from among the `long` ones if it is there, and returns its checksum.
-    fn wide_sum(&self, sum: &mut [i64], narrow: &mut [i32], list: List, grid: Grid, long: &[LongSum]) -> i64 {
+    fn wide_sum(
+        &self,
+        sum: &mut [i64],
+        narrow: &mut [i32],
+        list: List,
+        request: Request,
+        long: &[LongSum],
+    ) -> i64 {
         if let Some(made) = long.iter().find(|made| made.list == list) {
             sum.copy_from_slice(&made.sum);
             return made.checksum;
         }
         let (lists, terms) = self.terms(list);
         sum.fill(0);
-        self.add_terms(sum, narrow, lists, terms, grid)
+        self.add_terms(sum, narrow, lists, terms, request)
     }
 
     /// Adds to `sum`, a narrow sum at a time, and returns the checksum of what it added.
@@ -270,21 +338,27 @@ impl Exchange<'_> {
         narrow: &mut [i32],
         lists: &Lists,
         terms: Range<usize>,
-        grid: Grid,
+        request: Request,
     ) -> i64 {
         terms.clone().step_by(NARROW_TERMS).fold(0, |check: i64, start| {
-            let more = self.narrow_sum(narrow, lists, start..terms.end.min(start + NARROW_TERMS), grid);
+            let more = self.narrow_sum(narrow, lists, start..terms.end.min(start + NARROW_TERMS), request);
             sums::add_to_wide(sum, narrow);
             check.wrapping_add(more)
         })
     }
 
-    fn grid(&self, lists: &Lists, terms: Range<usize>) -> Grid {
-        if !self.is_plain() {
-            return self.scaled_grid(lists, terms);
+    /// Sets a list's grids to the finest that hold its terms.
+    #[inline]
+    fn fit_grids(&self, grids: &mut [Grid], lists: &Lists, terms: Range<usize>) {
+        if self.edges.column_scales {
+            grids.fill(Grid::default());
+            self.column_terms(lists, terms, |terms| terms.raise(grids));
+        } else if self.is_plain() {
+            let each = lists.sources[terms].iter().map(|&source| Grid::holding(self.peaks[source as usize]));
+            grids[0] = each.max().unwrap_or_default();
+        } else {
+            grids[0] = self.scaled_grid(lists, terms);
         }
-        let grids = lists.sources[terms].iter().map(|&source| Grid::holding(self.peaks[source as usize]));
-        grids.max().unwrap_or_default()
     }
 
     /// Whether every edge counts, with a weight of one.

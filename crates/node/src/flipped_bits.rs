@@ -14,7 +14,7 @@ use crate::cell::{Cell, Memory};
 use crate::collective::Replicas;
 use crate::control::{FaultKind, Report, Setup};
 use crate::generation::{Generation, Reporter};
-use crate::handoff::carry;
+use crate::handoff::Parcel;
 use crate::mesh::Mesh;
 use crate::pool::Matrix;
 use crate::steps::{Run, Steps};
@@ -145,11 +145,12 @@ fn a_sender_finds_its_own_flipped_rows_and_withholds_their_seals() -> Result<()>
     let width = *cell.layout.matrices.keys().next().expect("there are matrices");
     let mut matrix = cell.pool.take(width).expect("it is free");
     matrix.sides().iter_mut().for_each(|side| side.fill_and_seal(width, |_, row| row.fill(1.0)));
-    carry(&matrix, |_| Ok(()))?;
+    let (seals, mut parcel) = (matrix.seals.clone(), Parcel::plain(matrix));
+    parcel.carry(|_| Ok(()))?;
 
-    matrix.rows[0] = 1.0f32.next_up();
-    let error = carry(&matrix, |frame| {
-        assert_ne!(frame, bytemuck::cast_slice::<_, u8>(&matrix.seals));
+    parcel.matrix.rows[0] = 1.0f32.next_up();
+    let error = parcel.carry(|frame| {
+        assert_ne!(frame, bytemuck::cast_slice::<_, u8>(&seals));
         Ok(())
     });
     assert!(error.unwrap_err().is::<Corrupt>());

@@ -2,22 +2,25 @@
 //!
 //! Matrices leave on a thread of their own. Neighbouring stages in a full pipeline send to each other at the
 //! same moment, and a stage has its optimizer step to take while its gradients travel.
+//!
+//! Between machines a matrix is packed where it lies, a frame's worth at a time. Within one, copying is cheaper.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytemuck::{cast_slice, cast_slice_mut};
 use stratum_base::Stage;
-use stratum_plan::STACK_BYTES;
+use stratum_kernels::checksum;
+use stratum_kernels::packing::{Packer, Unpacker};
+use stratum_plan::{HANDOFF_WORDS, STACK_BYTES};
 
+use crate::collective::Replicas;
 use crate::generation::Generation;
 use crate::mesh::{Mesh, Peer};
 use crate::pool::Matrix;
-
-/// Small enough to be checksummed and copied while in cache.
-const FRAME_BYTES: usize = 256 << 10;
+use crate::seals::ensure_intact;
 
 /// Which way a hand-off travels.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -49,43 +52,62 @@ pub(crate) struct Courier {
     under_way: Option<(Flow, JoinHandle<()>)>,
 }
 
-/// What one frame carries of a matrix.
-enum Frame {
-    Rows(Range<usize>),
-    Seals,
+/// A matrix that is ready to leave.
+pub(crate) struct Parcel {
+    pub matrix: Matrix,
+    /// If it is packed, the words that each frame now has, and their checksum.
+    packed: Option<Vec<(usize, u32)>>,
 }
 
-impl Frame {
-    /// A matrix's frames, in the order in which they travel.
-    fn all(matrix: &Matrix) -> impl Iterator<Item = Self> + use<> {
-        matrix.pieces(FRAME_BYTES / size_of::<f32>()).map(Frame::Rows).chain([Frame::Seals])
+impl Parcel {
+    pub fn plain(matrix: Matrix) -> Self {
+        Self { matrix, packed: None }
     }
 
-    fn of<'a>(&self, matrix: &'a Matrix) -> &'a [u8] {
-        match self {
-            Frame::Rows(words) => cast_slice(&matrix.rows[words.clone()]),
-            Frame::Seals => cast_slice(&matrix.seals),
-        }
+    /// A frame that packing would not shorten stays as it is, which its length shows.
+    fn packed(mut matrix: Matrix, Replicas { crew, generation, .. }: Replicas) -> Result<Self> {
+        crew.share(generation, matrix.pieces(HANDOFF_WORDS), |_, words| matrix.verify(words))?;
+        matrix.unchecked = false;
+        let (used, mut packed) = (matrix.used_words(), vec![(0, 0); matrix.pieces(HANDOFF_WORDS).len()]);
+        crew.share(
+            generation,
+            matrix.rows[..used].chunks_mut(HANDOFF_WORDS).zip(&mut packed),
+            |bench, (rows, noted)| {
+                let mut packer = Packer::new(&mut bench.post.frame);
+                packer.put_floats(rows);
+                let words = packer.finish(0);
+                let length = words.len().min(rows.len());
+                if length < rows.len() {
+                    rows[..length].copy_from_slice(cast_slice(words));
+                }
+                *noted = (length, checksum::words(&rows[..length]));
+                Ok(())
+            },
+        )?;
+        Ok(Self { matrix, packed: Some(packed) })
     }
 
-    fn of_mut(self, matrix: &mut Matrix) -> &mut [u8] {
-        match self {
-            Frame::Rows(words) => cast_slice_mut(&mut matrix.rows[words]),
-            Frame::Seals => cast_slice_mut(&mut matrix.seals),
-        }
+    /// Where the frames of its rows are.
+    fn frames(&self) -> impl Iterator<Item = Range<usize>> {
+        self.matrix.pieces(HANDOFF_WORDS).enumerate().map(|(at, words)| match &self.packed {
+            Some(packed) => words.start..words.start + packed[at].0,
+            None => words,
+        })
     }
-}
 
-/// Rows are checked once they have gone, and before their seals do. A bit that flipped here is then never
-/// blamed on the receiver.
-pub(crate) fn carry(matrix: &Matrix, mut send: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
-    for frame in Frame::all(matrix) {
-        send(frame.of(matrix))?;
-        if let Frame::Rows(words) = frame {
-            matrix.verify(words)?;
+    /// Rows are checked once they have gone, and before their seals do. A bit that flipped here is then never
+    /// blamed on the receiver.
+    pub fn carry(&self, mut send: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        for (at, words) in self.frames().enumerate() {
+            let rows = &self.matrix.rows[words.clone()];
+            send(cast_slice(rows))?;
+            match &self.packed {
+                Some(packed) => ensure_intact(checksum::words(rows) == packed[at].1, "a hand-off")?,
+                None => self.matrix.verify(words)?,
+            }
         }
+        send(cast_slice(&self.matrix.seals))
     }
-    Ok(())
 }
 
 impl Courier {
@@ -94,11 +116,23 @@ impl Courier {
     }
 
     /// Starts sending, if there is a stage that way. The matrices go back to the pool once they are sent.
-    pub fn send(&mut self, flow: Flow, tag: u64, note: Vec<f64>, matrices: Vec<Matrix>) -> Result<()> {
+    pub fn send(
+        &mut self,
+        replicas: Replicas,
+        flow: Flow,
+        tag: u64,
+        note: Vec<f64>,
+        matrices: Vec<Matrix>,
+    ) -> Result<()> {
         let Some(peer) = flow.receiver(&self.mesh) else { return Ok(()) };
         peer.count(cast_slice(&note));
-        for matrix in &matrices {
-            Frame::all(matrix).for_each(|frame| peer.count(frame.of(matrix)));
+        let wrap = |matrix| {
+            if peer.is_remote { Parcel::packed(matrix, replicas) } else { Ok(Parcel::plain(matrix)) }
+        };
+        let parcels = matrices.into_iter().map(wrap).collect::<Result<Vec<_>>>()?;
+        for parcel in &parcels {
+            parcel.frames().for_each(|words| peer.count(cast_slice(&parcel.matrix.rows[words])));
+            peer.count(cast_slice(&parcel.matrix.seals));
         }
         self.finish()?;
         let (mesh, generation) = (self.mesh.clone(), self.generation.clone());
@@ -107,7 +141,7 @@ impl Courier {
                 let peer = flow.receiver(&mesh).expect("it was there above");
                 let send = |frame: &[u8]| peer.send_counted(tag, frame);
                 let sent =
-                    send(cast_slice(&note)).and_then(|()| matrices.iter().try_for_each(|it| carry(it, send)));
+                    send(cast_slice(&note)).and_then(|()| parcels.iter().try_for_each(|it| it.carry(send)));
                 sent.unwrap_or_else(|error| generation.fail(&error));
             });
         self.under_way = Some((flow, thread?));
@@ -128,9 +162,20 @@ impl Courier {
     }
 
     /// Receives one of the matrices that follow a note.
-    pub fn receive(&self, flow: Flow, tag: u64, matrix: &mut Matrix) -> Result<()> {
+    pub fn receive(&self, replicas: Replicas, flow: Flow, tag: u64, matrix: &mut Matrix) -> Result<()> {
         let peer = flow.sender(&self.mesh).expect("only a stage with a neighbour has inbound matrices");
-        Frame::all(matrix).try_for_each(|frame| peer.receive(tag, frame.of_mut(matrix)))
+        let (used, mut packed) = (matrix.used_words(), Vec::new());
+        for rows in matrix.rows[..used].chunks_mut(HANDOFF_WORDS) {
+            let length = peer.receive_up_to(tag, cast_slice_mut(rows))? / size_of::<f32>();
+            packed.extend((length < rows.len()).then_some((rows, length)));
+        }
+        peer.receive(tag, cast_slice_mut(&mut matrix.seals))?;
+        replicas.crew.share(replicas.generation, packed.into_iter(), |bench, (rows, length)| {
+            let words = bench.post.frame_of(length);
+            words.copy_from_slice(cast_slice(&rows[..length]));
+            Unpacker::new(words).context("a packed hand-off lacks its end")?.0.take_floats(rows);
+            Ok(())
+        })
     }
 
     /// Which way the last hand-off went, unless it is known to have been sent.

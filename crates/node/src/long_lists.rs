@@ -7,11 +7,11 @@ use std::sync::Mutex;
 
 use anyhow::Result;
 use stratum_base::lock;
-use stratum_kernels::neighbours::{Grid, NARROW_TERMS};
+use stratum_kernels::neighbours::NARROW_TERMS;
 
 use crate::collective::Replicas;
 use crate::crew::{Bench, Post};
-use crate::exchange::Exchange;
+use crate::exchange::{Exchange, Requests};
 use crate::routes::List;
 
 /// The terms of the longest list that are taken before the others catch up. Their rows stay in cache.
@@ -29,7 +29,7 @@ pub(crate) struct LongSum {
 
 impl Exchange<'_> {
     /// Sums each of [`Routes::longest`](crate::routes::Routes::longest) that a thread has room for.
-    pub fn sum_long_lists(&self, grid_of: impl Fn(List) -> Grid + Sync) -> Result<Vec<LongSum>> {
+    pub fn sum_long_lists(&self, requests: &Requests) -> Result<Vec<LongSum>> {
         let (longest, width) = (&self.routes().longest, self.width);
         let longest = &longest[..longest.len().min(self.round_tiles * self.part.tile_rows)];
         let slices =
@@ -47,7 +47,8 @@ impl Exchange<'_> {
                 {
                     let (lists, terms) = self.terms(list);
                     let [start, end] = [slice, slice + 1].map(|cut| terms.start + terms.len() * cut / slices);
-                    let more = self.add_terms(sum, &mut narrow[..width], lists, start..end, grid_of(list));
+                    let more =
+                        self.add_terms(sum, &mut narrow[..width], lists, start..end, requests.of(list));
                     *checksum = checksum.wrapping_add(more);
                 }
             }

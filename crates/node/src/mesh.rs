@@ -27,6 +27,8 @@ const _: () = assert!(
 /// The link with one node.
 pub(crate) struct Peer {
     machine: u32,
+    /// Whether that is another machine than this node's.
+    pub is_remote: bool,
     pub link: Arc<Channel>,
     bytes_sent: AtomicU64,
 }
@@ -69,21 +71,13 @@ impl Peer {
         Ok(gone)
     }
 
-    /// Goes on receiving a frame from a replica, and returns whether it has come.
-    pub fn try_receive(&self, frame: &mut Incoming, tag: u64, into: &mut [u8]) -> Result<bool> {
-        let found = self.link.try_recv(frame, into).map_err(|error| self.broke(error))?;
-        found.map_or(Ok(false), |found| self.expect(found, (tag, into.len())).map(|()| true))
-    }
-
     /// Like [`receive`](Self::receive), but the frame may be shorter than `into`. Returns its length.
-    #[allow(dead_code)]
     pub fn receive_up_to(&self, tag: u64, into: &mut [u8]) -> Result<usize> {
         let found = self.link.recv(into).map_err(|error| self.broke(error))?;
         self.expect(found, (tag, found.1)).map(|()| found.1)
     }
 
-    /// Like [`try_receive`](Self::try_receive), but the frame may be shorter than `into`. Returns its length.
-    #[allow(dead_code)]
+    /// Goes on receiving a frame from a replica, and returns its length once it has come.
     pub fn try_receive_up_to(
         &self,
         frame: &mut Incoming,
@@ -122,6 +116,7 @@ impl Mesh {
         let peer = |node: NodeId| {
             (node != me).then(|| Peer {
                 machine: plan.cells[node.index()].machine,
+                is_remote: plan.cells[node.index()].machine != plan.cells[me.index()].machine,
                 link: Arc::new(Channel::new(node, start.peers[node.index()], cell.layout.window_bytes)),
                 bytes_sent: AtomicU64::new(0),
             })

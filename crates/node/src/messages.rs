@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use anyhow::Result;
+use stratum_kernels::columns::ColumnTerms;
 use stratum_kernels::neighbours::Grid;
 use stratum_kernels::scaled::{self, Terms};
 use stratum_kernels::{int8, maximum};
@@ -52,7 +53,7 @@ impl Exchange<'_> {
     ) -> Result<()> {
         let told = self.tell(own.0, own.1, told)?;
         let messages = Messages { op, beside, own, told: Columns(told.values, own.1) };
-        Exchange { messages: Some(messages), ..self }.run(out, grids)?;
+        Exchange { messages: Some(messages), ..self }.run(out, grids, &mut [])?;
         told.verify("neighbours' scalars")
     }
 
@@ -63,9 +64,23 @@ impl Exchange<'_> {
         grid
     }
 
+    /// Visits a list's terms, for sums with a grid for each column.
+    pub fn column_terms(&self, lists: &Lists, terms: Range<usize>, mut visit: impl FnMut(ColumnTerms)) {
+        let fetch = |source| scaled::fetch(self.x, source, self.width);
+        self.each_batch(lists, terms, fetch, |terms, own| {
+            let winners = self.winners().map(|names| (names, own[0].to_bits()));
+            visit(ColumnTerms { terms, rows: self.x, winners });
+        });
+    }
+
+    /// For a maximum's gradient, who won each entry.
+    fn winners(&self) -> Option<&[f32]> {
+        self.messages.filter(|m| matches!(m.op, Op::Route { .. })).map(|m| m.beside.0)
+    }
+
     /// Sets `sum` to that of all or part of a list.
     pub fn scaled_sum(&self, sum: &mut [i32], lists: &Lists, terms: Range<usize>, grid: Grid) {
-        let winners = self.messages.filter(|m| matches!(m.op, Op::Route { .. })).map(|m| m.beside.0);
+        let winners = self.winners();
         let words = self.operand.words(self.width);
         let fetch = |source| {
             [self.x].into_iter().chain(winners).for_each(|rows| scaled::fetch(rows, source, words));

@@ -5,8 +5,11 @@ use std::sync::Mutex;
 use anyhow::Result;
 use stratum_base::lock;
 use stratum_kernels::checksum;
+use stratum_kernels::packing::Packer;
 
-use crate::collective::{Replicas, split};
+use crate::all_to_all::Due;
+use crate::collective::{Replicas, by_round, split};
+use crate::crew::Bench;
 use crate::exchange::Exchange;
 use crate::part::Part;
 use crate::seals::{Blocks, Checksum, ensure_intact, seal_of};
@@ -14,35 +17,51 @@ use crate::seals::{Blocks, Checksum, ensure_intact, seal_of};
 impl Exchange<'_> {
     /// Fills `mirrors` from their owners' `owned` rows, and seals them.
     pub fn fill_mirrors(&self, owned: &[f32], mirrors: Blocks) -> Result<()> {
-        self.fill_mirrors_from(|row| &owned[row * self.width..], mirrors)
+        let width = mirrors.block_words / self.part.tile_rows;
+        self.fill_mirrors_from(|row| &owned[row * width..][..width], mirrors)
     }
 
-    /// `from_row` gives memory that starts with an owned row.
     fn fill_mirrors_from<'s>(
         &self,
-        from_row: impl Fn(usize) -> &'s [f32] + Sync,
+        owned_row: impl Fn(usize) -> &'s [f32] + Sync,
         mut mirrors: Blocks,
     ) -> Result<()> {
-        let (Replicas { crew, generation, .. }, Part { mirrored, first_mirrors, .. }) =
+        let (Replicas { crew, generation, .. }, Part { mirrored, first_mirrors, tile_rows, .. }) =
             (self.replicas, self.part);
         crew.share(generation, mirrors.reborrow().runs(self.round_tiles), |_, mut run| run.unseal())?;
-        let (Blocks { rows, seals, block_words }, width) = (mirrors, self.width);
+        let Blocks { rows, seals, block_words } = mirrors;
+        let (width, frame_rows) = (block_words / tile_rows, self.round_tiles * tile_rows);
         let checksums = Vec::from_iter(seals.iter().map(|_| Checksum::default()));
-        self.replicas.deliver(
-            width,
-            |to| mirrored[to.index()].len(),
-            |to, index| &from_row(mirrored[to.index()][index] as usize)[..width],
-            split(rows, first_mirrors.windows(2).map(|ends| (ends[1] - ends[0]) * width)),
-            // Rows are sealed as they come, since the last partition's may be long in coming.
-            |owner, first, rows| {
-                let start = (first_mirrors[owner.index()] + first) * width;
-                let (head, rest) = rows.split_at(rows.len().min(block_words - start % block_words));
-                let pieces = [head].into_iter().chain(rest.chunks(block_words));
-                checksums
-                    .iter()
-                    .skip(start / block_words)
-                    .zip(pieces)
-                    .for_each(|(sum, piece)| sum.add(checksum::words(piece)));
+        let counts = first_mirrors.windows(2).map(|ends| (ends[1] - ends[0]) * width);
+        let rounds = by_round(split(rows, counts), frame_rows * width);
+        self.replicas.all_to_all(
+            |to| mirrored[to.index()].len().div_ceil(frame_rows),
+            |post, Due { partition, round }| {
+                let (mut packer, mut check) = (Packer::new(&mut post.frame), 0u32);
+                for &hub in mirrored[partition.index()].iter().skip(round * frame_rows).take(frame_rows) {
+                    check = check.wrapping_add(checksum::words(owned_row(hub as usize)));
+                    packer.put_floats(owned_row(hub as usize));
+                }
+                size_of_val(packer.finish(check.into()))
+            },
+            rounds.enumerate(),
+            |Bench { post, .. }, (round, mut from), turns| {
+                for turn in turns {
+                    let first = first_mirrors[turn.partition.index()] + round * frame_rows;
+                    let rows = from[turn.partition.index()].chunks_exact_mut(width);
+                    let Some((mut frame, theirs)) = turn.receive_packed(&mut post.frame, rows.len())? else {
+                        continue;
+                    };
+                    // Rows are sealed as they come, since the last partition's may be long in coming.
+                    let found = rows.enumerate().rev().map(|(at, row)| {
+                        frame.take_floats(row);
+                        let found = checksum::words(row);
+                        checksums[(first + at) / tile_rows].add(found);
+                        found
+                    });
+                    ensure_intact(i64::from(found.fold(0, u32::wrapping_add)) == theirs, "a hub's sum")?;
+                }
+                Ok(())
             },
         )?;
         seals.iter_mut().zip(checksums).for_each(|(seal, checksum)| *seal = seal_of(checksum.total()));
@@ -53,15 +72,18 @@ impl Exchange<'_> {
 /// Copies of the sums that mirrors need, for when a fused pass may write over the sums themselves.
 pub(crate) struct HubSums<'a> {
     exchange: &'a Exchange<'a>,
+    /// The words in a row.
+    width: usize,
     /// The copies, and the checksum of those made so far.
     kept: Mutex<(&'a mut [f32], u32)>,
 }
 
 impl<'a> HubSums<'a> {
-    pub fn new(exchange: &'a Exchange<'a>, room: &'a mut [f32]) -> Self {
+    pub fn new(exchange: &'a Exchange<'a>, room: &'a mut [f32], width: usize) -> Self {
         Self {
             exchange,
-            kept: Mutex::new((&mut room[..exchange.part.mirrored_rows.len() * exchange.width], 0)),
+            width,
+            kept: Mutex::new((&mut room[..exchange.part.mirrored_rows.len() * width], 0)),
         }
     }
 
@@ -71,7 +93,7 @@ impl<'a> HubSums<'a> {
 
     /// Copies the hubs among `sums`, which start at row `first`.
     pub fn keep(&self, first: usize, sums: &[f32]) {
-        let (hubs, width) = (&self.exchange.part.mirrored_rows, self.exchange.width);
+        let (hubs, width) = (&self.exchange.part.mirrored_rows, self.width);
         for at in self.position(first)..self.position(first + sums.len() / width) {
             let ((copies, total), sum) =
                 (&mut *lock(&self.kept), &sums[(hubs[at] as usize - first) * width..][..width]);
@@ -84,7 +106,7 @@ impl<'a> HubSums<'a> {
     pub fn deliver(self, mirrors: Blocks) -> Result<()> {
         let (copies, total) = &*lock(&self.kept);
         self.exchange
-            .fill_mirrors_from(|row| &copies[self.position(row) * self.exchange.width..], mirrors)?;
+            .fill_mirrors_from(|row| &copies[self.position(row) * self.width..][..self.width], mirrors)?;
         ensure_intact(checksum::words(copies) == *total, "a hub's sum")
     }
 }

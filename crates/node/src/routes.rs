@@ -7,7 +7,7 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 use stratum_base::Partition;
 use stratum_graph::{Direction, Meta, TileEdges};
-use stratum_kernels::partials::Size;
+use stratum_kernels::neighbours::NARROW_TERMS;
 use stratum_model::Loops;
 use stratum_plan::{Flow, MOST_LONG_LISTS};
 
@@ -21,7 +21,7 @@ pub(crate) const EVERY_TYPE: u16 = u16::MAX;
 const LONG_TERMS: usize = 4096;
 
 /// The most vertices in a partition, as [`Awaited`] takes one word.
-const MOST_ROWS: u64 = 1 << (32 - Size::CODE_BITS);
+const MOST_ROWS: u64 = 1 << 31;
 
 /// Lists of local rows to sum, end to end.
 pub(crate) struct Lists {
@@ -81,18 +81,18 @@ impl Lists {
     }
 }
 
-/// A partial sum that another partition sends: an owned row, and the sum's size.
+/// A partial sum that another partition sends: an owned row, and whether the sum is wide.
 #[derive(Clone, Copy, bytemuck::NoUninit)]
 #[repr(transparent)]
 pub(crate) struct Awaited(u32);
 
 impl Awaited {
     pub fn row(self) -> usize {
-        (self.0 >> Size::CODE_BITS) as usize
+        (self.0 >> 1) as usize
     }
 
-    pub fn size(self) -> Size {
-        Size::from_code(self.0)
+    pub fn is_wide(self) -> bool {
+        self.0 & 1 == 1
     }
 }
 
@@ -203,7 +203,7 @@ fn gathered(
             }
             let (sums, terms) = (&mut awaited[site.index()], &mut terms_from[site.index()]);
             *terms = if sums.pop_if(|sum| sum.row() == row as usize).is_some() { *terms + 1 } else { 1 };
-            sums.push(Awaited(row << Size::CODE_BITS | Size::for_terms(*terms).code()));
+            sums.push(Awaited(row << 1 | u32::from(*terms > NARROW_TERMS)));
         }
         local.push(Term { source: row, weight: 1.0, edge_type: EVERY_TYPE });
         local.end_list();

@@ -76,6 +76,19 @@ pub(crate) fn work(
     outcome
 }
 
+/// Adds up the replicas' `blocks`, on the timeline.
+fn all_reduce(
+    replicas: Replicas,
+    timeline: &Timeline,
+    batch: u64,
+    blocks: &mut [binned::Block],
+) -> Result<()> {
+    let _timer = timeline.time("reduce", batch);
+    replicas.all_reduce(blocks)?;
+    timeline.add_link_wait(replicas.crew.take_link_wait(), batch);
+    Ok(())
+}
+
 impl<'a> Trainer<'a> {
     fn train(&mut self, first: u64) -> Result<()> {
         let setup = &self.cell.setup;
@@ -137,12 +150,12 @@ impl<'a> Trainer<'a> {
 
     /// Finds what each batch's loss is divided by.
     fn weigh_batches(&mut self) -> Result<()> {
-        let Memory { objective, sums, .. } = self.memory;
+        let Memory { objective, sums, state, .. } = self.memory;
         binned::clear(&mut sums.tally);
         let part = &self.cell.part;
         (0..part.tiles.len())
             .try_for_each(|block| objective.add_masses(&part.rows(block), &mut sums.tally))?;
-        self.replicas.all_reduce(&mut sums.tally)?;
+        all_reduce(self.replicas, self.timeline, state.version(), &mut sums.tally)?;
         objective.set_masses(&sums.tally);
         Ok(())
     }
@@ -171,7 +184,7 @@ impl<'a> Trainer<'a> {
         let receiving = self.timeline.time_with("hand-off", tag, sender);
         for &slot in &routine.inbound {
             let matrix = self.cell.pool.take(routine.slots[slot]).context("the budget lacks a matrix")?;
-            self.courier.receive(flow, tag, slots[slot].insert(matrix))?;
+            self.courier.receive(self.replicas, flow, tag, slots[slot].insert(matrix))?;
         }
         drop(receiving);
         self.finish_sending(tag)?;
@@ -192,7 +205,7 @@ impl<'a> Trainer<'a> {
     fn send(&mut self, flow: Flow, tag: u64, note: Vec<f64>, matrices: Vec<Matrix>) -> Result<()> {
         let [_, receiver] = self.neighbours(flow);
         let _timer = self.timeline.time_with("send", tag, receiver);
-        self.courier.send(flow, tag, note, matrices)
+        self.courier.send(self.replicas, flow, tag, note, matrices)
     }
 
     /// Waits for a neighbour to take the last hand-off.
@@ -228,7 +241,7 @@ impl<'a> Trainer<'a> {
         self.send(Flow::Forward, batch, Vec::new(), outbound)?;
         if self.is_last() {
             let (model, tally) = (&self.cell.setup.model, &mut self.memory.sums.tally[..1]);
-            self.replicas.all_reduce(tally)?;
+            all_reduce(self.replicas, self.timeline, batch, tally)?;
             let loss = self.memory.objective.mean_loss(batch, tally);
             ensure!(loss.is_finite(), diverged(model, "the loss", model.layers() - 1, run.epoch));
             self.record(run.epoch, |done| *done.loss.get_or_insert(0.0) += loss)?;
@@ -260,6 +273,7 @@ impl<'a> Trainer<'a> {
         let summed = sums.finish_gradient(self.replicas, &mut gradients[lane])?;
         let tracked = means::track(&mut gradients[lane], &setup.model, means.read()?);
         self.gradient_checksums.push_back(summed.wrapping_add(tracked));
+        self.timeline.add_link_wait(self.cell.crew.take_link_wait(), batch);
         gradients[lane].check_finite(&setup.model, "gradient", self.cell.optimizer.epoch_of(batch))?;
         Ok(lane)
     }
@@ -305,7 +319,8 @@ impl<'a> Trainer<'a> {
         if !self.is_last() {
             return Ok(None);
         }
-        self.replicas.all_reduce(&mut self.memory.sums.tally[..self.memory.objective.score_blocks()])?;
+        let tally = &mut self.memory.sums.tally[..self.memory.objective.score_blocks()];
+        all_reduce(self.replicas, self.timeline, version, tally)?;
         self.memory.objective.scores(&self.memory.sums.tally, &setup.model, epoch).map(Some)
     }
 

@@ -53,7 +53,6 @@ impl<'a> Steps<'a> {
         let mut steps = run.routine.steps.iter().peekable();
         while let Some(step) = steps.next() {
             ensure!(self.acquire(step, slots), "the budget lacks a matrix");
-            let _timer = step.exchange().is_some().then(|| timeline.time("exchange", tag));
             let fused = steps.next_if(|next| self.can_fuse(step, next, memory) && self.acquire(next, slots));
             let outcome = match (fused, step.exchange()) {
                 (Some(pass), _) => self.pass(Some(step), pass, slots, memory),
@@ -65,6 +64,7 @@ impl<'a> Steps<'a> {
             }
             outcome?;
             self.finish_mean(fused.unwrap_or(step), memory)?;
+            timeline.add_link_wait(self.cell.crew.take_link_wait(), tag);
             [step]
                 .into_iter()
                 .chain(fused)
@@ -111,7 +111,8 @@ impl<'a> Steps<'a> {
             && self.cell.part.mirrored_rows.len() * node.width <= memory.hub_sums.len()
     }
 
-    fn exchange<'x>(&'x self, node: &Node, x: &'x [f32], peaks: &'x [f32]) -> Exchange<'x> {
+    /// `inputs` are the instruction's.
+    fn exchange<'x>(&'x self, node: &Node, inputs: &[&'x [f32]]) -> Exchange<'x> {
         let (replicas, Cell { part, layout, .. }) = (self.replicas, self.cell);
         let edges = node.op.edges().expect("an exchange follows edges");
         Exchange {
@@ -121,8 +122,12 @@ impl<'a> Steps<'a> {
             edges,
             width: node.width,
             operand: node.types.operand,
-            x,
-            peaks,
+            x: inputs[0],
+            peaks: inputs[inputs.len() - 1],
+            wanted: match (&node.op, inputs) {
+                (Op::Aggregate(_), &[_, bits, _]) => Some(bytemuck::cast_slice(bits)),
+                _ => None,
+            },
             messages: None,
         }
     }
@@ -139,13 +144,11 @@ impl<'a> Steps<'a> {
         let mut out = slots[output].take().expect("it was acquired");
         let inputs =
             Vec::from_iter(step.read().flat_map(|slot| &slots[slot]).map(|m| Columns(&m.rows, m.width)));
-        let exchange = |peaks| self.exchange(node, inputs[0].0, peaks);
+        let exchange = self.exchange(node, &Vec::from_iter(inputs.iter().map(|input| input.0)));
         match (&node.op, &inputs[1..]) {
-            (Op::Aggregate(_), &[Columns(peaks, _)]) => exchange(peaks).run(&mut out, grids)?,
-            (Op::Maximum(_), &[Columns(names, _)]) => exchange(&[]).maximum(&mut out, names)?,
-            (op, &[beside, own, Columns(peaks, _)]) => {
-                exchange(peaks).sum_messages(&mut out, op, [beside, own], told, grids)?
-            }
+            (Op::Aggregate(_), _) => exchange.run(&mut out, grids, told)?,
+            (Op::Maximum(_), &[Columns(names, _)]) => exchange.maximum(&mut out, names)?,
+            (op, &[beside, own, _]) => exchange.sum_messages(&mut out, op, [beside, own], told, grids)?,
             (other, _) => unreachable!("{other:?} is no exchange"),
         }
         slots[output] = Some(out);
@@ -162,7 +165,7 @@ impl<'a> Steps<'a> {
         memory: &mut Memory,
     ) -> Result<()> {
         let (Cell { setup, part, spill, .. }, run) = (self.cell, self.run);
-        let Memory { state, objective, sums, means, packed, grids, hub_sums, .. } = memory;
+        let Memory { state, objective, sums, means, packed, grids, hub_sums, told, .. } = memory;
         let weights = match run.batch {
             Some(_) => state.training_weights(run.version)?,
             None => state.weights(run.version)?,
@@ -201,7 +204,7 @@ impl<'a> Steps<'a> {
         if let Some((exchange, node)) = exchange.and_then(|step| Some((step, step.exchange()?))) {
             let inputs = Vec::from_iter(exchange.read().map(|slot| read[slot]));
             let (slot, out) = sum.expect("it was acquired");
-            self.fuse(&self.exchange(node, inputs[0], inputs[1]), &pass, slot, out, grids, hub_sums)?;
+            self.fuse(&self.exchange(node, &inputs), &pass, slot, out, grids, [told, hub_sums])?;
             self.check_finite(node, grids)?;
         } else {
             pass.run(self.replicas, 0..part.blocks())?;
@@ -218,15 +221,15 @@ impl<'a> Steps<'a> {
         slot: usize,
         out: &'p mut Matrix,
         grids: &mut Grids,
-        hub_sums: &mut [f32],
+        [told, hub_sums]: [&mut [f32]; 2],
     ) -> Result<()> {
         let (part, width) = (&self.cell.part, out.width);
-        let ([owned, mut mirrors], hub_sums) = (out.sides(), HubSums::new(exchange, hub_sums));
+        let ([owned, mut mirrors], hub_sums) = (out.sides(), HubSums::new(exchange, hub_sums, width));
         let lend = |blocks: Blocks<'p>, first: usize| {
             let each = blocks.runs(1).map(|block| Held::Exclusive(block.rows, &mut block.seals[0]));
             pass.lend(slot, width, each, first);
         };
-        exchange.sum_owned(owned, grids, |bench, first_row, sums| {
+        exchange.sum_owned(owned, grids, told, |bench, first_row, sums| {
             hub_sums.keep(first_row, sums.rows);
             let (first, count) = (first_row / part.tile_rows, sums.seals.len());
             lend(sums, first);

@@ -46,6 +46,14 @@ impl Timeline {
         }
     }
 
+    /// Books what the threads have lately waited for links, as one span that ends now.
+    pub fn add_link_wait(&self, wait: Duration, batch: u64) {
+        if !wait.is_zero() {
+            let mut timer = self.time("link", batch);
+            timer.began -= wait;
+        }
+    }
+
     /// Times something that is done with another stage, if there is one.
     pub fn time_with(&self, name: &'static str, batch: u64, neighbour: Option<Stage>) -> Option<Timer<'_>> {
         let mut timer = neighbour.map(|_| self.time(name, batch))?;

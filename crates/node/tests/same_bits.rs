@@ -62,7 +62,7 @@ fn random_plan(dice: &mut Dice, dataset: &Dataset, layers: usize, hub_degrees: &
         counts: vec![Counts::default(); partitions],
         stash: (0..layers).map(|_| dice.pick(&[Stash::Keep, Stash::Recompute, Stash::Spill])).collect(),
         cells: (0..partitions * (cuts.len() - 1))
-            .map(|_| Cell { machine: 0, threads: 1 + dice.below(3) })
+            .map(|_| Cell { machine: dice.below(2) as u32, threads: 1 + dice.below(3) })
             .collect(),
         layers: cuts.windows(2).map(|ends| ends[0]..ends[1]).collect(),
     };

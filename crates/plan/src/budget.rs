@@ -1,14 +1,15 @@
 //! A node's memory, item by item. The planner refuses by this, and the node allocates by it.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::Serialize;
 use stratum_base::Stage;
 use stratum_graph::{Meta, Vertex};
 use stratum_job::{OptimizerSpec, TrainingSpec};
-use stratum_kernels::Pages;
 use stratum_kernels::binned::{self, Block};
-use stratum_model::{Model, Objective, Op, Optimizer, Packed, State};
+use stratum_kernels::{Pages, packing};
+use stratum_model::{Model, Node, Objective, Op, Optimizer, Packed, State};
 
 use crate::grid::Counts;
 use crate::program::{Matrices, Program, Routine, Step};
@@ -45,8 +46,8 @@ const ROUND_WORDS: usize = 256 << 10;
 const LEAST_ROUND_WORDS: usize = 8 << 10;
 const ROUNDS_WANTED: usize = 128;
 
-/// The least size of a frame's buffer.
-const LEAST_FRAME_WORDS: usize = 32 << 10;
+/// The words of a matrix in one frame of a hand-off: few enough to be checksummed and copied while in cache.
+pub const HANDOFF_WORDS: usize = 64 << 10;
 
 /// What a pass notes of one block of one matrix, in a list that may be half empty.
 const LOAN_BYTES: usize = 128;
@@ -100,11 +101,13 @@ pub struct Layout {
     /// The most that each link may have sent and not had acknowledged. It keeps a copy, to go on from after a cut.
     /// Together the links get half of a matrix, as a node with few rows has little to send.
     pub window_bytes: usize,
+    /// The most grids that any sum has for one vertex.
+    pub grids_a_row: usize,
     /// The width of the widest exchange. A frame is made one row of sums at a time.
     pub widest_exchange: usize,
     /// Each thread's 64-bit sums, for a whole round.
     pub wide_sums: usize,
-    /// Words for the scalars of other partitions' vertices that sums are made for.
+    /// Words for what other partitions' vertices tell of the sums that are made for them.
     pub told_words: usize,
     /// Words of each thread's scratch.
     pub scratch_words: usize,
@@ -177,11 +180,11 @@ impl Demand<'_> {
         let in_flight = in_flight(self.stage, self.stages, training.staleness);
         let steps = || program.routines().into_iter().flat_map(|routine| &routine.steps);
 
-        let exchanges = program.routines().into_iter().flat_map(Routine::exchanges);
-        let width = exchanges.map(|node| node.width).max().unwrap_or(1);
+        let exchanges = || program.routines().into_iter().flat_map(Routine::exchanges);
+        let width = exchanges().map(|node| node.width).max().unwrap_or(1);
         let round_tiles = Layout::round_tiles(self.meta, width);
         let round_rows = round_tiles * tile_rows;
-        let told = program.routines().into_iter().flat_map(Routine::told_scalars).max().unwrap_or(0);
+        let told = program.routines().into_iter().flat_map(Routine::told_words).max().unwrap_or(0);
 
         let on_disk = |width: usize| (4 * tile_rows * width).next_multiple_of(DISK_BLOCK_BYTES);
         let spilled_tile_bytes: Vec<_> = program.spilled.iter().copied().map(on_disk).collect();
@@ -191,8 +194,7 @@ impl Demand<'_> {
             Objective::new(self.meta.labels, training).ok().filter(|_| self.layers.end == model.layers());
         let means = program.routines().into_iter().flat_map(Routine::mean_widths);
         let tally_blocks = means.fold(objective.map_or(0, |it| it.score_blocks().max(masses)), usize::max);
-        let entries =
-            |node: &stratum_model::Node| node.op.gradient_of().map_or(0, |p| model.parameters[p.0].entries());
+        let entries = |node: &Node| node.op.gradient_of().map_or(0, |p| model.parameters[p.0].entries());
         let rooms = program.routines().into_iter().flat_map(|routine| {
             routine.steps.iter().map(move |step| Room::for_step(routine, step, model, tile_rows))
         });
@@ -201,9 +203,13 @@ impl Demand<'_> {
         });
         let blocks = steps().map(|step| step.nodes().map(entries).map(binned::blocks_for).sum()).max();
         let clipped = self.optimizer.clip_grad_norm.is_some();
-        // A pass that is fused to an exchange writes new peaks while the exchange reads the old.
+        // A pass that is fused to an exchange writes new peaks and wanted columns while the exchange reads the old.
         let mut matrices = program.matrices(in_flight, training.staleness > 0);
-        matrices.entry(1).and_modify(|peaks| *peaks += 1);
+        let masked =
+            exchanges().filter(|node| matches!((&node.op, node.inputs.len()), (Op::Aggregate(_), 2)));
+        for width in BTreeSet::from_iter(masked.map(|node| node.width.div_ceil(32)).chain([1])) {
+            matrices.entry(width).and_modify(|count| *count += 1);
+        }
         let rows = (counts.tiles as usize + (counts.mirrors as usize).div_ceil(tile_rows)) * tile_rows;
         let window_bytes = 2 * rows * width / (self.partitions as usize + 1);
         Layout {
@@ -214,7 +220,8 @@ impl Demand<'_> {
                 * counts.mirrored.min(self.hubs).min(64 + 2 * self.hubs / u64::from(self.partitions))
                     as usize,
             round_tiles,
-            frame_words: LEAST_FRAME_WORDS.max(2 * round_rows * width + 2),
+            frame_words: packing::room_for(2 * round_rows, width).max(packing::room_for(1, HANDOFF_WORDS)),
+            grids_a_row: exchanges().map(Node::grids_a_row).max().unwrap_or(1),
             window_bytes: window_bytes.clamp(LEAST_WINDOW_BYTES, MOST_WINDOW_BYTES),
             widest_exchange: width,
             wide_sums: round_rows * width,
@@ -243,7 +250,7 @@ impl Demand<'_> {
         let long_sums = MOST_LONG_LISTS as u64 * heap_bytes(8 * layout.widest_exchange as u64);
         let training = [
             ("activations", matrices.sum::<u64>() + checksums + 4 * layout.hub_words as u64),
-            ("neighbours' scalars", 4 * layout.told_words as u64),
+            ("neighbours' requests", 4 * layout.told_words as u64),
             ("weights and optimizer", self.parameter_bytes(&layout)),
             ("threads' buffers", self.threads as u64 * self.thread_bytes(&layout) + long_sums),
         ];
@@ -309,10 +316,10 @@ impl Demand<'_> {
         let flows =
             [counts.forward, counts.backward].into_iter().take(if self.meta.symmetric { 1 } else { 2 });
         let lists = flows.map(|flow| {
-            // An offset and a grid for each sum made here, and a row number for each received.
+            // An offset and grids for each sum made here, and a row number for each received.
             let sums = own_rows + flow.rows_out;
             (own_rows + flow.local_edges + flow.remote_edges) * self.meta.edge_bytes()
-                + 9 * sums
+                + (8 + layout.grids_a_row as u64) * sums
                 + 4 * flow.rows_in
         });
         let rounds = 2 * 8 * (tiles + u64::from(self.partitions) * (counts.tiles + 64));

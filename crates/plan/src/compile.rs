@@ -79,8 +79,7 @@ impl<'a> Cut<'a> {
 
     /// The values in a part of the tape that are made on one side of `layer` and used on the other.
     fn crossing(&self, part: Range<usize>, layer: usize) -> BTreeSet<Value> {
-        let uses =
-            self.tape.nodes[part.clone()].iter().flat_map(|user| user.inputs.iter().map(move |&v| (user, v)));
+        let uses = self.tape.nodes.iter().flat_map(|user| user.inputs.iter().map(move |&v| (user, v)));
         uses.filter(|&(user, value)| (user.layer < layer) != (self.node(value).layer < layer))
             .map(|(_, value)| value)
             .filter(|value| part.contains(&value.0) && !self.ambient[value.0])

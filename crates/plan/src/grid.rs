@@ -15,7 +15,7 @@ pub struct Flow {
     pub remote_edges: u64,
     /// Partial sums sent.
     pub rows_out: u64,
-    /// The bits that one column of all of them is packed into.
+    /// The most bits that one column of all of them can take.
     pub bits_out: u64,
     /// Partial sums received.
     pub rows_in: u64,

@@ -10,8 +10,8 @@ mod room;
 mod schedule;
 
 pub use budget::{
-    Budget, DISK_BLOCK_BYTES, Demand, LINK_BYTES, Layout, MOST_LONG_LISTS, MirrorWidths, STACK_BYTES,
-    TLS_LINK_BYTES,
+    Budget, DISK_BLOCK_BYTES, Demand, HANDOFF_WORDS, LINK_BYTES, Layout, MOST_LONG_LISTS, MirrorWidths,
+    STACK_BYTES, TLS_LINK_BYTES,
 };
 pub use grid::{Cell, Counts, Flow, Plan};
 pub use program::{Instruction, Matrices, Place, Program, Routine, Step, Work};

@@ -175,11 +175,13 @@ impl Routine {
         self.steps.iter().filter_map(|step| Some(self.width(step, step.mean()?.1)))
     }
 
-    /// For each aggregation, how many scalars a vertex tells the partitions that sum for it.
-    pub fn told_scalars(&self) -> impl Iterator<Item = usize> {
+    /// For each aggregation, how many words a vertex tells the partitions that sum for it: its scalars, or the
+    /// columns that it wants.
+    pub fn told_words(&self) -> impl Iterator<Item = usize> {
         let exchanges = self.steps.iter().filter(|step| step.exchange().is_some());
-        exchanges.map(|step| {
-            step.instructions[0].inputs.get(2).and_then(|own| own.slot()).map_or(0, |slot| self.slots[slot])
+        exchanges.map(|step| match step.instructions[0].inputs[..] {
+            [_, .., own, _peaks] => self.width(step, own),
+            _ => 0,
         })
     }
 }

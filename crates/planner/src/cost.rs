@@ -5,6 +5,7 @@ use std::ops::{Add, Range};
 use serde::Serialize;
 use stratum_base::Stage;
 use stratum_kernels::checksum::Seal;
+use stratum_kernels::packing::{FLOAT_HEADER_BITS, HEADER_BITS, TRAILER_WORDS};
 use stratum_plan::{Counts, Stash, in_flight};
 use stratum_wire::FRAME_OVERHEAD_BYTES;
 
@@ -83,9 +84,10 @@ impl Layout<'_> {
         2.0 * (partitions - 1.0) * (work.summed_bytes / partitions + FRAME_OVERHEAD_BYTES as f64)
     }
 
-    /// The bytes that a node sends to its stage's other nodes, and receives from them.
+    /// The most bytes that a node can send to its stage's other nodes, and receives from them.
     pub fn exchanged_bytes(&self, work: &Work, counts: &Counts) -> [f64; 2] {
         let peers = u64::from(self.split.partitions() - 1);
+        let most_rounds = self.split.counts.iter().map(|counts| self.rounds(work, counts)).max().unwrap_or(0);
         let mut bytes = [self.gradient_bytes(work); 2];
         for (way, flow) in [counts.forward, counts.backward].into_iter().enumerate() {
             let sent = (flow.rows_out, flow.bits_out, counts.mirrored, flow.rows_in);
@@ -94,11 +96,14 @@ impl Layout<'_> {
                 *bytes += 4.0 * work.exchanged_words[way] * (partial + finished) as f64;
                 *bytes += work.summed_words[way] * (bits as f64 / 8.0 - 4.0 * partial as f64);
                 *bytes += work.grid_bytes[way] * partial as f64 + work.answered_bytes[way] * answers as f64;
-                // Each peer gets its rounds of sums, grids there and back, and finished rows, unless empty.
-                let of_sums = partial.min(peers * self.rounds(work, &self.split.mean));
-                *bytes += work.frame_padding_bytes[way] * of_sums as f64;
-                let frames = of_sums + 2 * partial.min(peers) + finished.min(peers);
-                *bytes += work.exchanges[way] * (FRAME_OVERHEAD_BYTES * frames) as f64;
+                let header_bits = 2 * HEADER_BITS as u64 * partial + FLOAT_HEADER_BITS as u64 * finished;
+                *bytes += work.packed_pieces[way] * header_bits as f64 / 8.0;
+                // Nothing takes more than a frame a round for each peer, and an empty one is not sent.
+                let [sums, requests, totals] =
+                    [partial, answers, finished].map(|rows| rows.min(peers * most_rounds));
+                let overhead = FRAME_OVERHEAD_BYTES * (2 * sums + 2 * requests + totals)
+                    + 4 * TRAILER_WORDS as u64 * (sums + totals);
+                *bytes += work.exchanges[way] * overhead as f64;
             }
         }
         bytes

@@ -10,7 +10,7 @@ use quick_cache::sync::Cache;
 use stratum_graph::Labels;
 use stratum_job::{Job, OptimizerSpec};
 use stratum_kernels::binned::{self, Block};
-use stratum_kernels::partials::LANES;
+use stratum_kernels::packing::PIECE;
 use stratum_model::{Model, Objective, Op, Optimizer, Tape};
 use stratum_plan::{Program, Routine, Stash};
 
@@ -41,9 +41,9 @@ pub(crate) struct Work {
     pub exchanged_words: [f64; 2],
     /// Those of them that are sums, which are packed, and not maxima.
     pub summed_words: [f64; 2],
-    /// What a frame of each of those adds on average: its checksum, and the unused end of its streams.
-    pub frame_padding_bytes: [f64; 2],
-    /// What goes ahead of a partial sum, and what its owner answers: the grid, and any scalars.
+    /// The pieces that their rows are packed in, each with a header.
+    pub packed_pieces: [f64; 2],
+    /// What goes ahead of a partial sum, and what its owner answers: the grid, and any scalars or wanted columns.
     pub grid_bytes: [f64; 2],
     pub answered_bytes: [f64; 2],
     /// Entries of the parameters' gradients, and the bytes of their exact sums. These are not for each row.
@@ -65,16 +65,15 @@ impl Work {
         self.handed_matrices[1] += times * routine.inbound.len() as f64;
         self.summed_bytes += times * (routine.mean_widths().sum::<usize>() * size_of::<Block>()) as f64;
         self.steps += times * routine.steps.len() as f64;
-        for (node, told) in routine.exchanges().zip(routine.told_scalars()) {
+        for (node, told) in routine.exchanges().zip(routine.told_words()) {
             let way = usize::from(node.op.edges().is_some_and(|edges| edges.reversed));
             if !matches!(node.op, Op::Maximum(_)) {
                 self.summed_words[way] += times * node.width as f64;
-                let streams = if node.width < LANES { 1 } else { LANES };
-                self.frame_padding_bytes[way] += times * (8 + 2 * streams) as f64;
-                self.answered_bytes[way] += times * (1 + 4 * told) as f64;
-                self.grid_bytes[way] += times;
+                self.answered_bytes[way] += times * (node.grids_a_row() + 4 * told) as f64;
+                self.grid_bytes[way] += times * node.grids_a_row() as f64;
             }
             self.exchanges[way] += times;
+            self.packed_pieces[way] += times * node.width.div_ceil(PIECE) as f64;
             self.widest_exchange = self.widest_exchange.max(Some(node.width));
             self.row = self.row
                 + Bill::of([(Unit::SummedRow, 1.0), (Unit::SummedColumn, node.width as f64)]) * times;

@@ -4,7 +4,7 @@
 //! Any other edge is summed where its row comes from. All of this can be told from one vertex's own
 //! neighbours, so the same code counts a whole graph exactly and a sample roughly.
 
-use stratum_kernels::partials::Size;
+use stratum_kernels::neighbours::most_bits;
 use stratum_plan::{Counts, Flow};
 
 /// One end of an edge. Of two hubs, the greater is the hub end.
@@ -82,7 +82,7 @@ impl Tally {
     fn close_sums(&mut self, home: usize, backward: bool, times: u64) {
         for &site in &self.touched {
             let terms = self.terms[site];
-            let bits = times * u64::from(Size::for_terms(terms as usize).bits());
+            let bits = times * u64::from(most_bits(terms as usize));
             let sender = flow(&mut self.counts[site], backward);
             if site == home {
                 sender.local_edges += times * terms;

@@ -4,14 +4,14 @@
 const ACTIVITIES = {
   forward: "blue",
   backward: "teal",
-  exchange: "amber",
+  link: "amber",
   "hand-off": "violet",
   evaluate: "faint",
   step: "ink",
   save: "red",
   wait: "line",
 };
-const toneOf = (name) => ACTIVITIES[{ reduce: "exchange", send: "hand-off" }[name] ?? name] ?? "grey";
+const toneOf = (name) => ACTIVITIES[{ reduce: "step", send: "hand-off" }[name] ?? name] ?? "grey";
 const PREPOSITIONS = { wait: "for", send: "to", "hand-off": "from" };
 
 const MOST_LANES = 32;
@@ -129,8 +129,8 @@ function paintSpans(pen) {
     const x = LABEL_PIXELS + (span.start - view[0]) * scale;
     const y = laneOf(span) * lanePixels;
     const width = span.length * scale;
-    // An exchange lies within its pass, which must stay visible.
-    const thickness = traced && span.name === "exchange" ? 3 : lanePixels - 3;
+    // A wait for links lies within its pass, which must stay visible.
+    const thickness = traced && span.name === "link" ? 3 : lanePixels - 3;
     pen.fillStyle = tones.get(toneOf(span.name));
     pen.fillRect(x, y + lanePixels - 2 - thickness, width, thickness);
     const isNumbered = traced && ["forward", "backward"].includes(span.name);

@@ -1,0 +1,190 @@
+//! Sixteen 32-bit integers side by side, on any processor. [`packing`](crate::packing) is written in these.
+
+/// How many there are. It is part of the format on the wire, and so the same for every set of instructions.
+pub const LANES: usize = 16;
+
+/// One word for each lane.
+pub(crate) type Words = [u32; LANES];
+
+/// The lanes in registers. A shift by 32 or more gives zero.
+///
+/// # Safety
+/// Methods may be called only inside a [`Kernel`](crate::isa::Kernel) whose vector has this type for its lanes.
+pub(crate) trait Lanes: Copy {
+    /// A choice of lanes.
+    type Mask: Copy;
+
+    unsafe fn splat(x: u32) -> Self;
+    unsafe fn load(from: &Words) -> Self;
+    unsafe fn words(self) -> Words;
+    unsafe fn add(self, other: Self) -> Self;
+    unsafe fn sub(self, other: Self) -> Self;
+    unsafe fn and(self, other: Self) -> Self;
+    unsafe fn or(self, other: Self) -> Self;
+    unsafe fn xor(self, other: Self) -> Self;
+    unsafe fn shl(self, bits: Self) -> Self;
+    unsafe fn shr(self, bits: Self) -> Self;
+    /// All ones where the top bit is set.
+    unsafe fn signs(self) -> Self;
+    /// Each lane's entry among the first four of `table`.
+    unsafe fn look_up(self, table: Self) -> Self;
+    /// The lanes that are at least `other`'s, as unsigned numbers.
+    unsafe fn at_least(self, other: Self) -> Self::Mask;
+    unsafe fn mask(bits: u16) -> Self::Mask;
+    unsafe fn bits(mask: Self::Mask) -> u16;
+    unsafe fn select(mask: Self::Mask, chosen: Self, others: Self) -> Self;
+    /// Writes the chosen lanes side by side. What follows them is unspecified.
+    unsafe fn compress(self, mask: Self::Mask, to: &mut Words);
+    /// Deals the first words out to the chosen lanes. The others are unspecified.
+    unsafe fn expand(from: &Words, mask: Self::Mask) -> Self;
+}
+
+/// Defines methods that are always inlined, and whose bodies may use the processor's instructions.
+macro_rules! methods {
+    ($(fn $name:ident($($arguments:tt)*) $(-> $result:ty)? $body:block)*) => {
+        $(#[inline(always)]
+        #[allow(unused_unsafe)]
+        unsafe fn $name($($arguments)*) $(-> $result)? {
+            unsafe { $body }
+        })*
+    };
+}
+
+#[inline(always)]
+fn each(lane: impl FnMut(usize) -> u32) -> Words {
+    std::array::from_fn(lane)
+}
+
+/// How many lanes before this one are chosen.
+#[inline(always)]
+const fn rank(mask: u32, lane: usize) -> usize {
+    (mask & ((1 << lane) - 1)).count_ones() as usize
+}
+
+impl Lanes for Words {
+    type Mask = u16;
+
+    methods! {
+        fn splat(x: u32) -> Self { [x; LANES] }
+        fn load(from: &Words) -> Self { *from }
+        fn words(self) -> Words { self }
+        fn add(self, other: Self) -> Self { each(|i| self[i].wrapping_add(other[i])) }
+        fn sub(self, other: Self) -> Self { each(|i| self[i].wrapping_sub(other[i])) }
+        fn and(self, other: Self) -> Self { each(|i| self[i] & other[i]) }
+        fn or(self, other: Self) -> Self { each(|i| self[i] | other[i]) }
+        fn xor(self, other: Self) -> Self { each(|i| self[i] ^ other[i]) }
+        fn shl(self, bits: Self) -> Self { each(|i| self[i].unbounded_shl(bits[i])) }
+        fn shr(self, bits: Self) -> Self { each(|i| self[i].unbounded_shr(bits[i])) }
+        fn signs(self) -> Self { each(|i| (self[i] as i32 >> 31) as u32) }
+        fn look_up(self, table: Self) -> Self { each(|i| table[self[i] as usize % 4]) }
+        fn at_least(self, other: Self) -> u16 { (0..LANES).map(|i| u16::from(self[i] >= other[i]) << i).sum() }
+        fn mask(bits: u16) -> u16 { bits }
+        fn bits(mask: u16) -> u16 { mask }
+        fn select(mask: u16, chosen: Self, others: Self) -> Self {
+            each(|i| if mask >> i & 1 == 1 { chosen[i] } else { others[i] })
+        }
+        fn compress(self, mask: u16, to: &mut Words) { (0..LANES).for_each(|i| to[rank(mask.into(), i)] = self[i]) }
+        fn expand(from: &Words, mask: u16) -> Self { each(|i| from[rank(mask.into(), i)]) }
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+mod x86 {
+    use std::arch::x86_64::*;
+    use std::mem::transmute;
+
+    use super::{Lanes, Words, rank};
+
+    impl Lanes for __m512i {
+        type Mask = u16;
+
+        methods! {
+            fn splat(x: u32) -> Self { _mm512_set1_epi32(x as i32) }
+            fn load(from: &Words) -> Self { _mm512_loadu_si512(from.as_ptr().cast()) }
+            fn words(self) -> Words { transmute::<Self, Words>(self) }
+            fn add(self, other: Self) -> Self { _mm512_add_epi32(self, other) }
+            fn sub(self, other: Self) -> Self { _mm512_sub_epi32(self, other) }
+            fn and(self, other: Self) -> Self { _mm512_and_si512(self, other) }
+            fn or(self, other: Self) -> Self { _mm512_or_si512(self, other) }
+            fn xor(self, other: Self) -> Self { _mm512_xor_si512(self, other) }
+            fn shl(self, bits: Self) -> Self { _mm512_sllv_epi32(self, bits) }
+            fn shr(self, bits: Self) -> Self { _mm512_srlv_epi32(self, bits) }
+            fn signs(self) -> Self { _mm512_srai_epi32::<31>(self) }
+            fn look_up(self, table: Self) -> Self { _mm512_permutexvar_epi32(self, table) }
+            fn at_least(self, other: Self) -> u16 { _mm512_cmpge_epu32_mask(self, other) }
+            fn mask(bits: u16) -> u16 { bits }
+            fn bits(mask: u16) -> u16 { mask }
+            fn select(mask: u16, chosen: Self, others: Self) -> Self { _mm512_mask_blend_epi32(mask, others, chosen) }
+            // The form that writes to memory itself is very slow on some processors.
+            fn compress(self, mask: u16, to: &mut Words) { *to = _mm512_mask_compress_epi32(self, mask, self).words() }
+            fn expand(from: &Words, mask: u16) -> Self { _mm512_maskz_expand_epi32(mask, Self::load(from)) }
+        }
+    }
+
+    /// For each choice among eight lanes, where compressing takes each lane from, and where expanding does.
+    static ORDERS: [[[u8; 8]; 256]; 2] = {
+        let (mut orders, mut at) = ([[[0; 8]; 256]; 2], 0);
+        while at < 256 * 8 {
+            let (mask, lane) = (at / 8, at % 8);
+            orders[0][mask][rank(mask as u32, lane)] = lane as u8;
+            orders[1][mask][lane] = rank(mask as u32, lane) as u8;
+            at += 1;
+        }
+        orders
+    };
+
+    #[inline(always)]
+    unsafe fn reorder(half: __m256i, order: &[u8; 8]) -> __m256i {
+        unsafe {
+            _mm256_permutevar8x32_epi32(half, _mm256_cvtepu8_epi32(_mm_loadl_epi64(order.as_ptr().cast())))
+        }
+    }
+
+    macro_rules! halves {
+        ($instruction:expr, $($lanes:expr),*) => { [$instruction($($lanes[0]),*), $instruction($($lanes[1]),*)] };
+    }
+
+    impl Lanes for [__m256i; 2] {
+        type Mask = Self;
+
+        methods! {
+            fn splat(x: u32) -> Self { [_mm256_set1_epi32(x as i32); 2] }
+            fn load(from: &Words) -> Self { from.as_ptr().cast::<Self>().read_unaligned() }
+            fn words(self) -> Words { transmute::<Self, Words>(self) }
+            fn add(self, other: Self) -> Self { halves!(_mm256_add_epi32, self, other) }
+            fn sub(self, other: Self) -> Self { halves!(_mm256_sub_epi32, self, other) }
+            fn and(self, other: Self) -> Self { halves!(_mm256_and_si256, self, other) }
+            fn or(self, other: Self) -> Self { halves!(_mm256_or_si256, self, other) }
+            fn xor(self, other: Self) -> Self { halves!(_mm256_xor_si256, self, other) }
+            fn shl(self, bits: Self) -> Self { halves!(_mm256_sllv_epi32, self, bits) }
+            fn shr(self, bits: Self) -> Self { halves!(_mm256_srlv_epi32, self, bits) }
+            fn signs(self) -> Self { halves!(_mm256_srai_epi32::<31>, self) }
+            fn look_up(self, table: Self) -> Self { halves!(_mm256_permutevar8x32_epi32, [table[0]; 2], self) }
+            fn at_least(self, other: Self) -> Self {
+                let most = halves!(_mm256_max_epu32, self, other);
+                halves!(_mm256_cmpeq_epi32, most, self)
+            }
+            fn mask(bits: u16) -> Self {
+                let to_top = Self::load(&std::array::from_fn(|lane| 31 - lane as u32));
+                Self::splat(bits.into()).shl(to_top).signs()
+            }
+            fn bits(mask: Self) -> u16 {
+                let floats = halves!(_mm256_castsi256_ps, mask);
+                let [low, high] = halves!(_mm256_movemask_ps, floats);
+                (low | high << 8) as u16
+            }
+            fn select(mask: Self, chosen: Self, others: Self) -> Self { halves!(_mm256_blendv_epi8, others, chosen, mask) }
+            fn compress(self, mask: Self, to: &mut Words) {
+                let ([low, high], to) = (Self::bits(mask).to_le_bytes(), to.as_mut_ptr());
+                _mm256_storeu_si256(to.cast(), reorder(self[0], &ORDERS[0][usize::from(low)]));
+                let second = to.add(low.count_ones() as usize);
+                _mm256_storeu_si256(second.cast(), reorder(self[1], &ORDERS[0][usize::from(high)]));
+            }
+            fn expand(from: &Words, mask: Self) -> Self {
+                let ([low, high], from) = (Self::bits(mask).to_le_bytes(), from.as_ptr());
+                let [first, second] = halves!(_mm256_loadu_si256, [from.cast(), from.add(low.count_ones() as usize).cast()]);
+                [reorder(first, &ORDERS[1][usize::from(low)]), reorder(second, &ORDERS[1][usize::from(high)])]
+            }
+        }
+    }
+}

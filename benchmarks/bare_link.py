@@ -37,26 +37,29 @@ def receive(link: socket.socket) -> int:
     return sum(iter(lambda: link.recv_into(buffer), 0))
 
 
+def bare_rate(position: int, port: int, hosts: list[str], megabytes: int) -> float:
+    """The bytes a second that this host receives, while each sends `megabytes` in all."""
+    others = [host for at, host in enumerate(hosts) if at != position]
+    chunks = megabytes * 10**6 // len(others) // len(CHUNK)
+    with socket.create_server(("", port), backlog=len(others)) as server:
+        server.settimeout(PATIENCE_SECONDS)
+        outgoing = [call(host, port) for host in others]
+        incoming = [server.accept()[0] for _ in others]
+    began = time.monotonic()
+    with ThreadPoolExecutor(2 * len(others)) as threads:
+        for link in outgoing:
+            threads.submit(send, link, chunks)
+        received = sum(threads.map(receive, incoming))
+    return received / (time.monotonic() - began)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("position", type=int)
     parser.add_argument("port", type=int)
     parser.add_argument("hosts", nargs="+")
     parser.add_argument("--megabytes", type=int, default=1000, help="that each host sends in all")
-    options = parser.parse_args()
-
-    others = [host for at, host in enumerate(options.hosts) if at != options.position]
-    chunks = options.megabytes * 10**6 // len(others) // len(CHUNK)
-    server = socket.create_server(("", options.port), backlog=len(others))
-    server.settimeout(PATIENCE_SECONDS)
-    outgoing = [call(host, options.port) for host in others]
-    incoming = [server.accept()[0] for _ in others]
-    began = time.monotonic()
-    with ThreadPoolExecutor(2 * len(others)) as threads:
-        for link in outgoing:
-            threads.submit(send, link, chunks)
-        received = sum(threads.map(receive, incoming))
-    print(f"{received / (time.monotonic() - began) / 1e6:.0f} MB/s")
+    print(f"{bare_rate(**vars(parser.parse_args())) / 1e6:.0f} MB/s")
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""Compares builds or settings on separate machines, in turns, with one big machine as the yardstick.
+"""Compares builds or settings on separate machines, in turns, and with one big machine.
 
     python3 benchmarks/across_machines.py POSITION BIG_HOST HOST HOST... \
         --dataset DATASET --folder FOLDER --credentials CREDENTIALS \
@@ -10,7 +10,7 @@ the stand-in job and prints the results, a line of JSON each, and only it needs 
 others train. CREDENTIALS holds, under each rival's name, the `credentials` of any run of its build.
 
 Each rival first trains `--warm-up` epochs, since trained weights send other bytes than new ones.
-Before each turn the hosts measure bare TCP. Runs stay in FOLDER, so a second call goes on from there.
+Before each turn the hosts measure bare TCP. Runs stay in FOLDER, for a second call to resume.
 """
 
 import argparse

@@ -18,6 +18,8 @@ Slurm preempts with little or no notice, and its sites have a shared file system
 (`agent --store`). Tiles and spills stay on local disks. Ray sites often share nothing, but Stratum chooses
 when to let go, so it takes the third (`RUN/kept/`, `agent --inherit`). The first was not built.
 
+Slurm has since moved to its machines' own disks, with the run's folder as a mirror: see [checkpoints.md](checkpoints.md).
+
 Inheriting needed no change to the protocol: a machine that starts with old copies is a case that it already has.
 Only two machines inherit, so the submitter's link carries the same however many there are.
 
@@ -49,6 +51,17 @@ These were all found by running them:
 - A requeued job waits out its credential's lifetime, which is 120 s by default, so that is the least that a
   preemption costs at a site. The tests set `cred_expire=5`.
 - Slurm resolves no address, not even `127.0.0.1`, in a network namespace that has no other.
+
+## A batch job is its request
+
+A queued job was found by the run's name alone, and read the user's job file whenever it started. So a second, different
+job followed the first and reported its weights, a second `predict` followed the first and wrote nothing, and an edit
+changed a job that was waiting. Now the request is hashed (the job with its model and initial weights, or the epoch and
+the output), only an equal one follows, and the batch job reads a copy. Predictions are written into the run's folder,
+which is the one place known to be shared, and moved from there.
+
+`predict` failed the second time for another reason: an agent that restarts takes up its last order, which was the first
+prediction, and that looked like a run at work. Only training can be at work with no command attached.
 
 ## Not tried
 

@@ -60,6 +60,7 @@ pub(crate) fn edge(node: &Node, told: usize) -> Bill {
     };
     Bill::of([
         (Unit::Edge, 1.0),
+        (Unit::WeightedEdge, factors.min(1) as f64),
         (Unit::EdgeFactor, factors as f64),
         (column, width),
         (Unit::ScaledEdgeColumn, if edges.column_scales { width } else { 0.0 }),

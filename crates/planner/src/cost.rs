@@ -131,9 +131,12 @@ impl Layout<'_> {
         let [sent, received] = self.exchanged_bytes(work, counts);
         let summing = [counts.forward, counts.backward].into_iter().enumerate().map(|(way, flow)| {
             let far = Bill::of([(Unit::FarEdgeWord, self.graph.far_share * work.gathered_words[way])]);
-            let partial_columns = work.summed_words[way] * (flow.rows_out + flow.rows_in) as f64;
+            let partial = Bill::of([
+                (Unit::PartialRow, work.exchanges[way]),
+                (Unit::PartialColumn, work.summed_words[way]),
+            ]);
             (work.edge[way] + far) * (flow.local_edges + flow.remote_edges) as f64
-                + Bill::of([(Unit::PartialColumn, partial_columns)])
+                + partial * (flow.rows_out + flow.rows_in) as f64
         });
         let [handed_bytes, _] = self.handed_bytes(work, counts);
         let beside = [

@@ -28,53 +28,57 @@ prices! {
     /// An operation of a float32 product within a pass.
     ProductFlop = 1.0,
     /// The same in 8-bit integers.
-    IntegerFlop = 0.3,
+    IntegerFlop = 0.35,
     /// A word computed entry by entry, in cache.
-    EntryWord = 13.0,
+    EntryWord = 5.9,
     /// A word of dropout, which draws a random number.
-    DropoutWord = 23.0,
+    DropoutWord = 6.4,
     /// An exponential, a logarithm or the like.
-    LibmWord = 500.0,
+    LibmWord = 1700.0,
     /// A row's turn in an instruction, whatever its width.
     InstructionRow = 50.0,
     /// A word read from main memory or written to it.
-    StreamedWord = 6.0,
+    StreamedWord = 5.0,
     /// A word of features read and checked.
-    FeatureWord = 170.0,
+    FeatureWord = 130.0,
     /// Adding one entry of a tile's gradient to the exact sums.
-    TileParameter = 19.0,
+    TileParameter = 11.0,
     /// An edge, whatever the width.
-    Edge = 89.0,
+    Edge = 800.0,
+    /// What it adds if it has factors of its own.
+    WeightedEdge = 3000.0,
     /// One of an edge's own factors: its weight, or a head's attention.
     EdgeFactor = 1500.0,
     /// A float32 column added along an edge.
-    EdgeColumn = 12.0,
+    EdgeColumn = 7.3,
     /// The same for an 8-bit column.
-    IntegerEdgeColumn = 8.0,
+    IntegerEdgeColumn = 1.6,
     /// What it adds if each column has a scale of its own.
     ScaledEdgeColumn = 20.0,
     /// A column compared along an edge, for a maximum or its gradient.
-    ComparedEdgeColumn = 60.0,
+    ComparedEdgeColumn = 74.0,
     /// What a word along an edge adds if it is not in cache.
-    FarEdgeWord = 62.0,
+    FarEdgeWord = 32.0,
     /// A finished sum, whatever the width.
     SummedRow = 24000.0,
     /// A column of a finished sum.
-    SummedColumn = 75.0,
+    SummedColumn = 28.0,
+    /// A partial sum made for another partition, or one received, whatever the width.
+    PartialRow = 3000.0,
     /// A column of a partial sum packed, or one unpacked.
-    PartialColumn = 30.0,
+    PartialColumn = 45.0,
     /// A byte of an exchange sent, or one received.
-    SocketByte = 10.0,
+    SocketByte = 13.0,
     /// A byte of a hand-off, which one thread sends and one receives.
     HandedByte = 50.0,
     /// Stepping, checking and saving one parameter, on one thread.
-    Parameter = 7500.0,
+    Parameter = 6800.0,
     /// Merging one thread's sum for one parameter, while the others wait.
-    ThreadParameter = 270.0,
+    ThreadParameter = 640.0,
     /// Waking one thread for a step, and waiting for it.
-    ThreadStep = 3.0e6,
+    ThreadStep = 930000.0,
     /// Waiting for one peer in one exchange.
-    PeerExchange = 2.5e7,
+    PeerExchange = 1.8e7,
 }
 
 /// What some work costs, by its kinds.

@@ -69,7 +69,7 @@ def main() -> None:
             owner = metis(source[plain], target[plain], len(degree), partitions)
             ended = time.monotonic()
             rows = rows_moved(source, target, degree, owner, hub_degree)
-            ours = (plan["bytes_between_nodes"] - plan["gradient_bytes"]) / plan["naive_bytes"]
+            ours = (plan["usual_bytes"] - plan["gradient_bytes"]) / plan["naive_bytes"]
             print(
                 f"{partitions} partitions: Stratum {ours:.1%}, busiest "
                 f"{plan['busiest_machine_ratio']:.2f}, {middle - began:.1f} s; "

@@ -43,7 +43,7 @@ def trial(folder: Path, job: dict) -> dict:
 
 
 def bytes_error(result: dict) -> float:
-    return (result["plan"]["bytes_between_nodes"] + 1) / (result["bytes"] + 1) - 1
+    return (result["plan"]["expected_bytes"] + 1) / (result["bytes"] + 1) - 1
 
 
 def row(result: dict) -> str:

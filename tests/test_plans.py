@@ -167,7 +167,7 @@ def test_a_random_job_runs_at_the_tightest_cap_as_predicted(lab, seed):
     assert seen["address_space_bytes"] <= plan["peak_node_bytes"]
     assert seen["spilled_bytes"] <= plan["peak_spill_bytes"]
     if job.tables["training"]["staleness"] == 0:
-        assert seen["bytes_between_nodes"][2] <= plan["bytes_between_nodes"]
+        assert max(seen["bytes_between_nodes"]) <= plan["bytes_between_nodes"]
 
 
 def test_muons_buffers_fit_the_tightest_cap(lab):

@@ -4,10 +4,12 @@ use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use stratum_base::Corrupt;
+use stratum_base::{Corrupt, lock};
 use stratum_kernels::checksum;
 use stratum_plan::Layout;
 
@@ -27,6 +29,8 @@ pub(crate) struct Spill {
     /// Each value's size on disk, for one tile.
     tile_bytes: Vec<usize>,
     file: Option<File>,
+    /// What all threads together have waited for the disk, and no timeline has yet been told.
+    wait: Mutex<Duration>,
 }
 
 impl Spill {
@@ -38,7 +42,19 @@ impl Spill {
         let file =
             file.with_context(|| format!("cannot reserve {bytes} bytes to spill to at {}", path.display()))?;
         let checksums = (0..lanes * blocks * tile_bytes.len()).map(|_| AtomicU32::new(0)).collect();
-        Ok(Self { lanes, blocks, checksums, tile_bytes, file })
+        Ok(Self { lanes, blocks, checksums, tile_bytes, file, wait: Mutex::default() })
+    }
+
+    /// How long threads have waited for the disk since the last call, all together.
+    pub fn take_wait(&self) -> Duration {
+        std::mem::take(&mut lock(&self.wait))
+    }
+
+    fn timed<T>(&self, transfer: impl FnOnce() -> T) -> T {
+        let began = Instant::now();
+        let outcome = transfer();
+        *lock(&self.wait) += began.elapsed();
+        outcome
     }
 
     fn lane(&self, tile: SpilledTile) -> usize {
@@ -61,13 +77,14 @@ impl Spill {
         let (file, offset, bytes) = self.place(tile);
         let words = &tray[..bytes / 4];
         self.checksum(tile).store(checksum::words(words), Ordering::Relaxed);
-        file.write_all_at(bytemuck::cast_slice(words), offset).context("cannot spill activations")
+        self.timed(|| file.write_all_at(bytemuck::cast_slice(words), offset))
+            .context("cannot spill activations")
     }
 
     pub fn read(&self, tile: SpilledTile, tray: &mut [f32]) -> Result<()> {
         let (file, offset, bytes) = self.place(tile);
         let words = &mut tray[..bytes / 4];
-        file.read_exact_at(bytemuck::cast_slice_mut(words), offset)
+        self.timed(|| file.read_exact_at(bytemuck::cast_slice_mut(words), offset))
             .context("cannot read spilled activations")?;
         let intact = self.checksum(tile).load(Ordering::Relaxed) == checksum::words(words);
         ensure!(intact, Corrupt(format!("spilled activations of batch {} changed on disk", tile.batch)));

@@ -85,7 +85,7 @@ fn all_reduce(
 ) -> Result<()> {
     let _timer = timeline.time("reduce", batch);
     replicas.all_reduce(blocks)?;
-    timeline.add_link_wait(replicas.crew.take_link_wait(), batch);
+    timeline.add_wait("link", replicas.crew.take_link_wait(), batch);
     Ok(())
 }
 
@@ -273,7 +273,7 @@ impl<'a> Trainer<'a> {
         let summed = sums.finish_gradient(self.replicas, &mut gradients[lane])?;
         let tracked = means::track(&mut gradients[lane], &setup.model, means.read()?);
         self.gradient_checksums.push_back(summed.wrapping_add(tracked));
-        self.timeline.add_link_wait(self.cell.crew.take_link_wait(), batch);
+        self.timeline.add_wait("link", self.cell.crew.take_link_wait(), batch);
         gradients[lane].check_finite(&setup.model, "gradient", self.cell.optimizer.epoch_of(batch))?;
         Ok(lane)
     }

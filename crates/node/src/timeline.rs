@@ -46,10 +46,10 @@ impl Timeline {
         }
     }
 
-    /// Books what the threads have lately waited for links, as one span that ends now.
-    pub fn add_link_wait(&self, wait: Duration, batch: u64) {
+    /// Books what the mean thread has lately waited for a `link` or the `disk`, as one span that ends now.
+    pub fn add_wait(&self, name: &'static str, wait: Duration, batch: u64) {
         if !wait.is_zero() {
-            let mut timer = self.time("link", batch);
+            let mut timer = self.time(name, batch);
             timer.began -= wait;
         }
     }

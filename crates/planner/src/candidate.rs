@@ -38,7 +38,8 @@ impl<'a> Candidate<'a> {
         if unscored.cut.excess() > 0.0 {
             return unscored;
         }
-        let heavy = unscored.batch_bytes() > TRAFFIC_AIM * layout.naive_batch_bytes();
+        let heavy =
+            unscored.batch_bytes() / layout.programs.packed_share > TRAFFIC_AIM * layout.naive_batch_bytes();
         let lopsided = layout.placement.crowding > BALANCE_AIM - 0.1;
         let many_links = layout.split.partitions() > layout.placement.machines;
         let penalties = [(heavy, MISSED_AIM), (lopsided, MISSED_AIM), (many_links, MANY_LINKS)];

@@ -128,7 +128,10 @@ impl Layout<'_> {
 
     fn effort(&self, class: &Class, work: &Work, counts: &Counts) -> Effort {
         let rows = self.graph.rows(counts) as f64;
-        let [sent, received] = self.exchanged_bytes(work, counts);
+        let gradient = self.gradient_bytes(work);
+        let [sent, received] = self
+            .exchanged_bytes(work, counts)
+            .map(|most| gradient + self.programs.packed_share * (most - gradient));
         let summing = [counts.forward, counts.backward].into_iter().enumerate().map(|(way, flow)| {
             let far = Bill::of([(Unit::FarEdgeWord, self.graph.far_share * work.gathered_words[way])]);
             let partial = Bill::of([

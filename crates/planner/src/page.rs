@@ -79,8 +79,8 @@ impl Prediction {
         if self.bytes_between_nodes > 0 {
             writeln!(
                 f,
-                "  traffic  {} an epoch, {:.0}% of the naive split's {}; the busiest machine has {:.2} times the mean",
-                ByteSize(self.bytes_between_nodes),
+                "  traffic  at most {} an epoch, {:.0}% of the naive split's {}; the busiest machine has {:.2} times the mean",
+                ByteSize(self.usual_bytes),
                 100.0 * self.share_of_naive(),
                 ByteSize(self.naive_bytes),
                 self.busiest_machine_ratio

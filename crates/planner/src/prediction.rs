@@ -1,6 +1,7 @@
 //! The planner's answer: the plan, what it is expected to cost, and what it beat.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -17,7 +18,7 @@ use crate::prices::{Bill, Unit};
 use crate::resources::Resources;
 use crate::runners_up::{RunnerUp, runners_up};
 use crate::search::Search;
-use crate::stage::Programs;
+use crate::stage::{Programs, Work};
 
 /// A plan with its prediction.
 #[derive(Clone, Debug)]
@@ -28,7 +29,7 @@ pub struct Planned {
     pub prediction: Prediction,
 }
 
-/// What `stratum plan --json` prints. Seconds and bytes are for an epoch, without evaluation unless
+/// What `stratum plan --json` prints. Seconds and bytes are for a usual epoch, which has an evaluation only if
 /// every epoch has one.
 #[derive(Clone, Debug, Serialize)]
 pub struct Prediction {
@@ -66,8 +67,12 @@ pub struct Prediction {
     pub core_gflops: f64,
     /// The same for the slowest disk.
     pub disk_bytes_per_second: f64,
-    /// Bytes that all nodes send.
+    /// The most bytes that all nodes can send in any epoch, be it the first or one with an evaluation.
     pub bytes_between_nodes: u64,
+    /// The same for a usual epoch.
+    pub usual_bytes: u64,
+    /// What they are expected to send in one, on average over the run.
+    pub expected_bytes: u64,
     /// The part of them that adds up the parameters' gradients, which `naive_bytes` leaves out.
     pub gradient_bytes: u64,
     /// Bytes that they would send if vertices were hashed over as many nodes.
@@ -140,7 +145,8 @@ impl Prediction {
         let batches = layout.job.training.batches_per_epoch as f64;
         let time = winner.cut.time.scaled(batches);
         let work = winner.cut.stages.iter().fold(Bill::default(), |all, stage| all + stage.time.computing);
-        let moved = winner.bytes_moved_by_machine();
+        let moved = winner.bytes_moved_by_machine(Programs::work);
+        let heaviest = winner.bytes_moved_by_machine(Programs::heaviest_work).iter().sum::<f64>();
         let (total, busiest) = (moved.iter().sum::<f64>(), moved.iter().copied().fold(0.0, f64::max));
         let disks = resources.machines.iter().map(|machine| machine.hardware.disk_bytes_per_second);
         let mut prediction = Self {
@@ -162,7 +168,9 @@ impl Prediction {
             work_seconds: (work * batches).items().collect(),
             core_gflops: layout.placement.least.core_flops / 1e9,
             disk_bytes_per_second: disks.fold(f64::MAX, f64::min),
-            bytes_between_nodes: (total / 2.0 * batches) as u64,
+            bytes_between_nodes: (heaviest / 2.0 * batches) as u64,
+            usual_bytes: (total / 2.0 * batches) as u64,
+            expected_bytes: (winner.batch_bytes().min(total / 2.0) * batches) as u64,
             gradient_bytes: (winner.gradient_bytes() * batches) as u64,
             naive_bytes: (layout.naive_batch_bytes() * batches) as u64,
             busiest_machine_ratio: (busiest * f64::from(layout.placement.machines) / total).max(1.0),
@@ -178,9 +186,9 @@ impl Prediction {
         prediction
     }
 
-    /// The share of the naive split's bytes that the plan moves.
+    /// The most of the naive split's bytes that a usual epoch moves, as a share.
     pub fn share_of_naive(&self) -> f64 {
-        self.bytes_between_nodes as f64 / self.naive_bytes.max(1) as f64
+        self.usual_bytes as f64 / self.naive_bytes.max(1) as f64
     }
 
     fn missed_aims(&self) -> Vec<String> {
@@ -220,14 +228,15 @@ impl Candidate<'_> {
     }
 
     /// The bytes that each machine's nodes send and receive in a batch.
-    fn bytes_moved_by_machine(&self) -> Vec<f64> {
+    fn bytes_moved_by_machine(&self, work: fn(&Programs, &Range<usize>, &[Stash]) -> Work) -> Vec<f64> {
         let (layout, machine_of) = (&self.layout, &self.layout.placement.machine_of);
         let mut moved = vec![0.0; machine_of.iter().max().map_or(0, |&last| last as usize + 1)];
+        let works =
+            Vec::from_iter(self.cut.stages.iter().map(|it| work(layout.programs, &it.layers, &it.stash)));
         for (counts, row) in layout.split.counts.iter().zip(machine_of.chunks(layout.stages as usize)) {
-            for (stage, &machine) in self.cut.stages.iter().zip(row) {
-                let work = layout.programs.work(&stage.layers, &stage.stash);
-                moved[machine as usize] += layout.exchanged_bytes(&work, counts).iter().sum::<f64>()
-                    + layout.handed_bytes(&work, counts).iter().sum::<f64>();
+            for (work, &machine) in works.iter().zip(row) {
+                moved[machine as usize] += layout.exchanged_bytes(work, counts).iter().sum::<f64>()
+                    + layout.handed_bytes(work, counts).iter().sum::<f64>();
             }
         }
         moved

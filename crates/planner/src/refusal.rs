@@ -146,7 +146,10 @@ impl Knob {
                 |it: &Search| it.run().ok().filter(|found| found[0].fits()).map(|it| it[0].epoch_seconds());
             let seconds = duration(change.ask(search, best_seconds)?);
             Some(match self {
-                Self::Precision => format!("{}  # about {seconds} an epoch, with other bits", change.lines),
+                Self::Precision => format!(
+                    "{}\n    (about {seconds} an epoch, and other weights than in float32)",
+                    change.lines
+                ),
                 _ => change.lines,
             })
         })

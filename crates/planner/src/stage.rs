@@ -21,6 +21,13 @@ use crate::prices::{Bill, Unit};
 /// Programs are large, so only those with this many of the model's operations in all are kept: about 100 MB.
 const OPERATIONS_KEPT: usize = 80_000;
 
+/// The share of its bound that an exchange sends with new weights, and with trained ones before a ReLU.
+const PACKED_SHARE: [f64; 2] = [0.95, 0.63];
+/// The steps in which the gap between those two shrinks by a factor of e.
+const STEPS_TO_SPARSITY: f64 = 7.0;
+/// The share of a dropped entry's bits that is saved.
+const DROPPED_SHARE: f64 = 0.9;
+
 /// What some routines do. Words are for each row; pairs are along the edges and against them.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Work {
@@ -97,14 +104,24 @@ impl Weighter<Key, Arc<Program>> for Layers {
     }
 }
 
+/// What an epoch has besides training, for each of its batches.
+#[derive(Clone, Copy)]
+struct Epoch {
+    evaluations: f64,
+    /// What the last stage adds up for its loss and scores.
+    tally_blocks: f64,
+}
+
 /// A model's programs.
 pub(crate) struct Programs {
     pub model: Model,
     tape: Tape,
     optimizer: OptimizerSpec,
-    evaluations_a_batch: f64,
-    /// What the last stage adds up in a batch for its loss and scores.
-    tally_blocks: f64,
+    /// A usual epoch, and the one that sends the most.
+    usual: Epoch,
+    heaviest: Epoch,
+    /// The share of the most that an exchange can send which it is expected to.
+    pub packed_share: f64,
     recent: Cache<Key, Arc<Program>, Layers>,
     works: Memo<Key, Work>,
 }
@@ -112,14 +129,21 @@ pub(crate) struct Programs {
 impl Programs {
     /// Evaluation counts as work only if every epoch has it, so that the prediction is of a usual epoch.
     pub fn new(model: Model, labels: Labels, Job { optimizer, training, .. }: &Job) -> Result<Self> {
-        let evaluations_a_batch = f64::from(training.eval_every == 1) / training.batches_per_epoch as f64;
-        let score_blocks = Objective::new(labels, training)?.score_blocks();
+        let (batches, score_blocks) =
+            (training.batches_per_epoch, Objective::new(labels, training)?.score_blocks());
+        let epoch = |evaluates: bool, more_blocks: usize| Epoch {
+            evaluations: f64::from(evaluates) / batches as f64,
+            tally_blocks: 1.0 + (usize::from(evaluates) * score_blocks + more_blocks) as f64 / batches as f64,
+        };
+        // The first epoch after a start also adds up what each batch's loss is divided by.
+        let mass_blocks = score_blocks.max(binned::blocks_for(batches as usize));
         let layers_kept = (OPERATIONS_KEPT * model.layers() / model.nodes.len()) as u64;
         Ok(Self {
             tape: Tape::new(&model, training.precision),
             optimizer: optimizer.clone(),
-            evaluations_a_batch,
-            tally_blocks: 1.0 + evaluations_a_batch * score_blocks as f64,
+            usual: epoch(training.eval_every == 1, 0),
+            heaviest: epoch(training.eval_every > 0, mass_blocks),
+            packed_share: packed_share(&model, training.epochs * batches),
             recent: Cache::with_weighter(256, layers_kept, Layers),
             works: Memo::default(),
             model,
@@ -137,26 +161,45 @@ impl Programs {
         program
     }
 
-    /// The stage's work for a batch.
+    /// The stage's work for a batch of a usual epoch.
     pub fn work(&self, layers: &Range<usize>, stash: &[Stash]) -> Work {
-        *self.works.get((layers.start, stash.to_vec()), |_| {
-            let program = self.program(layers, stash);
-            let parameters: Vec<_> =
-                self.model.parameters_of(layers.clone()).map(|(_, it)| it.entries()).collect();
-            let blocks: usize = parameters.iter().copied().map(binned::blocks_for).sum();
-            let tally = if layers.end == self.model.layers() { self.tally_blocks } else { 0.0 };
-            let spilled = program.spilled.iter().copied();
-            let mut work = Work {
-                parameters: parameters.iter().sum::<usize>() as f64,
-                step_flops: Optimizer::product_flops(&self.optimizer, &self.model, layers.clone()),
-                summed_bytes: (blocks as f64 + tally) * size_of::<Block>() as f64,
-                spilled_words: spilled.sum::<usize>() as f64,
-                ..Work::default()
-            };
-            work.add(&program.forward, 1.0);
-            work.add(&program.backward, 1.0);
-            work.add(&program.evaluate, self.evaluations_a_batch);
-            work
-        })
+        *self.works.get((layers.start, stash.to_vec()), |_| self.work_in(self.usual, layers, stash))
     }
+
+    /// The same in the epoch that sends the most.
+    pub fn heaviest_work(&self, layers: &Range<usize>, stash: &[Stash]) -> Work {
+        self.work_in(self.heaviest, layers, stash)
+    }
+
+    fn work_in(&self, epoch: Epoch, layers: &Range<usize>, stash: &[Stash]) -> Work {
+        let program = self.program(layers, stash);
+        let parameters: Vec<_> =
+            self.model.parameters_of(layers.clone()).map(|(_, it)| it.entries()).collect();
+        let blocks: usize = parameters.iter().copied().map(binned::blocks_for).sum();
+        let tally = if layers.end == self.model.layers() { epoch.tally_blocks } else { 0.0 };
+        let spilled = program.spilled.iter().copied();
+        let mut work = Work {
+            parameters: parameters.iter().sum::<usize>() as f64,
+            step_flops: Optimizer::product_flops(&self.optimizer, &self.model, layers.clone()),
+            summed_bytes: (blocks as f64 + tally) * size_of::<Block>() as f64,
+            spilled_words: spilled.sum::<usize>() as f64,
+            ..Work::default()
+        };
+        work.add(&program.forward, 1.0);
+        work.add(&program.backward, 1.0);
+        work.add(&program.evaluate, epoch.evaluations);
+        work
+    }
+}
+
+/// Exchanges leave out zeros and masked columns. Dropout makes those from the start, and ReLUs make ever more
+/// as they are trained. This is the mean over a run of so many `steps`.
+fn packed_share(model: &Model, steps: u64) -> f64 {
+    let ops = || model.nodes.iter().map(|node| &node.op);
+    let dropped =
+        ops().map(|op| if let Op::Dropout { chance, .. } = op { *chance } else { 0.0 }).fold(0.0, f32::max);
+    let trained = if ops().any(|op| *op == Op::Gate(0.0)) { PACKED_SHARE[1] } else { PACKED_SHARE[0] };
+    let age = steps.max(1) as f64 / STEPS_TO_SPARSITY;
+    let untrained = (1.0 - (-age).exp()) / age;
+    (trained + untrained * (PACKED_SHARE[0] - trained)) * (1.0 - DROPPED_SHARE * f64::from(dropped))
 }

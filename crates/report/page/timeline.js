@@ -11,7 +11,7 @@ const ACTIVITIES = {
   save: "red",
   wait: "line",
 };
-const toneOf = (name) => ACTIVITIES[{ reduce: "step", send: "hand-off" }[name] ?? name] ?? "grey";
+const toneOf = (name) => ACTIVITIES[{ reduce: "step", send: "hand-off", disk: "save" }[name] ?? name] ?? "grey";
 const PREPOSITIONS = { wait: "for", send: "to", "hand-off": "from" };
 
 const MOST_LANES = 32;

@@ -71,7 +71,7 @@ pub(crate) fn choose_int8(nodes: &mut [Node], forward: usize, embedding: Value) 
             read_as_floats[input] |= node.types.input(position) == Type::Float32;
         }
     }
-    let (balanced, magnified, residual) = (balanced(nodes), magnified(nodes), residual(nodes, forward));
+    let (balanced, magnified, residual) = (balanced(nodes), magnified(nodes), residual(nodes, forward, &learned));
     for (at, node) in nodes.iter_mut().enumerate() {
         let is_sum = matches!(node.op, Op::Aggregate(_)) && node.types.operand == Type::Int8;
         let bears_it =
@@ -108,11 +108,13 @@ fn carries(op: &Op) -> bool {
 
 /// For each value, whether it is part of a sum that runs through many layers, such as a residual stream or the
 /// gradient of GCNII's initial residual. A deep layer adds little to such a sum, and rounding would lose it.
-fn residual(nodes: &[Node], forward: usize) -> Vec<bool> {
+fn residual(nodes: &[Node], forward: usize, learned: &[bool]) -> Vec<bool> {
     // Layers in the order in which they run: up the model, and then down its gradient.
     let turn = |at: usize| if at < forward { nodes[at].layer } else { 4 * nodes.len() - nodes[at].layer };
+    // A row that is weighed by the graph, as for a self loop, is one term of a sum over neighbours.
+    let is_weighed = |node: &Node| node.op == Op::Multiply && !learned[node.inputs[1].0];
     let links = || {
-        let users = nodes.iter().enumerate().filter(|(_, node)| carries(&node.op));
+        let users = nodes.iter().enumerate().filter(|(_, node)| carries(&node.op) && !is_weighed(node));
         let all = users.flat_map(|(user, node)| node.inputs.iter().map(move |input| (input.0, user)));
         all.filter(|&(input, user)| {
             (input < forward) == (user < forward) && nodes[input].width >= LEAST_COLUMNS

@@ -118,7 +118,8 @@ def agreement(exact: np.ndarray, rounded: np.ndarray) -> dict[str, float]:
 
 def errors(name: str, options: argparse.Namespace) -> None:
     study, folder = STUDIES[name], options.folder
-    trained = train(study, folder, folder / f"{name}-start", epochs=options.epochs, eval_every=0)
+    study = replace(study, training=Training(epochs=options.epochs, eval_every=0))
+    trained = train(study, folder, folder / f"{name}-start")
     before, steps, rows = trained.weights(), [], []
     with tempfile.TemporaryDirectory() as scratch:
         trained.export(weights := Path(scratch, "weights.safetensors"))

@@ -151,10 +151,14 @@ def train_watched(lab: Lab, job: Job, kill_a_node: bool) -> dict:
     return {measure.__name__: value for measure, value in most.items()}
 
 
-@pytest.mark.parametrize("seed", range(RANDOM_JOBS))
-def test_a_random_job_runs_at_the_tightest_cap_as_predicted(lab, seed):
+@pytest.mark.parametrize(
+    ("seed", "precision"),
+    [(seed, "float32") for seed in range(RANDOM_JOBS)]
+    + [(seed, "int8") for seed in range(RANDOM_JOBS // 3)],
+)
+def test_a_random_job_runs_at_the_tightest_cap_as_predicted(lab, seed, precision):
     draw = random.Random(seed)
-    job = random_job(lab, draw)
+    job = random_job(lab, draw).update(training={"precision": precision})
     plan = tighten(lab, job)
     seen = train_watched(lab, job, kill_a_node=seed % 3 == 0)
     lab.stratum("predict", job.run, lab.fresh("logits", ".npy"))

@@ -15,7 +15,7 @@ pub(crate) const TERM_BITS: u32 = 25;
 pub const NARROW_TERMS: usize = (1 << (31 - TERM_BITS)) - 1;
 
 /// A vertex with fewer neighbours than this rounds 8-bit rows to terms of 8 bits.
-pub const BYTE_TERMS: u32 = 32;
+const BYTE_TERMS: u32 = 32;
 
 /// How many edges ahead a row is asked for.
 const LOOK_AHEAD: usize = 6;
@@ -41,12 +41,11 @@ impl Grid {
 
     /// The coarser grid on which a vertex of this degree sums 8-bit rows.
     ///
-    /// A term takes 8 bits with its sign, and one more each time the degree doubles beyond [`BYTE_TERMS`]. Otherwise
+    /// A term takes 8 bits with its sign, and one more each time the degree doubles beyond 32. Otherwise
     /// one large term would round a hub's many small ones to nothing.
     #[inline]
     pub fn for_bytes(self, degree: u32) -> Self {
-        let more_bits = u32::BITS - (degree / BYTE_TERMS).leading_zeros();
-        let coarser = self.0.saturating_add((TERM_BITS - 7).saturating_sub(more_bits) as u8);
+        let coarser = self.0.saturating_add((TERM_BITS - byte_term_bits(degree)) as u8);
         Self(coarser.min(u8::MAX - 1).max(self.0))
     }
 
@@ -162,6 +161,18 @@ pub fn add_to_wide(sum: &mut [i64], part: &[i32]) {
 /// The most bits, with the sign, of a sum of so many terms.
 pub fn most_bits(terms: usize) -> u32 {
     if terms > NARROW_TERMS { 64 } else { TERM_BITS + 1 + terms.next_power_of_two().ilog2() }
+}
+
+/// The same for terms from 8-bit rows, bound for a vertex of this degree.
+pub fn most_byte_bits(terms: usize, degree: u32) -> u32 {
+    let bits = byte_term_bits(degree) + 1 + terms.next_power_of_two().ilog2();
+    if bits > 32 { most_bits(terms) } else { bits }
+}
+
+/// What [`TERM_BITS`] is for those terms.
+#[inline]
+fn byte_term_bits(degree: u32) -> u32 {
+    (7 + u32::BITS - (degree / BYTE_TERMS).leading_zeros()).min(TERM_BITS)
 }
 
 /// Turns a complete narrow sum, held as the bits of `row`, into floats. Returns the sum's checksum.

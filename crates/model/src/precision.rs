@@ -71,7 +71,8 @@ pub(crate) fn choose_int8(nodes: &mut [Node], forward: usize, embedding: Value) 
             read_as_floats[input] |= node.types.input(position) == Type::Float32;
         }
     }
-    let (balanced, magnified, residual) = (balanced(nodes), magnified(nodes), residual(nodes, forward, &learned));
+    let (balanced, magnified, residual) =
+        (balanced(nodes), magnified(nodes), residual(nodes, forward, &learned));
     for (at, node) in nodes.iter_mut().enumerate() {
         let is_sum = matches!(node.op, Op::Aggregate(_)) && node.types.operand == Type::Int8;
         let bears_it =

@@ -42,6 +42,8 @@ impl Post {
 /// What a thread needs for passes, and for receiving.
 pub(crate) struct Bench {
     pub post: Post,
+    /// A round's sums, before they are rounded to 8 bits.
+    pub totals: Pages<f32>,
     pub scratch: Pages<f32>,
     pub trays: Pages<f32>,
     pub blocks: Pages<Block>,
@@ -74,6 +76,7 @@ impl Crew {
         let desk = |number| {
             let bench = Bench {
                 post: Post::new(layout, layout.wide_sums)?,
+                totals: Pages::new(layout.narrow_sums)?,
                 scratch: Pages::new(layout.scratch_words)?,
                 trays: Pages::new(layout.tray_words)?,
                 blocks: Pages::new(layout.pass_blocks)?,

@@ -13,7 +13,7 @@ use stratum_base::Corrupt;
 use stratum_kernels::neighbours::{self as sums, Grid, NARROW_TERMS, Sources};
 use stratum_kernels::packing::{Packer, Wanted};
 use stratum_kernels::{checksum, int8, scaled, signs};
-use stratum_model::{Edges, Type};
+use stratum_model::{Edges, Type, Types};
 
 use crate::all_to_all::{Due, Turns};
 use crate::collective::{Replicas, split};
@@ -94,8 +94,8 @@ pub(crate) struct Exchange<'a> {
     pub round_tiles: usize,
     pub edges: Edges,
     pub width: usize,
-    /// What the rows of `x` are.
-    pub operand: Type,
+    /// What the rows of `x` are, and those of the result.
+    pub types: Types,
     pub x: &'a [f32],
     /// The greatest magnitude in each row of `x`, or with attention in each head's part of it.
     pub peaks: &'a [f32],
@@ -141,7 +141,7 @@ impl Exchange<'_> {
             |post, due| self.make_frame(post, due, requests, long),
             owned.runs(self.round_tiles).zip((0..self.part.owned_rows()).step_by(round_rows)),
             |bench, (mut out, first), turns| {
-                self.finish_round(&mut bench.post, first, &mut out, requests, long, turns)?;
+                self.finish_round(bench, first, &mut out, requests, long, turns)?;
                 then(bench, first, out)
             },
         )?;
@@ -185,7 +185,7 @@ impl Exchange<'_> {
                             own.fold(check, |check, (own, &theirs)| check.wrapping_add(own.raise(theirs)));
                     }
                 }
-                if self.operand == Type::Int8 {
+                if self.types.operand == Type::Int8 {
                     for (grid, vertex) in grids.iter_mut().zip(&self.part.vertices[rows]) {
                         check += grid.raise(grid.for_bytes(self.edges.degree(vertex)));
                     }
@@ -244,32 +244,34 @@ impl Exchange<'_> {
         size_of_val(packer.finish(check))
     }
 
-    /// Narrow totals build up in place in `out`, and wide ones aside. Integer sums are exact, so the totals'
-    /// checksum must be the sum of their parts', or a bit has flipped on the way.
+    /// Narrow totals build up in place in `out` if it is float32, and all others aside. Integer sums are exact, so
+    /// the totals' checksum must be the sum of their parts', or a bit has flipped on the way.
     fn finish_round(
         &self,
-        Post { frame, wide, .. }: &mut Post,
+        Bench { post: Post { frame, wide, .. }, totals, .. }: &mut Bench,
         first: usize,
         out: &mut Blocks,
         requests: &Requests,
         long: &[LongSum],
         turns: Turns,
     ) -> Result<()> {
-        let (routes, width) = (self.routes(), self.width);
+        let (routes, width, words) = (self.routes(), self.width, self.types.result.words(self.width));
         let (rows, request) =
-            (first..first + out.rows.len() / width, |at| requests.of(List::Local(first + at)));
+            (first..first + out.rows.len() / words, |at| requests.of(List::Local(first + at)));
         let mut wide = wide.chunks_exact_mut(width);
         let mut wide: Vec<_> =
             rows.clone().map(|row| self.is_wide(row).then(|| wide.next()).flatten()).collect();
         let mut check = 0i64;
-        out.overwrite(width, |at, row| {
-            let narrow = bytemuck::cast_slice_mut(row);
+        let in_place = self.types.result == Type::Float32;
+        out.overwrite(words, |at, row| {
+            let narrow =
+                bytemuck::cast_slice_mut(if in_place { row } else { &mut totals[at * width..][..width] });
             check = check.wrapping_add(match &mut wide[at] {
                 Some(wide) => self.wide_sum(wide, narrow, List::Local(first + at), request(at), long),
                 None => self.narrow_sum(narrow, &routes.local, self.local_terms(first + at), request(at)),
             });
         })?;
-        let narrow: &mut [i32] = bytemuck::cast_slice_mut(out.rows);
+        let narrow: &mut [i32] = bytemuck::cast_slice_mut(if in_place { out.rows } else { totals });
         for turn in turns {
             let awaited = routes.awaited(turn.partition, rows.clone());
             let Some((mut frame, theirs)) = turn.receive_packed(frame, awaited.len())? else { continue };
@@ -283,11 +285,15 @@ impl Exchange<'_> {
             }
             check = check.wrapping_add(theirs);
         }
-        out.fill_and_seal(width, |at, row| {
+        out.fill_and_seal(words, |at, row| {
+            let floats = if in_place { &mut *row } else { &mut totals[at * width..][..width] };
             check = check.wrapping_sub(match &wide[at] {
-                Some(wide) => sums::finish_wide(row, wide, request(at).grids),
-                None => sums::finish_narrow(row, request(at).grids),
+                Some(wide) => sums::finish_wide(floats, wide, request(at).grids),
+                None => sums::finish_narrow(floats, request(at).grids),
             });
+            if !in_place {
+                int8::quantize(row, &totals[at * width..][..width], width);
+            }
         });
         // A term that is not finite overflows its bits. It is reported as what it is, after the exchange.
         ensure!(
@@ -300,7 +306,7 @@ impl Exchange<'_> {
     /// Sets `sum`, and returns its checksum.
     fn narrow_sum(&self, sum: &mut [i32], lists: &Lists, terms: Range<usize>, request: Request) -> i64 {
         let (rows, list, grid) = (self.x, &lists.sources[..], request.grids[0]);
-        match (self.is_plain(), self.operand) {
+        match (self.is_plain(), self.types.operand) {
             _ if self.edges.column_scales => {
                 sum.fill(0);
                 self.column_terms(lists, terms, |terms| terms.add_to(sum, request.grids));

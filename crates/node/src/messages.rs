@@ -81,14 +81,14 @@ impl Exchange<'_> {
     /// Sets `sum` to that of all or part of a list.
     pub fn scaled_sum(&self, sum: &mut [i32], lists: &Lists, terms: Range<usize>, grid: Grid) {
         let winners = self.winners();
-        let words = self.operand.words(self.width);
+        let words = self.types.operand.words(self.width);
         let fetch = |source| {
             [self.x].into_iter().chain(winners).for_each(|rows| scaled::fetch(rows, source, words));
         };
         sum.fill(0);
         self.each_batch(lists, terms, fetch, |terms, own| match winners {
             Some(winners) => maximum::add_won(sum, terms, [self.x, winners], own[0].to_bits(), grid),
-            None if self.operand == Type::Int8 => int8::Terms(terms).add_to(sum, self.x, grid),
+            None if self.types.operand == Type::Int8 => int8::Terms(terms).add_to(sum, self.x, grid),
             None => terms.add_to(sum, self.x, grid),
         });
     }

@@ -109,7 +109,7 @@ impl<'a> Steps<'a> {
         let Some(node @ Node { op: Op::Aggregate(_), .. }) = exchange.exchange() else { return false };
         pass.exchange().is_none()
             && !pass.written().any(|slot| exchange.read().any(|read| read == slot))
-            && self.cell.part.mirrored_rows.len() * node.width <= memory.hub_sums.len()
+            && self.cell.part.mirrored_rows.len() * node.words() <= memory.hub_sums.len()
     }
 
     /// `inputs` are the instruction's.
@@ -122,7 +122,7 @@ impl<'a> Steps<'a> {
             round_tiles: layout.round_tiles,
             edges,
             width: node.width,
-            operand: node.types.operand,
+            types: node.types,
             x: inputs[0],
             peaks: inputs[inputs.len() - 1],
             wanted: match (&node.op, inputs) {

@@ -9,7 +9,7 @@ use stratum_graph::{Meta, Vertex};
 use stratum_job::{OptimizerSpec, TrainingSpec};
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::{Pages, packing};
-use stratum_model::{Model, Node, Objective, Op, Optimizer, Packed, State};
+use stratum_model::{Model, Node, Objective, Op, Optimizer, Packed, State, Type};
 
 use crate::grid::Counts;
 use crate::program::{Matrices, Program, Routine, Step};
@@ -107,6 +107,8 @@ pub struct Layout {
     pub widest_exchange: usize,
     /// Each thread's 64-bit sums, for a whole round.
     pub wide_sums: usize,
+    /// Each thread's 32-bit sums, for a round whose result is too narrow to hold them.
+    pub narrow_sums: usize,
     /// Words for what other partitions' vertices tell of the sums that are made for them.
     pub told_words: usize,
     /// Words of each thread's scratch.
@@ -225,6 +227,12 @@ impl Demand<'_> {
             window_bytes: window_bytes.clamp(LEAST_WINDOW_BYTES, MOST_WINDOW_BYTES),
             widest_exchange: width,
             wide_sums: round_rows * width,
+            narrow_sums: round_rows
+                * exchanges()
+                    .filter(|it| it.types.result == Type::Int8)
+                    .map(|it| it.width)
+                    .max()
+                    .unwrap_or(0),
             told_words: told * counts.forward.rows_out.max(counts.backward.rows_out) as usize,
             scratch_words,
             tray_words,
@@ -299,7 +307,13 @@ impl Demand<'_> {
 
     /// A thread has a frame and a row of sums for each way.
     fn thread_bytes(&self, layout: &Layout) -> u64 {
-        let words = [layout.frame_words, layout.frame_words, layout.scratch_words, layout.tray_words];
+        let words = [
+            layout.frame_words,
+            layout.frame_words,
+            layout.narrow_sums,
+            layout.scratch_words,
+            layout.tray_words,
+        ];
         let labels =
             4 * self.meta.tile_rows * self.meta.labels.outputs() + layout.tally_blocks * size_of::<Block>();
         words.map(|words| Pages::<f32>::bytes_for(words as u64)).iter().sum::<u64>()

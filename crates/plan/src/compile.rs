@@ -319,6 +319,8 @@ impl<'a> Lister<'a> {
         }
         if node.op.crosses_edges() {
             self.end_pass();
+            // An exchange rounds its own totals.
+            return self.listing.push(Work::Compute(node.clone()), inputs, node.words());
         }
         let floats = self.listing.push(Work::Compute(Node { types, ..node.clone() }), inputs, node.width);
         if types == node.types { floats } else { self.convert(value, floats, node.types.result) }

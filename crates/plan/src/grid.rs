@@ -21,6 +21,9 @@ pub struct Flow {
     pub rows_in: u64,
     /// Likewise.
     pub bits_in: u64,
+    /// Those two numbers of bits, if the terms come from 8-bit rows.
+    #[serde(default)]
+    pub byte_bits: [u64; 2],
 }
 
 /// The size of one partition. A node refuses to load more than its plan counted.

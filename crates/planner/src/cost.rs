@@ -90,11 +90,13 @@ impl Layout<'_> {
         let most_rounds = self.split.counts.iter().map(|counts| self.rounds(work, counts)).max().unwrap_or(0);
         let mut bytes = [self.gradient_bytes(work); 2];
         for (way, flow) in [counts.forward, counts.backward].into_iter().enumerate() {
-            let sent = (flow.rows_out, flow.bits_out, counts.mirrored, flow.rows_in);
-            let received = (flow.rows_in, flow.bits_in, counts.mirrors, flow.rows_out);
+            let sent = (flow.rows_out, [flow.bits_out, flow.byte_bits[0]], counts.mirrored, flow.rows_in);
+            let received = (flow.rows_in, [flow.bits_in, flow.byte_bits[1]], counts.mirrors, flow.rows_out);
             for (bytes, (partial, bits, finished, answers)) in bytes.iter_mut().zip([sent, received]) {
-                *bytes += 4.0 * work.exchanged_words[way] * (partial + finished) as f64;
-                *bytes += work.summed_words[way] * (bits as f64 / 8.0 - 4.0 * partial as f64);
+                *bytes += 4.0
+                    * (work.maximum_words[way] * partial as f64 + work.finished_words[way] * finished as f64);
+                let columns = [work.summed_words[way] - work.summed_int8[way], work.summed_int8[way]];
+                *bytes += (columns[0] * bits[0] as f64 + columns[1] * bits[1] as f64) / 8.0;
                 *bytes += work.grid_bytes[way] * partial as f64 + work.answered_bytes[way] * answers as f64;
                 let header_bits = 2 * HEADER_BITS as u64 * partial + FLOAT_HEADER_BITS as u64 * finished;
                 *bytes += work.packed_pieces[way] * header_bits as f64 / 8.0;

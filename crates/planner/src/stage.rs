@@ -11,7 +11,7 @@ use stratum_graph::Labels;
 use stratum_job::{Job, OptimizerSpec};
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::packing::PIECE;
-use stratum_model::{Model, Objective, Op, Optimizer, Tape};
+use stratum_model::{Model, Objective, Op, Optimizer, Tape, Type};
 use stratum_plan::{Program, Routine, Stash};
 
 use crate::bills;
@@ -45,9 +45,13 @@ pub(crate) struct Work {
     pub steps: f64,
     pub exchanges: [f64; 2],
     pub widest_exchange: Option<usize>,
-    pub exchanged_words: [f64; 2],
-    /// Those of them that are sums, which are packed, and not maxima.
+    /// Words of the results, which go to mirrors.
+    pub finished_words: [f64; 2],
+    /// Words of partial maxima, and columns of partial sums, which are packed.
+    pub maximum_words: [f64; 2],
     pub summed_words: [f64; 2],
+    /// Those of the columns whose terms come from 8-bit rows.
+    pub summed_int8: [f64; 2],
     /// The pieces that their rows are packed in, each with a header.
     pub packed_pieces: [f64; 2],
     /// What goes ahead of a partial sum, and what its owner answers: the grid, and any scalars or wanted columns.
@@ -74,7 +78,11 @@ impl Work {
         self.steps += times * routine.steps.len() as f64;
         for (node, told) in routine.exchanges().zip(routine.told_words()) {
             let way = usize::from(node.op.edges().is_some_and(|edges| edges.reversed));
-            if !matches!(node.op, Op::Maximum(_)) {
+            if matches!(node.op, Op::Maximum(_)) {
+                self.maximum_words[way] += times * node.width as f64;
+            } else {
+                self.summed_int8[way] +=
+                    times * node.width as f64 * f64::from(node.types.operand == Type::Int8);
                 self.summed_words[way] += times * node.width as f64;
                 self.answered_bytes[way] += times * (node.grids_a_row() + 4 * told) as f64;
                 self.grid_bytes[way] += times * node.grids_a_row() as f64;
@@ -86,7 +94,7 @@ impl Work {
                 + Bill::of([(Unit::SummedRow, 1.0), (Unit::SummedColumn, node.width as f64)]) * times;
             self.edge[way] = self.edge[way] + bills::edge(node, told) * times;
             self.gathered_words[way] += times * node.types.operand.words(node.width) as f64;
-            self.exchanged_words[way] += times * node.width as f64;
+            self.finished_words[way] += times * node.words() as f64;
         }
     }
 }

@@ -4,7 +4,7 @@
 //! Any other edge is summed where its row comes from. All of this can be told from one vertex's own
 //! neighbours, so the same code counts a whole graph exactly and a sample roughly.
 
-use stratum_kernels::neighbours::most_bits;
+use stratum_kernels::neighbours::{most_bits, most_byte_bits};
 use stratum_plan::{Counts, Flow};
 
 /// One end of an edge. Of two hubs, the greater is the hub end.
@@ -80,9 +80,11 @@ impl Tally {
     }
 
     fn close_sums(&mut self, home: usize, backward: bool, times: u64) {
+        let degree = self.touched.iter().map(|&site| self.terms[site]).sum::<u64>() as u32;
         for &site in &self.touched {
             let terms = self.terms[site];
             let bits = times * u64::from(most_bits(terms as usize));
+            let byte_bits = times * u64::from(most_byte_bits(terms as usize, degree));
             let sender = flow(&mut self.counts[site], backward);
             if site == home {
                 sender.local_edges += times * terms;
@@ -91,9 +93,11 @@ impl Tally {
             sender.remote_edges += times * terms;
             sender.rows_out += times;
             sender.bits_out += bits;
+            sender.byte_bits[0] += byte_bits;
             let receiver = flow(&mut self.counts[home], backward);
             receiver.rows_in += times;
             receiver.bits_in += bits;
+            receiver.byte_bits[1] += byte_bits;
         }
     }
 
@@ -119,6 +123,7 @@ pub(crate) fn combine(a: Counts, b: Counts, each: impl Fn(u64, u64) -> u64) -> C
         bits_out: each(a.bits_out, b.bits_out),
         rows_in: each(a.rows_in, b.rows_in),
         bits_in: each(a.bits_in, b.bits_in),
+        byte_bits: [0, 1].map(|way| each(a.byte_bits[way], b.byte_bits[way])),
     };
     Counts {
         tiles: each(a.tiles, b.tiles),

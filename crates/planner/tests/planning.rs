@@ -85,7 +85,14 @@ fn counted_by_hand(dataset: &Dataset, plan: &Plan) -> Vec<Counts> {
         counts[site].mirrors += 1;
         counts[owner(hub)].mirrored += 1;
     }
+    let mut degrees = BTreeMap::new();
+    terms
+        .iter()
+        .for_each(|(&(backward, vertex, _), terms)| *degrees.entry((backward, vertex)).or_insert(0) += terms);
     for ((backward, vertex, site), terms) in terms {
+        let doublings = (5..).take_while(|bit| degrees[&(backward, vertex)] >> bit > 0).count() as u64;
+        let byte_bits = 8 + doublings + (terms as f64).log2().ceil() as u64;
+        let byte_bits = if byte_bits > 32 { 64 } else { byte_bits };
         let remote = u64::from(site != owner(vertex));
         let bits = if terms > 63 { 64 } else { 26 + (terms as f64).log2().ceil() as u64 };
         for (partition, sums, receives) in [(site, 1, 0), (owner(vertex), 0, 1)] {
@@ -97,6 +104,8 @@ fn counted_by_hand(dataset: &Dataset, plan: &Plan) -> Vec<Counts> {
             flow.bits_out += sums * remote * bits;
             flow.rows_in += receives * remote;
             flow.bits_in += receives * remote * bits;
+            flow.byte_bits[0] += sums * remote * byte_bits;
+            flow.byte_bits[1] += receives * remote * byte_bits;
         }
     }
     counts

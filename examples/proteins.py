@@ -1,4 +1,4 @@
-"""Predicts proteins' functions from a graph of their interactions, with a layer written in Python.
+"""Predicts proteins' functions from a graph of their interactions, with a model of our own.
 
     python examples/proteins.py ppi_biogrid.npz
 
@@ -9,30 +9,50 @@ each protein's identity. Most labels are rare, so their positives are weighted u
 import sys
 
 import numpy as np
+import torch
+from torch import nn
+from torch_geometric.nn import SimpleConv
 
 import stratum
-from stratum import nn
 
 
 class Interaction(nn.Module):
     """A residual block over the mean and the maximum of a protein's partners."""
 
     def __init__(self, channels: int) -> None:
-        self.norm = nn.LayerNorm(channels)
+        super().__init__()
+        self.prepare = nn.Sequential(nn.LayerNorm(channels), nn.ReLU(), nn.Dropout(0.5))
+        self.partners = SimpleConv(["mean", "max"])
         self.lin = nn.Linear(2 * channels, channels)
 
-    def forward(self, x: nn.Rows) -> nn.Rows:
-        h = nn.dropout(nn.relu(self.norm(x)), 0.5)
-        return x + self.lin(nn.cat([nn.aggregate(h, "mean"), nn.aggregate(h, "max")]))
+    def forward(self, x, edge_index):
+        return x + self.lin(self.partners(self.prepare(x), edge_index))
+
+
+class Network(nn.Module):
+    def __init__(self, features: int, channels: int, labels: int) -> None:
+        super().__init__()
+        self.encoder = nn.Sequential(nn.Dropout(0.5), nn.Linear(features, channels), nn.ReLU())
+        self.blocks = nn.ModuleList(Interaction(channels) for _ in range(3))
+        self.head = nn.Sequential(nn.Dropout(0.5), nn.Linear(channels, labels))
+
+    def forward(self, x, edge_index):
+        x = self.encoder(x)
+        for block in self.blocks:
+            x = block(x, edge_index)
+        return self.head(x)
 
 
 source = np.load(sys.argv[1])
 positive = source["y"][source["train_mask"]].mean(0)
+dataset = stratum.Dataset.from_files(sys.argv[1], "data/proteins")
+torch.manual_seed(0)
+model = Network(dataset.num_features, 128, dataset.num_outputs)
 job = stratum.Job(
-    stratum.Dataset.from_files(sys.argv[1], "data/proteins"),
+    dataset,
     "runs/proteins",
-    stratum.Custom(num_layers=3, hidden_channels=128, dropout=0.5, layer=Interaction, bare=True),
-    stratum.AdamW(lr=0.003, weight_decay=0.1),
+    model,
+    torch.optim.AdamW(model.parameters(), lr=0.003, weight_decay=0.1),
     stratum.Training(
         epochs=500,
         eval_every=5,

@@ -92,6 +92,17 @@ def weighted_loops() -> Graph:
     return graph | {"edge_weight": weights.astype(np.float32)}
 
 
+def single_loops() -> Graph:
+    """Weighted, with at most one loop on a vertex. PyG keeps any one of several loops' weights."""
+    graph = weighted()
+    source, target = graph["edge_index"]
+    is_first = np.isin(
+        np.arange(len(source)), np.unique(source * 400 + target, return_index=True)[1]
+    )
+    kept = is_first | (source != target)
+    return graph | {name: graph[name][..., kept] for name in graph if name.startswith("edge_")}
+
+
 def with_value(array: np.ndarray, index, value) -> np.ndarray:
     """A copy with one entry changed, in a type that can hold it."""
     array = array.astype(np.result_type(array, np.array(value)))
@@ -129,6 +140,7 @@ MAKERS: dict[str, Callable[[], Graph]] = {
         multi_label,
         regression,
         weighted,
+        single_loops,
         weighted_loops,
     )
 }

@@ -4,7 +4,6 @@ import os
 import signal
 import sys
 from dataclasses import asdict, replace
-from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -17,7 +16,6 @@ import harness
 import stratum
 from stratum._command import Command
 from stratum.events import EventLog
-from stratum.nn.conv import RGCNConv
 
 
 @pytest.fixture
@@ -174,8 +172,10 @@ def test_python_tells_what_import_decided_and_what_goes_unused(job, capsys):
 
     with pytest.warns(stratum.StratumWarning, match="treats them all alike"):
         job.train(progress=False)
+    from torch_geometric.nn import RGCNConv
+
     with pytest.warns(stratum.StratumWarning) as told:
-        replace(job, model=stratum.Custom(2, 8, layer=partial(RGCNConv, num_relations=1))).plan()
+        replace(job, model=RGCNConv(graphs.FEATURES, 1, num_relations=1)).plan()
     assert "has `edge_weight`" in str(told[0].message) and "2 of the" in str(told[1].message)
 
 
@@ -229,7 +229,7 @@ def test_every_source_gives_the_same_graph(job):
 
 
 def test_torch_is_optional(lab):
-    check = "import sys, stratum.nn.conv; sys.exit('torch' in sys.modules)"
+    check = "import sys, stratum; sys.exit('torch' in sys.modules)"
     lab.run(sys.executable, "-c", check, env=harness.PACKAGE_PATH)
 
 

@@ -1,13 +1,13 @@
 """Trains deep graph neural networks that fit no single machine, with the same bits as if they did.
 
     dataset = stratum.Dataset.from_pyg(data, "data/cora")
-    job = stratum.Job(dataset, "runs/cora", stratum.GCNII(num_layers=32, hidden_channels=64))
-    module = job.train().to_pyg()
+    model = torch_geometric.nn.GraphSAGE(data.num_features, 64, num_layers=3, out_channels=7)
+    trained = stratum.Job(dataset, "runs/cora", model).train().to_pyg()
 
-torch is needed only to pass tensors in and to get a module back.
+The model is any `torch.nn.Module`, or a built-in one such as `stratum.GCNII`. torch is needed only
+here, to trace a module and to get one back. The cluster's machines need none.
 """
 
-from stratum import nn
 from stratum.dataset import Dataset
 from stratum.errors import (
     BadInputError,
@@ -21,7 +21,7 @@ from stratum.errors import (
 )
 from stratum.events import Epoch, Stall
 from stratum.job import Job, Plan, Training
-from stratum.models import GCN, GCNII, SAGE, Custom
+from stratum.models import GCN, GCNII, SAGE
 from stratum.optim import SGD, Adam, AdamW, CosineAnnealingLR, ExponentialLR, Muon, StepLR
 from stratum.run import Predictions, Run
 
@@ -35,7 +35,6 @@ __all__ = [
     "BadInputError",
     "CorruptError",
     "CosineAnnealingLR",
-    "Custom",
     "Dataset",
     "DivergedError",
     "Epoch",
@@ -53,5 +52,4 @@ __all__ = [
     "StratumWarning",
     "Training",
     "UnsupportedOperationError",
-    "nn",
 ]

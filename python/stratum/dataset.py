@@ -180,6 +180,16 @@ class Dataset:
         return int(count)
 
     @property
+    def is_weighted(self) -> bool:
+        """Whether there is an `edge_weight`."""
+        return bool(self._meta["weighted"])
+
+    @property
+    def num_edge_types(self) -> int:
+        """How many values `edge_type` has. Without one, 0."""
+        return int(self._meta["edge_types"])
+
+    @property
     def task(self) -> Task:
         """What import took `y` to mean."""
         (kind,) = self._meta["labels"]

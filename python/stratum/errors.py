@@ -10,7 +10,7 @@ class BadInputError(StratumError, ValueError):
 
 
 class UnsupportedOperationError(BadInputError):
-    """A layer uses an operation that cannot be computed exactly on a split graph."""
+    """A model, loss or optimizer does what Stratum cannot do exactly."""
 
 
 class PlanRefusedError(StratumError):

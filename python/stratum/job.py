@@ -1,23 +1,29 @@
 """A job: what to train, on what, and where. It is the job file, as an object."""
 
 import dataclasses
+import functools
 import json
 import os
 import tempfile
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass, field
 from pathlib import Path
-from typing import Any, Literal
+from typing import TYPE_CHECKING, Any, Literal
 
 import tomli_w
 
 from stratum._command import PathLike, execute, flags
 from stratum._job_file import drafted
 from stratum._progress import Watcher
+from stratum.dataset import Dataset
+from stratum.errors import BadInputError
 from stratum.events import Epoch, Stall
-from stratum.models import Model
+from stratum.models import Model, TracedModel
 from stratum.optim import Adam, Optimizer
 from stratum.run import Run
+
+if TYPE_CHECKING:
+    import torch
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -59,6 +65,11 @@ class Plan:
 class Job:
     """Everything that a job file says.
 
+    `model` is a built-in one, or a `torch.nn.Module` whose `forward` takes `x` and `edge_index`,
+    and `edge_weight` or `edge_type` if it names them. Training starts from the module's own weights
+    and leaves it as it is. With a module, `optimizer` may be torch's own, along with a `scheduler`
+    that steps once an epoch and a `clip_grad_norm`.
+
     `cluster` is the `[cluster]` table, such as `{"nodes": 44, "machines": 11, "memory": "2GB"}`;
     left out, the run gets a small local cluster. `pin` is the `[plan]` table, such as
     `{"partitions": 11}`, which takes choices away from the planner.
@@ -66,22 +77,59 @@ class Job:
 
     dataset: PathLike
     run: PathLike
-    model: Model
-    optimizer: Optimizer = field(default_factory=Adam)
+    model: "Model | torch.nn.Module"
+    optimizer: "Optimizer | torch.optim.Optimizer" = field(default_factory=Adam)
     training: Training = field(default_factory=Training)
     _: KW_ONLY
+    scheduler: "torch.optim.lr_scheduler.LRScheduler | None" = None
+    clip_grad_norm: float | None = None
     cluster: Mapping[str, Any] | None = None
     pin: Mapping[str, Any] | None = None
 
     def save(self, path: PathLike) -> Path:
         """Writes the job file, for `stratum train` or a scheduler's script."""
+        return self._writer()(path)
+
+    def _writer(self) -> Callable[[PathLike], Path]:
+        """Traces the model now, for any number of job files."""
+        return functools.partial(self._write, *self._learning())
+
+    def _learning(self) -> tuple[Model | TracedModel, dict[str, Any]]:
+        """The model, and the `[optimizer]` table."""
+        clipping = _plain({"clip_grad_norm": self.clip_grad_norm})
+        is_ours = isinstance(self.optimizer, Optimizer)
+        if is_ours and self.scheduler is not None:
+            raise BadInputError(
+                "`scheduler` is for torch's optimizers; Stratum's take a `schedule`"
+            )
+        if isinstance(self.model, Model):
+            if not is_ours:
+                raise BadInputError(
+                    "a built-in model takes `stratum.Adam` and the like as `optimizer`"
+                )
+            return self.model, _plain(self.optimizer) | clipping
+        if not hasattr(self.model, "named_parameters") or isinstance(self.model, type):
+            raise BadInputError(
+                f"`model` is {self.model!r}: pass a `torch.nn.Module`, or a built-in model such as "
+                "`stratum.GCNII(num_layers=32, hidden_channels=64)`"
+            )
+        from stratum.tracing import model, module, optimizer
+
+        graph = module.GraphShape.of(Dataset(self.dataset))
+        if is_ours:
+            return model.trace(self.model, graph), _plain(self.optimizer) | clipping
+        module.materialize(self.model, graph)
+        table = optimizer.table(self.optimizer, self.scheduler, self.model)
+        return model.trace(self.model, graph, optimizer.optimized(self.optimizer)), table | clipping
+
+    def _write(self, model: Model | TracedModel, optimizer: dict[str, Any], path: PathLike) -> Path:
         path = Path(path).absolute()
         path.parent.mkdir(parents=True, exist_ok=True)
         tables = {
             "dataset": self._dataset_location(),
             "run": Path(self.run),
-            "model": self.model.table(self.dataset, path),
-            "optimizer": self.optimizer,
+            "model": model.table(path),
+            "optimizer": optimizer,
             "training": self.training,
             "cluster": self.cluster,
             "plan": self.pin,
@@ -114,13 +162,13 @@ class Job:
         """
         watcher = Watcher(self.training.epochs, progress, on_epoch, on_stall)
         options = flags({"redo_lost_epochs": redo_lost_epochs})
-        with drafted(self.save, Path(self.run)) as (job_file, on_poll):
+        with drafted(self._writer(), Path(self.run)) as (job_file, on_poll):
             watcher.follow(Path(self.run), on_poll, "train", job_file, *options)
         return self.open()
 
     def reference(self, run: PathLike) -> Run:
         """Trains in one plain process, into `run`. A cluster gives exactly the same weights."""
-        with drafted(self.save, Path(run)) as (job_file, _):
+        with drafted(self._writer(), Path(run)) as (job_file, _):
             execute("reference", job_file, "--run", run)
         return Run(Path(run).absolute(), self._dataset_location(), self.model)
 

@@ -1,19 +1,24 @@
-"""The `[model]` table: an encoder, `num_layers` graph layers each followed by ReLU, and a head."""
+"""The `[model]` table: a built-in model, or a traced torch module.
+
+A built-in model is an encoder, `num_layers` graph layers each followed by ReLU, and a head.
+"""
 
 import json
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass, field, fields
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+import safetensors.numpy
+from numpy.typing import NDArray
+
 from stratum._command import PathLike
-from stratum.dataset import Dataset
-from stratum.nn import Module, _stack
 
 
 @dataclass(frozen=True)
 class Model:
-    """What all models share. `initial_weights` is a safetensors file holding a `state_dict`."""
+    """A built-in model. `initial_weights` is a safetensors file holding a `state_dict`."""
 
     kind: str = field(init=False, repr=False)
     num_layers: int
@@ -21,8 +26,8 @@ class Model:
     dropout: float = field(default=0.0, kw_only=True)
     initial_weights: PathLike | None = field(default=None, kw_only=True)
 
-    def table(self, dataset: PathLike, job_file: Path) -> dict[str, Any]:
-        """The model's table in `job_file`, after writing any file that the table names."""
+    def table(self, job_file: Path) -> dict[str, Any]:
+        """The model's table in `job_file`."""
         table = {key.name: getattr(self, key.name) for key in fields(self)}
         return table | {"initial_weights": self.initial_weights and Path(self.initial_weights)}
 
@@ -50,33 +55,19 @@ class GCNII(Model):
     theta: float = 0.5
 
 
-@dataclass(frozen=True, kw_only=True)
-class Custom(Model):
-    """A stack of your own layer, written with `stratum.nn`.
+@dataclass(frozen=True)
+class TracedModel:
+    """A torch module as it was when it was traced."""
 
-    Each is made by `layer(hidden_channels)`, and also given its number from 1 if it has a
-    parameter `layer`. Its `forward(x)` also gets the encoder's result if it has a parameter `x_0`.
-    `bare` leaves out the dropout before and the ReLU after it, for blocks that bring their own.
-    """
+    operations: dict[str, Any]
+    weights: dict[str, NDArray[np.float32]]
 
-    kind: str = field(default="custom", init=False, repr=False)
-    layer: Callable[..., Module]
-    bare: bool = False
-
-    def table(self, dataset: PathLike, job_file: Path) -> dict[str, Any]:
-        sizes = Dataset(dataset)
-        operations = _stack.record(
-            self.layer,
-            num_layers=self.num_layers,
-            features=sizes.num_features,
-            hidden_channels=self.hidden_channels,
-            outputs=sizes.num_outputs,
-            chance=self.dropout,
-            bare=self.bare,
-        )
-        graph = job_file.with_suffix(".model.json")
-        graph.write_text(json.dumps(operations, default=lambda numpy_scalar: numpy_scalar.item()))
-        return super().table(dataset, job_file) | {"graph": graph, "layer": None, "bare": None}
+    def table(self, job_file: Path) -> dict[str, Any]:
+        """The model's table in `job_file`, after writing the files that the table names."""
+        graph, weights = (job_file.with_suffix(it) for it in (".model.json", ".safetensors"))
+        graph.write_text(json.dumps(self.operations, default=lambda scalar: scalar.item()))
+        safetensors.numpy.save_file(self.weights, weights)
+        return {"kind": "custom", "graph": graph, "initial_weights": weights}
 
 
 def built_in(table: Mapping[str, Any]) -> Model | None:

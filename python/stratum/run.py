@@ -16,7 +16,7 @@ from stratum._command import PathLike, execute, flags
 from stratum.dataset import Dataset
 from stratum.errors import BadInputError
 from stratum.events import Epoch, Event, EventLog
-from stratum.models import Model, built_in
+from stratum.models import built_in
 
 Which = int | Literal["latest", "best"]
 
@@ -50,7 +50,8 @@ class Run:
 
     path: Path
     dataset: PathLike
-    model: Model
+    model: Any
+    """The job's model."""
 
     def events(self) -> list[Event]:
         """Every line of `events.jsonl` so far."""
@@ -90,28 +91,30 @@ class Run:
     def to_pyg(self, module: Any = None, epoch: Which = "latest") -> Any:
         """The trained model as a torch module, in evaluation mode.
 
-        A built-in model needs no argument. For a custom one, pass the `module` to load into. Give
-        it the arrays as import got them: it repeats `normalize_features` and `undirected` itself.
+        It is a copy of the job's module, or of `module`; a built-in model is made of PyG's layers.
+        Give it the arrays as import got them: it repeats `normalize_features` and `undirected`.
         """
         import torch
 
         from stratum import pyg
+        from stratum.tracing.model import trained_copy
 
+        epoch = self._number(epoch)
         state = {name: torch.tensor(array) for name, array in self.weights(epoch).items()}
-        dataset = self._recorded("dataset")
-        if module is None:
-            model = built_in(self._recorded("job")["model"])
-            if model is None:
-                raise BadInputError("for a custom model, pass `to_pyg` the module to load into")
+        dataset, job = self._recorded("dataset"), self._recorded("job")
+        if module is None and (model := built_in(job["model"])):
             sizes = dataset["features"], len(state["head.bias"])
             module = pyg.Network(model, *sizes, weighted=dataset["weighted"])
-        module.load_state_dict(state)
+        module = self.model if module is None else module
+        if not isinstance(module, torch.nn.Module):
+            raise BadInputError(f"{self.path} trained a torch module: pass it to `to_pyg`")
+        module = trained_copy(module, state, epoch * job["training"]["batches_per_epoch"])
         return pyg.as_imported(module, **dataset.get("preparation", {})).eval()
 
     def predict(
         self, out: PathLike | None = None, *, embeddings: bool = False, epoch: Which = "latest"
     ) -> Predictions:
-        """Every vertex's logits, or its `embeddings`: the last graph layer's result.
+        """Every vertex's logits, or its `embeddings`: what the model's last matrix is applied to.
 
         They are computed on the cluster. Name a `.npy` file as `out` to keep them, mapped from
         there instead of held in memory.
@@ -139,7 +142,12 @@ class Run:
             message = f"{self.path} has no record of its {name} ({error}): `train` writes it again"
             raise BadInputError(message) from None
 
+    def _number(self, epoch: Which) -> int:
+        if epoch == "latest":
+            return int(self.status()["epoch"])
+        return self.best.epoch if epoch == "best" else epoch
+
     def _choose(self, epoch: Which) -> list[str]:
         if epoch == "latest":
             return []
-        return ["--epoch", str(self.best.epoch if epoch == "best" else epoch)]
+        return ["--epoch", str(self._number(epoch))]

@@ -50,7 +50,7 @@ def gradient_errors(run: stratum.Run, loop: TorchLoop) -> dict[str, tuple[float,
 
 def assert_gradients_as_good_as_float32(run: stratum.Run, loop: TorchLoop) -> None:
     for layer, (ours, theirs) in gradient_errors(run, loop).items():
-        assert ours <= ERROR_FACTOR * max(theirs, LEAST_ERROR), layer
+        assert ours <= ERROR_FACTOR * max(theirs, LEAST_ERROR), (layer, ours, theirs)
 
 
 def _layer_of(name: str) -> str:

@@ -31,11 +31,11 @@ def twins(imported, tmp_path):
     """Trains a job with `stratum reference`, and starts a torch loop from its initial weights."""
     numbers = itertools.count()
 
-    def start(graph_name, model, optimizer, module=None, **training):
+    def start(graph_name, model, optimizer, **training):
         graph, dataset = imported(graph_name)
         training = stratum.Training(**{"epochs": 5, "eval_every": 0} | training)
         job = stratum.Job(dataset, tmp_path / f"run-{next(numbers)}", model, optimizer, training)
         run = job.reference(job.run)
-        return run, TorchLoop(run.to_pyg(module, epoch=0), graph, job)
+        return run, TorchLoop(run.to_pyg(epoch=0), graph, job)
 
     return start

@@ -2,6 +2,7 @@
 
 import numpy as np
 import torch
+from torch.nn import functional
 
 import stratum
 
@@ -33,14 +34,25 @@ def batch_shares(training: stratum.Training, vertices: int) -> np.ndarray:
     return _bits(_stream(training.seed, BATCHES), vertices)[0] * training.batches_per_epoch >> 32
 
 
-class Dropout(torch.nn.Module):
-    """One batch's dropout, for a module that calls it once in each layer."""
+class Dropout(torch.overrides.TorchFunctionMode):
+    """While it is entered, `F.dropout` drops what Stratum does in one batch.
 
-    def __init__(self, chance: float, seed: int, batch: int):
+    A tensor with a row for each of `edges` is attention's weights.
+    """
+
+    def __init__(self, seed: int, batch: int, edges: torch.Tensor):
         super().__init__()
-        self.chance, self.keys, self.layer = chance, (seed, DROPOUT, batch), 0
+        self.keys, self.calls, self.edges = (seed, DROPOUT, batch), 0, edges.numpy()
 
-    def forward(self, x: torch.Tensor) -> torch.Tensor:
-        bits = _bits(_stream(*self.keys, self.layer, np.arange(len(x))), x.shape[1])
-        self.layer += 1
-        return x * torch.from_numpy(bits >= np.float32(self.chance) * 2**32) / (1 - self.chance)
+    def __torch_function__(self, function, types, args=(), kwargs=None):
+        if function is not functional.dropout or not (kwargs["training"] and kwargs["p"]):
+            return function(*args, **kwargs or {})
+        (x,), chance, keys = args, kwargs["p"], (*self.keys, self.calls)
+        self.calls += 1
+        if len(x) == self.edges.shape[1]:
+            draws = np.float32((_bits(_stream(*keys), self.edges.max() + 1)[0] >> 8) / 2**24)
+            streams = _stream(*draws.view(np.uint32)[self.edges])
+        else:
+            streams = _stream(*keys, np.arange(len(x)))
+        kept = _bits(streams, x[0].numel()) >= np.float32(chance) * 2**32
+        return x * torch.from_numpy(kept).view(x.shape) / (1 - chance)

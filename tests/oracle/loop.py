@@ -9,10 +9,13 @@ import numpy as np
 import torch
 from torch.nn import functional
 from torch.optim import lr_scheduler
+from torch_geometric.data import Data
+from torch_geometric.utils import add_remaining_self_loops
 
 import stratum
 from graphs import Graph
 from oracle import draws
+from stratum.tracing.module import state_of
 
 Weights = dict[str, np.ndarray]
 
@@ -21,7 +24,7 @@ class TorchLoop:
     """Trains `module` as `job` says. With staleness k, batch t uses version max(0, t - k)."""
 
     def __init__(self, module, graph: Graph, job: stratum.Job, dtype=torch.float64):
-        self.module = copy.deepcopy(module).to(dtype)
+        self.module = copy.deepcopy(module).to(dtype).train()
         self.data = {name: _tensor(array, dtype) for name, array in graph.items()}
         self.graph, self.job = graph, job
         self.optimizers = _optimizers(self.module, job.optimizer)
@@ -30,11 +33,17 @@ class TorchLoop:
         self.batch = 0
 
     def weights(self) -> Weights:
-        return {name: value.numpy().copy() for name, value in self.module.state_dict().items()}
+        return {
+            name: value.detach().numpy().copy() for name, value in state_of(self.module).items()
+        }
 
     def logits(self, module=None) -> torch.Tensor:
         module = module or self.module
         names = inspect.signature(module.forward).parameters
+        if "args" in names:
+            return module(self.data["x"], self.data["edge_index"])
+        if "data" in names:
+            return module(Data(**self.data))
         return module(**{name: self.data[name] for name in names if name in self.data})
 
     def loss(self, logits: torch.Tensor, mask: torch.Tensor) -> torch.Tensor:
@@ -70,13 +79,20 @@ class TorchLoop:
                 weight += k * (weight - earlier)
         return delayed
 
+    def _dropout(self) -> draws.Dropout:
+        looped, _ = add_remaining_self_loops(self.data["edge_index"], num_nodes=len(self.data["x"]))
+        return draws.Dropout(self.job.training.seed, self.batch, looped)
+
     def _step(self, mask: torch.Tensor) -> float:
         delayed = self._delayed()
-        delayed.dropout = draws.Dropout(self.job.model.dropout, self.job.training.seed, self.batch)
-        loss = self.loss(self.logits(delayed), mask)
-        gradients = torch.autograd.grad(loss, list(delayed.parameters()))
-        for parameter, gradient in zip(self.module.parameters(), gradients, strict=True):
-            parameter.grad = gradient
+        for old, newest in zip(delayed.buffers(), self.module.buffers(), strict=True):
+            old.data = newest.data
+        with self._dropout():
+            loss = self.loss(self.logits(delayed), mask)
+        delayed.zero_grad()
+        loss.backward()
+        for parameter, old in zip(self.module.parameters(), delayed.parameters(), strict=True):
+            parameter.grad = old.grad
         if limit := self.job.optimizer.clip_grad_norm:
             torch.nn.utils.clip_grad_norm_(self.module.parameters(), limit)
         for optimizer in self.optimizers:
@@ -86,10 +102,12 @@ class TorchLoop:
 
     def gradients(self) -> Weights:
         """The gradient of the training loss at the newest weights."""
-        names, parameters = zip(*self.module.named_parameters(), strict=True)
-        loss = self.loss(self.logits(), self.data["train_mask"])
-        gradients = torch.autograd.grad(loss, parameters)
-        return {name: gradient.numpy() for name, gradient in zip(names, gradients, strict=True)}
+        module = copy.deepcopy(self.module)
+        with self._dropout():
+            self.loss(self.logits(module), self.data["train_mask"]).backward()
+        return {
+            name: it.grad.numpy() for name, it in module.named_parameters() if it.grad is not None
+        }
 
 
 def _tensor(array: np.ndarray, dtype) -> torch.Tensor:

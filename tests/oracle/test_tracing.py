@@ -1,92 +1,277 @@
-"""What a layer may not do is refused by name, and what it may do is recorded faithfully."""
+"""What can be traced means what it does in torch, and anything else is refused by its line."""
 
-import math
+import inspect
+import json
+import random
+from functools import partial
 
 import numpy as np
 import pytest
 import torch
+import torch_geometric.nn as pyg
+from torch import nn
+from torch.nn import functional as F
+from torch.utils.checkpoint import checkpoint
+from torch_geometric.utils import add_self_loops, degree, dropout_edge, scatter, softmax
 
 import stratum
 import stratum.pyg
-from stratum import nn
-from stratum.nn import conv
+from graphs import CLASSES, FEATURES
+from oracle.checks import assert_same_training
+
+WIDTH = 12
+
+pytestmark = pytest.mark.filterwarnings("ignore::stratum.StratumWarning")
 
 
-class Layer(nn.Module):
-    def __init__(self, forward, **members):
-        self.forward = forward
-        vars(self).update(members)
+class Around(nn.Module):
+    """Puts `function` between two matrices. It is given whichever of its arguments it names."""
+
+    def __init__(self, function):
+        super().__init__()
+        torch.manual_seed(0)
+        self.function, self.first, self.last = (
+            function,
+            nn.Linear(FEATURES, WIDTH),
+            nn.LazyLinear(CLASSES),
+        )
+        self.row, self.cube = nn.Parameter(torch.rand(WIDTH)), nn.Parameter(torch.rand(3, 4, 4))
+        self.calls = 0
+
+    def forward(self, x, edge_index):
+        if isinstance(self.function, nn.Module):
+            graph = [edge_index] * hasattr(self.function, "propagate")
+            return self.last(self.function(2 * self.first(x), *graph).flatten(1))
+        given = {"x": 2 * self.first(x), "features": x, "e": edge_index, "m": self}
+        names = inspect.signature(self.function).parameters
+        return self.last(self.function(*(given[name] for name in names)).flatten(1))
 
 
-SHARED = nn.Linear(8, 8)
+def in_place(x):
+    y = x.clone()
+    z = y
+    y.mul_(2).add_(x.tanh(), alpha=0.5).clamp_(max=2)
+    z[z < -1] = 0.25
+    return F.relu(z, inplace=True) + y
 
-UNSUPPORTED = {
-    "`BatchNorm`.*LayerNorm": Layer(nn.BatchNorm(8)),
-    "BatchNorm1d, at convs.0.norm.*LayerNorm": Layer(nn.relu, norm=torch.nn.BatchNorm1d(8)),
-    "`Linear`.*must derive": torch.nn.Linear(8, 8),
-    "torch's softmax": Layer(lambda x: torch.softmax(x, 1)),
-    "numpy.sin": Layer(np.sin),
-    r"`\.topk`": Layer(lambda x: x.topk(3)),
-    "dim=0": Layer(lambda x: x - x.mean(0)),
-    "median": Layer(lambda x: nn.aggregate(x, "median")),
-    r"`\[3\]`": Layer(lambda x: x[3]),
-    r"`\*\* 3`": Layer(lambda x: x**3),
-    "`if`": Layer(lambda x: x if x.sum(-1) else -x),
-    "`comparison`": Layer(lambda x: x * (nn.degree(x) != 0)),
-    "@ Rows": Layer(lambda x: x @ x),
-    "convs.1.lin.weight is shared|convs.1.lin.bias is shared": Layer(SHARED, lin=SHARED),
-    "no name": Layer(lambda x: nn.Linear(8, 8)(x)),
+
+def neighbours(x, e, reduce):
+    return scatter(x[e[0]], e[1], 0, len(x), reduce)
+
+
+def attention(x, e):
+    e, _ = add_self_loops(e, num_nodes=len(x))
+    weights = softmax(x[e[0], :1] + x[:, 1:2][e[1]], e[1], num_nodes=len(x))
+    return scatter(weights * x[e[0]], e[1], 0, len(x))
+
+
+ACTIVATIONS = (
+    "CELU ELU GELU GLU Hardsigmoid Hardswish Hardtanh LeakyReLU LogSigmoid Mish PReLU ReLU6 SELU "
+    "SiLU Sigmoid Softplus Softsign Tanh Tanhshrink"
+)
+
+FUNCTIONS = {
+    "activations": lambda x: torch.cat([ready(2 * x) for ready in READY], 1) / 4,
+    "prelu": nn.PReLU(WIDTH),
+    "tanh_gelu": nn.GELU("tanh"),
+    "softmax": lambda x: x.softmax(-1) + x.view(-1, 3, 4).log_softmax(1).flatten(1) / 4,
+    "logsumexp": lambda x: x.view(-1, 3, 4).logsumexp(2),
+    "layer_norm": nn.LayerNorm(WIDTH),
+    "rms_norm": nn.RMSNorm(WIDTH, 1e-3),
+    "group_norm": nn.GroupNorm(3, WIDTH),
+    "batch_norm": nn.BatchNorm1d(WIDTH, momentum=0.3),
+    "batch_norm_3d": nn.Sequential(nn.Unflatten(1, (3, 4)), nn.BatchNorm1d(3)),
+    "batch_norm_untracked": nn.BatchNorm1d(WIDTH, affine=False, track_running_stats=False),
+    "frozen_batch_norm": nn.BatchNorm1d(WIDTH).eval(),
+    "pyg_layer_norm": pyg.LayerNorm(WIDTH),
+    "mean_subtraction": pyg.MeanSubtractionNorm(),
+    "standardise": lambda x: (
+        (x - x.mean(0)) / x.std(0) + x.sum(0) / 900 + x.var(1, keepdim=True) / 9
+    ),
+    "norms": lambda x: F.normalize(x, 1) + F.normalize(x.relu()[:, :2], 3).sum(1, True),
+    "cosine": lambda x, m: F.cosine_similarity(x, m.row.expand_as(x))[:, None],
+    "extremes": lambda x: torch.stack(
+        [x.amax(1), x.relu().amin(1), x.max(1).values, x.min(1)[0]], 1
+    ),
+    "pairs": lambda x: torch.maximum(x, x.flip(1)) + torch.min(x, 0.3 * x) + x.abs().lerp(x, 0.2),
+    "powers": lambda x, m: (x.abs() + 1) ** m.row / 2 + 2**x / 9 + x**3 / 40 + (x * x + 1) ** -1.5,
+    "curves": lambda x: x.sin() + x.cos() * x.erf() + x.tanh().expm1() + x.square().log1p(),
+    "masks": lambda x: torch.where((x > 0.2) & ~(x >= 1) | (x <= -1), x, 1 - x) * (x != 3).float(),
+    "columns": lambda x: torch.cat(
+        [x[:, [3, 1, 1]], x[:, ::5], x.chunk(3, 1)[1], x[:, -1:].repeat(1, 2)], 1
+    ),
+    "padding": lambda x: F.pad(x, (1, 2), value=0.5),
+    "transposes": lambda x: (x.view(-1, 3, 4).mT.tanh() * x[:, None, :3]).mean(1) + x.t()[:3].t(),
+    "heads": lambda x, m: (x.view(-1, 3, 4).transpose(0, 1) @ m.cube).permute(1, 0, 2) / 2,
+    "blocks": lambda x, m: x[:, :4] @ m.cube[1] / 2 + F.linear(x[:, :2], m.cube[2, :, 1:3]),
+    "small_matrices": lambda x, m: x[:, :4] @ (m.cube[0] - m.cube[1]) + (x @ m.row)[:, None] / 4,
+    "within_a_row": lambda x: x.view(-1, 3, 4) @ x.view(-1, 4, 3).softmax(1),
+    "constants": lambda x: x * torch.arange(WIDTH) / 9 + x.new_ones(len(x), 1) * torch.tensor(0.5),
+    "in_place": in_place,
+    "checkpoint": lambda x: checkpoint(torch.tanh, x, use_reentrant=False) * x.data,
+    "min_and_std": lambda x, e: (
+        neighbours(x, e, "min") + pyg.aggr.StdAggregation()(x[e[0]], e[1], dim_size=len(x))
+    ),
+    "max_with_loops": lambda x, e: neighbours(x, add_self_loops(e, num_nodes=len(x))[0], "max"),
+    "attention": attention,
+    "tag": pyg.TAGConv(WIDTH, 4, K=2),
+    "ssg": pyg.SSGConv(WIDTH, 4, 0.2, K=2),
+    "arma": pyg.ARMAConv(WIDTH, 4, num_stacks=2, num_layers=2),
+    "mix_hop": pyg.MixHopConv(WIDTH, 4),
+    "le": pyg.LEConv(WIDTH, 4),
+}
+READY = [getattr(nn, name)() for name in ACTIVATIONS.split() if name != "PReLU"]
+
+
+@pytest.mark.parametrize("name", FUNCTIONS)
+def test_an_operation_trains_as_in_torch(twins, name):
+    lr = 0.002 if name == "le" else 0.05
+    run, loop = twins("messy", Around(FUNCTIONS[name]), stratum.SGD(lr=lr), epochs=3, eval_every=3)
+    if name == "frozen_batch_norm":
+        loop.module.function.eval()
+    assert_same_training(run, loop)
+    val_loss = loop.loss(loop.logits(loop.module.eval()), loop.data["val_mask"])
+    assert run.history[-1].val_loss == pytest.approx(val_loss.item(), rel=1e-5)
+
+
+class Reversal(torch.autograd.Function):
+    forward = staticmethod(lambda context, x: x.view_as(x))
+    backward = staticmethod(lambda context, gradient: -gradient)
+
+
+def swallows(x):
+    try:
+        return x.sort(1).values
+    except Exception:
+        return x
+
+
+def overwrites(x):
+    x[:, :3] = 0
+    return x
+
+
+def counts(x, m):
+    m.calls += 1
+    return x if m.calls < 100 else -x
+
+
+def remembers(x, m):
+    if getattr(m, "kept", None) is None:
+        m.kept = x.detach()
+    return x + m.kept
+
+
+TABLE, STRAY = torch.randn(400, WIDTH), nn.Linear(WIDTH, WIDTH)
+
+# Each is refused at its own line.
+AT_A_LINE = {
+    "has no `topk`": lambda x: x.topk(3).values,
+    "has no `sort`": swallows,
+    "reads a tensor's values": lambda x: x if x.sum() > 0 else -x,
+    "reads a tensor's values into": lambda x: torch.from_numpy(x.detach().numpy()),
+    "values into Python": lambda x, m: x * m.row.tolist()[0],
+    "picks, reorders or mixes": lambda x: x - x[0],
+    "reorders or mixes": lambda x: x.flip(0),
+    "or mixes vertices": lambda x: x[x[:, 0] > 0],
+    "folds the vertices": lambda x: x.view(-1, 4).view(-1, WIDTH),
+    "spans all vertices": lambda x: x @ x.t() @ x,
+    "greatest of all": lambda x: x - x.amax(0),
+    "num_nodes=x.size": lambda x, e: x * degree(e[1])[:, None],
+    "draws random numbers": lambda x: x + torch.randn_like(x),
+    "random numbers": lambda x, e: neighbours(x, dropout_edge(e)[0], "sum"),
+    "drops out edges": lambda x, e: scatter(F.dropout(x[e[0]]), e[1], 0, len(x)),
+    "both ends": lambda x, e: scatter((x[e[0]] + x[e[1]]).tanh(), e[1], 0, len(x)),
+    "depends on both": lambda x, e: scatter((x[e[0]] - x[e[1]]) ** 2, e[1], 0, len(x)),
+    "computes with vertex numbers": lambda x, e: neighbours(x, e[:, e[0] < 100], "sum"),
+    "by their values": lambda x, e: neighbours(x, e[:, x[e[0], 0] > 0], "sum"),
+    "row for each vertex": lambda x: x + TABLE,
+    "not among the model's": lambda x: STRAY(x),
+    "rounds to": lambda x: x.half().float(),
+    "where a maximum is": lambda x: x * x.max(1, keepdim=True).indices,
+    "changes an input": lambda x, features: x * features.relu_()[:, :WIDTH],
+    "a parameter or a buffer in place": lambda x, m: x * m.row.data.mul_(2),
+    "Reversal has a `backward`": lambda x: Reversal.apply(x),
+    "earlier call": remembers,
+    "matrix that is computed": lambda x, m: x.repeat(1, 8) @ (2 * m.first.weight.repeat(8, 1)),
+}  # fmt: skip
+
+# These show only in the whole call, or inside PyG.
+AS_A_WHOLE = {
+    "writing to a view": overwrites,
+    "`calls` changes": counts,
+    "`random` or numpy": lambda x: x if random.random() < 1 else -x,
+    "number of vertices": lambda x: x + x.sum(0) / len(x),
+    "vertices or edges": lambda x, e: x / e[:, e[0] != e[1]].size(1),
+    "training=self.training": lambda x: F.dropout(x, 0.5),
+    "momentum=None": nn.BatchNorm1d(WIDTH, momentum=None),
+    r"GATConv(?s:.*)gatv2_conv.py(?s:.*)module function \(GATv2Conv\)": pyg.GATv2Conv(WIDTH, 4),
+    "both ends(?s:.*)TransformerConv": pyg.TransformerConv(WIDTH, 4),
 }
 
-MISTAKEN = {
-    "8 and 3 columns": Layer(lambda x: x + x[:, :3]),
-    "must return new rows of 8 columns": Layer(lambda x: x[:, :3]),
-    "import the dataset with an `edge_weight`": conv.WeightedGCNConv(8),
-    "import the dataset with an `edge_type`": Layer(lambda x: nn.aggregate(x, "max", edge_type=0)),
-}
+
+def plan(imported, tmp_path, model, **options):
+    return stratum.Job(imported("messy")[1], tmp_path / "run", model, **options).plan()
 
 
-def plan(imported, tmp_path, layer, num_layers):
-    model = stratum.Custom(num_layers, 8, layer=lambda channels: layer)
-    return stratum.Job(imported("messy")[1], tmp_path / "run", model).plan()
+def sized(function) -> Around:
+    """With nothing lazy, so that the function is only ever traced."""
+    model = Around(function)
+    model.last = nn.Linear(WIDTH, CLASSES)
+    return model
 
 
-@pytest.mark.parametrize("name", UNSUPPORTED)
-def test_an_unsupported_operation_is_refused_by_name(imported, tmp_path, name):
-    with pytest.raises(stratum.UnsupportedOperationError, match=name):
-        plan(imported, tmp_path, UNSUPPORTED[name], num_layers=2)
+@pytest.mark.parametrize("reason", AT_A_LINE | AS_A_WHOLE)
+def test_what_cannot_be_traced_is_refused(imported, tmp_path, reason):
+    function = (AT_A_LINE | AS_A_WHOLE)[reason]
+    model = sized(function)
+    with pytest.raises(stratum.UnsupportedOperationError, match=reason) as refusal:
+        plan(imported, tmp_path, model)
+    if reason in AT_A_LINE:
+        assert f'File "{__file__}", line ' in str(refusal.value)
+        assert "in forward" not in str(refusal.value).partition("torch_geometric")[0]
+    assert type(model.row) is nn.Parameter and model.calls == 0 and not (tmp_path / "run").exists()
 
 
-@pytest.mark.parametrize("message", MISTAKEN)
-def test_a_mistake_is_refused_with_its_layer(imported, tmp_path, message):
-    with pytest.raises(stratum.BadInputError, match=f"convs.0.*{message}"):
-        plan(imported, tmp_path, MISTAKEN[message], num_layers=1)
+def test_mistakes_are_told_in_pythons_terms(imported, tmp_path):
+    hooked = sized(lambda x: x)
+    hooked.row.register_hook(lambda gradient: -gradient)
+    mistakes = {
+        r"\[400, 13\] and \[7, 5\](?s:.*)module lin": pyg.GCNConv(7, CLASSES),
+        r"\[400, 3\].*labels need \[400, 5\]": pyg.GCNConv(FEATURES, 3),
+        "`model` is <class": pyg.GCN,
+        "needs `x_0`": pyg.GCN2Conv(FEATURES, 0.1),
+        "`row` has a hook": hooked,
+    }
+    for message, model in mistakes.items():
+        with pytest.raises(stratum.BadInputError, match=message):
+            plan(imported, tmp_path, model)
 
 
 def test_numpys_scalars_are_numbers_like_any_other(imported, tmp_path):
     def recorded(number):
-        layer = Layer(lambda x: (number - x).clamp(min=number) + number / nn.leaky_relu(x, number))
-        model = stratum.Custom(1, 8, layer=lambda channels: layer)
+        model = sized(
+            lambda x: (number - x).clamp(min=number) + x * number / F.leaky_relu(x, number)
+        )
         job = stratum.Job(imported("messy")[1], tmp_path / "run", model).save(tmp_path / "job.toml")
         return job.with_suffix(".model.json").read_text()
 
     assert recorded(np.float32(0.5)) == recorded(0.5)
 
 
-class MyGCNII(nn.Module):
-    def __init__(self, channels, layer):
-        self.weight1 = nn.Parameter(channels, channels, bound=channels**-0.5)
-        self.beta = math.log(0.5 / layer + 1)
-
-    def forward(self, x, x_0):
-        scale = nn.degree(x, self_loops="one").rsqrt()
-        z = 0.9 * (nn.aggregate(x * scale, self_loops="one") * scale) + np.float32(0.1) * x_0
-        return (1 - self.beta) * z + self.beta * (z @ self.weight1)
-
-
-def test_gcnii_written_in_python_learns_as_the_built_in_one_does(twins):
-    models = stratum.GCNII(3, 16, dropout=0.3), stratum.Custom(3, 16, dropout=0.3, layer=MyGCNII)
-    twin = stratum.pyg.Network(models[0], 13, 5)
-    runs = [twins("messy", model, stratum.SGD(lr=0.1), twin)[0] for model in models]
-    for name, weights in runs[0].weights().items():
-        np.testing.assert_allclose(runs[1].weights()[name], weights, atol=1e-6)
+@pytest.mark.parametrize("built_in", [stratum.GCN, stratum.SAGE, stratum.GCNII])
+def test_a_built_in_model_traced_costs_and_learns_the_same(twins, built_in):
+    run = partial(twins, "messy", optimizer=stratum.SGD(lr=0.1))
+    ours, ours_loop = run(built_in(3, 16, dropout=0.3))
+    traced, traced_loop = run(ours.to_pyg(epoch=0))
+    for name, weights in ours.weights().items():
+        np.testing.assert_allclose(traced.weights()[name], weights, atol=1e-6)
+    pin = {"cluster": {"nodes": 4, "machines": 2}, "pin": {"partitions": 2, "stages": 2}}
+    jobs = [
+        stratum.Job(it.job.dataset, it.job.run, it.job.model, **pin)
+        for it in (ours_loop, traced_loop)
+    ]
+    plans = [job.plan() for job in jobs]
+    assert plans[1].bytes_between_nodes <= 1.01 * plans[0].bytes_between_nodes
+    layers = json.loads((traced.path / "job/job.model.json").read_text())["layer_names"]
+    assert layers == ["encoder", "convs.0", "convs.1", "convs.2", "head"]

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use stratum_base::bad_input;
 
 use crate::messages::Attention;
-use crate::ops::{Node, Op, Param, Value};
+use crate::ops::{Loops, Node, Op, Param, Value};
 
 /// How a parameter's first values are drawn.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -194,6 +194,10 @@ impl Model {
     fn shapes_agree(&self, node: &Node, nodes: &[Node], features: usize) -> bool {
         let widths: Vec<usize> = node.inputs.iter().map(|input| nodes[input.0].width).collect();
         let width = node.width;
+        if let Some(edges) = node.op.edges().filter(|edges| edges.loops == Loops::Only) {
+            let is_plain = !edges.weighted && edges.edge_type.is_none();
+            return !is_plain && matches!(node.op, Op::Aggregate(_)) && widths == [1] && width == 1;
+        }
         match (&node.op, &widths[..]) {
             (Op::Features, []) => width == features,
             (Op::Degree(_) | Op::Name | Op::Count | Op::Draw(_), []) | (Op::Peak, [_]) => width == 1,
@@ -207,7 +211,7 @@ impl Model {
                 factors.len() == widths.len() && widths.iter().all(|&x| x == width)
             }
             (Op::Multiply, &[a, b]) => a == width && a.is_multiple_of(b),
-            (Op::Less | Op::Equal, &[a, b]) => a == width && b == width,
+            (Op::Power | Op::Less | Op::Equal, &[a, b]) => a == width && b == width,
             (Op::Select, &[a, b, bits]) => a == width && b == width && bits == width.div_ceil(32),
             (Op::Dropout { chance, .. }, &[x]) => x == width && (0.0..1.0).contains(chance),
             (Op::Map(_) | Op::Detach | Op::Mean | Op::Aggregate(_), &[x]) => x == width,

@@ -82,6 +82,8 @@ pub enum Loops {
     Drop,
     /// They are replaced by exactly one on every vertex, of weight 1 and of every type.
     One,
+    /// They are followed, and no other edges are. This is for summing their weights.
+    Only,
 }
 
 /// Which edges an aggregation follows, and how it weighs them.
@@ -148,6 +150,8 @@ pub enum Op {
     Multiply,
     /// A function of each entry.
     Map(Unary),
+    /// `a` to the power `b`.
+    Power,
     /// 1 where `a < b`, and 0 elsewhere.
     Less,
     /// 1 where `a = b`, and 0 elsewhere.

@@ -296,7 +296,10 @@ impl<'a> Reference<'a> {
             let rows = self.dataset.meta().tile_range(tile).zip(out.chunks_mut(width));
             for ((vertex, out), ends) in rows.zip(lists.offsets.windows(2)) {
                 let terms: Vec<(u32, f32)> = (ends[0] as usize..ends[1] as usize)
-                    .filter(|&e| edges.loops == Loops::Keep || lists.neighbours[e] != vertex)
+                    .filter(|&e| {
+                        edges.loops == Loops::Keep
+                            || (lists.neighbours[e] == vertex) == (edges.loops == Loops::Only)
+                    })
                     .filter(|&e| edges.edge_type.is_none_or(|wanted| lists.types[e] == wanted))
                     .map(|e| (lists.neighbours[e], if edges.weighted { lists.weights[e] } else { 1.0 }))
                     .chain((edges.loops == Loops::One).then_some((vertex, 1.0)))

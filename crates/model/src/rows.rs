@@ -149,6 +149,7 @@ pub fn compute(
         (Op::Multiply, _) if inputs[1].len() == x.len() => entries::zip(out, x, inputs[1], |a, b| a * b),
         (Op::Multiply, _) => entries::scale_groups(out, x, inputs[1]),
         (&Op::Map(function), _) => map(out, x, function),
+        (Op::Power, _) => entries::zip(out, x, inputs[1], libm::powf),
         (Op::Less, _) => entries::zip(out, x, inputs[1], |a, b| f32::from(a < b)),
         (Op::Equal, _) => entries::zip(out, x, inputs[1], |a, b| f32::from(a == b)),
         (Op::Select, _) => signs::select(out, [x, inputs[1]], bytemuck::cast_slice(inputs[2]), width),

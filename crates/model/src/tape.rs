@@ -98,6 +98,11 @@ impl Writer<'_> {
         self.push(op, inputs, self.width(inputs[0]))
     }
 
+    fn product(&mut self, [a, b, c]: [Value; 3]) -> Value {
+        let first = self.apply(Op::Multiply, &[a, b]);
+        self.apply(Op::Multiply, &[first, c])
+    }
+
     fn width(&self, x: Value) -> usize {
         self.nodes[x.0].width
     }
@@ -183,6 +188,18 @@ impl Writer<'_> {
                 }
             }
             Op::Gate(slope) => self.contribute(x, |w| w.apply(Op::Gate(slope), &[dy, node.inputs[1]])),
+            Op::Power => {
+                let exponent = node.inputs[1];
+                self.contribute(exponent, |w| {
+                    let log = w.apply(Op::Map(Unary::Log), &[x]);
+                    w.product([dy, y, log])
+                });
+                self.contribute(x, |w| {
+                    let lowered = w.apply(Op::Map(Unary::Shift(-1.0)), &[exponent]);
+                    let power = w.apply(Op::Power, &[x, lowered]);
+                    w.product([dy, exponent, power])
+                });
+            }
             Op::Select => {
                 let (zero, bits) = (self.push(Op::Constant(0.0), &[], width), node.inputs[2]);
                 self.contribute(x, |w| w.apply(Op::Select, &[dy, zero, bits]));

@@ -10,7 +10,7 @@ use stratum_kernels::columns::ColumnTerms;
 use stratum_kernels::neighbours::Grid;
 use stratum_kernels::scaled::{self, Terms};
 use stratum_kernels::{int8, maximum};
-use stratum_model::{Attention, Op, Type};
+use stratum_model::{Attention, Loops, Op, Type};
 
 use crate::exchange::{Exchange, Grids};
 use crate::pool::Matrix;
@@ -97,7 +97,9 @@ impl Exchange<'_> {
     pub fn weighted(&self, lists: &Lists, terms: Range<usize>) -> impl Iterator<Item = (usize, f32)> {
         let filter = self.edges.edge_type.zip(lists.types.as_ref());
         let weights = lists.weights.as_ref().filter(|_| self.edges.weighted);
-        terms
+        // A self loop is always in its owner's list.
+        let has_none = self.edges.loops == Loops::Only && !std::ptr::eq(lists, &self.routes().local);
+        (terms.start..if has_none { terms.start } else { terms.end })
             .filter(move |&term| {
                 filter.is_none_or(|(wanted, types)| [wanted, EVERY_TYPE].contains(&types[term]))
             })

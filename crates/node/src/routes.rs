@@ -145,6 +145,7 @@ impl Routes {
             Loops::Keep => start..end - 1,
             Loops::Drop => start + own_loops as usize..end - 1,
             Loops::One => start + own_loops as usize..end,
+            Loops::Only => start..start + own_loops as usize,
         }
     }
 

@@ -19,7 +19,7 @@ pub(crate) fn pass_row(routine: &Routine, step: &Step) -> Bill {
         let inputs = Vec::from_iter(inputs.iter().copied().map(words));
         match work {
             Work::Compute(node) => operation(node, &inputs),
-            Work::Loss | Work::Score => Bill::of([(Unit::EntryWord, inputs[0])]),
+            Work::Loss | Work::Score | Work::Sum(_) => Bill::of([(Unit::EntryWord, inputs[0])]),
             _ => Bill::default(),
         }
     });
@@ -39,7 +39,10 @@ fn operation(node: &Node, inputs: &[f64]) -> Bill {
         Op::MatrixGradient { .. } => (flop, 2.0 * columns_a_word * inputs[0] * inputs[1]),
         Op::Features => (Unit::FeatureWord, width),
         Op::Dropout { .. } => (Unit::DropoutWord, width),
-        Op::Map(Unary::Exp | Unary::Log | Unary::Tanh | Unary::Sigmoid) => (Unit::LibmWord, width),
+        Op::Map(Unary::Rsqrt | Unary::Sqrt | Unary::Reciprocal | Unary::Shift(_) | Unary::AtLeast(_)) => {
+            (Unit::EntryWord, width)
+        }
+        Op::Map(_) | Op::Power => (Unit::LibmWord, width),
         Op::Peak if node.types.operand == Type::Int8 => (Unit::EntryWord, width),
         _ => (Unit::EntryWord, widest),
     }])

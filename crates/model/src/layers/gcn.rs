@@ -48,12 +48,12 @@ impl WeightedNorm {
 
     fn new(net: &mut Builder) -> Self {
         let one = net.push(Op::Constant(1.0), &[], 1);
-        let all = net.aggregate(one, Edges { loops: Loops::Keep, ..Self::OTHERS });
+        let own = net.aggregate(one, Edges { loops: Loops::Only, ..Self::OTHERS });
         let others = net.aggregate(one, Self::OTHERS);
         let loops = net.degree(Degree::Loops);
         let at_least_one = net.map(Unary::AtLeast(1.0), loops);
         let added = net.combine(&[(1.0, at_least_one), (-1.0, loops)]);
-        let total = net.combine(&[(1.0, all), (-1.0, others), (1.0, added)]);
+        let total = net.combine(&[(1.0, own), (1.0, added)]);
         let share = net.map(Unary::Reciprocal, at_least_one);
         let loop_weight = net.multiply(total, share);
 

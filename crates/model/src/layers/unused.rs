@@ -17,7 +17,7 @@ pub(super) fn complaints(job: &Job, model: &Model, meta: &Meta) -> Vec<String> {
     let (mut lines, spec, default) = (Vec::new(), &job.model, ModelSpec::default());
     if meta.weighted && !by_layer.iter().flatten().any(|edges| edges.weighted) {
         lines.push(
-            "the dataset has `edge_weight`, and this model ignores it; gcn, gcnii and custom layers can use it"
+            "the dataset has `edge_weight`, and this model ignores it; gcn and gcnii use it, and so may a torch module"
                 .into(),
         );
     }

@@ -1,0 +1,13 @@
+"""Traces a `torch.nn.Module` into the engine's graph of operations. Only this package needs torch.
+
+Read from the bottom up:
+
+- `operations.py` records the engine's operations, which give each vertex a row.
+- `messages.py` keeps rows of edges as formulas, until they become sums over neighbours.
+- `tensors.py` gives both the shapes of tensors.
+- `primitives.py` and `formulas.py` say what each of torch's operators does to those.
+- `recorder.py` hears the operators from torch, and `module.py` makes the model call them.
+- `layers.py` cuts the result into layers, and `model.py` writes it down.
+
+What is not understood exactly is refused, and `refusal.py` finds the user's line.
+"""

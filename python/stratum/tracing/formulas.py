@@ -1,0 +1,536 @@
+"""Operators written with other operators, down to those of `primitives.py`.
+
+Each has torch's value, and torch's gradient at its kinks. An operator that torch itself composes
+of others needs no entry. To teach Stratum a new function of a row, add its formula here.
+"""
+
+import functools
+import math
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import torch
+from torch import Tensor
+
+from stratum.tracing.primitives import registrar
+from stratum.tracing.refusal import Unsupported
+
+FORMULAS: dict[str, Callable[..., Any]] = {}
+formula: Any = registrar(FORMULAS)
+
+Dims = Sequence[int] | None
+
+
+def _axis(x: Any) -> int | None:
+    """The dimension of vertices or edges, if any."""
+    return x.traced.axis if hasattr(x, "traced") else None
+
+
+def _tensor(x: Any) -> Tensor:
+    return x if isinstance(x, Tensor) else torch.tensor(x)
+
+
+def _either(*operands: Any) -> Any:
+    """One of the operands that is a stand-in."""
+    return next(x for x in operands if hasattr(x, "traced"))
+
+
+def _call(name: str, *operands: Any) -> Tensor:
+    return _either(*operands).recorder.primitive(name, *operands)
+
+
+def _useless(like: Any, why: str) -> Tensor:
+    by_product = like.detach().clone()
+    by_product.useless = why
+    return by_product
+
+
+def _clamp(x: Tensor, min: Any = None, max: Any = None) -> Tensor:
+    x = x if min is None else torch.where(x < min, min, x)
+    return x if max is None else torch.where(x > max, max, x)
+
+
+def _maximum(a: Tensor, b: Tensor) -> Tensor:
+    return torch.where(a == b, 0.5 * a + 0.5 * b, torch.where(a < b, b, a))
+
+
+def _magnitude(x: Tensor) -> Tensor:
+    return x * x.sign()
+
+
+def _softplus(x: Tensor, beta: float = 1, threshold: float = 20) -> Tensor:
+    is_large = beta * x > threshold
+    return torch.where(is_large, x, torch.where(is_large, 0, beta * x).exp().log1p() / beta)
+
+
+def _elu(x: Tensor, alpha: float = 1, scale: float = 1, input_scale: float = 1) -> Tensor:
+    is_positive = x > 0
+    negative = torch.where(is_positive, 0, input_scale * x).expm1()
+    return scale * torch.where(is_positive, x, alpha * negative)
+
+
+def _hardtanh(x: Tensor, least: float = -1, most: float = 1) -> Tensor:
+    return torch.where(x <= least, least, torch.where(x >= most, most, x))
+
+
+def _gelu(x: Tensor, approximate: str = "none") -> Tensor:
+    if approximate == "none":
+        return _call("exact_gelu", x)
+    return 0.5 * x * (1 + (math.sqrt(2 / math.pi) * (x + 0.044715 * x * x * x)).tanh())
+
+
+def _divide(a: Any, b: Any, rounding_mode: str | None = None) -> Tensor:
+    if rounding_mode:
+        raise Unsupported("it rounds a quotient. Use `/`")
+    return a * _tensor(b).reciprocal() if isinstance(b, Tensor) or b == 0 else a * (1 / b)
+
+
+def _power(x: Tensor, exponent: Tensor) -> Tensor:
+    """The logarithm in the exponent's gradient is kept away from zero."""
+    if not hasattr(exponent, "traced") and exponent.numel() == 1:
+        return x.pow(exponent.item()) + torch.zeros_like(exponent)
+    is_zero = x == 0
+    at_zero = torch.where(exponent == 1, x, torch.where(exponent < 0, math.inf, exponent == 0))
+    return torch.where(
+        is_zero, at_zero, _call("positive_power", torch.where(is_zero, 1, x), exponent)
+    )
+
+
+def _logic(combine: Callable[[Tensor, Tensor], Tensor]) -> Callable[[Tensor, Tensor], Tensor]:
+    def on_masks(a: Any, b: Any) -> Tensor:
+        if {_tensor(a).dtype, _tensor(b).dtype} != {torch.bool}:
+            raise Unsupported("it does logic on tensors that are no masks. Compare them with 0")
+        return combine(a, _tensor(b))
+
+    return on_masks
+
+
+FORMULAS |= {
+    # Making tensors. What `empty` holds is unspecified, so it may as well be zeros.
+    "zeros": lambda size, dtype=None, **_: torch.full(size, 0.0, dtype=dtype),
+    "empty": lambda size, dtype=None, **_: torch.full(size, 0.0, dtype=dtype),
+    "ones": lambda size, dtype=None, **_: torch.full(size, 1.0, dtype=dtype),
+    "new_zeros": lambda x, size, dtype=None, **_: x.new_full(size, 0, dtype=dtype),
+    "new_empty": lambda x, size, dtype=None, **_: x.new_full(size, 0, dtype=dtype),
+    "new_ones": lambda x, size, dtype=None, **_: x.new_full(size, 1, dtype=dtype),
+    "zeros_like": lambda x, dtype=None, **_: torch.full_like(x, 0, dtype=dtype),
+    "empty_like": lambda x, dtype=None, **_: torch.full_like(x, 0, dtype=dtype),
+    "ones_like": lambda x, dtype=None, **_: torch.full_like(x, 1, dtype=dtype),
+    "zero": torch.zeros_like,
+    "fill": lambda x, value: torch.zeros_like(x) + value,
+    "copy": lambda x, source, non_blocking=False: torch.zeros_like(x) + source,
+    # Arithmetic.
+    "neg": lambda x: x * -1,
+    "sub": lambda a, b, alpha=1: torch.add(a, b, alpha=-alpha),
+    "rsub": lambda a, b, alpha=1: a * -alpha + b,
+    "div": _divide,
+    "addcmul": lambda x, a, b, value=1: x + value * a * b,
+    "addcdiv": lambda x, a, b, value=1: x + value * a / b,
+    "lerp": lambda a, b, weight: a + weight * (b - a),
+    "pow.Scalar": lambda base, x: _power(_tensor(float(base)), x),
+    "pow.Tensor_Tensor": _power,
+    "exp2": lambda x: 2**x,
+    "log2": lambda x: x.log() / math.log(2),
+    "log10": lambda x: x.log() / math.log(10),
+    "sign": lambda x: (x > 0).float() - (x < 0).float(),
+    "abs": _magnitude,
+    "clamp": _clamp,
+    "clamp_min": _clamp,
+    "clamp_max": lambda x, max: _clamp(x, None, max),
+    "maximum": _maximum,
+    "minimum": lambda a, b: -_maximum(-a, -b),
+    # Comparisons.
+    "gt": lambda a, b: torch.lt(_tensor(b), a),
+    "le": lambda a, b: (a < b) | (a == b),
+    "ge": lambda a, b: (a > b) | (a == b),
+    "isnan": lambda x: x != x,
+    "isinf": lambda x: (x == math.inf) | (x == -math.inf),
+    "logical_and": lambda a, b: a.bool() & b.bool(),
+    "logical_or": lambda a, b: a.bool() | b.bool(),
+    "bitwise_and": _logic(torch.mul),
+    "bitwise_or": _logic(lambda a, b: ~(~a * ~b)),
+    "masked_fill": lambda x, mask, value: torch.where(mask, _tensor(value).to(x.dtype), x),
+    # Activations.
+    "gelu": _gelu,
+    "elu": _elu,
+    "celu": lambda x, alpha=1: _elu(x, alpha, 1, 1 / alpha),
+    "silu": lambda x: x * x.sigmoid(),
+    "softplus": _softplus,
+    "log_sigmoid": lambda x: -_softplus(-x),
+    "mish": lambda x: x * _softplus(x).tanh(),
+    "hardtanh": _hardtanh,
+    "hardsigmoid": lambda x: _hardtanh(x + 3, 0, 6) / 6,
+    "hardswish": lambda x: x * _hardtanh(x + 3, 0, 6) / 6,
+    "threshold": lambda x, threshold, value: torch.where(x <= threshold, value, x),
+    "_prelu_kernel": lambda x, weight: torch.where(x > 0, x, weight * x),
+    "glu": lambda x, dim=-1: x.chunk(2, dim)[0] * x.chunk(2, dim)[1].sigmoid(),
+    # Products.
+    "linear": lambda x, weight, bias=None: x @ weight.t() + (0 if bias is None else bias),
+    "addmm": lambda x, a, b, beta=1, alpha=1: beta * x + alpha * (a @ b),
+    "baddbmm": lambda x, a, b, beta=1, alpha=1: beta * x + alpha * (a @ b),
+}
+
+
+# Rearranging.
+
+
+@formula("t")
+def _t(x: Tensor) -> Tensor:
+    return x.transpose(0, -1)
+
+
+@formula("transpose")
+def _transpose(x: Tensor, a: int, b: int) -> Tensor:
+    order = list(range(x.dim()))
+    if order:
+        order[a], order[b] = order[b], order[a]
+    return x.permute(order)
+
+
+@formula("unsqueeze")
+def _unsqueeze(x: Tensor, dim: int) -> Tensor:
+    dim %= x.dim() + 1
+    return x.view(*x.shape[:dim], 1, *x.shape[dim:])
+
+
+@formula("squeeze")
+def _squeeze(x: Tensor, dims: Any = None) -> Tensor:
+    dims = _dims(x, [dims] if isinstance(dims, int) else dims)
+    return x.view([size for dim, size in enumerate(x.shape) if size > 1 or dim not in dims])
+
+
+@formula("select")
+def _select(x: Tensor, dim: int, index: int) -> Tensor:
+    return x.narrow(dim, range(x.shape[dim])[index], 1).squeeze(dim)
+
+
+@formula("unbind")
+def _unbind(x: Tensor, dim: int = 0) -> list[Tensor]:
+    return [x.select(dim, index) for index in range(x.shape[dim])]
+
+
+@formula("split_with_sizes")
+def _split_with_sizes(x: Tensor, sizes: Sequence[int], dim: int = 0) -> list[Tensor]:
+    return [x.narrow(dim, sum(sizes[:at]), size) for at, size in enumerate(sizes)]
+
+
+@formula("split.Tensor")
+def _split(x: Tensor, size: int, dim: int = 0) -> list[Tensor]:
+    whole = x.shape[dim]
+    return [x.narrow(dim, start, min(size, whole - start)) for start in range(0, whole, size)]
+
+
+@formula("stack")
+def _stack(tensors: Sequence[Tensor], dim: int = 0) -> Tensor:
+    return torch.cat([x.unsqueeze(dim) for x in tensors], dim)
+
+
+@formula("flip")
+def _flip(x: Tensor, dims: Sequence[int]) -> Tensor:
+    for dim in dims:
+        x = torch.stack(x.unbind(dim)[::-1], dim)
+    return x
+
+
+@formula("constant_pad_nd")
+def _pad(x: Tensor, widths: Sequence[int], value: float = 0) -> Tensor:
+    for at, width in enumerate(widths):
+        dim, shape = -1 - at // 2, list(x.shape)
+        shape[dim] = width
+        x = torch.cat([x, x.new_full(shape, value)][:: 1 if at % 2 else -1], dim)
+    return x
+
+
+@formula("index.Tensor")
+def _index(x: Tensor, indices: Sequence[Any]) -> Tensor:
+    given = [(dim, index) for dim, index in enumerate(indices) if index is not None]
+    if len(given) > 1 or given[0][1].dim() > 1:
+        raise Unsupported("it indexes by several tensors at once. Index one dimension at a time")
+    ((dim, index),) = given
+    if index.dtype == torch.bool and not hasattr(index, "traced"):
+        index = index.nonzero().squeeze(1)
+    chosen = _call("index_select", x, dim, index)
+    return chosen if index.dim() else chosen.squeeze(dim)
+
+
+@formula("index_put")
+def _index_put(
+    x: Tensor, indices: Sequence[Any], values: Tensor, accumulate: bool = False
+) -> Tensor:
+    index, *others = indices
+    if not others and index.dtype == torch.bool and values.numel() == 1 and not accumulate:
+        return x.masked_fill(index.view(*index.shape, *[1] * (x.dim() - index.dim())), values)
+    if others or _axis(index) is None or not index.traced.on_edges:
+        raise Unsupported("it writes to part of a tensor. Use `torch.where` or `torch.cat`")
+    if not len(index):
+        return x
+    values = values.expand(len(index), *x.shape[1:])
+    if accumulate:
+        return x.index_add(0, index, values)
+    # `add_remaining_self_loops` keeps a loop's weight. Of repeated loops torch keeps any one.
+    if [edges.loops for edges, _ in index.traced.parts] != ["only"]:
+        raise Unsupported("it lets one of a vertex's edges overwrite the others. Sum them")
+    return x.scatter_reduce(0, _like(index, values, 0), values, "mean", include_self=False)
+
+
+# Reductions.
+
+
+def _dims(x: Tensor, dims: Dims) -> list[int]:
+    return sorted(range(x.dim())[dim] for dim in dims) if dims and x.dim() else list(range(x.dim()))
+
+
+def _dropped(x: Tensor, dims: list[int], keepdim: bool) -> Tensor:
+    return x if keepdim or not dims else x.squeeze(dims)
+
+
+def _sum_within_rows(x: Tensor, dims: list[int]) -> tuple[Tensor, int]:
+    """The sum over all of `dims` but that of vertices, and its number of terms."""
+    within = [dim for dim in reversed(dims) if dim != _axis(x)]
+    total = functools.reduce(lambda x, dim: _call("sum_along", x, dim), within, x)
+    return total, math.prod(x.shape[dim] for dim in within)
+
+
+@formula("sum")
+def _sum(x: Tensor, dims: Dims = None, keepdim: bool = False, dtype: Any = None) -> Tensor:
+    dims = _dims(x, dims)
+    total, _ = _sum_within_rows(x, dims)
+    if _axis(x) in dims:
+        total = _call("mean_of_vertices", total) * _call("vertex_count", x)
+    return _dropped(total, dims, keepdim)
+
+
+@formula("mean")
+def _mean(x: Tensor, dims: Dims = None, keepdim: bool = False, dtype: Any = None) -> Tensor:
+    dims = _dims(x, dims)
+    total, terms = _sum_within_rows(x, dims)
+    mean = _call("mean_of_vertices", total / terms) if _axis(x) in dims else total / terms
+    return _dropped(mean, dims, keepdim)
+
+
+@formula("var.correction")
+def _variance(
+    x: Tensor, dims: Dims = None, correction: Any = None, keepdim: bool = False
+) -> Tensor:
+    dims, correction = _dims(x, dims), 1 if correction is None else correction
+    biased = (x - x.mean(dims, True)).square().mean(dims, keepdim)
+    terms: Any = math.prod(x.shape[dim] for dim in dims if dim != _axis(x))
+    terms = terms * _call("vertex_count", x) if _axis(x) in dims else terms
+    return biased * (terms / (terms - correction)) if correction else biased
+
+
+def _root(x: Tensor, power: float = 2) -> Tensor:
+    """A root whose gradient at zero is zero, as those of torch's norms are."""
+    return torch.where(x == 0, 0, torch.where(x == 0, 1, x).pow(1 / power))
+
+
+@formula("std.correction")
+def _deviation(
+    x: Tensor, dims: Dims = None, correction: Any = None, keepdim: bool = False
+) -> Tensor:
+    return _root(_variance(x, dims, correction, keepdim))
+
+
+@formula("linalg_vector_norm")
+def _norm(
+    x: Tensor, ord: float = 2, dims: Dims = None, keepdim: bool = False, dtype: Any = None
+) -> Tensor:
+    if ord == math.inf:
+        return x.abs().amax(_dims(x, dims), keepdim)
+    if ord < 1:
+        raise Unsupported(f"it takes a norm of order {ord}. Use 1 or more")
+    return _root((x if ord == 2 else x.abs()).pow(ord).sum(_dims(x, dims), keepdim), ord)
+
+
+@formula("norm.ScalarOpt_dim", "norm.Scalar")
+def _old_norm(x: Tensor, p: float | None = 2, dims: Dims = None, keepdim: bool = False) -> Tensor:
+    return _norm(x, 2 if p is None else p, dims, keepdim)
+
+
+@formula("cosine_similarity")
+def _cosine(a: Tensor, b: Tensor, dim: int = 1, eps: float = 1e-8) -> Tensor:
+    """torch raises the norms to `eps` without telling the gradient."""
+
+    def unit(x: Tensor) -> Tensor:
+        norm = _norm(x, 2, [dim], True)
+        return x / (norm + (norm.clamp(min=eps) - norm).detach())
+
+    a, b = torch.broadcast_tensors(a, b)
+    return (unit(a) * unit(b)).sum(dim)
+
+
+def _greatest(x: Tensor, dims: list[int]) -> Tensor:
+    if _axis(x) in dims:
+        raise Unsupported(
+            "it takes the greatest of all vertices or edges. Where PyG does so to count the "
+            "vertices, pass it `num_nodes=x.size(0)`; otherwise use `mean`"
+        )
+    return functools.reduce(lambda x, dim: _call("greatest_along", x, dim), dims, x)
+
+
+@formula("amax", "max.default")
+def _amax(x: Tensor, dims: Dims = None, keepdim: bool = False) -> Tensor:
+    """Ties share the gradient."""
+    dims = _dims(x, dims)
+    wins = x == _greatest(x, dims)
+    return torch.where(wins, x, 0).sum(dims, keepdim) / wins.sum(dims, keepdim)
+
+
+@formula("amin", "min.default")
+def _amin(x: Tensor, dims: Dims = None, keepdim: bool = False) -> Tensor:
+    return -_amax(-x, dims, keepdim)
+
+
+@formula("max.dim")
+def _max(x: Tensor, dim: int, keepdim: bool = False) -> tuple[Tensor, Tensor]:
+    """The first of a tie gets the gradient."""
+    _greatest(x, _dims(x, [dim]))
+    best = functools.reduce(lambda a, b: torch.where(a < b, b, a), x.split(1, dim))
+    best = best.clone() if keepdim else best.squeeze(dim).clone()
+    return best, _useless(best, "it uses where a maximum is. Compare with the maximum instead")
+
+
+@formula("min.dim")
+def _min(x: Tensor, dim: int, keepdim: bool = False) -> tuple[Tensor, Tensor]:
+    best, where = _max(-x, dim, keepdim)
+    return -best, where
+
+
+@formula("logsumexp")
+def _logsumexp(x: Tensor, dims: Dims, keepdim: bool = False) -> Tensor:
+    dims = _dims(x, dims)
+    top = _greatest(x, dims)
+    return _dropped((x - top).exp().sum(dims, True).log() + top, dims, keepdim)
+
+
+@formula("_softmax")
+def _softmax(x: Tensor, dim: int, half_to_float: bool) -> Tensor:
+    weights = (x - _greatest(x, _dims(x, [dim]))).exp()
+    return weights / weights.sum(dim, True)
+
+
+@formula("_log_softmax")
+def _log_softmax(x: Tensor, dim: int, half_to_float: bool) -> Tensor:
+    shifted = x - _greatest(x, _dims(x, [dim]))
+    return shifted - shifted.exp().sum(dim, True).log()
+
+
+@formula("matmul", "mm", "bmm", "mv", "dot")
+def _matmul(a: Tensor, b: Tensor) -> Tensor:
+    if b.dim() == 1:
+        return (a @ b.unsqueeze(1)).squeeze(-1)
+    if a.dim() == 1:
+        return (a.unsqueeze(0) @ b).squeeze(-2)
+    if _axis(b) == b.dim() - 1 and _axis(a) is None:
+        return (b.mT @ a.mT).mT
+    if _axis(b) is not None:
+        if _axis(b) >= b.dim() - 2:  # type: ignore[operator]
+            raise Unsupported(
+                "it multiplies by a matrix that spans all vertices. Follow `edge_index` with a "
+                "`MessagePassing` layer instead"
+            )
+        return (a.unsqueeze(-2) * b.mT.unsqueeze(-3)).sum(-1)
+    outer = torch.broadcast_shapes(a.shape[:-2], b.shape[:-2])
+    b = b.view(*[1] * (len(outer) + 2 - b.dim()), *b.shape)
+    return _call("shared_matmul", a.expand(*outer, -1, -1), b)
+
+
+# Normalisation.
+
+
+def _affine(x: Tensor, weight: Any, bias: Any, shape: Sequence[int]) -> Tensor:
+    x = x if weight is None else x * weight.view(shape)
+    return x if bias is None else x + bias.view(shape)
+
+
+def _last_dims(x: Tensor, shape: Sequence[int]) -> list[int]:
+    if list(x.shape[-len(shape) :]) != list(shape):
+        raise RuntimeError(f"a norm for {list(shape)} is applied to the shape {list(x.shape)}")
+    return list(range(-len(shape), 0))
+
+
+@formula("layer_norm")
+def _layer_norm(
+    x: Tensor, shape: Any, weight: Any = None, bias: Any = None, eps: float = 1e-5, _: Any = None
+) -> Tensor:
+    return _affine(
+        _rms_norm(x - x.mean(_last_dims(x, shape), True), shape, None, eps), weight, bias, shape
+    )
+
+
+@formula("rms_norm")
+def _rms_norm(x: Tensor, shape: Any, weight: Any = None, eps: float | None = None) -> Tensor:
+    eps = torch.finfo(x.dtype).eps if eps is None else eps
+    return _affine(
+        x * (x.square().mean(_last_dims(x, shape), True) + eps).rsqrt(), weight, None, shape
+    )
+
+
+@formula("group_norm")
+def _group_norm(
+    x: Tensor, groups: int, weight: Any = None, bias: Any = None, eps: float = 1e-5, _: Any = None
+) -> Tensor:
+    grouped = x.view(len(x), groups, -1)
+    normal = _layer_norm(grouped, grouped.shape[2:], eps=eps).view(x.shape)
+    return _affine(normal, weight, bias, [-1] + [1] * (x.dim() - 2))
+
+
+@formula("batch_norm")
+def _batch_norm(
+    x: Any,
+    weight: Any,
+    bias: Any,
+    running_mean: Any,
+    running_variance: Any,
+    training: bool,
+    momentum: float,
+    eps: float,
+    _: Any,
+) -> Tensor:
+    shape, dims = [x.shape[1]] + [1] * (x.dim() - 2), [0, *range(2, x.dim())]
+    if not training:
+        centred, variance = x - running_mean.view(shape), running_variance.view(shape)
+        return _affine(centred * (variance + eps).rsqrt(), weight, bias, shape)
+    mean = x.mean(dims, True)
+    centred = x - mean
+    variance = centred.square().mean(dims, True)
+    if running_mean is not None:
+        samples = math.prod(x.shape[dim] for dim in dims if dim != _axis(x))
+        x.recorder.track(running_mean, mean, momentum, None)
+        x.recorder.track(running_variance, variance, momentum, samples)
+    return _affine(centred * (variance + eps).rsqrt(), weight, bias, shape)
+
+
+# Over neighbours.
+
+
+def _like(index: Tensor, rows: Tensor, dim: int) -> Tensor:
+    return index.view([-1 if at == dim % rows.dim() else 1 for at in range(rows.dim())]).expand_as(
+        rows
+    )
+
+
+@formula("index_add")
+def _index_add(into: Tensor, dim: int, index: Tensor, rows: Tensor, alpha: float = 1) -> Tensor:
+    return into.scatter_add(dim, _like(index, rows, dim), alpha * rows)
+
+
+@formula("scatter_reduce")
+def _scatter_reduce(
+    into: Tensor, dim: int, index: Tensor, rows: Tensor, reduce: str, include_self: bool = True
+) -> Tensor:
+    if reduce == "sum" and include_self:
+        return into.scatter_add(dim, index, rows)
+    if reduce == "prod" or include_self:
+        raise Unsupported(
+            f"it takes the {reduce} of neighbours with `include_self={include_self}`. Use the "
+            "sum, mean, amax or amin, with `include_self=False`"
+        )
+    if reduce == "amax":
+        return _call("scatter_max", into, dim, index, rows)
+    if reduce == "amin":
+        return -_call("scatter_max", -into, dim, index, -rows)
+    total, count = (
+        torch.zeros_like(into).scatter_add(dim, index, it) for it in (rows, torch.ones_like(rows))
+    )
+    return torch.where(count > 0, total / count.clamp(min=1) if reduce == "mean" else total, into)

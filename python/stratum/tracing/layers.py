@@ -1,0 +1,164 @@
+"""Orders a recording for the engine, and cuts it into layers, between which stages may be cut.
+
+A layer is one round of sums over neighbours. It ends where the fewest columns would have to be
+handed on. All uses of a parameter fall in one layer, since only one stage holds it.
+"""
+
+import itertools
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+
+from stratum.tracing.operations import EXCHANGES, Value
+
+
+def needed(roots: Iterable[Value]) -> list[Value]:
+    """The values that `roots` depend on, as they were recorded."""
+    found, waiting = set(), list(roots)
+    while waiting:
+        if (value := waiting.pop()) not in found:
+            found.add(value)
+            waiting += value.inputs
+    return sorted(found, key=lambda value: value.first_column)
+
+
+class Line:
+    """Operations in the order in which they run. The output comes last, or a copy of it."""
+
+    def __init__(self, output: Value, means: Mapping[Value, Sequence[str]]) -> None:
+        """`means` are also computed, for the running buffers that are named."""
+        self.position: dict[Value, int] = {}
+        # What is the same for all vertices waits for its first use.
+        for value in needed([output, *means]):
+            if value.by_vertex or value.kind == "mean" or value is output:
+                self._place(value)
+        self.values, self.output = list(self.position), output
+        self.spans: dict[str, tuple[int, int]] = {}
+        for at, value in enumerate(self.values):
+            for name in filter(None, [value.parameter, *means.get(value, [])]):
+                self.spans[name] = self.spans.get(name, (at, at))[0], at
+        self.from_data_alone: set[Value] = set()
+        for value in self.values:
+            is_cheap = value.kind not in (*EXCHANGES, "mean") and not value.parameter
+            if is_cheap and self.from_data_alone.issuperset(value.inputs):
+                self.from_data_alone.add(value)
+        self.rounds = self._rounds()
+        self.handed_on = self._handed_on()
+
+    def _place(self, value: Value) -> None:
+        for earlier in value.inputs:
+            if earlier not in self.position:
+                self._place(earlier)
+        self.position.setdefault(value, len(self.position))
+
+    def _rounds(self) -> list[tuple[int, int]]:
+        """The first and last exchange of each round. A round sums what the one before made."""
+        rounds: list[tuple[int, int]] = []
+        depth: dict[Value, int] = {}
+        for at, value in enumerate(self.values):
+            depth[value] = max((depth[it] for it in value.inputs), default=0)
+            is_degree = value.kind == "aggregate" and value.width == 1 and not value.by_batch
+            if value.kind in EXCHANGES and not is_degree:
+                # Attention's sums of weights belong with the maximum that they are shifted by.
+                read = value.inputs[: 2 if value.kind == "attend" else 1]
+                if max(depth[it] for it in read) == len(rounds):
+                    rounds.append((at, at))
+                rounds[-1], depth[value] = (rounds[-1][0], at), len(rounds)
+        return rounds
+
+    def _handed_on(self) -> list[float]:
+        """For a cut before each position, the columns that cross it. A split parameter bars it."""
+        change, barred = np.zeros((2, len(self.values) + 2))
+        last_use = {it: at for at, value in enumerate(self.values) for it in value.inputs}
+        for value, end in (last_use | {self.output: len(self.values)}).items():
+            if value not in self.from_data_alone:
+                change[[self.position[value] + 1, end + 1]] += value.width, -value.width
+        for first, last in self.spans.values():
+            barred[first + 1] += 1
+            barred[last + 1] -= 1
+        return list(np.where(barred.cumsum(), np.inf, change.cumsum())[:-1])
+
+    def best_cut(self, places: Iterable[int]) -> int | None:
+        """The cheapest place, outside a message-passing module if it can be, and then the earliest.
+
+        An early cut leaves a normalisation in the layer of the product that it feeds, where the
+        engine saves one matrix for both.
+        """
+        allowed = (at for at in places if self.handed_on[at] < np.inf)
+        return min(allowed, key=lambda at: (self.handed_on[at], self._is_inside(at)), default=None)
+
+    def _is_inside(self, at: int) -> bool:
+        return at < len(self.values) and "" != self.values[at].module == self.values[at - 1].module
+
+    def cuts(self) -> list[int]:
+        """Where each layer but the first begins. The first and the last follow no edges."""
+        end, rounds = len(self.values), self.rounds
+        products = [at for at, value in enumerate(self.values) if value.kind == "mat_mul"]
+        own = [at for at in products if not self.values[at].module] or [end, 0]
+        if not rounds:
+            return [self.best_cut(range(own[0] + 1, own[-1] + 1)) or end]
+        encoders = [at for at in own if 0 < at < rounds[0][0]]
+        between = [range(a[1] + 1, b[0] + 1) for a, b in itertools.pairwise(rounds)]
+        encoder = encoders and self.best_cut(range(encoders[-1] + 1, rounds[0][0] + 1))
+        head = self.best_cut(range(rounds[-1][1] + 1, own[-1] + 1))
+        first = encoder or self.best_cut(range(1, min(rounds[0][0], 1) + 1))
+        return [at for at in (first, *map(self.best_cut, between), head or end) if at]
+
+    def matching_cut(self, other: "Line", cut: int, earliest: int) -> int | None:
+        """A cut that has the same parameters on each side as `other` has at `cut`."""
+        before = {name: last < cut for name, (_, last) in other.spans.items() if name in self.spans}
+        first = max([earliest, *(self.spans[it][1] + 1 for it in before if before[it])])
+        last = min([len(self.values), *(self.spans[it][0] for it in before if not before[it])])
+        wanted = sum(start < cut for start, _ in other.rounds)
+        places = [at for at in range(first, last + 1) if self.handed_on[at] < np.inf]
+        miss = {at: abs(sum(start < at for start, _ in self.rounds) - wanted) for at in places}
+        least = min(miss.values(), default=0)
+        return self.best_cut(at for at in places if miss[at] == least)
+
+    def names(self, cuts: Sequence[int]) -> list[str]:
+        """Each layer's name: that of its message-passing module."""
+        names, seen = [], Counter[str]()
+        for start, end in itertools.pairwise([0, *cuts, len(self.values) + 1]):
+            modules = [self.values[at].module for at, _ in self.rounds if start <= at < end]
+            name = (modules[0] or "propagate") if modules else "head" if start else "encoder"
+            seen[name] += 1
+            names.append(name if seen[name] == 1 else f"{name}#{seen[name]}")
+        return names
+
+    def embedding(self) -> Value:
+        """What the last matrix of weights is applied to."""
+        inputs = [value.inputs[0] for value in self.values if value.kind == "mat_mul"]
+        return inputs[-1] if inputs and inputs[-1] not in self.from_data_alone else self.output
+
+    def nodes(
+        self, cuts: Sequence[int], params: Mapping[str, int]
+    ) -> tuple[list[Any], dict[Value, int]]:
+        """The engine's nodes, and each value's number among them."""
+        nodes: list[dict[str, Any]] = []
+        numbers: dict[Value, int] = {}
+
+        def push(op: Any, inputs: list[int], width: int, at: int) -> int:
+            layer = int(np.searchsorted(cuts, at, "right"))
+            nodes.append({"op": op, "inputs": inputs, "width": width, "layer": layer})
+            return len(nodes) - 1
+
+        for at, value in enumerate(self.values):
+            kind, argument, inputs = (
+                value.kind,
+                value.argument,
+                [numbers[it] for it in value.inputs],
+            )
+            if kind == "parameter":
+                kind, inputs = "bias", [push({"constant": 0.0}, [], value.width, at)]
+            if name := value.parameter:
+                argument = (
+                    argument | {"weight": params[name]} if kind == "mat_mul" else params[name]
+                )
+            numbers[value] = push(
+                kind if argument is None else {kind: argument}, inputs, value.width, at
+            )
+        if len(self.values) in cuts or self.output is not self.values[-1]:
+            push({"combine": [1.0]}, [numbers[self.output]], self.output.width, len(self.values))
+        return nodes, numbers

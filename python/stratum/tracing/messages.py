@@ -1,0 +1,437 @@
+"""Tensors with a row for each edge, which are never made.
+
+PyG gathers a row for every edge, works on those rows and scatters them back. Stratum sends only
+sums between machines, so it keeps an edge's row as a formula of its two ends:
+
+    Σ  f(u) · g(v) · [edge_weight] · [exp(leaky_relu(a(u) + b(v)) - m(v))]
+
+`f` and `g` are computed once a vertex. Scattered to `v`, each term is `g(v)` times one of the
+engine's aggregations of `f`. A step that leaves this form is refused.
+"""
+
+import functools
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, replace
+from typing import Any, Literal, NamedTuple
+
+import numpy as np
+
+from stratum.tracing.operations import Columns, Flattening, Operations, Value, compact, repeats
+from stratum.tracing.refusal import Unsupported
+
+# `Attention::MOST_HEADS` in the engine.
+MOST_HEADS = 256
+
+Arrangement = Callable[[Columns], Columns]
+Pair = tuple[Columns, Columns]
+
+NEEDS_BOTH_ENDS = (
+    "a message depends on both ends of its edge, or on the edge's weight, in a way that no sum "
+    "over neighbours can give. It may be any function of `x_j`, times `edge_weight`, times any "
+    "function of `x_i`, times attention as in `GATConv`, or a sum of such terms. Import a "
+    "function of the weight as the dataset's `edge_weight`"
+)
+
+
+class EdgeSet(NamedTuple):
+    """Some of the graph's edges, or with `added`, one new self loop for each vertex."""
+
+    loops: Literal["keep", "drop", "only", "added"] = "keep"
+    edge_type: int | None = None
+
+
+@dataclass(frozen=True, eq=False)
+class Ends:
+    """Vertex numbers. Each entry says which end it holds: 0 for the source, 1 for the target."""
+
+    ends: Columns
+
+    def arranged(self, arrange: Arrangement) -> "Ends":
+        return Ends(arrange(self.ends))
+
+    def end(self) -> int:
+        if compact(self.ends).size > 1:
+            raise Unsupported("it indexes by both rows of `edge_index` at once. Take one at a time")
+        return int(self.ends.flat[0])
+
+
+@dataclass(frozen=True)
+class Types:
+    """The dataset's `edge_type`."""
+
+    def arranged(self, arrange: Arrangement) -> "Types":
+        return self
+
+
+@dataclass(frozen=True)
+class Mask:
+    """True on the edges of a set."""
+
+    chosen: EdgeSet
+
+    def arranged(self, arrange: Arrangement) -> "Mask":
+        return self
+
+    def within(self, edges: EdgeSet) -> EdgeSet | None:
+        """Those of `edges` that it is true on, if there can be any."""
+        loops, edge_type = self.chosen
+        are_loops = {"keep": None, "drop": False, "only": True, "added": True}
+        if {are_loops[loops], are_loops[edges.loops]} == {False, True}:
+            return None
+        if None not in (edge_type, edges.edge_type) and edge_type != edges.edge_type:
+            return None
+        loops = loops if edges.loops == "keep" else edges.loops
+        return EdgeSet(loops, edges.edge_type if edge_type is None else edge_type)
+
+
+@dataclass(frozen=True, eq=False)
+class Score:
+    """`leaky_relu(a(u) + b(v), slope)` less a shift at each end, which gets no gradient."""
+
+    ends: Pair
+    slope: float
+    shifts: Pair
+
+    def arranged(self, arrange: Arrangement) -> "Score":
+        return Score(_both(arrange, self.ends), self.slope, _both(arrange, self.shifts))
+
+
+@dataclass(frozen=True, eq=False)
+class Term:
+    """A factor from each end, perhaps times the edge's weight or the exponential of a score."""
+
+    ends: Pair
+    weighted: bool = False
+    score: Score | None = None
+    # The chance and key of dropout on the score's exponential, and which head each entry is.
+    dropout: tuple[float, int] | None = None
+    heads: Columns | None = None
+
+    def arranged(self, arrange: Arrangement) -> "Term":
+        return replace(
+            self,
+            ends=_both(arrange, self.ends),
+            score=self.score and self.score.arranged(arrange),
+            heads=None if self.heads is None else arrange(self.heads),
+        )
+
+    def with_end(self, end: int, factor: Columns) -> "Term":
+        return replace(self, ends=(self.ends[0], factor) if end else (factor, self.ends[1]))
+
+    @property
+    def is_plain(self) -> bool:
+        return not self.weighted and self.score is None
+
+    @property
+    def scalars(self) -> list[Columns]:
+        score = [*self.score.ends, *self.score.shifts] if self.score else []
+        return score + ([] if self.heads is None else [self.heads])
+
+    def attends_like(self, other: "Term") -> bool:
+        slopes = [term.score and term.score.slope for term in (self, other)]
+        alike = slopes[0] == slopes[1] and self.dropout == other.dropout
+        return alike and all(map(np.array_equal, self.scalars, other.scalars))
+
+
+@dataclass(frozen=True, eq=False)
+class Sum:
+    """A sum of terms: the usual content of an edge's row."""
+
+    terms: tuple[Term, ...]
+
+    def arranged(self, arrange: Arrangement) -> "Sum":
+        return Sum(tuple(term.arranged(arrange) for term in self.terms))
+
+
+Content = Ends | Types | Mask | Score | Sum
+
+
+def _both(function: Arrangement, pair: Pair) -> Pair:
+    return function(pair[0]), function(pair[1])
+
+
+class Messages:
+    """Arithmetic on the contents of edges' rows. Operands have the same shape."""
+
+    def __init__(self, operations: Operations) -> None:
+        self.ops = operations
+
+    def _filled(self, number: float, like: Columns) -> Columns:
+        return np.broadcast_to(self.ops.constant(number), like.shape)
+
+    def gathered(self, x: Columns, end: int = 0, weighted: bool = False) -> Sum:
+        """The row of `x` at one end of each edge."""
+        one = self._filled(1, x)
+        return Sum((Term((one, one), weighted).with_end(end, x),))
+
+    def at_end(self, content: Content, end: int) -> Columns | None:
+        """The content as a function of one end alone, if it is one."""
+        if not isinstance(content, Sum) or len(content.terms) > 1:
+            return None
+        (term,) = content.terms
+        if not term.is_plain or self.ops.by_vertex(term.ends[1 - end]):
+            return None
+        return self.ops.multiply(*term.ends)
+
+    def _terms(self, content: Content) -> tuple[Term, ...]:
+        if isinstance(content, Score):
+            raise Unsupported(NEEDS_BOTH_ENDS)
+        if not isinstance(content, Sum):
+            raise Unsupported(
+                "it computes with vertex numbers, edge types or a mask of edges. They can choose "
+                "edges, as in `edge_index[:, edge_type == 1]`, and gather and scatter rows"
+            )
+        return content.terms
+
+    def _addends(self, content: Content) -> Pair:
+        """`a` and `b`, for a content of the form `a(u) + b(v)`."""
+        terms = self._terms(content)
+        addends = [self._filled(0, terms[0].ends[0])] * 2
+        for term in terms:
+            end = int(self.ops.by_vertex(term.ends[1]))
+            if (x := self.at_end(Sum((term,)), end)) is None:
+                raise Unsupported(NEEDS_BOTH_ENDS)
+            addends[end] = self.ops.add(addends[end], x)
+        return addends[0], addends[1]
+
+    def refuse(self, *contents: Content) -> Content:
+        """For a function that only works on one end."""
+        for content in contents:
+            self._terms(content)
+        raise Unsupported(NEEDS_BOTH_ENDS)
+
+    def add(self, a: Content, b: Content) -> Content:
+        if isinstance(b, Score):
+            a, b = b, a
+        if isinstance(a, Score):
+            more = _both(lambda x: self.ops.scale(x, -1), self._addends(b))
+            if any(map(self.ops.is_learned, more)):
+                raise Unsupported(NEEDS_BOTH_ENDS)
+            first, second = map(self.ops.add, a.shifts, more)
+            return replace(a, shifts=(first, second))
+        terms = list(self._terms(a))
+        for new in self._terms(b):
+            alike = (
+                (at, end)
+                for at, old in enumerate(terms)
+                for end in (0, 1)
+                if old.weighted == new.weighted and old.attends_like(new)
+                if np.array_equal(old.ends[1 - end], new.ends[1 - end])
+            )
+            if (found := next(alike, None)) is None:
+                terms.append(new)
+            else:
+                at, end = found
+                terms[at] = new.with_end(end, self.ops.add(terms[at].ends[end], new.ends[end]))
+        return Sum(tuple(terms))
+
+    def multiply(self, a: Content, b: Content) -> Content:
+        few, many = sorted((self._terms(a), self._terms(b)), key=len)
+        # Multiplied out, `(x_i - x_j) ** 2` would lose its digits in a difference of large sums.
+        if len(few) > 1:
+            raise Unsupported(NEEDS_BOTH_ENDS)
+        return Sum(tuple(self._product(few[0], term) for term in many))
+
+    def _product(self, a: Term, b: Term) -> Term:
+        if not (a.is_plain or b.is_plain):
+            raise Unsupported(NEEDS_BOTH_ENDS)
+        first, second = map(self.ops.multiply, a.ends, b.ends)
+        return replace(b if a.is_plain else a, ends=(first, second))
+
+    def leaky_relu(self, content: Content, slope: float) -> Score:
+        ends = self._addends(content)
+        if slope < 0:
+            raise Unsupported("attention's `negative_slope` is below 0. Use 0 or more")
+        return Score(ends, slope, (self._filled(0, ends[0]),) * 2)
+
+    def exp(self, content: Content) -> Sum:
+        score = content if isinstance(content, Score) else self.leaky_relu(content, 1.0)
+        return Sum((Term((self._filled(1, score.ends[0]),) * 2, score=score),))
+
+    def detach(self, content: Content) -> Content:
+        if isinstance(content, Sum):
+            terms = [(term, replace(term, heads=None)) for term in content.terms]
+            return Sum(
+                tuple(replace(bare.arranged(self.ops.detach), heads=it.heads) for it, bare in terms)
+            )
+        return content.arranged(self.ops.detach) if isinstance(content, Score) else content
+
+    def dropout(self, content: Content, chance: float, key: int) -> Sum:
+        term, *others = self._terms(content)
+        shape = term.ends[0].shape
+        if others or not term.score or term.dropout or term.ends[0].size > MOST_HEADS:
+            raise Unsupported(
+                "it drops out edges or their messages. Drop out the vertices' rows before they are "
+                "sent, or attention's weights as `GATConv` does"
+            )
+        heads = np.arange(term.ends[0].size).reshape(shape)
+        return Sum((replace(term, dropout=(chance, key), heads=heads),))
+
+    def linear(self, content: Content, function: Arrangement, dim: int) -> Sum:
+        """Applies a linear `function` that mixes the entries along `dim`."""
+        terms = []
+        for term in self._terms(content):
+            varies = [compact(x).shape[dim] > 1 for x in (*term.ends, *term.scalars)]
+            end = int(varies[1])
+            if sum(varies) > varies[end]:
+                raise Unsupported(NEEDS_BOTH_ENDS)
+            mixed = function(term.ends[end])
+            rest = term.arranged(lambda x, to=mixed.shape: np.broadcast_to(x.take([0], dim), to))  # type: ignore[misc]
+            terms.append(rest.with_end(end, mixed))
+        return Sum(tuple(terms))
+
+    def concatenate(self, contents: Sequence[Content], dim: int) -> Content:
+        """Joins contents along a dimension that is not the edges'."""
+        if all(isinstance(it, Ends) for it in contents):
+            return Ends(np.concatenate([it.ends for it in contents if isinstance(it, Ends)], dim))
+        zeros = [self._filled(0, self._terms(it)[0].ends[0]) for it in contents]
+        padded: list[Content] = []
+        for at, content in enumerate(contents):
+
+            def pad(x: Columns, at: int = at) -> Columns:
+                return np.concatenate([*zeros[:at], x, *zeros[at + 1 :]], dim)
+
+            padded.append(self.linear(content, pad, dim))
+        return functools.reduce(self.add, padded[1:], padded[0])
+
+    # Scattering. `end` is the end of each edge that its row goes to.
+
+    def count(self, edges: EdgeSet, end: int, weighted: bool = False) -> Columns:
+        """How many of the edges, or how much weight, each vertex is that end of."""
+        ops = self.ops
+        if edges.loops == "added":
+            return ops.constant(1)
+        if weighted or edges.edge_type is not None:
+            argument = _argument(edges, end, weighted)
+            return ops.each(lambda x: ops.record("aggregate", argument, [x]), ops.constant(1))
+        every, loops = (ops.source("degree", it) for it in ("in" if end else "out", "loops"))
+        others = ops.add(every, ops.scale(loops, -1))
+        return {"keep": every, "drop": others, "only": loops}[edges.loops]
+
+    def scatter_sum(self, parts: Sequence[tuple[EdgeSet, Content, int]]) -> Columns:
+        sums = [
+            self._sum_of(term, edges, end, looped)
+            for edges, content, end, looped in self._with_loops(parts)
+            for term in self._terms(content)
+        ]
+        return functools.reduce(self.ops.add, sums)
+
+    def _with_loops(
+        self, parts: Sequence[tuple[EdgeSet, Content, int]]
+    ) -> list[tuple[EdgeSet, Content, int, bool]]:
+        """Joins edges to their added loops where it can, as the engine adds those as it sums."""
+        if [edges.loops for edges, _, _ in parts] == ["drop", "added"]:
+            (edges, content, end), (_, on_loops, loop_end) = parts
+            if end == loop_end and _same_but_for_weight(content, on_loops):
+                return [(edges, content, end, True)]
+        return [(*part, False) for part in parts]
+
+    def _sum_of(self, term: Term, edges: EdgeSet, end: int, looped: bool) -> Columns:
+        ops, far, near = self.ops, term.ends[1 - end], term.ends[end]
+        if edges.loops in ("only", "added") or not ops.by_vertex(far):
+            far, near = self._filled(1, far), ops.multiply(far, near)
+        argument = _argument(edges, end, term.weighted, looped)
+        if term.score and edges.loops in ("only", "added"):
+            if term.dropout:
+                raise Unsupported(
+                    "it drops out attention on self loops that were added beside the graph's own. "
+                    "Call `remove_self_loops` before `add_self_loops`"
+                )
+            weight = ops.map("exp", self._on_loops(term.score))
+            total = ops.multiply(weight, self.count(edges, end))
+        elif term.score:
+            total = self._attend(term, term.score, far, end, argument)
+        elif ops.number(far) == 1:
+            total = ops.add(self.count(edges, end, term.weighted), ops.constant(looped))
+        else:
+            total = ops.each(lambda x: ops.record("aggregate", argument, [x]), far)
+        return ops.multiply(total, near)
+
+    def _on_loops(self, score: Score) -> Columns:
+        ops = self.ops
+        bent = ops.leaky_relu(ops.add(*score.ends), score.slope)
+        return ops.add(bent, ops.scale(ops.add(*score.shifts), -1))
+
+    def _attend(self, term: Term, score: Score, x: Columns, end: int, edges: Any) -> Columns:
+        ops = self.ops
+        if ops.by_vertex(score.shifts[1 - end]):
+            raise Unsupported(NEEDS_BOTH_ENDS)
+        scalars = [score.ends[1 - end], score.ends[end], ops.add(*score.shifts)]
+        layout = Flattening(x, *scalars, *([] if term.heads is None else [term.heads]))
+        rows, *by_column = layout.flat
+        group = int(np.gcd.reduce([repeats(flat) for flat in by_column]))
+        a, b, shift, *heads = (flat[::group] for flat in by_column)
+        chance, draws = 0.0, []
+        if term.dropout:
+            if not np.array_equal(heads[0], np.arange(len(a))):
+                raise Unsupported("it rearranges attention's heads after dropout. Do so before")
+            chance, draws = term.dropout[0], [ops.source("draw", term.dropout[1])]
+        argument = {"edges": edges, "slope": score.slope, "dropout": chance}
+        sums = []
+        for first in range(0, len(a), MOST_HEADS):
+            some = slice(first, first + MOST_HEADS)
+            inputs = [rows[group * some.start : group * some.stop]]
+            inputs += [np.hstack([a[some], *draws]), np.hstack([b[some], shift[some], *draws])]
+            sums.append(ops.record("attend", argument, list(map(ops.side_by_side, inputs))).columns)
+        return layout.restore(np.concatenate(sums))
+
+    def scatter_max(self, parts: Sequence[tuple[EdgeSet, Content, int]], empty: Columns) -> Columns:
+        """A vertex with no edges gets its row of `empty`."""
+        ops, best, seen = self.ops, empty, None
+        for edges, content, end, looped in self._with_loops(parts):
+            count = self.count(edges, end) if len(parts) > 1 and not looped else None
+            top, is_zero_if_none = self._max_of(content, edges, end, looped)
+            if seen is not None:
+                top = ops.where(ops.multiply(seen, ops.binary("less", top, best)), best, top)
+            if looped or (is_zero_if_none and ops.number(best) == 0):
+                best = top
+            else:
+                best = ops.where(self.count(edges, end), top, best)
+            if count is not None:
+                seen = count if seen is None else ops.add(seen, count)
+        return best
+
+    def _max_of(
+        self, content: Content, edges: EdgeSet, end: int, looped: bool
+    ) -> tuple[Columns, bool]:
+        ops, on_loops = self.ops, edges.loops in ("only", "added")
+
+        def greatest(x: Columns, weighted: bool = False) -> Columns:
+            def maximum(x: Value) -> Value:
+                names, argument = (
+                    ops.record("name", None, [], 1),
+                    _argument(edges, end, weighted, looped),
+                )
+                and_winners = ops.record("maximum", argument, [x, names], 2 * x.width)
+                return ops.record("slice", 0, [and_winners], x.width)
+
+            return x if on_loops else ops.each(maximum, x)
+
+        if not isinstance(content, Score):
+            term, *others = self._terms(content)
+            x = self.at_end(Sum((replace(term, weighted=False),)), 1 - end)
+            if x is not None and not others and not (on_loops and term.weighted):
+                return greatest(x, term.weighted), not on_loops
+            content = self.leaky_relu(content, 1.0)
+        if ops.by_vertex(content.shifts[1 - end]):
+            raise Unsupported(NEEDS_BOTH_ENDS)
+        ends = greatest(content.ends[1 - end]), content.ends[end]
+        return self._on_loops(replace(content, ends=ends)), False
+
+
+def _argument(edges: EdgeSet, end: int, weighted: bool, looped: bool = False) -> dict[str, Any]:
+    """The engine's `Edges`."""
+    loops = "one" if looped else edges.loops
+    return {"reversed": not end, "loops": loops, "weighted": weighted, "edge_type": edges.edge_type}
+
+
+def _same_but_for_weight(on_edges: Content, on_loops: Content) -> bool:
+    """Whether a loop's content is what an edge of weight 1 would have."""
+    if isinstance(on_edges, Score) and isinstance(on_loops, Score):
+        on_edges, on_loops = (Sum((Term(it.ends, score=it),)) for it in (on_edges, on_loops))
+    if not (isinstance(on_edges, Sum) and isinstance(on_loops, Sum)):
+        return False
+    return len(on_edges.terms) == len(on_loops.terms) and all(
+        a.attends_like(b) and all(map(np.array_equal, a.ends, b.ends))
+        for a, b in zip(on_edges.terms, on_loops.terms, strict=True)
+    )

@@ -1,0 +1,157 @@
+"""A module as the JSON form of the engine's `Model`, and a run's weights as a module again."""
+
+import copy
+import math
+from collections import defaultdict
+from typing import Any
+
+import torch
+from torch.nn import Module
+
+from stratum.errors import BadInputError
+from stratum.models import TracedModel
+from stratum.tracing.layers import Line, needed
+from stratum.tracing.module import Call, GraphShape, caches, materialize, record, state_of
+from stratum.tracing.operations import Value
+from stratum.tracing.recorder import Statistic
+from stratum.tracing.refusal import Unsupported, explained
+
+
+def trace(module: Module, graph: GraphShape, optimized: set[int] | None = None) -> TracedModel:
+    """`optimized` has the `id`s of the parameters that may be learned, if not all may."""
+    with explained(
+        type(module).__name__, {id(part): name for name, part in module.named_modules()}
+    ):
+        _check(module)
+        materialize(module, graph)
+        learned = {
+            name
+            for name, tensor in module.named_parameters()
+            if tensor.requires_grad and (optimized is None or id(tensor) in optimized)
+        }
+        training, evaluation = (_steady(module, graph, learned, mode) for mode in (True, False))
+        if not training.output.learned:
+            raise Unsupported("its output depends on no parameter that is being learned")
+        if any(it.kind in ("dropout", "draw") for it in needed([evaluation.output])):
+            raise Unsupported(
+                "it drops out while it is evaluated too. "
+                "Pass `training=self.training` to `F.dropout`"
+            )
+        if evaluation.statistics:
+            raise Unsupported("it updates running statistics while it is evaluated. Call `eval()`")
+        state = state_of(module)
+        weights = {name: it.detach().float().cpu().numpy().copy() for name, it in state.items()}
+        return TracedModel(_written(state, learned, training, evaluation, graph.vertices), weights)
+
+
+def trained_copy(module: Module, state: dict[str, torch.Tensor], steps: int) -> Module:
+    """A copy of `module` that holds a run's weights."""
+    copied = copy.deepcopy(
+        module, {id(it): None for part in module.modules() for it in caches(part).values()}
+    )
+    tensors = state_of(copied)
+    shapes = [{name: it.shape for name, it in each.items()} for each in (tensors, state)]
+    if different := sorted({name for name, _ in shapes[0].items() ^ shapes[1].items()}):
+        raise BadInputError(f"the run trained another model: they differ in {', '.join(different)}")
+    with torch.no_grad():
+        for name, tensor in tensors.items():
+            tensor.copy_(state[name])
+        for part in copied.modules():
+            if getattr(part, "num_batches_tracked", None) is not None:
+                part.num_batches_tracked += steps
+    return copied
+
+
+def _check(module: Module) -> None:
+    """Refuses what changes a gradient or a step without being seen by a trace."""
+    for name, part in module.named_modules():
+        if part._backward_hooks or part._backward_pre_hooks:
+            raise Unsupported(f"the module `{name}` has a backward hook. Remove it")
+        if isinstance(part, torch.jit.ScriptModule):
+            raise Unsupported("it is a TorchScript module. Pass the one that it was made from")
+        if getattr(part, "track_running_stats", False) and getattr(part, "momentum", 0) is None:
+            raise Unsupported(f"the module `{name}` has `momentum=None`. Give it one, such as 0.1")
+    for name, tensor in module.named_parameters():
+        if tensor._backward_hooks or getattr(tensor, "_post_accumulate_grad_hooks", None):
+            raise Unsupported(f"the parameter `{name}` has a hook on its gradient. Remove it")
+
+
+def _steady(module: Module, graph: GraphShape, learned: set[str], training: bool) -> Call:
+    """One call, once others have shown that it stands for all."""
+    first, *later = record(module, graph, learned, training, calls=1 + training)
+    if any(call.outline() != first.outline() for call in later):
+        raise Unsupported("two calls compute different things, and a trace is made once")
+    (other,) = record(module, graph.larger(), learned, training, calls=1)
+    if other.outline() != first.outline():
+        raise Unsupported(
+            "it computes with the number of vertices or edges, as in `x.sum(0) / x.size(0)`, so "
+            "it would be wrong on any other graph. Use `mean(0)`, or write the number out"
+        )
+    return first
+
+
+def _written(
+    state: dict[str, torch.Tensor],
+    learned: set[str],
+    training: Call,
+    evaluation: Call,
+    vertices: int,
+) -> dict[str, Any]:
+    followers: dict[Value, list[str]] = defaultdict(list)
+    for statistic in training.statistics:
+        followers[statistic.mean].append(statistic.buffer)
+    line, params = Line(training.output, followers), {name: at for at, name in enumerate(state)}
+    is_same = training.outline(without="dropout")[0] == evaluation.outline()[0]
+    second = line if is_same else Line(evaluation.output, {})
+    cuts, second_cuts = [], [0]
+    for cut in line.cuts():
+        if (
+            match := cut if is_same else second.matching_cut(line, cut, second_cuts[-1])
+        ) is not None:
+            cuts.append(cut)
+            second_cuts.append(match)
+    nodes, numbers = line.nodes(cuts, params)
+    second_nodes, second_numbers = second.nodes(second_cuts[1:], params)
+
+    layers = {it.parameter: second_nodes[at]["layer"] for it, at in second_numbers.items()}
+    layers |= {it.parameter: nodes[at]["layer"] for it, at in numbers.items()}
+    roles: dict[str, Any] = dict.fromkeys(_reached(training.output, learned), "learned")
+    for name in {statistic.buffer for statistic in training.statistics}:
+        if any(value.parameter == name for value in line.values):
+            raise Unsupported(f"it reads `{name}` while it trains. Use the batch's own statistics")
+        updates = [it for it in training.statistics if it.buffer == name]
+        layers[name] = nodes[numbers[updates[0].mean]]["layer"]
+        roles[name] = {"running": _running(updates, numbers, vertices)}
+    parameters = [
+        {"name": name, "shape": list(tensor.shape), "init": {"constant": 0.0}}
+        | {"layer": layers.get(name, 0), "role": roles.get(name, "frozen")}
+        for name, tensor in state.items()
+    ]
+    return {
+        "parameters": parameters,
+        "nodes": nodes,
+        "evaluation": [] if is_same else second_nodes,
+        "embedding": second_numbers[second.embedding()],
+        "layer_names": line.names(cuts),
+    }
+
+
+def _reached(output: Value, learned: set[str]) -> set[str]:
+    """The parameters that get a gradient. torch steps no others, not even for their decay."""
+    reached, names = {output}, set()
+    for value in reversed(needed([output])):
+        if value in reached and value.learned:
+            reached.update(value.inputs)
+            names.add(value.parameter)
+    return learned & names
+
+
+def _running(updates: list[Statistic], numbers: dict[Value, int], vertices: int) -> dict[str, Any]:
+    """One step that equals all of a call's updates of a buffer, in turn."""
+    means = []
+    for at, update in enumerate(updates):
+        share = update.momentum * math.prod(1 - it.momentum for it in updates[at + 1 :])
+        if update.samples:
+            share *= vertices * update.samples / (vertices * update.samples - 1)
+        means.append([numbers[update.mean], share])
+    return {"keep": math.prod(1 - it.momentum for it in updates), "means": means}

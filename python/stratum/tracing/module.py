@@ -1,0 +1,280 @@
+"""Calls the user's module on stand-ins, and leaves it as it was."""
+
+import contextlib
+import hashlib
+import inspect
+import itertools
+import pickle
+import random
+import re
+import sys
+import types
+from collections import OrderedDict
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+from typing import Any
+
+import numpy as np
+import torch
+from torch.nn import Module
+from torch.nn.parameter import is_lazy
+
+from stratum.dataset import Dataset
+from stratum.tracing.layers import needed
+from stratum.tracing.messages import EdgeSet, Ends, Types
+from stratum.tracing.operations import Operations, Value
+from stratum.tracing.recorder import Recorder, Statistic
+from stratum.tracing.refusal import Unsupported
+from stratum.tracing.tensors import Tensors, Traced
+
+# These may go by other names, but for some that say that something else is wanted.
+_FIRST = ("x", "edge_index")
+_MEANS_OTHER = re.compile("adj|weight|attr|type|mask|batch")
+
+
+@dataclass(frozen=True)
+class GraphShape:
+    """What a trace needs to know of a dataset."""
+
+    vertices: int
+    edges: int
+    features: int
+    outputs: int
+    weighted: bool
+    typed: bool
+
+    @classmethod
+    def of(cls, dataset: Dataset) -> "GraphShape":
+        sizes = dataset.num_nodes, dataset.num_edges, dataset.num_features, dataset.num_outputs
+        return cls(*sizes, dataset.is_weighted, dataset.num_edge_types > 0)
+
+    def larger(self) -> "GraphShape":
+        return replace(self, vertices=self.vertices + 7, edges=self.edges + 11)
+
+
+@dataclass(frozen=True)
+class Call:
+    """What one call of the model computes."""
+
+    output: Value
+    statistics: list[Statistic]
+
+    def outline(self, without: str = "") -> list[Any]:
+        """Equal for calls that compute the same, once operations of one kind are skipped."""
+        digests: dict[Value, bytes] = {}
+        for value in needed([self.output, *(it.mean for it in self.statistics)]):
+            inputs = [digests[it] for it in value.inputs]
+            digest = hashlib.sha256(
+                repr((value.kind, value.argument, value.width, inputs)).encode()
+            )
+            digests[value] = inputs[0] if value.kind == without else digest.digest()
+        tracked = [(it.buffer, digests[it.mean], it.momentum) for it in self.statistics]
+        return [digests[self.output], *tracked]
+
+
+def state_of(module: Module) -> dict[str, torch.Tensor]:
+    """The parameters and the buffers of floats. One that has two names is listed once."""
+    tensors = itertools.chain(module.named_parameters(), module.named_buffers())
+    return {name: it for name, it in tensors if it.is_floating_point() and it.numel()}
+
+
+def caches(part: Module) -> dict[str, Any]:
+    """What PyG's `cached=True` has kept of some graph."""
+    return {name: kept for name, kept in vars(part).items() if name.startswith("_cached_")}
+
+
+def _forget_caches(module: Module) -> None:
+    for part in module.modules():
+        vars(part).update(dict.fromkeys(caches(part)))
+
+
+def materialize(module: Module, graph: GraphShape) -> None:
+    """Gives lazy parameters, as of `GCNConv(-1, 16)`, their shapes and first values."""
+    if not any(map(is_lazy, itertools.chain(module.parameters(), module.buffers()))):
+        return
+    inputs = {"x": torch.ones(2, graph.features), "edge_index": torch.tensor([[0, 1], [1, 0]])}
+    inputs |= {"edge_weight": torch.ones(2)} if graph.weighted else {}
+    inputs |= {"edge_type": torch.zeros(2, dtype=torch.int64)} if graph.typed else {}
+    modes = {part: part.training for part in module.modules()}
+    with torch.no_grad():
+        call_with(module.eval(), inputs)
+    for part, mode in modes.items():
+        part.training = mode
+    _forget_caches(module)
+
+
+def call_with(module: Module, inputs: dict[str, Any]) -> Any:
+    """Gives `forward` what it names. One that takes `data` gets a PyG `Data`."""
+    arguments: list[Any] = []
+    kinds, named = inspect.Parameter, {}
+    names = inspect.signature(module.forward).parameters
+    parameters = list(names.values())
+    if not parameters:
+        raise Unsupported("its `forward` takes no graph. Write `forward(self, x, edge_index)`")
+    if parameters[0].kind == kinds.VAR_POSITIONAL:
+        return module(inputs["x"], inputs["edge_index"])
+    if parameters[0].name in ("data", "batch", "graph"):
+        from torch_geometric.data import Data
+
+        return module(Data(**inputs))
+    for at, parameter in enumerate(parameters):
+        name, variadic = parameter.name, parameter.kind in (kinds.VAR_POSITIONAL, kinds.VAR_KEYWORD)
+        is_required = parameter.default is kinds.empty and not variadic
+        if name in inputs and at == len(arguments) and parameter.kind != kinds.KEYWORD_ONLY:
+            arguments.append(inputs[name])
+        elif name in inputs:
+            named[name] = inputs[name]
+        elif at < 2 and is_required and _FIRST[at] not in names and not _MEANS_OTHER.search(name):
+            arguments.append(inputs[_FIRST[at]])
+        elif name == "edge_weight" and is_required:
+            named[name] = None
+        elif is_required:
+            raise Unsupported(
+                f"its `forward` needs `{name}`, and the dataset gives {', '.join(inputs)}. "
+                + (
+                    "Import it with one"
+                    if name == "edge_type"
+                    else "Use those, or give it a default"
+                )
+            )
+    return module(*arguments, **named)
+
+
+def record(
+    module: Module, graph: GraphShape, learned: set[str], training: bool, calls: int
+) -> list[Call]:
+    """Calls the module some times in a row, in one mode."""
+    state = state_of(module)
+    ops = Operations({name: tuple(it.shape) for name, it in state.items()}, learned)
+    recorder = Recorder(Tensors(ops, graph.vertices, graph.edges))
+    for name, tensor in state.items():
+        traced = Traced(tuple(tensor.shape), torch.float32, None, ops.parameter(name))
+        recorder.twins[id(tensor)] = recorder.given(traced)
+    results, settings = [], []
+    with _lent(module, recorder), _without_randomness(), _plain_pyg():
+        # A part that was set to evaluate in a model that trains, such as a frozen norm, stays so.
+        if not (training and module.training):
+            module.train(training)
+        for ops.call in range(calls):
+            ops.draws, recorder.statistics = 0, []
+            inputs = {
+                name: recorder.given(it) for name, it in _inputs(recorder.tensors, graph).items()
+            }
+            with recorder.recording():
+                output = call_with(module, inputs)
+            results.append(Call(_output(recorder, output, graph), recorder.statistics))
+            settings.append(_settings(module))
+    for name in settings[0]:
+        if settings[0][name] != settings[-1].get(name):
+            raise Unsupported(
+                f"`{name}` changes from call to call, and a trace is made once. Keep it fixed"
+            )
+    return results
+
+
+def _inputs(t: Tensors, graph: GraphShape) -> dict[str, Traced]:
+    features = t.ops.record("features", None, [], graph.features).columns[None]
+    ends, ones = Ends(np.array([[0], [1]])), t.ops.constant([1])
+    inputs = {
+        "x": Traced((graph.vertices, graph.features), torch.float32, 0, features),
+        "edge_index": t.of_edges(((EdgeSet(), ends),), (2, 1), 1, torch.int64),
+    }
+    if graph.weighted:
+        weights = t.messages.gathered(ones, weighted=True)
+        inputs["edge_weight"] = t.of_edges(((EdgeSet(), weights),), (1,), 0, torch.float32)
+    if graph.typed:
+        inputs["edge_type"] = t.of_edges(((EdgeSet(), Types()),), (1,), 0, torch.int64)
+    return inputs
+
+
+def _output(recorder: Recorder, output: Any, graph: GraphShape) -> Value:
+    if not isinstance(output, torch.Tensor):
+        raise Unsupported(f"it returns a {type(output).__name__}. Return only the logits")
+    traced, wanted = recorder.tensors.lift(recorder.read(output)), (graph.vertices, graph.outputs)
+    fits = traced.shape == wanted or (*traced.shape, 1) == wanted
+    if not fits or traced.axis != 0 or traced.on_edges:
+        raise Unsupported(
+            f"it returns the shape {list(traced.shape)}, and the dataset's labels need "
+            f"{list(wanted)}, a row for each vertex"
+        )
+    return recorder.tensors.ops.side_by_side(traced.columns.ravel())
+
+
+def _settings(module: Module) -> dict[str, Any]:
+    """Every number that the module keeps outside its weights."""
+    settings = {}
+    for prefix, part in module.named_modules():
+        for name, value in (vars(part) | part._buffers).items():
+            if type(value) is torch.Tensor and value.numel() == 1 and name != "num_batches_tracked":
+                value = value.item()
+            if isinstance(value, int | float):
+                settings[f"{prefix}.{name}".lstrip(".")] = repr(value)
+    return settings
+
+
+@contextlib.contextmanager
+def _lent(module: Module, recorder: Recorder) -> Iterator[None]:
+    """Swaps the module's tensors for stand-ins. A copy would not do: closures hold the original."""
+    ops, parts = recorder.tensors.ops, dict(module.named_modules())
+    tables = [it for part in parts.values() for it in (vars(part), part._parameters, part._buffers)]
+    saved, hooks, entered = [dict(table) for table in tables], [], [""]
+
+    def enter(name: str) -> None:
+        entered.append(name)
+        ops.module = name
+
+    def leave(*_: Any) -> None:
+        entered.pop()
+        ops.module = entered[-1]
+
+    try:
+        _forget_caches(module)
+        for name, part in parts.items():
+            for table in (part._parameters, part._buffers):
+                for key, tensor in table.items():
+                    if id(tensor) in recorder.twins:
+                        table[key] = recorder.twins[id(tensor)]
+                    elif key == "num_batches_tracked" and tensor is not None:
+                        table[key] = recorder.disposable(tensor.clone())
+            # What `to_pyg` adds repeats import's work, which the dataset has had already.
+            part._forward_pre_hooks = OrderedDict(
+                (key, hook)
+                for key, hook in part._forward_pre_hooks.items()
+                if type(hook).__module__ != "stratum.pyg"
+            )
+            if hasattr(part, "propagate"):
+                label = name or type(part).__name__
+                hooks.append(part.register_forward_pre_hook(lambda *_, it=label: enter(it)))
+                hooks.append(part.register_forward_hook(leave))
+        yield
+    finally:
+        for hook in hooks:
+            hook.remove()
+        for table, before in zip(tables, saved, strict=True):
+            table.clear()
+            table.update(before)
+
+
+@contextlib.contextmanager
+def _without_randomness() -> Iterator[None]:
+    def generators() -> bytes:
+        return pickle.dumps((random.getstate(), np.random.get_state()))
+
+    before = generators()
+    yield
+    if generators() != before:
+        raise Unsupported(
+            "it draws random numbers with `random` or numpy, and a trace is made once. "
+            "Use `F.dropout`"
+        )
+
+
+@contextlib.contextmanager
+def _plain_pyg() -> Iterator[None]:
+    """`RGCNConv` would count the edges of each type, to choose between two equal ways."""
+    backend: Any = sys.modules.get("torch_geometric.backend", types.SimpleNamespace())
+    before, backend.use_segment_matmul = getattr(backend, "use_segment_matmul", None), False
+    try:
+        yield
+    finally:
+        backend.use_segment_matmul = before

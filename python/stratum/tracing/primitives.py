@@ -1,0 +1,351 @@
+"""The operators of torch's dispatcher that are traced directly. All others are made of these.
+
+Each function has the arguments of its operator, after the `Tensors` that it works with. A tensor
+among them is `Traced`, or real if it is a constant.
+"""
+
+import functools
+import math
+from collections.abc import Callable, Sequence
+from dataclasses import replace
+from typing import Any, TypeVar
+
+import numpy as np
+import torch
+
+from stratum.tracing.messages import Content, EdgeSet, Ends, Mask, Types
+from stratum.tracing.operations import MOST_COLUMNS, Columns
+from stratum.tracing.refusal import Unsupported
+from stratum.tracing.tensors import MIXES_ROWS, Tensors, Traced, row_shape
+
+PRIMITIVES: dict[str, Callable[..., Any]] = {}
+
+_Function = TypeVar("_Function", bound=Callable[..., Any])
+_FLOAT = torch.float32
+
+
+def registrar(
+    table: dict[str, Callable[..., Any]],
+) -> Callable[..., Callable[[_Function], _Function]]:
+    """A decorator that enters a function under operators' names, with or without an overload."""
+
+    def register(*names: str) -> Callable[[_Function], _Function]:
+        def enter(function: _Function) -> _Function:
+            table.update(dict.fromkeys(names, function))
+            return function
+
+        return enter
+
+    return register
+
+
+primitive: Any = registrar(PRIMITIVES)
+
+
+def _promoted(t: Tensors, *operands: Any) -> torch.dtype:
+    return functools.reduce(torch.promote_types, (t.lift(x).dtype for x in operands))
+
+
+# Making tensors.
+
+
+@primitive("full.default")
+def _full(t: Tensors, shape: Sequence[int], number: float, dtype: Any = None, **_: Any) -> Traced:
+    return t.filled(shape, number, dtype or torch.tensor(number).dtype)
+
+
+@primitive("full_like")
+def _full_like(t: Tensors, x: Traced, number: float, dtype: Any = None, **_: Any) -> Traced:
+    return t.filled(x.shape, number, dtype or x.dtype)
+
+
+@primitive("new_full")
+def _new_full(t: Tensors, x: Traced, shape: Any, number: float, dtype: Any = None, **_: Any) -> Any:
+    make = t.filled if any(map(t.is_long, shape)) else lambda *it: torch.full(*it[:2], dtype=it[2])
+    return make(shape, number, dtype or x.dtype)
+
+
+@primitive("arange")
+def _arange(t: Tensors, *bounds: int, dtype: Any = None, **_: Any) -> Traced:
+    if bounds not in [(t.vertices,), (0, t.vertices), (0, t.vertices, 1)]:
+        raise Unsupported(MIXES_ROWS)
+    loops = EdgeSet("added"), Ends(np.zeros(1, np.int64))
+    return t.of_edges((loops,), (1,), 0, dtype or torch.int64)
+
+
+@primitive("clone", "alias", "lift_fresh", "positive")
+def _same(t: Tensors, x: Traced, memory_format: Any = None) -> Traced:
+    return x
+
+
+@primitive("detach")
+def _detach(t: Tensors, x: Traced) -> Traced:
+    return t.detach(x)
+
+
+@primitive("_to_copy")
+def _convert(t: Tensors, x: Traced, dtype: Any = None, **_: Any) -> Traced:
+    if dtype == torch.bool != x.dtype:
+        return _not_equal(t, x, 0)
+    exact = [torch.float32, torch.float64] + [torch.int32, torch.int64] * (
+        not x.dtype.is_floating_point
+    )
+    if dtype not in (None, x.dtype, *exact):
+        raise Unsupported(f"it rounds to {dtype}. Leave that out: models are traced in float32")
+    return replace(x, dtype=dtype or x.dtype)
+
+
+# Rearranging.
+
+
+@primitive("view.default", "_unsafe_view", "reshape")
+def _view(t: Tensors, x: Traced, shape: Sequence[int]) -> Traced:
+    shape = np.broadcast_to(0, x.shape).reshape(shape).shape
+    if x.axis is None:
+        moves = [it for it in shape if it > 1] != [it for it in x.shape if it > 1]
+        if (
+            moves
+            and any(x.columns.strides)
+            and 0 in x.columns.strides
+            and x.columns.size > MOST_COLUMNS
+        ):
+            raise Unsupported(MIXES_ROWS)
+        return x.arranged(lambda it: it.reshape(shape), None)
+    before, length = math.prod(x.shape[: x.axis]), x.shape[x.axis]
+    for axis, size in enumerate(shape):
+        if size == length and math.prod(shape[:axis]) == before:
+            return x.arranged(functools.partial(np.reshape, shape=row_shape(shape, axis)), axis)
+    raise Unsupported(
+        "it folds the vertices or edges into another dimension. Keep a dimension for them, as in "
+        "`x.view(-1, heads, channels)`"
+    )
+
+
+@primitive("permute")
+def _permute(t: Tensors, x: Traced, dims: Sequence[int]) -> Traced:
+    order = [dim % len(x.shape) for dim in dims]
+    return x.arranged(
+        lambda it: it.transpose(order), None if x.axis is None else order.index(x.axis)
+    )
+
+
+@primitive("expand")
+def _expand(t: Tensors, x: Traced, sizes: Sequence[int], implicit: bool = False) -> Traced:
+    more = len(sizes) - len(x.shape)
+    shape = [x.shape[dim - more] if size == -1 else size for dim, size in enumerate(sizes)]
+    np.broadcast_to(np.broadcast_to(0, x.shape), shape)
+    axis = None if x.axis is None else x.axis + more
+    return x.arranged(lambda it: np.broadcast_to(it, row_shape(shape, axis)), axis)
+
+
+@primitive("repeat")
+def _repeat(t: Tensors, x: Traced, times: Sequence[int]) -> Traced:
+    x = _view(t, x, (1,) * (len(times) - len(x.shape)) + x.shape)
+    for dim, count in enumerate(times):
+        if count > 1 and x.shape[dim] == 1:
+            x = _expand(t, x, (*x.shape[:dim], count, *x.shape[dim + 1 :]))
+        elif count > 1:
+            x = t.concatenate([x] * count, dim, x.dtype)
+    return x
+
+
+@primitive("slice")
+def _slice(
+    t: Tensors, x: Traced, dim: int = 0, start: Any = None, end: Any = None, step: int = 1
+) -> Traced:
+    chosen = slice(start, end, step)
+    if chosen.indices(x.shape[dim]) == (0, x.shape[dim], 1):
+        return x
+    if not range(x.shape[dim])[chosen]:
+        raise Unsupported("it takes an empty slice. Leave that step out")
+    return x.arranged(lambda it: it[(slice(None),) * x.along(dim) + (chosen,)], x.axis)
+
+
+@primitive("cat")
+def _cat(t: Tensors, tensors: Sequence[Any], dim: int = 0) -> Traced:
+    tensors = [t.lift(x) for x in tensors if 0 not in x.shape]
+    return tensors[0] if len(tensors) == 1 else t.concatenate(tensors, dim, _promoted(t, *tensors))
+
+
+@primitive("index_select")
+def _index_select(t: Tensors, x: Any, dim: int, index: Any) -> Traced:
+    x = t.lift(x)
+    if not isinstance(index, Traced):
+        return x.arranged(lambda it: it.take(index.reshape(-1).numpy(), x.along(dim)), x.axis)
+    pick = t.choose if index.dtype == torch.bool else t.gather
+    return pick(x, dim % len(x.shape), index)
+
+
+# Entry-wise arithmetic.
+
+
+@primitive("add")
+def _add(t: Tensors, a: Any, b: Any, alpha: float = 1) -> Traced:
+    if (dtype := _promoted(t, a, b)) == torch.bool:
+        raise Unsupported("it adds masks. Use `|`, or convert them with `.float()`")
+    return t.each(
+        t.ops.add, [a, b if alpha == 1 else _multiply(t, b, alpha)], dtype, t.messages.add
+    )
+
+
+@primitive("mul")
+def _multiply(t: Tensors, a: Any, b: Any) -> Traced:
+    return t.each(t.ops.multiply, [a, b], _promoted(t, a, b), t.messages.multiply)
+
+
+def _map(function: Any, t: Tensors, x: Traced) -> Traced:
+    bounded = function in ("tanh", "sigmoid", "erf", "sin", "cos", "gelu")
+    on_both_ends = t.messages.exp if function == "exp" else None
+    each = functools.partial(t.ops.map, function)
+    return t.each(each, [x if bounded else t.tamed(x)], _FLOAT, on_both_ends)
+
+
+for _name in [
+    "exp",
+    "expm1",
+    "log",
+    "log1p",
+    "sqrt",
+    "rsqrt",
+    "reciprocal",
+    "tanh",
+    "sigmoid",
+    "erf",
+    "sin",
+    "cos",
+]:
+    PRIMITIVES[_name] = functools.partial(_map, _name)
+PRIMITIVES["exact_gelu"] = functools.partial(_map, "gelu")
+
+
+@primitive("pow.Tensor_Scalar")
+def _power(t: Tensors, x: Traced, exponent: float) -> Traced:
+    if exponent == 0:
+        return t.filled(x.shape, 1, x.dtype)
+    if exponent in (1, 2):
+        return x if exponent == 1 else _multiply(t, x, x)
+    named = {0.5: "sqrt", -0.5: "rsqrt", -1: "reciprocal"}
+    return _map(named.get(exponent, {"power": exponent}), t, x)
+
+
+@primitive("positive_power")
+def _positive_power(t: Tensors, x: Any, exponent: Any) -> Traced:
+    return t.each(functools.partial(t.ops.binary, "power"), [x, exponent], _FLOAT)
+
+
+def _bend(default: float, t: Tensors, x: Traced, slope: float | None = None) -> Traced:
+    slope = float(default if slope is None else slope)
+    at_both_ends = functools.partial(t.messages.leaky_relu, slope=slope)
+    return t.each(functools.partial(t.ops.leaky_relu, slope=slope), [x], x.dtype, at_both_ends)
+
+
+PRIMITIVES["relu"] = functools.partial(_bend, 0.0)
+PRIMITIVES["leaky_relu"] = functools.partial(_bend, 0.01)
+
+
+@primitive("where.self")
+def _where(t: Tensors, condition: Any, a: Any, b: Any) -> Traced:
+    return t.each(t.ops.where, [condition, a, b], _promoted(t, a, b))
+
+
+@primitive("lt")
+def _less(t: Tensors, a: Any, b: Any) -> Traced:
+    return t.each(functools.partial(t.ops.binary, "less"), [a, b], torch.bool)
+
+
+@primitive("eq")
+def _equal(t: Tensors, a: Any, b: Any) -> Traced:
+    def on_edges(a: Content, other: Content) -> Content:
+        if isinstance(a, Ends) and isinstance(other, Ends):
+            return Mask(EdgeSet("keep" if a.end() == other.end() else "only"))
+        number = None if isinstance(b, Traced) and b.on_edges else t.ops.number(t.lift(b).columns)
+        if isinstance(a, Types) and number is not None and number in range(2**16 - 1):
+            return Mask(EdgeSet(edge_type=int(number)))
+        return t.messages.refuse(a, other)
+
+    return t.each(functools.partial(t.ops.binary, "equal"), [a, b], torch.bool, on_edges)
+
+
+@primitive("ne")
+def _not_equal(t: Tensors, a: Any, b: Any) -> Traced:
+    return _not(t, _equal(t, a, b))
+
+
+@primitive("logical_not", "bitwise_not")
+def _not(t: Tensors, x: Traced) -> Traced:
+    def on_edges(mask: Content) -> Content:
+        pair = [Mask(EdgeSet("only")), Mask(EdgeSet("drop"))]
+        return pair[mask == pair[0]] if mask in pair else t.messages.refuse(mask)
+
+    def opposite(x: Columns) -> Columns:
+        return t.ops.binary("equal", x, t.ops.constant(0))
+
+    if x.dtype != torch.bool:
+        raise Unsupported("it negates a tensor that is no mask. Compare it with 0")
+    return t.each(opposite, [x], torch.bool, on_edges)
+
+
+@primitive("dropout")
+def _dropout(t: Tensors, x: Traced, chance: float, train: bool) -> Traced:
+    if not 0 < chance < 1:
+        raise Unsupported(f"it drops out with a chance of {chance}. Use one below 1")
+    if x.axis is None:
+        raise Unsupported("it drops out a tensor that all vertices share. Drop out their rows")
+    if not x.on_edges:
+        return replace(x, content=t.ops.dropout(x.columns, chance))
+    key = t.ops.next_key()
+    return replace(
+        x, content=tuple((at, t.messages.dropout(it, chance, key)) for at, it in x.parts)
+    )
+
+
+# Reductions. These keep their dimensions, and `formulas.py` drops them.
+
+
+@primitive("sum_along")
+def _sum_along(t: Tensors, x: Traced, dim: int) -> Traced:
+    dim, dtype = x.along(dim), x.dtype if x.dtype.is_floating_point else torch.int64
+    return replace(t.linear(x, lambda it: t.ops.reduce("sum", it, dim), dim, 1), dtype=dtype)
+
+
+@primitive("greatest_along")
+def _greatest_along(t: Tensors, x: Traced, dim: int) -> Traced:
+    """With no gradient."""
+    dim, x = x.along(dim), t.detach(x)
+    spread = t.each(
+        lambda it: np.broadcast_to(t.ops.reduce("max", it, dim), it.shape), [x], x.dtype
+    )
+    return _slice(t, spread, dim, 0, 1)
+
+
+@primitive("mean_of_vertices")
+def _mean_of_vertices(t: Tensors, x: Traced) -> Traced:
+    if x.on_edges:
+        raise Unsupported(
+            "it reduces over all edges at once, or asks for the greatest vertex number. Pass "
+            "`num_nodes=x.size(0)` where PyG takes it, and normalise vertices' rows, not edges'"
+        )
+    return Traced(row_shape(x.shape, x.axis), _FLOAT, None, t.ops.mean_of_vertices(x.columns))
+
+
+@primitive("vertex_count")
+def _vertex_count(t: Tensors, x: Traced) -> Traced:
+    return Traced((), _FLOAT, None, t.ops.source("count"))
+
+
+@primitive("shared_matmul")
+def _matmul(t: Tensors, x: Any, matrices: Any) -> Traced:
+    return t.matmul(t.lift(x), t.lift(matrices))
+
+
+# Sums and maxima over neighbours.
+
+
+@primitive("scatter_add")
+def _scatter_add(t: Tensors, into: Any, dim: int, index: Any, rows: Any) -> Traced:
+    return t.scatter(t.lift(into), dim, t.lift(index), t.lift(rows), "sum")
+
+
+@primitive("scatter_max")
+def _scatter_max(t: Tensors, into: Any, dim: int, index: Any, rows: Any) -> Traced:
+    return t.scatter(t.lift(into), dim, t.lift(index), t.lift(rows), "max")

@@ -1,0 +1,287 @@
+"""Runs torch code on stand-ins for tensors, and records what it asks of torch's dispatcher.
+
+This is the mechanism under `torch.export` and `make_fx`. Used directly, it keeps the user's stack
+alive, so a refusal can name their line. Stand-ins have the real graph's shapes and no data.
+"""
+
+import contextlib
+import inspect
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+from typing import Any, NoReturn
+
+import torch
+from torch.utils._python_dispatch import TorchDispatchMode
+from torch.utils._pytree import tree_leaves, tree_map
+
+from stratum.tracing.formulas import FORMULAS
+from stratum.tracing.operations import Value
+from stratum.tracing.primitives import PRIMITIVES
+from stratum.tracing.refusal import Unsupported
+from stratum.tracing.tensors import Tensors, Traced
+
+_READS_VALUES = (
+    "it reads a tensor's values into Python, which a trace cannot follow. Use `torch.where` to "
+    "choose by value, and pass `num_nodes=x.size(0)` where PyG would count the vertices"
+)
+_RANDOM = (
+    "it draws random numbers. Of these only dropout is the same on every plan: use `F.dropout`"
+)
+# Operators in place whose overloads are not named as those of their plain forms.
+_RENAMED = {"pow_.Scalar": "pow.Tensor_Scalar", "pow_.Tensor": "pow.Tensor_Tensor"}
+_FACTORIES = ("zeros", "ones", "empty", "full")
+
+
+@dataclass
+class Memory:
+    """What a tensor shares with its views."""
+
+    # Whether it outlives the call: an input, a parameter or a buffer.
+    lasting: bool = False
+    has_no_gradient: bool = field(default_factory=lambda: not torch.is_grad_enabled())
+    writes: int = 0
+
+
+class StandIn(torch.Tensor):
+    """A tensor that has a shape and no data."""
+
+    __torch_function__ = torch._C._disabled_torch_function_impl
+
+    recorder: "Recorder"
+    traced: Traced
+    memory: Memory
+    writes_seen: int
+    # Why it may not be used, if it is a by-product that was not traced.
+    useless: str
+
+    @staticmethod
+    def __new__(cls, recorder: "Recorder", traced: Traced, memory: Memory) -> "StandIn":
+        self: StandIn = torch.Tensor._make_wrapper_subclass(cls, traced.shape, dtype=traced.dtype)
+        self.recorder, self.traced, self.useless = recorder, traced, ""
+        self.memory, self.writes_seen = memory, memory.writes
+        return self
+
+    @classmethod
+    def __torch_dispatch__(
+        cls, operator: Any, types: Any, args: Any = (), kwargs: Any = None
+    ) -> Any:
+        first = next(it for it in tree_leaves((args, kwargs)) if isinstance(it, StandIn))
+        return first.recorder.dispatch(operator, args, kwargs or {})
+
+    def _refuse_reading(self, *args: Any, **kwargs: Any) -> NoReturn:
+        raise Unsupported(_READS_VALUES)
+
+    tolist = numpy = item = __array__ = __bool__ = __int__ = __float__ = _refuse_reading
+
+    def register_hook(self, hook: Any) -> NoReturn:
+        raise Unsupported("it hooks into a gradient. Use `detach` to stop or scale one")
+
+    def __setattr__(self, name: str, value: Any) -> None:
+        if name in ("data", "requires_grad"):
+            raise Unsupported(f"it assigns to a tensor's `{name}`. Make a new tensor instead")
+        super().__setattr__(name, value)
+
+    def __repr__(self, **_: Any) -> str:
+        return f"StandIn({list(self.shape)})"
+
+
+@dataclass(frozen=True)
+class Statistic:
+    """One update of a running buffer. A variance is unbiased for `samples` a vertex."""
+
+    buffer: str
+    mean: Value
+    momentum: float
+    samples: int | None
+
+
+@dataclass(eq=False)
+class Recorder(TorchDispatchMode):
+    """While it is entered, it sees every operator, those that make tensors from nothing too."""
+
+    tensors: Tensors
+    # Stand-ins for the model's own tensors by `id`, should it hold one outside its modules.
+    twins: dict[int, StandIn] = field(default_factory=dict)
+    statistics: list[Statistic] = field(default_factory=list)
+    # The storage of real tensors that do not outlive the trace, and so may be written to.
+    scratch: dict[int, torch.Tensor] = field(default_factory=dict)
+
+    def __post_init__(self) -> None:
+        super().__init__()
+
+    @contextlib.contextmanager
+    def recording(self) -> Iterator[None]:
+        """Autograd is left out, or it would take `dropout` and `linear` apart first."""
+        with (
+            torch.inference_mode(False),
+            torch.enable_grad(),
+            torch._C._AutoDispatchBelowADInplaceOrView(),
+            self,
+        ):
+            yield
+
+    def given(self, traced: Traced) -> StandIn:
+        """A stand-in for an input, a parameter or a buffer."""
+        return StandIn(self, traced, Memory(lasting=True))
+
+    def disposable(self, tensor: torch.Tensor) -> torch.Tensor:
+        self.scratch |= _by_storage(tensor)
+        return tensor
+
+    def __torch_dispatch__(
+        self, operator: Any, types: Any, args: Any = (), kwargs: Any = None
+    ) -> Any:
+        return self.dispatch(operator, args, kwargs or {})
+
+    def dispatch(self, operator: Any, args: Any, kwargs: dict[str, Any]) -> Any:
+        args, kwargs = tree_map(self._twin, (args, kwargs))
+        name, _, overload = operator.__name__.partition(".")
+        is_traced = any(isinstance(it, StandIn) for it in tree_leaves((args, kwargs)))
+        if not is_traced and not self._makes_rows(name, args):
+            return self._compute(operator, args, kwargs)
+        if operator.namespace != "aten" or "out" in kwargs:
+            raise Unsupported(f"Stratum has no `{operator}`. Use torch's own, and without `out`")
+        in_place = name.endswith("_") and not name.endswith("__")
+        name = name.removesuffix("_") if in_place else name
+        keys = (_RENAMED.get(operator.__name__, f"{name}.{overload}"), name)
+        key = next((it for it in keys if it in PRIMITIVES or it in FORMULAS), None)
+        if key is None:
+            return self._decompose(operator, args, kwargs)
+        # torch gives back the very tensor, which matters if that is then changed in place.
+        if key == "dropout" and not (args[1] and args[2]):
+            return args[0]
+        if key in PRIMITIVES:
+            is_view = not in_place and operator._schema.returns[0].alias_info is not None
+            result = self.apply(
+                PRIMITIVES[key], args, kwargs, args[0].memory if is_view else Memory()
+            )
+        else:
+            with self:
+                result = FORMULAS[key](*args, **kwargs)
+        return self._overwrite(args[0], result) if in_place else result
+
+    def primitive(self, name: str, *args: Any) -> Any:
+        """Applies one of `primitives.py`'s functions that torch has no operator for."""
+        return self.apply(PRIMITIVES[name], args, {}, Memory())
+
+    def track(self, buffer: Any, mean: StandIn, momentum: float, samples: int | None) -> None:
+        """Notes that a running statistic follows a mean over all vertices."""
+        values = []
+        for tensor, kind in ((buffer, "parameter"), (mean, "mean")):
+            columns = self.tensors.lift(self.read(tensor)).columns.ravel()
+            values.append(self.tensors.ops.owner(columns[0]))
+            if values[-1].kind != kind or list(values[-1].columns) != list(columns):
+                raise Unsupported(
+                    "it keeps running statistics of something other than vertices' rows. Use "
+                    "`track_running_stats=False`, or LayerNorm"
+                )
+        self.statistics.append(Statistic(values[0].argument, values[1], momentum, samples))
+
+    def _twin(self, argument: Any) -> Any:
+        if isinstance(argument, StandIn) or not isinstance(argument, torch.Tensor):
+            return argument
+        if id(argument) not in self.twins and argument.requires_grad and argument.numel():
+            raise Unsupported(
+                "it uses a learned tensor that is not among the model's `parameters()`. Keep it "
+                "in an attribute, a `ModuleList` or a `ParameterList`, made in `__init__`"
+            )
+        return self.twins.get(id(argument), argument)
+
+    def _makes_rows(self, name: str, args: Any) -> bool:
+        if name == "arange":
+            return self.tensors.is_long(args[:2][-1])
+        sizes = (
+            args[0]
+            if name in _FACTORIES
+            else args[1]
+            if name.removeprefix("new_") in _FACTORIES
+            else []
+        )
+        return any(map(self.tensors.is_long, sizes))
+
+    def _compute(self, operator: Any, args: Any, kwargs: dict[str, Any]) -> Any:
+        """Runs an operator on constants."""
+        if torch.Tag.nondeterministic_seeded in operator.tags:
+            raise Unsupported(_RANDOM)
+        if operator._schema.is_mutable and args[0].untyped_storage().data_ptr() not in self.scratch:
+            raise Unsupported("it changes a tensor that outlives the call. Change a `clone` of it")
+        result = operator(*args, **kwargs)
+        # `torch.tensor` makes its result out of sight, and then shows it with this operator.
+        old = {} if operator is torch.ops.aten.lift_fresh.default else _by_storage(args)
+        self.scratch |= {key: it for key, it in _by_storage(result).items() if key not in old}
+        return result
+
+    def _decompose(self, operator: Any, args: Any, kwargs: dict[str, Any]) -> Any:
+        """Runs an operator that torch itself defines, gradient and all, by others."""
+        if operator is torch.ops.aten._local_scalar_dense.default:
+            raise Unsupported(_READS_VALUES)
+        with self:
+            result = operator.decompose(*args, **kwargs)
+        if result is NotImplemented and torch.Tag.nondeterministic_seeded in operator.tags:
+            raise Unsupported(_RANDOM)
+        if result is NotImplemented:
+            raise Unsupported(
+                f"Stratum has no `{operator.__name__.partition('.')[0]}`. "
+                "docs/models.md lists the operations that it has"
+            )
+        return result
+
+    def read(self, argument: Any) -> Any:
+        """What a stand-in holds now."""
+        if not isinstance(argument, StandIn):
+            return argument
+        if argument.useless:
+            raise Unsupported(argument.useless)
+        if argument.writes_seen != argument.memory.writes:
+            raise Unsupported(
+                "it reads a tensor after writing to a view of it, as `x[:, :3] = y` does. Build "
+                "the new tensor with `torch.cat` or `torch.where`"
+            )
+        return argument.traced
+
+    def apply(self, primitive: Callable[..., Any], args: Any, kwargs: Any, memory: Memory) -> Any:
+        args, kwargs = tree_map(self.read, (args, kwargs))
+        with torch.utils._python_dispatch._disable_current_modes():
+            result = primitive(self.tensors, *args, **kwargs)
+        if not isinstance(result, Traced):
+            return self.disposable(result)
+        if not torch.is_grad_enabled():
+            _refuse_own_backward()
+            result = self.tensors.detach(result)
+        return StandIn(self, result, memory)
+
+    def _overwrite(self, tensor: Any, result: Any) -> StandIn:
+        if not isinstance(tensor, StandIn):
+            raise Unsupported("it adds to a constant in place. Write `a = a + b` for `a += b`")
+        if tensor.memory.lasting:
+            raise Unsupported(
+                "it changes an input, a parameter or a buffer in place, which would carry over to "
+                "the next epoch. Leave out `inplace=True`, or change a `clone`"
+            )
+        if not torch.is_grad_enabled() and not tensor.memory.has_no_gradient:
+            raise Unsupported("it changes a tensor in place under `no_grad`. Make a new one")
+        traced = self.tensors.lift(self.read(result))
+        if traced.shape != tensor.traced.shape:
+            raise RuntimeError(f"the shape {list(traced.shape)} does not fit {list(tensor.shape)}")
+        tensor.traced = PRIMITIVES["_to_copy"](self.tensors, traced, tensor.dtype)
+        tensor.memory.writes += 1
+        tensor.writes_seen = tensor.memory.writes
+        return tensor
+
+
+def _by_storage(tree: Any) -> dict[int, torch.Tensor]:
+    tensors = [it for it in tree_leaves(tree) if isinstance(it, torch.Tensor)]
+    return {it.untyped_storage().data_ptr(): it for it in tensors if it.layout == torch.strided}
+
+
+def _refuse_own_backward() -> None:
+    """Gradients are off under `no_grad`, and also in the `forward` of an `autograd.Function`."""
+    frame = inspect.currentframe()
+    while frame is not None:
+        owner = frame.f_locals.get("cls") if frame.f_code.co_name == "apply" else None
+        if isinstance(owner, type) and issubclass(owner, torch.autograd.Function):
+            raise Unsupported(
+                f"{owner.__name__} has a `backward` of its own. Write it with torch's operators, "
+                "and `detach` where the gradient differs. Stratum recomputes layers by itself"
+            )
+        frame = frame.f_back

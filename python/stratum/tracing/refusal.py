@@ -1,0 +1,62 @@
+"""Turns whatever stops a trace into an error that names the user's own line."""
+
+import contextlib
+import linecache
+import traceback
+from collections.abc import Iterator, Mapping
+from types import FrameType
+
+from stratum.errors import BadInputError, UnsupportedOperationError
+
+_LIBRARIES = ("torch", "torch_geometric", "numpy", "stratum", "contextlib")
+# PyG writes these methods of a layer into modules of their own.
+_GENERATED = ("_propagate", "_edge_updater")
+
+
+class Unsupported(BaseException):
+    """What cannot be traced exactly: the reason, and the nearest thing that works.
+
+    It is no `Exception`, so a model's own `try` cannot catch it and go on down another path.
+    """
+
+
+@contextlib.contextmanager
+def explained(subject: str, module_names: Mapping[int, str]) -> Iterator[None]:
+    """Raises what goes wrong inside as Stratum's errors. `module_names` is by `id`."""
+    try:
+        yield
+    except Unsupported as error:
+        place = _place(error, module_names)
+        raise UnsupportedOperationError(f"{subject} cannot be traced: {error}{place}") from None
+    except BadInputError:
+        raise
+    except Exception as error:
+        reason = f"{type(error).__name__}: {error}{_place(error, module_names)}"
+        raise BadInputError(f"{subject} failed while it was traced: {reason}") from error
+
+
+def _place(error: BaseException, module_names: Mapping[int, str]) -> str:
+    """The user's innermost line, and PyG's if the trouble is inside it."""
+    frames = list(traceback.walk_tb(error.__traceback__))
+    own = [at for at, (frame, _) in enumerate(frames) if _is_users(frame)][-1:]
+    inside = frames[own[0] + 1 :] if own else frames
+    layers = [each for each in inside if _module_of(each[0]).startswith("torch_geometric.nn.")]
+    lines = [
+        f'\n  File "{frame.f_code.co_filename}", line {line}, in {frame.f_code.co_name}'
+        f"\n    {linecache.getline(frame.f_code.co_filename, line).strip()}"
+        for frame, line in [frames[at] for at in own] + layers[-1:]
+    ]
+    selves = (frame.f_locals.get("self") for frame, _ in reversed(frames))
+    named = next((it for it in selves if module_names.get(id(it))), None)
+    if named is not None:
+        lines.append(f"\n  in the module {module_names[id(named)]} ({type(named).__name__})")
+    return "".join(lines)
+
+
+def _module_of(frame: FrameType) -> str:
+    return str(frame.f_globals.get("__name__", ""))
+
+
+def _is_users(frame: FrameType) -> bool:
+    module = _module_of(frame)
+    return module.split(".")[0] not in _LIBRARIES and not module.endswith(_GENERATED)

@@ -1,0 +1,320 @@
+"""What is known of a tensor during a trace, and the few things that can be done to one."""
+
+import functools
+import math
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, replace
+from typing import Any
+
+import numpy as np
+import torch
+
+from stratum.tracing.messages import Arrangement, Content, EdgeSet, Ends, Mask, Messages
+from stratum.tracing.operations import MOST_COLUMNS, MOST_PIECES, Columns, Operations, compact
+from stratum.tracing.refusal import Unsupported
+
+Shape = tuple[int, ...]
+Parts = tuple[tuple[EdgeSet, Content], ...]
+
+MIXES_ROWS = (
+    "it picks, reorders or mixes vertices or edges. Other vertices are reached along `edge_index`, "
+    "or all at once by `mean(0)`; the dataset's masks choose which vertices are trained on"
+)
+_OWN_ROWS = (
+    "it uses a tensor of its own with a row for each vertex or edge, such as an embedding table or "
+    "a graph that it keeps. Put such data into the dataset's `x`, `edge_index` or `edge_weight`"
+)
+
+
+@dataclass(frozen=True, eq=False)
+class Traced:
+    """A tensor. `axis` is its dimension of vertices or edges, if it has one.
+
+    Rows of edges have `parts`, one for each set of edges that was concatenated. Any other tensor
+    has `columns`. Both have the tensor's shape with 1 at `axis`.
+    """
+
+    shape: Shape
+    dtype: torch.dtype
+    axis: int | None
+    content: Columns | Parts
+
+    @property
+    def on_edges(self) -> bool:
+        return isinstance(self.content, tuple)
+
+    @property
+    def columns(self) -> Columns:
+        if isinstance(self.content, tuple):
+            raise Unsupported(MIXES_ROWS)
+        return self.content
+
+    @property
+    def parts(self) -> Parts:
+        if not isinstance(self.content, tuple):
+            raise Unsupported(MIXES_ROWS)
+        return self.content
+
+    def arranged(self, arrange: Arrangement, axis: int | None) -> "Traced":
+        """Rearranges every row alike. The vertices or edges end up along `axis`."""
+        shape = list(arrange(np.broadcast_to(np.int64(0), row_shape(self.shape, self.axis))).shape)
+        if axis is not None and self.axis is not None:
+            shape[axis] = self.shape[self.axis]
+        if isinstance(self.content, tuple):
+            parts = tuple((edges, content.arranged(arrange)) for edges, content in self.content)
+            return Traced(tuple(shape), self.dtype, axis, parts)
+        return Traced(tuple(shape), self.dtype, axis, np.asarray(arrange(self.content)))
+
+    def along(self, dim: int) -> int:
+        """A dimension within a row, counted from 0."""
+        if not -max(len(self.shape), 1) <= dim < max(len(self.shape), 1):
+            raise IndexError(f"dimension {dim} is out of range for the shape {list(self.shape)}")
+        if dim % max(len(self.shape), 1) == self.axis:
+            raise Unsupported(MIXES_ROWS)
+        return dim % max(len(self.shape), 1)
+
+
+def row_shape(shape: Sequence[int], axis: int | None) -> Shape:
+    return tuple(1 if dim == axis else size for dim, size in enumerate(shape))
+
+
+class Tensors:
+    """Does to traced tensors what torch does to real ones, on a graph of a given size."""
+
+    def __init__(self, operations: Operations, vertices: int, edges: int) -> None:
+        self.ops, self.messages, self.vertices = operations, Messages(operations), vertices
+        self._lengths = {EdgeSet("added"): vertices, EdgeSet(): edges}
+
+    def length(self, edges: EdgeSet) -> int:
+        """How many edges a set has. For some of the graph's edges, the number is made up."""
+        return self._lengths.setdefault(edges, 2 * self.vertices + max(self._lengths.values()) + 1)
+
+    def is_long(self, size: int) -> bool:
+        """Whether a dimension of this size may be one of vertices or edges."""
+        return size in self._lengths.values() or size > max(self._lengths.values())
+
+    def of_edges(self, parts: Parts, shape: Sequence[int], axis: int, dtype: torch.dtype) -> Traced:
+        length = sum(self.length(edges) for edges, _ in parts)
+        return Traced((*shape[:axis], length, *shape[axis + 1 :]), dtype, axis, parts)
+
+    def filled(self, shape: Sequence[int], number: float, dtype: torch.dtype) -> Traced:
+        return Traced(tuple(shape), dtype, None, np.broadcast_to(self.ops.constant(number), shape))
+
+    def lift(self, x: Any) -> Traced:
+        """A number or a real tensor, as a constant."""
+        if isinstance(x, Traced):
+            return x
+        if not isinstance(x, torch.Tensor):
+            return self.filled((), x, torch.tensor(x).dtype)
+        if x.layout != torch.strided or not 0 < x.numel() <= MOST_COLUMNS:
+            raise Unsupported(_OWN_ROWS)
+        return Traced(tuple(x.shape), x.dtype, None, self.ops.constant(x.double().cpu().numpy()))
+
+    def _row(self, x: Traced, shape: Shape, axis: int | None) -> Columns:
+        """One row of `x`, once that is broadcast to `shape`."""
+        if x.axis is not None or axis is None:
+            return np.broadcast_to(x.columns, row_shape(shape, axis))
+        small = compact(np.broadcast_to(x.columns, shape))
+        if small.shape[axis] > 1:
+            raise Unsupported(_OWN_ROWS)
+        return np.broadcast_to(small, row_shape(shape, axis))
+
+    def _contents(
+        self, x: Traced, sets: Sequence[EdgeSet], shape: Shape, axis: int
+    ) -> list[Content]:
+        """What `x` holds on each of the sets, once it is broadcast to `shape`."""
+        if x.axis is None:
+            return [self.messages.gathered(self._row(x, shape, axis))] * len(sets)
+        if [edges for edges, _ in x.parts] != list(sets):
+            raise Unsupported("it combines rows of different sets of edges")
+        spread = functools.partial(np.broadcast_to, shape=row_shape(shape, axis))
+        return [content.arranged(spread) for _, content in x.parts]
+
+    def each(
+        self,
+        function: Callable[..., Columns],
+        operands: Sequence[Any],
+        dtype: torch.dtype,
+        on_both_ends: Callable[..., Content] | None = None,
+    ) -> Traced:
+        """An entry-wise `function`. On edges it is computed at the one end that it depends on."""
+        tensors = [self.lift(operand) for operand in operands]
+        shape = np.broadcast_shapes(*(x.shape for x in tensors))
+        axes = {x.axis + len(shape) - len(x.shape) for x in tensors if x.axis is not None}
+        if len(axes) > 1:
+            raise Unsupported(MIXES_ROWS)
+        axis = axes.pop() if axes else None
+        edges = next((x for x in tensors if x.on_edges), None)
+        if edges is None or axis is None:
+            return Traced(
+                shape, dtype, axis, function(*(self._row(x, shape, axis) for x in tensors))
+            )
+
+        def apply(*contents: Content) -> Content:
+            for end in (0, 1):
+                rows = [self.messages.at_end(content, end) for content in contents]
+                if all(row is not None for row in rows):
+                    return self.messages.gathered(function(*rows), end)
+            return (on_both_ends or self.messages.refuse)(*contents)
+
+        sets = [each for each, _ in edges.parts]
+        contents = map(apply, *(self._contents(x, sets, shape, axis) for x in tensors))
+        return Traced(shape, dtype, axis, tuple(zip(sets, contents, strict=True)))
+
+    def tamed(self, x: Traced) -> Traced:
+        """`x`, with 1 in the place of what no edge reads.
+
+        A function of an edge's end is computed for every vertex. Where a vertex has no such edge,
+        an infinite result, as of dividing by its degree, would turn its empty sum into NaN.
+        """
+        if not x.on_edges or any(edges.loops == "added" for edges, _ in x.parts):
+            return x
+
+        def tame(edges: EdgeSet, content: Content) -> Content:
+            for end in (0, 1):
+                row = self.messages.at_end(content, end)
+                if row is not None and self.ops.by_vertex(row):
+                    row = self.ops.where(self.messages.count(edges, end), row, self.ops.constant(1))
+                    return self.messages.gathered(row, end)
+            return content
+
+        return replace(x, content=tuple((edges, tame(edges, it)) for edges, it in x.parts))
+
+    def detach(self, x: Traced) -> Traced:
+        if x.on_edges:
+            return replace(x, content=tuple((at, self.messages.detach(it)) for at, it in x.parts))
+        return replace(x, content=self.ops.detach(x.columns))
+
+    def linear(self, x: Traced, function: Arrangement, dim: int, size: int) -> Traced:
+        """A linear `function` of each row, which mixes the entries along `dim` into `size`."""
+        shape = (*x.shape[:dim], size, *x.shape[dim + 1 :])
+        if x.on_edges:
+            parts = tuple((at, self.messages.linear(it, function, dim)) for at, it in x.parts)
+            return Traced(shape, x.dtype, x.axis, parts)
+        return Traced(shape, x.dtype, x.axis, function(x.columns))
+
+    def matmul(self, x: Traced, matrices: Traced) -> Traced:
+        """`x @ matrices`, which have as many dimensions as each other, and at least two."""
+        if x.shape[-1] != matrices.shape[-2]:
+            shapes = f"{list(x.shape)} and {list(matrices.shape)}"
+            raise RuntimeError(f"the shapes {shapes} cannot be multiplied")
+        dim, size = x.along(-1), matrices.shape[-1]
+        if x.axis is not None and x.axis < dim - 1 and matrices.shape[x.axis] > 1:
+            raise Unsupported(_OWN_ROWS)
+
+        def product(rows: Columns) -> Columns:
+            outer = rows.shape[:-1]
+            if math.prod(outer) > MOST_PIECES:
+                raise Unsupported(_OWN_ROWS)
+            weights = np.broadcast_to(matrices.columns, (*outer[:-1], *matrices.shape[-2:]))
+            products = [self.ops.product(rows[at], weights[at[:-1]]) for at in np.ndindex(outer)]
+            return np.reshape(products, (*outer, size))
+
+        return self.linear(x, product, dim, size)
+
+    def concatenate(self, tensors: Sequence[Traced], dim: int, dtype: torch.dtype) -> Traced:
+        first, axes = tensors[0].shape, {x.axis for x in tensors} - {None}
+        dim %= len(first)
+        if len(axes) > 1 or len({row_shape(x.shape, dim) for x in tensors}) > 1:
+            raise RuntimeError(f"the shapes {[list(x.shape) for x in tensors]} cannot be joined")
+        shape = (*first[:dim], sum(x.shape[dim] for x in tensors), *first[dim + 1 :])
+        axis = (
+            axes.pop()
+            if axes
+            else next((at for at in range(len(first)) if self._is_axis(tensors, at)), None)
+        )
+        if axis == dim:
+            return self._join_edges(tensors, dim, dtype)
+        edges = next((x for x in tensors if x.on_edges), None)
+        if edges is None or axis is None:
+            rows = np.concatenate([self._row(x, x.shape, axis) for x in tensors], dim)
+            has_axis = any(x.axis is not None for x in tensors)
+            if has_axis:
+                return Traced(shape, dtype, axis, rows)
+            return Traced(shape, dtype, None, np.broadcast_to(rows, shape))
+        sets = [each for each, _ in edges.parts]
+        by_set = zip(*(self._contents(x, sets, x.shape, axis) for x in tensors), strict=True)
+        joined = (self.messages.concatenate(contents, dim) for contents in by_set)
+        return Traced(shape, dtype, axis, tuple(zip(sets, joined, strict=True)))
+
+    def _is_axis(self, constants: Sequence[Traced], dim: int) -> bool:
+        """Whether tensors that have no `axis` are the same all along a long dimension."""
+        return all(self.is_long(x.shape[dim]) and not x.columns.strides[dim] for x in constants)
+
+    def _join_edges(self, tensors: Sequence[Traced], axis: int, dtype: torch.dtype) -> Traced:
+        parts: list[tuple[EdgeSet, Content]] = []
+        for x in tensors:
+            sets = [edges for edges, length in self._lengths.items() if length == x.shape[axis]]
+            if not x.on_edges and not sets:
+                raise Unsupported(MIXES_ROWS)
+            row = None if x.on_edges else self._row(x, x.shape, axis)
+            parts += x.parts if row is None else [(sets[0], self.messages.gathered(row))]
+        # A loop's ends are one vertex, so they can be named as the edges before them have theirs.
+        for at, (edges, content) in enumerate(parts):
+            if (
+                edges.loops == "added"
+                and isinstance(content, Ends)
+                and isinstance(parts[0][1], Ends)
+            ):
+                parts[at] = edges, parts[0][1]
+        return self.of_edges(tuple(parts), tensors[0].shape, axis, dtype)
+
+    def _ends(self, index: Traced) -> list[tuple[EdgeSet, int]]:
+        ends = [(at, it.end()) for at, it in index.parts if isinstance(it, Ends)]
+        if len(ends) < len(index.parts):
+            raise Unsupported(
+                "it indexes by something other than an end of `edge_index`. For a weight by type "
+                "of edge, follow `edge_index[:, edge_type == r]` for each type, as `RGCNConv` does"
+            )
+        return ends
+
+    def gather(self, x: Traced, dim: int, index: Traced) -> Traced:
+        """`x.index_select(dim, index)`, for one end of some edges."""
+        ends = self._ends(index)
+        if x.axis not in (dim, None) or x.shape[dim] != self.vertices or len(index.shape) > 1:
+            raise Unsupported(MIXES_ROWS)
+        row = self._row(x, x.shape, dim)
+        parts = tuple((edges, self.messages.gathered(row, end)) for edges, end in ends)
+        gathered = self.of_edges(parts, x.shape, dim, x.dtype)
+        return self.tamed(gathered) if compact(row).size == 1 else gathered
+
+    def choose(self, x: Traced, dim: int, mask: Traced) -> Traced:
+        """The edges of `x` on which `mask` is true."""
+        sets = [edges for edges, _ in mask.parts]
+        if x.axis not in (dim, None) or mask.shape != (x.shape[dim],):
+            raise Unsupported(MIXES_ROWS)
+        parts = []
+        for (edges, chosen), content in zip(
+            mask.parts, self._contents(x, sets, x.shape, dim), strict=True
+        ):
+            if not isinstance(chosen, Mask):
+                raise Unsupported(
+                    "it chooses edges by their values. Edges can be chosen by type, or by whether "
+                    "they are self loops; otherwise import the graph that you want"
+                )
+            if within := chosen.within(edges):
+                parts.append((within, content))
+        return self.of_edges(tuple(parts), x.shape, dim, x.dtype)
+
+    def scatter(self, into: Traced, dim: int, index: Traced, rows: Traced, how: str) -> Traced:
+        """Adds the `sum` of edges' rows to `into`, or writes their `max` over it."""
+        ends, dim = self._ends(index), dim % len(into.shape)
+        fits = (
+            row_shape(into.shape, dim) == row_shape(rows.shape, dim) and index.shape == rows.shape
+        )
+        if (
+            not fits
+            or {into.axis, index.axis, rows.axis} - {None} != {dim}
+            or into.shape[dim] != self.vertices
+        ):
+            raise Unsupported(MIXES_ROWS)
+        contents = self._contents(rows, [edges for edges, _ in ends], rows.shape, dim)
+        parts = [(edges, it, end) for (edges, end), it in zip(ends, contents, strict=True)]
+        before = self._row(into, into.shape, dim)
+        if not parts:
+            after = before
+        elif how == "sum":
+            after = self.ops.add(before, self.messages.scatter_sum(parts))
+        else:
+            after = self.messages.scatter_max(parts, before)
+        return Traced(into.shape, into.dtype, dim, np.broadcast_to(after, before.shape))

@@ -21,11 +21,12 @@ from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
+import torch
 
 import standin
 import stratum
-from stratum import GCNII, Adam, Custom, Training
-from stratum.nn import conv
+from stratum import GCNII, Adam, Training
+from traced_models import Recipe, deeper_gcn, gat, relu
 
 DEGREES = (0, 32, 1024, 32_768, 2**32)
 
@@ -33,7 +34,7 @@ DEGREES = (0, 32, 1024, 32_768, 2**32)
 @dataclass(frozen=True)
 class Study:
     graph: str
-    model: stratum.models.Model
+    model: stratum.models.Model | Recipe
     optimizer: Adam
     training: Training
 
@@ -52,13 +53,13 @@ STUDIES = {
     "gcnii": Study("standin-0.03", GCNII(32, 128), Adam(lr=0.01), UNTIL_BEST),
     "residual": Study(
         "standin-0.03",
-        Custom(28, 64, layer=partial(conv.DeepGCNLayer, aggr="mean"), bare=True),
+        Recipe(partial(deeper_gcn, "mean"), layers=28, width=64),
         Adam(lr=0.003),
         UNTIL_BEST,
     ),
     "gat": Study(
         "standin-0.03",
-        Custom(3, 128, layer=partial(conv.GATConv, heads=4)),
+        Recipe(gat, (relu,), layers=3, width=128),
         Adam(lr=0.005),
         UNTIL_BEST,
     ),
@@ -91,7 +92,11 @@ def dataset(folder: Path, graph: str) -> Path:
 
 def train(study: Study, folder: Path, run: Path, **training) -> stratum.Run:
     graph, tables = dataset(folder, study.graph), replace(study.training, **training)
-    job = stratum.Job(graph, run, study.model, study.optimizer, tables)
+    model, sizes = study.model, stratum.Dataset(graph)
+    if isinstance(model, Recipe):
+        torch.manual_seed(tables.seed)
+        model = model(sizes.num_features, sizes.num_outputs)
+    job = stratum.Job(graph, run, model, study.optimizer, tables)
     return job.train(progress=False)
 
 

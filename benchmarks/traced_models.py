@@ -6,9 +6,12 @@ python benchmarks/traced_models.py DATASET [MODEL ...]
 import statistics
 import sys
 import tempfile
+from collections.abc import Callable
+from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
+import safetensors.torch
 import torch
 import torch_geometric.nn as pyg
 from torch import nn
@@ -19,14 +22,34 @@ from stratum.pyg import Network
 LAYERS, WIDTH = 4, 128
 
 
-class Stack(nn.Module):
-    """An encoder, `LAYERS` of one layer, each followed by `after`, and a head."""
+@dataclass(frozen=True)
+class Recipe:
+    """Makes a `Stack` for a dataset. `layer` and each of `after` are given the width."""
 
-    def __init__(self, make_layer, after, features: int, outputs: int) -> None:
+    layer: Callable[[int], nn.Module]
+    after: tuple[Callable[[int], nn.Module], ...] = ()
+    layers: int = LAYERS
+    width: int = WIDTH
+    initial_weights: Path | None = None
+
+    def __call__(self, features: int, outputs: int) -> nn.Module:
+        model = Stack(self, features, outputs)
+        if self.initial_weights:
+            model.load_state_dict(safetensors.torch.load_file(self.initial_weights))
+        return model
+
+
+class Stack(nn.Module):
+    """An encoder, some of one layer, and a head."""
+
+    def __init__(self, recipe: Recipe, features: int, outputs: int) -> None:
         super().__init__()
-        self.encoder, self.head = nn.Linear(features, WIDTH), nn.Linear(WIDTH, outputs)
-        self.convs = nn.ModuleList(make_layer() for _ in range(LAYERS))
-        self.afters = nn.ModuleList(after() for _ in range(LAYERS))
+        width, layers = recipe.width, range(recipe.layers)
+        self.encoder, self.head = nn.Linear(features, width), nn.Linear(width, outputs)
+        self.convs = nn.ModuleList(recipe.layer(width) for _ in layers)
+        self.afters = nn.ModuleList(
+            nn.Sequential(*(it(width) for it in recipe.after)) for _ in layers
+        )
 
     def forward(self, x, edge_index):
         x = self.encoder(x).relu()
@@ -35,31 +58,35 @@ class Stack(nn.Module):
         return self.head(x)
 
 
-def deeper_gcn(aggr: str):
-    conv = pyg.GENConv(WIDTH, WIDTH, aggr, learn_t=True, norm="layer")
-    return pyg.DeepGCNLayer(conv, nn.LayerNorm(WIDTH), nn.ReLU(), "res+")
+def deeper_gcn(aggr: str, width: int) -> nn.Module:
+    conv = pyg.GENConv(width, width, aggr, learn_t=True, norm="layer")
+    return pyg.DeepGCNLayer(conv, nn.LayerNorm(width), nn.ReLU(), "res+")
 
 
-def sage(*after):
-    """SAGE, each layer followed by modules of these classes."""
-    make = [partial(it, WIDTH) if "Norm" in it.__name__ else it for it in after]
-    return partial(
-        Stack, partial(pyg.SAGEConv, WIDTH, WIDTH), lambda: nn.Sequential(*(it() for it in make))
-    )
+def gat(width: int) -> nn.Module:
+    return pyg.GATConv(width, width // 4, heads=4)
+
+
+def sage(width: int) -> nn.Module:
+    return pyg.SAGEConv(width, width)
+
+
+def relu(_: int) -> nn.Module:
+    return nn.ReLU()
 
 
 MODELS = {
     "built_in_gcnii": lambda *_: stratum.GCNII(LAYERS, WIDTH),
     "gcnii": partial(Network, stratum.GCNII(LAYERS, WIDTH)),
     "built_in_sage": lambda *_: stratum.SAGE(LAYERS, WIDTH),
-    "sage": sage(nn.ReLU),
-    "sage_gelu": sage(nn.GELU),
-    "sage_layer_norm": sage(nn.LayerNorm, nn.ReLU, nn.Dropout),
-    "sage_batch_norm": sage(nn.BatchNorm1d, nn.ReLU, nn.Dropout),
-    "max": partial(Stack, partial(pyg.GraphConv, WIDTH, WIDTH, "max"), nn.ReLU),
-    "gat": partial(Stack, partial(pyg.GATConv, WIDTH, WIDTH // 4, heads=4), nn.ReLU),
-    "deeper_gcn_max": partial(Stack, partial(deeper_gcn, "max"), nn.Identity),
-    "deeper_gcn_softmax": partial(Stack, partial(deeper_gcn, "softmax"), nn.Identity),
+    "sage": Recipe(sage, (relu,)),
+    "sage_gelu": Recipe(sage, (lambda _: nn.GELU(),)),
+    "sage_layer_norm": Recipe(sage, (nn.LayerNorm, relu)),
+    "sage_batch_norm": Recipe(sage, (nn.BatchNorm1d, relu)),
+    "max": Recipe(lambda width: pyg.GraphConv(width, width, "max"), (relu,)),
+    "gat": Recipe(gat, (relu,)),
+    "deeper_gcn_max": Recipe(partial(deeper_gcn, "max")),
+    "deeper_gcn_softmax": Recipe(partial(deeper_gcn, "softmax")),
 }
 
 

@@ -10,16 +10,20 @@ and then the factor by which each price should change. Apply them and repeat unt
 import json
 import math
 import sys
+import tomllib
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
 import numpy as np
+import torch_geometric.nn as pyg
+from torch import nn
 
 import shapes
 import stratum as library
 from prediction import trial
 from runs import planned, stratum, write_job
-from stratum.nn import conv
+from traced_models import Recipe, deeper_gcn, gat, relu
 
 GENERATED = {
     "tiny": ["--vertices=2700", "--edges=11000", "--features=1400", "--hubs=0"],
@@ -31,18 +35,18 @@ GENERATED = {
 }
 
 
-class TanhConv(conv.GraphConv):
-    def forward(self, x):
-        return super().forward(x).tanh()
+def gin(width: int) -> nn.Module:
+    mlp = nn.Sequential(nn.Linear(width, width), nn.ReLU(), nn.Linear(width, width))
+    return pyg.GINConv(mlp, train_eps=True)
 
 
 LAYERS = {
-    "gin": {"layer": conv.GINConv},
-    "max": {"layer": partial(conv.GraphConv, aggr="max")},
-    "gat1": {"layer": partial(conv.GATConv, heads=1)},
-    "gat8": {"layer": partial(conv.GATConv, heads=8)},
-    "tanh": {"layer": TanhConv, "bare": True},
-    "residual": {"layer": partial(conv.DeepGCNLayer, aggr="mean"), "bare": True},
+    "gin": Recipe(gin, (relu,)),
+    "max": Recipe(lambda width: pyg.GraphConv(width, width, "max"), (relu,)),
+    "gat1": Recipe(partial(gat, heads=1), (relu,)),
+    "gat8": Recipe(partial(gat, heads=8), (relu,)),
+    "tanh": Recipe(lambda width: pyg.GraphConv(width, width), (lambda _: nn.Tanh(),)),
+    "residual": Recipe(partial(deeper_gcn, "mean")),
 }
 
 # Graph, model, layers, width, dropout, partitions, stages, threads, and whether in int8 too.
@@ -96,10 +100,12 @@ def job_for(folder: Path, case: tuple) -> dict:
     graph, kind, layers, width, dropout, partitions, stages, threads, precision = case
     model = {"kind": kind, "num_layers": layers, "hidden_channels": width, "dropout": dropout}
     if kind in LAYERS:
-        custom = library.Custom(layers, width, **LAYERS[kind])
-        table = custom.table(dataset(folder, graph), folder / "run.toml")
-        model = {key: value for key, value in table.items() if value is not None}
-        model["graph"] = str(model["graph"])
+        data = library.Dataset(dataset(folder, graph))
+        module = replace(LAYERS[kind], layers=layers, width=width)(
+            data.num_features, data.num_outputs
+        )
+        saved = library.Job(data, folder / "run", module).save(folder / "traced.toml")
+        model = tomllib.loads(saved.read_text())["model"]
     return {
         "dataset": str(dataset(folder, graph)),
         "model": model,

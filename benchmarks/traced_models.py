@@ -63,8 +63,8 @@ def deeper_gcn(aggr: str, width: int) -> nn.Module:
     return pyg.DeepGCNLayer(conv, nn.LayerNorm(width), nn.ReLU(), "res+")
 
 
-def gat(width: int) -> nn.Module:
-    return pyg.GATConv(width, width // 4, heads=4)
+def gat(width: int, heads: int = 4) -> nn.Module:
+    return pyg.GATConv(width, width // heads, heads)
 
 
 def sage(width: int) -> nn.Module:

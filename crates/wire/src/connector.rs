@@ -55,7 +55,8 @@ pub fn keep_connected(
             next_heartbeat = Instant::now() + HEARTBEAT;
             channels.iter().for_each(|channel| lock(&channel.receiver).send_heartbeat());
         }
-        let mut interests = Vec::new();
+        let (mut interests, mut timeout) =
+            (Vec::new(), next_heartbeat.saturating_duration_since(Instant::now()));
         for dialer in &mut dialers {
             lock(&dialer.channel.sender).listen();
             dialer.advance(&listener.security);
@@ -63,10 +64,11 @@ pub fn keep_connected(
             // What is left is sent when the socket has room.
             let _ = sender.flush();
             interests.extend(sender.interest().into_iter().chain(dialer.dial.as_ref().map(Dial::interest)));
+            if sender.needs_a_connection() || !sender.is_accepted() {
+                timeout = timeout.min(POLL);
+            }
         }
-        let is_settled = channels.iter().all(|channel| lock(&channel.sender).is_accepted());
-        let longest = if is_settled { HEARTBEAT } else { POLL };
-        listener.wait(interests, next_heartbeat.saturating_duration_since(Instant::now()).min(longest))?;
+        listener.wait(interests, timeout)?;
     }
     Ok(())
 }

@@ -49,6 +49,7 @@ struct Current {
     written: u64,
     /// Whether a heartbeat has come. Until then the receiver may still turn it away, with all that its kernel has taken.
     is_accepted: bool,
+    fell_silent: bool,
     heartbeat: Incoming,
     /// The greatest offset that a heartbeat has named.
     read: u64,
@@ -80,9 +81,11 @@ impl Sender {
         if self.has_hung_up() { Duration::ZERO } else { self.heard.elapsed() }
     }
 
-    pub fn needs_a_connection(&self) -> bool {
-        let is_silent = |current: &Current| self.heard.max(current.opened).elapsed() >= RECONNECT;
-        !self.has_hung_up() && self.current.as_ref().is_none_or(is_silent)
+    /// Once it does, it does until it gets one. Old heartbeats may come through long before the data moves again.
+    pub fn needs_a_connection(&mut self) -> bool {
+        let Some(current) = &mut self.current else { return !self.has_hung_up() };
+        current.fell_silent |= self.heard.max(current.opened).elapsed() >= RECONNECT;
+        current.fell_silent
     }
 
     /// Moves the stream to the connection that `open` makes, given the offset at which it will start.
@@ -94,6 +97,7 @@ impl Sender {
             opened: Instant::now(),
             written: start,
             is_accepted: false,
+            fell_silent: false,
             heartbeat: Incoming::default(),
             read: start,
             due: self.taken,

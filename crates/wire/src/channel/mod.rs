@@ -70,7 +70,10 @@ impl Channel {
 
     /// How long the peer has given no sign that what is sent reaches it. One that has hung up is not silent.
     pub fn silent_for(&self) -> Duration {
-        lock(&self.sender).silent_for()
+        let mut sender = lock(&self.sender);
+        // If this process was the one that stood still, the heartbeats are waiting.
+        sender.listen();
+        sender.silent_for()
     }
 
     /// Sends as much more of a frame as there is room for, and returns whether that was all of it.

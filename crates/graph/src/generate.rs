@@ -23,6 +23,8 @@ use crate::{Meta, Options};
 const TASK_DRAWS: u64 = 1 << 19;
 /// The share of all vertices that a giant hub is drawn to.
 const HUB_REACH: f64 = 0.6;
+/// The attraction of a few vertices. It is a power of two, so that dividing by it is exact.
+const GUIDE_STEP: f64 = 16.0;
 /// The length of a class's mean feature vector; the noise on each feature is 1.
 const SIGNAL: f32 = 2.0;
 /// Which of every 20 vertices are for training, validation and test.
@@ -94,6 +96,8 @@ struct Population<'a> {
     community_starts: Vec<usize>,
     /// The total attraction of the vertices before each rank.
     mass_before: Vec<f64>,
+    /// The first rank past each of many equal steps of attraction, which saves a draw most of its search.
+    guide: Vec<u32>,
     id_of_rank: Vec<u32>,
     /// By id.
     classes: Vec<u32>,
@@ -121,7 +125,12 @@ impl<'a> Population<'a> {
         for rank in 0..vertices {
             mass_before[rank + 1] = mass_before[rank] + attractions.sample(&mut random).min(5000.0);
         }
-        Self { recipe, community_starts, mass_before, id_of_rank, classes }
+        let mut guide = Vec::new();
+        for (rank, mass) in (0..).zip(&mass_before) {
+            guide.resize(guide.len().max((mass / GUIDE_STEP) as usize + 1), rank);
+        }
+        guide.push(vertices as u32);
+        Self { recipe, community_starts, mass_before, guide, id_of_rank, classes }
     }
 
     fn source(&self, workspace: &Workspace) -> Result<Source> {
@@ -136,7 +145,8 @@ impl<'a> Population<'a> {
     /// A rank from `ranks`, in proportion to its attraction.
     fn draw_rank(&self, ranks: Range<usize>, random: &mut Pcg64Mcg) -> usize {
         let mass = random.random_range(self.mass_before[ranks.start]..self.mass_before[ranks.end]);
-        ranks.start + self.mass_before[ranks].partition_point(|&before| before <= mass) - 1
+        let [first, end] = [0, 1].map(|next| self.guide[(mass / GUIDE_STEP) as usize + next] as usize);
+        first + self.mass_before[first..end].partition_point(|&before| before <= mass) - 1
     }
 
     /// One task's pairs of ids, the smaller first.

@@ -56,7 +56,7 @@ impl<const N: usize> Sorter<N> {
             buckets.push(Bucket { rows: rows_of(&tiles), space: start..end, next_free: start.into() });
             start = end;
         }
-        Ok(Self { file: workspace.scratch_file()?, buckets, bucket_of_tile, tile_shift: tile_rows.ilog2() })
+        Ok(Self { file: workspace.edge_file()?, buckets, bucket_of_tile, tile_shift: tile_rows.ilog2() })
     }
 
     /// Adds records. Any thread may call this.
@@ -124,7 +124,7 @@ impl<const N: usize> Sorter<N> {
             }
             Ok(buffer.next().map(|record| Reverse((record, piece))))
         };
-        let (mut heads, mut merged) = (BinaryHeap::new(), BufWriter::new(workspace.scratch_file()?));
+        let (mut heads, mut merged) = (BinaryHeap::new(), BufWriter::new(workspace.edge_file()?));
         for piece in 0..count {
             heads.extend(next_of(piece)?);
         }

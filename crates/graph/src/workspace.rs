@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use rayon::prelude::*;
 use rustix::fs::{CWD, RenameFlags};
-use stratum_base::{ByteSize, bad_input};
+use stratum_base::{BadInput, ByteSize, bad_input};
 
 use crate::Options;
 use crate::adjacency::{Direction, INDEX_FILE};
@@ -74,6 +74,13 @@ impl<'a> Workspace<'a> {
     /// A file without a name, which vanishes when it is closed.
     pub fn scratch_file(&self) -> Result<File> {
         tempfile::tempfile_in(&self.folder).context("cannot make a scratch file")
+    }
+
+    /// The same for edges that are being sorted or clustered, which take the most room.
+    pub fn edge_file(&self) -> Result<File> {
+        let Some(folder) = self.options.scratch else { return self.scratch_file() };
+        tempfile::tempfile_in(folder)
+            .map_err(|error| BadInput(format!("cannot write to {}: {error}", folder.display())).into())
     }
 
     /// A buffer that becomes a scratch file if it outgrows a task's.

@@ -100,7 +100,7 @@ enum TaskName {
     Regression,
 }
 
-/// What making a dataset may use. Neither changes the dataset.
+/// What making a dataset may use. None of it changes the dataset.
 #[derive(clap::Args)]
 pub struct Limits {
     /// The most threads to use [default: one for each core]
@@ -109,6 +109,9 @@ pub struct Limits {
     /// The memory to which threads and buffers are sized.
     #[arg(long, default_value = "2GB")]
     memory: ByteSize,
+    /// A folder for sorting the edges, which takes 16 bytes for each [default: beside the dataset]
+    #[arg(long)]
+    scratch: Option<PathBuf>,
 }
 
 /// Runs the command.
@@ -157,7 +160,13 @@ pub fn make_dataset(
         Ok(())
     };
     let (threads, memory_bytes) = (limits.threads, limits.memory.0);
-    let made = make(Options { threads, memory_bytes, progress: Some(&show), ..Options::default() });
+    let made = make(Options {
+        threads,
+        memory_bytes,
+        progress: Some(&show),
+        scratch: limits.scratch.as_deref(),
+        ..Options::default()
+    });
     bar.finish_and_clear();
     print(format_args!("{}: {}", dataset.display(), summary(&made?)))?;
     say(format_args!("made in {:.1} s", started.elapsed().as_secs_f64()));

@@ -40,6 +40,8 @@ pub struct Options<'a> {
     pub threads: Option<usize>,
     /// The memory to which threads and buffers are sized, unless the process has a lower limit.
     pub memory_bytes: u64,
+    /// Where edges are sorted and clustered; by default beside the dataset.
+    pub scratch: Option<&'a Path>,
     /// Called often. An error from it stops the import and leaves nothing behind.
     pub progress: Option<&'a Observer<'a>>,
 }
@@ -55,6 +57,7 @@ impl Default for Options<'_> {
             task: None,
             threads: None,
             memory_bytes,
+            scratch: None,
             progress: None,
         }
     }

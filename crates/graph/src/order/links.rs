@@ -65,7 +65,7 @@ impl Links {
     pub fn new(workspace: &Workspace, vertices: u32) -> Result<Self> {
         let mut offsets = Vec::with_capacity(vertices as usize + 1);
         offsets.push(0);
-        Ok(Self { file: workspace.scratch_file()?, offsets, volumes: Vec::with_capacity(vertices as usize) })
+        Ok(Self { file: workspace.edge_file()?, offsets, volumes: Vec::with_capacity(vertices as usize) })
     }
 
     /// Adds vertices, each with its total weight as its volume.

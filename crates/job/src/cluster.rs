@@ -48,8 +48,9 @@ pub struct ClusterSpec {
     pub listen: Option<String>,
     /// The ports that `stratum train` and the agents that it launches may listen on. Left out: any.
     pub ports: Option<Ports>,
-    /// Whether nodes encrypt what they send one another. All other traffic always is.
-    pub tls: bool,
+    /// Whether nodes encrypt what they send to other machines. All other traffic always is. Left out: yes, unless
+    /// the machines are emulated on one host.
+    pub tls: Option<bool>,
     /// The site's own etcd, to use in place of the bundled one.
     pub etcd: Option<EtcdSpec>,
 }
@@ -58,6 +59,11 @@ impl ClusterSpec {
     /// How many machines hold each saved epoch.
     pub fn copies(&self) -> u32 {
         self.copies.unwrap_or(2)
+    }
+
+    /// Whether nodes encrypt what they send to other machines.
+    pub fn tls(&self) -> bool {
+        self.tls.unwrap_or(self.launcher != Launcher::Local)
     }
 
     /// How many real machines the job runs on, without its spares.

@@ -38,7 +38,7 @@ pub struct Setup {
     pub outbox: PathBuf,
     /// The folder with the run's credentials.
     pub credentials: PathBuf,
-    /// Whether links are encrypted.
+    /// Whether links to other machines are encrypted.
     pub tls: bool,
     /// The address to listen on.
     pub listen: IpAddr,

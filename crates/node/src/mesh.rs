@@ -114,11 +114,11 @@ impl Mesh {
         let (plan, me) = (&cell.setup.plan, cell.setup.node);
         let (partition, stage) = plan.cell_of(me);
         let peer = |node: NodeId| {
-            (node != me).then(|| Peer {
-                machine: plan.cells[node.index()].machine,
-                is_remote: plan.cells[node.index()].machine != plan.cells[me.index()].machine,
-                link: Arc::new(Channel::new(node, start.peers[node.index()], cell.layout.window_bytes)),
-                bytes_sent: AtomicU64::new(0),
+            let (machine, address) = (plan.cells[node.index()].machine, start.peers[node.index()]);
+            let is_remote = machine != plan.cells[me.index()].machine;
+            (node != me).then(|| {
+                let link = Channel::new(node, address, cell.layout.window_bytes, cell.setup.tls && is_remote);
+                Peer { machine, is_remote, link: Arc::new(link), bytes_sent: AtomicU64::new(0) }
             })
         };
         let beside =

@@ -160,7 +160,7 @@ impl<'a> Layout<'a> {
             hubs: self.split.hubs,
             largest_tile_edges: self.graph.largest_tile_edges,
             threads: class.threads as usize,
-            tls: self.job.cluster.tls,
+            tls: self.job.cluster.tls(),
         };
         demand.budget()
     }

@@ -159,7 +159,7 @@ fn the_survivors_of_a_lost_machine_get_a_plan_that_fits_each() {
             hubs: plan.hubs,
             largest_tile_edges: plan.largest_tile_edges,
             threads: plan.cells[node].threads,
-            tls: job.cluster.tls,
+            tls: job.cluster.tls(),
         };
         demand.budget().memory_bytes()
     };

@@ -15,7 +15,7 @@ use stratum_base::NodeId;
 use stratum_wire::{Channel, Credentials, Listener, Security, keep_connected};
 
 const FRAME_BYTES: usize = 256 << 10;
-const WINDOW_BYTES: usize = 768 << 10;
+const WINDOW_BYTES: usize = 4 << 20;
 const SENT_BYTES: usize = 2 << 30;
 
 fn main() -> Result<()> {
@@ -44,7 +44,7 @@ fn main() -> Result<()> {
     for (generation, name, tls) in [(1, "plain", false), (2, "encrypted", true)] {
         let listener = Listener::bind(addresses[me], Security { credentials: credentials.clone(), tls })?;
         let channel =
-            |&peer: &usize| Arc::new(Channel::new(NodeId(peer as u32), addresses[peer], WINDOW_BYTES));
+            |&peer: &usize| Arc::new(Channel::new(NodeId(peer as u32), addresses[peer], WINDOW_BYTES, tls));
         let channels = Vec::from_iter(peers.iter().map(channel));
         thread::scope(|scope| {
             scope.spawn(|| keep_connected(&listener, generation, NodeId(me as u32), &channels));

@@ -12,7 +12,7 @@ use stratum_base::{NodeId, lock};
 
 use crate::connection::{Connection, unless_blocked};
 use crate::handshake::Dial;
-use crate::{Channel, Listener, Security};
+use crate::{Channel, Credentials, Listener};
 
 /// The most that waits to be sent on one connection. With more, a node's connections drift far apart on a slow
 /// network, and no round of an exchange can be finished until the last has caught up (journal/all-to-all.md).
@@ -59,7 +59,7 @@ pub fn keep_connected(
             (Vec::new(), next_heartbeat.saturating_duration_since(Instant::now()));
         for dialer in &mut dialers {
             lock(&dialer.channel.sender).listen();
-            dialer.advance(&listener.security);
+            dialer.advance(&listener.security.credentials);
             let mut sender = lock(&dialer.channel.sender);
             // What is left is sent when the socket has room.
             let _ = sender.flush();
@@ -84,21 +84,21 @@ struct Dialer<'a> {
 }
 
 impl Dialer<'_> {
-    fn advance(&mut self, security: &Security) {
-        if self.try_advance(security).is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused) {
+    fn advance(&mut self, credentials: &Credentials) {
+        if self.try_advance(credentials).is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused) {
             lock(&self.channel.sender).refused();
         }
     }
 
-    fn try_advance(&mut self, security: &Security) -> io::Result<()> {
-        let Channel { peer, address, sender, .. } = self.channel;
+    fn try_advance(&mut self, credentials: &Credentials) -> io::Result<()> {
+        let Channel { peer, address, tls, sender, .. } = self.channel;
         let mut dial = match self.dial.take() {
             _ if lock(sender).has_hung_up() => return Ok(()),
             Some(dial) => dial,
             None if Instant::now() < self.not_before || !lock(sender).needs_a_connection() => return Ok(()),
             None => {
                 (self.dials, self.not_before) = (self.dials + 1, Instant::now() + HEARTBEAT);
-                Dial::start(*address, security, |socket| configure(socket, *address))?
+                Dial::start(*address, credentials, |socket| configure(socket, *address))?
             }
         };
         if unless_blocked(dial.advance())?.is_none() {
@@ -108,7 +108,7 @@ impl Dialer<'_> {
         lock(sender).resume(|offset| {
             let greeting =
                 Greeting { generation: self.generation, from: self.me, to: *peer, dial: self.dials, offset };
-            let connection = dial.greet(&serde_json::to_vec(&greeting)?)?;
+            let connection = dial.greet(&serde_json::to_vec(&greeting)?, *tls)?;
             stop_timing(&connection).map(|()| connection)
         })
     }

@@ -1,10 +1,10 @@
 //! How a connection opens, at both ends. Nothing here blocks.
 //!
 //! 1. TLS's handshake shows that each end holds the run's credentials.
-//! 2. The listener sends an empty frame whose tag says whether it encrypts what follows.
-//! 3. The caller sends its *greeting*, a frame that says who calls and why.
+//! 2. The listener sends an empty frame to say that it trusts the caller.
+//! 3. The caller sends its *greeting*, a frame that says who calls and why. Its tag says whether TLS goes on after it.
 
-use std::io::{self, ErrorKind};
+use std::io;
 use std::net::{SocketAddr, TcpStream};
 use std::time::Instant;
 
@@ -12,14 +12,13 @@ use rustix::event::PollFlags;
 use socket2::{Domain, Socket, Type};
 
 use crate::connection::{Connection, Interest};
-use crate::{Incoming, Outgoing, Security};
+use crate::{Credentials, Incoming, Outgoing};
 
 const MOST_GREETING_BYTES: usize = 16 << 10;
 
 /// The caller's end.
 pub(crate) struct Dial {
     connection: Connection,
-    tls: bool,
     welcome: Incoming,
 }
 
@@ -27,7 +26,7 @@ impl Dial {
     /// Starts to connect a socket that `configure` has been given first.
     pub fn start(
         address: SocketAddr,
-        security: &Security,
+        credentials: &Credentials,
         configure: impl FnOnce(&Socket) -> io::Result<()>,
     ) -> io::Result<Self> {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
@@ -36,8 +35,8 @@ impl Dial {
             Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => return Err(error),
             _ => {}
         }
-        let connection = Connection::new(socket.into(), security.credentials.tls().client()?)?;
-        Ok(Self { connection, tls: security.tls, welcome: Incoming::default() })
+        let connection = Connection::new(socket.into(), credentials.tls().client()?)?;
+        Ok(Self { connection, welcome: Incoming::default() })
     }
 
     pub fn interest(&self) -> Interest {
@@ -47,17 +46,15 @@ impl Dial {
     /// Gets as far as the greeting, or as far as it can and fails with `WouldBlock`.
     pub fn advance(&mut self) -> io::Result<()> {
         self.connection.handshake()?;
-        let (encrypts, _) = self.welcome.read_into(&mut self.connection, &mut [])?;
-        if encrypts == u64::from(self.tls) {
-            return Ok(());
-        }
-        Err(io::Error::new(ErrorKind::InvalidData, "the other end has another `tls` setting"))
+        self.welcome.read_into(&mut self.connection, &mut []).map(drop)
     }
 
     /// Ends the handshake. A new socket has room for a greeting, so this does not wait.
-    pub fn greet(mut self, greeting: &[u8]) -> io::Result<Connection> {
-        Outgoing::new(0, greeting)?.write(&mut self.connection, greeting).map_err(io::Error::other)?;
-        Ok(self.connection.established(self.tls))
+    pub fn greet(mut self, greeting: &[u8], tls: bool) -> io::Result<Connection> {
+        Outgoing::new(tls.into(), greeting)?
+            .write(&mut self.connection, greeting)
+            .map_err(io::Error::other)?;
+        Ok(self.connection.established(tls))
     }
 }
 
@@ -72,12 +69,12 @@ pub(crate) struct Answer {
 }
 
 impl Answer {
-    pub fn start(socket: TcpStream, security: &Security) -> io::Result<Self> {
+    pub fn start(socket: TcpStream, credentials: &Credentials) -> io::Result<Self> {
         Ok(Self {
             began: Instant::now(),
-            connection: Connection::new(socket, security.credentials.tls().server()?)?,
-            tls: security.tls,
-            welcome: Outgoing::new(security.tls.into(), &[])?,
+            connection: Connection::new(socket, credentials.tls().server()?)?,
+            tls: true,
+            welcome: Outgoing::new(0, &[])?,
             frame: Incoming::default(),
             greeting: Vec::new(),
         })
@@ -100,7 +97,7 @@ impl Answer {
             self.greeting.resize(length, 0);
             &mut self.greeting
         });
-        read.map(drop)
+        read.map(|(tag, _)| self.tls = tag != 0)
     }
 
     pub fn finish(self) -> (Connection, Vec<u8>) {

@@ -26,11 +26,11 @@ pub use link::Link;
 pub use listener::Listener;
 pub use waker::Waker;
 
-/// How connections are protected. Both ends must agree.
+/// How connections are protected.
 #[derive(Clone, Debug)]
 pub struct Security {
     /// What each end must prove that it holds.
     pub credentials: Credentials,
-    /// Whether frames are encrypted. Without it, TLS ends with the handshake.
+    /// Whether the links that this end dials are encrypted. Without it, TLS ends with the handshake.
     pub tls: bool,
 }

@@ -39,15 +39,15 @@ impl Link {
         let explain = |error: io::Error| match error.kind() {
             ErrorKind::UnexpectedEof | ErrorKind::InvalidData => io::Error::new(
                 ErrorKind::ConnectionAborted,
-                format!("{address} has stopped, or has other credentials, version or `tls` setting: {error}"),
+                format!("{address} has stopped, or has other credentials or another version: {error}"),
             ),
             _ => error,
         };
-        let (began, mut dial) = (Instant::now(), Dial::start(address, security, |_| Ok(()))?);
+        let (began, mut dial) = (Instant::now(), Dial::start(address, &security.credentials, |_| Ok(()))?);
         while unless_blocked(dial.advance()).map_err(explain)?.is_none() {
             wait_within(dial.interest(), began, timeout)?;
         }
-        dial.greet(greeting).map(Self::new)
+        dial.greet(greeting, security.tls).map(Self::new)
     }
 
     pub(crate) fn new(connection: Connection) -> Self {

@@ -108,7 +108,7 @@ impl Listener {
                 Err(error) => return Err(error),
             };
             evicted.and_then(|place| callers.remove(place));
-            callers.extend(Answer::start(socket, &self.security).ok());
+            callers.extend(Answer::start(socket, &self.security.credentials).ok());
         }
         Ok(())
     }

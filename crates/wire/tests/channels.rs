@@ -79,7 +79,10 @@ fn a_call_for_another_node_or_generation_is_turned_away_and_the_caller_is_left_u
     let pairs = [(1, 2), (2, 1)].map(|(generation, node)| {
         let [left, right] = [(); 2].map(|()| listen(&security));
         let addresses = [left.local_addr(), right.local_addr()];
-        [End::open(left, 1, [0, 1], addresses[1]), End::open(right, generation, [node, 0], addresses[0])]
+        [
+            End::open(left, 1, [0, 1], addresses[1], false),
+            End::open(right, generation, [node, 0], addresses[0], false),
+        ]
     });
     for [left, right] in pairs {
         left.try_send(&mut Outgoing::new(0, &[]).unwrap(), &[]).unwrap();
@@ -94,9 +97,9 @@ fn a_peer_that_joins_late_is_waited_for() {
     let security = security(true);
     let [left, right] = [(); 2].map(|()| listen(&security));
     let (early, late) = (left.local_addr(), right.local_addr());
-    let left = End::open(left, 1, [0, 1], late);
+    let left = End::open(left, 1, [0, 1], late, true);
     wait_until("the peer is late", || left.silent_for() > 2 * LATE);
-    let right = End::open(right, 1, [1, 0], early);
+    let right = End::open(right, 1, [1, 0], early, true);
     left.send(7, b"hi").unwrap();
     assert_eq!(right.recv(&mut [0; 2]).unwrap(), (7, 2));
     wait_until("the peer is heard", || left.silent_for() < LATE);
@@ -133,7 +136,8 @@ fn damage_to_any_byte_of_the_last_frame_is_found_or_mended_without_waiting_for_m
         let (security, place) = (security(tls), Arc::new(AtomicUsize::new(usize::MAX)));
         let [left, right] = [(); 2].map(|()| listen(&security));
         let addresses = [left.local_addr(), meddler(right.local_addr(), place.clone())];
-        let ends = [End::open(left, 1, [0, 1], addresses[1]), End::open(right, 1, [1, 0], addresses[0])];
+        let ends =
+            [End::open(left, 1, [0, 1], addresses[1], tls), End::open(right, 1, [1, 0], addresses[0], tls)];
         wait_until("the channel is connected", || ends[0].is_connected().unwrap());
         place.store(byte, SeqCst);
         ends[0].send(0, &payload).unwrap();
@@ -156,8 +160,8 @@ fn a_channel_stays_within_its_declared_memory() {
         let (security, payload) = (security(tls), vec![7; 8 << 20]);
         let ([left, right], mut buffer) = ([(); 2].map(|()| listen(&security)), payload.clone());
         let address = right.local_addr();
-        let echo = End::open(right, 1, [1, 0], left.local_addr());
-        let channels = [Arc::new(Channel::new(NodeId(1), address, WINDOW_BYTES))];
+        let echo = End::open(right, 1, [1, 0], left.local_addr(), tls);
+        let channels = [Arc::new(Channel::new(NodeId(1), address, WINDOW_BYTES, tls))];
         thread::scope(|scope| {
             scope.spawn(|| echo.recv(&mut payload.clone()).and_then(|_| echo.send(0, &payload)).unwrap());
             let connecting = || keep_connected(&left, 1, NodeId(0), &channels).unwrap();

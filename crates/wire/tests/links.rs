@@ -53,10 +53,10 @@ fn closing_unblocks() {
 }
 
 #[test]
-fn other_credentials_or_another_setting_are_turned_away() {
+fn other_credentials_are_turned_away() {
     let ours = security(true);
     let listener = listen(&ours);
-    for theirs in [security(true), Security { tls: false, ..ours.clone() }] {
+    for theirs in [true, false].map(security) {
         thread::scope(|scope| {
             let caller = scope.spawn(|| Link::connect(listener.local_addr(), &theirs, b"", PATIENCE).err());
             while !caller.is_finished() {

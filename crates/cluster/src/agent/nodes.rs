@@ -187,7 +187,7 @@ fn set_up(home: &Arc<Home>, assignment: &Arc<Assignment>, node: NodeId, serial: 
         fingerprint: assignment.subject.dataset.fingerprint.clone(),
         outbox: home.outbox.clear_for(node, serial)?,
         credentials: home.credentials.dir().into(),
-        tls: job.cluster.tls,
+        tls: job.cluster.tls(),
         listen: home.interface.bind_ip(),
         ports: home.interface.ports.as_ref().map(|ports| *ports.0.start()..*ports.0.end()),
     })

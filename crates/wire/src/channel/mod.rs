@@ -36,6 +36,7 @@ type Blocked = (Option<Interest>, Duration);
 pub struct Channel {
     pub(crate) peer: NodeId,
     pub(crate) address: SocketAddr,
+    pub(crate) tls: bool,
     pub(crate) sender: Mutex<Sender>,
     pub(crate) receiver: Mutex<Receiver>,
     closed: AtomicBool,
@@ -50,10 +51,11 @@ impl Channel {
 
     /// A channel to the node that listens at `address`, for [`keep_connected`](crate::keep_connected) to open.
     ///
-    /// At most `window_bytes` are ever unacknowledged, and the channel has room for a copy of them.
-    pub fn new(peer: NodeId, address: SocketAddr, window_bytes: usize) -> Self {
+    /// At most `window_bytes` are ever unacknowledged, and the channel has room for a copy of them. With `tls`
+    /// what it sends is encrypted.
+    pub fn new(peer: NodeId, address: SocketAddr, window_bytes: usize, tls: bool) -> Self {
         let sender = Mutex::new(Sender::new(window_bytes));
-        Self { peer, address, sender, receiver: Mutex::default(), closed: AtomicBool::new(false) }
+        Self { peer, address, tls, sender, receiver: Mutex::default(), closed: AtomicBool::new(false) }
     }
 
     /// The node at the other end.

@@ -45,8 +45,14 @@ pub struct End {
 
 impl End {
     /// Node `me`, which takes whatever listens at `address` for node `peer`.
-    pub fn open(listener: Listener, generation: u64, [me, peer]: [u32; 2], address: SocketAddr) -> Self {
-        let channel = Arc::new(Channel::new(NodeId(peer), address, WINDOW_BYTES));
+    pub fn open(
+        listener: Listener,
+        generation: u64,
+        [me, peer]: [u32; 2],
+        address: SocketAddr,
+        tls: bool,
+    ) -> Self {
+        let channel = Arc::new(Channel::new(NodeId(peer), address, WINDOW_BYTES, tls));
         let channels = [channel.clone()];
         let thread =
             thread::spawn(move || keep_connected(&listener, generation, NodeId(me), &channels).unwrap());
@@ -74,7 +80,8 @@ pub fn channel(tls: bool) -> [End; 2] {
     let security = security(tls);
     let [left, right] = [(); 2].map(|()| listen(&security));
     let addresses = [left.local_addr(), right.local_addr()];
-    let ends = [End::open(left, 1, [0, 1], addresses[1]), End::open(right, 1, [1, 0], addresses[0])];
+    let ends =
+        [End::open(left, 1, [0, 1], addresses[1], tls), End::open(right, 1, [1, 0], addresses[0], tls)];
     wait_until("the channel is connected", || ends.iter().all(|end| end.is_connected().unwrap()));
     ends
 }

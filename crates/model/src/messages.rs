@@ -76,6 +76,14 @@ impl Op {
         if matches!(self, Op::Attend(_)) { beside_width.abs_diff(own_width) } else { 1 }
     }
 
+    /// The degree that a sum of 8-bit rows is given its bits for. Attention gets eight more bits.
+    ///
+    /// A softmax leaves many terms far below the largest. Rounded to nothing, they would still count in the total
+    /// that the sum is divided by, and its gradient is the small difference between the two.
+    pub fn rounding_degree(&self, degree: u32) -> u32 {
+        if matches!(self, Op::Attend(_)) { degree.max(16).saturating_mul(256) } else { degree }
+    }
+
     /// The edges that count, among a destination's `(source, weight)` pairs with equal sources adjacent.
     /// A maximum is won only once, so [`Op::Route`] takes one of each run of repeated edges.
     pub fn counted<S: Copy + PartialEq>(

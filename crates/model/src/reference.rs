@@ -256,7 +256,7 @@ impl<'a> Reference<'a> {
             let bounds = terms
                 .iter()
                 .flat_map(|((_, scale), factors)| factors.iter().map(|f| int8::bound(*scale) * f));
-            let degree = edges.degree(&self.vertices[destination as usize]);
+            let degree = op.rounding_degree(edges.degree(&self.vertices[destination as usize]));
             let (grid, mut sums) =
                 (bounds.map(Grid::holding).max().unwrap_or_default().for_bytes(degree), vec![0; out.len()]);
             for ((entries, scale), factors) in &terms {

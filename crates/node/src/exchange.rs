@@ -187,7 +187,9 @@ impl Exchange<'_> {
                 }
                 if self.types.operand == Type::Int8 {
                     for (grid, vertex) in grids.iter_mut().zip(&self.part.vertices[rows]) {
-                        check += grid.raise(grid.for_bytes(self.edges.degree(vertex)));
+                        let degree = self.edges.degree(vertex);
+                        let degree = self.messages.map_or(degree, |it| it.op.rounding_degree(degree));
+                        check += grid.raise(grid.for_bytes(degree));
                     }
                 }
                 checksum.add(check);

@@ -22,7 +22,7 @@ const BATCH_TERMS: usize = 32;
 /// What a sum that depends on both ends reads besides the rows.
 #[derive(Clone, Copy)]
 pub(crate) struct Messages<'a> {
-    op: &'a Op,
+    pub op: &'a Op,
     /// The operation's input that is read at the source.
     beside: Columns<'a>,
     /// The one that is read at the destination.

@@ -50,7 +50,7 @@ pub(crate) struct Work {
     /// Words of partial maxima, and columns of partial sums, which are packed.
     pub maximum_words: [f64; 2],
     pub summed_words: [f64; 2],
-    /// Those of the columns whose terms come from 8-bit rows.
+    /// Those of the columns whose terms come from 8-bit rows. Attention's keep more bits, and are not among them.
     pub summed_int8: [f64; 2],
     /// The pieces that their rows are packed in, each with a header.
     pub packed_pieces: [f64; 2],
@@ -81,8 +81,8 @@ impl Work {
             if matches!(node.op, Op::Maximum(_)) {
                 self.maximum_words[way] += times * node.width as f64;
             } else {
-                self.summed_int8[way] +=
-                    times * node.width as f64 * f64::from(node.types.operand == Type::Int8);
+                let has_short_terms = node.types.operand == Type::Int8 && matches!(node.op, Op::Aggregate(_));
+                self.summed_int8[way] += times * node.width as f64 * f64::from(has_short_terms);
                 self.summed_words[way] += times * node.width as f64;
                 self.answered_bytes[way] += times * (node.grids_a_row() + 4 * told) as f64;
                 self.grid_bytes[way] += times * node.grids_a_row() as f64;

@@ -81,7 +81,9 @@ fn main() -> std::io::Result<()> {
     let (sources, mut sum) = (int8::Sources { rows: &rows, list: &list }, [0; WIDTH]);
     for (name, degree) in [("int8 gather", 16), ("int8 gather for hubs", 1 << 20)] {
         let grid = Grid::holding(1.0).for_bytes(degree);
-        time(name, tile, || (0..WIDTH).step_by(16).for_each(|at| sources.sum(&mut sum, at..at + 16, grid)));
+        time(name, tile, || {
+            (0..WIDTH).step_by(16).for_each(|at| _ = sources.sum(&mut sum, at..at + 16, grid, None))
+        });
     }
     Ok(())
 }

@@ -61,6 +61,7 @@ fn bytes(weights: &[f32]) -> u32 {
         &mut sum,
         0..6,
         Grid::holding(1.0).for_bytes(6),
+        None,
     );
     checksum::words(&gradient).wrapping_add(checksum::words(&sum))
 }

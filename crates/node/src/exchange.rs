@@ -314,7 +314,7 @@ impl Exchange<'_> {
                 self.column_terms(lists, terms, |terms| terms.add_to(sum, request.grids));
             }
             (true, Type::Float32) => Sources { rows, list }.sum(sum, terms, grid),
-            (true, Type::Int8) => int8::Sources { rows, list }.sum(sum, terms, grid),
+            (true, Type::Int8) => return int8::Sources { rows, list }.sum(sum, terms, grid, request.wanted),
             (false, _) => self.scaled_sum(sum, lists, terms, grid),
         }
         request.wanted.inspect(|bits| signs::keep(sum, bits));

@@ -9,6 +9,8 @@ use super::lanes::{IntegerKernel, Integers};
 use super::{parts, row_words};
 use crate::isa::{Isa, prefetch, vectorized};
 use crate::neighbours::{Grid, round};
+use crate::packing::Wanted;
+use crate::{checksum, signs};
 
 /// How many edges ahead a row is asked for. An edge takes so little time that many must be under way.
 const LOOK_AHEAD: usize = 32;
@@ -68,9 +70,20 @@ pub struct Sources<'a> {
 
 impl Sources<'_> {
     /// Sets `sum` to that of the rows that `terms` lists, which are at most
-    /// [`NARROW_TERMS`](crate::neighbours::NARROW_TERMS).
-    pub fn sum(self, sum: &mut [i32], terms: Range<usize>, grid: Grid) {
-        Isa::chosen().run_integers(Gather::<false> { sources: self, sum, terms, factors: &[], grid });
+    /// [`NARROW_TERMS`](crate::neighbours::NARROW_TERMS), and to zero where it is not `wanted`. Returns its checksum.
+    pub fn sum(self, sum: &mut [i32], terms: Range<usize>, grid: Grid, wanted: Wanted) -> i64 {
+        self.sum_with(Isa::chosen(), sum, terms, grid, wanted)
+    }
+
+    #[inline(always)]
+    fn sum_with(self, isa: Isa, sum: &mut [i32], terms: Range<usize>, grid: Grid, wanted: Wanted) -> i64 {
+        let finished = &mut Finished { wanted, ..Finished::default() };
+        isa.run_integers(Gather::<false> { sources: self, sum, terms, factors: &[], grid, finished });
+        if finished.columns == sum.len() {
+            return finished.checksum;
+        }
+        wanted.inspect(|bits| signs::keep(sum, bits));
+        checksum::narrow(sum)
     }
 }
 
@@ -82,23 +95,27 @@ impl Terms<'_> {
     /// Adds these terms of the matrix `rows` to `sum`.
     pub fn add_to(self, sum: &mut [i32], rows: &[f32], grid: Grid) {
         let (sources, factors) = (Sources { rows, list: self.0.sources }, self.0.factors);
-        Isa::chosen().run_integers(Gather::<true> {
-            sources,
-            sum,
-            terms: 0..sources.list.len(),
-            factors,
-            grid,
-        });
+        let (terms, finished) = (0..sources.list.len(), &mut Finished::default());
+        Isa::chosen().run_integers(Gather::<true> { sources, sum, terms, factors, grid, finished });
     }
 }
 
 /// With `SCALED` it adds to the sum, and each term has a factor for each equal group of columns.
-struct Gather<'a, const SCALED: bool> {
+struct Gather<'a, 'w, const SCALED: bool> {
     sources: Sources<'a>,
     sum: &'a mut [i32],
     terms: Range<usize>,
     factors: &'a [f32],
     grid: Grid,
+    finished: &'a mut Finished<'w>,
+}
+
+/// The columns whose sums fitted 16 bits, as most do. They were masked and checksummed while still in registers.
+#[derive(Default)]
+struct Finished<'w> {
+    wanted: Wanted<'w>,
+    columns: usize,
+    checksum: i64,
 }
 
 /// The columns that are being summed.
@@ -109,7 +126,7 @@ struct Span {
     groups: usize,
 }
 
-impl<'a, const SCALED: bool> Gather<'a, SCALED> {
+impl<'a, const SCALED: bool> Gather<'a, '_, SCALED> {
     /// A term's entries from the span on, and what a step of them is worth.
     #[inline(always)]
     fn term(&self, term: usize, span: Span) -> (&'a [i8], f32) {
@@ -140,10 +157,7 @@ impl<'a, const SCALED: bool> Gather<'a, SCALED> {
         let out = self.sum[span.column..][..columns].as_mut_ptr();
         // SAFETY: every pointer that is read or written comes from a slice of `columns` entries.
         unsafe {
-            if !SCALED {
-                (0..WIDE).for_each(|i| V::splat(0.0).store(out.add(i * V::LANES).cast()));
-            }
-            while next < self.terms.end {
+            loop {
                 let (mut sums, mut room, first) = ([V::splat(0.0); N], SHORT_ROOM, next);
                 while next < self.terms.end {
                     let (entries, worth) = self.term(next, span);
@@ -160,16 +174,43 @@ impl<'a, const SCALED: bool> Gather<'a, SCALED> {
                     }
                     next += 1;
                 }
-                if next == first {
-                    self.add_wide::<V, WIDE>(next, span);
+                let is_new = !SCALED && first == self.terms.start;
+                if is_new && next == self.terms.end {
+                    self.finish(sums, span);
                     break;
                 }
                 for (i, sum) in sums.iter().enumerate() {
-                    sum.add_shorts_to(out.add(2 * i * V::LANES));
+                    sum.put_shorts(out.add(2 * i * V::LANES), !is_new);
+                }
+                if next == self.terms.end {
+                    break;
+                } else if next == first {
+                    self.add_wide::<V, WIDE>(next, span);
+                    break;
                 }
             }
         }
         span.column + columns
+    }
+
+    /// Writes a span's complete sums.
+    #[inline(always)]
+    fn finish<V: Integers, const N: usize>(&mut self, sums: [V; N], span: Span) {
+        let out = self.sum[span.column..][..2 * N * V::LANES].as_mut_ptr();
+        // SAFETY: `out` has room for all of them.
+        unsafe {
+            let mut total = V::splat(0.0);
+            for (i, mut sum) in sums.into_iter().enumerate() {
+                if let Some(bits) = self.finished.wanted {
+                    let column = span.column + 2 * i * V::LANES;
+                    sum = sum.keep_shorts(bits[column / 32] >> (column % 32));
+                }
+                sum.put_shorts(out.add(2 * i * V::LANES), false);
+                total = total.add_pairs(sum);
+            }
+            self.finished.checksum += i64::from(total.total());
+        }
+        self.finished.columns += 2 * N * V::LANES;
     }
 
     /// Adds the terms from `first` on, in `N` registers of 32-bit lanes.
@@ -200,7 +241,7 @@ impl<'a, const SCALED: bool> Gather<'a, SCALED> {
     }
 }
 
-impl<const SCALED: bool> IntegerKernel for Gather<'_, SCALED> {
+impl<const SCALED: bool> IntegerKernel for Gather<'_, '_, SCALED> {
     #[inline(always)]
     fn run<V: Integers>(mut self) {
         let groups = if SCALED { self.factors.len() / self.terms.len() } else { 1 };
@@ -259,10 +300,25 @@ mod tests {
                     Vec::from_iter((0..width).map(|c| (0..63).map(|t| term(t, c)).sum::<i32>()))
                 };
                 let (sources, sum) = (Sources { rows: &rows, list: &list }, &mut vec![-1; width]);
-                isa.run_integers(Gather::<false> { sources, sum, terms: 0..63, factors: &[], grid });
-                assert_eq!(*sum, plain(&|_, _| 1.0), "{isa:?} {grid:?}");
+                let wanted = Vec::from_iter(factors.iter().map(|x| x.to_bits()));
+                for (count, wanted) in [(63, None), (63, Some(&wanted[..])), (2, Some(&wanted)), (0, None)] {
+                    let counts = |t, c: usize| {
+                        t < count && wanted.is_none_or(|bits| bits[c / 32] >> (c % 32) & 1 == 1)
+                    };
+                    let check = sources.sum_with(isa, sum, 0..count, grid, wanted);
+                    assert_eq!(*sum, plain(&|t, c| f32::from(counts(t, c))), "{isa:?} {grid:?}");
+                    assert_eq!(check, checksum::narrow(sum));
+                }
+                let finished = &mut Finished::default();
                 sum.fill(0);
-                isa.run_integers(Gather::<true> { sources, sum, terms: 0..63, factors: &factors, grid });
+                isa.run_integers(Gather::<true> {
+                    sources,
+                    sum,
+                    terms: 0..63,
+                    factors: &factors,
+                    grid,
+                    finished,
+                });
                 assert_eq!(*sum, plain(&|t, c| factors[t * groups + c / channels]), "{isa:?} {grid:?}");
             }
         }
@@ -276,7 +332,7 @@ mod tests {
             let (mut row, mut sum) = ([0.0; row_words(32)], [0; 32]);
             quantize(&mut row, &[peak; 32], 32);
             let grid = Grid::holding(bound(parts(&row).1)).for_bytes(1 << bits);
-            Sources { rows: &row, list: &[0; 63] }.sum(&mut sum, 0..63, grid);
+            Sources { rows: &row, list: &[0; 63] }.sum(&mut sum, 0..63, grid, None);
             assert!((sum[0] as f32 * grid.unit() / peak - 63.0).abs() < 0.5, "{peak} {bits}");
         }
     }

@@ -20,8 +20,14 @@ pub(super) trait Integers: Vector {
     unsafe fn load_bytes(from: *const i8) -> Self;
     /// Adds `round(byte * 2^shift * fraction / 2^15)` to each 16-bit lane. Ties go up.
     unsafe fn add_short_terms(self, bytes: *const i8, shift: u32, fraction: i16) -> Self;
-    /// Adds its 16-bit lanes to as many sums.
-    unsafe fn add_shorts_to(self, sums: *mut i32);
+    /// Writes its 16-bit lanes to as many sums, or with `add` adds them.
+    unsafe fn put_shorts(self, sums: *mut i32, add: bool);
+    /// Zeroes the 16-bit lanes whose bit is clear.
+    unsafe fn keep_shorts(self, bits: u32) -> Self;
+    /// Adds to each 32-bit lane its two 16-bit lanes in `shorts`.
+    unsafe fn add_pairs(self, shorts: Self) -> Self;
+    /// The sum of its 32-bit lanes.
+    unsafe fn total(self) -> i32;
 }
 
 /// Work that is compiled once for each set of integer instructions. `run` must be `#[inline(always)]`.
@@ -77,10 +83,25 @@ impl Integers for Plain {
         Self(bytemuck::cast(sums))
     }
     #[inline(always)]
-    unsafe fn add_shorts_to(self, sums: *mut i32) {
+    unsafe fn put_shorts(self, sums: *mut i32, add: bool) {
         let (sums, shorts): (_, [i16; 8]) =
             (unsafe { &mut *sums.cast::<[i32; 8]>() }, bytemuck::cast(self.0));
-        sums.iter_mut().zip(shorts).for_each(|(sum, short)| *sum = sum.wrapping_add(short.into()));
+        *sums = std::array::from_fn(|i| i32::from(shorts[i]).wrapping_add(if add { sums[i] } else { 0 }));
+    }
+    #[inline(always)]
+    unsafe fn keep_shorts(self, bits: u32) -> Self {
+        let shorts: [i16; 8] = bytemuck::cast(self.0);
+        Self(bytemuck::cast::<[i16; 8], _>(std::array::from_fn(|i| shorts[i] * (bits >> i & 1) as i16)))
+    }
+    #[inline(always)]
+    unsafe fn add_pairs(self, shorts: Self) -> Self {
+        let (sums, pairs): ([i32; 4], [[i16; 2]; 4]) = (bytemuck::cast(self.0), bytemuck::cast(shorts.0));
+        let add = |i: usize| sums[i] + i32::from(pairs[i][0]) + i32::from(pairs[i][1]);
+        Self(bytemuck::cast::<[i32; 4], _>(std::array::from_fn(add)))
+    }
+    #[inline(always)]
+    unsafe fn total(self) -> i32 {
+        bytemuck::cast::<_, [i32; 4]>(self.0).iter().sum()
     }
 }
 
@@ -132,15 +153,30 @@ mod x86 {
             }
         }
         #[inline(always)]
-        unsafe fn add_shorts_to(self, sums: *mut i32) {
+        unsafe fn put_shorts(self, sums: *mut i32, add: bool) {
             unsafe {
                 let shorts = _mm512_castps_si512(self);
                 let (low, high) = (_mm512_castsi512_si256(shorts), _mm512_extracti64x4_epi64::<1>(shorts));
                 for (sums, half) in [(sums.cast(), low), (sums.add(16).cast(), high)] {
-                    let total = _mm512_add_epi32(_mm512_loadu_si512(sums), _mm512_cvtepi16_epi32(half));
-                    _mm512_storeu_si512(sums, total);
+                    let before = if add { _mm512_loadu_si512(sums) } else { _mm512_setzero_si512() };
+                    _mm512_storeu_si512(sums, _mm512_add_epi32(before, _mm512_cvtepi16_epi32(half)));
                 }
             }
+        }
+        #[inline(always)]
+        unsafe fn keep_shorts(self, bits: u32) -> Self {
+            unsafe { _mm512_castsi512_ps(_mm512_maskz_mov_epi16(bits, _mm512_castps_si512(self))) }
+        }
+        #[inline(always)]
+        unsafe fn add_pairs(self, shorts: Self) -> Self {
+            unsafe {
+                let pairs = _mm512_madd_epi16(_mm512_castps_si512(shorts), _mm512_set1_epi16(1));
+                _mm512_castsi512_ps(_mm512_add_epi32(_mm512_castps_si512(self), pairs))
+            }
+        }
+        #[inline(always)]
+        unsafe fn total(self) -> i32 {
+            unsafe { _mm512_reduce_add_epi32(_mm512_castps_si512(self)) }
         }
     }
 
@@ -179,15 +215,34 @@ mod x86 {
             }
         }
         #[inline(always)]
-        unsafe fn add_shorts_to(self, sums: *mut i32) {
+        unsafe fn put_shorts(self, sums: *mut i32, add: bool) {
             unsafe {
                 let shorts = _mm256_castps_si256(self);
                 let (low, high) = (_mm256_castsi256_si128(shorts), _mm256_extracti128_si256::<1>(shorts));
                 for (sums, half) in [(sums.cast(), low), (sums.add(8).cast(), high)] {
-                    let total = _mm256_add_epi32(_mm256_loadu_si256(sums), _mm256_cvtepi16_epi32(half));
-                    _mm256_storeu_si256(sums, total);
+                    let before = if add { _mm256_loadu_si256(sums) } else { _mm256_setzero_si256() };
+                    _mm256_storeu_si256(sums, _mm256_add_epi32(before, _mm256_cvtepi16_epi32(half)));
                 }
             }
+        }
+        #[inline(always)]
+        unsafe fn keep_shorts(self, bits: u32) -> Self {
+            unsafe {
+                let own = _mm256_loadu_si256(std::array::from_fn::<u16, 16, _>(|i| 1 << i).as_ptr().cast());
+                let kept = _mm256_cmpeq_epi16(_mm256_and_si256(_mm256_set1_epi16(bits as i16), own), own);
+                _mm256_and_ps(self, _mm256_castsi256_ps(kept))
+            }
+        }
+        #[inline(always)]
+        unsafe fn add_pairs(self, shorts: Self) -> Self {
+            unsafe {
+                let pairs = _mm256_madd_epi16(_mm256_castps_si256(shorts), _mm256_set1_epi16(1));
+                _mm256_castsi256_ps(_mm256_add_epi32(_mm256_castps_si256(self), pairs))
+            }
+        }
+        #[inline(always)]
+        unsafe fn total(self) -> i32 {
+            unsafe { std::mem::transmute::<_, [i32; 8]>(self) }.iter().sum()
         }
     }
 }

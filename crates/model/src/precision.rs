@@ -7,6 +7,7 @@
 use stratum_kernels::int8;
 
 use crate::balance::{balanced, magnified};
+use crate::messages::Attention;
 use crate::ops::{Node, Op, Unary, Value};
 
 /// Narrower values are degrees, scores and statistics. They cost little, and many are divided by.
@@ -54,14 +55,20 @@ impl Types {
 
 /// Gives 8-bit types to a tape whose first `forward` nodes are the model's.
 pub(crate) fn choose_int8(nodes: &mut [Node], forward: usize, embedding: Value) {
-    let head = nodes[forward - 1].layer;
-    let mut learned: Vec<bool> = Vec::with_capacity(nodes.len());
+    let (head, learned) = (nodes[forward - 1].layer, learned(nodes));
+    // A dataset's own columns may be in any units, and the head's results are what users get.
+    let may_round = |node: &Node| node.layer != head && node.inputs.first().is_some_and(|x| learned[x.0]);
     for at in 0..nodes.len() {
-        let node = &nodes[at];
-        learned.push(node.op.parameter().is_some() || node.inputs.iter().any(|input| learned[input.0]));
-        // A dataset's own columns may be in any units, and the head's results are what users get.
-        let may = node.layer != head && node.inputs.first().is_some_and(|x| learned[x.0]);
-        nodes[at].types.operand = Type::int8_if(may && takes_bytes(node, nodes));
+        nodes[at].types.operand = Type::int8_if(may_round(&nodes[at]) && is_wide_product(&nodes[at], nodes));
+    }
+
+    let for_products = only_for_products(nodes);
+    for (node, &for_products) in nodes.iter_mut().zip(&for_products) {
+        let may = may_round(node) && node.width >= LEAST_COLUMNS;
+        if let Op::Aggregate(edges) | Op::Attend(Attention { edges, .. }) = &mut node.op {
+            edges.column_scales &= !(may && for_products);
+            node.types.operand = Type::int8_if(may && !edges.column_scales);
+        }
     }
 
     let (mut is_stored, mut read_as_floats) = (vec![false; nodes.len()], vec![false; nodes.len()]);
@@ -71,29 +78,52 @@ pub(crate) fn choose_int8(nodes: &mut [Node], forward: usize, embedding: Value) 
             read_as_floats[input] |= node.types.input(position) == Type::Float32;
         }
     }
-    let (balanced, magnified, residual) =
-        (balanced(nodes), magnified(nodes), residual(nodes, forward, &learned));
+    let (balanced, magnified) = (balanced(nodes), magnified(nodes));
+    let residual = residual(nodes, forward, &learned);
     for (at, node) in nodes.iter_mut().enumerate() {
         let is_sum = matches!(node.op, Op::Aggregate(_)) && node.types.operand == Type::Int8;
-        let bears_it =
-            node.width >= LEAST_COLUMNS && may_be_rounded(&node.op) && balanced[at] && !magnified[at];
+        let is_even = may_be_rounded(&node.op) && balanced[at] && !magnified[at];
+        let bears_it = node.width >= LEAST_COLUMNS && (is_even || for_products[at] && node.op.is_row_wise());
         let pays = is_sum || is_stored[at] && (!read_as_floats[at] || bears_it && !residual[at]);
         node.types.result = Type::int8_if(pays && learned[at] && node.layer != head && at != embedding.0);
     }
 }
 
-/// Whether an operation has an integer form, and is wide enough for it.
-fn takes_bytes(node: &Node, nodes: &[Node]) -> bool {
+/// For each value, whether it depends on a parameter.
+fn learned(nodes: &[Node]) -> Vec<bool> {
+    let mut learned: Vec<bool> = Vec::with_capacity(nodes.len());
+    for node in nodes {
+        learned.push(node.op.parameter().is_some() || node.inputs.iter().any(|input| learned[input.0]));
+    }
+    learned
+}
+
+fn is_wide_product(node: &Node, nodes: &[Node]) -> bool {
     let width = |position: usize| nodes[node.inputs[position].0].width;
     let suits = |width| (LEAST_COLUMNS..=int8::MOST_INNER).contains(&width);
     match node.op {
         Op::MatMul { .. } => suits(width(0)) && suits(node.width),
         Op::MatrixGradient { .. } => suits(width(0)) && suits(width(1)),
-        Op::Aggregate(_) | Op::Attend(_) => {
-            suits(node.width) && node.op.edges().is_some_and(|it| !it.column_scales)
-        }
         _ => false,
     }
+}
+
+/// For each value, whether it only goes on to 8-bit products, with all of a row's columns treated alike on the way.
+/// Its small columns will then be rounded anyway, however far apart they are.
+fn only_for_products(nodes: &[Node]) -> Vec<bool> {
+    let mut only = vec![true; nodes.len()];
+    for (at, node) in nodes.iter().enumerate().rev() {
+        for (position, input) in node.inputs.iter().enumerate() {
+            only[input.0] &= match node.op {
+                Op::MatMul { .. } | Op::MatrixGradient { .. } => node.types.input(position) == Type::Int8,
+                Op::Combine(_) | Op::Bias(_) | Op::Concat | Op::Map(Unary::Shift(_)) => only[at],
+                Op::Aggregate(_) | Op::Gate(_) | Op::Dropout { .. } => only[at] && position == 0,
+                Op::Multiply => only[at] && position == 0 && nodes[node.inputs[1].0].width == 1,
+                _ => false,
+            };
+        }
+    }
+    only
 }
 
 /// Attention's sums are not among these, as each head's is still to be divided by a total of its own.
@@ -176,6 +206,17 @@ mod tests {
         });
         assert_eq!(handed_on(&tape, 3), [Type::Float32; 2]);
         assert!(tape.nodes.iter().all(|node| !node.op.crosses_edges() || node.types.operand == Type::Int8));
+    }
+
+    #[test]
+    fn a_sum_that_a_product_would_round_anyway_is_of_bytes() {
+        let tape = stack(|net, x| {
+            let x = net.map(Unary::Exp, x);
+            let sum = net.aggregate(x, Edges::default());
+            net.linear(sum, "", 32)
+        });
+        let mut sums = tape.nodes[..tape.forward].iter().filter(|node| node.op.crosses_edges());
+        assert!(sums.all(|sum| sum.types.operand == Type::Int8 && sum.grids_a_row() == 1));
     }
 
     #[test]

@@ -81,6 +81,7 @@ mod tests {
         let (mut net, map) = (Builder::default(), |net: &mut Builder, x: Value, it: Option<Unary>| {
             it.map_or(x, |function| net.map(function, x))
         });
+        net.begin_layer("encoder");
         let x = net.push(Op::Features, &[], 8);
         let x = net.linear(x, "first.", 8);
         let x = map(&mut net, x, before);

@@ -242,7 +242,7 @@ mod x86 {
         }
         #[inline(always)]
         unsafe fn total(self) -> i32 {
-            unsafe { std::mem::transmute::<_, [i32; 8]>(self) }.iter().sum()
+            unsafe { std::mem::transmute::<Self, [i32; 8]>(self) }.iter().sum()
         }
     }
 }

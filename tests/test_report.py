@@ -124,7 +124,7 @@ def test_the_live_page_follows_a_stall_to_its_end(lab, page):
 
 def test_a_bare_log_makes_a_page_and_its_words_stay_words(lab, page):
     reason = "</script><script>throw Error('it ran')</script><b>/*data*/</b>"
-    stall = {"cause": "node", "unreachable": [], "machines": [], "reason": reason}
+    stall = {"cause": "process", "unreachable": [], "machines": [], "reason": reason}
     run = lab.fresh("run")
     run.mkdir()
     assert "holds no run" in lab.stratum("report", run, code=2).stderr

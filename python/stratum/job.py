@@ -151,17 +151,18 @@ class Job:
         on_epoch: Callable[[Epoch], object] | None = None,
         on_stall: Callable[[Stall], object] | None = None,
         redo_lost_epochs: bool = False,
+        new_etcd: bool = False,
     ) -> Run:
         """Trains on the cluster, or resumes the run if it exists.
 
         `on_epoch` is called for each epoch once it is saved, while training goes on, and may raise
         `StopTraining`. If every copy of the latest epoch is bad, this raises unless
-        `redo_lost_epochs` allows going back. It also lets a run go on that has lost most of its
-        machines for good. The job file is left beside the run as `<run>.toml`, unless one of your
-        own is there.
+        `redo_lost_epochs` allows going back. `new_etcd` lets a run go on that has lost most of
+        etcd's members for good. The job file is left beside the run as `<run>.toml`, unless one of
+        your own is there.
         """
         watcher = Watcher(self.training.epochs, progress, on_epoch, on_stall)
-        options = flags({"redo_lost_epochs": redo_lost_epochs})
+        options = flags({"redo_lost_epochs": redo_lost_epochs, "new_etcd": new_etcd})
         with drafted(self._writer(), Path(self.run)) as (job_file, on_poll):
             watcher.follow(Path(self.run), on_poll, "train", job_file, *options)
         return self.open()

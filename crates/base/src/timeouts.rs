@@ -20,3 +20,33 @@ pub const HANDSHAKE: Duration = Duration::from_secs(10);
 
 /// How often a waiting thread checks that there is still something to wait for.
 pub const POLL: Duration = Duration::from_millis(50);
+
+/// The time within which a stall must be reported. Silences that fall within it add up.
+pub const STALL_DEADLINE: Duration = Duration::from_secs(10);
+
+/// The least default of `replace_after_seconds`. A run whose epochs take longer waits for the length of one.
+pub const REPLACE_AFTER: Duration = Duration::from_secs(20);
+
+/// How long one member of etcd may take to answer, before the next is asked.
+pub const ETCD_REQUEST: Duration = Duration::from_secs(1);
+
+/// How long a run that has just been submitted may take to start etcd and elect a coordinator.
+pub const FIRST_ELECTION: Duration = Duration::from_secs(30);
+
+/// How long a machine may take over an answer that needs no work.
+pub const PROMPT: Duration = Duration::from_secs(3);
+
+/// How long an idle connection for queries is used again.
+pub const IDLE_CONNECTION: Duration = Duration::from_secs(15);
+
+/// The longest rest between two readings of stored checkpoints, by which rot is found.
+pub const SCRUB_REST: Duration = Duration::from_secs(5);
+
+/// How long a machine may take to read its checkpoints through, when it starts and when it is given back.
+pub const STORE_SCAN: Duration = Duration::from_secs(120);
+
+/// How often Slurm's controller is asked, which serves a whole site. It is also the first pause after a failure.
+pub const SCHEDULER_POLL: Duration = Duration::from_secs(3);
+
+/// How long a scheduler may take to give machines back, and the longest pause before it is tried again.
+pub const SCHEDULER_PATIENCE: Duration = Duration::from_secs(60);

@@ -11,7 +11,7 @@ use stratum_base::{lock, say};
 use stratum_cluster::submit::{News, User};
 use stratum_job::TrainingSpec;
 use stratum_planner::{Forecast, duration};
-use stratum_protocol::narrator::Event;
+use stratum_protocol::monitor::Event;
 use stratum_protocol::{Ledger, Record, Scores, listed};
 
 use crate::output::print;
@@ -60,16 +60,19 @@ impl Progress {
                 lock(&self.recent).forecast.restarted();
                 self.say(&prediction.headline());
             }
-            News::Story(Event::Saved(record)) => self.saved(record),
-            News::Story(Event::Resumed(epoch)) => self.say(&format!("resumed after epoch {epoch}")),
-            News::Story(Event::Stalled(stall)) => self.say(&match stall.unreachable.len() {
+            News::Event(Event::Saved(record)) => self.saved(record),
+            News::Event(Event::Resumed(epoch)) => self.say(&format!("resumed after epoch {epoch}")),
+            News::Event(Event::Stalled(stall)) => self.say(&match stall.unreachable.len() {
                 0 => format!("stalled: {}", stall.reason),
                 1..=MOST_NODES_NAMED => {
                     format!("stalled: {} (unreachable nodes: {})", stall.reason, listed(&stall.unreachable))
                 }
                 many => format!("stalled: {} ({many} unreachable nodes)", stall.reason),
             }),
-            News::Story(Event::Finished(_) | Event::Failed(_)) => {}
+            News::Event(Event::Repaired(epoch, machine)) => {
+                self.say(&format!("machine {machine} has restored its copy of epoch {epoch}"))
+            }
+            News::Event(Event::Finished(_) | Event::Failed(_)) => {}
         }
     }
 

@@ -14,9 +14,9 @@ use stratum_model::{Model, shard};
 use stratum_plan::Plan;
 use stratum_planner::Resources;
 use stratum_protocol::store::Checksum;
-use stratum_protocol::{Ballot, Goal, Machine, Order, Training};
+use stratum_protocol::{AssignmentId, Goal, Machine, RunSpec, Training};
 
-const DEFAULT_REPLACE_AFTER_SECONDS: u64 = 20;
+use crate::etcd::Cluster;
 
 /// What is trained, apart from where.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -31,11 +31,12 @@ pub struct Subject {
     pub initial: Option<Checksum>,
 }
 
-/// A job, planned and addressed to machines. Agents pass on the one with the highest order.
+/// A job, planned and addressed to machines. Agents pass on the one with the highest id.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Assignment {
     /// The part that the protocol acts on.
-    pub order: Order,
+    #[serde(alias = "order")]
+    pub spec: RunSpec,
     /// What is trained.
     pub subject: Subject,
     /// How it is split.
@@ -44,6 +45,9 @@ pub struct Assignment {
     pub resources: Resources,
     /// Whether a prediction stops before the head.
     pub embeddings: bool,
+    /// The bundled etcd. The run's folder forgets it once the run has ended, and the next command founds another.
+    #[serde(default)]
+    pub etcd: Option<Cluster>,
 }
 
 /// The protocol's view of a job's `[training]` table.
@@ -143,7 +147,7 @@ fn differences(key: &str, before: &Value, now: &Value, changes: &mut Vec<String>
 }
 
 impl Assignment {
-    /// Gives each of the plan's machines a slot. The order's id and what has been reported are left to fill in.
+    /// Gives each of the plan's machines a slot. The id, etcd and what has been reported are left to fill in.
     pub fn new(subject: Subject, plan: Plan, resources: Resources, goal: Goal) -> Self {
         let nodes_on = |index| {
             let cells = (0..).zip(&plan.cells).filter(move |(_, cell)| cell.machine == index);
@@ -159,10 +163,8 @@ impl Assignment {
         let others =
             machines.split_off(slots.min(machines.len())).into_iter().map(|(name, _)| name).collect();
         let (machines, slots) = machines.into_iter().unzip();
-        let replace_after =
-            subject.job.cluster.replace_after_seconds.unwrap_or(DEFAULT_REPLACE_AFTER_SECONDS);
-        let order = Order {
-            id: Ballot::default(),
+        let spec = RunSpec {
+            id: AssignmentId::default(),
             goal,
             copies,
             stages: plan.stages(),
@@ -170,15 +172,15 @@ impl Assignment {
             machines,
             others,
             reported: None,
-            replace_after: Duration::from_secs(replace_after),
-            recent_records: stratum_protocol::Ledger::RECENT,
+            replace_after: subject.job.cluster.replace_after_seconds.map(Duration::from_secs),
+            site_etcd: subject.job.cluster.etcd.is_some(),
         };
-        Self { order, subject, plan, resources, embeddings: false }
+        Self { spec, subject, plan, resources, embeddings: false, etcd: None }
     }
 
-    /// Hands each slot to the machine that `lineup` has in it, for an order that follows this one.
-    pub fn readdress(&mut self, lineup: &[Machine]) {
-        let swaps: Vec<_> = self.order.machines.iter().zip(lineup).filter(|(was, is)| was != is).collect();
+    /// Hands each slot to the machine that `placement` has in it, for an assignment that follows this one.
+    pub fn readdress(&mut self, placement: &[Machine]) {
+        let swaps: Vec<_> = self.spec.machines.iter().zip(placement).filter(|(was, is)| was != is).collect();
         for machine in &mut self.resources.machines {
             let other = swaps.iter().find_map(|&(was, is)| match &*machine.name {
                 name if name == was.as_str() => Some(is),
@@ -186,6 +188,6 @@ impl Assignment {
             });
             machine.name = other.map_or(machine.name.clone(), Machine::to_string);
         }
-        self.order.machines = lineup.to_vec();
+        self.spec.machines = placement.to_vec();
     }
 }

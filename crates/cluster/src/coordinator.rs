@@ -1,95 +1,82 @@
-//! The coordinator's process. The elected agent starts it, briefs it on stdin, and kills it when its lease ends.
+//! The coordinator's process. The elected agent starts it, briefs it on stdin, and kills it when it is deposed.
 
 use std::collections::BTreeMap;
 use std::io::{BufRead, stdin};
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::mpsc::{self, Sender};
+use std::sync::mpsc;
 
 use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use stratum_protocol::coordinator::{Answer, Request};
-use stratum_protocol::{Coordinator, Machine, Order};
+use stratum_protocol::{Coordinator, RunSpec};
 use stratum_wire::{Credentials, Listener};
 
-use crate::etcd::{Etcd, Target, carry_out};
-use crate::net::{Caller, Contact, Letter, Mail, Post, Role, open_office, secured};
+use crate::etcd::{Etcd, Leader, Target, carry_out};
+use crate::net::{Caller, Contact, Message, Received, Sender, Server, secured};
 use crate::process::{Clock, Pulse, background, exit_on_panic, gather};
 
-/// The first line of a coordinator's stdin.
+/// The first line of a coordinator's stdin. Every later line is a [`Target`], which says where etcd is now.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Briefing {
-    pub order: Order,
-    pub machine: Machine,
-    /// The value of etcd's `leader` key, for as long as this coordinator may claim generations.
-    pub mandate: String,
+    pub spec: RunSpec,
+    /// The value of etcd's `leader` key, for as long as this coordinator may decide anything.
+    pub leader: Leader,
     pub credentials: PathBuf,
     pub bind: SocketAddr,
-    pub address: SocketAddr,
-}
-
-/// Every later line: where the agents and etcd are now.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Directions {
-    pub agents: BTreeMap<Machine, Contact>,
-    pub etcd: Target,
 }
 
 enum Input {
-    Mail(Mail),
-    Directions(Directions),
+    Message(Received),
+    Etcd(Target),
     Answer(Answer),
     Dismissed,
 }
 
-/// Coordinates until stdin closes, or it wakes from a long pause.
+/// Coordinates until stdin closes.
 pub fn run() -> Result<()> {
     exit_on_panic();
-    let (briefing, mut directions): (Briefing, Directions) =
-        read_line().zip(read_line()).context("no briefing on stdin")?;
-    let security = secured(&Credentials::load(&briefing.credentials)?);
-    let (sender, inputs) = mpsc::channel();
-    let (mail, agent) = (sender.clone(), sender.clone());
-    let listener = Listener::bind(briefing.bind, security.clone())?;
+    let (Briefing { spec, leader, credentials, bind }, mut etcd) =
+        read_line().zip(read_line::<Target>()).context("no briefing on stdin")?;
+    let security = secured(&Credentials::load(&credentials)?);
+    let (input, inputs) = mpsc::channel();
+    let (from_agents, from_stdin) = (input.clone(), input.clone());
+    let deliver = move |message| drop(from_agents.send(Input::Message(message)));
     let no_queries = |_| Err(std::io::ErrorKind::Unsupported.into());
-    let _office = open_office(listener, move |letter| drop(mail.send(Input::Mail(letter))), no_queries);
-    background("directions", move || {
-        let lines = std::iter::from_fn(read_line).map(Input::Directions);
-        lines.chain([Input::Dismissed]).for_each(|input| drop(agent.send(input)));
+    let _server = Server::start(Listener::bind(bind, security.clone())?, deliver, no_queries);
+    background("stdin", move || {
+        let lines = std::iter::from_fn(read_line).map(Input::Etcd);
+        lines.chain([Input::Dismissed]).for_each(|line| drop(from_stdin.send(line)));
     });
-    let transactions = transact(briefing.mandate, sender);
-    let caller = Caller {
-        role: Role::Coordinator,
-        name: briefing.machine.clone(),
-        contact: Contact::new(briefing.address),
-    };
-    let (mut post, mut clock, mut pulse) = (Post::new(security, &caller), Clock::new(), Pulse::default());
-    let mut coordinator = Coordinator::new(clock.now(), briefing.machine, briefing.order, fastrand::u32(..));
-    while let Some(now) = clock.now_unless_overslept() {
+    let caller = Caller { name: leader.machine.clone(), contact: Contact::new(leader.coordinator.address) };
+    let (mut sender, mut clock, mut pulse) = (Sender::new(security, &caller), Clock::new(), Pulse::default());
+    let mut coordinator = Coordinator::new(clock.now(), caller.name, caller.contact.started, spec);
+    let (transactions, mut agents) = (transact(leader, input), BTreeMap::new());
+    loop {
+        let now = clock.now();
         if let Some(request) = coordinator.decide(now) {
-            let _ = transactions.send((directions.etcd.clone(), request));
+            let _ = transactions.send((etcd.clone(), request));
         }
-        for (machine, &contact) in &directions.agents {
-            post.publish(now, contact, Letter::Directive(coordinator.directive(machine)));
+        for (machine, directive) in coordinator.directives() {
+            sender.publish(now, agents[machine], Message::Directive(directive));
         }
-        post.sweep(now);
-        pulse.beat(now)?;
+        sender.sweep(now);
+        pulse.beat(now, stratum_base::timeouts::SILENCE)?;
         for input in gather(&inputs) {
             match input {
-                Input::Mail(Mail::Letter(from, letter)) => {
-                    if let Letter::Report(report) = *letter {
-                        coordinator.hear(clock.now(), &from.name, report);
+                Input::Message((from, message)) => {
+                    if let Message::Heartbeat(heartbeat) = *message {
+                        agents.insert(from.name.clone(), from.contact.address);
+                        coordinator.hear(clock.now(), &from.name, heartbeat);
                     }
                 }
-                Input::Mail(Mail::Closed(from)) => coordinator.lose(clock.now(), &from.name),
-                Input::Directions(new) => directions = new,
+                Input::Etcd(target) => etcd = target,
                 Input::Answer(answer) => coordinator.answer(clock.now(), answer),
                 Input::Dismissed => return Ok(()),
             }
         }
     }
-    Ok(())
 }
 
 fn read_line<T: DeserializeOwned>() -> Option<T> {
@@ -97,15 +84,13 @@ fn read_line<T: DeserializeOwned>() -> Option<T> {
 }
 
 /// Starts the thread that talks to etcd, so that a slow etcd never silences the coordinator.
-fn transact(mandate: String, answers: Sender<Input>) -> Sender<(Target, Request)> {
+fn transact(leader: Leader, answers: mpsc::Sender<Input>) -> mpsc::Sender<(Target, Request)> {
     let (sender, requests) = mpsc::channel::<(Target, Request)>();
     background("etcd", move || {
-        let mut etcd: Option<Etcd> = None;
+        let mut client = None;
         for (target, request) in requests {
-            etcd = etcd.filter(|etcd| *etcd.target() == target).or_else(|| Etcd::new(target).ok());
-            let answer =
-                etcd.as_mut().map_or(Answer::Unavailable, |etcd| carry_out(etcd, &mandate, &request));
-            let _ = answers.send(Input::Answer(answer));
+            let answer = Etcd::aim(&mut client, target).and_then(|etcd| carry_out(etcd, &leader, &request));
+            let _ = answers.send(Input::Answer(answer.unwrap_or(Answer::Failed)));
         }
     });
     sender

@@ -5,12 +5,12 @@ mod mirror;
 use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::num::NonZero;
-use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
-use rustix::fs::{Advice, major, minor};
+use rustix::fs::Advice;
 use stratum_base::{BadInput, private};
 use stratum_model::shard::Snapshot;
 use stratum_protocol::Record;
@@ -130,30 +130,6 @@ pub fn piece_at(file: &File, offset: u64) -> io::Result<Vec<u8>> {
     file.read_exact_at(&mut piece, offset).map(|()| piece)
 }
 
-/// The kernel's count of the sectors that a device has finished writing. Reading it never waits for the device.
-#[derive(Debug)]
-pub struct Odometer {
-    statistics: Option<PathBuf>,
-    sectors: Option<u64>,
-}
-
-impl Odometer {
-    /// For the device that holds `folder`. With no single one, as under NFS, it never moves.
-    pub fn under(folder: &Path) -> Self {
-        let statistics = |device| format!("/sys/dev/block/{}:{}/stat", major(device), minor(device)).into();
-        Self { statistics: folder.metadata().ok().map(|found| statistics(found.dev())), sectors: None }
-    }
-
-    /// Whether anything was written since the last call.
-    pub fn has_moved(&mut self) -> bool {
-        const SECTORS_WRITTEN: usize = 6;
-        let read =
-            |path| fs::read_to_string(path).ok()?.split_whitespace().nth(SECTORS_WRITTEN)?.parse().ok();
-        let before = std::mem::replace(&mut self.sectors, self.statistics.as_ref().and_then(read));
-        self.sectors > before
-    }
-}
-
 /// Removes a file or a folder, if it is there.
 pub fn remove(path: &Path) -> io::Result<()> {
     let removed = if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) };
@@ -263,19 +239,6 @@ mod tests {
         let unsyncable =
             |draft: &Path| Ok(remove(draft).and_then(|()| std::os::unix::fs::symlink("/dev/null", draft))?);
         assert!(replace_durably(&path, unsyncable).is_err() && !path.exists());
-        Ok(())
-    }
-
-    #[test]
-    fn a_device_moves_when_its_count_of_written_sectors_rises() -> io::Result<()> {
-        let file = tempfile::NamedTempFile::new()?;
-        let mut odometer = Odometer { statistics: Some(file.path().into()), sectors: None };
-        let mut moves = |read: u64, written: u64| {
-            fs::write(file.path(), format!("  1 0 {read} 3  9 0 {written} 4  1 7 7"))
-                .map(|()| odometer.has_moved())
-        };
-        moves(8, 16)?;
-        assert_eq!([moves(99, 16)?, moves(99, 24)?], [false, true]);
         Ok(())
     }
 

@@ -10,7 +10,7 @@ use std::sync::mpsc::{self, SyncSender};
 
 use serde::{Deserialize, Serialize};
 use stratum_base::NodeId;
-use stratum_protocol::narrator::Told;
+use stratum_protocol::monitor::Told;
 use stratum_protocol::{Epoch, Facts, Machine, Record, Scores, Stall};
 
 use crate::net::{Part, Service, Started};
@@ -42,6 +42,11 @@ pub enum Event {
     Stalled(Stall),
     Resumed {
         epoch: Epoch,
+    },
+    /// A machine has restored its bad or missing copy of an epoch.
+    CopyRepaired {
+        epoch: Epoch,
+        machine: Machine,
     },
     Finished {
         epoch: Epoch,
@@ -83,7 +88,7 @@ pub fn scores(scores: stratum_model::Scores) -> Scores {
 /// Where a log has got to.
 #[derive(Clone, Debug, Default)]
 pub struct Story {
-    /// For a narrator to go on from.
+    /// For a monitor to go on from.
     pub told: Told,
     /// What has been told of a stall that has not ended.
     pub stalls: Vec<Stall>,
@@ -123,6 +128,7 @@ impl Story {
                 self.processes.extend(place(event).map(|place| (place, event.clone())));
             }
             Event::EpochSaved { epoch, .. } => self.told.epoch = *epoch,
+            Event::CopyRepaired { .. } => {}
             Event::Stalled(stall) => self.stalls.push(stall.clone()),
             Event::Resumed { .. } => self.stalls.clear(),
             Event::Finished { .. } | Event::Stopped { .. } | Event::Failed { .. } => {

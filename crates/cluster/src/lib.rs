@@ -5,9 +5,9 @@
 //!
 //! ```text
 //! stratum train ── events.jsonl                      submit
-//!   ╎ order ↓   ↑ views
+//!   ╎ assignment ↓   ↑ heartbeats
 //! supervisor ── agent ─┬─ nodes                      agent       on each machine
-//!                      ├─ etcd member                etcd        on three
+//!                      ├─ etcd member                etcd        on three or five
 //!                      └─ coordinator                coordinator on the one that etcd elects
 //! ```
 

@@ -12,10 +12,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 use rustix::process::{self as unix, Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions};
 use serde::Serialize;
+use stratum_base::timeouts::{HEARTBEAT, POLL};
 use stratum_protocol::Time;
-
-/// How often a loop wakes when nothing happens.
-pub const TICK: Duration = Duration::from_millis(100);
 
 /// Threads here only wait and parse, and an agent's hundreds of them count against its cap.
 const STACK_BYTES: usize = 512 << 10;
@@ -48,9 +46,9 @@ pub fn exit_on_panic() {
     }));
 }
 
-/// Waits up to a [`TICK`] for input, and takes all that there is, so that a loop decides once for many inputs.
+/// Waits up to a [`POLL`] for input, and takes all that there is, so that a loop decides once for many inputs.
 pub fn gather<T>(inputs: &Receiver<T>) -> Vec<T> {
-    inputs.recv_timeout(TICK).into_iter().chain(inputs.try_iter().take(4096)).collect()
+    inputs.recv_timeout(POLL).into_iter().chain(inputs.try_iter().take(4096)).collect()
 }
 
 /// This host's own name.
@@ -111,11 +109,6 @@ impl Clock {
     /// Must be read more than once a second.
     pub fn now(&mut self) -> Time {
         self.lived.read(self.origin.elapsed())
-    }
-
-    /// See [`stratum_protocol::Clock::read_unless_overslept`].
-    pub fn now_unless_overslept(&mut self) -> Option<Time> {
-        self.lived.read_unless_overslept(self.origin.elapsed())
     }
 }
 
@@ -243,11 +236,11 @@ fn await_exit(pid: Pid, last_words: &str) -> Exit {
 pub struct Pulse(Time);
 
 impl Pulse {
-    /// Writes an empty line to stdout, if one is due.
-    pub fn beat(&mut self, now: Time) -> io::Result<()> {
+    /// Writes a line to stdout if one is due: the seconds for which the parent should wait for the next.
+    pub fn beat(&mut self, now: Time, patience: Duration) -> io::Result<()> {
         if now >= self.0 {
-            self.0 = now + stratum_protocol::HEARTBEAT;
-            writeln!(io::stdout())?;
+            self.0 = now + HEARTBEAT;
+            writeln!(io::stdout(), "{}", patience.as_secs())?;
         }
         Ok(())
     }

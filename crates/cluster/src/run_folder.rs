@@ -12,17 +12,19 @@
 //! machines/NAME/    an emulated machine's own folder, or the mirror of a Slurm machine's store
 //! slurm/            what the latest batch jobs were given
 //! roster.json       real machines' addresses
-//! lineup.json       which of them had the slots, when one last changed hands
+//! placement.json    which of them had the slots, when one last changed hands
+//! etcd/             the submitter's member of etcd, for a run on fewer than three machines
 //! kept/             the epochs that the run keeps, fetched from real machines before they go
 //! ```
 
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use stratum_base::timeouts::{POLL, PROMPT};
 use stratum_base::{BadInput, bad_input, private};
 use stratum_job::Job;
 use stratum_protocol::Machine;
@@ -31,7 +33,6 @@ use stratum_wire::Credentials;
 use crate::agent::ASSIGNMENT_FILE;
 use crate::assignment::Assignment;
 use crate::disk::{self, store_at};
-use crate::process::TICK;
 
 /// The log of events.
 pub const EVENTS: &str = "events.jsonl";
@@ -49,16 +50,14 @@ pub(crate) const ASSIGNMENT: &str = "assignment.json";
 pub(crate) const CREDENTIALS: &str = "credentials";
 pub(crate) const MACHINES: &str = "machines";
 pub(crate) const ROSTER: &str = "roster.json";
-pub(crate) const LINEUP: &str = "lineup.json";
+pub(crate) const PLACEMENT: &str = "placement.json";
+pub(crate) const ETCD: &str = "etcd";
 pub(crate) const KEPT: &str = "kept";
 pub(crate) const SLURM: &str = "slurm";
 const LOCK: &str = "lock";
 
 /// The one machine of a reference's folder.
 pub(crate) const REFERENCE_MACHINE: &str = "reference";
-
-/// A command that has just been stopped, or a `status`, lets go of the lock within this.
-const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A run's folder, which need not exist yet.
 #[derive(Clone, Debug)]
@@ -126,9 +125,7 @@ impl RunFolder {
         let started = Instant::now();
         loop {
             match file.try_lock() {
-                Err(TryLockError::WouldBlock) if started.elapsed() < LOCK_PATIENCE => {
-                    std::thread::sleep(TICK)
-                }
+                Err(TryLockError::WouldBlock) if started.elapsed() < PROMPT => std::thread::sleep(POLL),
                 Err(TryLockError::WouldBlock) => {
                     bail!(
                         "another `stratum` command is already running {}; wait for it, or stop it first",

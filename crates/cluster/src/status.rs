@@ -4,8 +4,8 @@ use anyhow::Result;
 use serde::Serialize;
 use stratum_base::NodeId;
 use stratum_job::{Job, Launcher};
-use stratum_protocol::narrator::Narrator;
-use stratum_protocol::{Epoch, Goal, Phase, Stall, View};
+use stratum_protocol::monitor::Monitor;
+use stratum_protocol::{Epoch, Goal, Heartbeat, Phase, Stall};
 
 use crate::archive::{Archive, PROMPT, Place};
 use crate::assignment::Assignment;
@@ -90,23 +90,26 @@ fn from_log(folder: &RunFolder, followed: bool) -> Result<Status> {
         (Some(Event::Failed { reason }), _) => {
             Status { state: State::Stopped, reason: Some(reason), ..status }
         }
-        (None, Some(latest)) if followed => {
-            let everyone = story.stalls.iter().flat_map(|stall| stall.unreachable.iter().copied());
-            status.stalled(latest.clone().naming(everyone))
-        }
+        (None, Some(latest)) if followed => status.stalled(latest.clone()),
         _ => status,
     })
 }
 
 fn from_agents(archive: &Archive, logged: &Status) -> Option<Status> {
-    let views = archive.ask_all::<View>(Query::View, PROMPT);
-    let (newest, _) = views.iter().max_by_key(|(_, view)| view.order)?;
-    let Assignment { order, subject, .. } = archive.assignment_of(newest)?;
+    let heartbeats = archive.ask_all::<Heartbeat>(Query::Heartbeat, PROMPT);
+    let (newest, _) = heartbeats.iter().max_by_key(|(_, heartbeat)| heartbeat.assignment)?;
+    let Assignment { spec, subject, .. } = archive.assignment_of(newest)?;
     // After a loss of power no agent remembers what was declared, but a record is only ever of a committed epoch.
-    let recorded = || views.values().filter_map(|view| view.synced.checked_sub(1)).max();
-    let epoch =
-        views.values().filter_map(|view| view.saved).max().or_else(recorded).unwrap_or(0).max(logged.epoch);
-    let (trains, epochs) = (matches!(order.goal, Goal::Train(_)), subject.job.training.epochs);
+    let recorded =
+        || heartbeats.values().filter_map(|heartbeat| heartbeat.stored.synced.checked_sub(1)).max();
+    let epoch = heartbeats
+        .values()
+        .filter_map(|heartbeat| heartbeat.saved)
+        .max()
+        .or_else(recorded)
+        .unwrap_or(0)
+        .max(logged.epoch);
+    let (trains, epochs) = (matches!(spec.goal, Goal::Train(_)), subject.job.training.epochs);
     let status = |state, reason| Status {
         state,
         epoch,
@@ -115,7 +118,7 @@ fn from_agents(archive: &Archive, logged: &Status) -> Option<Status> {
         reason,
         emulated: false,
     };
-    Some(match Narrator::glance(order, views) {
+    Some(match Monitor::snapshot(spec, heartbeats) {
         _ if !trains && (epoch >= epochs || logged.state == State::Finished) => status(State::Finished, None),
         _ if !trains => status(State::Stopped, None),
         (Phase::Finished, _) => status(State::Finished, None),

@@ -1,4 +1,5 @@
-//! Keeps one machine's agent alive: a dead one is started again, and a frozen one is killed first.
+//! Keeps one machine's agent alive: a dead one is started again, and one that stays frozen for as long as the run
+//! waits for a machine is killed first.
 //!
 //! An agent leads a process group with its nodes, its etcd member and its coordinator, and they go together.
 
@@ -11,18 +12,12 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use rustix::process::{self as unix, Pid, Signal, WaitOptions};
 use stratum_base::BadInput;
-use stratum_protocol::{SILENCE, Time};
+use stratum_base::timeouts::{HEARTBEAT, POLL};
+use stratum_protocol::Time;
 
 use crate::agent::Options;
-use crate::process::{Clock, Exit, Output, Process, TICK, executable, gather};
+use crate::process::{Clock, Exit, Output, Process, executable, gather};
 
-/// Longer than others wait, so that a frozen agent is reported as such before it is replaced.
-const FROZEN_AFTER: Duration = SILENCE.saturating_add(Duration::from_secs(2));
-
-/// An agent reads its newest copies through before its first sign of life, and its disk may be slow.
-const START_UP: Duration = Duration::from_secs(120);
-
-const RESTART_PAUSE: Duration = Duration::from_millis(500);
 const EXIT_CODE_OF_BAD_INPUT: i32 = 2;
 
 /// Runs agents one after another until `stop` is set, one is dismissed, or one finds its options wrong.
@@ -38,7 +33,7 @@ pub fn supervise(options: &Options, stop: &AtomicBool, note: &dyn Fn(String)) ->
             _ => note(format!("the agent in {} {}; starting it again", options.dir.display(), exit.how)),
         }
         last_complaint = exit.how;
-        std::thread::sleep(RESTART_PAUSE);
+        std::thread::sleep(HEARTBEAT);
     }
     Ok(())
 }
@@ -53,12 +48,15 @@ fn one_life(options: &Options, stop: &AtomicBool, note: &dyn Fn(String)) -> Resu
     let (sender, outputs) = mpsc::channel();
     let agent = Process::spawn(command, None, move |output| drop(sender.send(output)))
         .context("cannot start an agent")?;
-    let (mut clock, mut deadline) = (Clock::new(), Time::ZERO + START_UP);
+    // Before its first sign of life an agent may have to restore checkpoints, which takes any time.
+    let (mut clock, mut deadline) = (Clock::new(), Time::MAX);
     let exit = 'life: loop {
         for output in gather(&outputs) {
             match output {
-                Output::Line(line) if line.is_empty() => deadline = clock.now() + FROZEN_AFTER,
-                Output::Line(line) => note(line),
+                Output::Line(line) => match line.parse() {
+                    Ok(seconds) => deadline = clock.now() + Duration::from_secs(seconds),
+                    Err(_) => note(line),
+                },
                 Output::Exit(exit) => break 'life Some(exit),
             }
         }
@@ -78,7 +76,7 @@ fn end_group(agent: Process) {
     agent.end();
     while let Ok(reaped) = unix::waitpgid(group, WaitOptions::NOHANG) {
         if reaped.is_none() {
-            std::thread::sleep(TICK / 20);
+            std::thread::sleep(POLL / 10);
         }
     }
 }

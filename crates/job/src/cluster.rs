@@ -42,7 +42,8 @@ pub struct ClusterSpec {
     /// Whether tiles that only one real machine needs are also cached on a second, so that it can be replaced
     /// with the submitter gone. Left out: yes, unless the dataset is in a bucket.
     pub spare_tiles: Option<bool>,
-    /// How long a lost machine is waited for before a spare takes its place. Left out: 20.
+    /// How long a stall is waited out before what causes it is replaced. Left out: the length of the last epoch,
+    /// and at least 20.
     pub replace_after_seconds: Option<u64>,
     /// The `HOST:PORT` at which `stratum train` waits for agents. Left out: any port.
     pub listen: Option<String>,

@@ -1,44 +1,39 @@
-//! Every decision about saving, recovery, repair and retention, with no sockets, threads or clock.
+//! Every decision about checkpoints, stalls and recovery, with no sockets, threads or clock.
 //!
-//! Each part takes messages and the time, and returns work. Messages are whole states, not changes: an
-//! [`Agent`] says all that is true of its machine in a [`Report`], and the [`Coordinator`] says all that
-//! should be true of it in a [`Directive`]. So any message may be lost or repeated.
+//! Each part takes messages and the time, and returns work. Messages are whole states, not changes: an [`Agent`]
+//! says all that is true of its machine in a [`Heartbeat`], and the [`Coordinator`] says all that should be true of
+//! it in a [`Directive`]. So any message may be lost or repeated, and a new coordinator carries on where the last
+//! one was.
 //!
-//! The protocol leans on one fact: a job has one possible history. Any intact copy of an epoch is as good as
-//! any other, whichever generation or grid made it, and two ledgers can differ only in length.
+//! | to learn | read |
+//! |---|---|
+//! | when a run is stalled | `failure_detector.rs` |
+//! | how an epoch is committed | `coordinator/commit.rs` |
+//! | when nodes start again, and when a machine is replaced | `coordinator/generation.rs` |
+//! | what the user is told | `monitor.rs` |
 //!
-//! `docs/protocol.md` tells the whole story, and `stratum-simulation` runs this code through random faults.
+//! `docs/protocol.md` explains the design, and `stratum-simulation` runs this code through faults.
 
 pub mod agent;
-pub mod charter;
 mod clock;
 pub mod coordinator;
+pub mod etcd_members;
+mod failure_detector;
 mod ledger;
-mod lineup;
 mod message;
-pub mod narrator;
-mod order;
-mod presence;
+pub mod monitor;
+mod spec;
 mod stall;
 pub mod store;
-
-use std::time::Duration;
 
 pub use agent::Agent;
 pub use clock::Clock;
 pub use coordinator::Coordinator;
+pub use failure_detector::FailureDetector;
 pub use ledger::{Facts, Ledger, Record, Scores};
-pub use lineup::Lineup;
 pub use message::*;
-pub use order::{Ballot, Epoch, Goal, Machine, Order, Training};
-pub use presence::Presence;
+pub use spec::{AssignmentId, Epoch, Goal, Machine, RunSpec, Training};
 pub use stall::{Cause, Stall, listed};
 
-/// How often a state is repeated when it has not changed.
-pub const HEARTBEAT: Duration = Duration::from_millis(500);
-
-/// How long a process may be silent before it counts as unreachable. A stall must be told within 10 s.
-pub const SILENCE: Duration = Duration::from_secs(6);
-
 /// A reading of a process's own steady clock. Readings of different processes are never compared.
-pub type Time = Duration;
+pub type Time = std::time::Duration;

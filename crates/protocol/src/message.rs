@@ -1,26 +1,23 @@
-//! The messages: an agent's report, the coordinator's directive, and the view that an agent gives onlookers.
+//! The two messages: an agent's heartbeat, and the coordinator's directive.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stratum_base::NodeId;
+use stratum_base::timeouts::LATE;
 
 use crate::store::Checksum;
-use crate::{Ballot, Epoch, Facts, Lineup, Machine, Record, Stall};
+use crate::{AssignmentId, Epoch, Facts, Machine, Record, Stall};
 
-/// An agent's word that it obeys no generation below this one. It is kept on disk, and so outlives etcd.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Promise {
-    /// The generation.
-    pub generation: Ballot,
-    /// Its machines.
-    pub lineup: Lineup,
-}
+/// Counts the starts and the ends of the nodes' work. etcd holds the current one.
+pub type GenerationId = u64;
 
 /// A node's word that it has finished an epoch.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Vouch {
+pub struct EpochAck {
     /// Who.
     pub node: NodeId,
     /// Which epoch.
@@ -33,76 +30,134 @@ pub struct Vouch {
     pub facts: Facts,
 }
 
-/// How far a machine's nodes are with the promised generation.
+/// Identifies what a machine holds in memory. It changes whenever any of that is lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Incarnation {
+    /// Tells this agent from the machine's earlier and later ones.
+    pub agent: u64,
+    /// How many failures its nodes have had.
+    pub failures: u64,
+}
+
+/// A node has died, or has given up on its generation.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Failure {
+    /// The machine's count of failures, this one included.
+    pub serial: u64,
+    /// What to tell the user.
+    pub stall: Stall,
+    /// How often this node has failed, other than by being killed, since an epoch was last committed.
+    pub strikes: u32,
+}
+
+/// How far a machine's nodes are.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub enum Crew {
-    /// Some are loading or halting, or the promise is not on disk yet.
+pub enum NodesState {
+    /// Some are loading or have failed, or the machine is still catching up.
     #[default]
     Preparing,
-    /// All wait, and the machine has just read its copy of the base through.
-    Ready {
-        /// The epoch to start from.
-        base: Epoch,
-        /// Where the nodes listen.
-        addresses: Vec<(NodeId, SocketAddr)>,
-    },
+    /// All wait, and the machine has just read its copy of this epoch through.
+    Ready(Epoch),
     /// All were started, and some have yet to reach their peers.
-    Joining,
-    /// All have their links.
+    Connecting,
+    /// All have their connections.
     Running,
     /// All have written their predictions.
     Done,
 }
 
-/// All that the coordinator needs to know of a machine.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Report {
-    /// The order that the agent follows.
-    pub order: Ballot,
-    /// The highest generation that it has heard of.
-    pub promise: Promise,
-    /// Whether that is on its disk.
-    pub promise_is_synced: bool,
-    /// Whether it has started nodes under this order.
-    pub has_run: bool,
-    /// Its nodes.
-    pub crew: Crew,
-    /// What has gone wrong on the machine in this generation.
-    pub faults: Vec<Stall>,
-    /// The lineup's machines that it does not hear.
-    pub deaf_to: Vec<Machine>,
-    /// Whether one of those machines, or of its own nodes, has missed some heartbeats.
-    pub uneasy: bool,
-    /// Why its disk refuses writes.
-    pub disk_trouble: Option<String>,
-    /// For epochs of this generation that are not yet saved.
-    pub vouches: Vec<Vouch>,
-    /// Epochs of which it has an intact, synced copy.
-    pub copies: BTreeSet<Epoch>,
-    /// The `weights_sha256` of those copies that its ledger has no record of.
-    pub unrecorded: BTreeMap<Epoch, String>,
-    /// Epochs of which it has a bad copy.
-    pub damaged: BTreeSet<Epoch>,
-    /// How many records its ledger has.
-    pub known: u64,
-    /// How many of those are synced.
-    pub synced: u64,
-    /// Records that the coordinator lacks: those that it remembers from `records_from` on.
-    pub records: Vec<Record>,
-    /// How many records a coordinator last said that it had.
-    pub records_from: Epoch,
-    /// The latest epoch that any coordinator has declared saved.
-    pub saved: Option<Epoch>,
-    /// The submitter's promise, which breaks a tie. The machines that it heard it from may all be gone.
-    pub witnessed: Promise,
-    /// As the submitter last said.
-    pub has_leave: bool,
+/// Something whose signs of life an agent listens for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Part {
+    /// One of its nodes.
+    Node(NodeId),
+    /// Its disk.
+    Disk,
+    /// A node that one of its own has a connection with, and that node's address.
+    Link(NodeId, SocketAddr),
+    /// A machine from which it is fetching a new checkpoint.
+    Peer(Machine),
+    /// etcd, in which it renews its lease.
+    Etcd,
+    /// The coordinator.
+    Coordinator,
 }
 
-/// Where a generation stands.
+/// What a machine has on its disk.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stored {
+    /// Why the disk refuses writes, if it does.
+    pub error: Option<String>,
+    /// Epochs of which it has an intact, synced copy.
+    pub copies: BTreeSet<Epoch>,
+    /// The `weights_sha256` of those copies that it has no record of.
+    pub uncommitted: BTreeMap<Epoch, String>,
+    /// Epochs of which it has a bad copy.
+    pub damaged: BTreeSet<Epoch>,
+    /// The last few copies that it has restored, each with the count of all so far.
+    pub repaired: Vec<(u64, Epoch)>,
+    /// The first epoch of which it has no record.
+    pub known: Epoch,
+    /// The first epoch of which it has no synced record.
+    pub synced: Epoch,
+}
+
+/// All that is true of a machine. The coordinator and the submitter both get it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The assignment that the agent follows.
+    pub assignment: AssignmentId,
+    /// What it holds in memory.
+    pub incarnation: Incarnation,
+    /// What a coordinator last said, under that assignment.
+    pub run: Option<Arc<RunState>>,
+    /// What has been silent for a while, and for how long.
+    pub silences: Vec<(Part, Duration)>,
+    /// Whether its member of etcd is running, if it has one.
+    pub etcd_member: Option<bool>,
+    /// How far its nodes are in the generation of `run`.
+    pub nodes: NodesState,
+    /// Where those that have loaded listen.
+    pub addresses: Vec<(NodeId, SocketAddr)>,
+    /// The latest failure of each that has had one.
+    pub failures: Vec<Failure>,
+    /// The last epoch of this generation that has left the outbox.
+    pub released: Epoch,
+    /// For the epochs after that.
+    pub acks: Vec<EpochAck>,
+    /// What is on its disk.
+    pub stored: Stored,
+    /// The latest epoch that it knows to have been declared saved.
+    pub saved: Option<Epoch>,
+    /// The highest generation that it has heard of, under any assignment.
+    pub highest_generation: GenerationId,
+    /// The records that it remembers from `records_from` on, which the receiver lacks.
+    pub records: Vec<Record>,
+    /// The first epoch of which the receiver last had no record.
+    pub records_from: Epoch,
+}
+
+impl Heartbeat {
+    /// The generation that its nodes' state and acks are about.
+    pub fn generation(&self) -> GenerationId {
+        self.run.as_ref().map_or(0, |run| run.generation)
+    }
+
+    /// Whether its disk takes writes, and is not late.
+    pub fn has_sound_disk(&self) -> bool {
+        self.stored.error.is_none() && self.silence_of(&Part::Disk) < LATE
+    }
+
+    /// How long it has not heard `part`, or zero if that is only moments.
+    pub fn silence_of(&self, part: &Part) -> Duration {
+        self.silences.iter().find(|(silent, _)| silent == part).map_or(Duration::ZERO, |&(_, length)| length)
+    }
+}
+
+/// Where a run stands.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Phase {
-    /// Nodes halt and wait.
+    /// Nodes load and wait.
     #[default]
     Waiting,
     /// Nodes load, and machines get their copy of the saved epoch to start from.
@@ -117,10 +172,55 @@ pub enum Phase {
         /// The latest epoch whose shards may leave the outboxes.
         released: Epoch,
     },
+    /// The last epoch is committed, and its copies are being put in order.
+    Finishing,
     /// The goal is reached.
     Finished,
-    /// The run cannot go on. The directive's stall says why.
+    /// The run cannot go on. The obstacle says why.
     Failed,
+}
+
+/// The user has let the run go back behind a saved epoch.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rollback {
+    /// The epoch of which no copy is left.
+    pub lost: Epoch,
+    /// The one that the run goes on from.
+    pub base: Epoch,
+}
+
+/// The state of the run as a whole, as the coordinator has it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RunState {
+    /// The generation in etcd.
+    pub generation: GenerationId,
+    /// Higher for each new coordinator.
+    pub term: u64,
+    /// Rises with each change in a term, so that whoever hears it second-hand can tell new from old.
+    pub sequence: u64,
+    /// Where the coordinator runs, and what tells it from others that ran there.
+    pub coordinator: Option<(Machine, u64)>,
+    /// The machine in each slot.
+    pub placement: Vec<Machine>,
+    /// Where it stands.
+    pub phase: Phase,
+    /// What holds it up that only the coordinator can see.
+    pub obstacle: Option<Stall>,
+    /// The last fault that only the coordinator could see, and the generation that it ended.
+    pub fault: Option<(GenerationId, Stall)>,
+    /// Machines that are due to be replaced, while there is no spare.
+    pub overdue: Vec<Machine>,
+    /// Set if this coordinator has gone back.
+    pub rollback: Option<Rollback>,
+    /// The latest epoch that the user may be told is saved.
+    pub saved: Option<Epoch>,
+}
+
+impl RunState {
+    /// Orders states from old to new.
+    pub fn version(&self) -> (GenerationId, u64, u64) {
+        (self.generation, self.term, self.sequence)
+    }
 }
 
 /// Where to get an epoch.
@@ -136,7 +236,7 @@ pub enum Source {
 
 /// What a machine should do about copies and old records.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Chores {
+pub struct Tasks {
     /// Epochs to get and sync.
     pub fetch: Vec<(Epoch, Source)>,
     /// Epochs to remove.
@@ -145,97 +245,19 @@ pub struct Chores {
     pub recall: Vec<Machine>,
 }
 
-/// The state of the run as a whole.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Standing {
-    /// The generation. Zero while a new coordinator only asks for reports.
-    pub promise: Promise,
-    /// Where the coordinator runs.
-    pub host: Option<Machine>,
-    /// Rises with each change and each heartbeat, so that whoever hears it second-hand can tell new from old.
-    pub sequence: u64,
-    /// Where it stands.
-    pub phase: Phase,
-    /// Whether the nodes run, and all have their links.
-    pub joined: bool,
-    /// Whether any of its machines has missed some heartbeats, or says that another has.
-    pub uneasy: bool,
-    /// What holds it up, or once it runs, what last did.
-    pub stall: Option<Stall>,
-    /// The latest epoch that the user may be told is saved.
-    pub saved: Option<Epoch>,
-}
-
 /// All that the coordinator wants of a machine.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Directive {
+    /// The assignment that the coordinator serves.
+    pub assignment: AssignmentId,
     /// The same for every machine.
-    pub standing: Standing,
-    /// Every node's address, by id, until the machine reports that it has started.
-    pub peers: Vec<SocketAddr>,
+    pub run: Arc<RunState>,
+    /// Until the machine has started its nodes: the incarnation that may do so, and every node's address by id.
+    pub start: Option<(Incarnation, Vec<SocketAddr>)>,
     /// Its part in keeping copies.
-    pub chores: Chores,
-    /// How many records the coordinator has.
-    pub known: u64,
+    pub tasks: Tasks,
+    /// The first epoch of which the coordinator has no record.
+    pub known: Epoch,
     /// Records that the machine lacks.
-    pub records: Vec<Record>,
-}
-
-/// How etcd looks from one machine.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct EtcdHealth {
-    /// Its charter, if that has replaced another here, and else zero.
-    pub refounded: Ballot,
-    /// Whether it answered the last call.
-    pub answers: bool,
-    /// Whether the machine should have a member, and that is silent, dead, or has only just been replaced.
-    pub member_down: bool,
-}
-
-/// How far an onlooker has followed the run.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Seen {
-    /// How many records it has.
-    pub known: u64,
-    /// The last epoch that it has told the user is saved.
-    pub saved: Option<Epoch>,
-    /// The highest generation that it has heard from, and the latest lineup, unless that is the order's first.
-    pub promise: Promise,
-    /// Whether the user lets the run go on without a quorum. That lapses once the nodes have run.
-    pub has_leave: bool,
-}
-
-/// What an agent tells onlookers, who must learn of a stall even when it is the coordinator that is lost.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct View {
-    /// The order that it follows.
-    pub order: Ballot,
-    /// What its coordinator last said, unless that has been lost.
-    pub standing: Option<Standing>,
-    /// The latest lineup that it knows. This is on its disk, and so is known before there is a coordinator.
-    pub lineup: Lineup,
-    /// The lineup's machines that it does not hear.
-    pub deaf_to: Vec<Machine>,
-    /// What has befallen its own nodes, and in which generation. The coordinator may be unable to hear of it.
-    pub fault: Option<(Ballot, Stall)>,
-    /// Whether it has started nodes under that order.
-    pub has_run: bool,
-    /// Each node whose present process has been started, and the generation in which it first was.
-    pub started: Vec<(NodeId, Ballot)>,
-    /// Its nodes that have missed some heartbeats.
-    pub quiet: Vec<NodeId>,
-    /// Whether one of those machines, or of its own nodes, has missed some heartbeats.
-    pub uneasy: bool,
-    /// How etcd looks from there.
-    pub etcd: EtcdHealth,
-    /// Rises about once a second while its disk works.
-    pub disk_signs: u64,
-    /// Whether its device has been seen to count writes. Then the signs go on however slow it is.
-    pub has_odometer: bool,
-    /// How many records it has synced.
-    pub synced: u64,
-    /// The latest epoch that any coordinator has declared saved.
-    pub saved: Option<Epoch>,
-    /// Records that the onlooker lacks.
     pub records: Vec<Record>,
 }

@@ -1,49 +1,32 @@
 //! Why a run is not training, in words for the user.
 
-use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use serde::{Deserialize, Serialize};
 use stratum_base::NodeId;
 
-use crate::{Lineup, Machine, Order};
+use crate::Machine;
 
-/// The kind of a stall or a fault. When several show at once, the first in this list is the likely root.
+/// The kind of a stall. When several show at once, the first in this list is the likely root.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Cause {
-    /// The loss or a gradient is not finite. If it is so again, the run fails.
+    /// A machine computed or stored something wrong.
+    Corrupt,
+    /// The loss or a gradient is not finite.
     Diverged,
-    /// Every machine is here, and none has the epoch to go on from. The run fails.
-    EpochLost,
-    /// Trying again cannot help. Unless a spare does better, the run fails.
-    Fatal,
-    /// The run goes back, and computes again epochs that were or may have been saved.
-    Redo,
-    /// No reachable machine holds the epoch to go on from.
-    EpochMissing,
-    /// Most machines have been gone for too long, and the rest may not go on without them.
-    NeedsMajority,
-    /// A machine has been unfit for too long, and there is no spare.
-    NeedsMachine,
     /// A machine is silent, or has restarted.
     Machine,
-    /// Two machines cannot hear each other.
-    Cut,
-    /// A disk refuses writes.
+    /// A disk hangs, or refuses writes.
     Disk,
-    /// Nobody who can be reached has the tiles that a machine needs.
+    /// Nobody who can be reached has the tiles or the initial weights that a machine needs.
     Dataset,
-    /// A node died or froze.
-    Node,
-    /// A machine computed or read something wrong.
-    Corrupt,
-    /// The coordinator died or froze.
-    Coordinator,
+    /// A node or the coordinator has died or is frozen.
+    Process,
+    /// Machines that are well cannot reach each other.
+    Network,
     /// etcd does not answer.
     Etcd,
-    /// A connection broke, which is most often the echo of another cause.
-    Link,
 }
 
 /// Something that stops training, and whom it affects.
@@ -55,7 +38,7 @@ pub struct Stall {
     pub unreachable: Vec<NodeId>,
     /// The machines to blame.
     pub machines: Vec<Machine>,
-    /// One sentence that names them.
+    /// What has happened, and what the user can do about it.
     pub reason: String,
 }
 
@@ -65,53 +48,7 @@ impl Stall {
         Self { cause, unreachable: Vec::new(), machines: Vec::new(), reason: reason.into() }
     }
 
-    /// A stall that blames `machines`, and names all their nodes.
-    pub fn of_machines(
-        cause: Cause,
-        reason: String,
-        machines: Vec<Machine>,
-        order: &Order,
-        lineup: &Lineup,
-    ) -> Self {
-        let nodes = machines.iter().flat_map(|machine| order.nodes_on(lineup, machine)).copied();
-        let stall = Self::new(cause, reason).naming(nodes);
-        Self { machines, ..stall }
-    }
-
-    /// The stall for a machine whose agent has started afresh, and so has lost `nodes`.
-    pub fn of_restart(machine: &Machine, nodes: &[NodeId]) -> Self {
-        let stall =
-            Self::new(Cause::Machine, format!("machine {machine} restarted")).naming(nodes.iter().copied());
-        Self { machines: vec![machine.clone()], ..stall }
-    }
-
-    /// The stall for machines that are silent, if there are any.
-    pub fn of_silence(machines: Vec<Machine>, order: &Order, lineup: &Lineup) -> Option<Self> {
-        let reason = match machines.as_slice() {
-            [] => return None,
-            [one] => format!("machine {one} is unreachable"),
-            many => format!("machines {} are unreachable", listed(many)),
-        };
-        Some(Self::of_machines(Cause::Machine, reason, machines, order, lineup))
-    }
-
-    /// The stall for `(listener, speaker)` pairs that do not get through. It blames those in the most pairs.
-    pub fn of_cuts(cuts: &[(&Machine, &Machine)], order: &Order, lineup: &Lineup) -> Option<Self> {
-        let mut counts = BTreeMap::<&Machine, usize>::new();
-        for machine in cuts.iter().flat_map(|&(listener, speaker)| [listener, speaker]) {
-            *counts.entry(machine).or_default() += 1;
-        }
-        let most = counts.values().copied().max()?;
-        let (blamed, others): (Vec<_>, Vec<_>) =
-            counts.keys().copied().partition(|machine| counts[machine] == most);
-        let reason = match others.as_slice() {
-            [] => format!("the network is cut between machines {}", listed(&blamed)),
-            others => format!("the network is cut between {} and {}", listed(&blamed), listed(others)),
-        };
-        Some(Self::of_machines(Cause::Cut, reason, blamed.into_iter().cloned().collect(), order, lineup))
-    }
-
-    /// The same stall, naming these nodes as unreachable.
+    /// The same stall, also naming these nodes as unreachable.
     pub fn naming(mut self, nodes: impl IntoIterator<Item = NodeId>) -> Self {
         self.unreachable.extend(nodes);
         self.unreachable.sort();
@@ -119,28 +56,41 @@ impl Stall {
         self
     }
 
-    /// One stall for several: the root cause's, naming everyone but those whom only an echo names.
-    pub fn root_of(mut stalls: Vec<Stall>) -> Option<Self> {
-        const MOST_REASONS: usize = 3;
-        // A flipped bit can make any number overflow.
-        if stalls.iter().any(|stall| stall.cause == Cause::Corrupt) {
-            stalls.retain(|stall| stall.cause != Cause::Diverged);
-        }
-        stalls.sort_by_key(|stall| (stall.cause, stall.cause == Cause::Link && stall.unreachable.is_empty()));
-        let mut stalls = stalls.into_iter();
+    /// The same stall, also blaming these machines.
+    pub fn blaming<'a>(mut self, machines: impl IntoIterator<Item = &'a Machine>) -> Self {
+        self.machines.extend(machines.into_iter().cloned());
+        self.machines.sort();
+        self.machines.dedup();
+        self
+    }
+
+    /// The same stall, with a sentence more.
+    pub fn adding(self, sentence: &str) -> Self {
+        Self { reason: format!("{}. {sentence}", self.reason), ..self }
+    }
+
+    /// One stall for several. It has the root cause, and names everyone.
+    pub fn merge(mut stalls: Vec<Stall>) -> Option<Self> {
+        const MOST_REASONS: usize = 4;
+        stalls.sort_by_key(|stall| stall.cause);
+        let (count, mut stalls) = (stalls.len(), stalls.into_iter());
         let mut root = stalls.next()?;
-        for (count, stall) in stalls.filter(|stall| stall.cause != Cause::Link).enumerate() {
-            if count + 1 < MOST_REASONS && root.cause > Cause::Fatal {
+        for (told, stall) in (1..).zip(stalls) {
+            if told < MOST_REASONS {
                 root.reason = format!("{}; {}", root.reason, stall.reason);
+            } else if told == MOST_REASONS {
+                root.reason = format!("{}; and {} more", root.reason, count - told);
             }
-            // A flip in a sum is found by all who add it, and the first to speak need not be the one that made it.
-            if (root.cause, stall.cause) == (Cause::Corrupt, Cause::Corrupt) {
-                let others = stall.machines.iter().filter(|machine| !root.machines.contains(machine));
-                root.machines.extend(others.cloned().collect::<Vec<_>>());
-            }
-            root = root.naming(stall.unreachable);
+            root = root.naming(stall.unreachable).blaming(&stall.machines);
         }
         Some(root)
+    }
+
+    /// Whether it says anything that `told` has not.
+    pub(crate) fn adds_to(&self, told: &Self) -> bool {
+        self.cause != told.cause
+            || self.unreachable.iter().any(|node| !told.unreachable.contains(node))
+            || self.machines.iter().any(|machine| !told.machines.contains(machine))
     }
 }
 
@@ -152,18 +102,4 @@ pub fn listed<T: Display>(names: impl IntoIterator<Item = T>) -> String {
         Some(last) if names.is_empty() => last,
         Some(last) => format!("{} and {last}", names.join(", ")),
     }
-}
-
-#[test]
-fn an_overflow_beside_a_flipped_bit_is_its_echo() {
-    let flipped = Stall::new(Cause::Corrupt, "a weight changed").naming([NodeId(3)]);
-    let overflow = Stall::new(Cause::Diverged, "the loss is not finite");
-    assert_eq!(Stall::root_of(vec![overflow, flipped.clone()]), Some(flipped));
-}
-
-#[test]
-fn every_machine_that_found_a_flipped_bit_is_named() {
-    let found_on = |name: &str| Stall { machines: vec![name.into()], ..Stall::new(Cause::Corrupt, "a sum") };
-    let root = Stall::root_of(["m1", "m0", "m1"].map(found_on).into()).expect("there are stalls");
-    assert_eq!(root.machines, ["m1", "m0"].map(Machine::from));
 }

@@ -150,7 +150,7 @@ mod tests {
 
     fn stalled(time: f64, node: u32) -> serde_json::Value {
         json!({
-            "time": time, "event": "stalled", "cause": "node",
+            "time": time, "event": "stalled", "cause": "process",
             "unreachable": [node], "machines": [], "reason": "gone",
         })
     }

@@ -1,132 +1,72 @@
-//! etcd, as one linearizable store for each charter, which answers whoever reaches a majority of its members.
+//! etcd as one linearizable store with leases. Who can reach it is the world's business.
 
-use std::collections::BTreeSet;
-use std::time::Duration;
+use std::collections::BTreeMap;
 
-use stratum_protocol::charter::Charter;
-use stratum_protocol::coordinator::{Answer, Request};
-use stratum_protocol::{Ballot, Record, Time};
+use stratum_base::timeouts::SILENCE;
+use stratum_protocol::coordinator::{Answer, Generation, Request};
+use stratum_protocol::{Machine, Record, Time};
 
-use crate::Bug;
-use crate::network::{Happening, Input, Party, up_to};
-use crate::world::{World, index_of};
+/// A host's index, and the id of its agent.
+pub type Leader = (usize, u64);
 
-const LEASE: Duration = Duration::from_secs(5);
-const TIMEOUT: Duration = Duration::from_millis(1500);
-
-/// Proves an election.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Mandate {
-    pub charter: Ballot,
-    machine: usize,
-    life: u64,
+/// What is on etcd's disks.
+#[derive(Clone, Debug, Default)]
+pub struct Data {
+    pub generation: Option<Generation>,
+    pub records: Vec<Record>,
 }
 
 #[derive(Debug, Default)]
-pub struct Cluster {
-    seats: Vec<usize>,
-    /// The seats whose founding member has been started.
-    founded: BTreeSet<usize>,
-    leader: Option<(Mandate, Time)>,
-    generation: Ballot,
-    saved: Vec<Record>,
+pub struct Etcd {
+    pub data: Data,
+    pub backup: Data,
+    pub is_down: bool,
+    pub has_no_fence: bool,
+    /// Who leads, and under which machine's lease.
+    pub leader: Option<(Leader, Machine)>,
+    /// When each lease ends.
+    leases: BTreeMap<Machine, Time>,
 }
 
-impl World {
-    /// Does what an agent's member and elector do in half a second. Returns whether etcd answered.
-    pub fn visit_etcd(&mut self, machine: usize, life: u64, charter: &Charter) -> bool {
-        let seats = || charter.seats.iter().map(|seat| index_of(&seat.machine)).collect();
-        let cluster =
-            self.etcd.entry(charter.id).or_insert_with(|| Cluster { seats: seats(), ..Cluster::default() });
-        let founds = charter.seats.iter().any(|seat| seat.life == life) && cluster.founded.insert(machine);
-        let seated = cluster.seats.contains(&machine);
-        self.hosts[machine].member.take_if(|of| *of != charter.id);
-        if founds || seated && self.answers(charter.id, machine) {
-            self.hosts[machine].member = Some(charter.id);
+impl Etcd {
+    /// Leases run out only while there is a quorum, and a new one gives each its whole life again.
+    pub fn tick(&mut self, now: Time, has_quorum: bool) {
+        if !has_quorum {
+            self.leases.values_mut().for_each(|ends| *ends = now + SILENCE);
         }
-        self.answers(charter.id, machine)
+        self.leases.retain(|_, ends| now < *ends);
+        self.leader.take_if(|(_, machine)| !self.leases.contains_key(machine));
     }
 
-    /// Takes or renews the leader's key, if it can be had, and says until when it is ours.
-    pub fn campaign(&mut self, machine: usize, life: u64, charter: Ballot) -> Option<(Mandate, Time)> {
-        let (now, leader) = (self.net.now, &mut self.etcd.get_mut(&charter)?.leader);
-        let free = leader.is_none_or(|(holder, until)| holder.machine == machine || now >= until);
-        free.then(|| *leader.insert((Mandate { charter, machine, life }, now + LEASE)))
+    /// Renews a machine's lease, stands it for election, and returns who leads.
+    pub fn renew(&mut self, now: Time, machine: &Machine, candidate: Leader) -> Leader {
+        self.leases.insert(machine.clone(), now + SILENCE);
+        self.leader.take_if(|(_, leading)| leading == machine);
+        self.leader.get_or_insert((candidate, machine.clone())).0
     }
 
-    fn answers(&self, charter: Ballot, caller: usize) -> bool {
-        let seats = &self.etcd[&charter].seats;
-        let serves = |&&seat: &&usize| {
-            self.hosts[seat].member == Some(charter)
-                && self.net.now >= self.hosts[seat].frozen_until
-                && self.net.connects(caller, seat)
-        };
-        2 * seats.iter().filter(serves).count() > seats.len()
-    }
-
-    /// Sends a coordinator's request. Now and then it is held up for long, and takes effect with nobody waiting.
-    pub fn request(&mut self, machine: usize, life: u64, mandate: Mandate, request: Request) {
-        if let Request::Commit(generation, records) = &request {
-            self.check_commit_is_timely(*generation, records);
-        }
-        let held_up = self.is_stormy() && self.rng.u8(..16) == 0;
-        let delay = if held_up { TIMEOUT + up_to(&mut self.rng, 15_000) } else { up_to(&mut self.rng, 10) };
-        self.net.after(
-            delay,
-            Happening::Transaction { machine, life: Some(life).filter(|_| !held_up), mandate, request },
-        );
-        if held_up {
-            self.net.after(
-                TIMEOUT,
-                Happening::To(
-                    Party::Coordinator(machine),
-                    life,
-                    Box::new(Input::Answer(Answer::Unavailable)),
-                ),
-            );
-        }
-    }
-
-    pub fn transact(&mut self, machine: usize, life: Option<u64>, mandate: Mandate, request: Request) {
-        let answer = if self.answers(mandate.charter, machine) {
-            self.apply(mandate, request)
-        } else {
-            Answer::Unavailable
-        };
-        if let Some(life) = life {
-            let delay = up_to(&mut self.rng, 10);
-            self.net.after(
-                delay,
-                Happening::To(Party::Coordinator(machine), life, Box::new(Input::Answer(answer))),
-            );
-        }
-    }
-
-    fn apply(&mut self, mandate: Mandate, request: Request) -> Answer {
-        let (now, fenced) = (self.net.now, self.bug != Some(Bug::MissingFence));
-        let cluster = self.etcd.get_mut(&mandate.charter).expect("it granted the mandate");
+    /// The same guards as `cluster/src/etcd/fence.rs`.
+    pub fn carry_out(&mut self, from: Leader, request: &Request) -> Answer {
+        let leads = self.leader.as_ref().is_some_and(|(leader, _)| *leader == from);
         match request {
-            Request::Claim(generation) if generation <= cluster.generation => {
-                Answer::Fenced(cluster.generation)
+            Request::Load if leads => {
+                return Answer::Loaded(self.data.generation.clone(), self.data.records.clone());
             }
-            Request::Claim(_)
-                if cluster.leader.is_none_or(|(holder, until)| holder != mandate || now >= until) =>
+            Request::Swap { from, to } if leads && *from == self.data.generation => {
+                self.data.generation = Some(to.clone());
+            }
+            Request::Commit(generation, records)
+                if self.has_no_fence || (leads && self.allows(generation)) =>
             {
-                Answer::Unavailable
+                self.data.records.clone_from(records);
             }
-            Request::Claim(generation) => {
-                cluster.generation = generation;
-                self.checker.claimed(mandate.charter, generation);
-                Answer::Claimed(cluster.saved.clone())
-            }
-            Request::Commit(generation, _) if fenced && generation != cluster.generation => {
-                Answer::Fenced(cluster.generation)
-            }
-            Request::Commit(generation, records) => {
-                self.checker.committed(mandate.charter, generation, &records);
-                cluster.saved = records;
-                Answer::Committed
-            }
+            _ => return Answer::Failed,
         }
+        Answer::Done
+    }
+
+    fn allows(&self, generation: &Generation) -> bool {
+        self.data.generation.as_ref() == Some(generation)
+            && generation.placement.iter().all(|machine| self.leases.contains_key(machine))
     }
 }

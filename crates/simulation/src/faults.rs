@@ -1,304 +1,230 @@
-//! The faults. Any may come at any moment, with one limit: a disk is harmed only once the last harm is repaired.
+//! The faults, and seeded schedules of them.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use clap::ValueEnum;
-use fastrand::Rng;
+use stratum_base::NodeId;
 use stratum_protocol::agent::NodeEvent;
-use stratum_protocol::store::Store;
-use stratum_protocol::{Cause, Time};
 
 use crate::disk::SimulatedDisk;
-use crate::network::{Happening, Party, up_to};
-use crate::world::World;
+use crate::{Bug, Setup, World};
 
-/// Seeds from this one on deal only short hangs, cuts and pauses. A few such chains look like slowness, and fail.
-pub const FIRST_CHAIN_SEED: u64 = 2_000_000_000;
-
-/// Reports of what a disk held before it was harmed may be acted on for this long.
-const STALE_REPORTS: Duration = Duration::from_secs(15);
-
-/// The first two are no reason for a stall.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
+/// Something that goes wrong. Hosts are given by their index.
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fault {
-    SlowDisk,
-    SlowNetwork,
-    KillNode,
-    FreezeNode,
-    FlipWeights,
-    FlipToInfinity,
-    KillAgent,
-    FreezeMachine,
-    KillCoordinator,
+    /// A host hears nobody.
+    Unplug(usize),
+    /// Two hosts do not hear each other.
+    Cut(usize, usize),
+    /// The hosts below this index do not hear the others, nor the submitter.
+    Split(usize),
+    /// All processes of a host are paused.
+    Freeze(usize),
+    /// The first node of a host is paused.
+    FreezeNode(usize),
+    /// The first node of a host is killed.
+    KillNode(usize),
+    /// A bit flips in the weights of a host's first node.
+    FlipWeights(usize),
+    /// The coordinator is paused.
     FreezeCoordinator,
-    KillEtcdMember,
-    EraseEtcd,
-    CutMachine,
-    CutOneWay,
-    CutLink,
-    CorruptFrame,
-    PowerLoss,
-    PowerLossMidWrite,
+    /// The coordinator is killed.
+    KillCoordinator,
+    /// A host's writes neither fail nor end.
+    HungDisk(usize),
+    /// A host's writes fail.
+    FullDisk(usize),
+    /// A bit flips in one of a host's files.
+    Rot(usize),
+    /// A host loses power, and with it what was not synced.
+    PowerLoss(usize),
+    /// A host loses power, and comes back with an empty disk.
+    EmptyDisk(usize),
+    /// A host loses power, and comes back with the disk that it had at its last such fault, or an empty one.
+    OldDisk(usize),
+    /// All hosts lose power.
     Blackout,
-    FullDisk,
-    HangDisk,
-    EmptyDisk,
-    OldDisk,
-    RotFile,
-    DestroyMachine,
-    LoseSubmitter,
-    ChangeGrid,
-}
-
-use Fault::*;
-
-/// One schedule's faults.
-pub struct Weather {
-    pub is_harsh: bool,
-    /// Each schedule has only some kinds, so that rare combinations get many tries.
-    pub kinds: Vec<Fault>,
-    /// In milliseconds, the longest that a fault or a rest may last: an instant, a while, or beyond every timeout.
-    spells: [u64; 4],
-    left: u32,
-    /// When all faults so far will have been undone.
-    pub calm_from: Time,
-    pub destroyed: BTreeSet<usize>,
-    /// Whether the present stall has told the user that most machines are needed back.
-    pub user_was_asked: bool,
-    harmed_at: Option<Time>,
-    /// A machine's disk as it was at an earlier fault.
-    old_disk: Option<(usize, Store<SimulatedDisk>)>,
-}
-
-impl Weather {
-    pub fn new(rng: &mut Rng) -> Self {
-        let (is_harsh, share) = (rng.u8(..20) > 0, rng.u8(1..=10));
-        let kinds = Fault::value_variants()
-            .iter()
-            .copied()
-            .filter(|&kind| kind <= SlowNetwork || is_harsh && rng.u8(..10) < share)
-            .collect();
-        Self {
-            is_harsh,
-            kinds,
-            spells: [50, 1000, 8000, 25_000],
-            left: rng.u32(1..16),
-            calm_from: Time::ZERO,
-            destroyed: BTreeSet::new(),
-            user_was_asked: false,
-            harmed_at: None,
-            old_disk: None,
-        }
-    }
-
-    /// Aims at faults that take over from one another.
-    pub fn plan_chains(&mut self) {
-        self.spells = [1000, 3000, 5000, 8000];
-        if self.is_harsh {
-            self.kinds = vec![HangDisk, HangDisk, FreezeMachine, CutMachine, CutLink, FreezeNode, SlowDisk];
-        }
-    }
+    /// etcd does not answer.
+    EtcdDown,
+    /// etcd does not answer, and comes back with the data that it had at its last such fault, or none.
+    OldEtcd,
 }
 
 impl World {
-    /// Whether faults are still to come.
-    pub fn is_stormy(&self) -> bool {
-        self.weather.is_harsh && self.weather.left > 0
+    /// Deals a fault, lets `span` pass, and heals it.
+    pub fn suffer(&mut self, fault: Fault, span: Duration) -> Result<(), String> {
+        self.strike(fault);
+        self.run(span)?;
+        self.heal(fault);
+        Ok(())
     }
 
-    /// Whether all faults are over and undone.
-    pub fn is_calm(&self) -> bool {
-        self.weather.left == 0 && self.net.now >= self.weather.calm_from
-    }
-
-    pub fn strike(&mut self) {
-        if self.checker.has_finished() {
-            return self.weather.left = 0;
-        }
-        let (machine, fault) = (
-            self.rng.usize(..self.hosts.len()),
-            self.weather.kinds[self.rng.usize(..self.weather.kinds.len())],
-        );
-        let lasting = self.spell();
-        if self.inflict(fault, machine, lasting).is_some() {
-            self.log(|| format!("FAULT {fault:?} on m{machine} for {lasting:?}"));
-            self.checker.count(&format!("{fault:?}"));
-            self.weather.calm_from = self.weather.calm_from.max(self.net.now + lasting);
-        }
-        if self.rng.u8(..3) == 0 {
-            self.weather.old_disk = Some((machine, self.hosts[machine].store.clone()));
-        }
-        self.weather.left -= 1;
-        if self.weather.left > 0 {
-            let pause = self.spell();
-            self.net.after(pause, Happening::Fault);
-        }
-    }
-
-    fn spell(&mut self) -> Duration {
-        let most = self.weather.spells[self.rng.usize(..4)];
-        up_to(&mut self.rng, most)
-    }
-
-    /// Returns `None` if there was nothing to hit.
-    fn inflict(&mut self, fault: Fault, machine: usize, lasting: Duration) -> Option<()> {
-        let (until, everyone) = (self.net.now + lasting, 0..self.hosts.len());
-        let host = &mut self.hosts[machine];
+    /// Deals a fault.
+    pub fn strike(&mut self, fault: Fault) {
+        self.trace(format_args!("strike {fault:?}"));
+        self.checker.is_troubled = true;
+        self.checker.note_victims(&self.held_away(fault), Some(self.now));
+        self.cuts.extend(self.cuts_of(fault));
+        self.set(fault, true);
         match fault {
-            SlowDisk => host.slow_until = until,
-            SlowNetwork => self.net.congested_until = until,
-            KillNode | FreezeNode | FlipWeights | FlipToInfinity => self.hit_node(fault, machine)?,
-            KillAgent => self.kill_agent(machine, lasting),
-            FreezeMachine => {
-                host.frozen_until = host.frozen_until.max(until);
-                host.coordinator
-                    .iter_mut()
-                    .for_each(|running| running.frozen_until = running.frozen_until.max(until));
+            Fault::KillNode(host) => {
+                let Some(up) = &mut self.hosts[host].up else { return };
+                let Some((id, _)) = up.nodes.pop_first() else { return };
+                let exit = NodeEvent::Exited { killed: true, how: "was killed".into() };
+                up.agent.on_node(up.clock.read(self.now), id, exit);
             }
-            KillCoordinator => {
-                self.kill_coordinator(self.hosts.iter().position(|host| host.coordinator.is_some())?)
+            Fault::FlipWeights(host) => {
+                let node = self.hosts[host].up.as_mut().and_then(|up| up.nodes.values_mut().next());
+                node.into_iter().flat_map(|node| &mut node.run).for_each(|run| run.weights ^= 1);
             }
-            FreezeCoordinator => {
-                let running = self.hosts.iter_mut().find_map(|host| host.coordinator.as_mut())?;
-                running.frozen_until = running.frozen_until.max(until);
+            Fault::KillCoordinator => {
+                self.hosts.iter_mut().flat_map(|it| &mut it.up).for_each(|up| up.coordinator = None)
             }
-            KillEtcdMember => host.member.take().map(drop)?,
-            EraseEtcd => self.hosts.iter_mut().for_each(|host| host.member = None),
-            CutMachine | CutOneWay | CutLink => self.cut(fault, machine, until),
-            CorruptFrame => self.hang_up(Party::Agent(machine)),
-            PowerLoss => self.power_off(machine, lasting),
-            PowerLossMidWrite => host.store.0.0.borrow_mut().fuse = Some(self.rng.u32(1..30)),
-            Blackout => everyone.for_each(|machine| {
-                let outage = up_to(&mut self.rng, lasting.as_millis() as u64);
-                self.power_off(machine, outage);
-            }),
-            HangDisk => {
-                let lasting = 3 * lasting;
-                let since = if self.net.now < host.hung.1 { host.hung.0 } else { self.net.now };
-                host.hung = (since, host.hung.1.max(self.net.now + lasting));
-                self.weather.calm_from = self.weather.calm_from.max(host.hung.1);
-            }
-            FullDisk => {
-                host.store.0.0.borrow_mut().full = true;
-                self.net.after(lasting, Happening::FreeDisk(machine));
-            }
-            EmptyDisk | OldDisk | RotFile | DestroyMachine => self.harm_disk(fault, machine, lasting)?,
-            LoseSubmitter | ChangeGrid => {
-                self.submitter.take()?;
-                self.net.after(lasting, Happening::Submit);
-                (fault == ChangeGrid).then(|| self.issue_order());
-            }
+            Fault::Rot(host) => self.hosts[host].store.0.rot(&mut self.rng),
+            Fault::PowerLoss(host) | Fault::EmptyDisk(host) | Fault::OldDisk(host) => self.power_off(host),
+            Fault::Blackout => (0..self.hosts.len()).for_each(|host| self.power_off(host)),
+            Fault::OldEtcd => std::mem::swap(&mut self.etcd.data, &mut self.etcd.backup),
+            _ => {}
         }
-        Some(())
     }
 
-    fn hit_node(&mut self, fault: Fault, machine: usize) -> Option<()> {
-        let host = &mut self.hosts[machine];
-        let order = self.orders.get(&host.order_id()).filter(|_| self.net.now >= host.frozen_until)?;
-        let (&id, node) = self.rng.choice(&mut host.nodes)?;
+    /// Undoes what can be undone of a fault.
+    pub fn heal(&mut self, fault: Fault) {
+        self.trace(format_args!("heal {fault:?}"));
+        self.checker.note_victims(&self.held_away(fault), None);
+        for cut in self.cuts_of(fault) {
+            self.cuts.iter().position(|other| *other == cut).map(|place| self.cuts.swap_remove(place));
+        }
+        self.set(fault, false);
         match fault {
-            FreezeNode => node.frozen = true,
-            // Twice in a row, it could not be told from a job that diverges.
-            FlipToInfinity => {
-                let generation = node.task.as_ref().filter(|_| !node.frozen)?.generation;
-                self.weather.kinds.retain(|&kind| kind != FlipToInfinity);
-                self.give_up(machine, id, generation, Cause::Diverged);
+            Fault::EmptyDisk(host) => {
+                self.hosts[host].store.0 = SimulatedDisk::new(self.setup.bug == Some(Bug::SkippedSync))
             }
-            // Only a replica can contradict a node.
-            FlipWeights if order.node_count() == order.stages as usize => return None,
-            FlipWeights => node.task.as_mut()?.weights ^= self.rng.u64(1..),
-            _ => {
-                host.nodes.remove(&id);
-                self.tell_agent(machine, id, NodeEvent::Exited { killed: true, how: "was killed".into() });
+            Fault::OldDisk(host) => {
+                let host = &mut self.hosts[host];
+                std::mem::swap(&mut host.store.0, &mut host.backup);
             }
+            _ => {}
         }
-        Some(())
-    }
-
-    fn cut(&mut self, fault: Fault, machine: usize, until: Time) {
-        let (chosen, outwards) =
-            ((machine + self.rng.usize(1..self.hosts.len())) % self.hosts.len(), self.rng.bool());
-        for other in
-            (0..self.hosts.len()).filter(|&other| other != machine && (fault != CutLink || other == chosen))
-        {
-            let ways = [((machine, other), outwards), ((other, machine), !outwards)];
-            for (link, _) in ways.into_iter().filter(|&(_, this_way)| this_way || fault != CutOneWay) {
-                self.net.cut_until.insert(link, until);
-            }
+        match fault {
+            Fault::PowerLoss(host) | Fault::EmptyDisk(host) | Fault::OldDisk(host) => self.boot(host),
+            Fault::Blackout => (0..self.hosts.len()).for_each(|host| self.boot(host)),
+            _ => {}
         }
     }
 
-    /// Whether the last harm to a disk, if any, has left no trace.
-    pub fn harm_is_repaired(&self) -> bool {
-        self.weather
-            .harmed_at
-            .is_none_or(|then| self.net.now > then + STALE_REPORTS && self.copies_are_whole())
+    /// The faults that are a switch.
+    fn set(&mut self, fault: Fault, is_on: bool) {
+        match fault {
+            Fault::Freeze(host) => self.hosts[host].is_frozen = is_on,
+            Fault::FreezeNode(host) => {
+                let node = self.hosts[host].up.as_mut().and_then(|up| up.nodes.values_mut().next());
+                node.into_iter().for_each(|node| node.is_frozen = is_on);
+            }
+            Fault::FreezeCoordinator => {
+                let processes =
+                    self.hosts.iter_mut().flat_map(|host| &mut host.up).flat_map(|up| &mut up.coordinator);
+                processes.for_each(|process| process.frozen_at = is_on.then_some(self.now));
+            }
+            Fault::HungDisk(host) => self.hosts[host].disk_hangs = is_on,
+            Fault::FullDisk(host) => self.hosts[host].store.0.0.borrow_mut().full = is_on,
+            Fault::EtcdDown | Fault::OldEtcd => self.etcd.is_down = is_on,
+            _ => {}
+        }
     }
 
-    fn harm_disk(&mut self, fault: Fault, machine: usize, lasting: Duration) -> Option<()> {
-        (self.harm_is_repaired() && !self.weather.destroyed.contains(&machine)).then_some(())?;
-        let (machine, store) = match fault {
-            RotFile => (machine, None),
-            OldDisk => {
-                let old = self.weather.old_disk.take();
-                let (machine, store) =
-                    old.filter(|(machine, _)| !self.weather.destroyed.contains(machine))?;
-                (machine, Some(store))
-            }
-            _ => (machine, Some(self.new_disk())),
+    fn power_off(&mut self, host: usize) {
+        self.hosts[host].up = None;
+        self.hosts[host].store.0.lose_power(&mut self.rng);
+    }
+
+    fn cuts_of(&self, fault: Fault) -> Vec<(usize, usize)> {
+        let pairs = (0..=self.desk()).flat_map(|other| (0..other).map(move |one| (one, other)));
+        let is_cut = |&(one, other): &(usize, usize)| match fault {
+            Fault::Unplug(host) => one == host || other == host,
+            Fault::Cut(a, b) => (one, other) == (a.min(b), a.max(b)),
+            Fault::Split(first) => one < first && other >= first,
+            _ => false,
         };
-        self.weather.harmed_at = Some(self.net.now);
-        self.checker.harmed(machine);
-        match store {
-            Some(store) => self.swap_disk(machine, store, lasting),
-            None => self.hosts[machine].store.0.rot(&mut self.rng),
-        }
-        if fault == DestroyMachine {
-            self.weather.destroyed.insert(machine);
-            self.add_machine(lasting);
-        }
-        self.check_nothing_saved_is_lost();
-        Some(())
+        pairs.filter(is_cut).collect()
     }
 
-    fn swap_disk(&mut self, machine: usize, store: Store<SimulatedDisk>, lasting: Duration) {
-        store.0.0.borrow_mut().full = false;
-        self.hosts[machine].store = store;
-        self.hosts[machine].stored_order = Default::default();
-        self.power_off(machine, lasting);
-    }
-
-    pub fn kill_coordinator(&mut self, machine: usize) {
-        if self.hosts[machine].coordinator.take().is_some() {
-            self.hang_up(Party::Coordinator(machine));
+    /// The nodes that a stall must name while the fault lasts.
+    fn held_away(&self, fault: Fault) -> Vec<NodeId> {
+        let nodes_on =
+            |host: usize| self.spec.nodes_on(self.monitor.placement(), &self.hosts[host].name).to_vec();
+        match fault {
+            Fault::Unplug(host) | Fault::Freeze(host) | Fault::HungDisk(host) => nodes_on(host),
+            Fault::PowerLoss(host) | Fault::EmptyDisk(host) | Fault::OldDisk(host) => nodes_on(host),
+            Fault::FreezeNode(host) => nodes_on(host).into_iter().take(1).filter(|&id| self.hosts[host].node(id).is_some()).collect(),
+            _ => Vec::new(),
         }
     }
 
-    fn kill_agent(&mut self, machine: usize, lasting: Duration) {
-        self.kill_coordinator(machine);
-        self.hang_up(Party::Agent(machine));
-        self.stop_processes(machine, lasting);
+    /// Any fault of `host`. It destroys data only if it `may_destroy`, since two such can take both copies.
+    fn choose_fault(&mut self, host: usize, may_destroy: bool) -> Fault {
+        use Fault::*;
+        let other = self.rng.usize(..self.hosts.len());
+        let mut faults =
+            vec![Unplug(host), Cut(host, other), Split(host), Freeze(host), FreezeNode(host), KillNode(host)];
+        faults.extend([
+            FreezeCoordinator,
+            KillCoordinator,
+            HungDisk(host),
+            FullDisk(host),
+            PowerLoss(host),
+            EtcdDown,
+        ]);
+        if may_destroy {
+            faults.extend([FlipWeights(host), Rot(host), EmptyDisk(host), OldDisk(host), Blackout, OldEtcd]);
+        }
+        faults[self.rng.usize(..faults.len())]
     }
 
-    /// A disk's fuse has blown.
-    pub fn cut_power(&mut self, machine: usize) {
-        let lasting = self.spell();
-        self.weather.calm_from = self.weather.calm_from.max(self.net.now + lasting);
-        self.power_off(machine, lasting);
+    /// A blip, an outage that must be reported, or one that costs a machine its slot.
+    fn choose_span(&mut self) -> Duration {
+        let millis = [100..4_000, 100..4_000, 4_000..14_000, 4_000..14_000, 24_000..40_000]
+            [self.rng.usize(..5)]
+        .clone();
+        Duration::from_millis(self.rng.u64(millis))
     }
+}
 
-    /// Unlike a killed process, a machine without power closes no connection.
-    fn power_off(&mut self, machine: usize, lasting: Duration) {
-        self.stop_processes(machine, lasting);
-        self.hosts[machine].store.0.lose_power(&mut self.rng);
-        self.check_nothing_saved_is_lost();
+/// Runs the schedule of `seed`: rounds of one to three faults, at once or one after another. Returns how many
+/// faults there were, or the first promise that was broken.
+pub fn simulate(seed: u64, bug: Option<Bug>, trace: bool) -> Result<u64, String> {
+    const ROUNDS: usize = 4;
+    let (machines, spares) = (2 + seed as usize % 4, seed as usize / 4 % 3);
+    let mut world =
+        World::new(Setup { machines, spares, has_late_requests: true, seed, bug, trace, ..Setup::default() });
+    let mut dealt = 0;
+    world.run_to_epoch(2)?;
+    for _ in 0..ROUNDS {
+        let mut hosts: Vec<_> = (0..world.hosts.len()).collect();
+        world.rng.shuffle(&mut hosts);
+        hosts.truncate(world.rng.usize(1..=3));
+        let mut held = Vec::new();
+        for (turn, host) in hosts.into_iter().enumerate() {
+            let (fault, span) = (world.choose_fault(host, turn == 0), world.choose_span());
+            world.suffer_or_hold(fault, span, &mut held)?;
+            dealt += 1;
+        }
+        held.into_iter().for_each(|fault| world.heal(fault));
+        // Long enough for rot to be found, and for every copy to be restored.
+        world.run_to_epoch(world.saved() + 40)?;
+        world.checker.is_troubled = false;
+        world.run_to_epoch(world.saved() + 2)?;
     }
+    Ok(dealt)
+}
 
-    fn stop_processes(&mut self, machine: usize, lasting: Duration) {
-        let host = &mut self.hosts[machine];
-        (host.agent, host.coordinator, host.member) = (None, None, None);
-        (host.nodes, host.outbox) = Default::default();
-        self.net.after(lasting, Happening::Boot(machine));
+impl World {
+    /// Deals a fault for `span`, and then heals it or adds it to those that are `held` while the next is dealt.
+    fn suffer_or_hold(&mut self, fault: Fault, span: Duration, held: &mut Vec<Fault>) -> Result<(), String> {
+        if fault == Fault::Blackout || self.rng.bool() {
+            return self.suffer(fault, span);
+        }
+        self.strike(fault);
+        held.push(fault);
+        self.run(span)
     }
 }

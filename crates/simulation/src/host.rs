@@ -1,226 +1,209 @@
-//! A simulated machine, with the same loop around the protocol as a real agent and coordinator have.
+//! One machine: its disk, and while it has power, its agent, its nodes and perhaps the coordinator.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
-use std::time::Duration;
 
 use stratum_base::NodeId;
+use stratum_base::timeouts::{ETCD_REQUEST, HEARTBEAT, SILENCE};
 use stratum_protocol::agent::{DiskEvent, DiskWork, Supply, Wanted, Work};
-use stratum_protocol::charter::Founder;
-use stratum_protocol::store::{Checksum, Store};
-use stratum_protocol::{Agent, Ballot, Clock, Epoch, EtcdHealth, Machine, Presence, SILENCE, Time};
+use stratum_protocol::coordinator::Answer;
+use stratum_protocol::store::{Checksum, Disk, Store, shard_path};
+use stratum_protocol::{Agent, Clock, Coordinator, Epoch, GenerationId, Machine, Time};
 
 use crate::disk::SimulatedDisk;
-use crate::etcd::Mandate;
-use crate::government::RunningCoordinator;
-use crate::network::{Beat, Happening, Input, Letter, Party, up_to};
-use crate::nodes::{INITIAL_WEIGHTS, Node, read_weights};
-use crate::world::{World, index_of};
+use crate::etcd::Leader;
+use crate::nodes::{Node, Run, weights_at};
+use crate::world::{Message, World};
 
+#[derive(Debug)]
 pub struct Host {
     pub name: Machine,
     pub store: Store<SimulatedDisk>,
-    /// The order that is on its disk.
-    pub stored_order: Ballot,
-    pub life: u64,
-    pub agent: Option<RunningAgent>,
-    pub coordinator: Option<RunningCoordinator>,
-    pub nodes: BTreeMap<NodeId, Node>,
-    pub outbox: BTreeMap<(Ballot, Epoch, usize), [u8; 8]>,
-    /// The charter of its etcd member, if one runs.
-    pub member: Option<Ballot>,
-    pub frozen_until: Time,
-    pub slow_until: Time,
-    /// From when until when nothing on its disk ends.
-    pub hung: (Time, Time),
+    pub backup: SimulatedDisk,
+    pub is_frozen: bool,
+    pub disk_hangs: bool,
+    pub up: Option<Up>,
 }
 
-pub struct RunningAgent {
+/// What a machine has in memory.
+#[derive(Debug)]
+pub struct Up {
+    pub id: u64,
     pub agent: Agent,
     pub clock: Clock,
-    pub founder: Founder,
-    pub beats: Presence<Beat>,
-    /// When each machine's coordinator was last heard.
-    coordinators: BTreeMap<usize, Time>,
-    submitter_knows: u64,
-    odometer_read_at: Time,
-    pub etcd_answers: bool,
-    pub mandate: Option<(Mandate, Time)>,
+    pub nodes: BTreeMap<NodeId, Node>,
+    pub outbox: BTreeMap<(GenerationId, Epoch, usize), [u8; 8]>,
+    pub disk_work: Vec<DiskWork>,
+    pub leader: Option<Leader>,
+    pub coordinator: Option<CoordinatorProcess>,
+    /// When the lease is next renewed.
+    pub renew_at: Time,
+}
+
+#[derive(Debug)]
+pub struct CoordinatorProcess {
+    pub coordinator: Coordinator,
+    pub clock: Clock,
+    pub frozen_at: Option<Time>,
+    /// The request that it waits for, and until when.
+    pub awaits: Option<(u64, Time)>,
 }
 
 impl Host {
-    pub fn order_id(&self) -> Ballot {
-        self.agent.as_ref().map_or(Ballot::default(), |running| running.agent.order_id())
+    pub fn node(&self, id: NodeId) -> Option<&Node> {
+        self.up.as_ref()?.nodes.get(&id)
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = (NodeId, &Node)> {
+        self.up.iter().flat_map(|up| &up.nodes).map(|(&id, node)| (id, node))
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.up.is_some() && !self.is_frozen
     }
 }
 
 impl World {
-    pub fn boot(&mut self, machine: usize) {
-        let (life, host) = (self.next_life(), &mut self.hosts[machine]);
-        let mut agent = Agent::new(Time::ZERO, host.name.clone(), host.store.recover());
-        self.checker.booted(machine, &host.store);
-        self.orders
-            .get(&host.stored_order)
-            .into_iter()
-            .for_each(|order| agent.follow(Time::ZERO, order.clone()));
-        let (founder, beats) = (Founder::new(Time::ZERO, host.name.clone()), Presence::new(Time::ZERO));
-        let (clock, coordinators) = (Clock::new(self.net.now), BTreeMap::new());
-        host.agent = Some(RunningAgent {
-            agent,
-            clock,
-            founder,
-            beats,
-            coordinators,
-            submitter_knows: 0,
-            odometer_read_at: self.net.now,
-            etcd_answers: false,
-            mandate: None,
-        });
-        (host.life, host.frozen_until) = (life, Time::ZERO);
-        self.net.after(Duration::ZERO, Happening::To(Party::Agent(machine), life, Box::new(Input::Tick)));
+    /// Starts an agent from what is on the disk.
+    pub(crate) fn boot(&mut self, index: usize) {
+        let (id, host) = (self.next_id(), &mut self.hosts[index]);
+        let mut agent = Agent::new(Time::ZERO, host.name.clone(), id, host.store.recover());
+        agent.follow(Time::ZERO, self.spec.clone());
+        let (nodes, outbox, disk_work, leader, coordinator) = Default::default();
+        let (clock, renew_at) = (Clock::new(self.now), self.now);
+        host.up = Some(Up { id, agent, clock, nodes, outbox, disk_work, leader, coordinator, renew_at });
     }
 
-    pub fn run_agent(&mut self, machine: usize, input: Input) {
-        let host = &mut self.hosts[machine];
-        if matches!(input, Input::DiskWork(_) | Input::DiskEvent(_)) && self.net.now < host.hung.1 {
-            return self
-                .net
-                .at(host.hung.1, Happening::To(Party::Agent(machine), host.life, Box::new(input)));
+    pub(crate) fn step_host(&mut self, index: usize) {
+        let ids: Vec<_> = self.hosts[index].nodes().map(|(id, _)| id).collect();
+        let said: Vec<_> = ids.into_iter().map(|id| (id, self.step_node(index, id))).collect();
+        let done = self.do_disk_work(index);
+        let (now, reaches_etcd, Host { name, store, up, .. }) =
+            (self.now, self.reaches_etcd(index), &mut self.hosts[index]);
+        let Some(up) = up else { return };
+        let time = up.clock.read(now);
+        for (id, events) in said {
+            events.into_iter().for_each(|event| up.agent.on_node(time, id, event));
         }
-        let Some(running) = &mut host.agent else { return };
-        let (now, mut order) = (running.clock.read(self.net.now), Ballot::default());
-        match input {
-            Input::Tick => {
-                // A device is written to until it hangs. Every other machine has no odometer, as under NFS.
-                let last = std::mem::replace(&mut running.odometer_read_at, self.net.now);
-                let has_moved = last < host.hung.0 || self.net.now >= host.hung.1;
-                running.agent.on_odometer(now, has_moved && machine.is_multiple_of(2));
-                self.govern(machine);
-            }
-            Input::Letter(Party::Agent(from), Letter::Beat(beat)) => {
-                running.founder.hear(now, &beat.charter);
-                running.agent.peers().hear(now, &self.names[from], ());
-                order = beat.order;
-                running.beats.hear(now, &self.names[from], beat);
-            }
-            Input::Letter(Party::Coordinator(from), Letter::Directive(directive)) => {
-                running.coordinators.insert(from, now);
-                running.agent.obey(now, directive);
-                let obeyed = running.agent.view(now, u64::MAX, EtcdHealth::default()).standing;
-                if obeyed
-                    .is_some_and(|standing| standing.promise.generation < running.agent.promise().generation)
-                {
-                    self.checker.fail(|| format!("m{machine} obeys a generation that it has fenced off"));
-                }
-            }
-            Input::Letter(_, Letter::Follow(theirs, seen)) => {
-                (order, running.submitter_knows) = (theirs, seen.known);
-                running.agent.remember(seen);
-            }
-            Input::Closed(Party::Agent(from)) => {
-                running.beats.lose(now, &self.names[from]);
-                running.agent.peers().lose(now, &self.names[from]);
-            }
-            Input::Closed(Party::Coordinator(from))
-                if running.coordinators.remove(&from).is_some() && running.coordinators.is_empty() =>
-            {
-                running.agent.lose_coordinator();
-            }
-            Input::NodeStep(id, serial) => self.step_node(machine, id, serial),
-            Input::DiskWork(task) => return self.work_disk(machine, task),
-            Input::DiskEvent(event) => running.agent.on_disk(now, event),
-            _ => {}
+        done.into_iter().for_each(|event| up.agent.on_disk(time, event));
+        if reaches_etcd && now >= up.renew_at {
+            (up.leader, up.renew_at) = (Some(self.etcd.renew(now, name, (index, up.id))), now + HEARTBEAT);
+            up.agent.on_lease_renewed(time);
         }
-        self.turn(machine, order);
-    }
-
-    fn turn(&mut self, machine: usize, order_heard_of: Ballot) {
-        let host = &mut self.hosts[machine];
-        let Some(running) = &mut host.agent else { return };
-        let now = running.clock.read(self.net.now);
-        if order_heard_of > running.agent.order_id() {
-            running.agent.follow(now, self.orders[&order_heard_of].clone());
-            host.stored_order = order_heard_of;
-        }
-        for work in running.agent.decide(now) {
+        for work in up.agent.decide(time) {
             match work {
-                Work::Disk(task) => self.after_disk_delay(machine, Input::DiskWork(task)),
-                work => self.direct_nodes(machine, work),
+                Work::Spawn(id) => drop(up.nodes.insert(id, Node::default())),
+                Work::Kill(id) => drop(up.nodes.remove(&id)),
+                Work::Start { generation, base, peers, .. } => {
+                    let shard = store.0.read(&shard_path(base, 0)).unwrap_or_default();
+                    let weights = shard.try_into().map_or(0, u64::from_le_bytes);
+                    let heard = || (0..peers.len() as u32).map(|peer| (NodeId(peer), now)).collect();
+                    let run = || Run {
+                        generation,
+                        epoch: base,
+                        released: base,
+                        weights,
+                        heard: heard(),
+                        ..Run::default()
+                    };
+                    up.nodes.values_mut().for_each(|node| node.run = Some(run()));
+                    self.starts.insert(generation);
+                }
+                Work::Halt => {
+                    up.nodes.values_mut().for_each(Node::leave);
+                    up.outbox.clear();
+                }
+                Work::Release(epoch) => {
+                    up.nodes.values_mut().flat_map(|node| &mut node.run).for_each(|run| run.released = epoch);
+                    up.outbox.retain(|&(_, of, _), _| of > epoch);
+                }
+                Work::Disk(task) => up.disk_work.push(task),
             }
         }
-        let Some(running) = &self.hosts[machine].agent else { return };
-        let coordinators = running.coordinators.iter().filter(|(_, heard)| now < **heard + SILENCE);
-        let mut letters: Vec<_> = coordinators
-            .map(|(&to, _)| (Party::Coordinator(to), Letter::Report(running.agent.report(now))))
-            .collect();
-        letters.push((
-            Party::Submitter,
-            Letter::View(running.agent.view(
-                now,
-                running.submitter_knows,
-                EtcdHealth {
-                    refounded: running.founder.refounded(),
-                    answers: running.etcd_answers,
-                    member_down: false,
-                },
-            )),
-        ));
-        letters.into_iter().for_each(|(to, letter)| self.publish(Party::Agent(machine), to, letter));
+        let to_coordinator = up.leader.map(|(host, _)| (host, up.agent.heartbeat_for_coordinator(time)));
+        let to_monitor = up.agent.heartbeat(time, self.monitor.ledger().next_epoch());
+        self.send(index, self.desk(), Message::Heartbeat(to_monitor));
+        if let Some((host, heartbeat)) = to_coordinator {
+            self.send(index, host, Message::Heartbeat(heartbeat));
+        }
+        self.step_coordinator(index);
     }
 
-    fn after_disk_delay(&mut self, machine: usize, input: Input) {
-        let host = &self.hosts[machine];
-        let delay = up_to(&mut self.rng, if self.net.now < host.slow_until { 3000 } else { 20 });
-        self.net.after(delay, Happening::To(Party::Agent(machine), host.life, Box::new(input)));
+    /// Pieces of work end in any order, and none while the disk hangs.
+    fn do_disk_work(&mut self, index: usize) -> Vec<DiskEvent> {
+        let host = &mut self.hosts[index];
+        let Some(up) = host.up.as_mut().filter(|_| !host.disk_hangs) else { return Vec::new() };
+        let due: Vec<_> = up.disk_work.extract_if(.., |_| self.rng.u8(..4) > 0).collect();
+        let supply = Neighbours { world: self, index };
+        let done: Vec<_> = due.into_iter().map(|task| task.run(&self.hosts[index].store, &supply)).collect();
+        for event in &done {
+            if let &DiskEvent::Fetched(epoch, _) = event {
+                self.checker.note_copy(epoch, index, &self.hosts[index].store);
+            }
+        }
+        done
     }
 
-    fn work_disk(&mut self, machine: usize, task: DiskWork) {
-        let store = &self.hosts[machine].store;
-        let event = task.run(store, &Neighbours { world: self, machine });
-        if store.0.0.borrow().fuse == Some(0) {
-            return self.cut_power(machine);
+    fn step_coordinator(&mut self, index: usize) {
+        let (now, id, Host { name, up, .. }) = (self.now, self.next_id(), &mut self.hosts[index]);
+        let Some(up) = up else { return };
+        let leader = (index, up.id);
+        up.coordinator
+            .take_if(|it| up.leader != Some(leader) || it.frozen_at.is_some_and(|at| now >= at + SILENCE));
+        if up.leader != Some(leader) {
+            return;
         }
-        self.checker.wrote(machine, store, &event);
-        if matches!(event, DiskEvent::Done(DiskWork::Discard(_))) {
-            self.check_nothing_saved_is_lost();
+        let process = up.coordinator.get_or_insert_with(|| {
+            let coordinator = Coordinator::new(Time::ZERO, name.clone(), id, self.spec.clone());
+            CoordinatorProcess { coordinator, clock: Clock::new(now), frozen_at: None, awaits: None }
+        });
+        if process.frozen_at.is_some() {
+            return;
         }
-        self.after_disk_delay(machine, Input::DiskEvent(event));
+        let time = process.clock.read(now);
+        if process.awaits.take_if(|(_, until)| now >= *until).is_some() {
+            process.coordinator.answer(time, Answer::Failed);
+        }
+        let request = process.coordinator.decide(time);
+        process.awaits = request.as_ref().map(|_| (id, now + ETCD_REQUEST)).or(process.awaits);
+        let directives: Vec<_> = process.coordinator.directives().map(|(to, it)| (to.clone(), it)).collect();
+        for (machine, directive) in directives {
+            self.send(index, self.index_of(&machine), Message::Directive(directive));
+        }
+        if let Some(request) = request.filter(|_| self.reaches_etcd(index)) {
+            // Now and then one is held up for far longer than its caller waits.
+            let delay =
+                if self.setup.has_late_requests && self.rng.u8(..30) == 0 { self.rng.u32(..16) } else { 0 };
+            self.requests.push((now + HEARTBEAT * delay, leader, id, request));
+        }
     }
 }
 
-/// The other machines, as one machine's fetch reaches them.
+/// What a machine can get from the others.
 struct Neighbours<'a> {
     world: &'a World,
-    machine: usize,
+    index: usize,
 }
 
 impl Supply for Neighbours<'_> {
     fn ask(&self, holder: Option<&Machine>, wanted: Wanted) -> io::Result<Vec<u8>> {
-        let Some(there) = holder.map(index_of) else { return self.ask_submitter(wanted) };
-        let (net, host) = (&self.world.net, &self.world.hosts[there]);
-        match wanted {
-            _ if host.agent.is_none()
-                || net.now < host.frozen_until
-                || !net.connects(self.machine, there) =>
-            {
-                Err(ErrorKind::TimedOut.into())
+        let other = holder.map_or(self.world.desk(), |holder| self.world.index_of(holder));
+        match (self.world.hosts.get(other), wanted) {
+            _ if !self.world.connects(self.index, other) => Err(ErrorKind::TimedOut.into()),
+            (None, _) => {
+                let shard = weights_at(0).to_le_bytes();
+                wanted.read_initial(Checksum::of(&shard), |_| Ok(shard.to_vec()))
             }
-            Wanted::FreshShard(generation, epoch, stage, _) => {
-                Ok(host.outbox.get(&(generation, epoch, stage)).ok_or(ErrorKind::NotFound)?.to_vec())
+            (Some(host), Wanted::FreshShard(generation, epoch, stage, _)) => {
+                let shard = host.up.as_ref().and_then(|up| up.outbox.get(&(generation, epoch, stage)));
+                Ok(shard.ok_or(ErrorKind::NotFound)?.to_vec())
             }
-            wanted => wanted.read(&host.store),
+            (Some(host), _) => wanted.read(&host.store),
         }
     }
 
     fn weights_sha256(&self, paths: &[String]) -> io::Result<String> {
-        Ok(read_weights(&self.world.hosts[self.machine].store.0, paths)?.to_string())
-    }
-}
-
-impl Neighbours<'_> {
-    fn ask_submitter(&self, wanted: Wanted) -> io::Result<Vec<u8>> {
-        self.world.submitter.as_ref().ok_or(ErrorKind::TimedOut)?;
-        let shard = INITIAL_WEIGHTS.to_le_bytes();
-        wanted.read_initial(Checksum::of(&shard), |_| Ok(shard.to_vec()))
+        let shard = self.world.hosts[self.index].store.0.read(&paths[0])?;
+        Ok(shard.try_into().map_or(0, u64::from_le_bytes).to_string())
     }
 }

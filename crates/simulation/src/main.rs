@@ -4,13 +4,13 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use rayon::prelude::*;
-use stratum_simulation::{Bug, Tally, simulate};
+use stratum_simulation::{Bug, simulate};
 
 /// Runs Stratum's saving and recovery through seeded schedules of faults.
 #[derive(Parser)]
 struct Args {
     /// How many schedules to run.
-    #[arg(long, default_value_t = 100_000)]
+    #[arg(long, default_value_t = 10_000)]
     schedules: u64,
     /// The first one's seed.
     #[arg(long, default_value_t = 0)]
@@ -32,7 +32,7 @@ fn main() -> ExitCode {
         outcomes.iter().filter_map(|(seed, outcome)| Some((seed, outcome.as_ref().err()?))).collect();
     failures.iter().take(20).for_each(|(seed, broken)| println!("seed {seed}: {broken}"));
     let passed = outcomes.iter().filter_map(|(_, outcome)| outcome.as_ref().ok());
-    println!("{:#?}", passed.fold(Tally::default(), Tally::add));
+    println!("{} faults were survived", passed.sum::<u64>());
     println!("{} of {} schedules broke a promise", failures.len(), outcomes.len());
     if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -1,208 +1,99 @@
-//! Nodes that "train" one number. Each epoch's comes from the last one's, so a wrong or stale start shows.
+//! Nodes whose weights are one number. They work only while all hear each other, as in a real exchange.
 
-use std::io;
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use stratum_base::NodeId;
-use stratum_protocol::agent::{NodeEvent, Work};
-use stratum_protocol::store::{Checksum, Disk, shard_path};
-use stratum_protocol::{Ballot, Cause, Epoch, Facts, Scores, Vouch};
+use stratum_base::timeouts::LATE;
+use stratum_protocol::agent::NodeEvent;
+use stratum_protocol::store::Checksum;
+use stratum_protocol::{Epoch, EpochAck, Facts, GenerationId, Time};
 
-use crate::network::{Happening, Input, Party, up_to};
-use crate::world::World;
+use crate::world::{STAGES, STEP, World};
 
-/// As in the real node.
+/// How many finished epochs the nodes may be ahead of the last released one.
 const UNSAVED_EPOCHS: u64 = 4;
 
-pub const INITIAL_WEIGHTS: u64 = 1;
-
-#[derive(Debug)]
-pub struct Node {
-    pub serial: u64,
-    pub frozen: bool,
-    pub loaded: bool,
-    pub task: Option<Task>,
+/// The job's one history.
+pub fn weights_at(epoch: Epoch) -> u64 {
+    (0..epoch).fold(1, |weights, _| step(weights))
 }
 
-#[derive(Clone, Debug)]
-pub struct Task {
-    pub generation: Ballot,
-    peers: Vec<SocketAddr>,
-    finished: Epoch,
-    released: Epoch,
-    pub weights: u64,
-}
-
-/// One epoch of training.
-pub fn step(weights: u64) -> u64 {
+fn step(weights: u64) -> u64 {
     weights.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1)
 }
 
-/// The weights in a set of shards. Shards that differ give weights that no epoch has.
-pub fn read_weights(disk: &impl Disk, paths: &[String]) -> io::Result<u64> {
-    let read = |path: &String| {
-        Ok(u64::from_le_bytes(disk.read(path)?.try_into().map_err(|_| io::ErrorKind::InvalidData)?))
-    };
-    let shards = paths.iter().map(read).collect::<io::Result<Vec<_>>>()?;
-    Ok(shards.into_iter().reduce(|one, other| if one == other { one } else { !one }).unwrap_or(0))
+#[derive(Debug, Default)]
+pub struct Node {
+    pub is_loaded: bool,
+    pub is_frozen: bool,
+    pub run: Option<Run>,
+    /// The last generation that it left, which its peers learn from their connections.
+    pub left: GenerationId,
 }
 
-/// A node's address holds its machine and its serial number.
-fn address(machine: usize, serial: u64) -> SocketAddr {
-    ((serial as u32).to_be_bytes(), machine as u16).into()
+#[derive(Debug, Default)]
+pub struct Run {
+    pub generation: GenerationId,
+    pub epoch: Epoch,
+    pub released: Epoch,
+    pub weights: u64,
+    pub worked: Duration,
+    pub is_connected: bool,
+    pub heard: BTreeMap<NodeId, Time>,
+}
+
+impl Node {
+    pub fn leave(&mut self) {
+        self.left = self.run.take().map_or(self.left, |run| run.generation);
+    }
 }
 
 impl World {
-    pub fn direct_nodes(&mut self, machine: usize, work: Work) {
-        match work {
-            Work::Spawn(id) => {
-                let serial = self.next_life();
-                self.hosts[machine]
-                    .nodes
-                    .insert(id, Node { serial, frozen: false, loaded: false, task: None });
-                self.tell_agent(machine, id, NodeEvent::Alive);
-                self.schedule_step(machine, id, serial);
-            }
-            Work::Kill(id) => drop(self.hosts[machine].nodes.remove(&id)),
-            Work::Start { generation, base, shards, peers } => {
-                self.start_nodes(machine, generation, base, shards, peers)
-            }
-            Work::Halt => {
-                self.hosts[machine].nodes.values_mut().for_each(|node| node.task = None);
-                self.hosts[machine].outbox.clear();
-            }
-            Work::Release(epoch) => {
-                self.hosts[machine]
-                    .nodes
-                    .values_mut()
-                    .flat_map(|node| &mut node.task)
-                    .for_each(|task| task.released = epoch);
-                self.hosts[machine].outbox.retain(|&(_, of, _), _| of > epoch);
-            }
-            Work::Disk(_) => unreachable!("that is no work for nodes"),
+    /// Lets the node `id` of `host` live for one step, and returns what it says.
+    pub(crate) fn step_node(&mut self, host: usize, id: NodeId) -> Vec<NodeEvent> {
+        let (now, epoch_length, node_count) = (self.now, self.setup.epoch, self.spec.node_count());
+        let generation =
+            self.hosts[host].node(id).and_then(|node| node.run.as_ref()).map(|run| run.generation);
+        let reachable = (0..self.hosts.len()).filter(|&other| self.connects(host, other));
+        let peers = reachable.flat_map(|other| self.hosts[other].nodes()).filter(|(_, peer)| !peer.is_frozen);
+        let (mut heard, mut has_peer_left) = (Vec::new(), false);
+        for (peer_id, peer) in peers {
+            heard.extend((peer.run.as_ref().map(|run| run.generation) == generation).then_some(peer_id));
+            has_peer_left |= Some(peer.left) == generation;
         }
-    }
-
-    fn start_nodes(
-        &mut self,
-        machine: usize,
-        generation: Ballot,
-        base: Epoch,
-        shards: usize,
-        peers: Vec<SocketAddr>,
-    ) {
-        if !self.hosts[machine].nodes.is_empty() {
-            self.checker.started(machine, generation, base);
+        let Some(up) = &mut self.hosts[host].up else { return Vec::new() };
+        let Some(node) = up.nodes.get_mut(&id).filter(|node| !node.is_frozen) else { return Vec::new() };
+        if !std::mem::replace(&mut node.is_loaded, true) {
+            return vec![NodeEvent::Ready(SocketAddr::from(([10, 0, 0, host as u8], id.0 as u16)))];
         }
-        let (host, paths) =
-            (&mut self.hosts[machine], (0..shards).map(|stage| shard_path(base, stage)).collect::<Vec<_>>());
-        // A real shard carries its own digest, so a node never loads one that has rotted since it was checked.
-        let weights = host.store.check(base).and_then(|_| read_weights(&host.store.0, &paths));
-        for id in host.nodes.keys().copied().collect::<Vec<_>>() {
-            match (&weights, self.hosts[machine].nodes.get_mut(&id)) {
-                (&Ok(weights), Some(node)) => {
-                    node.task = Some(Task {
-                        generation,
-                        peers: peers.clone(),
-                        finished: base,
-                        released: base,
-                        weights,
-                    });
-                }
-                _ => self.give_up(machine, id, generation, Cause::Corrupt),
-            }
-        }
-    }
-
-    fn schedule_step(&mut self, machine: usize, id: NodeId, serial: u64) {
-        let delay = self.epoch_time / 2 + up_to(&mut self.rng, self.epoch_time.as_millis() as u64);
-        let step = Box::new(Input::NodeStep(id, serial));
-        self.net.after(delay, Happening::To(Party::Agent(machine), self.hosts[machine].life, step));
-    }
-
-    /// The node finishes loading, or an epoch, if it can.
-    pub fn step_node(&mut self, machine: usize, id: NodeId, serial: u64) {
-        let Some(node) =
-            self.hosts[machine].nodes.get_mut(&id).filter(|node| node.serial == serial && !node.frozen)
-        else {
-            return;
+        let (Some(run), Some(generation)) = (&mut node.run, generation) else {
+            return vec![NodeEvent::Alive];
         };
-        match (std::mem::replace(&mut node.loaded, true), node.task.clone()) {
-            (false, _) => self.tell_agent(machine, id, NodeEvent::Ready(address(machine, serial))),
-            (true, Some(task)) if task.finished < task.released + UNSAVED_EPOCHS => {
-                self.train(machine, id, task)
-            }
-            _ => {}
+        if has_peer_left {
+            node.leave();
+            return vec![NodeEvent::PeerLeft(generation)];
         }
-        self.schedule_step(machine, id, serial);
-    }
-
-    fn train(&mut self, machine: usize, id: NodeId, task: Task) {
-        for (peer, &at) in (0..).map(NodeId).zip(&task.peers) {
-            let (there, host) = (at.port() as usize, &self.hosts[at.port() as usize]);
-            if !self.net.connects(machine, there) || self.net.now < host.frozen_until {
-                return;
-            }
-            let Some(node) = host.nodes.get(&peer).filter(|node| address(there, node.serial) == at) else {
-                return self.give_up(machine, id, task.generation, Cause::Link);
-            };
-            if node.frozen
-                || node.task.as_ref().is_none_or(|theirs| {
-                    theirs.generation != task.generation || theirs.finished < task.finished
-                })
-            {
-                return;
-            }
+        run.heard.extend(heard.iter().map(|&peer| (peer, now)));
+        let unheard = run.heard.iter().filter(|(_, heard)| now >= **heard + LATE).map(|(&peer, _)| peer);
+        let mut events = vec![NodeEvent::Unheard(generation, unheard.collect())];
+        if heard.len() < node_count || run.epoch >= run.released + UNSAVED_EPOCHS {
+            return events;
         }
-        self.tell_agent(machine, id, NodeEvent::Joined(task.generation));
-        self.finish_epoch(
-            machine,
-            id,
-            Task { finished: task.finished + 1, weights: step(task.weights), ..task },
+        events.extend(
+            (!std::mem::replace(&mut run.is_connected, true)).then_some(NodeEvent::Connected(generation)),
         );
-    }
-
-    fn finish_epoch(&mut self, machine: usize, id: NodeId, task: Task) {
-        let (generation, epoch, weights) = (task.generation, task.finished, task.weights);
-        let host = &mut self.hosts[machine];
-        let stages = self.orders[&host.order_id()].stages;
-        let (partition, stage, partitions) = (id.0 / stages, id.0 % stages, task.peers.len() as u32 / stages);
-        let writes = partition == stage % partitions;
-        if writes && self.net.now < host.hung.1 {
-            return;
-        } else if writes && host.store.0.0.borrow().full {
-            return self.give_up(machine, id, generation, Cause::Disk);
+        run.worked += STEP;
+        if run.worked >= epoch_length {
+            (run.epoch, run.weights, run.worked) = (run.epoch + 1, step(run.weights), Duration::ZERO);
+            let shard = (id.0 < STAGES).then(|| run.weights.to_le_bytes());
+            up.outbox.extend(shard.map(|bytes| ((generation, run.epoch, id.index()), bytes)));
+            let facts = Facts { seconds: epoch_length.as_secs_f64(), ..Facts::default() };
+            let shard = shard.map(|bytes| Checksum::of(&bytes));
+            let ack = EpochAck { node: id, epoch: run.epoch, digest: run.weights, shard, facts };
+            events.push(NodeEvent::Acked(generation, ack));
         }
-        let shard = writes.then(|| {
-            Checksum::of(
-                host.outbox.entry((generation, epoch, stage as usize)).or_insert(weights.to_le_bytes()),
-            )
-        });
-        self.checker.finished_epoch(generation, epoch, id, task.peers.len());
-        host.nodes.entry(id).and_modify(|node| node.task = Some(task));
-        let facts = Facts {
-            scores: Scores { val_loss: Some((weights >> 60) as f64), ..Scores::default() },
-            ..Facts::default()
-        };
-        self.tell_agent(
-            machine,
-            id,
-            NodeEvent::Vouched(generation, Vouch { node: id, epoch, digest: weights, shard, facts }),
-        );
-    }
-
-    pub fn give_up(&mut self, machine: usize, id: NodeId, generation: Ballot, cause: Cause) {
-        self.hosts[machine].nodes.entry(id).and_modify(|node| node.task = None);
-        self.tell_agent(
-            machine,
-            id,
-            NodeEvent::Fault { generation: Some(generation), cause, peer: None, reason: String::new() },
-        );
-    }
-
-    pub fn tell_agent(&mut self, machine: usize, id: NodeId, event: NodeEvent) {
-        if let Some(running) = &mut self.hosts[machine].agent {
-            running.agent.on_node(running.clock.read(self.net.now), id, event);
-        }
+        events
     }
 }

@@ -1,305 +1,305 @@
-//! One schedule: a random job on random machines, a spell of faults, and then calm until the run finishes.
+//! The machines, the network between them, etcd and the submitter, moved on in steps of equal length.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fastrand::Rng;
 use stratum_base::NodeId;
-use stratum_protocol::narrator::{Event, Narrator, Told};
+use stratum_base::timeouts::HEARTBEAT;
+use stratum_protocol::coordinator::{Answer, Request};
+use stratum_protocol::monitor::{Event, Monitor, Told};
 use stratum_protocol::store::Store;
-use stratum_protocol::{Ballot, Clock, Goal, Lineup, Machine, Order, Time, Training};
+use stratum_protocol::{
+    AssignmentId, Directive, Epoch, GenerationId, Goal, Heartbeat, Ledger, Machine, RunSpec, Time, Training,
+};
 
-use crate::checker::{Checker, Tally};
+use crate::Bug;
+use crate::checker::Checker;
 use crate::disk::SimulatedDisk;
-use crate::etcd::Cluster;
-use crate::faults::Weather;
+use crate::etcd::{Etcd, Leader};
 use crate::host::Host;
-use crate::network::{Happening, Input, Letter, Network, Party, up_to};
-use crate::{Bug, FIRST_CHAIN_SEED, FIRST_SPLIT_SEED};
 
-/// How often each process wakes by itself.
-pub const TICK: Duration = Duration::from_millis(250);
+pub const STEP: Duration = Duration::from_millis(100);
 
-/// A run that has not finished this long after its last fault never will.
-const PATIENCE: Duration = Duration::from_secs(300);
+/// Each machine has one partition, with this many stages.
+pub const STAGES: u32 = 2;
 
-pub struct Submitter {
-    pub narrator: Narrator,
-    clock: Clock,
-    life: u64,
-    pub born: Time,
-}
-
-pub struct World {
-    pub rng: Rng,
-    pub net: Network,
+/// What a world is like.
+#[derive(Clone, Debug)]
+pub struct Setup {
+    /// How many machines have slots. They are `m0`, `m1` and so on.
+    pub machines: usize,
+    /// How many more there are.
+    pub spares: usize,
+    /// How long an epoch takes.
+    pub epoch: Duration,
+    /// Whether a request may reach etcd long after its caller has given up.
+    pub has_late_requests: bool,
+    /// Decides all that is left to chance.
+    pub seed: u64,
+    /// A mistake to plant.
     pub bug: Option<Bug>,
-    pub names: Vec<Machine>,
-    pub hosts: Vec<Host>,
-    pub etcd: BTreeMap<Ballot, Cluster>,
-    pub orders: BTreeMap<Ballot, Order>,
-    pub submitter: Option<Submitter>,
-    /// What is in the submitter's log.
-    pub told: Told,
-    /// The lineup in the submitter's folder.
-    pub voted_for: Lineup,
-    pub training: Training,
-    pub epoch_time: Duration,
-    pub weather: Weather,
-    pub checker: Checker,
-    lives: u64,
-    trace: bool,
+    /// Whether to print what happens.
+    pub trace: bool,
 }
 
-/// A machine's number.
-pub fn index_of(machine: &Machine) -> usize {
-    machine.as_str()[1..].parse().expect("machines are named m0, m1 and so on")
+impl Default for Setup {
+    fn default() -> Self {
+        Self {
+            machines: 3,
+            spares: 0,
+            epoch: HEARTBEAT,
+            has_late_requests: false,
+            seed: 0,
+            bug: None,
+            trace: false,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Message {
+    Heartbeat(Heartbeat),
+    Directive(Directive),
+}
+
+/// A run that never finishes.
+#[derive(Debug)]
+pub struct World {
+    pub(crate) setup: Setup,
+    pub(crate) spec: RunSpec,
+    pub(crate) now: Time,
+    pub(crate) rng: Rng,
+    pub(crate) hosts: Vec<Host>,
+    /// Pairs of hosts, or of a host and the desk, between which nothing passes. Each cut adds its own.
+    pub(crate) cuts: Vec<(usize, usize)>,
+    pub(crate) etcd: Etcd,
+    pub(crate) monitor: Monitor,
+    pub(crate) checker: Checker,
+    /// Requests on their way to etcd: when each arrives, from whom, and its id.
+    pub(crate) requests: Vec<(Time, Leader, u64, Request)>,
+    /// The generations in which nodes were started.
+    pub(crate) starts: BTreeSet<GenerationId>,
+    /// The last message of each kind from each host to each other, when it was sent, and whether it is on its way.
+    sent: BTreeMap<(usize, usize, bool), (Time, Message, bool)>,
+    events: Vec<(Time, Event)>,
+    ids: u64,
 }
 
 impl World {
-    pub fn new(seed: u64, bug: Option<Bug>, trace: bool) -> Self {
-        let mut rng = Rng::with_seed(seed % FIRST_CHAIN_SEED);
-        let (patience, keep) = (
-            Some(rng.u64(8..30)).filter(|_| rng.u8(..4) == 0),
-            Some(rng.u64(1..4)).filter(|_| rng.u8(..6) > 0),
-        );
-        let mut world = Self {
-            training: Training { epochs: rng.u64(10..30), eval_every: 1, patience, keep, redo_lost: false },
-            epoch_time: Duration::from_millis(rng.u64(60..1200)),
-            weather: Weather::new(&mut rng),
-            net: Network::default(),
-            names: Vec::new(),
-            hosts: Vec::new(),
-            etcd: BTreeMap::new(),
-            orders: BTreeMap::new(),
-            submitter: None,
-            told: Told::default(),
-            voted_for: Lineup::default(),
-            checker: Checker::default(),
-            lives: 0,
-            rng,
-            bug,
-            trace,
+    /// A run that has just been submitted.
+    pub fn new(setup: Setup) -> Self {
+        let names: Vec<Machine> =
+            (0..setup.machines + setup.spares).map(|it| format!("m{it}").as_str().into()).collect();
+        let slot = |partition: u32| (0..STAGES).map(|stage| NodeId(partition * STAGES + stage)).collect();
+        let spec = RunSpec {
+            id: AssignmentId(1),
+            goal: Goal::Train(Training { epochs: Epoch::MAX, keep: Some(2), ..Training::default() }),
+            copies: if setup.bug == Some(Bug::OneCopy) { 1 } else { 2 },
+            stages: STAGES,
+            slots: (0..setup.machines as u32).map(slot).collect(),
+            machines: names[..setup.machines].to_vec(),
+            others: names[setup.machines..].to_vec(),
+            reported: None,
+            replace_after: None,
+            site_etcd: false,
         };
-        (0..world.rng.usize(2..=5)).for_each(|_| world.add_machine(Duration::ZERO));
-        world.issue_order();
-        if seed >= FIRST_CHAIN_SEED {
-            world.weather.plan_chains();
-        } else if seed >= FIRST_SPLIT_SEED {
-            world.plan_splits();
-        }
-        world.net.after(Duration::ZERO, Happening::Submit);
-        world.net.after(up_to(&mut world.rng, 3000), Happening::Fault);
+        let disk = || SimulatedDisk::new(setup.bug == Some(Bug::SkippedSync));
+        let host = |name| Host {
+            name,
+            store: Store(disk()),
+            backup: disk(),
+            is_frozen: false,
+            disk_hangs: false,
+            up: None,
+        };
+        let mut etcd = Etcd::default();
+        etcd.has_no_fence = setup.bug == Some(Bug::MissingFence);
+        let (now, cuts, checker, requests, starts, sent, events, ids) = Default::default();
+        let mut world = Self {
+            hosts: names.into_iter().map(host).collect(),
+            monitor: Monitor::new(now, spec.clone(), Told::default(), Ledger::default()),
+            rng: Rng::with_seed(setup.seed),
+            setup,
+            spec,
+            now,
+            cuts,
+            etcd,
+            checker,
+            requests,
+            starts,
+            sent,
+            events,
+            ids,
+        };
+        (0..world.hosts.len()).for_each(|index| world.boot(index));
         world
     }
 
-    pub fn next_life(&mut self) -> u64 {
-        self.lives += 1;
-        self.lives
+    /// Lets time pass. Fails with the first promise that is broken.
+    pub fn run(&mut self, span: Duration) -> Result<(), String> {
+        let until = self.now + span;
+        while self.now < until {
+            self.step().map_err(|broken| format!("at {:.1?}, {broken}", self.now))?;
+        }
+        Ok(())
     }
 
-    pub fn new_disk(&self) -> Store<SimulatedDisk> {
-        Store(SimulatedDisk::new(self.bug == Some(Bug::SkippedSync)))
+    /// Lets time pass until `epoch` is saved, and returns the time then.
+    pub fn run_to_epoch(&mut self, epoch: Epoch) -> Result<Time, String> {
+        let deadline =
+            self.now + 240 * HEARTBEAT + self.setup.epoch * epoch.saturating_sub(self.saved()) as u32;
+        while self.saved() < epoch {
+            self.run(STEP)?;
+            if self.now > deadline {
+                return Err(format!(
+                    "epoch {epoch} was never saved; the last word was {:?}",
+                    self.events.last()
+                ));
+            }
+        }
+        Ok(self.now)
     }
 
-    pub fn add_machine(&mut self, delay: Duration) {
-        let name = Machine::from(&*format!("m{}", self.hosts.len()));
-        self.net.after(delay + up_to(&mut self.rng, 300), Happening::Boot(self.hosts.len()));
-        self.names.push(name.clone());
-        let (stored_order, nodes, outbox, frozen_until, slow_until) = Default::default();
-        let store = self.new_disk();
-        self.hosts.push(Host {
-            name,
-            store,
-            stored_order,
-            life: 0,
-            agent: None,
-            coordinator: None,
-            nodes,
-            outbox,
-            member: None,
-            frozen_until,
-            slow_until,
-            hung: Default::default(),
-        });
+    /// The last epoch that the user has been told of.
+    pub fn saved(&self) -> Epoch {
+        self.monitor.told().epoch
     }
 
-    /// Plans a random grid over most of the machines that exist.
-    pub fn issue_order(&mut self) {
-        let existing = (0..self.hosts.len()).filter(|machine| !self.weather.destroyed.contains(machine));
-        let mut machines: Vec<_> = existing.map(|machine| self.names[machine].clone()).collect();
-        let others = machines.split_off(machines.len() - self.rng.usize(..=usize::from(machines.len() > 2)));
-        let (partitions, stages) = (self.rng.u32(1..=3), self.rng.u32(1..=2));
-        let slots = (0..machines.len())
-            .map(|slot| (slot as u32..partitions * stages).step_by(machines.len()).map(NodeId).collect());
-        let id = self.orders.keys().last().copied().unwrap_or_default().next(0);
-        let order = Order {
-            id,
-            goal: Goal::Train(self.training),
-            copies: if self.bug == Some(Bug::OneCopy) { 1 } else { 2 },
-            stages,
-            slots: slots.collect(),
-            machines,
-            others,
-            reported: Some(self.told.epoch).filter(|&epoch| epoch > 0),
-            replace_after: Duration::from_secs(self.rng.u64(2..15)),
-            recent_records: 1 << self.rng.u32(..6),
+    /// How often the nodes have been started.
+    pub fn starts(&self) -> usize {
+        self.starts.len()
+    }
+
+    /// The host that runs the coordinator.
+    pub fn leader(&self) -> usize {
+        self.etcd.leader.as_ref().map_or(0, |((host, _), _)| *host)
+    }
+
+    /// What the user has been told, but for saved epochs.
+    pub fn transcript(&self) -> Vec<String> {
+        let line = |(_, event): &(Time, Event)| match event {
+            Event::Saved(_) => None,
+            Event::Stalled(stall) => Some(format!("stalled: {}", stall.reason)),
+            Event::Resumed(_) => Some("resumed".into()),
+            other => Some(format!("{other:?}")),
         };
-        self.log(|| format!("{order:?}"));
-        self.orders.insert(id, order);
+        self.events.iter().filter_map(line).collect()
     }
 
-    /// The newest order.
-    pub fn order(&self) -> &Order {
-        self.orders.values().last().expect("the first is issued at the start")
+    fn step(&mut self) -> Result<(), String> {
+        self.now += STEP;
+        let has_quorum = (0..self.hosts.len()).any(|host| self.reaches_etcd(host));
+        self.etcd.tick(self.now, has_quorum);
+        self.deliver();
+        self.carry_out_requests(has_quorum)?;
+        for index in 0..self.hosts.len() {
+            if self.hosts[index].is_running() {
+                self.step_host(index);
+            }
+        }
+        let dawdles =
+            self.setup.bug == Some(Bug::LateStall) && self.now.as_millis() % 15_000 > 0 && self.saved() > 0;
+        for event in if dawdles { Vec::new() } else { self.monitor.poll(self.now) } {
+            self.trace(format_args!("{event:?}"));
+            self.checker.check_event(self.now, &event)?;
+            self.events.push((self.now, event));
+        }
+        self.checker.check_time(self.now, self.setup.epoch)
     }
 
-    pub fn log(&self, line: impl FnOnce() -> String) {
-        if self.trace {
-            println!("{:8.3}  {}", self.net.now.as_secs_f64(), line());
+    /// Like the real sender: only the newest message counts, and one that has not changed is repeated as a heartbeat.
+    pub(crate) fn send(&mut self, from: usize, to: usize, message: Message) {
+        let key = (from, to, matches!(message, Message::Directive(_)));
+        if self.sent.get(&key).is_none_or(|(at, last, _)| self.now >= *at + HEARTBEAT || *last != message) {
+            self.sent.insert(key, (self.now, message, true));
         }
     }
 
-    pub fn run(mut self) -> Result<Tally, String> {
-        while let Some(happening) = self.net.next() {
-            match happening {
-                Happening::To(party, life, input) => self.deliver(party, life, input),
-                Happening::Transaction { machine, life, mandate, request } => {
-                    self.transact(machine, life, mandate, request)
+    fn deliver(&mut self) {
+        let mut sent = std::mem::take(&mut self.sent);
+        for (&(from, to, _), (_, message, is_on_its_way)) in &mut sent {
+            // A frozen process finds its messages waiting for it.
+            let is_frozen = self.hosts.get(to).is_some_and(|host| host.is_frozen);
+            if is_frozen || !std::mem::take(is_on_its_way) || self.is_cut(from, to) {
+                continue;
+            }
+            let (now, name, is_for_desk) = (self.now, self.hosts[from].name.clone(), to == self.desk());
+            match (self.hosts.get_mut(to).and_then(|host| host.up.as_mut()), message.clone()) {
+                (None, Message::Heartbeat(heartbeat)) if is_for_desk => {
+                    self.monitor.hear(now, &name, heartbeat)
                 }
-                Happening::Fault => self.strike(),
-                Happening::Split(more) => self.split(more),
-                Happening::Boot(machine)
-                    if self.hosts[machine].agent.is_some() || self.weather.destroyed.contains(&machine) => {}
-                // An agent writes to its disk before it says a word.
-                Happening::Boot(machine) if self.net.now < self.hosts[machine].hung.1 => {
-                    self.net.at(self.hosts[machine].hung.1, Happening::Boot(machine))
+                (Some(up), Message::Heartbeat(heartbeat)) => {
+                    if let Some(process) = up.coordinator.as_mut().filter(|it| it.frozen_at.is_none()) {
+                        process.coordinator.hear(process.clock.read(now), &name, heartbeat);
+                    }
                 }
-                Happening::Boot(machine) => self.boot(machine),
-                Happening::FreeDisk(machine) => self.hosts[machine].store.0.0.borrow_mut().full = false,
-                Happening::Submit => self.submit(),
-            }
-            if self.net.now > self.weather.calm_from + PATIENCE {
-                self.checker.fail(|| self.diagnose_hang());
-            }
-            if let Some(broken) = self.checker.broken() {
-                return Err(format!("at {:.3} s, {broken}", self.net.now.as_secs_f64()));
-            } else if self.checker.has_finished() && self.is_settled() {
-                break;
+                (Some(up), Message::Directive(directive))
+                    if up.leader.is_some_and(|(host, _)| host == from) =>
+                {
+                    up.agent.on_reported(Some(self.monitor.told().epoch).filter(|&epoch| epoch > 0));
+                    up.agent.obey(up.clock.read(now), directive);
+                }
+                _ => {}
             }
         }
-        Ok(self.checker.tally(self.net.now))
+        self.sent = sent;
     }
 
-    fn diagnose_hang(&self) -> String {
-        let stall = self.submitter.as_ref().and_then(|submitter| submitter.narrator.stall());
-        format!("the run neither finishes nor restores its copies; last stall: {stall:?}")
-    }
-
-    fn life_of(&self, party: Party) -> Option<u64> {
-        match party {
-            Party::Agent(machine) => self.hosts[machine].agent.as_ref().map(|_| self.hosts[machine].life),
-            Party::Coordinator(machine) => {
-                self.hosts[machine].coordinator.as_ref().map(|running| running.life)
+    fn carry_out_requests(&mut self, has_quorum: bool) -> Result<(), String> {
+        let due: Vec<_> = self.requests.extract_if(.., |(arrives, ..)| self.now >= *arrives).collect();
+        for (_, leader, id, request) in due.into_iter().filter(|_| has_quorum) {
+            let current = self.etcd.data.generation.clone();
+            let answer = self.etcd.carry_out(leader, &request);
+            match (&request, &answer) {
+                (Request::Commit(generation, records), Answer::Done) => {
+                    self.checker.check_commit(generation, current.as_ref(), records)?;
+                }
+                (Request::Swap { to, .. }, Answer::Done) => self.trace(format_args!("{to:?}")),
+                _ => {}
             }
-            Party::Submitter => self.submitter.as_ref().map(|submitter| submitter.life),
-        }
-    }
-
-    pub fn publish(&mut self, from: Party, to: Party, letter: Letter) {
-        if let Some(life) = self.life_of(to) {
-            self.net.publish(&mut self.rng, from, (to, life), letter);
-        }
-    }
-
-    /// Closes every link from a process.
-    pub fn hang_up(&mut self, from: Party) {
-        let machines =
-            (0..self.hosts.len()).flat_map(|machine| [Party::Agent(machine), Party::Coordinator(machine)]);
-        for to in machines.chain([Party::Submitter]) {
-            self.life_of(to).into_iter().for_each(|life| self.net.close(from, (to, life)));
-        }
-    }
-
-    fn deliver(&mut self, party: Party, life: u64, input: Box<Input>) {
-        let frozen_until = match party {
-            _ if self.life_of(party) != Some(life) => return,
-            Party::Agent(machine) => self.hosts[machine].frozen_until,
-            Party::Coordinator(machine) => {
-                self.hosts[machine].coordinator.as_ref().map_or(Time::ZERO, |running| running.frozen_until)
+            let host = &mut self.hosts[leader.0];
+            let process = host.up.as_mut().filter(|_| !host.is_frozen).and_then(|up| up.coordinator.as_mut());
+            if let Some(process) = process.filter(|it| it.frozen_at.is_none())
+                && process.awaits.take_if(|(awaited, _)| *awaited == id).is_some()
+            {
+                process.coordinator.answer(process.clock.read(self.now), answer);
             }
-            Party::Submitter => Time::ZERO,
-        };
-        if self.net.now < frozen_until {
-            return self.net.at(frozen_until, Happening::To(party, life, input));
         }
-        if matches!(*input, Input::Tick) {
-            self.net.after(TICK, Happening::To(party, life, Box::new(Input::Tick)));
-        } else if !matches!(*input, Input::Letter(_, Letter::Beat(_) | Letter::View(_)) | Input::NodeStep(..))
-        {
-            self.log(|| format!("    {party:?} gets {input:?}"));
-        }
-        match party {
-            Party::Agent(machine) => self.run_agent(machine, *input),
-            Party::Coordinator(machine) => self.run_coordinator(machine, *input),
-            Party::Submitter => self.run_submitter(*input),
-        }
+        Ok(())
     }
 
-    fn submit(&mut self) {
-        let (life, mut narrator) =
-            (self.next_life(), Narrator::new(Time::ZERO, self.order().clone(), self.told));
-        narrator.learn_lineup(&self.voted_for);
-        self.submitter =
-            Some(Submitter { narrator, clock: Clock::new(self.net.now), life, born: self.net.now });
-        self.net.after(Duration::ZERO, Happening::To(Party::Submitter, life, Box::new(Input::Tick)));
+    /// The index that stands for the submitter's host.
+    pub(crate) fn desk(&self) -> usize {
+        self.hosts.len()
     }
 
-    fn recall_for_submitter(&mut self) {
-        let Some(Submitter { narrator, .. }) = &mut self.submitter else { return };
-        let sources: Vec<_> = narrator.sources_of_records().map(index_of).collect();
-        let answers =
-            |host: &&Host| host.agent.is_some() && self.net.now >= host.frozen_until.max(host.hung.1);
-        if let Some(host) = self.rng.choice(sources).map(|machine| &self.hosts[machine]).filter(answers) {
-            let from = narrator.ledger().next_epoch();
-            narrator.recall(&host.name, from, &host.store.records_from(from).unwrap_or_default());
-        }
+    pub(crate) fn index_of(&self, machine: &Machine) -> usize {
+        self.hosts.iter().position(|host| host.name == *machine).expect("only hosts are named")
     }
 
-    fn run_submitter(&mut self, input: Input) {
-        let order = self.order().id;
-        let Some(Submitter { narrator, clock, .. }) = &mut self.submitter else { return };
-        let (now, ticks) = (clock.read(self.net.now), matches!(input, Input::Tick));
-        match input {
-            Input::Letter(Party::Agent(from), Letter::View(view)) => {
-                narrator.hear(now, &self.names[from], view)
-            }
-            Input::Closed(Party::Agent(from)) => narrator.lose(now, &self.names[from]),
-            _ => {}
-        }
-        let dozes = self.bug == Some(Bug::LateStall) && now.as_secs() % 15 > 0;
-        let (story, seen) = (if dozes { Vec::new() } else { narrator.narrate(now) }, narrator.seen());
-        (self.told, self.voted_for) = (narrator.told(), seen.promise.lineup.clone());
-        if !story.is_empty() {
-            self.check_victims_are_named();
-        }
-        for event in story {
-            self.log(|| format!("{event:?}"));
-            if matches!(event, Event::Stalled(_)) && !self.weather.is_harsh {
-                self.checker.fail(|| format!("slowness alone raised {event:?}"));
-            }
-            self.checker.told(self.net.now, &event, &self.training);
-            self.user_reads(&event);
-        }
-        if ticks {
-            self.check_stalls_are_told();
-            self.check_there_is_news();
-            self.check_victims_are_named();
-            self.recall_for_submitter();
-            let follow = Letter::Follow(order, seen);
-            (0..self.hosts.len())
-                .for_each(|to| self.publish(Party::Submitter, Party::Agent(to), follow.clone()));
-            self.give_leave_if_due();
+    pub(crate) fn connects(&self, one: usize, other: usize) -> bool {
+        [one, other].iter().all(|&end| self.hosts.get(end).is_none_or(Host::is_running))
+            && !self.is_cut(one, other)
+    }
+
+    fn is_cut(&self, one: usize, other: usize) -> bool {
+        self.cuts.contains(&(one.min(other), one.max(other)))
+    }
+
+    /// etcd's members are the first three hosts, with the desk for a third.
+    pub(crate) fn reaches_etcd(&self, host: usize) -> bool {
+        !self.etcd.is_down && (0..3).filter(|&member| self.connects(host, member)).count() >= 2
+    }
+
+    pub(crate) fn next_id(&mut self) -> u64 {
+        self.ids += 1;
+        self.ids
+    }
+
+    pub(crate) fn trace(&self, what: std::fmt::Arguments) {
+        if self.setup.trace {
+            println!("{:7.1} {what}", self.now.as_secs_f64());
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use stratum_cluster::submit::Recovery;
 use stratum_job::Job;
 use stratum_report::tensorboard;
 
@@ -13,17 +14,20 @@ use crate::progress::Progress;
 pub struct Args {
     /// The job file.
     job: PathBuf,
-    /// If no good copy of the latest saved epoch is left, or most machines are gone for good, go on from the
-    /// newest epoch that the others have.
+    /// If no good copy of the latest saved epoch is left, go on from the newest good one.
     #[arg(long)]
     redo_lost_epochs: bool,
+    /// If most of etcd's members are gone for good, start a new etcd from what the machines' disks hold.
+    #[arg(long)]
+    new_etcd: bool,
 }
 
 /// Runs the command.
 pub fn run(args: Args) -> Result<()> {
     let job = Job::load(&args.job)?;
     let progress = Progress::new(&job.training)?;
-    let train = || progress.show(|user| stratum_cluster::submit::train(&job, args.redo_lost_epochs, user));
+    let recovery = Recovery { redo_lost: args.redo_lost_epochs, new_etcd: args.new_etcd };
+    let train = || progress.show(|user| stratum_cluster::submit::train(&job, recovery, user));
     let ledger = tensorboard::record_during(&job.run, train)?;
     progress.finish(&ledger);
     Ok(())

@@ -11,7 +11,7 @@ use anyhow::{Result, ensure};
 use stratum_base::lock;
 use stratum_protocol::agent::{Supply, Wanted};
 use stratum_protocol::store::Store;
-use stratum_protocol::{Machine, View, listed};
+use stratum_protocol::{Heartbeat, Machine, listed};
 use stratum_supply::Depot;
 use stratum_wire::Credentials;
 
@@ -19,6 +19,7 @@ use super::Options;
 use super::outbox::Outbox;
 use crate::assignment::Assignment;
 use crate::disk::Folder;
+use crate::etcd::Participant;
 use crate::net::{Client, Contact, Interface, Query, Roster};
 use crate::process::background;
 
@@ -34,6 +35,9 @@ pub struct Home {
     pub join_address: SocketAddr,
     pub credentials: Credentials,
     pub client: Client,
+    /// For new checkpoints. It soon gives up on a silent connection, and so finds a healed network at once.
+    pub fetcher: Client,
+    pub etcd: Participant,
     pub store: Store<Folder>,
     pub outbox: Outbox,
     pub depot: Depot,
@@ -47,7 +51,7 @@ pub struct Home {
     pub assignment: Mutex<Option<Arc<Assignment>>>,
     /// Where the submitter was last heard from.
     pub submitter: Mutex<Option<SocketAddr>>,
-    pub view: Mutex<View>,
+    pub heartbeat: Mutex<Heartbeat>,
 }
 
 impl Home {
@@ -105,7 +109,11 @@ impl Supply for Home {
         {
             return self.outbox.piece_of_shard(generation, epoch, stage, offset);
         }
-        let answer = self.client.bytes(self.address_of(holder)?, &Query::Epoch(wanted));
+        let client = if matches!(wanted, Wanted::FreshShard(..)) { &self.fetcher } else { &self.client };
+        let ask = || client.bytes(self.address_of(holder)?, &Query::Epoch(wanted));
+        // One more try for a piece costs less than fetching the whole checkpoint again.
+        let answer =
+            ask().or_else(|error| if error.kind() == ErrorKind::TimedOut { ask() } else { Err(error) });
         answer.map_err(|error| {
             io::Error::other(format!("{} asked {} in vain: {error}", self.name, listed(holder)))
         })

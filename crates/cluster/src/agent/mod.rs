@@ -2,95 +2,99 @@
 //!
 //! The loop never waits for a disk, the network or a child. If it did, a slow machine would pass for a dead one.
 
-mod government;
 mod home;
+mod leader;
 mod nodes;
 mod outbox;
 mod serve;
 mod start;
 mod tiles;
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::sync::mpsc::Sender;
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::sync::{Arc, mpsc};
 
 use anyhow::Result;
 use stratum_base::lock;
+use stratum_base::timeouts::{HEARTBEAT, IDLE_CONNECTION, LATE, SILENCE};
 use stratum_protocol::agent::{DiskEvent, Work};
-use stratum_protocol::{Agent, Ballot, HEARTBEAT, Machine, Presence, SILENCE, Time};
+use stratum_protocol::{Agent, AssignmentId, Epoch, Time};
 
-use self::government::Government;
 pub(crate) use self::home::ASSIGNMENT_FILE;
 use self::home::Home;
+use self::leader::CoordinatorProcess;
 use self::nodes::Nodes;
 pub(crate) use self::serve::answer_from_store;
 pub use self::start::{Options, run};
 use crate::assignment::Assignment;
-use crate::disk::Odometer;
-use crate::net::{
-    Beat, Caller, Contact, Follow, Gossip, Letter, Mail, Part, Post, Query, Role, Rota, Service, Sight,
-    Started, wanted,
-};
-use crate::process::{Pulse, TICK, background};
+use crate::etcd::{Leader, SUBMITTER};
+use crate::net::{Directory, Follow, Message, Part, Query, Received, Sender, Service, Started, Status};
+use crate::process::{Output, Pulse, background};
 
 /// The cap on an agent's address space, and on a coordinator's. Neither holds more than pieces of a checkpoint.
 const CAP_BYTES: u64 = 2_000_000_000;
 
 /// What wakes the loop.
 enum Input {
-    Mail(Mail),
-    /// An attempt to get a newer assignment has ended.
-    Assigned(Option<Arc<Assignment>>),
+    Message(Received),
+    /// etcd has answered.
+    Etcd,
+    /// Another process has been asked for its directory, and for its assignment if that is newer.
+    Discovered(Option<(Directory, Option<Arc<Assignment>>)>),
     Node(nodes::Input),
     Disk(DiskEvent),
-    Government(government::Input),
+    /// From the coordinator with this serial number.
+    Coordinator(u64, Output),
 }
 
 /// All that the loop owns.
 struct Loop {
     home: Arc<Home>,
-    inputs: Sender<Input>,
-    post: Post,
+    inputs: mpsc::Sender<Input>,
+    sender: Sender,
     agent: Agent,
     nodes: Nodes,
-    government: Government,
-    /// The other agents' latest beats.
-    beats: Presence<Beat>,
-    /// The agents that get ours, this one among them, and those of the others that it hears and that have no slot.
-    rota: Rota,
-    addressees: BTreeMap<Machine, Contact>,
-    spares: Vec<Machine>,
-    /// Those who get letters from us for as long as they keep writing.
-    submitters: Presence<(Contact, Follow)>,
-    coordinators: BTreeMap<Machine, (Time, Contact)>,
-    fetching_assignment: bool,
-    /// When beats are next looked at, and when the folder is.
-    beats_due: Time,
+    coordinator: CoordinatorProcess,
+    leader: Option<Leader>,
+    /// How often the lease has been renewed, and when it last was.
+    renewed: (u64, Option<Time>),
+    /// Those who get the machine's status for as long as they keep writing, and when each last did.
+    submitters: HashMap<SocketAddr, (Time, Follow)>,
+    /// How many other processes are being asked for their directory, and when the next may be.
+    discovery: (usize, Time),
     rounds_due: Time,
-    odometer: Odometer,
     pulse: Pulse,
+    last_complaint: String,
 }
 
 impl Loop {
     fn take(&mut self, now: Time, input: Input) {
         match input {
-            Input::Mail(Mail::Letter(from, letter)) => self.read(now, &from, *letter),
-            Input::Mail(Mail::Closed(from)) => match from.role {
-                Role::Agent => {
-                    self.beats.lose(now, &from.name);
-                    self.agent.peers().lose(now, &from.name);
-                }
-                Role::Coordinator => {
-                    self.coordinators.remove(&from.name);
-                    if self.coordinators.is_empty() {
-                        self.agent.lose_coordinator();
+            Input::Message((from, message)) => match *message {
+                Message::Directive(directive) => {
+                    if self.leader.as_ref().is_some_and(|it| it.coordinator.address == from.contact.address) {
+                        self.agent.obey(now, directive);
                     }
                 }
-                Role::Submitter => self.submitters.lose(now, &from.name),
+                Message::Follow(follow) => {
+                    if follow.assignment >= self.agent.assignment() {
+                        self.agent.on_reported(follow.reported);
+                        *lock(&self.home.submitter) = Some(from.contact.address);
+                    }
+                    self.submitters.insert(from.contact.address, (now, follow));
+                }
+                Message::Status(_) => self.home.update_roster(|roster| roster.meet(&from.name, from.contact)),
+                Message::Heartbeat(_) => {}
             },
-            Input::Assigned(assignment) => {
-                self.fetching_assignment = false;
+            Input::Etcd => {}
+            Input::Discovered(found) => {
+                self.discovery.0 -= 1;
+                let Some((directory, assignment)) = found else { return };
+                self.home.update_roster(|roster| roster.merge(directory.roster.contacts()));
                 assignment.into_iter().for_each(|assignment| self.follow(now, assignment));
+                if directory.assignment == self.agent.assignment() {
+                    self.home.etcd.state().hints = directory.etcd;
+                }
             }
             Input::Node(input) => {
                 if let Some((node, event)) = self.nodes.take(input) {
@@ -98,69 +102,40 @@ impl Loop {
                 }
             }
             Input::Disk(event) => self.agent.on_disk(now, event),
-            Input::Government(input) => {
-                self.government.take(now, input);
-                self.beats_due = self.beats_due.min(now + TICK / 10);
+            Input::Coordinator(serial, output) => {
+                self.coordinator
+                    .take(now, serial, output)
+                    .unwrap_or_else(|error| self.complain(format!("{error:#}")));
             }
-        }
-    }
-
-    fn read(&mut self, now: Time, from: &Caller, letter: Letter) {
-        match letter {
-            Letter::Beat(beat) if from.name != self.home.name => {
-                self.home.update_roster(|roster| roster.meet(&from.name, from.contact));
-                self.overhear(from, beat.order, &beat.gossip);
-                self.government.hear(now, &beat);
-                self.agent.peers().hear(now, &from.name, ());
-                if self.beats.get(&from.name) != Some(&beat) {
-                    self.beats_due = self.beats_due.min(now + TICK / 10);
-                }
-                self.beats.hear(now, &from.name, beat);
-            }
-            Letter::Directive(directive) => {
-                self.coordinators.insert(from.name.clone(), (now, from.contact));
-                self.agent.obey(now, directive);
-            }
-            Letter::Follow(follow) => {
-                self.overhear(from, follow.order, &follow.gossip);
-                if follow.order >= self.agent.order_id() {
-                    self.agent.remember(follow.seen.clone().unwrap_or_default());
-                    *lock(&self.home.submitter) = Some(from.contact.address);
-                }
-                self.submitters.hear(now, &from.name, (from.contact, follow));
-            }
-            _ => {}
-        }
-    }
-
-    /// Learns of new machines and of a newer order, from whoever knows of them.
-    fn overhear(&mut self, from: &Caller, order: Ballot, gossip: &Gossip) {
-        let heard = |machine: &Machine| *machine == self.home.name || self.beats.get(machine).is_some();
-        self.home.update_roster(|roster| roster.merge(gossip, heard));
-        if order > self.agent.order_id() && !std::mem::replace(&mut self.fetching_assignment, true) {
-            let (home, inputs, address) = (self.home.clone(), self.inputs.clone(), from.contact.address);
-            background("assignment", move || {
-                inputs
-                    .send(Input::Assigned(home.client.json(address, &Query::Assignment).ok().flatten()))
-                    .is_ok()
-            });
         }
     }
 
     fn follow(&mut self, now: Time, assignment: Arc<Assignment>) {
-        if assignment.order.id > self.agent.order_id() {
-            self.agent.follow(now, assignment.order.clone());
+        if assignment.spec.id > self.agent.assignment() {
+            self.agent.follow(now, assignment.spec.clone());
+            self.home.etcd.follow(&assignment);
             *lock(&self.home.assignment) = Some(assignment);
             self.home.save_assignment();
-            self.beats_due = now;
+        }
+    }
+
+    /// Tells the supervisor, and so the user, of trouble that trying again may not cure.
+    fn complain(&mut self, complaint: String) {
+        if complaint != self.last_complaint {
+            println!("machine {}: {complaint}", self.home.name);
+            self.last_complaint = complaint;
         }
     }
 
     /// One turn after the input. Returns whether to go on.
     fn turn(&mut self, now: Time) -> Result<bool> {
-        self.beats.expire(now);
-        self.submitters.expire(now);
-        self.coordinators.retain(|_, (heard, _)| now < *heard + SILENCE);
+        self.submitters.retain(|_, (heard, _)| now < *heard + IDLE_CONNECTION);
+        let newer = self.read_etcd(now);
+        self.discover(now, newer);
+        let home = &self.home;
+        let silence_of =
+            |machine: &_| home.address_of(Some(machine)).map(|address| home.fetcher.silence_of(address));
+        self.agent.watch_sources(now, |machine| silence_of(machine).unwrap_or_default());
         for work in self.agent.decide(now) {
             match work {
                 Work::Disk(task) => {
@@ -175,73 +150,102 @@ impl Loop {
         if now >= self.rounds_due {
             self.rounds_due = now + HEARTBEAT;
             self.home.check_still_there()?;
-            self.post.sweep(now);
-            self.agent.on_odometer(now, self.odometer.has_moved());
+            self.sender.sweep(now);
         }
-        if now >= self.beats_due {
-            self.choose_addressees(now);
+        if let Err(error) = self.coordinator.keep(now, &self.home, self.leader.as_ref()) {
+            self.complain(format!("{error:#}"));
         }
-        self.government.decide(now, &self.agent, &self.beats, &self.addressees);
-        self.write_letters(now);
-        self.pulse.beat(now)?;
-        let dismisses = |follow: &Follow| follow.done && follow.order == self.agent.order_id();
-        Ok(!(self.home.options.exit_when_done
-            && self.submitters.iter().any(|(_, (_, follow))| dismisses(follow))))
+        self.send_heartbeats(now);
+        self.pulse.beat(now, self.agent.patience())?;
+        let dismisses =
+            |(_, follow): &(Time, Follow)| follow.done && follow.assignment == self.agent.assignment();
+        Ok(!(self.home.options.exit_when_done && self.submitters.values().any(dismisses)))
     }
 
-    fn choose_addressees(&mut self, now: Time) {
-        let lineup = self.agent.lineup().machines;
-        let is_spare = |machine: &&Machine| !lineup.is_empty() && !lineup.contains(machine);
-        self.spares = self.beats.iter().map(|(machine, _)| machine).filter(is_spare).cloned().collect();
-        let wanted = wanted(&lineup, self.beats.iter().map(|(machine, beat)| (machine, &*beat.spares)));
-        let is_wanted = |machine: &Machine| *machine == self.home.name || wanted.contains(machine);
-        self.addressees = self.rota.choose(now, &lock(&self.home.roster), is_wanted);
+    /// Takes in what etcd has said. Returns the address of someone there who has a newer assignment.
+    fn read_etcd(&mut self, now: Time) -> Option<SocketAddr> {
+        let home = self.home.clone();
+        let mut state = home.etcd.state();
+        (state.has_sound_disk, state.patience) =
+            (self.agent.has_sound_disk(now), self.agent.patience() - SILENCE);
+        self.leader.clone_from(&state.leader);
+        self.agent.on_etcd_member(state.member_runs);
+        state.complaints.drain(..).for_each(|complaint| self.complain(complaint));
+        if state.renewals == self.renewed.0 {
+            return None;
+        }
+        self.renewed = (state.renewals, Some(now));
+        self.agent.on_lease_renewed(now);
+        let agents = || state.registrations.iter().filter(|(name, _)| name.as_str() != SUBMITTER);
+        home.update_roster(|roster| {
+            agents().fold(false, |news, (name, it)| roster.meet(name, it.contact) | news)
+        });
+        let newer = agents().filter(|(_, it)| it.assignment > self.agent.assignment());
+        newer.map(|(_, it)| it.contact.address).next()
     }
 
-    fn write_letters(&mut self, now: Time) {
-        for (_, contact) in self.coordinators.values() {
-            self.post.publish(now, *contact, Letter::Report(self.agent.report(now)));
-        }
-        let roster = lock(&self.home.roster);
-        let etcd = self.government.etcd_health();
-        *lock(&self.home.view) = self.agent.view(now, u64::MAX, etcd);
-        for (_, (contact, follow)) in self.submitters.iter() {
-            let itself = Started {
-                part: Part::Service(Service::Agent),
-                pid: std::process::id(),
-                address: self.home.contact.address,
-            };
-            let processes = [itself]
-                .into_iter()
-                .chain(self.government.processes())
-                .chain(self.nodes.processes())
-                .collect();
-            let (view, gossip) = (
-                self.agent.view(now, follow.seen.as_ref().map_or(u64::MAX, |seen| seen.known), etcd),
-                roster.gossip(Some(&follow.gossip)),
-            );
-            let (spares, usage) = (self.spares.clone(), self.nodes.usage(now));
-            self.post.publish(now, *contact, Letter::Sight(Sight { view, gossip, spares, processes, usage }));
-        }
-        if now < self.beats_due {
+    /// Asks whoever has a newer assignment for it. Without etcd, it asks anyone that it knows of for the way there.
+    fn discover(&mut self, now: Time, newer: Option<SocketAddr>) {
+        const MOST_AT_ONCE: usize = 4;
+        let (own, (asking, due)) = (self.agent.assignment(), self.discovery);
+        let is_fresh = |heard: &Time| now < *heard + LATE;
+        let ahead =
+            self.submitters.iter().find(|(_, (heard, follow))| is_fresh(heard) && follow.assignment > own);
+        let newer = ahead.map(|(&submitter, _)| submitter).or(newer);
+        let is_lost = !self.renewed.1.as_ref().is_some_and(is_fresh);
+        let is_due = now >= due || (asking == 0 && newer.is_some() && now + HEARTBEAT * 9 / 10 >= due);
+        if asking >= MOST_AT_ONCE || !is_due || !(is_lost || newer.is_some()) {
             return;
         }
-        self.beats_due = now + TICK;
-        let beat = |theirs| {
-            Letter::Beat(self.government.beat(
-                self.agent.order_id(),
-                roster.gossip(theirs),
-                self.spares.clone(),
-            ))
-        };
-        for (machine, &contact) in self.addressees.iter().filter(|(machine, _)| **machine != self.home.name) {
-            self.post.publish(now, contact, beat(self.beats.get(machine).map(|beat| &beat.gossip)));
+        let address = newer.unwrap_or_else(|| {
+            let agents: Vec<_> = lock(&self.home.roster).contacts().values().map(|it| it.address).collect();
+            let entrance =
+                lock(&self.home.submitter).filter(|_| fastrand::bool()).unwrap_or(self.home.join_address);
+            let others = agents.into_iter().filter(|&address| address != self.home.contact.address);
+            fastrand::choice(others.collect::<Vec<_>>()).filter(|_| fastrand::bool()).unwrap_or(entrance)
+        });
+        self.discovery = (asking + 1, now + HEARTBEAT);
+        let (home, inputs) = (self.home.clone(), self.inputs.clone());
+        background("discovery", move || {
+            inputs.send(Input::Discovered(ask_the_way(&home, address, own))).is_ok()
+        });
+    }
+
+    fn send_heartbeats(&mut self, now: Time) {
+        if let Some(leader) = &self.leader {
+            let heartbeat = self.agent.heartbeat_for_coordinator(now);
+            self.sender.publish(now, leader.coordinator.address, Message::Heartbeat(heartbeat));
         }
-        // The address may be an agent's, who must not get the same letters on two links.
-        let join = Some(self.home.join_address)
-            .filter(|&join| roster.contacts().values().all(|contact| contact.address != join));
-        if let Some(address) = join.filter(|_| self.submitters.iter().next().is_none()) {
-            self.post.publish(now, Contact { address, life: 0 }, beat(None));
+        *lock(&self.home.heartbeat) = self.agent.heartbeat(now, Epoch::MAX);
+        let mut listeners: Vec<_> =
+            self.submitters.iter().map(|(&at, (_, follow))| (at, follow.known)).collect();
+        if listeners.is_empty() && self.home.join_address != self.home.contact.address {
+            listeners.push((self.home.join_address, Epoch::MAX));
+        }
+        let itself = Started {
+            part: Part::Service(Service::Agent),
+            pid: std::process::id(),
+            address: self.home.contact.address,
+        };
+        for (address, known) in listeners {
+            let services = [Some(itself.clone()), self.home.etcd.process(), self.coordinator.process()];
+            let status = Status {
+                heartbeat: self.agent.heartbeat(now, known),
+                etcd: self.home.etcd.addresses(),
+                processes: services.into_iter().flatten().chain(self.nodes.processes()).collect(),
+                usage: self.nodes.usage(now),
+            };
+            self.sender.publish(now, address, Message::Status(status));
         }
     }
+}
+
+fn ask_the_way(
+    home: &Home,
+    address: SocketAddr,
+    own: AssignmentId,
+) -> Option<(Directory, Option<Arc<Assignment>>)> {
+    let directory: Directory = home.client.json(address, &Query::Directory).ok()?;
+    let assignment = (directory.assignment > own).then(|| home.client.json(address, &Query::Assignment).ok());
+    Some((directory, assignment.flatten().flatten()))
 }

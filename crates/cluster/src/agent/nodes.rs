@@ -10,10 +10,11 @@ use std::time::Instant;
 
 use anyhow::Result;
 use stratum_base::NodeId;
+use stratum_base::timeouts::HEARTBEAT;
 use stratum_node::control::{self, EpochDone, FaultKind, Report, Setup, Start, Task};
 use stratum_protocol::agent::{NodeEvent, Work};
 use stratum_protocol::store::shard_path;
-use stratum_protocol::{Ballot, Cause, Epoch, Facts, Goal, HEARTBEAT, Scores, Time, Vouch};
+use stratum_protocol::{Cause, Epoch, EpochAck, Facts, GenerationId, Goal, Scores, Time};
 
 use super::home::Home;
 use crate::assignment::Assignment;
@@ -26,7 +27,6 @@ pub struct Input(NodeId, u64, News);
 enum News {
     Prepared(Box<Setup>),
     Used(Usage),
-    Unheard(u64, NodeId),
     Event(NodeEvent),
 }
 
@@ -46,8 +46,7 @@ pub struct Nodes {
     nodes: BTreeMap<NodeId, Node>,
     niceness: i32,
     spawned: u64,
-    running: Ballot,
-    peers: Vec<SocketAddr>,
+    running: GenerationId,
     usage: BTreeMap<NodeId, Usage>,
     /// What was last shown of the usage, and when to show it anew.
     shown: (Time, Vec<Usage>),
@@ -57,8 +56,8 @@ impl Nodes {
     pub fn new(home: Arc<Home>, inputs: Sender<super::Input>, niceness: i32) -> Self {
         let ((errands, queue), shared) = (mpsc::channel::<Errand>(), home.clone());
         background("outbox", move || queue.iter().for_each(|errand| errand(&shared)));
-        let (nodes, running, peers, usage, shown) = Default::default();
-        Self { home, inputs, errands, nodes, niceness, spawned: 0, running, peers, usage, shown }
+        let (nodes, running, usage, shown) = Default::default();
+        Self { home, inputs, errands, nodes, niceness, spawned: 0, running, usage, shown }
     }
 
     pub fn carry_out(&mut self, work: Work) {
@@ -69,26 +68,20 @@ impl Nodes {
             Work::Start { generation, base, shards, peers } => {
                 let shards =
                     (0..shards).map(|stage| self.home.store.0.path(shard_path(base, stage))).collect();
-                let task = match assignment.order.goal {
+                let task = match assignment.spec.goal {
                     Goal::Predict(_) => Task::Predict { embeddings: assignment.embeddings },
                     _ => Task::Train,
                 };
                 self.running = generation;
-                self.peers.clone_from(&peers);
                 self.usage.clear();
+                self.home.fetcher.forget_silences();
                 self.tell_all(
-                    &control::Order::Start(Start {
-                        generation: generation.0,
-                        peers,
-                        epoch: base,
-                        shards,
-                        task,
-                    }),
+                    &control::Order::Start(Start { generation, peers, epoch: base, shards, task }),
                     base,
                 );
             }
             Work::Halt => {
-                self.running = Ballot::default();
+                self.running = 0;
                 self.tell_all(&control::Order::Halt, Epoch::MAX);
             }
             Work::Release(epoch) => self.tell_all(&control::Order::Saved(epoch), epoch),
@@ -131,11 +124,6 @@ impl Nodes {
             News::Event(NodeEvent::Ready(bound)) => {
                 NodeEvent::Ready(*node.address.insert(SocketAddr::new(self.home.interface.ip, bound.port())))
             }
-            News::Unheard(generation, peer) => {
-                let address = self.peers.get(peer.index())?;
-                let reason = format!("the link with node {peer} failed: {address} cannot be reached");
-                translate(Some(generation), FaultKind::Link(peer), reason)
-            }
             News::Event(event) => event,
         };
         Some((id, event))
@@ -149,7 +137,6 @@ impl Nodes {
             errands: self.errands.clone(),
             stages: setup.plan.stages(),
             epoch_began: Instant::now(),
-            unheard: Vec::new(),
         };
         let cap_bytes = self.home.assignment().map(|assignment| assignment.resources.cap_bytes);
         let process = Process::spawn(command, cap_bytes, move |output| listener.hear(output))?;
@@ -165,9 +152,9 @@ impl Nodes {
         })
     }
 
-    /// Each node's latest epoch. While they run, it changes only once a heartbeat, to save letters.
+    /// Each node's latest epoch. While they run, it changes only once a heartbeat, to save messages.
     pub fn usage(&mut self, now: Time) -> Vec<Usage> {
-        if now >= self.shown.0 || self.running == Ballot::default() {
+        if now >= self.shown.0 || self.running == 0 {
             self.shown = (now + HEARTBEAT, self.usage.values().cloned().collect());
         }
         self.shown.1.clone()
@@ -212,8 +199,6 @@ struct Listener {
     errands: Sender<Errand>,
     stages: u32,
     epoch_began: Instant,
-    /// The generation, the peer, and when the node first named it.
-    unheard: Vec<(u64, NodeId, Instant)>,
 }
 
 impl Listener {
@@ -222,24 +207,13 @@ impl Listener {
         let event = match output {
             Output::Exit(exit) => NodeEvent::Exited { killed: exit.killed, how: exit.how },
             Output::Line(line) => match serde_json::from_str(&line) {
-                Ok(Report::Heartbeat) => match self.unheard.iter().find(|it| it.2.elapsed().as_secs() >= 3) {
-                    Some(&(generation, peer, _)) => {
-                        self.unheard.clear();
-                        return self.reporter.send(News::Unheard(generation, peer));
-                    }
-                    None => NodeEvent::Alive,
-                },
+                Ok(Report::Heartbeat) => NodeEvent::Alive,
                 Ok(Report::Ready(address)) => NodeEvent::Ready(address),
                 Ok(Report::Running { generation }) => {
                     self.epoch_began = Instant::now();
-                    NodeEvent::Joined(Ballot(generation))
+                    NodeEvent::Connected(generation)
                 }
-                Ok(Report::Unheard { generation, peers }) => {
-                    let since = |peer| self.unheard.iter().find(|it| (it.0, it.1) == (generation, peer));
-                    let timed = |peer| since(peer).copied().unwrap_or((generation, peer, Instant::now()));
-                    self.unheard = peers.into_iter().map(timed).collect();
-                    return;
-                }
+                Ok(Report::Unheard { generation, peers }) => NodeEvent::Unheard(generation, peers),
                 Ok(Report::Epoch(done)) => {
                     let seconds =
                         std::mem::replace(&mut self.epoch_began, Instant::now()).elapsed().as_secs_f64();
@@ -252,14 +226,13 @@ impl Listener {
                         seconds: spent,
                     };
                     self.reporter.send(News::Used(usage));
-                    return self.after_errand(done.generation, move |home| {
-                        vouch(home, node, stages, &done, seconds)
-                    });
+                    return self
+                        .after_errand(done.generation, move |home| ack(home, node, stages, &done, seconds));
                 }
                 Ok(Report::Predicted { generation, rows }) => {
                     return self.after_errand(generation, move |home| {
                         home.outbox.take_predictions(node, rows.as_deref())?;
-                        Ok(NodeEvent::Predicted(Ballot(generation)))
+                        Ok(NodeEvent::Predicted(generation))
                     });
                 }
                 Ok(Report::Fault { generation, kind, reason }) => translate(generation, kind, reason),
@@ -287,7 +260,7 @@ impl Listener {
     }
 }
 
-fn vouch(home: &Home, node: NodeId, stages: u32, done: &EpochDone, seconds: f64) -> Result<NodeEvent> {
+fn ack(home: &Home, node: NodeId, stages: u32, done: &EpochDone, seconds: f64) -> Result<NodeEvent> {
     // A timeline is not worth an epoch.
     let _ = home.outbox.trace(node, stages, &done.spans);
     let shard = done
@@ -303,15 +276,15 @@ fn vouch(home: &Home, node: NodeId, stages: u32, done: &EpochDone, seconds: f64)
         staleness_seen: done.oldest_version_age,
         scores: done.scores.map_or(Scores::default(), crate::events::scores),
     };
-    Ok(NodeEvent::Vouched(
-        Ballot(done.generation),
-        Vouch { node, epoch: done.epoch, digest: done.digest, shard, facts },
+    Ok(NodeEvent::Acked(
+        done.generation,
+        EpochAck { node, epoch: done.epoch, digest: done.digest, shard, facts },
     ))
 }
 
 fn fault(generation: Option<u64>, error: &anyhow::Error) -> NodeEvent {
     if error.is::<stratum_supply::Unavailable>() {
-        return NodeEvent::Fault {
+        return NodeEvent::Failed {
             generation: None,
             cause: Cause::Dataset,
             peer: None,
@@ -324,15 +297,16 @@ fn fault(generation: Option<u64>, error: &anyhow::Error) -> NodeEvent {
 
 fn translate(generation: Option<u64>, kind: FaultKind, reason: String) -> NodeEvent {
     let disk_errors = [libc::ENOSPC, libc::EDQUOT, libc::EIO, libc::EROFS];
-    let (cause, peer) = match kind {
-        FaultKind::Link(peer) => (Cause::Link, Some(peer)),
-        FaultKind::HungUp => (Cause::Link, None),
-        FaultKind::Diverged => (Cause::Diverged, None),
-        FaultKind::Corrupt => (Cause::Corrupt, None),
+    let cause = match kind {
+        FaultKind::HungUp => return NodeEvent::PeerLeft(generation.unwrap_or_default()),
+        FaultKind::Link(_) => Cause::Network,
+        FaultKind::Diverged => Cause::Diverged,
+        FaultKind::Corrupt => Cause::Corrupt,
         FaultKind::Other if disk_errors.iter().any(|code| reason.contains(&format!("(os error {code})"))) => {
-            (Cause::Disk, None)
+            Cause::Disk
         }
-        FaultKind::Other => (Cause::Node, None),
+        FaultKind::Other => Cause::Process,
     };
-    NodeEvent::Fault { generation: generation.map(Ballot), cause, peer, reason }
+    let peer = if let FaultKind::Link(peer) = kind { Some(peer) } else { None };
+    NodeEvent::Failed { generation, cause, peer, reason }
 }

@@ -12,7 +12,7 @@ use stratum_base::{Corrupt, NodeId, Stage, lock};
 use stratum_model::shard;
 use stratum_node::control::{EpochDone, Span};
 use stratum_protocol::store::Checksum;
-use stratum_protocol::{Ballot, Epoch};
+use stratum_protocol::{Epoch, GenerationId};
 
 use crate::disk;
 
@@ -53,7 +53,7 @@ impl Outbox {
     /// A piece of a shard that has been taken from its node.
     pub fn piece_of_shard(
         &self,
-        generation: Ballot,
+        generation: GenerationId,
         epoch: Epoch,
         stage: usize,
         offset: u64,
@@ -61,8 +61,8 @@ impl Outbox {
         disk::piece_at(&File::open(self.shard_path(generation, epoch, stage))?, offset)
     }
 
-    fn shard_path(&self, generation: Ballot, epoch: Epoch, stage: usize) -> PathBuf {
-        self.dir.join(format!("{}-{epoch}-{stage}.safetensors", generation.0))
+    fn shard_path(&self, generation: GenerationId, epoch: Epoch, stage: usize) -> PathBuf {
+        self.dir.join(format!("{}-{epoch}-{stage}.safetensors", generation))
     }
 
     pub fn predictions_path(&self, node: NodeId) -> PathBuf {
@@ -73,9 +73,9 @@ impl Outbox {
         self.dir.with_file_name("trace.jsonl")
     }
 
-    /// Takes a shard from its node, and checks that the file holds the state that the node vouches for.
+    /// Takes a shard from its node, and checks that the file holds the state that the node has acked.
     pub fn take_shard(&self, written: &Path, done: &EpochDone, stage: usize) -> Result<Checksum> {
-        let path = self.shard_path(Ballot(done.generation), done.epoch, stage);
+        let path = self.shard_path(done.generation, done.epoch, stage);
         fs::rename(written, &path)?;
         let checksum = Checksum::of_stream(File::open(&path)?)?;
         ensure!(
@@ -92,12 +92,12 @@ impl Outbox {
     }
 
     /// Removes the shards that are saved or abandoned: all but those of `generation` after `epoch`.
-    pub fn release(&self, generation: Ballot, epoch: Epoch) -> io::Result<()> {
+    pub fn release(&self, generation: GenerationId, epoch: Epoch) -> io::Result<()> {
         for entry in fs::read_dir(&self.dir)? {
             let entry = entry?;
             let name = entry.file_name().to_string_lossy().into_owned();
             let numbers: Vec<u64> = name.split('-').map_while(|part| part.parse().ok()).collect();
-            if matches!(numbers[..], [of, at] if of != generation.0 || at <= epoch) {
+            if matches!(numbers[..], [of, at] if of != generation || at <= epoch) {
                 fs::remove_file(entry.path())?;
             } else if name.starts_with("node-") {
                 // The folder may be being cleared for a new process.
@@ -123,11 +123,11 @@ impl Outbox {
 /// Removes what a node wrote in generations before this one, and was halted before it could report.
 ///
 /// A release may be carried out late, so the files of later generations stay.
-fn remove_unreported(node_dir: &Path, generation: Ballot) -> io::Result<()> {
+fn remove_unreported(node_dir: &Path, generation: GenerationId) -> io::Result<()> {
     for entry in fs::read_dir(node_dir)? {
         let entry = entry?;
         let written_in = entry.file_name().to_string_lossy().split('-').nth(1).map(str::parse);
-        if matches!(written_in, Some(Ok(of)) if Ballot(of) < generation) {
+        if matches!(written_in, Some(Ok::<GenerationId, _>(of)) if of < generation) {
             fs::remove_file(entry.path())?;
         }
     }
@@ -177,7 +177,7 @@ fn what_a_halted_node_never_reported_goes_once_a_later_generation_runs() -> io::
     let dir = outbox.clear_for(NodeId(0), 1)?;
     let files = ["shard-4-9-0", "prediction-4-0", "shard-5-9-0", "shard-6-9-0"].map(|name| dir.join(name));
     files.iter().try_for_each(|file| fs::write(file, []))?;
-    outbox.release(Ballot(5), 9)?;
+    outbox.release(5, 9)?;
     assert_eq!(files.map(|file| file.exists()), [false, false, true, true]);
     Ok(())
 }

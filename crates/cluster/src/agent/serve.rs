@@ -14,7 +14,7 @@ use stratum_protocol::store::Store;
 
 use super::home::Home;
 use crate::disk::Folder;
-use crate::net::{Answer, Query, bytes_answer, json_answer};
+use crate::net::{Answer, Directory, Query, bytes_answer, json_answer};
 
 /// Enough that the round trip between two requests hardly counts.
 const FILLER_BYTES: u64 = 4 << 20;
@@ -26,7 +26,12 @@ pub fn answer(home: &Home, query: Query) -> io::Result<Answer> {
     match query {
         Query::Assignment => json_answer(&home.assignment()),
         Query::Roster => json_answer(&*lock(&home.roster)),
-        Query::View => json_answer(&*lock(&home.view)),
+        Query::Heartbeat => json_answer(&*lock(&home.heartbeat)),
+        Query::Directory => {
+            let assignment = home.assignment().map_or(Default::default(), |assignment| assignment.spec.id);
+            let etcd = home.etcd.state().endpoints();
+            json_answer(&Directory { assignment, etcd, roster: lock(&home.roster).clone() })
+        }
         Query::Epoch(Wanted::FreshShard(generation, epoch, stage, offset)) => {
             Ok(Box::new(Cursor::new(home.outbox.piece_of_shard(generation, epoch, stage, offset)?)))
         }

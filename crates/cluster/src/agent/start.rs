@@ -7,23 +7,23 @@ use std::sync::{Arc, Mutex, mpsc};
 use anyhow::{Context, Result};
 use rustix::process::Resource;
 use serde::{Deserialize, Serialize};
+use stratum_base::timeouts::RECONNECT;
 use stratum_base::{BadInput, bad_input};
 use stratum_job::Ports;
 use stratum_protocol::store::Store;
-use stratum_protocol::{Agent, Machine, Presence, Time};
+use stratum_protocol::{Agent, Machine, Time};
 use stratum_supply::Depot;
 use stratum_wire::{Credentials, Listener, Security};
 
-use super::government::Government;
 use super::home::{ASSIGNMENT_FILE, Home, ROSTER_FILE};
+use super::leader::CoordinatorProcess;
 use super::nodes::Nodes;
 use super::outbox::Outbox;
 use super::{CAP_BYTES, Input, Loop, serve};
 use crate::archive::inherit;
-use crate::disk::{self, Folder, Odometer};
-use crate::net::{
-    Caller, Client, Contact, Interface, Post, Role, Roster, Rota, open_office, resolve, secured,
-};
+use crate::disk::{self, Folder};
+use crate::etcd::{Identity, Participant, SUBMITTER};
+use crate::net::{Caller, Client, Contact, Interface, Reserved, Roster, Sender, Server, resolve, secured};
 use crate::process::{Clock, Pulse, exit_on_panic, gather, host_name, limit_self, take_precedence};
 
 const NAME_FILE: &str = "name";
@@ -61,38 +61,34 @@ pub fn run(options: Options) -> Result<()> {
     limit_self(Resource::Nofile, None)?;
     limit_self(Resource::As, Some(CAP_BYTES))?;
     let node_niceness = take_precedence();
-    let (home, listener) = settle(options)?;
+    let (input, inputs) = mpsc::channel();
+    let (home, listener, coordinator_port) = settle(options, input.clone())?;
     if home.options.inherit {
         // Should this fail, the run waits for a machine that has the epoch, and says so.
         let _ = inherit(&home.credentials, home.join_address, &home.store);
     }
     let (home, now) = (Arc::new(home), Time::ZERO);
-    let (sender, inputs) = mpsc::channel();
-    let caller = Caller { role: Role::Agent, name: home.name.clone(), contact: home.contact };
+    let caller = Caller { name: home.name.clone(), contact: home.contact };
     let mut state = Loop {
-        post: Post::new(secured(&home.credentials), &caller),
-        agent: Agent::new(now, home.name.clone(), home.store.recover()),
-        nodes: Nodes::new(home.clone(), sender.clone(), node_niceness),
-        government: Government::new(home.clone(), sender.clone())?,
-        beats: Presence::new(now),
-        rota: Rota::default(),
-        addressees: Default::default(),
-        spares: Vec::new(),
-        submitters: Presence::new(now),
-        coordinators: Default::default(),
-        fetching_assignment: false,
-        beats_due: now,
+        sender: Sender::new(secured(&home.credentials), &caller),
+        agent: Agent::new(now, home.name.clone(), home.contact.started, home.store.recover()),
+        nodes: Nodes::new(home.clone(), input.clone(), node_niceness),
+        coordinator: CoordinatorProcess::new(coordinator_port, input.clone()),
+        leader: None,
+        renewed: (0, None),
+        submitters: Default::default(),
+        discovery: (0, now),
         rounds_due: now,
-        odometer: Odometer::under(&home.store.0.0),
         pulse: Pulse::default(),
-        inputs: sender.clone(),
+        last_complaint: String::new(),
+        inputs: input.clone(),
         home: home.clone(),
     };
     if let (false, Ok(assignment)) = (home.options.emulated, home.store.load(ASSIGNMENT_FILE)) {
         state.follow(now, Arc::new(assignment));
     }
-    let deliver = move |mail| drop(sender.send(Input::Mail(mail)));
-    let _office = open_office(listener, deliver, move |query| serve::answer(&home, query));
+    let deliver = move |message| drop(input.send(Input::Message(message)));
+    let _server = Server::start(listener, deliver, move |query| serve::answer(&home, query));
     let mut clock = Clock::new();
     while state.turn(clock.now())? {
         gather(&inputs).into_iter().for_each(|input| state.take(clock.now(), input));
@@ -100,7 +96,7 @@ pub fn run(options: Options) -> Result<()> {
     Ok(())
 }
 
-fn settle(options: Options) -> Result<(Home, Listener)> {
+fn settle(options: Options, input: mpsc::Sender<Input>) -> Result<(Home, Listener, Reserved)> {
     stratum_base::private::check_not_planted(&options.credentials)?;
     let credentials = Credentials::load(&options.credentials)?;
     // A real machine's folder may serve one run after another, and their epochs must never mix.
@@ -119,14 +115,21 @@ fn settle(options: Options) -> Result<(Home, Listener)> {
     if !options.emulated {
         println!("machine {name} listens at {}, and joins {}", contact.address, options.join);
     }
+    let me =
+        Identity { name: name.clone(), contact, credentials: credentials.clone(), dir: dir.join("etcd") };
+    let etcd = Participant::start(me, &interface, move || drop(input.send(Input::Etcd)))?;
+    let coordinator_port = interface.reserve()?;
+    etcd.state().coordinator = Some(coordinator_port.address);
     let home = Home {
+        etcd,
+        fetcher: Client::with_timeout(secured(&credentials), RECONNECT),
         client: Client::new(secured(&credentials)),
         outbox: Outbox::new(dir.join("outbox")),
         depot: Depot::new(name.as_str(), dir.join("dataset"), credentials.key_for("cached tiles")),
         roster: Mutex::new(roster),
         assignment: Mutex::default(),
         submitter: Mutex::default(),
-        view: Mutex::default(),
+        heartbeat: Mutex::default(),
         saving: Mutex::default(),
         options,
         name,
@@ -138,7 +141,7 @@ fn settle(options: Options) -> Result<(Home, Listener)> {
         folder_lock,
         dir,
     };
-    Ok((home, listener))
+    Ok((home, listener, coordinator_port))
 }
 
 fn choose_name(options: &Options, store: &Store<Folder>) -> Result<Machine> {
@@ -147,6 +150,9 @@ fn choose_name(options: &Options, store: &Store<Folder>) -> Result<Machine> {
     if name.is_empty() || !name.chars().all(|letter| letter.is_ascii_alphanumeric() || "-_.".contains(letter))
     {
         bad_input!("\"{name}\" cannot name a machine; give --name only letters, digits, '-', '_' and '.'");
+    }
+    if name == SUBMITTER {
+        bad_input!("\"{name}\" stands for `stratum train` itself; give the machine another --name");
     }
     if !options.emulated && remembered.as_ref() != Some(&name) {
         // A disk that refuses this is reported as soon as the run needs it.

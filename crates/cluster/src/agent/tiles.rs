@@ -2,9 +2,9 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
+use stratum_base::timeouts::SILENCE;
 use stratum_base::{NodeId, Partition, lock};
 use stratum_protocol::Machine;
 use stratum_supply::{Network, Request, Shares, Whereabouts};
@@ -16,7 +16,6 @@ use crate::process::background;
 
 /// A spare copy is worth a few tries. After those, it waits for the next time that a node starts.
 const SPARE_ATTEMPTS: u32 = 10;
-const SPARE_PAUSE: Duration = Duration::from_secs(5);
 
 /// The folder from which `node` reads, with all that it needs checked and in place.
 pub fn prepare(home: &Arc<Home>, assignment: &Arc<Assignment>, node: NodeId) -> Result<PathBuf> {
@@ -47,11 +46,11 @@ pub fn answer(home: &Home, request: &Request) -> Result<Vec<u8>> {
 
 fn keep_spare(home: &Home, assignment: &Assignment, shares: &Shares, partition: Partition) {
     for _ in 0..SPARE_ATTEMPTS {
-        let is_current = home.assignment().is_some_and(|current| current.order.id == assignment.order.id);
+        let is_current = home.assignment().is_some_and(|current| current.spec.id == assignment.spec.id);
         if !is_current || home.depot.keep_spare(whereabouts(home, assignment), shares, partition).is_ok() {
             return;
         }
-        std::thread::sleep(SPARE_PAUSE);
+        std::thread::sleep(SILENCE);
     }
 }
 

@@ -7,29 +7,24 @@ use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
+use stratum_base::timeouts::{POLL, STORE_SCAN};
 use stratum_base::{Corrupt, bad_input};
 use stratum_model::shard::Snapshot;
 use stratum_protocol::agent::{DiskEvent, DiskWork, Supply, Wanted};
 use stratum_protocol::store::{Contents, Manifest, Store, shard_path};
-use stratum_protocol::{Ballot, Epoch, Ledger, Machine, Record, Source, View, listed};
+use stratum_protocol::{Epoch, Heartbeat, Ledger, Machine, Record, Source, listed};
 use stratum_wire::Credentials;
 
 use super::{Archive, Holder, PROMPT, Place};
 use crate::disk::{self, Folder, store_at};
 use crate::events::Story;
 use crate::net::{Client, Query, secured};
-use crate::process::TICK;
 use crate::run_folder::{EVENTS, KEPT};
 
 /// A run with short epochs may remove the latest one while it is being read.
 const ATTEMPTS: usize = 20;
-
-/// How long machines that are about to be given back may take to list their copies. One that is passed over
-/// for being slow may have held the best epoch.
-const LAST_CALL: Duration = Duration::from_secs(60);
 
 /// Writes the weights of `epoch`, or of the latest saved one, as a safetensors file. Returns the epoch.
 pub fn export(place: &Place, out: &Path, epoch: Option<Epoch>) -> Result<Epoch> {
@@ -83,13 +78,13 @@ fn download_if_saved(
     holder: Machine,
     store: &Store<Folder>,
 ) -> Option<Manifest> {
-    let fetch = DiskWork::Fetch(epoch, Source::Copies(vec![holder]), Ballot::default());
+    let fetch = DiskWork::Fetch(epoch, Source::Copies(vec![holder]), 0);
     let DiskEvent::Fetched(_, sum) =
         fetch.run(store, &Download { sources: &archive.holders, into: &store.0 })
     else {
         return None;
     };
-    std::thread::sleep(TICK);
+    std::thread::sleep(2 * POLL);
     let contents = archive.ask_all(Query::Contents(0), PROMPT);
     let is_saved =
         declared(archive).ok()? >= Some(epoch) && longest(&contents)?.get(epoch)?.weights_sha256 == sum;
@@ -102,7 +97,7 @@ pub fn keep_locally(place: &Place, ledger: &Ledger) -> Result<Vec<Epoch>> {
     let (archive, Some(last)) = (Archive::open(place)?, ledger.latest()) else { return Ok(Vec::new()) };
     let store = store_at(archive.folder.path(KEPT));
     disk::create_private(&store.0.0)?;
-    let (contents, mut missing) = (archive.ask_all(Query::Contents(0), LAST_CALL), Vec::new());
+    let (contents, mut missing) = (archive.ask_all(Query::Contents(0), STORE_SCAN), Vec::new());
     let kept = ledger.since(0).iter().rev().filter(|record| last.keeps(record.epoch));
     for record in kept.filter(|record| store.check(record.epoch).is_err()) {
         let holders = holders(&contents, record);
@@ -168,9 +163,9 @@ pub fn latest_saved(place: &Place, epoch: Option<Epoch>) -> Result<Record> {
 
 /// The last epoch that the user has been told is saved, by the log or by any agent.
 pub(super) fn declared(archive: &Archive) -> Result<Option<Epoch>> {
-    let views = archive.ask_all::<View>(Query::View, PROMPT);
+    let heartbeats = archive.ask_all::<Heartbeat>(Query::Heartbeat, PROMPT);
     let logged = Story::read(&archive.folder.path(EVENTS))?.saved();
-    Ok(views.values().map(|view| view.saved).fold(logged, Option::max))
+    Ok(heartbeats.values().map(|heartbeat| heartbeat.saved).fold(logged, Option::max))
 }
 
 /// The longest ledger, and of those the fullest. They can differ in nothing else.
@@ -231,7 +226,7 @@ fn download(
     holders: &[Machine],
     store: &Store<Folder>,
 ) -> Result<Manifest> {
-    let fetch = DiskWork::Fetch(record.epoch, Source::Copies(holders.to_vec()), Ballot::default());
+    let fetch = DiskWork::Fetch(record.epoch, Source::Copies(holders.to_vec()), 0);
     match fetch.run(store, &Download { sources, into: &store.0 }) {
         DiskEvent::Fetched(epoch, sum) if sum == record.weights_sha256 => Ok(store.manifest(epoch)?),
         DiskEvent::Refused(_, why) => {

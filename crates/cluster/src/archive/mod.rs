@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use serde::de::{DeserializeOwned, IgnoredAny};
+pub(crate) use stratum_base::timeouts::PROMPT;
 use stratum_base::{BadInput, bad_input};
 use stratum_protocol::Machine;
 use stratum_wire::Credentials;
@@ -25,9 +26,6 @@ use crate::disk::store_at;
 use crate::net::{Client, Query, Roster, resolve, secured};
 use crate::process::background;
 use crate::run_folder::{CREDENTIALS, EVENTS, KEPT, ROSTER, RunFolder};
-
-/// How long to wait for an answer that takes no work.
-pub(crate) const PROMPT: Duration = Duration::from_secs(3);
 
 /// Where to find a run.
 #[derive(Clone, Debug)]

@@ -1,10 +1,11 @@
 //! An old line of the ledger that has rotted on every machine holds nobody up, and one that has not is restored.
 
 use std::io;
-use std::time::Duration;
+use std::sync::Arc;
 
+use stratum_base::timeouts::HEARTBEAT;
 use stratum_protocol::agent::{DiskWork, Supply, Wanted, Work};
-use stratum_protocol::narrator::{Narrator, Told};
+use stratum_protocol::monitor::{Monitor, Told};
 use stratum_protocol::store::{Disk, Store};
 use stratum_protocol::*;
 use tempfile::TempDir;
@@ -46,14 +47,12 @@ impl Site {
 
     /// Runs an agent for 20 seconds beside `other`, and returns how many records it has then synced.
     fn run_beside(&self, other: &Site) -> u64 {
-        let mut agent = Agent::new(Time::ZERO, "a".into(), self.0.recover());
-        agent.follow(Time::ZERO, order());
-        let promise = Promise { generation: Ballot(1), lineup: order().first_lineup() };
-        let (standing, chores) = (
-            Standing { promise, ..Standing::default() },
-            Chores { recall: vec!["b".into()], ..Chores::default() },
-        );
-        let directive = Directive { standing, chores, known: RECORDS, ..Directive::default() };
+        let mut agent = Agent::new(Time::ZERO, "a".into(), 1, self.0.recover());
+        agent.follow(Time::ZERO, spec());
+        let run = Arc::new(RunState { generation: 1, placement: spec().machines, ..RunState::default() });
+        let tasks = Tasks { recall: vec!["b".into()], ..Tasks::default() };
+        let directive =
+            Directive { assignment: spec().id, run, tasks, known: RECORDS, ..Directive::default() };
         for now in (0..40).map(|beat| HEARTBEAT * beat) {
             agent.obey(now, directive.clone());
             for work in agent.decide(now) {
@@ -64,7 +63,7 @@ impl Site {
                 }
             }
         }
-        agent.report(Time::ZERO).synced
+        agent.heartbeat(Time::ZERO, RECORDS).stored.synced
     }
 }
 
@@ -78,9 +77,9 @@ impl Supply for Site {
     }
 }
 
-fn order() -> Order {
-    Order {
-        id: Ballot(1),
+fn spec() -> RunSpec {
+    RunSpec {
+        id: AssignmentId(1),
         goal: Goal::Rest,
         copies: 2,
         stages: 1,
@@ -88,8 +87,8 @@ fn order() -> Order {
         machines: vec!["a".into(), "b".into()],
         others: Vec::new(),
         reported: None,
-        replace_after: Duration::from_secs(20),
-        recent_records: Ledger::RECENT,
+        replace_after: None,
+        site_etcd: false,
     }
 }
 
@@ -109,15 +108,15 @@ fn a_line_that_another_machine_has_is_restored() {
 
 #[test]
 fn the_submitter_passes_over_a_record_only_once_every_machine_lacks_it() {
-    let (rotten, mut narrator) =
-        (Site::with_history(true), Narrator::new(Time::ZERO, order(), Told::default()));
-    for machine in &order().machines {
+    let (rotten, mut monitor) =
+        (Site::with_history(true), Monitor::new(Time::ZERO, spec(), Told::default(), Ledger::default()));
+    for machine in &spec().machines {
         let records = rotten.0.records_from(RECORDS - 1).unwrap();
-        narrator.hear(Time::ZERO, machine, View { records, ..View::default() });
+        monitor.hear(Time::ZERO, machine, Heartbeat { records, ..Heartbeat::default() });
     }
     let next_after = ["a", "a", "b"].map(|machine| {
-        narrator.recall(&machine.into(), 0, &rotten.0.records_from(0).unwrap());
-        narrator.ledger().next_epoch()
+        monitor.recall(&machine.into(), 0, &rotten.0.records_from(0).unwrap());
+        monitor.ledger().next_epoch()
     });
     assert_eq!(next_after, [ROTTEN, ROTTEN, ROTTEN + 2]);
 }

@@ -1,6 +1,6 @@
 //! The few etcd calls that Stratum makes, through etcd's JSON gateway.
 //!
-//! The gRPC clients need `protoc` to build and an async runtime to run, and five blocking calls need neither.
+//! The gRPC clients need `protoc` to build and an async runtime to run, and a few blocking calls need neither.
 
 use std::fs;
 use std::net::SocketAddr;
@@ -8,17 +8,16 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use stratum_base::timeouts::ETCD_REQUEST;
 use stratum_job::EtcdSpec;
+use stratum_protocol::etcd_members::Member;
 use stratum_wire::Credentials;
 use ureq::tls::{Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConfig, parse_pem};
-
-/// Short enough to try every member within one lease.
-const TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// Which etcd to use, and the run's corner of it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,6 +26,8 @@ pub struct Target {
     pub spec: EtcdSpec,
     /// Goes before every key.
     pub prefix: String,
+    /// Whether the agents run it.
+    pub is_bundled: bool,
 }
 
 impl Target {
@@ -34,26 +35,32 @@ impl Target {
     pub fn new(
         site: Option<&EtcdSpec>,
         credentials: &Credentials,
-        members: impl Iterator<Item = SocketAddr>,
+        members: impl IntoIterator<Item = SocketAddr>,
     ) -> Self {
         let spec = site.cloned().unwrap_or_else(|| {
             let files = credentials.pem_files();
-            let endpoints = members.map(|address| format!("https://{address}")).collect();
+            let endpoints = members.into_iter().map(super::url).collect();
             EtcdSpec { endpoints, ca: Some(files.ca), cert: Some(files.cert), key: Some(files.key) }
         });
-        Self { spec, prefix: format!("/stratum/{}/", credentials.id()) }
+        Self { spec, prefix: format!("/stratum/{}/", credentials.id()), is_bundled: site.is_none() }
     }
 }
 
-/// A condition of a transaction: the key has this value, or does not exist.
-pub type Guard<'a> = (&'a str, Option<&'a str>);
+/// A condition of a transaction.
+pub enum Guard {
+    /// The key has this value, or with `None` does not exist.
+    Is(&'static str, Option<String>),
+    /// The key exists.
+    Exists(String),
+}
 
 /// A client. It stays with a member until that one fails to answer.
 #[derive(Debug)]
 pub struct Etcd {
     target: Target,
     http: ureq::Agent,
-    failures: usize,
+    /// Counts up to the next member at each failure.
+    turn: usize,
 }
 
 impl Etcd {
@@ -69,67 +76,111 @@ impl Etcd {
             .root_certs(RootCerts::new_with_certs(&spec.ca.as_deref().map_or(Ok(Vec::new()), certificates)?))
             .client_cert(identity.transpose()?);
         let config = ureq::Agent::config_builder().tls_config(tls.build()).proxy(None);
-        let http = config.timeout_global(Some(TIMEOUT)).http_status_as_error(false).build().into();
-        Ok(Self { target, http, failures: 0 })
+        let http = config.timeout_global(Some(ETCD_REQUEST)).http_status_as_error(false).build().into();
+        Ok(Self { target, http, turn: fastrand::usize(..1 << 16) })
     }
 
-    /// What it talks to.
-    pub fn target(&self) -> &Target {
-        &self.target
+    /// Makes `client` one of `target`, and keeps its connections if only the members have changed.
+    pub fn aim(client: &mut Option<Self>, target: Target) -> Result<&mut Self> {
+        match client.take() {
+            Some(mut etcd) if etcd.target.spec.cert == target.spec.cert => {
+                let (before, after) = (&etcd.target.spec.endpoints, &target.spec.endpoints);
+                let current = before.get(etcd.turn % before.len().max(1));
+                etcd.turn = after.iter().position(|endpoint| Some(endpoint) == current).unwrap_or(etcd.turn);
+                Ok(client.insert(Self { target, ..etcd }))
+            }
+            _ => Ok(client.insert(Self::new(target)?)),
+        }
+    }
+
+    /// Whether it is the agents' own etcd, and not the site's.
+    pub fn is_bundled(&self) -> bool {
+        self.target.is_bundled
     }
 
     /// Calls a method of the v3 API, such as `lease/grant`.
     pub fn call(&mut self, method: &str, request: &Value) -> Result<Value> {
         let endpoints = &self.target.spec.endpoints;
         ensure!(!endpoints.is_empty(), "etcd has no members");
-        let url = format!("{}/v3/{method}", endpoints[self.failures % endpoints.len()].trim_end_matches('/'));
+        let url = format!("{}/v3/{method}", endpoints[self.turn % endpoints.len()].trim_end_matches('/'));
         let post = || -> Result<Value> {
             let mut response = self.http.post(&url).send(request.to_string())?;
             let body: Value = serde_json::from_slice(&response.body_mut().read_to_vec()?)?;
             ensure!(response.status().is_success() && body.get("error").is_none(), "etcd answered {body}");
             Ok(body)
         };
-        post().inspect_err(|_| self.failures += 1)
+        post().inspect_err(|_| self.turn += 1)
     }
 
     /// A key's value, as a quorum knows it.
     pub fn get(&mut self, key: &str) -> Result<Option<String>> {
         let answer = self.call("kv/range", &json!({ "key": self.key(key) }))?;
-        let value = answer["kvs"][0]["value"].as_str();
-        value.map(|value| Ok(String::from_utf8(BASE64_STANDARD.decode(value)?)?)).transpose()
+        answer["kvs"].get(0).map(|entry| decode(&entry["value"])).transpose()
     }
 
-    /// Sets a key, under a lease if one is given, if all guards hold. Returns whether they did.
-    pub fn put_if(&mut self, guards: &[Guard], key: &str, value: &str, lease: Option<&str>) -> Result<bool> {
-        let compare = |&(key, value): &Guard| match value {
-            Some(value) => {
+    /// The keys under `prefix`, which ends in a slash, without that and with their values.
+    pub fn get_all(&mut self, prefix: &str) -> Result<Vec<(String, String)>> {
+        let range = json!({ "key": self.key(prefix), "range_end": self.key(&prefix.replace('/', "0")) });
+        let (answer, skipped) = (self.call("kv/range", &range)?, self.target.prefix.len() + prefix.len());
+        let pair =
+            |entry: &Value| Ok((decode(&entry["key"])?[skipped..].to_owned(), decode(&entry["value"])?));
+        answer["kvs"].as_array().into_iter().flatten().map(pair).collect()
+    }
+
+    /// Sets a key, under a lease unless that is zero, if all guards hold. Returns whether they did.
+    pub fn put_if(&mut self, guards: &[Guard], key: &str, value: &str, lease: i64) -> Result<bool> {
+        let compare = |guard: &Guard| match guard {
+            Guard::Is(key, Some(value)) => {
                 json!({ "key": self.key(key), "target": "VALUE", "value": BASE64_STANDARD.encode(value) })
             }
-            None => json!({ "key": self.key(key), "target": "CREATE", "create_revision": "0" }),
+            Guard::Is(key, None) => {
+                json!({ "key": self.key(key), "target": "CREATE", "create_revision": "0" })
+            }
+            Guard::Exists(key) => {
+                json!({ "key": self.key(key), "target": "CREATE", "result": "GREATER", "create_revision": "0" })
+            }
         };
-        let put = json!({ "key": self.key(key), "value": BASE64_STANDARD.encode(value), "lease": lease.unwrap_or("0") });
+        let put = json!({ "key": self.key(key), "value": BASE64_STANDARD.encode(value), "lease": lease.to_string() });
         let compare: Vec<_> = guards.iter().map(compare).collect();
-        Ok(
-            self.call("kv/txn", &json!({ "compare": compare, "success": [{ "request_put": put }] }))?["succeeded"]
-                == true,
-        )
+        let answer =
+            self.call("kv/txn", &json!({ "compare": compare, "success": [{ "request_put": put }] }))?;
+        Ok(answer["succeeded"] == true)
     }
 
-    /// A new lease's id.
-    pub fn grant(&mut self, life: Duration) -> Result<String> {
-        let answer = self.call("lease/grant", &json!({ "TTL": life.as_secs() }))?;
-        answer["ID"].as_str().map(String::from).ok_or_else(|| anyhow!("etcd granted no lease: {answer}"))
+    /// Creates the lease with this id.
+    pub fn grant(&mut self, lease: i64, life: Duration) -> Result<()> {
+        self.call("lease/grant", &json!({ "ID": lease.to_string(), "TTL": life.as_secs() })).map(drop)
     }
 
     /// Renews a lease, and returns whether it was still alive.
-    pub fn renew(&mut self, lease: &str) -> Result<bool> {
-        let answer = self.call("lease/keepalive", &json!({ "ID": lease }))?;
+    pub fn renew(&mut self, lease: i64) -> Result<bool> {
+        let answer = self.call("lease/keepalive", &json!({ "ID": lease.to_string() }))?;
         Ok(answer["result"]["TTL"].as_str().is_some_and(|seconds| seconds != "0"))
+    }
+
+    /// etcd's members, as a quorum knows them.
+    pub fn members(&mut self) -> Result<Vec<Member>> {
+        let answer = self.call("cluster/member/list", &json!({ "linearizable": true }))?;
+        let member = |entry: &Value| {
+            Some(Member {
+                id: entry["ID"].as_str()?.into(),
+                name: entry["name"].as_str().map(Into::into),
+                peer_url: entry["peerURLs"][0].as_str()?.into(),
+                client_url: entry["clientURLs"][0].as_str().map(Into::into),
+                is_learner: entry["isLearner"] == true,
+            })
+        };
+        let members = answer["members"].as_array().and_then(|all| all.iter().map(member).collect());
+        members.with_context(|| format!("etcd lists its members as {answer}"))
     }
 
     fn key(&self, key: &str) -> String {
         BASE64_STANDARD.encode(format!("{}{key}", self.target.prefix))
     }
+}
+
+fn decode(field: &Value) -> Result<String> {
+    Ok(String::from_utf8(BASE64_STANDARD.decode(field.as_str().unwrap_or_default())?)?)
 }
 
 fn read(path: &Path) -> Result<Vec<u8>> {

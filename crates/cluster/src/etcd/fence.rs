@@ -1,38 +1,48 @@
-//! The coordinator's two transactions.
+//! The coordinator's transactions. Each is fenced by the leader's key, so one that has been deposed changes nothing.
 
 use anyhow::{Result, ensure};
-use stratum_protocol::Ballot;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use stratum_protocol::coordinator::{Answer, Request};
 
-use super::{Etcd, GENERATION_KEY, LEADER_KEY, SAVED_KEY};
+use super::client::Guard;
+use super::{COMMIT_KEY, Etcd, GENERATION_KEY, LEADER_KEY, Leader, MEMBERS_PREFIX};
 
-/// Carries out a request of the coordinator that was elected with `mandate`.
-pub fn carry_out(etcd: &mut Etcd, mandate: &str, request: &Request) -> Answer {
-    let attempt = |etcd: &mut Etcd| match request {
-        Request::Claim(generation) => claim(etcd, mandate, *generation),
+/// etcd's default for `--max-txn-ops`. The bundled one allows a guard for each machine of any run.
+const MOST_GUARDS_OF_A_SITE: usize = 128;
+
+/// Carries out a request of the coordinator that was elected as `leader`.
+pub fn carry_out(etcd: &mut Etcd, leader: &Leader, request: &Request) -> Result<Answer> {
+    let mut guards = vec![Guard::Is(LEADER_KEY, Some(text(leader)))];
+    let is_done = match request {
+        Request::Load => {
+            ensure!(read(etcd, LEADER_KEY)?.as_ref() == Some(leader), "deposed");
+            // No earlier leader can commit any more, so these are the last records that any did.
+            return Ok(Answer::Loaded(
+                read(etcd, GENERATION_KEY)?,
+                read(etcd, COMMIT_KEY)?.unwrap_or_default(),
+            ));
+        }
+        Request::Swap { from, to } => {
+            guards.push(Guard::Is(GENERATION_KEY, from.as_ref().map(text)));
+            etcd.put_if(&guards, GENERATION_KEY, &text(to), 0)?
+        }
         Request::Commit(generation, records) => {
-            let fence = [(GENERATION_KEY, Some(&*generation.0.to_string()))];
-            if etcd.put_if(&fence, SAVED_KEY, &serde_json::to_string(records)?, None)? {
-                return Ok(Answer::Committed);
-            }
-            Ok(Answer::Fenced(parse(etcd.get(GENERATION_KEY)?.as_deref())?))
+            guards.push(Guard::Is(GENERATION_KEY, Some(text(generation))));
+            guards.extend(
+                generation.placement.iter().map(|name| Guard::Exists(format!("{MEMBERS_PREFIX}{name}"))),
+            );
+            guards.truncate(if etcd.is_bundled() { usize::MAX } else { MOST_GUARDS_OF_A_SITE });
+            etcd.put_if(&guards, COMMIT_KEY, &text(records), 0)?
         }
     };
-    attempt(etcd).unwrap_or(Answer::Unavailable)
+    Ok(if is_done { Answer::Done } else { Answer::Failed })
 }
 
-fn claim(etcd: &mut Etcd, mandate: &str, generation: Ballot) -> Result<Answer> {
-    let current = etcd.get(GENERATION_KEY)?;
-    if parse(current.as_deref())? >= generation {
-        return Ok(Answer::Fenced(parse(current.as_deref())?));
-    }
-    let guards = [(LEADER_KEY, Some(mandate)), (GENERATION_KEY, current.as_deref())];
-    ensure!(etcd.put_if(&guards, GENERATION_KEY, &generation.0.to_string(), None)?, "deposed or outbid");
-    // No older generation can commit any more, so this is the last that any did.
-    let records = etcd.get(SAVED_KEY)?.map_or(Ok(Vec::new()), |json| serde_json::from_str(&json))?;
-    Ok(Answer::Claimed(records))
+pub(super) fn read<T: DeserializeOwned>(etcd: &mut Etcd, key: &str) -> Result<Option<T>> {
+    Ok(etcd.get(key)?.map(|json| serde_json::from_str(&json)).transpose()?)
 }
 
-fn parse(generation: Option<&str>) -> Result<Ballot> {
-    Ok(Ballot(generation.map_or(Ok(0), str::parse)?))
+pub(super) fn text(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("plain data")
 }

@@ -1,39 +1,36 @@
-//! Runs this machine's member of the bundled etcd, when the charter gives it a seat.
+//! Runs this host's member of the bundled etcd, while etcd lists one for it.
 //!
-//! A member always starts with an empty folder, so none can vote from an old disk. See `protocol::charter`.
-//! That folder is in memory if it can be, since a member that waits for a disk lets the coordinator's lease run out.
+//! A host cannot know whether its disk is old. So a member that comes back while a quorum lives is removed, and the
+//! host joins again with an empty folder as a learner, which has no vote until it has caught up. A member starts from
+//! its disk only when most members' hosts are there and none has a quorum, as after a blackout.
 
-use std::net::SocketAddr;
-use std::path::{PathBuf, absolute};
+use std::io::ErrorKind;
+use std::net::{SocketAddr, TcpStream};
+use std::path::{Path, PathBuf, absolute};
 use std::process::Command;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
-use std::time::Duration;
+use std::sync::mpsc::{self, Receiver};
 
 use anyhow::{Context, Result, ensure};
-use serde_json::{Value, json};
-use stratum_protocol::charter::{Charter, Seat};
-use stratum_protocol::{Ballot, HEARTBEAT, Time};
-use stratum_wire::Credentials;
+use serde_json::json;
+use stratum_base::lock;
+use stratum_base::timeouts::{ETCD_REQUEST, HEARTBEAT, POLL, REPLACE_AFTER};
+use stratum_protocol::Time;
+use stratum_protocol::etcd_members::Member;
 
-use super::scratch::work_in_memory;
-use super::{Etcd, Target};
-use crate::disk;
-use crate::net::{Membership, Reserved};
-use crate::process::{Clock, Output, Process, background, executable};
+use super::{Cluster, Etcd, Shared, Target, url};
+use crate::disk::{self, store_at};
+use crate::net::{Interface, Reserved};
+use crate::process::{Clock, Exit, Output, Process, executable};
 
-/// How long a member may leave its own agent unanswered, once it has begun to answer and before.
-/// The clock counts only half of the time that an unanswered call blocks, so these are twice as long in fact.
-const FROZEN_AFTER: Duration = Duration::from_secs(5);
-const START_UP: Duration = Duration::from_secs(30);
+/// In the member's folder: its ports, the cluster and members that it last knew, and etcd's own files.
+const PORTS_FILE: &str = "ports";
+const CLUSTER_FILE: &str = "cluster";
+const DATA: &str = "data";
 
-/// Members that start at the same instant each wait a second for the others to answer a first question.
-const STAGGER: Duration = Duration::from_millis(120);
-
-/// Ports need credentials. Nothing is synced, as no member's disk is ever read again. Elections are quick,
-/// as a run's start waits for one, and a dead member may be swapped at once.
+/// Ports need credentials. Elections are quick, as a run's start waits for one. A commit has a guard for each machine.
 const FLAGS: &str = "--client-cert-auth --peer-client-cert-auth --peer-skip-client-san-verification \
-    --data-dir=data --unsafe-no-fsync --max-wals=2 --max-snapshots=1 --snapshot-count=2000 \
-    --snapshot-catchup-entries=200 --auto-compaction-mode=revision --auto-compaction-retention=100 \
+    --max-wals=2 --max-snapshots=1 --snapshot-count=2000 --snapshot-catchup-entries=200 \
+    --auto-compaction-mode=periodic --auto-compaction-retention=10s --max-txn-ops=100000 \
     --heartbeat-interval=50 --election-timeout=500 --strict-reconfig-check=false --log-level=fatal";
 
 /// The etcd program: `STRATUM_ETCD`, or else `stratum-etcd` beside this one.
@@ -48,219 +45,240 @@ pub fn binary() -> Result<PathBuf> {
     Ok(path)
 }
 
-enum Wake {
-    /// The charter in force, and its other members' client addresses.
-    Charter(Charter, Vec<SocketAddr>),
-    Exited(u64, String),
+/// The ports for other members and for clients. They are those of last time, by which members find each other again.
+pub(super) fn reserve_ports(dir: &Path, interface: &Interface) -> Result<[Reserved; 2]> {
+    let last: Option<[u16; 2]> = store_at(dir).load(PORTS_FILE).ok();
+    let reserve = |index: usize| {
+        last.and_then(|last| interface.reclaim(last[index]).ok()).map_or_else(|| interface.reserve(), Ok)
+    };
+    Ok([reserve(0)?, reserve(1)?])
 }
 
-/// What the member's thread reports: how it stands in which charter, and any complaint.
-pub type News = (Ballot, Membership, Option<String>);
-
-/// Keeps the member running, on a thread of its own.
-#[derive(Debug)]
-pub struct Member {
-    wake: Sender<Wake>,
-    told: (Ballot, Vec<SocketAddr>),
+/// The cluster that the folder belongs to, and its members as last known.
+pub(super) fn remembered(dir: &Path) -> (Cluster, Vec<Member>) {
+    store_at(dir).load(CLUSTER_FILE).unwrap_or_default()
 }
 
-impl Member {
-    /// Starts the thread. `ports` are for other members and for clients.
-    pub fn start(
-        me: Seat,
-        ports: [Reserved; 2],
-        dir: PathBuf,
-        credentials: Credentials,
-        tell: impl Fn(News) + Send + 'static,
-    ) -> Self {
-        let (wake, wakes) = mpsc::channel();
-        let (charter, others) = Default::default();
-        let keeper = Keeper {
-            me,
-            ports,
-            dir,
-            credentials,
-            wake: wake.clone(),
-            charter,
-            others,
-            founded: Ballot::default(),
-            starts: 0,
-            running: None,
-        };
-        background("etcd", move || keeper.run(&wakes, tell));
-        Self { wake, told: Default::default() }
-    }
-
-    /// Passes on the charter in force, and where its other members listen.
-    pub fn follow(&mut self, charter: &Charter, others: &[SocketAddr]) {
-        if (self.told.0, &*self.told.1) != (charter.id, others) {
-            self.told = (charter.id, others.to_vec());
-            let _ = self.wake.send(Wake::Charter(charter.clone(), others.to_vec()));
-        }
-    }
-}
-
-struct Keeper {
-    me: Seat,
-    ports: [Reserved; 2],
-    dir: PathBuf,
-    credentials: Credentials,
-    wake: Sender<Wake>,
-    charter: Charter,
-    others: Vec<SocketAddr>,
-    /// The last charter under which a founding member was started. That can be done only once.
-    founded: Ballot,
-    starts: u64,
+struct Runner<'a> {
+    shared: &'a Shared,
+    ports: &'a [Reserved; 2],
+    clock: Clock,
+    /// What the folder's file says.
+    saved: (Cluster, Vec<Member>),
     running: Option<Running>,
+    /// The last cluster that it helped to found, and the last learner that it started. Neither is done twice.
+    founded: Cluster,
+    learner: String,
+    started_at: Time,
+    not_before: Time,
 }
 
 struct Running {
     process: Process,
-    /// A client of this member alone.
+    exit: Receiver<Exit>,
+    /// A client of this member alone, and when that was last known to be no worse off than the others.
     itself: Etcd,
-    /// By when it must answer.
-    deadline: Time,
-    silent: bool,
+    well_at: Time,
+    renewals: u64,
 }
 
-impl Keeper {
-    fn run(mut self, wakes: &Receiver<Wake>, tell: impl Fn(News)) {
-        let (mut clock, mut not_before) = (Clock::new(), Time::ZERO);
-        loop {
-            let mut complaint = None;
-            match wakes.recv_timeout(HEARTBEAT) {
-                Ok(Wake::Charter(charter, others)) => {
-                    if charter.id != self.charter.id {
-                        self.stop();
-                        not_before = Time::ZERO;
-                    }
-                    (self.charter, self.others) = (charter, others);
-                }
-                Ok(Wake::Exited(start, how)) if start == self.starts && self.running.is_some() => {
-                    self.stop();
-                    complaint = Some(format!("etcd {how}")).filter(|_| !how.is_empty());
-                }
-                Ok(Wake::Exited(..)) => {}
-                Err(RecvTimeoutError::Timeout) => self.check_pulse(&mut clock),
-                Err(RecvTimeoutError::Disconnected) => return,
+/// Keeps the member running until the participant is closed.
+pub(super) fn keep(shared: &Shared, ports: &[Reserved; 2]) {
+    let (saved, (founded, learner, started_at, not_before)) =
+        (remembered(&shared.me.dir), Default::default());
+    let mut runner = Runner {
+        shared,
+        ports,
+        clock: Clock::new(),
+        saved,
+        running: None,
+        founded,
+        learner,
+        started_at,
+        not_before,
+    };
+    let mut last_complaint = String::new();
+    while !lock(&shared.state).is_closed {
+        let complaint = runner.turn().err().map(|error| format!("{error:#}"));
+        if let Some(complaint) = complaint.filter(|complaint| *complaint != last_complaint) {
+            last_complaint.clone_from(&complaint);
+            lock(&shared.state).complaints.push(complaint);
+        }
+        std::thread::park_timeout(POLL);
+    }
+    runner.stop(None);
+}
+
+impl Runner<'_> {
+    fn turn(&mut self) -> Result<()> {
+        let (me, now) = (&self.shared.me, self.clock.now());
+        let known = {
+            let state = lock(&self.shared.state);
+            if state.assignment == Default::default() {
+                return Ok(());
             }
-            let seated = self.charter.seats.iter().any(|seat| seat.machine == self.me.machine);
-            if seated && self.running.is_none() && clock.now() >= not_before {
-                not_before = clock.now() + 2 * HEARTBEAT;
-                if let Err(error) = self.take_seat(clock.now()) {
-                    complaint = Some(format!("{error:#}"));
-                }
-            }
-            let membership = match &self.running {
-                Some(Running { process, silent, .. }) => Membership::Running {
-                    pid: process.pid(),
-                    address: self.ports[1].address,
-                    silent: *silent,
-                },
-                None if seated => Membership::Lost,
-                None => Membership::None,
-            };
-            tell((self.charter.id, membership, complaint));
-        }
-    }
-
-    fn stop(&mut self) {
-        if let Some(running) = self.running.take() {
-            running.process.end();
-        }
-    }
-
-    fn check_pulse(&mut self, clock: &mut Clock) {
-        let Some(Running { itself, deadline, silent, .. }) = &mut self.running else { return };
-        *silent = itself.call("cluster/member/list", &json!({})).is_err();
-        if !*silent {
-            *deadline = clock.now() + FROZEN_AFTER;
-        } else if clock.now() >= *deadline {
-            self.stop();
-        }
-    }
-
-    fn take_seat(&mut self, now: Time) -> Result<()> {
-        let founding = self.charter.seats.contains(&self.me) && self.founded != self.charter.id;
-        let members = if founding {
-            self.founded = self.charter.id;
-            std::thread::sleep(
-                STAGGER * self.charter.seats.iter().take_while(|seat| **seat != self.me).count() as u32,
-            );
-            self.charter
-                .seats
-                .iter()
-                .map(|seat| format!("{}=https://{}", seat.machine, seat.peer_address))
-                .collect()
-        } else {
-            // With no quorum to join there is nothing to complain of: the agents will found a new cluster.
-            let Ok(members) = self.rejoin() else { return Ok(()) };
-            members
+            (state.cluster.clone(), state.members.clone())
         };
-        let command = self.command(&members, if founding { "new" } else { "existing" })?;
-        self.starts += 1;
-        let (wake, start) = (self.wake.clone(), self.starts);
-        let on_output = move |output| {
-            if let Output::Exit(exit) = output {
-                let _ = wake.send(Wake::Exited(start, if exit.killed { String::new() } else { exit.how }));
-            }
-        };
-        // etcd maps gigabytes that it never touches, so it runs under no cap.
-        let process = Process::spawn(command, None, on_output).context("cannot start etcd")?;
-        self.running = Some(Running {
-            process,
-            itself: self.client(&[self.ports[1].address])?,
-            deadline: now + START_UP,
-            silent: false,
-        });
+        if known.0.id != self.saved.0.id {
+            self.stop(None);
+            self.wipe()?;
+        }
+        let saving = if known == self.saved { Ok(()) } else { self.save(&known) };
+        let (cluster, members) = &known;
+        let is_founder = cluster
+            .founders
+            .iter()
+            .any(|(name, started, _)| (name, *started) == (&me.name, me.contact.started));
+        if self.running.is_some() {
+            self.watch(now, members)?;
+        } else if is_founder && self.founded != *cluster {
+            self.founded = cluster.clone();
+            // Members that start at the same instant each wait a second for the others to answer a first question.
+            let place = cluster.founders.iter().take_while(|(name, ..)| *name != me.name).count();
+            std::thread::sleep(HEARTBEAT / 4 * place as u32);
+            let founders = cluster.founders.iter().map(|(name, _, at)| format!("{name}={}", url(at.peer)));
+            self.start(founders.collect(), "new", true)?;
+        } else if !members.iter().any(|member| self.is_own(member)) {
+            self.stop(None);
+            self.wipe()?;
+        } else if now >= self.not_before {
+            self.not_before = now + HEARTBEAT;
+            self.come_back(members)?;
+        }
+        saving
+    }
+
+    fn is_own(&self, member: &Member) -> bool {
+        member.name.as_ref() == Some(&self.shared.me.name) || member.peer_url == url(self.ports[0].address)
+    }
+
+    fn save(&mut self, known: &(Cluster, Vec<Member>)) -> Result<()> {
+        let (store, ports) =
+            (store_at(&self.shared.me.dir), self.ports.each_ref().map(|port| port.address.port()));
+        self.saved = known.clone();
+        disk::create_private(&self.shared.me.dir)?;
+        store
+            .save(PORTS_FILE, &ports)
+            .and_then(|()| store.save(CLUSTER_FILE, known))
+            .context("cannot write etcd's folder")
+    }
+
+    fn wipe(&self) -> Result<()> {
+        disk::remove(&self.shared.me.dir.join(DATA)).context("cannot clear etcd's folder")
+    }
+
+    fn stop(&mut self, runs: Option<bool>) {
+        self.running.take().into_iter().for_each(|running| running.process.end());
+        let mut state = lock(&self.shared.state);
+        (state.member_pid, state.member_runs) = (None, runs);
+    }
+
+    /// Notices a member that has ended, and ends one that stays out of a cluster that works.
+    fn watch(&mut self, now: Time, members: &[Member]) -> Result<()> {
+        let is_listed = members.iter().any(|member| self.is_own(member));
+        let Some(Running { exit, itself, well_at, renewals, .. }) = &mut self.running else { return Ok(()) };
+        if let Ok(exit) = exit.try_recv() {
+            self.not_before = now.max(self.started_at + HEARTBEAT);
+            // One that has been removed from the cluster ends by itself, with no error.
+            self.stop(Some(false).filter(|_| is_listed && exit.code != Some(0)));
+            ensure!(exit.killed || exit.code == Some(0), "etcd {}", exit.how);
+            return Ok(());
+        }
+        if now < self.not_before {
+            return Ok(());
+        }
+        let is_well = itself.members().is_ok();
+        let mut state = lock(&self.shared.state);
+        let others_are_well = std::mem::replace(renewals, state.renewals) < state.renewals;
+        state.member_runs = is_well.then_some(true).or(state.member_runs);
+        self.not_before = now + if state.member_runs == Some(false) { POLL } else { REPLACE_AFTER / 4 };
+        drop(state);
+        if is_well || !others_are_well {
+            *well_at = now;
+        } else if now >= *well_at + REPLACE_AFTER {
+            self.stop(Some(false));
+        }
         Ok(())
     }
 
-    /// Swaps this machine's earlier member for a new one, and returns all members as `name=url`.
-    fn rejoin(&self) -> Result<Vec<String>> {
-        let mut etcd = self.client(&self.others)?;
-        let (name, url) = (self.me.machine.as_str(), format!("https://{}", self.me.peer_address));
-        let members = |answer: Value| answer["members"].as_array().cloned().unwrap_or_default();
-        let list = |etcd: &mut Etcd| etcd.call("cluster/member/list", &json!({ "linearizable": true }));
-        for member in members(list(&mut etcd).or_else(|_| list(&mut etcd))?) {
-            if member["name"] == name || member["peerURLs"][0] == *url {
-                etcd.call("cluster/member/remove", &json!({ "ID": member["ID"] }))?;
-            }
-        }
-        let entry = |member: &Value| {
-            let member_url = member["peerURLs"][0].as_str().unwrap_or_default();
-            let known_as = member["name"].as_str().or(member["ID"].as_str()).unwrap_or_default();
-            format!("{}={member_url}", if member_url == url { name } else { known_as })
+    /// etcd was last known to list a member for this host, and none runs.
+    fn come_back(&mut self, known: &[Member]) -> Result<()> {
+        let mut others = lock(&self.shared.state).endpoints_and_hints();
+        others.retain(|&other| other != self.ports[1].address);
+        // A quorum that has just lost its leader is given time to elect another.
+        let mut etcd = self.client(&others)?;
+        let Some(members) = (0..2 * others.len()).find_map(|_| etcd.members().ok()) else {
+            let voters = known.iter().filter(|member| !member.is_learner).count();
+            let hosts_up = 1 + others.iter().filter(|&&other| is_up(other)).count();
+            let has_data = self.shared.me.dir.join(DATA).join("member/wal").exists();
+            return if has_data && 2 * hosts_up > voters {
+                self.start(Vec::new(), "existing", false)
+            } else {
+                Ok(())
+            };
         };
-        Ok(members(etcd.call("cluster/member/add", &json!({ "peerURLs": [url] }))?)
-            .iter()
-            .map(entry)
-            .collect())
+        let own_url = url(self.ports[0].address);
+        self.stop(None);
+        match members.iter().find(|member| self.is_own(member)) {
+            Some(own) if own.is_learner && own.name.is_none() && own.id != self.learner => {
+                self.learner.clone_from(&own.id);
+                let entry = |member: &Member| match member.peer_url == own_url {
+                    true => format!("{}={own_url}", self.shared.me.name),
+                    false => format!("{}={}", member.id, member.peer_url),
+                };
+                let entries = members.iter().map(entry).collect();
+                self.wipe().and_then(|()| self.start(entries, "existing", true))
+            }
+            // The elected agent sees the vacancy, and adds a learner. If this fails, it is tried again.
+            Some(own) => Ok(drop(etcd.call("cluster/member/remove", &json!({ "ID": own.id })))),
+            None => Ok(()),
+        }
     }
 
     fn client(&self, members: &[SocketAddr]) -> Result<Etcd> {
-        Etcd::new(Target::new(None, &self.credentials, members.iter().copied()))
+        Etcd::new(Target::new(None, &self.shared.me.credentials, members.iter().copied()))
     }
 
-    fn command(&self, members: &[String], state: &str) -> Result<Command> {
-        let [peers, clients] = &self.ports;
-        disk::remove(&self.dir).context("cannot clear etcd's folder")?;
-        let identity = self.credentials.certify(&[peers.address.ip().to_string()], &absolute(&self.dir)?)?;
+    /// `members` are `name=url` for a member that has no data yet, and which `is_new`.
+    fn start(&mut self, members: Vec<String>, cluster_state: &str, is_new: bool) -> Result<()> {
+        let (sender, exit) = mpsc::channel();
+        let on_output = move |output| {
+            if let Output::Exit(exit) = output {
+                let _ = sender.send(exit);
+            }
+        };
+        // etcd maps gigabytes that it never touches, so it runs under no cap.
+        let process = Process::spawn(self.command(&members, cluster_state)?, None, on_output)
+            .context("cannot start etcd")?;
+        let (pid, itself, well_at) =
+            (process.pid(), self.client(&[self.ports[1].address])?, self.clock.now());
+        self.started_at = well_at;
+        self.running = Some(Running { process, exit, itself, well_at, renewals: 0 });
+        let mut state = lock(&self.shared.state);
+        (state.member_pid, state.member_runs) = (Some(pid), state.member_runs.or(is_new.then_some(true)));
+        Ok(())
+    }
+
+    fn command(&self, members: &[String], cluster_state: &str) -> Result<Command> {
+        let ([peers, clients], me) = (self.ports, &self.shared.me);
+        let identity =
+            me.credentials.certify(&[peers.address.ip().to_string()], &absolute(me.dir.join("tls"))?)?;
         let mut command = Command::new(absolute(binary()?)?);
         command
             .env_clear()
             .envs(std::env::vars_os().filter(|(name, _)| !name.as_encoded_bytes().starts_with(b"ETCD_")));
-        work_in_memory(command.current_dir(&self.dir));
-        command.env("GOMAXPROCS", "2").args(FLAGS.split_whitespace());
+        command.current_dir(&me.dir).env("GOMAXPROCS", "2").args(FLAGS.split_whitespace());
+        let own = format!("{}={}", me.name, url(peers.address));
         command.args([
-            format!("--name={}", self.me.machine),
-            format!("--listen-peer-urls=https://{}", peers.bind),
-            format!("--initial-advertise-peer-urls=https://{}", peers.address),
-            format!("--listen-client-urls=https://{}", clients.bind),
-            format!("--advertise-client-urls=https://{}", clients.address),
-            format!("--initial-cluster={}", members.join(",")),
-            format!("--initial-cluster-state={state}"),
-            format!("--initial-cluster-token={}", self.charter.id.0),
+            format!("--name={}", me.name),
+            format!("--data-dir={DATA}"),
+            format!("--listen-peer-urls={}", url(peers.bind)),
+            format!("--initial-advertise-peer-urls={}", url(peers.address)),
+            format!("--listen-client-urls={}", url(clients.bind)),
+            format!("--advertise-client-urls={}", url(clients.address)),
+            format!("--initial-cluster={}", if members.is_empty() { own } else { members.join(",") }),
+            format!("--initial-cluster-state={cluster_state}"),
+            format!("--initial-cluster-token={}", self.saved.0.id.0),
         ]);
         for side in ["", "peer-"] {
             for (flag, path) in
@@ -271,4 +289,10 @@ impl Keeper {
         }
         Ok(command)
     }
+}
+
+/// Whether the host of `address` answers at all, even if only to say that nothing listens there.
+fn is_up(address: SocketAddr) -> bool {
+    TcpStream::connect_timeout(&address, ETCD_REQUEST)
+        .map_or_else(|error| error.kind() == ErrorKind::ConnectionRefused, |_| true)
 }

@@ -1,19 +1,240 @@
-//! etcd: it elects the coordinator, holds the current generation, and commits each epoch under that fence.
+//! etcd, the one authority on who runs. Under the run's prefix it holds
+//!
+//! | key | value | |
+//! |---|---|---|
+//! | `members/NAME` | a machine's [`Registration`] | under that machine's lease |
+//! | `leader` | where the coordinator is | under its machine's lease |
+//! | `generation` | the slots' machines, and the start of the nodes | changed by compare-and-swap |
+//! | `commit` | the latest committed records | written if the generation is current and all its members are there |
+//!
+//! Each agent, and the submitter, is a [`Participant`]: it holds a lease, and may run a member of the bundled etcd.
 
 mod client;
-mod election;
 mod fence;
+mod lease;
 mod member;
-mod scratch;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use stratum_base::lock;
+use stratum_job::EtcdSpec;
+use stratum_protocol::etcd_members::Member;
+use stratum_protocol::{AssignmentId, Machine};
+use stratum_wire::Credentials;
 
 pub use self::client::{Etcd, Target};
-pub use self::election::{Election, Elector};
 pub use self::fence::carry_out;
-pub use self::member::{Member, News, binary};
+pub use self::member::binary;
+use crate::assignment::Assignment;
+use crate::net::{Contact, Interface, Part, Service, Started};
+use crate::process::background;
 
-/// Holds the elected agent's mandate, under its lease.
+const MEMBERS_PREFIX: &str = "members/";
 const LEADER_KEY: &str = "leader";
-/// Holds the current generation.
 const GENERATION_KEY: &str = "generation";
-/// Holds the latest records.
-const SAVED_KEY: &str = "saved";
+const COMMIT_KEY: &str = "commit";
+
+/// What the submitter is called among the machines.
+pub const SUBMITTER: &str = "submitter";
+
+/// Where a member of etcd listens.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MemberAddresses {
+    /// For other members.
+    pub peer: SocketAddr,
+    /// For clients.
+    pub client: SocketAddr,
+}
+
+/// A bundled etcd, as the submitter founded it. Only etcd itself knows who its members are since.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Cluster {
+    /// That of the assignment with which it was founded.
+    pub id: AssignmentId,
+    /// The first members: each one's host, when that host's process started, and its addresses.
+    pub founders: Vec<(Machine, u64, MemberAddresses)>,
+}
+
+/// What a live machine, or the submitter, says of itself in etcd.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Registration {
+    /// Where it listens.
+    pub contact: Contact,
+    /// The assignment that it follows. Whoever has an older one asks it for this.
+    pub assignment: AssignmentId,
+    /// Where its member would listen, unless its disk could not hold one.
+    pub member: Option<MemberAddresses>,
+}
+
+/// The elected machine.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Leader {
+    /// Its name.
+    pub machine: Machine,
+    /// Where its coordinator listens, and when its agent started.
+    pub coordinator: Contact,
+}
+
+/// Who a participant is.
+pub struct Identity {
+    /// Its name.
+    pub name: Machine,
+    /// Where it listens.
+    pub contact: Contact,
+    /// The run's.
+    pub credentials: Credentials,
+    /// The folder for its member.
+    pub dir: PathBuf,
+}
+
+/// What a participant's owner wants, and what its threads have found.
+#[derive(Debug, Default)]
+pub struct State {
+    assignment: AssignmentId,
+    site: Option<EtcdSpec>,
+    cluster: Cluster,
+    is_closed: bool,
+    /// Where it would run the coordinator, if it stands for election.
+    pub coordinator: Option<SocketAddr>,
+    /// Whether this host could run a member.
+    pub has_sound_disk: bool,
+    /// How long a host that has lost its lease keeps its member.
+    pub patience: Duration,
+    /// Where others say that the members listen for clients.
+    pub hints: Vec<SocketAddr>,
+    /// The members, as etcd last listed them.
+    members: Vec<Member>,
+    /// How often the lease has been renewed.
+    pub renewals: u64,
+    /// Who was elected, when etcd last answered.
+    pub leader: Option<Leader>,
+    /// Everyone who held a lease then.
+    pub registrations: BTreeMap<Machine, Registration>,
+    /// The process of this host's member.
+    member_pid: Option<u32>,
+    /// Whether that member runs, if there should be one.
+    pub member_runs: Option<bool>,
+    /// Trouble that the user has yet to be told of.
+    pub complaints: Vec<String>,
+}
+
+impl State {
+    /// Where the members that vote listen for clients.
+    pub fn endpoints(&self) -> Vec<SocketAddr> {
+        let voters = self.members.iter().filter(|member| !member.is_learner);
+        voters.filter_map(|member| address_in(member.client_url.as_ref()?)).collect()
+    }
+
+    fn endpoints_and_hints(&self) -> Vec<SocketAddr> {
+        let mut endpoints = [self.endpoints(), self.hints.clone()].concat();
+        endpoints.sort();
+        endpoints.dedup();
+        endpoints
+    }
+}
+
+/// What a participant's two threads share with it.
+struct Shared {
+    me: Identity,
+    addresses: MemberAddresses,
+    state: Mutex<State>,
+}
+
+impl Shared {
+    /// The etcd of the assignment in force, once there is one.
+    fn target(&self) -> Option<Target> {
+        let state = lock(&self.state);
+        let target = || Target::new(state.site.as_ref(), &self.me.credentials, state.endpoints_and_hints());
+        (state.assignment > AssignmentId::default()).then(target)
+    }
+}
+
+/// One process's part in etcd. Its member ends when this is dropped.
+pub struct Participant {
+    shared: Arc<Shared>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Participant {
+    /// Starts the threads, which wait for an assignment. `wake` is called whenever etcd has answered.
+    pub fn start(me: Identity, interface: &Interface, wake: impl Fn() + Send + 'static) -> Result<Self> {
+        let ports = member::reserve_ports(&me.dir, interface)?;
+        let addresses = MemberAddresses { peer: ports[0].address, client: ports[1].address };
+        let (cluster, members) = member::remembered(&me.dir);
+        let state = Mutex::new(State { cluster, members, has_sound_disk: true, ..State::default() });
+        let shared = Arc::new(Shared { me, addresses, state });
+        let (for_lease, for_member) = (shared.clone(), shared.clone());
+        let threads = vec![
+            background("lease", move || lease::keep(&for_lease, wake)),
+            background("etcd", move || member::keep(&for_member, &ports)),
+        ];
+        Ok(Self { shared, threads })
+    }
+
+    /// Takes part in the etcd of `assignment` from now on.
+    pub fn follow(&self, assignment: &Assignment) {
+        let mut state = self.state();
+        (state.assignment, state.site) = (assignment.spec.id, assignment.subject.job.cluster.etcd.clone());
+        let cluster = assignment.etcd.clone().unwrap_or_default();
+        if cluster.id != state.cluster.id {
+            let founder = |(name, _, at): &(Machine, u64, MemberAddresses)| Member {
+                id: String::new(),
+                name: Some(name.clone()),
+                peer_url: url(at.peer),
+                client_url: Some(url(at.client)),
+                is_learner: false,
+            };
+            state.members = cluster.founders.iter().map(founder).collect();
+            (state.cluster, state.hints, state.leader, state.registrations) =
+                (cluster, Vec::new(), None, [].into());
+        }
+        self.threads.iter().for_each(|thread| thread.thread().unpark());
+    }
+
+    /// What its threads have found.
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        lock(&self.shared.state)
+    }
+
+    /// Where its member would listen.
+    pub fn addresses(&self) -> MemberAddresses {
+        self.shared.addresses
+    }
+
+    /// The etcd to use, once there is an assignment.
+    pub fn target(&self) -> Option<Target> {
+        self.shared.target()
+    }
+
+    /// Its member, if that is running.
+    pub fn process(&self) -> Option<Started> {
+        let address = self.shared.addresses.client;
+        self.state().member_pid.map(|pid| Started { part: Part::Service(Service::Etcd), pid, address })
+    }
+}
+
+impl Drop for Participant {
+    fn drop(&mut self) {
+        self.state().is_closed = true;
+        if let Some(member) = self.threads.pop() {
+            member.thread().unpark();
+            let _ = member.join();
+        }
+    }
+}
+
+/// What etcd calls an address.
+pub fn url(address: SocketAddr) -> String {
+    format!("https://{address}")
+}
+
+fn address_in(url: &str) -> Option<SocketAddr> {
+    url.strip_prefix("https://")?.parse().ok()
+}

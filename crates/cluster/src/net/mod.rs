@@ -1,24 +1,22 @@
 //! How agents, the coordinator and the submitter talk. All of it is authenticated and encrypted.
 //!
-//! *Letters* go one way, say their sender's whole state, and are repeated as heartbeats. *Queries* get an answer.
+//! A *message* goes one way, holds its sender's whole state, and is repeated as a heartbeat. A *query* gets an answer.
 
-mod letters;
-mod office;
+mod messages;
 mod ports;
-mod post;
 mod query;
 mod roster;
-mod rota;
+mod sender;
+mod server;
 
 use stratum_wire::{Credentials, Security};
 
-pub use self::letters::*;
-pub use self::office::{Mail, Open, open_office};
+pub use self::messages::*;
 pub use self::ports::{Interface, Reserved, resolve};
-pub use self::post::Post;
 pub use self::query::{Answer, Client, Query, bytes_answer, json_answer};
-pub use self::roster::{Contact, Gossip, Roster};
-pub use self::rota::{Rota, wanted};
+pub use self::roster::{Contact, Roster};
+pub use self::sender::Sender;
+pub use self::server::{Received, Server};
 
 /// Control traffic is small, and an agent must be heard before it knows the job, so it always uses TLS.
 pub fn secured(credentials: &Credentials) -> Security {

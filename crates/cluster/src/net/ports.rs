@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 use socket2::{Domain, Socket, Type};
 use stratum_job::Ports;
 
+/// The kernel gives these to no outgoing connection, so one that a machine had is still free when it comes back.
+const QUIET_PORTS: std::ops::Range<u16> = 20_000..32_000;
+
 /// The first address of `HOST:PORT`, IPv4 if it has one.
 pub fn resolve(address: &str) -> io::Result<SocketAddr> {
     address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).ok_or(ErrorKind::NotFound.into())
@@ -49,17 +52,29 @@ impl Interface {
 
     /// Reserves a free port. In a range it is the highest, since nodes take theirs from the lowest up.
     pub fn reserve(&self) -> io::Result<Reserved> {
-        let Some(Ports(range)) = &self.ports else { return self.reserve_port(0) };
-        range.clone().rev().find_map(|port| self.reserve_port(port).ok()).ok_or_else(|| {
+        let Some(Ports(range)) = &self.ports else {
+            let mut quiet = (0..100).map(|_| self.reserve_port(fastrand::u16(QUIET_PORTS), false));
+            return quiet.find(Result::is_ok).unwrap_or_else(|| self.reserve_port(0, false));
+        };
+        range.clone().rev().find_map(|port| self.reserve_port(port, false).ok()).ok_or_else(|| {
             let message =
                 format!("every port from {} to {} is taken; allow more", range.start(), range.end());
             io::Error::new(ErrorKind::AddrInUse, message)
         })
     }
 
-    fn reserve_port(&self, port: u16) -> io::Result<Reserved> {
+    /// Reserves a port that this machine had before, though closed connections may still linger on it.
+    pub fn reclaim(&self, port: u16) -> io::Result<Reserved> {
+        match &self.ports {
+            Some(Ports(range)) if !range.contains(&port) => Err(ErrorKind::AddrNotAvailable.into()),
+            _ => self.reserve_port(port, true),
+        }
+    }
+
+    fn reserve_port(&self, port: u16, is_ours: bool) -> io::Result<Reserved> {
         let wanted = SocketAddr::new(self.bind_ip(), port);
         let socket = Socket::new(Domain::for_address(wanted), Type::STREAM, None)?;
+        socket.set_reuse_address(is_ours)?;
         socket.bind(&wanted.into())?;
         socket.set_reuse_address(true)?;
         let bind = socket.local_addr()?.as_socket().ok_or(ErrorKind::AddrNotAvailable)?;
@@ -81,7 +96,7 @@ mod tests {
     fn a_reserved_port_goes_to_the_listener_that_names_it_and_to_no_other_reservation() -> io::Result<()> {
         let interface = Interface { ip: Ipv4Addr::LOCALHOST.into(), ports: None };
         let reserved = interface.reserve()?;
-        assert!(interface.reserve_port(reserved.bind.port()).is_err());
+        assert!(interface.reserve_port(reserved.bind.port(), false).is_err());
         (0..2).try_for_each(|_| TcpListener::bind(reserved.bind).map(drop))
     }
 }

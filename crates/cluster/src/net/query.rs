@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use stratum_base::timeouts::{HEARTBEAT, IDLE_CONNECTION, STALL_DEADLINE};
 use stratum_base::{NodeId, lock};
 use stratum_protocol::agent::Wanted;
 use stratum_wire::{Link, Security};
@@ -20,12 +21,6 @@ const END: u64 = 1;
 const FAILED: u64 = 2;
 const WORKING: u64 = 3;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-const SILENT_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// A server hangs up on a link that is idle for twice this long, so a client stops reusing it sooner.
-const IDLE: Duration = Duration::from_secs(15);
-
 /// What can be asked. Answers are JSON, except for shards, tiles, predictions, traces and filler.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Query {
@@ -33,8 +28,10 @@ pub enum Query {
     Assignment,
     /// The roster.
     Roster,
-    /// The agent's view of the run.
-    View,
+    /// A [`Directory`](super::Directory).
+    Directory,
+    /// The agent's latest heartbeat.
+    Heartbeat,
     /// The store's contents, with this many bytes of the newest copies read through.
     Contents(usize),
     /// The epochs that have a folder in the store.
@@ -70,7 +67,7 @@ pub fn bytes_answer(bytes: anyhow::Result<Vec<u8>>) -> io::Result<Answer> {
 
 /// Answers one query after another, until the link closes or idles.
 pub(super) fn serve(link: &Link, answer: &(impl Fn(Query) -> io::Result<Answer> + Sync)) -> io::Result<()> {
-    link.set_timeout(Some(2 * IDLE))?;
+    link.set_timeout(Some(2 * IDLE_CONNECTION))?;
     let mut chunk = Vec::new();
     loop {
         let query = serde_json::from_slice(&link.recv_vec(CHUNK_BYTES)?.1)?;
@@ -93,7 +90,7 @@ fn while_working<T>(link: &Link, work: impl FnOnce() -> T) -> T {
     std::thread::scope(|scope| {
         scope.spawn(move || {
             let timed_out = Err(std::sync::mpsc::RecvTimeoutError::Timeout);
-            while pending.recv_timeout(SILENT_TIMEOUT / 4) == timed_out && link.send(WORKING, &[]).is_ok() {}
+            while pending.recv_timeout(HEARTBEAT) == timed_out && link.send(WORKING, &[]).is_ok() {}
         });
         let outcome = work();
         drop(done);
@@ -104,18 +101,38 @@ fn while_working<T>(link: &Link, work: impl FnOnce() -> T) -> T {
 /// Asks queries. Links are reused, since short epochs would otherwise use up the host's ports.
 pub struct Client {
     security: Security,
+    /// How long it waits for a connection, or for the next frame.
+    timeout: Duration,
+    /// Since when each address that owes an answer has sent nothing.
+    awaited: Mutex<HashMap<SocketAddr, Instant>>,
     idle: Mutex<HashMap<SocketAddr, Vec<(Instant, Link)>>>,
 }
 
 impl Client {
     /// A client with no links yet.
     pub fn new(security: Security) -> Self {
-        Self { security, idle: Mutex::default() }
+        Self::with_timeout(security, STALL_DEADLINE)
+    }
+
+    /// A client that gives up on a server that has been silent for `timeout`.
+    pub fn with_timeout(security: Security, timeout: Duration) -> Self {
+        Self { security, timeout, awaited: Mutex::default(), idle: Mutex::default() }
+    }
+
+    /// How long queries to `address` have gone without a sign of life, failed ones included.
+    pub fn silence_of(&self, address: SocketAddr) -> Duration {
+        lock(&self.awaited).get(&address).map_or(Duration::ZERO, Instant::elapsed)
+    }
+
+    /// Forgets the queries that have failed so far.
+    pub fn forget_silences(&self) {
+        lock(&self.awaited).clear();
     }
 
     /// Writes the answer into `sink`.
     pub fn stream(&self, address: SocketAddr, query: &Query, sink: &mut impl Write) -> io::Result<()> {
         let query = serde_json::to_vec(query)?;
+        lock(&self.awaited).entry(address).or_insert_with(Instant::now);
         let begin = |link: Link| {
             link.send(0, &query)?;
             Ok((link.recv_vec(CHUNK_BYTES)?, link))
@@ -124,12 +141,15 @@ impl Client {
         let reused = self.take_idle(address).and_then(|link| begin(link).ok());
         let (mut frame, link) = reused.map_or_else(|| self.connect(address).and_then(begin), Ok)?;
         while frame.0 != END {
+            lock(&self.awaited).remove(&address);
             match frame {
                 (FAILED, why) => return Err(io::Error::other(String::from_utf8_lossy(&why))),
                 (_, bytes) => sink.write_all(&bytes)?,
             }
+            lock(&self.awaited).insert(address, Instant::now());
             frame = link.recv_vec(CHUNK_BYTES)?;
         }
+        lock(&self.awaited).remove(&address);
         lock(&self.idle).entry(address).or_default().push((Instant::now(), link));
         Ok(())
     }
@@ -148,15 +168,15 @@ impl Client {
     }
 
     fn connect(&self, address: SocketAddr) -> io::Result<Link> {
-        let link = Link::connect(address, &self.security, b"null", CONNECT_TIMEOUT)?;
-        link.set_timeout(Some(SILENT_TIMEOUT))?;
+        let link = Link::connect(address, &self.security, b"null", self.timeout)?;
+        link.set_timeout(Some(self.timeout))?;
         Ok(link)
     }
 
     fn take_idle(&self, address: SocketAddr) -> Option<Link> {
         let mut idle = lock(&self.idle);
         idle.retain(|_, links| {
-            links.retain(|(since, _)| since.elapsed() < IDLE);
+            links.retain(|(since, _)| since.elapsed() < IDLE_CONNECTION);
             !links.is_empty()
         });
         Some(idle.get_mut(&address)?.pop()?.1)

@@ -1,4 +1,4 @@
-//! The machines' addresses. They spread from agent to agent, so a newcomer needs to know only one.
+//! The agents' addresses. etcd has those of the live ones, and a copy is kept for when etcd cannot be reached.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -13,59 +13,40 @@ use crate::process::unix_time;
 pub struct Contact {
     /// Its address.
     pub address: SocketAddr,
-    /// When it started, in microseconds of its own clock. Of two rumours, the later is believed.
-    pub life: u64,
+    /// When it started, in microseconds of its own clock. This tells it from others that had the address.
+    pub started: u64,
 }
 
 impl Contact {
     /// The contact of a process that starts now.
     pub fn new(address: SocketAddr) -> Self {
-        Self { address, life: unix_time().as_micros() as u64 }
+        Self { address, started: unix_time().as_micros() as u64 }
     }
-}
-
-/// A roster in a letter. It is spelt out only for a receiver that is known to have a different one.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Gossip {
-    digest: u32,
-    contacts: BTreeMap<Machine, Contact>,
 }
 
 /// Every agent that has ever been heard of.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Roster(Gossip);
+pub struct Roster(BTreeMap<Machine, Contact>);
 
 impl Roster {
     /// Everyone, by name.
     pub fn contacts(&self) -> &BTreeMap<Machine, Contact> {
-        &self.0.contacts
+        &self.0
     }
 
-    /// An agent has given its own contact, which beats any rumour. Returns whether that is news.
+    /// An agent has given its own contact, which beats any other. Returns whether that is news.
     pub fn meet(&mut self, machine: &Machine, contact: Contact) -> bool {
-        let news = self.0.contacts.insert(machine.clone(), contact) != Some(contact);
-        if news {
-            self.0.digest = crc32fast::hash(&serde_json::to_vec(&self.0.contacts).expect("plain data"));
-        }
-        news
+        self.0.insert(machine.clone(), contact) != Some(contact)
     }
 
-    /// Takes in rumours about machines that are not `heard` first-hand. Returns whether there was news.
-    pub fn merge(&mut self, gossip: &Gossip, heard: impl Fn(&Machine) -> bool) -> bool {
+    /// Takes in contacts at second hand, of which the later is believed. Returns whether there was news.
+    pub fn merge<'a>(&mut self, contacts: impl IntoIterator<Item = (&'a Machine, &'a Contact)>) -> bool {
         let mut news = false;
-        for (machine, &contact) in &gossip.contacts {
-            if !heard(machine) && self.contacts().get(machine).is_none_or(|known| known.life < contact.life) {
+        for (machine, &contact) in contacts {
+            if self.0.get(machine).is_none_or(|known| known.started < contact.started) {
                 news |= self.meet(machine, contact);
             }
         }
         news
-    }
-
-    /// What to tell someone who last said `theirs`.
-    pub fn gossip(&self, theirs: Option<&Gossip>) -> Gossip {
-        match theirs {
-            Some(theirs) if theirs.digest != self.0.digest => self.0.clone(),
-            _ => Gossip { digest: self.0.digest, contacts: BTreeMap::new() },
-        }
     }
 }

@@ -1,11 +1,11 @@
 //! The submitter: `stratum train` and `stratum predict`.
 //!
-//! It plans, issues an order, starts the agents if it is to, and tells the user what they report. It decides
+//! It plans, issues an assignment, starts the agents if it is to, and tells the user what they report. It decides
 //! nothing about saving, so a run on real machines goes on without it.
 
 mod initial;
 mod launcher;
-mod muster;
+mod machines;
 mod predict;
 mod recall;
 mod results;
@@ -15,11 +15,11 @@ mod train;
 use std::sync::atomic::AtomicBool;
 
 use stratum_planner::Prediction;
-use stratum_protocol::narrator::Event;
+use stratum_protocol::monitor::Event;
 
-pub use self::muster::check_machines;
+pub use self::machines::check_machines;
 pub use self::predict::{Question, predict};
-pub use self::train::train;
+pub use self::train::{Recovery, train};
 
 /// What the user should be told.
 #[derive(Debug)]
@@ -28,8 +28,8 @@ pub enum News<'a> {
     Note(String),
     /// The plan that is about to run.
     Planned(&'a Prediction),
-    /// A line of the run's story.
-    Story(&'a Event),
+    /// Something that has happened to the run.
+    Event(&'a Event),
 }
 
 /// The user's side of a command.

@@ -8,12 +8,12 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use stratum_base::bad_input;
 use stratum_job::{Job, Launcher};
-use stratum_protocol::narrator::{Event, Told};
+use stratum_protocol::monitor::{Event, Told};
 use stratum_protocol::{Epoch, Goal};
 use stratum_supply::Need;
 
 use super::launcher::sbatch;
-use super::muster::emulated_machines;
+use super::machines::emulated_machines;
 use super::session::Session;
 use super::train::failure;
 use super::{News, User};
@@ -58,9 +58,9 @@ pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Resul
         let mut session = Session::open(&job, folder, user)?;
         if job.cluster.launcher == Launcher::Local {
             let machines = emulated_machines(&mut assignment, &session.folder);
-            session.launch(&job, &machines)?;
+            session.emulate(&job, &machines)?;
         } else {
-            let found = session.find_cluster(&job)?;
+            let found = session.find_cluster(&job, false)?;
             let is_training =
                 found.assignment.as_ref().is_some_and(|theirs| is_wanted(theirs, &session.folder));
             ensure!(
@@ -68,10 +68,13 @@ pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Resul
                 "the machines are still training this run; wait for it, or stop it first"
             );
             assignment = found.assignment.unwrap_or(assignment);
+            if found.is_live {
+                session.readdress(&mut assignment);
+            }
         }
         assignment.subject.job.dataset = job.dataset.clone();
-        assignment.order.goal = Goal::Predict(epoch);
-        session.issue(Assignment { embeddings, ..assignment }, Told::default());
+        assignment.spec.goal = Goal::Predict(epoch);
+        session.issue(Assignment { embeddings, ..assignment }, Told::default())?;
         await_pass(&mut session)?;
         gather(&session, file)?;
         if job.cluster.launcher == Launcher::Local { Ok(()) } else { session.dismiss_agents() }
@@ -81,12 +84,12 @@ pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Resul
 
 /// Whether anybody still waits for what the machines are doing.
 ///
-/// An agent that restarts takes up its last order again, however long ago that was carried out or given up. Only
+/// An agent that restarts takes up its last assignment again, however long ago that was carried out or given up. Only
 /// training goes on without its command, and only on machines that do.
 fn is_wanted(theirs: &Assignment, folder: &RunFolder) -> bool {
     let has_ended = Story::read(&folder.path(EVENTS)).is_ok_and(|story| story.ending.is_some())
-        && folder.assignment().is_some_and(|ours| ours.order.id >= theirs.order.id);
-    matches!(theirs.order.goal, Goal::Train(_))
+        && folder.assignment().is_some_and(|ours| ours.spec.id >= theirs.spec.id);
+    matches!(theirs.spec.goal, Goal::Train(_))
         && theirs.subject.job.cluster.launcher.outlives_the_command()
         && !has_ended
 }
@@ -115,18 +118,18 @@ fn await_pass(session: &mut Session) -> Result<()> {
             match event {
                 Event::Finished(_) => return Ok(()),
                 Event::Failed(stall) => bail!(failure(stall)),
-                Event::Stalled(_) => (session.user.tell)(News::Story(&event)),
-                Event::Saved(_) | Event::Resumed(_) => {}
+                Event::Stalled(_) => (session.user.tell)(News::Event(&event)),
+                Event::Saved(_) | Event::Resumed(_) | Event::Repaired(..) => {}
             }
         }
     }
 }
 
 fn gather(session: &Session, file: File) -> Result<()> {
-    let Assignment { order, subject, embeddings, .. } = &*session.assignment();
+    let Assignment { spec, subject, embeddings, .. } = &*session.assignment();
     let width = subject.model.predicted(*embeddings).width;
     let mut rows = Scatter::new(file, subject.dataset.vertices, width)?;
-    for (nodes, machine) in order.slots.iter().zip(&session.lineup().machines) {
+    for (nodes, machine) in spec.slots.iter().zip(&session.placement()) {
         for &node in nodes {
             let streamed =
                 session.client.stream(session.address_of(machine)?, &Query::Predictions(node), &mut rows);

@@ -1,23 +1,20 @@
-//! Reads old records from the machines' disks, for a narrator that lags by more than agents remember.
+//! Reads old records from the machines' disks, for a monitor that lags by more than agents remember.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, TryRecvError};
-use std::time::Duration;
 
+use stratum_base::timeouts::HEARTBEAT;
 use stratum_protocol::agent::Wanted;
-use stratum_protocol::narrator::Narrator;
-use stratum_protocol::{Epoch, HEARTBEAT, Machine, Record, Time};
+use stratum_protocol::monitor::Monitor;
+use stratum_protocol::{Epoch, Machine, Record, Time};
 
 use crate::net::{Client, Query, Roster};
 use crate::process::background;
 
-/// Pages that may wait for the narrator.
+/// Pages that may wait for the monitor.
 const MOST_PAGES: usize = 16;
-
-/// How long the records may stop coming before one more machine is asked.
-const PATIENCE: Duration = HEARTBEAT;
 
 /// The machines that are being read, each on a thread of its own, so that none can hold up the telling of a stall.
 #[derive(Default)]
@@ -27,24 +24,24 @@ pub struct Recall {
 }
 
 impl Recall {
-    /// Hands the narrator what has come, and asks for what it still lacks.
-    pub fn serve(&mut self, now: Time, narrator: &mut Narrator, client: &Arc<Client>, roster: &Roster) {
-        let known = narrator.ledger().next_epoch();
+    /// Hands the monitor what has come, and asks for what it still lacks.
+    pub fn serve(&mut self, now: Time, monitor: &mut Monitor, client: &Arc<Client>, roster: &Roster) {
+        let known = monitor.ledger().next_epoch();
         self.streams.retain(|machine, pages| {
-            let take = |_| pages.try_recv().map(|(from, page)| narrator.recall(machine, from, &page));
+            let take = |_| pages.try_recv().map(|(from, page)| monitor.recall(machine, from, &page));
             let end = (0..MOST_PAGES).try_for_each(take);
             end != Err(TryRecvError::Disconnected)
         });
-        let next = narrator.ledger().next_epoch();
+        let next = monitor.ledger().next_epoch();
         if next > known {
-            self.ask_at = now + PATIENCE;
+            self.ask_at = now + HEARTBEAT;
         }
         let idle: Vec<_> =
-            narrator.sources_of_records().filter(|name| !self.streams.contains_key(name)).collect();
+            monitor.sources_of_records().filter(|name| !self.streams.contains_key(name)).collect();
         let source = fastrand::choice(idle).and_then(|name| roster.contacts().get_key_value(name));
         if let Some((machine, contact)) = source.filter(|_| now >= self.ask_at) {
             self.streams.insert(machine.clone(), stream(client.clone(), contact.address, next));
-            self.ask_at = now + PATIENCE;
+            self.ask_at = now + HEARTBEAT;
         }
     }
 }

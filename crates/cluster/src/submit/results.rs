@@ -3,29 +3,25 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufWriter, Write};
-use std::time::Duration;
 
 use anyhow::Result;
 use serde_json::json;
+use stratum_base::timeouts::HEARTBEAT;
 use stratum_job::Launcher;
 use stratum_protocol::{Ledger, Machine, Phase, listed};
 
 use super::session::Session;
 use crate::archive::{Place, keep_locally};
 use crate::disk;
-use crate::net::{Query, Sight, Usage};
+use crate::net::{Query, Status, Usage};
 use crate::run_folder::{NODES, ROSTER, TRACE};
-
-/// Every agent that is well has heard the last word within this.
-const LAST_WORDS: Duration = Duration::from_secs(1);
 
 impl Session<'_> {
     /// Gathers all that a finished run leaves, lets the agents go, and returns the records.
     pub fn collect_results(&mut self) -> Result<Ledger> {
-        let knows = |sight: &Sight| {
-            sight.view.standing.as_ref().is_some_and(|standing| standing.phase == Phase::Finished)
-        };
-        self.linger(LAST_WORDS, |session| session.sights.iter().all(|(_, sight)| knows(sight)))?;
+        let knows =
+            |status: &Status| status.heartbeat.run.as_ref().is_some_and(|run| run.phase == Phase::Finished);
+        self.linger(2 * HEARTBEAT, |session| session.statuses.values().all(knows))?;
         self.write_usage()?;
         self.write_trace()?;
         self.release_machines()
@@ -33,7 +29,7 @@ impl Session<'_> {
 
     /// Fetches the epochs that must outlast real machines, lets their agents go, and returns the records.
     pub fn release_machines(&mut self) -> Result<Ledger> {
-        let ledger = self.narrator.as_ref().map(|narrator| narrator.ledger().clone()).unwrap_or_default();
+        let ledger = self.monitor.as_ref().map(|monitor| monitor.ledger().clone()).unwrap_or_default();
         if self.assignment().subject.job.cluster.launcher != Launcher::Local {
             let missing = keep_locally(&Place { run: self.folder.0.clone(), join: None }, &ledger)?;
             if !missing.is_empty() {
@@ -48,19 +44,20 @@ impl Session<'_> {
     /// Tells real machines that the submitter is done. Agents that were asked to exit then do.
     pub fn dismiss_agents(&mut self) -> Result<()> {
         self.done = true;
-        self.linger(LAST_WORDS, |session| session.sights.iter().next().is_none())?;
+        self.linger(2 * HEARTBEAT, |session| session.statuses.is_empty())?;
         if self.assignment().subject.job.cluster.launcher == Launcher::Ray {
             // The machines go back to Ray, and nobody should look for the run there.
             disk::remove(&self.folder.path(ROSTER))?;
+            self.retire_etcd()?;
         }
         Ok(())
     }
 
     /// Writes `nodes.json`, unless no node has finished an epoch.
     pub fn write_usage(&self) -> Result<()> {
-        let (assignment, lineup) = (self.assignment(), self.lineup());
-        let Self { sights, folder, .. } = self;
-        let slots = assignment.order.slots.iter().zip(&lineup.machines);
+        let (assignment, placement) = (self.assignment(), self.placement());
+        let Self { statuses, folder, .. } = self;
+        let slots = assignment.spec.slots.iter().zip(&placement);
         let names: BTreeMap<u32, &Machine> = slots
             .filter_map(|(nodes, name)| Some((assignment.plan.cells[nodes.first()?.index()].machine, name)))
             .collect();
@@ -74,10 +71,10 @@ impl Session<'_> {
                 "bytes_sent": bytes_sent, "seconds": usage.seconds,
             })
         };
-        let current = lineup.machines.iter().filter_map(|machine| Some((machine, sights.get(machine)?)));
-        let current = current.filter(|(_, sight)| sight.view.order == lineup.order);
+        let current = placement.iter().filter_map(|machine| Some((machine, statuses.get(machine)?)));
+        let current = current.filter(|(_, status)| status.heartbeat.assignment == assignment.spec.id);
         let mut nodes: Vec<_> = current
-            .flat_map(|(machine, sight)| sight.usage.iter().map(|usage| describe(machine, usage)))
+            .flat_map(|(machine, status)| status.usage.iter().map(|usage| describe(machine, usage)))
             .collect();
         nodes.sort_by_key(|node| node["node"].as_u64());
         if nodes.is_empty() { Ok(()) } else { folder.write(NODES, &nodes) }
@@ -105,7 +102,7 @@ impl Session<'_> {
                 );
             }
             write!(out, "{{\"traceEvents\":[\n{}", names.join(",\n"))?;
-            for (machine, _) in self.sights.iter() {
+            for machine in self.statuses.keys() {
                 let lines = self.client.bytes(self.address_of(machine)?, &Query::Trace).unwrap_or_default();
                 // A killed agent may have left half a line.
                 for line in String::from_utf8_lossy(&lines)

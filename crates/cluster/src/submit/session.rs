@@ -1,5 +1,6 @@
-//! The submitter's line to the agents: its port, their sights, and the order that it has issued.
+//! The submitter's line to the agents: its port, their statuses, and the assignment that it has issued.
 
+use std::collections::BTreeMap;
 use std::io::{self, Cursor, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::mpsc::{self, Receiver};
@@ -7,12 +8,14 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use stratum_base::timeouts::{LATE, SILENCE};
 use stratum_base::{BadInput, lock};
 use stratum_graph::Dataset;
-use stratum_job::{ClusterSpec, Job, Launcher};
-use stratum_protocol::narrator::{Event, Narrator, Told};
+use stratum_job::{ClusterSpec, Job, Launcher, Ports};
+use stratum_protocol::etcd_members::{self, Host};
+use stratum_protocol::monitor::{Event, Monitor, Told};
 use stratum_protocol::store::Store;
-use stratum_protocol::{Ballot, Lineup, Machine, Presence};
+use stratum_protocol::{AssignmentId, Epoch, Machine, Time};
 use stratum_wire::{Credentials, Listener, Security};
 
 use super::User;
@@ -20,82 +23,97 @@ use super::initial::InitialShard;
 use super::launcher::{Farewell, Launch};
 use super::recall::Recall;
 use crate::assignment::{Assignment, Subject};
-use crate::disk::{Folder, store_at};
+use crate::disk::{self, Folder, store_at};
+use crate::etcd::{self, Cluster, Identity, Participant, SUBMITTER};
 use crate::net::{
-    Answer, Caller, Client, Contact, Follow, Interface, Letter, Mail, Open, Post, Query, Role, Roster, Rota,
-    Sight, bytes_answer, json_answer, open_office, resolve, secured, wanted,
+    Answer, Caller, Client, Contact, Directory, Follow, Interface, Message, Query, Received, Roster, Sender,
+    Server, Status, bytes_answer, json_answer, resolve, secured,
 };
 use crate::process::{Clock, gather};
-use crate::run_folder::{CREDENTIALS, KEPT, LINEUP, ROSTER, RunFolder};
+use crate::run_folder::{ASSIGNMENT, CREDENTIALS, ETCD, KEPT, PLACEMENT, ROSTER, RunFolder};
 
 /// What agents may ask the submitter for.
 #[derive(Default)]
 struct Offer {
     assignment: Option<Arc<Assignment>>,
     initial: Option<Arc<InitialShard>>,
-    roster: Roster,
+    directory: Directory,
 }
 
 pub struct Session<'a> {
     pub user: &'a User<'a>,
     pub folder: RunFolder,
     pub client: Arc<Client>,
-    pub address: SocketAddr,
-    pub sights: Presence<Sight>,
+    pub contact: Contact,
+    /// The latest status of each machine that has not fallen silent, with or without a slot.
+    pub statuses: BTreeMap<Machine, Status>,
+    heard: BTreeMap<Machine, Time>,
     pub clock: Clock,
-    /// Follows the order, once there is one.
-    pub narrator: Option<Narrator>,
+    /// Follows the assignment, once there is one.
+    pub monitor: Option<Monitor>,
+    /// The bundled etcd that the next assignment goes on with. With none, that founds a new one.
+    pub cluster: Option<Cluster>,
+    /// Its own part in etcd, from the first assignment on.
+    pub etcd: Option<Participant>,
+    /// How often its lease has been renewed, and when it last was.
+    renewed: (u64, Option<Time>),
     /// Set once the agents are no longer needed.
     pub done: bool,
-    /// The lineup that is in the run's folder. A vote must outlive the command that gave it.
-    pub voted_for: Lineup,
+    /// The machine in each slot of an assignment, as the run's folder has it.
+    pub placed: (AssignmentId, Vec<Machine>),
     /// Whether the agents may outlive this command, so that the next must know their addresses.
     agents_last: bool,
+    credentials: Credentials,
+    ports: Option<Ports>,
     offer: Arc<Mutex<Offer>>,
     launch: Option<Launch>,
-    post: Post,
-    rota: Rota,
+    sender: Sender,
     recall: Recall,
-    mail: Receiver<Mail>,
-    _office: Open,
+    received: Receiver<Received>,
+    _server: Server,
 }
 
 impl<'a> Session<'a> {
     /// Makes the run's credentials if it has none, and listens.
     pub fn open(job: &Job, folder: RunFolder, user: &'a User<'a>) -> Result<Self> {
-        let security = secured(&Credentials::create(&folder.path(CREDENTIALS))?);
+        let credentials = Credentials::create(&folder.path(CREDENTIALS))?;
+        let security = secured(&credentials);
         let (listener, kept) = (listen(&job.cluster, &security)?, store_at(folder.path(KEPT)));
         let agents_last = job.cluster.launcher.outlives_the_command();
         let roster = folder.read(ROSTER).filter(|_| agents_last).unwrap_or_default();
-        let offer = Arc::new(Mutex::new(Offer { assignment: None, initial: None, roster }));
-        let (address, (sender, mail), offered) = (listener.local_addr(), mpsc::channel(), offer.clone());
-        let contact = Contact::new(address);
+        let directory = Directory { roster, ..Directory::default() };
+        let offer = Arc::new(Mutex::new(Offer { directory, ..Offer::default() }));
+        let (contact, (deliver, received), offered) =
+            (Contact::new(listener.local_addr()), mpsc::channel(), offer.clone());
         // Machines read a bucket for themselves.
         let dataset = Dataset::open(job.dataset.as_ref()).ok();
-        let caller =
-            Caller { role: Role::Submitter, name: Machine::from(&*contact.life.to_string()), contact };
         Ok(Self {
-            _office: open_office(
+            _server: Server::start(
                 listener,
-                move |mail| drop(sender.send(mail)),
+                move |message| drop(deliver.send(message)),
                 move |query| answer(&offered, &kept, dataset.as_ref(), query),
             ),
             client: Arc::new(Client::new(security.clone())),
-            rota: Rota::default(),
             recall: Recall::default(),
-            post: Post::new(security, &caller),
-            sights: Presence::new(Duration::ZERO),
+            sender: Sender::new(security, &Caller { name: SUBMITTER.into(), contact }),
+            statuses: BTreeMap::new(),
+            heard: BTreeMap::new(),
             clock: Clock::new(),
-            narrator: None,
+            monitor: None,
+            cluster: None,
+            etcd: None,
+            renewed: (0, None),
             done: false,
-            voted_for: folder.read(LINEUP).unwrap_or_default(),
+            placed: folder.read(PLACEMENT).unwrap_or_default(),
             launch: None,
+            ports: job.cluster.ports.clone(),
             user,
             folder,
-            address,
+            contact,
             agents_last,
+            credentials,
             offer,
-            mail,
+            received,
         })
     }
 
@@ -106,81 +124,132 @@ impl<'a> Session<'a> {
 
     /// Has the job's launcher start agents.
     pub fn launch(&mut self, job: &Job, emulated: &[Machine]) -> Result<()> {
-        self.launch = Some(Launch::start(job, &self.folder, self.address, emulated)?);
+        self.launch = Some(Launch::start(job, &self.folder, self.contact.address, emulated)?);
         Ok(())
     }
 
-    /// Issues an order that beats all that any agent has, and follows it.
-    pub fn issue(&mut self, mut assignment: Assignment, told: Told) {
-        let highest = self
-            .sights
-            .iter()
-            .map(|(_, sight)| sight.view.order)
-            .chain([assignment.order.id, self.order_id()])
-            .chain(self.folder.assignment().map(|earlier| earlier.order.id))
-            .max();
-        assignment.order.id = highest.unwrap_or_default().next(fastrand::u32(..));
-        assignment.order.reported = Some(told.epoch).filter(|&epoch| epoch > 0);
-        self.follow(assignment, told);
+    /// Issues an assignment that beats all that any agent has, and follows it. Some machine must have been heard.
+    pub fn issue(&mut self, mut assignment: Assignment, told: Told) -> Result<()> {
+        let theirs = self.statuses.values().map(|status| status.heartbeat.assignment);
+        let ours = self.folder.assignment().map(|earlier| earlier.spec.id);
+        let highest = theirs.chain([assignment.spec.id, self.assignment_id()]).chain(ours).max();
+        assignment.spec.id = highest.unwrap_or_default().next(fastrand::u32(..));
+        assignment.spec.reported = Some(told.epoch).filter(|&epoch| epoch > 0);
+        let founds_etcd = self.cluster.is_none() && !assignment.spec.site_etcd;
+        assignment.etcd = match founds_etcd {
+            true => Some(self.found_etcd(&assignment)?),
+            false => self.cluster.clone().filter(|_| !assignment.spec.site_etcd),
+        };
+        self.follow(assignment, told)?;
+        self.monitor.iter_mut().filter(|_| founds_etcd).for_each(Monitor::await_first_election);
+        Ok(())
     }
 
-    /// Follows an order as it is.
-    pub fn follow(&mut self, assignment: Assignment, told: Told) {
-        let (now, order) = (self.clock.now(), assignment.order.clone());
-        let mut narrator = match self.narrator.take() {
-            Some(earlier) => earlier.succeed(now, order, told),
-            None => Narrator::new(now, order, told),
+    /// Chooses the first members of a new etcd, from the machines that are heard and the submitter itself.
+    fn found_etcd(&mut self, assignment: &Assignment) -> Result<Cluster> {
+        let own = (SUBMITTER.into(), self.contact.started, self.join_etcd()?.addresses());
+        let machines =
+            self.statuses.iter().map(|(name, it)| (name.clone(), it.heartbeat.incarnation.agent, it.etcd));
+        let mut founders: Vec<_> = machines.chain([own]).collect();
+        let host = |(name, _, at): &(Machine, _, etcd::MemberAddresses)| Host {
+            name: name.clone(),
+            peer_url: etcd::url(at.peer),
+            is_submitter: name.as_str() == SUBMITTER,
+            is_live: true,
         };
-        narrator.learn_lineup(&self.voted_for);
-        self.narrator = Some(narrator);
-        lock(&self.offer).assignment = Some(Arc::new(assignment));
+        let hosts: Vec<_> = founders.iter().map(host).collect();
+        let chosen = etcd_members::choose(&hosts, &[]);
+        founders.retain(|(name, ..)| chosen.iter().any(|host| host.name == *name));
+        Ok(Cluster { id: assignment.spec.id, founders })
+    }
+
+    /// Only a machine that has been heard shows by which address this host is reached.
+    fn join_etcd(&mut self) -> Result<&Participant> {
+        if self.etcd.is_none() {
+            let agent = self.statuses.keys().next().context("no machine of the run answers")?;
+            let ip = Some(self.contact.address.ip()).filter(|ip| !ip.is_unspecified());
+            let ip =
+                ip.map_or_else(|| Interface::ip_towards(self.address_of(agent)?).context("no route"), Ok)?;
+            let (contact, credentials) = (self.contact, self.credentials.clone());
+            let me = Identity { name: SUBMITTER.into(), contact, credentials, dir: self.folder.path(ETCD) };
+            self.etcd = Some(Participant::start(me, &Interface { ip, ports: self.ports.clone() }, || ())?);
+        }
+        self.etcd.as_ref().context("it was just started")
+    }
+
+    /// Follows an assignment as it is.
+    pub fn follow(&mut self, assignment: Assignment, told: Told) -> Result<()> {
+        self.join_etcd()?.follow(&assignment);
+        let ledger = self.monitor.take().map(|earlier| earlier.ledger().clone()).unwrap_or_default();
+        let (now, id) = (self.clock.now(), assignment.spec.id);
+        let monitor = self.monitor.insert(Monitor::new(now, assignment.spec.clone(), told, ledger));
+        if self.placed.0 == id {
+            monitor.recall_placement(self.placed.1.clone());
+        }
+        self.statuses
+            .iter()
+            .for_each(|(machine, status)| monitor.hear(now, machine, status.heartbeat.clone()));
+        self.cluster.clone_from(&assignment.etcd);
+        let offer = &mut *lock(&self.offer);
+        (offer.assignment, offer.directory.assignment) = (Some(Arc::new(assignment)), id);
+        offer.directory.etcd.clear();
+        Ok(())
+    }
+
+    /// Notes in the run's folder that no machine trains any more, so that the next command may found a new etcd.
+    pub fn retire_etcd(&self) -> Result<()> {
+        let Some(assignment) = self.folder.assignment() else { return Ok(()) };
+        self.folder.write_durably(ASSIGNMENT, &Assignment { etcd: None, ..assignment })
     }
 
     /// What is being followed.
     pub fn assignment(&self) -> Arc<Assignment> {
-        lock(&self.offer).assignment.clone().expect("an order has been issued")
+        lock(&self.offer).assignment.clone().expect("an assignment has been issued")
     }
 
-    fn order_id(&self) -> Ballot {
-        lock(&self.offer).assignment.as_ref().map_or(Ballot::default(), |assignment| assignment.order.id)
+    fn assignment_id(&self) -> AssignmentId {
+        lock(&self.offer).directory.assignment
     }
 
-    /// The machines that fill the slots now.
-    pub fn lineup(&self) -> Lineup {
-        self.narrator.as_ref().map(Narrator::lineup).unwrap_or_default()
+    /// The machine that fills each slot now.
+    pub fn placement(&self) -> Vec<Machine> {
+        self.monitor.as_ref().map(|monitor| monitor.placement().to_vec()).unwrap_or_default()
     }
 
     /// Every agent that has been heard of.
     pub fn roster(&self) -> Roster {
-        lock(&self.offer).roster.clone()
+        lock(&self.offer).directory.roster.clone()
     }
 
     /// Where a machine's agent listens.
     pub fn address_of(&self, machine: &Machine) -> Result<SocketAddr> {
-        Ok(lock(&self.offer)
-            .roster
-            .contacts()
-            .get(machine)
-            .with_context(|| format!("machine {machine} is unknown"))?
-            .address)
+        let contact = lock(&self.offer).directory.roster.contacts().get(machine).copied();
+        Ok(contact.with_context(|| format!("machine {machine} is unknown"))?.address)
     }
 
-    /// Writes to the agents, waits a moment for their letters, and returns what there is to tell.
+    /// Writes to the agents, waits a moment for their messages, and returns what there is to tell.
     pub fn pump(&mut self) -> Result<Vec<Event>> {
-        self.write_letters();
-        for mail in gather(&self.mail) {
-            self.read(mail);
-        }
+        self.write_to_agents();
+        gather(&self.received).into_iter().for_each(|received| self.read(received));
         for note in self.launch.as_mut().map_or(Ok(Vec::new()), Launch::poll)? {
             self.user.note(note);
         }
-        let (now, order) = (self.clock.now(), self.order_id());
-        self.sights.expire(now);
-        let Some(narrator) = &mut self.narrator else { return Ok(Vec::new()) };
-        let overtaken = self.sights.iter().any(|(_, sight)| sight.view.order > order);
+        let (now, id) = (self.clock.now(), self.assignment_id());
+        self.heard.retain(|_, heard| now < *heard + SILENCE);
+        self.statuses.retain(|machine, _| self.heard.contains_key(machine));
+        let Some(monitor) = &mut self.monitor else { return Ok(Vec::new()) };
+        let overtaken = self.statuses.values().any(|status| status.heartbeat.assignment > id);
         ensure!(!overtaken, "another `stratum` command has taken this run over, so this one stops");
-        self.recall.serve(now, narrator, &self.client, &lock(&self.offer).roster);
-        Ok(narrator.narrate(now))
+        self.recall.serve(now, monitor, &self.client, &lock(&self.offer).directory.roster);
+        let events = monitor.poll(now);
+        if self.agents_last && (self.placed.0, &*self.placed.1) != (id, monitor.placement()) {
+            self.placed = (id, monitor.placement().to_vec());
+            // A full disk here is no reason to hold the run up.
+            self.folder
+                .write_durably(PLACEMENT, &self.placed)
+                .unwrap_or_else(|error| self.user.note(format!("{error:#}")));
+        }
+        Ok(events)
     }
 
     /// Pumps until `is_over`, for at most `patience`, and drops what there is to tell.
@@ -200,53 +269,59 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
-    fn write_letters(&mut self) {
-        let (now, order, done) = (self.clock.now(), self.order_id(), self.done);
-        let seen = self.narrator.as_ref().map(Narrator::seen);
-        seen.iter().for_each(|seen| self.record_vote(&seen.promise.lineup));
-        let (lineup, roster) = (self.lineup().machines, &lock(&self.offer).roster);
-        let wanted = wanted(&lineup, self.sights.iter().map(|(machine, sight)| (machine, &*sight.spares)));
-        // Until there is an order, any machine may be needed.
-        let is_wanted = |machine: &Machine| self.narrator.is_none() || wanted.contains(machine);
-        for (machine, contact) in self.rota.choose(now, roster, is_wanted) {
-            let gossip = roster.gossip(self.sights.get(&machine).map(|sight| &sight.gossip));
-            self.post.publish(
-                now,
-                contact,
-                Letter::Follow(Follow { order, gossip, seen: seen.clone(), done }),
-            );
-        }
-        self.post.sweep(now);
-    }
-
-    /// A full disk here is no reason to hold the run up.
-    fn record_vote(&mut self, lineup: &Lineup) {
-        if self.agents_last && !lineup.machines.is_empty() && *lineup != self.voted_for {
-            self.voted_for = lineup.clone();
-            self.folder
-                .write_durably(LINEUP, lineup)
-                .unwrap_or_else(|error| self.user.note(format!("{error:#}")));
-        }
-    }
-
-    fn read(&mut self, mail: Mail) {
+    /// Writes to the machines that are heard, hold a lease or have a slot. Without etcd, any machine may be needed.
+    fn write_to_agents(&mut self) {
         let now = self.clock.now();
-        let (from, letter) = match mail {
-            Mail::Letter(from, letter) => (from, *letter),
-            Mail::Closed(from) => {
-                self.sights.lose(now, &from.name);
-                return self.narrator.iter_mut().for_each(|narrator| narrator.lose(now, &from.name));
+        let registered = self.read_etcd(now);
+        let (known, reported) = self.monitor.as_ref().map_or((Epoch::MAX, None), |monitor| {
+            (monitor.ledger().next_epoch(), Some(monitor.told().epoch).filter(|&epoch| epoch > 0))
+        });
+        let follow = Follow { assignment: self.assignment_id(), known, reported, done: self.done };
+        let (placement, has_etcd) =
+            (self.placement(), self.renewed.1.is_some_and(|renewed| now < renewed + LATE));
+        for (machine, contact) in lock(&self.offer).directory.roster.contacts() {
+            if !has_etcd
+                || self.heard.contains_key(machine)
+                || registered.contains(machine)
+                || placement.contains(machine)
+            {
+                self.sender.publish(now, contact.address, Message::Follow(follow.clone()));
             }
-        };
-        let roster = &mut lock(&self.offer).roster;
-        let mut news = roster.meet(&from.name, from.contact);
-        if let Letter::Sight(sight) = letter {
-            news |= roster
-                .merge(&sight.gossip, |machine| *machine == from.name || self.sights.get(machine).is_some());
-            self.narrator.iter_mut().for_each(|narrator| narrator.hear(now, &from.name, sight.view.clone()));
-            self.sights.hear(now, &from.name, sight);
         }
-        if news && self.agents_last {
+        self.sender.sweep(now);
+    }
+
+    /// Takes in what etcd has said, and returns the machines that hold a lease.
+    fn read_etcd(&mut self, now: Time) -> Vec<Machine> {
+        let Some(etcd) = &self.etcd else { return Vec::new() };
+        let mut state = etcd.state();
+        state.complaints.drain(..).for_each(|complaint| self.user.note(complaint));
+        if std::mem::replace(&mut self.renewed.0, state.renewals) < state.renewals {
+            self.renewed.1 = Some(now);
+            lock(&self.offer).directory.etcd = state.endpoints();
+        } else if self.renewed.1.is_none_or(|renewed| now >= renewed + LATE) {
+            let has_member =
+                self.statuses.values().filter(|status| status.heartbeat.etcd_member == Some(true));
+            state.hints = has_member.map(|status| status.etcd.client).collect();
+        }
+        let agents = || state.registrations.iter().filter(|(name, _)| name.as_str() != SUBMITTER);
+        self.update_roster(|roster| roster.merge(agents().map(|(name, it)| (name, &it.contact))));
+        agents().map(|(name, _)| name.clone()).collect()
+    }
+
+    fn read(&mut self, (from, message): Received) {
+        let Message::Status(status) = *message else { return };
+        let now = self.clock.now();
+        self.update_roster(|roster| roster.meet(&from.name, from.contact));
+        self.monitor.iter_mut().for_each(|monitor| monitor.hear(now, &from.name, status.heartbeat.clone()));
+        self.heard.insert(from.name.clone(), now);
+        self.statuses.insert(from.name.clone(), status);
+    }
+
+    /// Lets `change` alter the roster, and saves it if `change` says that it did.
+    pub fn update_roster(&self, change: impl FnOnce(&mut Roster) -> bool) {
+        let roster = &mut lock(&self.offer).directory.roster;
+        if change(roster) && self.agents_last {
             self.folder.write(ROSTER, roster).unwrap_or_else(|error| self.user.note(format!("{error:#}")));
         }
     }
@@ -254,12 +329,16 @@ impl<'a> Session<'a> {
 
 impl Drop for Session<'_> {
     fn drop(&mut self) {
-        let farewell = match (self.done, &self.narrator) {
+        let farewell = match (self.done, &self.monitor) {
             (true, _) => Farewell::Done,
             (false, None) => Farewell::Unused,
             (false, Some(_)) => Farewell::Leave,
         };
         self.launch.take().into_iter().for_each(|launch| launch.end(farewell));
+        drop(self.etcd.take());
+        if !self.agents_last {
+            let _ = disk::remove(&self.folder.path(ETCD));
+        }
     }
 }
 
@@ -300,7 +379,8 @@ fn answer(
     let offer = lock(offer);
     match query {
         Query::Assignment => json_answer(&offer.assignment),
-        Query::Roster => json_answer(&offer.roster),
+        Query::Roster => json_answer(&offer.directory.roster),
+        Query::Directory => json_answer(&offer.directory),
         Query::Kept => json_answer(&kept.survey(0)),
         Query::Epoch(wanted) => {
             let initial = offer.initial.clone().filter(|_| InitialShard::has(wanted));

@@ -3,20 +3,22 @@
 use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, anyhow};
+use stratum_base::timeouts::{RECONNECT, SILENCE};
 use stratum_base::{Corrupt, Diverged, bad_input};
 use stratum_graph::Dataset;
 use stratum_job::{Job, Launcher};
 use stratum_planner::{Prediction, Resources};
-use stratum_protocol::narrator::{Event, Narrator};
-use stratum_protocol::{Cause, Goal, Ledger, SILENCE, Stall, Time};
+use stratum_protocol::monitor::{Event, Monitor};
+use stratum_protocol::{Cause, Goal, Ledger, Stall, Time};
 use stratum_supply::Need;
 
 use super::launcher::sbatch;
-use super::muster::{check_machines, emulated_machines, plan};
+use super::machines::{check_machines, emulated_machines, plan};
 use super::session::Session;
 use super::{News, User};
 use crate::assignment::{Assignment, Subject, training};
 use crate::disk::store_at;
+use crate::etcd::{Participant, SUBMITTER};
 use crate::events::{self, Log};
 use crate::process::give_back_memory;
 use crate::run_folder::{ASSIGNMENT, DATASET, EVENTS, JOB, KEPT, PLAN, REFERENCE_MACHINE, RunFolder};
@@ -25,8 +27,17 @@ use crate::run_folder::{ASSIGNMENT, DATASET, EVENTS, JOB, KEPT, PLAN, REFERENCE_
 /// before it shrinks onto the survivors.
 const REPLAN_PATIENCE: u32 = 2;
 
-/// Trains `job` to its end, and returns its ledger. `redo_lost` lets it go back past lost epochs.
-pub fn train(job: &Job, redo_lost: bool, user: &User) -> Result<Ledger> {
+/// What the user allows a run that cannot go on by itself.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Recovery {
+    /// To go back to an older epoch, if no good copy of the latest is left.
+    pub redo_lost: bool,
+    /// To found a new etcd, as most of the old one's members are gone for good.
+    pub new_etcd: bool,
+}
+
+/// Trains `job` to its end, and returns its ledger.
+pub fn train(job: &Job, Recovery { redo_lost, new_etcd }: Recovery, user: &User) -> Result<Ledger> {
     let dataset = stratum_supply::open(&job.dataset, Need::Structure)?;
     let subject = Subject::new(job, dataset.meta())?;
     let (folder, goal) = (RunFolder(job.run.clone()), Goal::Train(training(job, redo_lost)));
@@ -60,10 +71,10 @@ pub fn train(job: &Job, redo_lost: bool, user: &User) -> Result<Ledger> {
                 "{} machines are emulated on this host, so the copies of each epoch share one physical disk",
                 machines.len()
             ));
+            run.session.emulate(job, &machines)?;
             run.issue(assignment, Some(prediction))?;
-            run.session.launch(job, &machines)?;
         }
-        None => run.join_real_machines(&subject, goal)?,
+        None => run.join_real_machines(&subject, goal, new_etcd)?,
     }
     run.follow()
 }
@@ -98,25 +109,27 @@ impl Run<'_> {
             self.session.folder.write_durably(PLAN, &prediction)?;
         }
         self.session.folder.write_durably(JOB, &assignment.subject.job)?;
-        self.session.issue(assignment, self.log.story().told);
+        self.session.issue(assignment, self.log.story().told)?;
         self.session.folder.write_durably(ASSIGNMENT, &self.session.assignment())
     }
 
-    /// Follows machines that are already at this job, and gives any others a new order.
-    fn join_real_machines(&mut self, subject: &Subject, goal: Goal) -> Result<()> {
-        let found = self.session.find_cluster(&subject.job)?;
+    /// Follows machines that are already at this job, and gives any others a new assignment.
+    fn join_real_machines(&mut self, subject: &Subject, goal: Goal, new_etcd: bool) -> Result<()> {
+        let found = self.session.find_cluster(&subject.job, new_etcd)?;
         found.assignment.as_ref().map_or(Ok(()), |theirs| subject.check_resumes(&theirs.subject))?;
         let (mut assignment, prediction) =
             match found.assignment.filter(|theirs| theirs.subject.runs_like(subject)) {
-                Some(theirs) if found.is_live && theirs.order.goal == goal => {
+                Some(theirs) if found.is_live && theirs.spec.goal == goal => {
                     self.session
                         .user
                         .note("the machines are already training this job, and are followed from here");
                     self.session.folder.write_durably(ASSIGNMENT, &theirs)?;
-                    self.session.follow(theirs, self.log.story().told);
-                    return Ok(());
+                    return self.session.follow(theirs, self.log.story().told);
                 }
-                Some(theirs) if !self.session.can_grow(&theirs)? => {
+                Some(mut theirs) if !self.session.can_grow(&theirs)? => {
+                    if found.is_live {
+                        self.session.readdress(&mut theirs);
+                    }
                     (Assignment { subject: subject.clone(), ..theirs }, None)
                 }
                 _ => {
@@ -125,7 +138,7 @@ impl Run<'_> {
                         .map(|(new, prediction)| (new, Some(prediction)))?
                 }
             };
-        assignment.order.goal = goal;
+        assignment.spec.goal = goal;
         self.session.name_others(&mut assignment);
         self.issue(assignment, prediction)
     }
@@ -133,15 +146,20 @@ impl Run<'_> {
     fn follow(&mut self) -> Result<Ledger> {
         let mut usage_due = Time::ZERO;
         while !self.session.user.has_interrupted() {
-            let story = self.session.pump()?;
+            let events = self.session.pump()?;
             self.log_processes();
-            story.iter().for_each(|event| self.log.add(&logged(event)));
+            events.iter().for_each(|event| self.log.add(&logged(event)));
             let written = self.log.flush().context("cannot write events.jsonl");
-            for event in story {
-                (self.session.user.tell)(News::Story(&event));
+            for event in events {
+                (self.session.user.tell)(News::Event(&event));
                 match event {
-                    Event::Finished(_) => return written.and_then(|()| self.session.collect_results()),
+                    Event::Finished(_) => {
+                        written?;
+                        self.session.retire_etcd()?;
+                        return self.session.collect_results();
+                    }
                     Event::Failed(stall) => {
+                        let _ = self.session.retire_etcd();
                         self.release_machines();
                         return Err(failure(stall));
                     }
@@ -150,7 +168,7 @@ impl Run<'_> {
             }
             self.shrink_if_overdue()?;
             if self.session.clock.now() >= usage_due {
-                usage_due = self.session.clock.now() + Time::from_secs(2);
+                usage_due = self.session.clock.now() + RECONNECT;
                 // The report page can do without, and a full disk is no reason to stop.
                 let _ = self.session.write_usage();
                 give_back_memory();
@@ -160,23 +178,22 @@ impl Run<'_> {
     }
 
     fn log_processes(&mut self) {
-        let (assignment, lineup) = (self.session.assignment(), self.session.lineup());
-        for (machine, sight) in self.session.sights.iter() {
-            let nodes = assignment.order.nodes_on(&lineup, machine);
-            self.log.add_processes(machine, nodes, &sight.processes);
+        let (assignment, placement) = (self.session.assignment(), self.session.placement());
+        for (machine, status) in &self.session.statuses {
+            self.log.add_processes(machine, assignment.spec.nodes_on(&placement, machine), &status.processes);
         }
+        let own = self.session.etcd.as_ref().and_then(Participant::process);
+        self.log.add_processes(&SUBMITTER.into(), &[], own.as_slice());
     }
 
     fn shrink_if_overdue(&mut self) -> Result<()> {
-        let (now, patience) =
-            (self.session.clock.now(), self.session.assignment().order.replace_after * REPLAN_PATIENCE);
-        let stall = self.session.narrator.as_ref().and_then(|narrator| narrator.want_of_machines(now));
-        self.needs_machine = stall.map(|_| self.needs_machine.unwrap_or(now + patience));
-        let Some(lost) =
-            stall.filter(|_| self.needs_machine <= Some(now)).map(|stall| stall.machines.clone())
-        else {
+        let (now, Some(monitor)) = (self.session.clock.now(), &self.session.monitor) else { return Ok(()) };
+        let patience = self.session.assignment().spec.patience(monitor.ledger()) * REPLAN_PATIENCE;
+        let lost = monitor.overdue().to_vec();
+        self.needs_machine = (!lost.is_empty()).then(|| self.needs_machine.unwrap_or(now + patience));
+        if self.needs_machine.is_none_or(|due| now < due) {
             return Ok(());
-        };
+        }
         self.needs_machine = Some(Time::MAX);
         match self.session.plan_for_survivors(&lost, &self.dataset) {
             Ok((assignment, prediction)) => self.issue(assignment, Some(prediction))?,
@@ -190,7 +207,7 @@ impl Run<'_> {
 
     /// For a run that ends early, whose own reason must not be hidden by trouble here.
     fn release_machines(&mut self) {
-        let known = self.session.narrator.as_ref().map_or(0, |narrator| narrator.ledger().next_epoch());
+        let known = self.session.monitor.as_ref().map_or(0, |monitor| monitor.ledger().next_epoch());
         let released = match self.log.story().saved() {
             Some(saved) if saved >= known => Err(anyhow!("none of them has told of epoch {saved}")),
             _ => self.session.release_machines(),
@@ -211,16 +228,19 @@ impl Run<'_> {
             ));
         }
         let mut rest = Assignment::clone(&assignment);
-        rest.readdress(&self.session.lineup().machines);
-        rest.order.goal = Goal::Rest;
+        rest.readdress(&self.session.placement());
+        rest.spec.goal = Goal::Rest;
         self.issue(rest, None)?;
         // Epochs that were saved in the last instant are still told.
         let deadline =
-            self.session.clock.now() + if launcher == Launcher::Local { SILENCE / 3 } else { SILENCE };
+            self.session.clock.now() + if launcher == Launcher::Local { RECONNECT } else { SILENCE };
         while self.session.clock.now() < deadline
-            && !self.session.narrator.as_ref().is_some_and(Narrator::is_finished)
+            && !self.session.monitor.as_ref().is_some_and(Monitor::is_over)
         {
             self.session.pump()?.iter().for_each(|event| self.log.add(&logged(event)));
+        }
+        if self.session.monitor.as_ref().is_some_and(Monitor::is_over) {
+            self.session.retire_etcd()?;
         }
         let epoch = self.log.story().told.epoch;
         self.log.add(&events::Event::Stopped { epoch });
@@ -238,6 +258,9 @@ fn logged(event: &Event) -> events::Event {
         Event::Saved(record) => events::Event::saved(record),
         Event::Stalled(stall) => events::Event::Stalled(stall.clone()),
         &Event::Resumed(epoch) => events::Event::Resumed { epoch },
+        Event::Repaired(epoch, machine) => {
+            events::Event::CopyRepaired { epoch: *epoch, machine: machine.clone() }
+        }
         Event::Finished(last) => events::Event::finished(last),
         Event::Failed(stall) => events::Event::Failed { reason: stall.reason.clone() },
     }
@@ -247,7 +270,7 @@ fn logged(event: &Event) -> events::Event {
 pub fn failure(stall: Stall) -> anyhow::Error {
     match stall.cause {
         Cause::Diverged => Diverged(stall.reason).into(),
-        Cause::EpochLost => Corrupt(stall.reason).into(),
+        Cause::Corrupt => Corrupt(stall.reason).into(),
         _ => anyhow!(stall.reason),
     }
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{DiskEvent, DiskWork};
 use crate::store::{Checksum, Disk, Manifest, Store};
-use crate::{Ballot, Epoch, Machine, Promise, Record, Source};
+use crate::{Epoch, GenerationId, Machine, Record, Source};
 
 /// A piece of an epoch, or of the ledger, that another process has.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -16,7 +16,7 @@ pub enum Wanted {
     /// The piece at this offset of a stage's shard of its copy.
     StoredShard(Epoch, usize, u64),
     /// The same of a stage's shard in its outbox, from this generation.
-    FreshShard(Ballot, Epoch, usize, u64),
+    FreshShard(GenerationId, Epoch, usize, u64),
     /// Some of its ledger from this epoch on, as JSON.
     Records(Epoch),
 }
@@ -65,7 +65,7 @@ impl DiskWork {
     /// Does the work, which may block for long.
     pub fn run<D: Disk>(self, store: &Store<D>, supply: &impl Supply) -> DiskEvent {
         let outcome = match &self {
-            Self::Write(promise, records) => write(store, promise.as_ref(), records).map_err(Failure::Disk),
+            Self::Append(records) => store.record(records).map_err(Failure::Disk),
             Self::Fetch(epoch, source, generation) => match fetch(store, supply, *epoch, source, *generation)
             {
                 Ok(weights_sha256) => return DiskEvent::Fetched(*epoch, weights_sha256),
@@ -102,11 +102,6 @@ impl DiskWork {
     }
 }
 
-fn write<D: Disk>(store: &Store<D>, promise: Option<&Promise>, records: &[Record]) -> io::Result<()> {
-    promise.map_or(Ok(()), |promise| store.promise(promise))?;
-    if records.is_empty() { Ok(()) } else { store.record(records) }
-}
-
 /// The records from `epoch` on, by one holder after another.
 fn recall(supply: &impl Supply, epoch: Epoch, holders: &[Machine]) -> impl Iterator<Item = Vec<Record>> {
     holders.iter().filter_map(move |holder| {
@@ -133,7 +128,7 @@ fn fetch<D: Disk>(
     supply: &impl Supply,
     epoch: Epoch,
     source: &Source,
-    generation: Ballot,
+    generation: GenerationId,
 ) -> Result<String, Failure> {
     let copy_from = |holder| {
         let manifest =

@@ -1,26 +1,27 @@
-//! One machine's part: it obeys the highest generation that it has heard of, and reports what is true.
+//! One machine's part: it does as the coordinator says, and tells what is true in its heartbeats.
+//!
+//! An agent never ends a generation, and halts no node for want of a coordinator. So whatever it waits out costs no work.
 
-mod crew;
 mod errand;
-mod keeper;
-mod pulse;
-mod scribe;
+mod log_writer;
+mod nodes;
+mod storage;
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use stratum_base::NodeId;
+use stratum_base::timeouts::{HEARTBEAT, SILENCE};
 
-pub use self::crew::NodeEvent;
-use self::crew::Nodes;
 pub use self::errand::{Supply, Wanted};
-use self::keeper::Keeper;
-pub use self::keeper::{DiskEvent, DiskWork};
-use self::pulse::Pulse;
-use crate::presence::REDIAL;
+pub use self::nodes::NodeEvent;
+use self::nodes::Nodes;
+use self::storage::Storage;
+pub use self::storage::{DiskEvent, DiskWork};
 use crate::store::Contents;
 use crate::{
-    Ballot, Cause, Crew, Directive, Epoch, EtcdHealth, Goal, Ledger, Lineup, Machine, Order, Phase, Presence,
-    Promise, Report, SILENCE, Seen, Stall, Time, View,
+    AssignmentId, Cause, Directive, Epoch, GenerationId, Goal, Heartbeat, Incarnation, Ledger, Machine,
+    NodesState, Part, Phase, RunSpec, Source, Stall, Time,
 };
 
 /// Something for the agent's process to do.
@@ -32,8 +33,8 @@ pub enum Work {
     Kill(NodeId),
     /// Sets all the machine's nodes going.
     Start {
-        /// The generation, by which nodes refuse links from any other.
-        generation: Ballot,
+        /// The generation, by which nodes refuse connections from any other.
+        generation: GenerationId,
         /// The epoch to start from.
         base: Epoch,
         /// How many shards the machine's copy of it has.
@@ -53,291 +54,235 @@ pub enum Work {
 #[derive(Debug)]
 pub struct Agent {
     name: Machine,
-    order: Option<Order>,
-    /// The latest directive of the promised generation, and when it came.
-    directive: Option<(Time, Directive)>,
-    /// The last generation that this process was asked to prepare for. If another runs, it began before this did.
-    prepared_for: Ballot,
-    coordinator_knows: u64,
+    id: u64,
+    spec: Option<RunSpec>,
+    /// The latest directive under that spec.
+    directive: Option<Directive>,
+    highest_generation: GenerationId,
     saved: Option<Epoch>,
-    witnessed: Promise,
-    has_leave: bool,
-    peers: Presence<()>,
+    coordinator_heard: Time,
+    etcd_heard: Time,
+    etcd_member: Option<bool>,
+    /// The machines that it waits for an answer from, and since when.
+    awaited: Vec<(Machine, Time)>,
     nodes: Nodes,
-    keeper: Keeper,
-    pulse: Pulse,
+    storage: Storage,
     work: Vec<Work>,
 }
 
 impl Agent {
-    /// An agent that has found `contents` on its disk.
-    pub fn new(now: Time, name: Machine, contents: Contents) -> Self {
+    /// An agent that has found `contents` on its disk. `id` tells it from the machine's earlier agents.
+    pub fn new(now: Time, name: Machine, id: u64, contents: Contents) -> Self {
         Self {
             nodes: Nodes::new(name.clone()),
+            storage: Storage::new(now, name.clone(), contents),
             name,
-            order: None,
+            id,
+            spec: None,
             directive: None,
-            prepared_for: Ballot::default(),
-            coordinator_knows: 0,
+            highest_generation: 0,
             saved: None,
-            witnessed: Promise::default(),
-            has_leave: false,
-            peers: Presence::new(now),
-            keeper: Keeper::new(contents),
-            pulse: Pulse::new(now),
+            coordinator_heard: now,
+            etcd_heard: now,
+            etcd_member: None,
+            awaited: Vec::new(),
             work: Vec::new(),
         }
     }
 
-    /// Follows a newer order. The nodes of the old one go.
-    pub fn follow(&mut self, now: Time, order: Order) {
-        if order.id > self.order_id() {
-            self.nodes.dismiss(&mut self.work);
-            self.nodes = Nodes::new(self.name.clone());
-            (self.order, self.directive) = (Some(order), None);
-            self.peers.expect_anew(now);
-            if self.promise().lineup.order == self.order_id() {
-                self.confess_absence();
+    /// Follows a newer assignment. The nodes of the old one go.
+    pub fn follow(&mut self, now: Time, spec: RunSpec) {
+        if spec.id > self.assignment() {
+            self.halt();
+            self.nodes.keep(now, &[], Duration::ZERO, &mut self.work);
+            (self.spec, self.directive, self.coordinator_heard, self.etcd_heard) =
+                (Some(spec), None, now, now);
+        }
+    }
+
+    /// The submitter has told the user that `saved` is saved, so no coordinator may go back behind it in silence.
+    pub fn on_reported(&mut self, saved: Option<Epoch>) {
+        self.saved = self.saved.max(saved);
+    }
+
+    /// Takes in a directive, unless it is about another assignment or an earlier generation.
+    pub fn obey(&mut self, now: Time, directive: Directive) {
+        let run = &directive.run;
+        if directive.assignment != self.assignment() || run.generation < self.highest_generation {
+            return;
+        }
+        if run.generation > self.highest_generation {
+            // The generation that starts the nodes follows the one in which they were made ready.
+            if !matches!(run.phase, Phase::Running { .. }) {
+                self.storage.require_checks();
+            }
+            self.nodes.halt(&mut self.work);
+            // What made a node differ from its replicas may still be in its memory.
+            let is_new = |of| of >= self.highest_generation && self.directive.is_some();
+            let fault = run.fault.as_ref().filter(|(of, fault)| is_new(*of) && fault.cause == Cause::Corrupt);
+            for &node in fault.iter().flat_map(|(_, fault)| &fault.unreachable) {
+                self.nodes.restart(node, Cause::Corrupt, "differs from its replicas", true, &mut self.work);
             }
         }
+        if self.storage.learn(&directive.records) {
+            self.nodes.clear_strikes();
+        }
+        (self.highest_generation, self.saved) = (run.generation, self.saved.max(run.saved));
+        (self.directive, self.coordinator_heard) = (Some(directive), now);
     }
 
-    /// Takes in what an onlooker has seen, so that no coordinator goes back behind either in silence.
-    pub fn remember(&mut self, seen: Seen) {
-        (self.saved, self.has_leave) = (self.saved.max(seen.saved), seen.has_leave);
-        if seen.promise.generation >= self.witnessed.generation {
-            self.witnessed = seen.promise;
-        }
-    }
-
-    /// Takes in a directive, unless it is fenced off. The sender should get a report either way.
-    pub fn obey(&mut self, now: Time, directive: Directive) {
-        let Promise { generation, lineup } = &directive.standing.promise;
-        if lineup.order != self.order_id() {
-            return;
-        }
-        self.coordinator_knows = directive.known;
-        let is_stale = *generation < self.promise().generation || self.promise().lineup.supersedes(lineup);
-        if *generation == Ballot::default() || is_stale {
-            return;
-        }
-        let is_new = *generation > self.promise().generation;
-        if is_new || lineup.supersedes(&self.promise().lineup) {
-            self.keeper.promise(directive.standing.promise.clone());
-        }
-        if is_new {
-            let wrong = directive.standing.stall.as_ref().filter(|stall| stall.cause == Cause::Corrupt);
-            self.nodes.begin_generation(wrong.map_or(&[], |stall| &stall.unreachable), &mut self.work);
-        }
-        if matches!(directive.standing.phase, Phase::Preparing { .. }) {
-            self.prepared_for = *generation;
-        }
-        if self.keeper.learn(&directive.records) {
-            self.nodes.forgive();
-        }
-        self.saved = self.saved.max(directive.standing.saved);
-        self.directive = Some((now, directive));
-    }
-
-    /// The coordinator's connection has closed.
-    pub fn lose_coordinator(&mut self) {
-        self.directive = None;
-    }
-
-    /// Who else is heard directly. This is how cuts that spare the coordinator are found.
-    pub fn peers(&mut self) -> &mut Presence<()> {
-        &mut self.peers
+    fn halt(&mut self) {
+        self.nodes.halt(&mut self.work);
+        self.storage.require_checks();
     }
 
     /// Takes in what a node has said or done.
     pub fn on_node(&mut self, now: Time, node: NodeId, event: NodeEvent) {
-        if let NodeEvent::Fault { cause: Cause::Disk, reason, .. } = &event {
-            self.keeper.on(now, DiskEvent::Refused(None, reason.clone()));
+        if let NodeEvent::Failed { cause: Cause::Disk, reason, .. } = &event {
+            self.storage.on(now, DiskEvent::Refused(None, reason.clone()));
         }
         self.nodes.on(now, node, event, &mut self.work);
     }
 
     /// Takes in the outcome of disk work.
     pub fn on_disk(&mut self, now: Time, event: DiskEvent) {
-        self.pulse.on(now, &event);
-        self.keeper.on(now, event);
+        self.storage.on(now, event);
     }
 
-    /// Takes in whether the device has finished any write since the last call. Call it once a heartbeat.
-    pub fn on_odometer(&mut self, now: Time, has_moved: bool) {
-        self.pulse.on_odometer(now, has_moved);
+    /// The machine's lease in etcd has just been renewed.
+    pub fn on_lease_renewed(&mut self, now: Time) {
+        self.etcd_heard = now;
+    }
+
+    /// Whether the machine's member of etcd is running, if it has one.
+    pub fn on_etcd_member(&mut self, is_running: Option<bool>) {
+        self.etcd_member = is_running;
+    }
+
+    /// Asks how long each machine from which a new epoch is being fetched has left a query unanswered.
+    pub fn watch_sources(&mut self, now: Time, silence_of: impl Fn(&Machine) -> Duration) {
+        let writers = self.current_directive(now).into_iter().flat_map(|it| &it.tasks.fetch);
+        let writers = writers.flat_map(|(_, source)| match source {
+            Source::Outboxes(writers) => writers.as_slice(),
+            _ => &[],
+        });
+        let mut awaited: Vec<_> =
+            writers.map(|(machine, _)| (machine.clone(), now.saturating_sub(silence_of(machine)))).collect();
+        awaited.sort();
+        awaited.dedup_by(|later, earlier| later.0 == earlier.0);
+        if awaited.iter().any(|(_, since)| now >= *since + HEARTBEAT) {
+            self.storage.excuse_unfetched();
+        }
+        self.awaited = awaited;
     }
 
     /// What to do now. Call it after each batch of input, and a few times a second.
     pub fn decide(&mut self, now: Time) -> Vec<Work> {
-        self.peers.expire(now);
-        self.directive.take_if(|(heard, _)| now >= *heard + SILENCE);
-        let directive = self.directive.as_ref().map(|(_, directive)| directive);
-        self.keeper.decide(now, directive, &self.peers, &mut self.work);
-        if let Some(fault) =
-            self.directive.as_ref().and_then(|(heard, it)| self.keeper.missed_copy(*heard, it))
-        {
-            self.nodes.blame(fault);
-        }
-        if let (Some(order), Some(saved)) = (&self.order, self.saved) {
-            self.keeper.forget(order.recent_records, saved);
-        }
-        self.watch_disk(now);
+        let directive = self.directive.as_ref().filter(|_| now < self.coordinator_heard + SILENCE);
+        self.storage.decide(now, directive, &mut self.work);
+        self.storage.forget(self.saved.unwrap_or(0));
         self.direct_nodes(now);
         std::mem::take(&mut self.work)
     }
 
-    /// Nodes on a hung disk may be stuck in a write of their own, so their generation ends.
-    fn watch_disk(&mut self, now: Time) {
-        self.pulse.decide(now, &mut self.work);
-        if let Some(hang) =
-            self.pulse.hang(now).filter(|_| matches!(self.crew(now), Crew::Joining | Crew::Running))
-        {
-            let stall = Stall::new(Cause::Disk, format!("the disk of {} refuses writes: {hang}", self.name));
-            self.nodes.blame(Stall { machines: vec![self.name.clone()], ..stall.naming(self.own_nodes()) });
-        }
-    }
-
     fn direct_nodes(&mut self, now: Time) {
-        let phase = self.directive.as_ref().map(|(_, directive)| directive.standing.phase);
-        let wanted = match phase {
-            Some(Phase::Finished | Phase::Failed) => Vec::new(),
-            _ => self.own_nodes(),
-        };
-        let needed = matches!(phase, Some(Phase::Preparing { .. })) || self.has_work_left();
-        self.nodes.muster(now, &wanted, needed, &mut self.work);
-        match (phase, &self.directive) {
-            (Some(Phase::Running { base, released }), Some((_, directive))) => {
-                if matches!(self.crew(now), Crew::Ready { .. }) && !directive.peers.is_empty() {
-                    let (generation, peers) = (self.promise().generation, directive.peers.clone());
-                    self.nodes.start(generation, base);
-                    self.work.push(Work::Start {
-                        generation,
-                        base,
-                        shards: self.keeper.shards_of(base),
-                        peers,
-                    });
-                } else if self.nodes.is_untouched() {
-                    self.confess_absence();
-                }
-                self.nodes.release(released, &mut self.work);
-            }
-            (Some(_), _) => self.nodes.halt(&mut self.work),
-            (None, _) => {}
+        let (Some(spec), Some(Directive { run, start, .. })) = (&self.spec, &self.directive) else { return };
+        let own = spec.nodes_on(&run.placement, &self.name);
+        let is_over = matches!(run.phase, Phase::Finished | Phase::Failed) || spec.goal == Goal::Rest;
+        if is_over || run.phase != Phase::Finishing {
+            self.nodes.keep(now, if is_over { &[] } else { own }, self.patience(), &mut self.work);
+        }
+        let Phase::Running { base, released } = run.phase else { return };
+        if let Some((incarnation, peers)) = start
+            && *incarnation == self.incarnation()
+            && self.nodes_state() == NodesState::Ready(base)
+            && let Some(shards) = self.storage.shards_to_start_from(base)
+        {
+            self.nodes.start(run.generation, base, peers.clone());
+            self.work.push(Work::Start { generation: run.generation, base, shards, peers: peers.clone() });
+        }
+        self.nodes.release(released, &mut self.work);
+        if let Some(why) = self.storage.take_unfetchable(now) {
+            self.nodes.fail_machine(Stall::new(Cause::Network, why).blaming([&self.name]));
         }
     }
 
-    /// Whether to load nodes before any coordinator asks, which hides the election behind the loading.
-    fn has_work_left(&self) -> bool {
-        self.order.as_ref().is_some_and(|order| match &order.goal {
-            Goal::Train(training) => !self.ledger().latest().is_some_and(|latest| latest.ends(training)),
-            Goal::Predict(_) => self.directive.is_none() && !self.nodes.has_run(),
-            Goal::Rest => false,
-        })
+    /// How long a frozen process of this machine is waited for, before it is killed.
+    pub fn patience(&self) -> Duration {
+        SILENCE + self.spec.as_ref().map_or(Duration::ZERO, |spec| spec.patience(self.ledger()))
     }
 
-    /// The promised generation goes without this machine's nodes, if it has any.
-    fn confess_absence(&mut self) {
-        let (name, nodes) = (&self.name, self.own_nodes());
-        match self.prepared_for == self.promise().generation {
-            _ if nodes.is_empty() => {}
-            true => {
-                self.nodes.blame(Stall::new(Cause::Link, format!("{name} lost touch just before the start")))
-            }
-            false => self.nodes.blame(Stall::of_restart(name, &nodes)),
-        }
+    fn current_directive(&self, now: Time) -> Option<&Directive> {
+        self.directive.as_ref().filter(|_| now < self.coordinator_heard + SILENCE)
     }
 
-    fn own_nodes(&self) -> Vec<NodeId> {
-        self.order.as_ref().map_or(Vec::new(), |order| order.nodes_on(&self.lineup(), &self.name).to_vec())
-    }
-
-    fn crew(&self, now: Time) -> Crew {
-        let asked = self.directive.as_ref().and_then(|(_, directive)| match directive.standing.phase {
+    fn nodes_state(&self) -> NodesState {
+        let base = self.directive.as_ref().and_then(|directive| match directive.run.phase {
             Phase::Preparing { base } | Phase::Running { base, .. } => Some(base),
             _ => None,
         });
-        self.nodes.crew(asked.filter(|&base| self.keeper.can_start_from(base) && !self.is_uneasy(now)))
+        self.nodes.state(base.filter(|&base| self.storage.shards_to_start_from(base).is_some()))
     }
 
-    fn is_uneasy(&self, now: Time) -> bool {
-        let hears =
-            |machine: &Machine| *machine == self.name || self.peers.heard_within(now, machine, REDIAL);
-        self.order.is_none()
-            || !self.lineup().machines.iter().all(hears)
-            || !self.nodes.quiet(now, REDIAL).is_empty()
+    fn incarnation(&self) -> Incarnation {
+        Incarnation { agent: self.id, failures: self.nodes.failures }
     }
 
-    fn deaf_to(&self, now: Time) -> Vec<Machine> {
-        let mut missing = self.lineup().machines;
-        missing.retain(|machine| *machine != self.name && self.peers.misses(now, machine, REDIAL));
-        missing
-    }
-
-    /// The id of the order that it follows, or zero.
-    pub fn order_id(&self) -> Ballot {
-        self.order.as_ref().map_or(Ballot::default(), |order| order.id)
-    }
-
-    /// The highest generation that it has heard of.
-    pub fn promise(&self) -> &Promise {
-        self.keeper.fence()
-    }
-
-    /// The latest lineup that it knows for its order.
-    pub fn lineup(&self) -> Lineup {
-        match &self.order {
-            Some(order) if self.promise().lineup.order != order.id => order.first_lineup(),
-            _ => self.promise().lineup.clone(),
-        }
+    /// The id of the assignment that it follows, or zero.
+    pub fn assignment(&self) -> AssignmentId {
+        self.spec.as_ref().map_or(AssignmentId::default(), |spec| spec.id)
     }
 
     /// The records that it knows.
     pub fn ledger(&self) -> &Ledger {
-        self.keeper.ledger()
+        self.storage.ledger()
     }
 
-    /// What to tell the coordinator.
-    pub fn report(&self, now: Time) -> Report {
-        let disk = self.keeper.report();
-        Report {
-            disk_trouble: self.pulse.hang(now).or(disk.disk_trouble),
-            order: self.order_id(),
-            has_run: self.nodes.has_run(),
-            crew: self.crew(now),
-            faults: self.nodes.faults().to_vec(),
-            deaf_to: self.deaf_to(now),
-            uneasy: self.is_uneasy(now),
-            vouches: self.nodes.vouches().to_vec(),
-            records: self.ledger().page(self.coordinator_knows),
-            records_from: self.coordinator_knows,
-            saved: self.saved,
-            witnessed: self.witnessed.clone(),
-            has_leave: self.has_leave,
-            ..disk
-        }
+    /// Whether its disk takes writes, as far as it knows.
+    pub fn has_sound_disk(&self, now: Time) -> bool {
+        now < self.storage.last_sign(now) + SILENCE
     }
 
-    /// What to tell an onlooker who has `known` records.
-    pub fn view(&self, now: Time, known: u64, etcd: EtcdHealth) -> View {
-        let fault = Stall::root_of(self.nodes.faults().to_vec())
-            .filter(|fault| ![Cause::Link, Cause::Diverged].contains(&fault.cause));
-        View {
-            order: self.order_id(),
-            standing: self.directive.as_ref().map(|(_, directive)| directive.standing.clone()),
-            lineup: self.lineup(),
-            deaf_to: self.deaf_to(now),
-            fault: fault.map(|fault| (self.promise().generation, fault)),
-            has_run: self.nodes.has_run(),
-            started: self.nodes.started(),
-            quiet: self.nodes.quiet(now, REDIAL),
-            uneasy: self.is_uneasy(now),
-            etcd,
-            disk_signs: self.pulse.signs,
-            has_odometer: self.pulse.has_odometer,
-            synced: self.keeper.synced_records(),
+    /// Its heartbeat for the coordinator.
+    pub fn heartbeat_for_coordinator(&self, now: Time) -> Heartbeat {
+        let known = self.directive.as_ref().map_or(Epoch::MAX, |directive| directive.known);
+        Heartbeat { acks: self.nodes.acks(), ..self.heartbeat(now, known) }
+    }
+
+    /// Its heartbeat for a listener who has no record of `known` and later epochs.
+    pub fn heartbeat(&self, now: Time, known: Epoch) -> Heartbeat {
+        let own = [
+            (Part::Disk, self.storage.last_sign(now)),
+            (Part::Etcd, self.etcd_heard),
+            (Part::Coordinator, self.coordinator_heard),
+        ];
+        let awaited = self.awaited.iter().map(|(machine, since)| (Part::Peer(machine.clone()), *since));
+        // Lengths are rounded and the usual ones left out, so that a heartbeat changes only when there is news.
+        let silence = |(part, since): (Part, Time)| {
+            let quarters = (now.saturating_sub(since).as_millis() / (HEARTBEAT / 2).as_millis()) as u32;
+            (quarters >= 6).then(|| (part, HEARTBEAT / 2 * quarters))
+        };
+        Heartbeat {
+            assignment: self.assignment(),
+            incarnation: self.incarnation(),
+            run: self.directive.as_ref().map(|directive| directive.run.clone()),
+            silences: own
+                .into_iter()
+                .chain(self.nodes.last_signs())
+                .chain(awaited)
+                .filter_map(silence)
+                .collect(),
+            etcd_member: self.etcd_member,
+            nodes: self.nodes_state(),
+            addresses: self.nodes.addresses(),
+            failures: self.nodes.latest_failures(),
+            released: self.nodes.released(),
+            acks: Vec::new(),
+            stored: self.storage.stored(),
             saved: self.saved,
+            highest_generation: self.highest_generation,
             records: self.ledger().page(known),
+            records_from: known,
         }
     }
 }

@@ -1,277 +1,235 @@
-//! The run's part: one generation after another, each from the latest saved epoch until the next fault.
+//! The run's part: it starts and ends generations, commits epochs, and places their copies.
 //!
-//! A coordinator holds nothing irreplaceable. It learns the ledger from etcd and the agents, and each of its
-//! generations is fenced twice: by etcd for commits, and by the agents' promises for everything else.
+//! A coordinator holds nothing of its own. It reads the generation from etcd and all else from heartbeats, so a new
+//! one carries on with the nodes that are running. Each thing that it decides is one etcd transaction, which fails
+//! if it has been deposed.
 
-mod copies;
-mod diagnosis;
-mod links;
-mod recovery;
-mod saving;
-mod succession;
+mod commit;
+mod generation;
+mod replication;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::sync::Arc;
 
-use self::diagnosis::Setbacks;
+use serde::{Deserialize, Serialize};
+use stratum_base::timeouts::POLL;
+
+use self::generation::Setbacks;
 use crate::{
-    Ballot, Chores, Crew, Directive, Epoch, HEARTBEAT, Ledger, Machine, Order, Phase, Presence, Promise,
-    Record, Report, Stall, Standing, Time,
+    AssignmentId, Directive, Epoch, FailureDetector, GenerationId, Heartbeat, Incarnation, Ledger, Machine,
+    NodesState, Phase, Record, RunSpec, RunState, Tasks, Time,
 };
 
-/// The pause after etcd fails to answer.
-const ETCD_RETRY: Duration = Duration::from_millis(200);
+/// Who runs. It is the value of one key in etcd, and changes only by compare-and-swap.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Generation {
+    /// Higher than all before it.
+    pub id: GenerationId,
+    /// What it is for.
+    pub assignment: AssignmentId,
+    /// The machine in each slot.
+    pub placement: Vec<Machine>,
+    /// Set if nodes run in it. Otherwise they load and wait.
+    pub start: Option<Start>,
+}
 
-/// One etcd transaction. Only one is under way at a time, but one that timed out may still happen later.
+/// One start of all nodes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Start {
+    /// The saved epoch that they start from.
+    pub base: Epoch,
+    /// What each slot's machine held in memory. If that changes, state is lost and the generation ends.
+    pub incarnations: Vec<Incarnation>,
+}
+
+/// One etcd transaction. Each does nothing unless this coordinator is still the elected one.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Request {
-    /// If this coordinator is still the elected one and the generation is the highest yet, make it current.
-    Claim(Ballot),
-    /// If the generation is current, store these records: all that are not yet declared saved.
-    Commit(Ballot, Vec<Record>),
+    /// Reads the generation and the committed records.
+    Load,
+    /// Replaces the generation, if it is still `from`.
+    Swap {
+        /// The generation that was last read or written.
+        from: Option<Generation>,
+        /// The next.
+        to: Generation,
+    },
+    /// Stores the records, if the generation is current and all of its machines hold their leases.
+    Commit(Generation, Vec<Record>),
 }
 
 /// How a [`Request`] ended.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Answer {
-    /// The claim is granted, and these are the records that etcd holds.
-    Claimed(Vec<Record>),
-    /// The records are stored.
-    Committed,
-    /// Nothing was done, and this generation is current.
-    Fenced(Ballot),
-    /// It is not known whether anything was done.
-    Unavailable,
-}
-
-/// A generation whose nodes have been started.
-#[derive(Debug)]
-struct Run {
-    base: Epoch,
-    /// The latest epoch of this generation that is recorded and has its copies.
-    reached: Epoch,
-    peers: Vec<SocketAddr>,
-    /// When a fault first showed that is worth waiting a moment on.
-    doubted_since: Option<Time>,
-}
-
-#[derive(Debug)]
-enum State {
-    /// There is no generation, and the next is not claimed before this time.
-    Between(Time),
-    /// A generation is claimed, and starts from this epoch once that is known.
-    Preparing(Option<Epoch>),
-    Running(Run),
-    Finished,
+    /// This is what etcd holds.
+    Loaded(Option<Generation>, Vec<Record>),
+    /// The change is made.
+    Done,
+    /// It was refused, or it is not known whether it was made.
     Failed,
 }
 
 /// The decisions of the run as a whole.
 #[derive(Debug)]
 pub struct Coordinator {
-    order: Order,
-    tiebreak: u32,
+    spec: RunSpec,
     born: Time,
     now: Time,
-    reports: Presence<Report>,
-    state: State,
-    /// When the state last changed.
+    detector: FailureDetector,
+    /// What etcd holds, unless that must be read first.
+    stored: Option<Option<Generation>>,
+    request: Option<Request>,
+    retry_at: Time,
+    /// When the generation last changed.
     since: Time,
-    promise: Promise,
-    /// The newest promise that any machine had made to an earlier coordinator.
-    last_promise: Promise,
-    /// The highest generation that anyone is known to have claimed.
-    highest: Ballot,
     ledger: Ledger,
-    /// Whether enough machines have been heard for the ledger to be whole.
-    informed: bool,
     /// Records from etcd that wait for the agents to fill the gap before them.
     recovered: Vec<Record>,
-    /// The latest epoch that is, or may have been, declared saved.
-    saved: Option<Epoch>,
-    /// Faults since the last generation ran, and what holds up the next.
-    faults: Vec<Stall>,
-    obstacle: Option<Stall>,
-    unfit_since: BTreeMap<Machine, Time>,
+    /// The latest epoch of the running generation that is committed and has its copies.
+    reached: Epoch,
     setbacks: Setbacks,
-    request: Option<Request>,
-    etcd_failed: Option<(Time, Time)>,
-    chores: BTreeMap<Machine, Chores>,
-    standing: Standing,
-    stamped: Time,
+    tasks: BTreeMap<Machine, Tasks>,
+    /// The state as it is being worked out, and as it was last told.
+    run: RunState,
+    told: Arc<RunState>,
 }
 
 impl Coordinator {
-    /// A newly elected coordinator. `tiebreak` must be random.
-    pub fn new(now: Time, host: Machine, order: Order, tiebreak: u32) -> Self {
-        let promise = Promise { generation: Ballot::default(), lineup: order.first_lineup() };
+    /// A newly elected coordinator on `host`. `id` must be random.
+    pub fn new(now: Time, host: Machine, id: u64, spec: RunSpec) -> Self {
+        let placement = spec.machines.clone();
         Self {
-            saved: order.reported,
-            order,
-            tiebreak,
+            run: RunState {
+                coordinator: Some((host, id)),
+                placement,
+                saved: spec.reported,
+                ..RunState::default()
+            },
+            told: Arc::default(),
+            spec,
             born: now,
             now,
-            reports: Presence::new(now),
-            state: State::Between(now),
-            since: now,
-            standing: Standing { promise: promise.clone(), host: Some(host), ..Standing::default() },
-            promise,
-            last_promise: Promise::default(),
-            highest: Ballot::default(),
-            ledger: Ledger::default(),
-            informed: false,
-            recovered: Vec::new(),
-            faults: Vec::new(),
-            obstacle: None,
-            unfit_since: BTreeMap::new(),
-            setbacks: Setbacks::default(),
+            detector: FailureDetector::new(now),
+            stored: None,
             request: None,
-            etcd_failed: None,
-            chores: BTreeMap::new(),
-            stamped: now,
+            retry_at: now,
+            since: now,
+            ledger: Ledger::default(),
+            recovered: Vec::new(),
+            reached: 0,
+            setbacks: Setbacks::default(),
+            tasks: BTreeMap::new(),
         }
     }
 
-    /// Takes in a machine's report.
-    pub fn hear(&mut self, now: Time, machine: &Machine, report: Report) {
-        if report.order != self.order.id {
+    /// Takes in a machine's heartbeat.
+    pub fn hear(&mut self, now: Time, machine: &Machine, heartbeat: Heartbeat) {
+        if heartbeat.assignment != self.spec.id {
             return;
         }
-        self.now = now;
-        self.ledger.adopt(report.records_from, &report.records);
+        self.ledger.adopt(heartbeat.records_from, &heartbeat.records);
         self.ledger.extend(&self.recovered);
-        self.saved = self.saved.max(report.saved);
-        self.highest = self.highest.max(report.promise.generation).max(report.witnessed.generation);
-        if self.reports.get(machine).is_none() && report.promise.generation > self.last_promise.generation {
-            self.last_promise = report.promise.clone();
-        }
-        self.note_history(&report);
-        self.reports.hear(now, machine, report);
+        self.run.saved = self.run.saved.max(heartbeat.saved);
+        let earlier = heartbeat.run.as_ref().filter(|run| run.coordinator != self.run.coordinator);
+        self.run.term = self.run.term.max(earlier.map_or(0, |run| run.term + 1));
+        self.detector.hear(now, machine, heartbeat);
     }
 
-    /// A machine's connection has closed.
-    pub fn lose(&mut self, now: Time, machine: &Machine) {
-        self.reports.lose(now, machine);
-    }
-
-    /// Takes in the outcome of the last request.
+    /// Takes in the outcome of the last request. After a failure, etcd is read again.
     pub fn answer(&mut self, now: Time, answer: Answer) {
-        self.now = now;
-        let first_failure = self.etcd_failed.take().map_or(now, |(first, _)| first);
         match (self.request.take(), answer) {
-            (Some(Request::Claim(generation)), Answer::Claimed(records)) => self.begin(generation, records),
-            (Some(Request::Commit(_, records)), Answer::Committed) => {
-                self.ledger.extend(&records);
-                self.setbacks = Setbacks::default();
+            (_, Answer::Loaded(generation, records)) => {
+                // Whatever comes before etcd's records was declared saved.
+                self.run.saved =
+                    self.run.saved.max(records.first().and_then(|first| first.epoch.checked_sub(1)));
+                self.learn_commit(&records);
+                self.recovered = records;
+                self.enter(now, generation);
             }
-            (_, Answer::Fenced(current)) => {
-                self.highest = self.highest.max(current);
-                self.end_generation();
-            }
-            _ => self.etcd_failed = Some((first_failure, now)),
+            (Some(Request::Swap { to, .. }), Answer::Done) => self.enter(now, Some(to)),
+            (Some(Request::Commit(_, records)), Answer::Done) => self.learn_commit(&records),
+            _ => (self.stored, self.retry_at) = (None, now + POLL),
         }
     }
 
-    /// Moves the run on, and returns a transaction to carry out, if one is due.
+    fn learn_commit(&mut self, records: &[Record]) {
+        let before = self.ledger.next_epoch();
+        self.ledger.extend(records);
+        if self.ledger.next_epoch() > before {
+            self.setbacks.clear(self.run.generation);
+        }
+    }
+
+    fn enter(&mut self, now: Time, generation: Option<Generation>) {
+        let own = generation.as_ref().filter(|generation| generation.assignment == self.spec.id);
+        if let Some(generation) = own.filter(|generation| generation.id != self.run.generation) {
+            self.setbacks.note_swap(generation.start.is_some());
+            (self.run.generation, self.run.placement) = (generation.id, generation.placement.clone());
+            (self.since, self.reached) = (now, generation.start.as_ref().map_or(0, |start| start.base));
+            self.run.phase = match &generation.start {
+                Some(Start { base, .. }) => Phase::Running { base: *base, released: *base },
+                None => Phase::Waiting,
+            };
+        }
+        self.stored = Some(generation);
+    }
+
+    /// Moves the run on, and returns a transaction to carry out, if one is due. One is under way at a time.
     pub fn decide(&mut self, now: Time) -> Option<Request> {
         self.now = now;
-        self.reports.expire(now);
-        self.chores.clear();
-        self.obstacle = None;
-        self.watch();
-        let request = match self.state {
-            State::Between(not_before) => self.claim(not_before),
-            State::Preparing(_) => self.prepare(),
-            State::Running(_) => self.save(),
-            State::Finished | State::Failed => None,
+        self.detector.observe(now, &self.run.placement);
+        let request = match self.stored.clone() {
+            None => Some(Request::Load),
+            Some(stored) => {
+                self.tasks.clear();
+                self.step(stored)
+            }
         };
-        if !matches!(self.state, State::Between(_) | State::Failed) {
-            self.look_after_copies();
+        self.ledger.forget(Ledger::RECENT, self.run.saved.unwrap_or(0));
+        if self.run != *self.told {
+            self.run.sequence += 1;
+            self.told = Arc::new(self.run.clone());
         }
-        self.stamp();
-        self.ledger.forget(self.order.recent_records, self.saved.unwrap_or(0));
-        let rested = self.etcd_failed.is_none_or(|(_, last)| now >= last + ETCD_RETRY);
-        let request = request.filter(|_| self.request.is_none() && rested)?;
-        if let Request::Claim(generation) = request {
-            self.highest = generation;
-        }
+        let request = request.filter(|_| self.request.is_none() && now >= self.retry_at)?;
         Some(self.request.insert(request).clone())
     }
 
-    /// What to tell `machine`. Until it has reported, that is only a call to do so.
-    pub fn directive(&self, machine: &Machine) -> Directive {
-        let known = self.ledger.next_epoch();
-        let Some(report) = self.reports.get(machine) else {
-            let promise = Promise { generation: Ballot::default(), lineup: self.order.first_lineup() };
-            return Directive {
-                standing: Standing { promise, ..self.standing.clone() },
-                known,
-                ..Directive::default()
-            };
-        };
-        let peers = match (&self.state, &report.crew) {
-            (State::Running(run), Crew::Ready { .. }) => run.peers.clone(),
-            _ => Vec::new(),
-        };
-        let mut chores = self.chores.get(machine).cloned().unwrap_or_default();
-        let records = match self.sources_of_records(machine, report) {
-            Some(sources) => {
-                chores.recall = sources;
-                Vec::new()
-            }
-            None => self.ledger.page(report.known),
-        };
-        Directive { standing: self.standing.clone(), peers, chores, known, records }
+    /// What to tell each machine that it hears, once it has a generation.
+    pub fn directives(&self) -> impl Iterator<Item = (&Machine, Directive)> {
+        let present = self.detector.present().filter(|_| self.told.generation > 0);
+        present.map(|(machine, heartbeat)| {
+            let mut tasks = self.tasks.get(machine).cloned().unwrap_or_default();
+            let sources = self.sources_of_records(machine, heartbeat);
+            let records =
+                if sources.is_none() { self.ledger.page(heartbeat.stored.known) } else { Vec::new() };
+            tasks.recall = sources.unwrap_or_default();
+            let (assignment, known) = (self.spec.id, self.ledger.next_epoch());
+            let start = self.start_for(machine, heartbeat);
+            (machine, Directive { assignment, run: self.told.clone(), start, tasks, known, records })
+        })
     }
 
-    fn enter(&mut self, state: State) {
-        (self.state, self.since) = (state, self.now);
+    /// What a machine of the running generation needs to start its nodes, until it has.
+    fn start_for(&self, machine: &Machine, heartbeat: &Heartbeat) -> Option<(Incarnation, Vec<SocketAddr>)> {
+        let is_waiting = matches!(heartbeat.nodes, NodesState::Preparing | NodesState::Ready(_));
+        let generation =
+            self.stored.as_ref()?.as_ref().filter(|it| is_waiting && it.id == self.told.generation)?;
+        let slot = generation.placement.iter().position(|placed| placed == machine)?;
+        let incarnation = generation.start.as_ref()?.incarnations[slot];
+        let heartbeats =
+            generation.placement.iter().filter_map(|machine| self.detector.last_heartbeat(machine));
+        let addresses: BTreeMap<_, _> = heartbeats.flat_map(|it| it.addresses.iter().copied()).collect();
+        (addresses.len() == self.spec.node_count()).then(|| (incarnation, addresses.into_values().collect()))
     }
 
-    /// Brings the standing up to date.
-    fn stamp(&mut self) {
-        let phase = match &self.state {
-            State::Between(_) | State::Preparing(None) => Phase::Waiting,
-            &State::Preparing(Some(base)) => Phase::Preparing { base },
-            State::Running(run) => {
-                Phase::Running { base: run.base, released: run.reached.min(self.saved.unwrap_or(0)) }
-            }
-            State::Finished => Phase::Finished,
-            State::Failed => Phase::Failed,
-        };
-        let stall = self.obstacle.clone().or_else(|| Stall::root_of(self.faults.clone()));
-        let (host, sequence) = (self.standing.host.clone(), self.standing.sequence);
-        let has_joined = |machine| {
-            self.current(machine).is_some_and(|report| matches!(report.crew, Crew::Running | Crew::Done))
-        };
-        let standing = Standing {
-            joined: matches!(self.state, State::Running(_)) && self.lineup().iter().all(has_joined),
-            promise: self.promise.clone(),
-            host,
-            sequence,
-            phase,
-            uneasy: self.is_uneasy(),
-            stall,
-            saved: self.saved,
-        };
-        if standing != self.standing || self.now >= self.stamped + HEARTBEAT {
-            (self.standing, self.stamped) = (Standing { sequence: sequence + 1, ..standing }, self.now);
-        }
-    }
-
-    /// A machine's report, if it is present and has promised this generation.
-    fn current(&self, machine: &Machine) -> Option<&Report> {
-        self.reports.get(machine).filter(|report| report.promise.generation == self.promise.generation)
-    }
-
-    /// The machines that fill the slots.
-    fn lineup(&self) -> &[Machine] {
-        &self.promise.lineup.machines
+    /// A machine's heartbeat, if it is present and knows of this generation.
+    fn current(&self, machine: &Machine) -> Option<&Heartbeat> {
+        self.detector.get(machine).filter(|heartbeat| heartbeat.generation() == self.run.generation)
     }
 
     /// The present machines that have a good copy of `epoch`.
-    fn holders(&self, epoch: Epoch) -> impl Iterator<Item = (&Machine, &Report)> {
-        self.reports.iter().filter(move |(_, report)| report.copies.contains(&epoch))
+    fn holders(&self, epoch: Epoch) -> impl Iterator<Item = (&Machine, &Heartbeat)> {
+        self.detector.present().filter(move |(_, heartbeat)| heartbeat.stored.copies.contains(&epoch))
     }
 }

@@ -5,8 +5,8 @@
 
 use std::io::{self, ErrorKind};
 
-use super::{Disk, LEDGER, PROMISE, Store, checked, seal, unseal};
-use crate::{Epoch, Ledger, Promise, Record};
+use super::{Disk, LEDGER, Store, checked, seal, unseal};
+use crate::{Epoch, Ledger, Record};
 
 /// About 200 records.
 const PIECE_BYTES: usize = 64 << 10;
@@ -67,10 +67,9 @@ impl<D: Disk> Store<D> {
         if records.is_empty() { Err(ErrorKind::NotFound.into()) } else { Ok(records) }
     }
 
-    /// The first epoch of each gap in the ledger. `None` if its file or the fence's is damaged, or if it ends
+    /// The first epoch of each gap in the ledger. `None` if its file is damaged, or if it ends
     /// before `synced` records.
     pub fn gaps_in_records(&self, synced: u64) -> Option<Vec<Epoch>> {
-        self.load::<Promise>(PROMISE).ok()?;
         let (mut lines, mut gaps, mut next) = (0, Vec::new(), 0);
         // Counting is much faster than parsing, and nearly always enough.
         self.walk(|line| checked(line).map(|_| lines += 1).ok_or(ErrorKind::InvalidData.into())).ok()?;

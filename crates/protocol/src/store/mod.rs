@@ -1,7 +1,6 @@
 //! What a machine keeps on disk, and the order of writes and syncs that lets it survive a loss of power.
 //!
 //! ```text
-//! promise                              the fence
 //! ledger                               one record a line
 //! epochs/000012/manifest               a copy: the checksums of
 //! epochs/000012/stage-0.safetensors    its shards
@@ -19,9 +18,8 @@ use std::io::{self, ErrorKind, Read};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Ledger, Promise};
+use crate::{Epoch, Ledger};
 
-const PROMISE: &str = "promise";
 const LEDGER: &str = "ledger";
 const EPOCHS: &str = "epochs";
 const INCOMING: &str = "incoming";
@@ -123,8 +121,6 @@ impl Manifest {
 /// What a store holds.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Contents {
-    /// The fence.
-    pub promise: Promise,
     /// The good records, with the old ones forgotten.
     pub ledger: Ledger,
     /// Whether the ledger's file holds those records and nothing else.
@@ -156,8 +152,7 @@ impl<D: Disk> Store<D> {
     /// Reads the store without changing it, checking the newest copies' shards until `budget_bytes` are read.
     pub fn survey(&self, mut budget_bytes: usize) -> Contents {
         let (ledger, ledger_intact) = self.ledger();
-        let promise = self.load(PROMISE).unwrap_or_default();
-        let mut contents = Contents { promise, ledger, ledger_intact, ..Contents::default() };
+        let mut contents = Contents { ledger, ledger_intact, ..Contents::default() };
         for epoch in self.epochs().into_iter().rev() {
             match if budget_bytes > 0 { self.check(epoch) } else { self.manifest(epoch) } {
                 Ok(manifest) => {
@@ -174,11 +169,6 @@ impl<D: Disk> Store<D> {
     /// The epochs that have a folder, good or bad.
     pub fn epochs(&self) -> BTreeSet<Epoch> {
         self.0.list(EPOCHS).unwrap_or_default().iter().filter_map(|name| name.parse().ok()).collect()
-    }
-
-    /// Makes the fence durable.
-    pub fn promise(&self, promise: &Promise) -> io::Result<()> {
-        self.save(PROMISE, promise)
     }
 
     /// Durably replaces the small file `name`.

@@ -3,17 +3,15 @@
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::mpsc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
+use stratum_base::timeouts::SCHEDULER_PATIENCE;
 use stratum_wire::Credentials;
 
 use super::{Keeper, Site};
 use crate::process::{Output, Process, executable, gather};
-
-/// How long Ray may take to give the machines back.
-const RELEASE_PATIENCE: Duration = Duration::from_secs(20);
 
 /// Reserves machines, or finds the run's reservation, and settles it when the command ends.
 pub fn keep_machines(site: &Site, keeper: &Keeper) -> Result<()> {
@@ -36,7 +34,7 @@ pub fn keep_machines(site: &Site, keeper: &Keeper) -> Result<()> {
     let launcher = Process::spawn(super::apart(command), None, move |output| drop(sender.send(output)))
         .context("the Ray launcher needs Python, with `pip install stratum[ray]`")?;
     let mut told: Option<Instant> = None;
-    while told.is_none_or(|told| told.elapsed() < RELEASE_PATIENCE) {
+    while told.is_none_or(|told| told.elapsed() < SCHEDULER_PATIENCE) {
         for output in gather(&outputs) {
             match output {
                 Output::Line(line) => keeper.note(line),

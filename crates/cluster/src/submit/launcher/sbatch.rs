@@ -10,11 +10,12 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Serialize;
 use sha2::{Digest, Sha256};
+use stratum_base::timeouts::{POLL, SCHEDULER_POLL};
 use stratum_base::{BadInput, Corrupt, Diverged, Refused, bad_input};
 use stratum_job::{ClusterSpec, Job, Launcher};
 use stratum_protocol::Epoch;
@@ -24,15 +25,12 @@ use super::machines_with_spares;
 use super::slurm::{ask, is_in_allocation};
 use crate::assignment::Subject;
 use crate::disk;
-use crate::process::{TICK, executable};
+use crate::process::executable;
 use crate::run_folder::{CREDENTIALS, RunFolder, SLURM};
 use crate::submit::User;
 
 const TRAIN: &str = "train";
 const PREDICT: &str = "predict";
-
-/// Slurm's controller serves a whole site, so it is asked no more often than this.
-const ASK_EVERY: Duration = Duration::from_secs(3);
 
 /// Whether this command must be handed to Slurm, since it is not in an allocation yet.
 pub fn is_needed(cluster: &ClusterSpec) -> bool {
@@ -138,7 +136,7 @@ fn run(request: Request, prepare: impl FnOnce() -> Result<Vec<OsString>>, user: 
                 .note(format!("waiting for Slurm job {}, which predicts for this run", awaited.insert(id))),
         }
         drop(lock);
-        std::thread::sleep(ASK_EVERY);
+        std::thread::sleep(SCHEDULER_POLL);
         ensure!(!user.has_interrupted(), "interrupted");
     };
     follow(&id, &folder.path(format!("slurm-{id}.log")), user)
@@ -160,7 +158,7 @@ fn follow(id: &str, log: &Path, user: &User) -> Result<()> {
         }
         let mut state = State::Unknown;
         if Instant::now() >= due {
-            (state, due) = (state_of(id)?, Instant::now() + ASK_EVERY);
+            (state, due) = (state_of(id)?, Instant::now() + SCHEDULER_POLL);
         }
         relay.pass_on(log, user)?;
         match state {
@@ -170,7 +168,7 @@ fn follow(id: &str, log: &Path, user: &User) -> Result<()> {
                 user.note(format!("Slurm job {id} is {state}"));
                 last_state = state;
             }
-            State::Queued(_) | State::Unknown => std::thread::sleep(TICK),
+            State::Queued(_) | State::Unknown => std::thread::sleep(POLL),
         }
     }
     bail!("interrupted; Slurm job {id} goes on, and the same command follows it again")

@@ -5,19 +5,16 @@
 
 use std::process::Command;
 use std::sync::mpsc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
+use stratum_base::timeouts::{SCHEDULER_PATIENCE, SCHEDULER_POLL};
 use stratum_base::{BadInput, bad_input};
 use stratum_job::ClusterSpec;
 use stratum_protocol::Machine;
 
 use super::{Keeper, Site, apart, machines_with_spares};
 use crate::process::{Exit, Output, Process, executable, gather, host_name};
-
-/// A machine that Slurm has taken out of the job fails every time, so each try waits twice as long.
-const FIRST_PAUSE: Duration = Duration::from_secs(2);
-const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 
 /// Whether this process is part of a Slurm job.
 pub fn is_in_allocation() -> bool {
@@ -41,7 +38,7 @@ pub fn hosts(cluster: &ClusterSpec) -> Result<Vec<String>> {
 pub fn keep_agent(site: &Site, host: &str, name: &Machine, keeper: &Keeper) -> Result<()> {
     let (sender, outputs) = mpsc::channel();
     let (mut running, mut due, mut pause, mut last_complaint) =
-        (None, Instant::now(), FIRST_PAUSE, String::new());
+        (None, Instant::now(), SCHEDULER_POLL, String::new());
     let mut ending: Option<Exit> = None;
     while keeper.farewell().is_none() {
         if running.is_none() && Instant::now() >= due {
@@ -59,7 +56,8 @@ pub fn keep_agent(site: &Site, host: &str, name: &Machine, keeper: &Keeper) -> R
                 bad_input!("the step of machine {name} on {host} {}", exit.how);
             }
             (running, ending, due) = (None, Some(exit), Instant::now() + pause);
-            pause = LONGEST_PAUSE.min(2 * pause);
+            // A machine that Slurm has taken out of the job fails every time.
+            pause = SCHEDULER_PATIENCE.min(2 * pause);
         }
     }
     Ok(())

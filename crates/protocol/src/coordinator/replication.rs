@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use super::{Coordinator, State};
-use crate::{Epoch, Goal, Machine, Record, Report, Source};
+use super::Coordinator;
+use crate::{Epoch, Goal, Heartbeat, Machine, Phase, Record, Source};
 
 /// Repairs that one machine is given at a time, so that they do not crowd out new epochs.
 const MOST_FETCHES: usize = 3;
@@ -14,21 +14,24 @@ const MOST_SOURCES: usize = 3;
 impl Coordinator {
     /// Hands out repairs and removals, newest epoch first.
     pub(super) fn look_after_copies(&mut self) {
-        let base = match self.state {
-            State::Preparing(base) => base,
+        let base = match self.run.phase {
+            Phase::Preparing { base } => Some(base),
             _ => None,
         };
-        let stored = self.reports.iter().flat_map(|(_, report)| report.copies.iter().chain(&report.damaged));
+        let stored = self
+            .detector
+            .present()
+            .flat_map(|(_, heartbeat)| heartbeat.stored.copies.iter().chain(&heartbeat.stored.damaged));
         let epochs: BTreeSet<Epoch> = stored.copied().collect();
         let safe = self.safe_record().cloned();
         for &epoch in epochs.iter().rev() {
             let holders: Vec<_> = self.holders(epoch).map(|(machine, _)| machine.clone()).collect();
             let source = Source::Copies(holders.clone());
             if epoch >= self.ledger.next_epoch().max(1) {
-                self.settle_unrecorded(epoch, &holders);
+                self.settle_uncommitted(epoch, &holders);
             } else if Some(epoch) == base {
                 let lacking: Vec<_> =
-                    self.lineup().iter().filter(|machine| !holders.contains(machine)).cloned().collect();
+                    self.run.placement.iter().filter(|machine| !holders.contains(machine)).cloned().collect();
                 lacking.iter().for_each(|machine| self.order_fetch(machine, epoch, &source));
                 self.assign_copies(epoch, &source);
             } else if safe.as_ref().is_some_and(|safe| !safe.keeps(epoch)) {
@@ -43,25 +46,26 @@ impl Coordinator {
 
     /// The latest saved epoch's record, if that epoch has all its copies right now. Else nothing is removed.
     fn safe_record(&self) -> Option<&Record> {
-        let saved = self.saved.filter(|_| !matches!(self.order.goal, Goal::Predict(_)))?;
-        self.ledger.get(saved).filter(|_| self.holders(saved).count() >= self.order.copies)
+        let saved = self.run.saved.filter(|_| !matches!(self.spec.goal, Goal::Predict(_)))?;
+        self.ledger.get(saved).filter(|_| self.holders(saved).count() >= self.spec.copies)
     }
 
-    /// A copy does not count if its disk refuses the record that must lie beside it.
+    /// A copy does not count if its disk will not take the record that must lie beside it.
     fn copies_lacking(&self, epoch: Epoch) -> usize {
-        let counts = |(_, report): &(_, &Report)| report.disk_trouble.is_none() || report.synced > epoch;
-        self.order.copies.saturating_sub(self.holders(epoch).filter(counts).count())
+        let counts = |(_, heartbeat): &(_, &Heartbeat)| {
+            heartbeat.has_sound_disk() || heartbeat.stored.synced > epoch
+        };
+        self.spec.copies.saturating_sub(self.holders(epoch).filter(counts).count())
     }
 
     /// Asks enough sound machines to fetch `epoch` to bring it up to its number of copies.
     pub(super) fn assign_copies(&mut self, epoch: Epoch, source: &Source) {
         let lacking = self.copies_lacking(epoch);
-        let sound = self
-            .reports
-            .iter()
-            .filter(|(_, report)| report.disk_trouble.is_none() && !report.copies.contains(&epoch));
+        let sound = self.detector.present().filter(|(_, heartbeat)| {
+            heartbeat.has_sound_disk() && !heartbeat.stored.copies.contains(&epoch)
+        });
         for machine in self.ranked(epoch, sound.map(|(machine, _)| machine)).iter().take(lacking) {
-            let queued = self.chores.get(machine).map_or(0, |chores| chores.fetch.len());
+            let queued = self.tasks.get(machine).map_or(0, |tasks| tasks.fetch.len());
             if queued < MOST_FETCHES || matches!(source, Source::Outboxes(_)) {
                 self.order_fetch(machine, epoch, source);
             }
@@ -69,7 +73,7 @@ impl Coordinator {
     }
 
     fn order_fetch(&mut self, machine: &Machine, epoch: Epoch, source: &Source) {
-        let fetch = &mut self.chores.entry(machine.clone()).or_default().fetch;
+        let fetch = &mut self.tasks.entry(machine.clone()).or_default().fetch;
         if !fetch.iter().any(|(queued, _)| *queued == epoch) {
             let source = match source {
                 Source::Copies(holders) => Source::Copies(a_few_for(machine, holders)),
@@ -81,11 +85,11 @@ impl Coordinator {
 
     /// Removes bad copies and surplus ones of a kept epoch that has enough.
     ///
-    /// The ranking is fixed, so however stale the reports are, the best-ranked holders are never told to remove
-    /// theirs. They must have promised this generation, or another coordinator might rank them otherwise.
+    /// The ranking is fixed, so however stale the heartbeats are, the best-ranked holders are never told to remove
+    /// theirs. They must know of this generation, or another coordinator might rank them otherwise.
     fn trim(&mut self, epoch: Epoch, safe: Option<&Record>) {
         let holders = self.ranked(epoch, self.holders(epoch).map(|(machine, _)| machine));
-        let (keepers, surplus) = holders.split_at(self.order.copies);
+        let (keepers, surplus) = holders.split_at(self.spec.copies);
         if keepers.iter().all(|machine| self.current(machine).is_some()) {
             let superseded = safe.is_some_and(|safe| epoch < safe.epoch);
             self.discard_where(epoch, |machine| {
@@ -94,26 +98,33 @@ impl Coordinator {
         }
     }
 
-    /// Copies that nobody has recorded are left for the generation that gets there, unless they are bad or differ.
-    fn settle_unrecorded(&mut self, epoch: Epoch, holders: &[Machine]) {
-        let differ = self.unrecorded_sums(epoch).len() > 1;
-        if self.informed {
+    /// Copies that nobody has committed are left for the generation that gets there, unless they are bad or differ.
+    fn settle_uncommitted(&mut self, epoch: Epoch, holders: &[Machine]) {
+        let differ = self.uncommitted_sums(epoch).len() > 1;
+        if self.run.phase != Phase::Waiting {
             self.discard_where(epoch, |machine| differ || !holders.contains(machine));
         }
     }
 
     fn discard_where(&mut self, epoch: Epoch, chosen: impl Fn(&Machine) -> bool) {
-        for (machine, report) in self.reports.iter() {
-            if (report.copies.contains(&epoch) || report.damaged.contains(&epoch)) && chosen(machine) {
-                self.chores.entry(machine.clone()).or_default().discard.push(epoch);
+        for (machine, heartbeat) in self.detector.present() {
+            if (heartbeat.stored.copies.contains(&epoch) || heartbeat.stored.damaged.contains(&epoch))
+                && chosen(machine)
+            {
+                self.tasks.entry(machine.clone()).or_default().discard.push(epoch);
             }
         }
     }
 
     /// Who has the next records that a machine lacks, if they are forgotten here.
-    pub(super) fn sources_of_records(&self, machine: &Machine, report: &Report) -> Option<Vec<Machine>> {
-        let is_forgotten = report.known < self.ledger.next_epoch() && self.ledger.get(report.known).is_none();
-        let ahead = self.reports.iter().filter(|(_, other)| other.known > report.known);
+    pub(super) fn sources_of_records(
+        &self,
+        machine: &Machine,
+        heartbeat: &Heartbeat,
+    ) -> Option<Vec<Machine>> {
+        let is_forgotten = heartbeat.stored.known < self.ledger.next_epoch()
+            && self.ledger.get(heartbeat.stored.known).is_none();
+        let ahead = self.detector.present().filter(|(_, other)| other.stored.known > heartbeat.stored.known);
         is_forgotten.then(|| a_few_for(machine, &ahead.map(|(name, _)| name.clone()).collect::<Vec<_>>()))
     }
 
@@ -124,7 +135,7 @@ impl Coordinator {
         let named = self.ledger.get(epoch).map_or(&[][..], |record| &record.machines);
         let mut machines: Vec<_> = machines.cloned().collect();
         machines.sort_by_cached_key(|machine| {
-            (!named.contains(machine), !self.lineup().contains(machine), lot(epoch, machine))
+            (!named.contains(machine), !self.run.placement.contains(machine), lot(epoch, machine))
         });
         machines
     }

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stratum_base::NodeId;
+use stratum_base::timeouts::REPLACE_AFTER;
 
-use crate::{Ledger, Lineup};
+use crate::Ledger;
 
 /// An epoch's number. Epoch 0 is the initial weights.
 pub type Epoch = u64;
@@ -36,23 +37,17 @@ impl fmt::Display for Machine {
     }
 }
 
-/// Numbers generations, orders and etcd clusters, so that the latest wins.
+/// Numbers what users submit, so that the latest wins.
 ///
-/// The high half counts rounds. The low half is random, so two processes that cannot hear each other still
-/// never choose the same ballot.
+/// The high half counts submissions. The low half is random, so two commands never choose the same id.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(transparent)]
-pub struct Ballot(pub u64);
+pub struct AssignmentId(pub u64);
 
-impl Ballot {
-    /// A ballot that beats this one.
+impl AssignmentId {
+    /// An id that beats this one.
     pub fn next(self, tiebreak: u32) -> Self {
-        Self((self.round() + 1) << 32 | u64::from(tiebreak))
-    }
-
-    /// The part that people care about.
-    pub fn round(self) -> u64 {
-        self.0 >> 32
+        Self(((self.0 >> 32) + 1) << 32 | u64::from(tiebreak))
     }
 }
 
@@ -83,11 +78,11 @@ pub enum Goal {
     Rest,
 }
 
-/// The part of a job that the protocol acts on. Each `stratum train` that changes something issues a new one.
+/// The part of an assignment that the protocol acts on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Order {
+pub struct RunSpec {
     /// Agents follow the highest that they have seen.
-    pub id: Ballot,
+    pub id: AssignmentId,
     /// What to do.
     pub goal: Goal,
     /// How many machines must hold an epoch.
@@ -102,56 +97,41 @@ pub struct Order {
     pub others: Vec<Machine>,
     /// The latest epoch that the user has been told is saved. The run never silently restarts below it.
     pub reported: Option<Epoch>,
-    /// How long a machine may be unfit before a spare takes its slot.
-    pub replace_after: Duration,
-    /// How many of the latest records each process remembers. It is no part of the job, and only tests change it.
-    #[serde(skip, default = "usual_recent_records")]
-    pub recent_records: u64,
+    /// The job's `replace_after_seconds`, if it sets that.
+    pub replace_after: Option<Duration>,
+    /// Whether etcd is the site's own, and not run by the agents.
+    #[serde(default)]
+    pub site_etcd: bool,
 }
 
-fn usual_recent_records() -> u64 {
-    Ledger::RECENT
-}
-
-impl Order {
-    /// The nodes that `lineup` puts on `machine`.
-    pub fn nodes_on(&self, lineup: &Lineup, machine: &Machine) -> &[NodeId] {
-        let slot = lineup.machines.iter().position(|filled| filled == machine);
+impl RunSpec {
+    /// The nodes that `placement`, a machine for each slot, puts on `machine`.
+    pub fn nodes_on(&self, placement: &[Machine], machine: &Machine) -> &[NodeId] {
+        let slot = placement.iter().position(|filled| filled == machine);
         slot.and_then(|slot| self.slots.get(slot)).map_or(&[], Vec::as_slice)
     }
 
-    /// Whether the user has given leave to go on without epochs that were, or may have been, saved.
-    pub fn may_redo(&self) -> bool {
-        matches!(self.goal, Goal::Train(training) if training.redo_lost)
+    /// The machine on which `placement` puts `node`.
+    pub fn host_of<'a>(&self, placement: &'a [Machine], node: NodeId) -> Option<&'a Machine> {
+        placement.get(self.slots.iter().position(|nodes| nodes.contains(&node))?)
     }
 
-    /// Whether it may begin with most machines gone. A prediction saves nothing, so it needs nobody's leave.
-    pub fn waives_quorum(&self) -> bool {
-        self.may_redo() || matches!(self.goal, Goal::Predict(_))
+    /// How long a stall is waited out before what causes it is replaced.
+    ///
+    /// Giving up costs about an epoch, so by default a run waits for as long as its last one took. Whatever happens
+    /// then, it loses at most twice what it would have with hindsight.
+    pub fn patience(&self, ledger: &Ledger) -> Duration {
+        let epoch = ledger.latest().and_then(|latest| Duration::try_from_secs_f64(latest.facts.seconds).ok());
+        self.replace_after.unwrap_or(REPLACE_AFTER.max(epoch.unwrap_or_default()))
+    }
+
+    /// Whether the user has allowed the run to go back behind an epoch that was saved.
+    pub fn may_redo(&self) -> bool {
+        matches!(self.goal, Goal::Train(training) if training.redo_lost)
     }
 
     /// How many nodes the plan has.
     pub fn node_count(&self) -> usize {
         self.slots.iter().map(Vec::len).sum()
     }
-}
-
-#[test]
-fn the_empty_lineup_of_a_wiped_machine_fills_no_order() {
-    let order = Order {
-        id: Ballot(7),
-        goal: Goal::Rest,
-        copies: 1,
-        stages: 1,
-        slots: vec![vec![NodeId(0)]],
-        machines: vec!["first".into()],
-        others: Vec::new(),
-        reported: None,
-        replace_after: Duration::ZERO,
-        recent_records: Ledger::RECENT,
-    };
-    let (wiped, first) = (Lineup::default(), order.first_lineup());
-    let later = Lineup { since: Ballot(9), machines: vec!["spare".into()], ..first.clone() };
-    assert_eq!(order.latest_lineup([&wiped].into_iter()), first);
-    assert_eq!(order.latest_lineup([&later, &wiped, &first].into_iter()), later);
 }

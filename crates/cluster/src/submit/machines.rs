@@ -1,22 +1,18 @@
 //! From a job to an assignment: finding the machines, measuring them, and planning for them.
 
-use std::time::Duration;
-
 use anyhow::{Context, Result};
 use stratum_base::Refused;
+use stratum_base::timeouts::{RECONNECT, SILENCE};
 use stratum_graph::Dataset;
 use stratum_job::{Job, Launcher, PlanSpec};
 use stratum_planner::{Hardware, Prediction, Resources};
-use stratum_protocol::{Goal, Machine, Phase, Standing, listed};
+use stratum_protocol::{Goal, Machine, Phase, listed};
 
 use super::session::Session;
 use crate::assignment::{Assignment, Subject};
-use crate::net::Query;
+use crate::net::{Query, Roster};
 use crate::process::host_name;
 use crate::run_folder::{CREDENTIALS, RunFolder};
-
-/// Agents that are already running answer well within this.
-const FIRST_ANSWERS: Duration = Duration::from_millis(1500);
 
 /// A link is measured with this many streams, since one alone may get half of its rate.
 const LINK_STREAMS: usize = 8;
@@ -52,13 +48,13 @@ pub fn check_machines(job: &Job, machines: usize) -> Result<()> {
 
 /// The emulated machines to start: the plan's, the spares, and any whose folder may hold epochs of an earlier plan.
 pub fn emulated_machines(assignment: &mut Assignment, folder: &RunFolder) -> Vec<Machine> {
-    let (order, planned) = (&mut assignment.order, assignment.resources.machines.len());
+    let (spec, planned) = (&mut assignment.spec, assignment.resources.machines.len());
     let spares = (planned..planned + assignment.subject.job.cluster.spares as usize)
         .map(|index| Machine::from(&*format!("m{index}")));
-    order.others.extend(spares.chain(folder.machines()).filter(|machine| !order.machines.contains(machine)));
-    order.others.sort();
-    order.others.dedup();
-    [&order.machines[..], &order.others].concat()
+    spec.others.extend(spares.chain(folder.machines()).filter(|machine| !spec.machines.contains(machine)));
+    spec.others.sort();
+    spec.others.dedup();
+    [&spec.machines[..], &spec.others].concat()
 }
 
 /// Takes links that differ only by noise to be alike. A plan is priced by its slowest link, which among many
@@ -78,13 +74,22 @@ fn with_steady_links(mut probed: Vec<(String, Hardware)>) -> Vec<(String, Hardwa
 pub struct Found {
     /// Their assignment, addressed to the machines that fill its slots now.
     pub assignment: Option<Assignment>,
-    /// Whether they are at work on it. If so it is given as it was issued.
+    /// Whether they are at work on it, or would be but for a stall. If so it is given as it was issued.
     pub is_live: bool,
 }
 
 impl Session<'_> {
+    /// Starts the emulated `machines`, and waits for them. One that cannot start does not hold the others up.
+    pub fn emulate(&mut self, job: &Job, machines: &[Machine]) -> Result<()> {
+        self.launch(job, machines)?;
+        self.await_machines(1)?;
+        self.linger(SILENCE, |session| session.statuses.len() >= machines.len())
+    }
+
     /// Starts the launcher, and waits for a first machine to say what it is doing.
-    pub fn find_cluster(&mut self, job: &Job) -> Result<Found> {
+    ///
+    /// The next assignment goes on with their etcd, unless the user asks for a `new_etcd` or no machine can be training.
+    pub fn find_cluster(&mut self, job: &Job, new_etcd: bool) -> Result<Found> {
         self.launch(job, &[])?;
         if job.cluster.launcher == Launcher::Manual {
             let (credentials, address) = (self.folder.path(CREDENTIALS), self.public_address());
@@ -94,64 +99,77 @@ impl Session<'_> {
             ));
         }
         self.await_machines(1)?;
-        let is_fresh =
-            |session: &Self| session.sights.iter().all(|(_, sight)| sight.view.order == Default::default());
-        self.linger(FIRST_ANSWERS, |session| is_fresh(session) || session.standing().is_some())?;
-        let newest = self.sights.iter().max_by_key(|(_, sight)| sight.view.order);
-        let (machine, _) = newest.context("the machine that had joined is gone again")?;
-        let assignment: Option<Assignment> =
-            self.client.json(self.address_of(machine)?, &Query::Assignment)?;
-        let Some(theirs) = assignment else { return Ok(Found { assignment: None, is_live: false }) };
-        // The first machine to answer may have an old disk.
-        let ours = self.folder.assignment().filter(|ours| ours.order.id > theirs.order.id);
-        Ok(self.place(ours.unwrap_or(theirs)))
-    }
-
-    /// The assignment may be newer than every view: a machine with a new disk can have learnt it since its last.
-    fn place(&self, mut assignment: Assignment) -> Found {
-        let standing =
-            self.standing().filter(|standing| standing.promise.lineup.order == assignment.order.id);
-        let is_live =
-            standing.is_some_and(|standing| !matches!(standing.phase, Phase::Finished | Phase::Failed));
-        if !is_live {
-            // After a blackout there is no coordinator yet, but the disks know who has replaced whom.
-            let remembered = self.sights.iter().map(|(_, sight)| &sight.view.lineup).chain([&self.voted_for]);
-            let lineup =
-                assignment.order.latest_lineup(remembered.chain(standing.map(|it| &it.promise.lineup)));
-            assignment.readdress(&lineup.machines);
+        let (first, _) =
+            self.statuses.first_key_value().context("the machine that had joined is gone again")?;
+        if let Ok(roster) = self.client.json::<Roster>(self.address_of(first)?, &Query::Roster) {
+            self.update_roster(|ours| ours.merge(roster.contacts()));
         }
-        Found { assignment: Some(assignment), is_live }
+        self.linger(RECONNECT, |session| session.statuses.len() >= session.roster().contacts().len())?;
+        let (ours, count) = (self.folder.assignment(), job.cluster.machine_count());
+        let has_assignment =
+            |session: &Self| session.statuses.values().any(|it| it.heartbeat.assignment.0 > 0);
+        // The first machines to answer may be those with empty disks.
+        self.await_until(|session| has_assignment(session) || session.statuses.len() >= count)?;
+        let newest = self.statuses.iter().max_by_key(|(_, status)| status.heartbeat.assignment);
+        let (machine, _) = newest.context("the machine that had joined is gone again")?;
+        let theirs: Option<Assignment> = self.client.json(self.address_of(machine)?, &Query::Assignment)?;
+        let Some(theirs) = theirs else { return Ok(Found { assignment: None, is_live: false }) };
+        let is_retired = ours.as_ref().is_some_and(|ours| {
+            ours.etcd.is_none()
+                && !ours.spec.site_etcd
+                && (ours.spec.id >= theirs.spec.id || !matches!(theirs.spec.goal, Goal::Train(_)))
+        });
+        // Or they may have old disks.
+        let mut assignment = ours.filter(|ours| ours.spec.id > theirs.spec.id).unwrap_or(theirs);
+        let keeps_etcd = !new_etcd && !is_retired && job.cluster.launcher.outlives_the_command();
+        self.cluster = assignment.etcd.clone().filter(|_| keeps_etcd);
+        let heartbeats = self.statuses.values().map(|status| &status.heartbeat);
+        let runs =
+            heartbeats.filter(|it| it.assignment == assignment.spec.id).filter_map(|it| it.run.as_ref());
+        let run = runs.max_by_key(|run| run.version());
+        let is_live =
+            keeps_etcd && !run.is_some_and(|run| matches!(run.phase, Phase::Finished | Phase::Failed));
+        if let Some(run) = run {
+            self.placed = (assignment.spec.id, run.placement.clone());
+        }
+        if !is_live {
+            self.readdress(&mut assignment);
+        }
+        Ok(Found { assignment: Some(assignment), is_live })
     }
 
-    fn standing(&self) -> Option<&Standing> {
-        self.sights
-            .iter()
-            .filter_map(|(_, sight)| sight.view.standing.as_ref())
-            .max_by_key(|standing| standing.promise.generation)
+    /// Hands the slots of an assignment that was found to the machines that last filled them.
+    pub fn readdress(&self, assignment: &mut Assignment) {
+        if self.placed.0 == assignment.spec.id {
+            assignment.readdress(&self.placed.1);
+        }
     }
 
     /// The address to give agents that start elsewhere.
     pub fn public_address(&self) -> String {
-        if self.address.ip().is_unspecified() {
-            format!("{}:{}", host_name(), self.address.port())
+        if self.contact.address.ip().is_unspecified() {
+            format!("{}:{}", host_name(), self.contact.address.port())
         } else {
-            self.address.to_string()
+            self.contact.address.to_string()
         }
     }
 
     fn await_machines(&mut self, count: usize) -> Result<()> {
-        let mut announced = (self.clock.now() + FIRST_ANSWERS, None);
-        loop {
-            let present: Vec<_> = self.sights.iter().map(|(machine, _)| machine).collect();
-            if present.len() >= count {
-                return Ok(());
-            } else if self.clock.now() >= announced.0 && announced.1 != Some(present.len()) {
-                self.user.note(format!("waiting for more machines to join; so far: {}", listed(&present)));
-                announced = (self.clock.now() + FIRST_ANSWERS, Some(present.len()));
+        self.await_until(|session| session.statuses.len() >= count)
+    }
+
+    fn await_until(&mut self, are_enough: impl Fn(&Self) -> bool) -> Result<()> {
+        let mut announced = (self.clock.now() + RECONNECT, None);
+        while !are_enough(self) {
+            if self.clock.now() >= announced.0 && announced.1 != Some(self.statuses.len()) {
+                let present = listed(self.statuses.keys());
+                self.user.note(format!("waiting for more machines to join; so far: {present}"));
+                announced = (self.clock.now() + RECONNECT, Some(self.statuses.len()));
             }
             self.heed_user()?;
             self.pump()?;
         }
+        Ok(())
     }
 
     /// Whether a run that once shrank onto its survivors has its number of machines again.
@@ -160,8 +178,8 @@ impl Session<'_> {
         if assignment.resources.machines.len() >= count {
             return Ok(false);
         }
-        let are_back = |session: &Self| session.sights.iter().count() >= count;
-        self.linger(FIRST_ANSWERS, are_back)?;
+        let are_back = |session: &Self| session.statuses.len() >= count;
+        self.linger(RECONNECT, are_back)?;
         Ok(are_back(self))
     }
 
@@ -169,7 +187,7 @@ impl Session<'_> {
     pub fn measure_machines(&mut self, job: &Job) -> Result<Resources> {
         let count = job.cluster.machine_count();
         self.await_machines(count)?;
-        let machines: Vec<_> = self.sights.iter().map(|(machine, _)| machine).take(count).collect();
+        let machines: Vec<_> = self.statuses.keys().take(count).collect();
         let addresses =
             machines.iter().map(|machine| self.address_of(machine)).collect::<Result<Vec<_>>>()?;
         let client = &self.client;
@@ -194,12 +212,12 @@ impl Session<'_> {
 
     /// Names as others all known machines without a slot, as any of them may hold the latest epoch.
     pub fn name_others(&self, assignment: &mut Assignment) {
-        let order = &mut assignment.order;
-        order.others = self
+        let spec = &mut assignment.spec;
+        spec.others = self
             .roster()
             .contacts()
             .keys()
-            .filter(|machine| !order.machines.contains(machine))
+            .filter(|machine| !spec.machines.contains(machine))
             .cloned()
             .collect();
     }
@@ -211,12 +229,12 @@ impl Session<'_> {
         dataset: &Dataset,
     ) -> Result<(Assignment, Prediction)> {
         let mut old = Assignment::clone(&self.assignment());
-        old.readdress(&self.lineup().machines);
-        let Assignment { subject, mut resources, order, .. } = old;
-        let survives = |name: &Machine| !lost.contains(name) && self.sights.get(name).is_some();
+        old.readdress(&self.placement());
+        let Assignment { subject, mut resources, spec, .. } = old;
+        let survives = |name: &Machine| !lost.contains(name) && self.statuses.get(name).is_some();
         resources.machines.retain(|machine| survives(&Machine::from(&*machine.name)));
         let unpinned = Job { plan: PlanSpec::default(), ..subject.job.clone() };
-        let attempt = |job| plan(job, &subject, dataset, resources.clone(), order.goal);
+        let attempt = |job| plan(job, &subject, dataset, resources.clone(), spec.goal);
         let (mut assignment, prediction) = attempt(&subject.job).or_else(|_| attempt(&unpinned))?;
         self.name_others(&mut assignment);
         Ok((assignment, prediction))

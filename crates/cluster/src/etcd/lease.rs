@@ -1,0 +1,146 @@
+//! A participant's lease: it keeps the machine registered, stands for election, and finds the others.
+//!
+//! The elected one also keeps etcd's own membership as `protocol::etcd_members` wants it.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use anyhow::Result;
+use serde_json::json;
+use stratum_base::lock;
+use stratum_base::timeouts::{HEARTBEAT, POLL, SILENCE};
+use stratum_protocol::etcd_members::{Change, Host, Member, next_change};
+use stratum_protocol::{AssignmentId, Machine};
+
+use super::client::Guard;
+use super::fence::{read, text};
+use super::{Etcd, LEADER_KEY, Leader, MEMBERS_PREFIX, Registration, SUBMITTER, Shared, url};
+use crate::net::Contact;
+
+/// With more machines than this, each reads the others' registrations less often than once a heartbeat.
+const MACHINES_PER_HEARTBEAT: usize = 32;
+
+struct Lease<'a> {
+    shared: &'a Shared,
+    /// It is chosen here, so that a grant whose answer was lost is found again.
+    id: i64,
+    /// What etcd has under the lease, and in which cluster.
+    registered: Option<(AssignmentId, Registration)>,
+    survey_at: Instant,
+    /// Each host of a member or of a lease: when it last held its lease, and its member's peer URL.
+    hosts: BTreeMap<Machine, (Instant, String)>,
+}
+
+/// Keeps the lease until the participant is closed.
+pub(super) fn keep(shared: &Shared, wake: impl Fn()) {
+    let (id, survey_at) = (fastrand::i64(1..), Instant::now());
+    let (mut lease, mut client) = (Lease { shared, id, registered: None, survey_at, hosts: [].into() }, None);
+    while !lock(&shared.state).is_closed {
+        let turn = shared
+            .target()
+            .map(|target| Etcd::aim(&mut client, target).and_then(|etcd| lease.turn(etcd, &wake)));
+        std::thread::park_timeout(if matches!(turn, None | Some(Ok(true))) { HEARTBEAT } else { POLL });
+    }
+}
+
+impl Lease<'_> {
+    /// Returns whether there is a leader.
+    fn turn(&mut self, etcd: &mut Etcd, wake: &impl Fn()) -> Result<bool> {
+        let (me, state) = (&self.shared.me, &self.shared.state);
+        let wanted = {
+            let state = lock(state);
+            let member = state.has_sound_disk.then_some(self.shared.addresses);
+            (state.cluster.id, Registration { contact: me.contact, assignment: state.assignment, member })
+        };
+        if !etcd.renew(self.id)? {
+            self.registered = None;
+            etcd.grant(self.id, SILENCE)?;
+        }
+        if self.registered.as_ref() != Some(&wanted) {
+            etcd.put_if(&[], &format!("{MEMBERS_PREFIX}{}", me.name), &text(&wanted.1), self.id)?;
+            (self.registered, self.survey_at) = (Some(wanted.clone()), Instant::now());
+        }
+        let (leader, leads) = self.elect(etcd)?;
+        let has_leader = leader.is_some();
+        {
+            let mut state = lock(state);
+            (state.renewals, state.leader) = (state.renewals + 1, leader);
+        }
+        wake();
+        if leads || Instant::now() >= self.survey_at {
+            self.survey(etcd, wanted.0, leads)?;
+        }
+        Ok(has_leader)
+    }
+
+    /// Takes the leader's key if it is free. Returns who has it, and whether that is this process.
+    fn elect(&self, etcd: &mut Etcd) -> Result<(Option<Leader>, bool)> {
+        let (me, leader) = (&self.shared.me, read::<Leader>(etcd, LEADER_KEY)?);
+        let Some(address) = lock(&self.shared.state).coordinator else { return Ok((leader, false)) };
+        let candidate = Leader { machine: me.name.clone(), coordinator: Contact { address, ..me.contact } };
+        // A machine has one agent at a time, so the lease of its earlier one need not be waited out.
+        if leader.as_ref().is_some_and(|leader| leader.machine != me.name || *leader == candidate) {
+            let leads = leader == Some(candidate);
+            return Ok((leader, leads));
+        }
+        let guard = Guard::Is(LEADER_KEY, leader.as_ref().map(text));
+        let has_won = etcd.put_if(&[guard], LEADER_KEY, &text(&candidate), self.id)?;
+        Ok((has_won.then_some(candidate), has_won))
+    }
+
+    /// Reads who is there, and who etcd's members are.
+    fn survey(&mut self, etcd: &mut Etcd, cluster: AssignmentId, leads: bool) -> Result<()> {
+        let parse =
+            |(name, json): (String, String)| Ok((Machine::from(&*name), serde_json::from_str(&json)?));
+        let registrations =
+            etcd.get_all(MEMBERS_PREFIX)?.into_iter().map(parse).collect::<Result<BTreeMap<_, _>>>()?;
+        self.survey_at = Instant::now() + HEARTBEAT * (registrations.len() / MACHINES_PER_HEARTBEAT) as u32;
+        let mut members = if etcd.is_bundled() { etcd.members()? } else { Vec::new() };
+        let hosts = self.hosts(&registrations, &members);
+        let change = next_change(&hosts, &members).filter(|_| leads && etcd.is_bundled());
+        {
+            let mut state = lock(&self.shared.state);
+            if state.cluster.id != cluster {
+                return Ok(());
+            }
+            // A founder that has not started yet has told nobody where it will listen.
+            for member in members.iter_mut().filter(|member| member.client_url.is_none()) {
+                let known = state.members.iter().find(|known| known.peer_url == member.peer_url);
+                member.client_url = known.and_then(|known| known.client_url.clone());
+            }
+            (state.registrations, state.members, state.hints) = (registrations, members, Vec::new());
+        }
+        // A learner is refused until it has caught up, and the next turn tries again.
+        let _ = match change {
+            Some(Change::AddLearner(url)) => {
+                etcd.call("cluster/member/add", &json!({ "peerURLs": [url], "isLearner": true }))
+            }
+            Some(Change::Promote(id)) => etcd.call("cluster/member/promote", &json!({ "ID": id })),
+            Some(Change::Remove(id)) => etcd.call("cluster/member/remove", &json!({ "ID": id })),
+            None => return Ok(()),
+        };
+        Ok(())
+    }
+
+    /// Those that could run a member, and those that have one and have not been gone for long.
+    fn hosts(&mut self, registrations: &BTreeMap<Machine, Registration>, members: &[Member]) -> Vec<Host> {
+        let (now, patience) = (Instant::now(), lock(&self.shared.state).patience);
+        for (name, member) in members.iter().filter_map(|member| Some((member.name.as_ref()?, member))) {
+            self.hosts.entry(name.clone()).or_insert((now, member.peer_url.clone()));
+        }
+        for (name, member) in registrations.iter().filter_map(|(name, it)| Some((name, it.member?))) {
+            self.hosts.insert(name.clone(), (now, url(member.peer)));
+        }
+        self.hosts.retain(|name, (seen, _)| {
+            *seen == now || members.iter().any(|it| it.name.as_ref() == Some(name))
+        });
+        let recent = self.hosts.iter().filter(|(_, (seen, _))| now <= *seen + patience);
+        let host = |(name, (_, peer_url)): (&Machine, &(Instant, String))| Host {
+            name: name.clone(),
+            peer_url: peer_url.clone(),
+            is_submitter: name.as_str() == SUBMITTER,
+            is_live: registrations.get(name).is_some_and(|it| it.member.is_some()),
+        };
+        recent.map(host).collect()
+    }
+}

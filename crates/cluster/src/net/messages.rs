@@ -1,0 +1,118 @@
+//! What is in each kind of message.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+use stratum_base::NodeId;
+use stratum_protocol::{AssignmentId, Directive, Epoch, Heartbeat, Machine};
+
+use super::{Contact, Roster};
+use crate::etcd::MemberAddresses;
+
+/// The sender of the messages on a connection.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Caller {
+    /// Its machine.
+    pub name: Machine,
+    /// Where to write back. An unspecified IP address stands for the one that the connection comes from.
+    pub contact: Contact,
+}
+
+/// A sender's whole state, as it concerns the receiver.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Message {
+    /// From an agent to the coordinator.
+    Heartbeat(Heartbeat),
+    /// From the coordinator to an agent.
+    Directive(Directive),
+    /// From the submitter to an agent.
+    Follow(Follow),
+    /// From an agent to the submitter, or while it knows of none, to the address that it was told to join.
+    Status(Status),
+}
+
+/// The submitter's state.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Follow {
+    /// Its assignment, or zero while it only looks.
+    pub assignment: AssignmentId,
+    /// The first epoch of which it has no record.
+    pub known: Epoch,
+    /// The last epoch that it has told the user is saved.
+    pub reported: Option<Epoch>,
+    /// Whether it has all that it wants of the agents.
+    pub done: bool,
+}
+
+/// A machine, as the submitter sees it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// The protocol's part.
+    pub heartbeat: Heartbeat,
+    /// Where a member of etcd would listen there.
+    pub etcd: MemberAddresses,
+    /// Its processes.
+    pub processes: Vec<Started>,
+    /// Its nodes' latest epochs.
+    pub usage: Vec<Usage>,
+}
+
+/// What a process that cannot reach etcd asks any other for, to find its way into the run.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Directory {
+    /// The assignment in force.
+    pub assignment: AssignmentId,
+    /// Where etcd's members listen for clients.
+    pub etcd: Vec<SocketAddr>,
+    /// Where the agents listen.
+    pub roster: Roster,
+}
+
+/// A running process.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Started {
+    /// What it is.
+    pub part: Part,
+    /// Its id on its machine.
+    pub pid: u32,
+    /// Where it listens.
+    pub address: SocketAddr,
+}
+
+/// What a process is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Part {
+    /// A node.
+    Node(NodeId),
+    /// Anything else.
+    Service(Service),
+}
+
+/// A process that is no node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Service {
+    /// A machine's agent.
+    Agent,
+    /// The coordinator.
+    Coordinator,
+    /// A member of etcd.
+    Etcd,
+}
+
+/// What a node used in an epoch.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Usage {
+    /// The node.
+    pub node: NodeId,
+    /// The epoch.
+    pub epoch: Epoch,
+    /// Its largest resident size so far.
+    pub peak_bytes: u64,
+    /// Bytes that it sent, by the plan's number for the machine that they went to.
+    pub bytes_sent: BTreeMap<u32, u64>,
+    /// Its seconds, by kind of work.
+    pub seconds: BTreeMap<String, f64>,
+}

@@ -1,0 +1,75 @@
+//! Sending messages. Only the newest to each receiver matters, and the caller never waits for any.
+//!
+//! Each message is acknowledged, so a connection that the network has swallowed is soon noticed and dialled again.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver};
+
+use stratum_base::timeouts::{HEARTBEAT, RECONNECT};
+use stratum_protocol::Time;
+use stratum_wire::{Link, Security};
+
+use super::{Caller, Message};
+use crate::process::background;
+
+/// A process's outgoing connections.
+#[derive(Debug)]
+pub struct Sender {
+    security: Security,
+    greeting: Arc<[u8]>,
+    queues: HashMap<SocketAddr, Queue>,
+}
+
+#[derive(Debug)]
+struct Queue {
+    messages: mpsc::Sender<Arc<Message>>,
+    last: Option<(Time, Arc<Message>)>,
+}
+
+impl Sender {
+    /// For messages from `caller`.
+    pub fn new(security: Security, caller: &Caller) -> Self {
+        let greeting = serde_json::to_vec(&Some(caller)).expect("plain data").into();
+        Self { security, greeting, queues: HashMap::new() }
+    }
+
+    /// Hangs up on receivers that are no longer written to.
+    pub fn sweep(&mut self, now: Time) {
+        self.queues.retain(|_, queue| queue.last.as_ref().is_some_and(|(sent, _)| now < *sent + RECONNECT));
+    }
+
+    /// Sends `message` if it differs from the last to this receiver, or if a heartbeat is due.
+    pub fn publish(&mut self, now: Time, to: SocketAddr, message: Message) {
+        let queue = self.queues.entry(to).or_insert_with(|| {
+            let (messages, queued) = mpsc::channel();
+            let (security, greeting) = (self.security.clone(), self.greeting.clone());
+            background("sender", move || deliver(&queued, || dial(to, &security, &greeting)));
+            Queue { messages, last: None }
+        });
+        if queue.last.as_ref().is_none_or(|(sent, last)| now >= *sent + HEARTBEAT || **last != message) {
+            let _ = queue.messages.send(queue.last.insert((now, Arc::new(message))).1.clone());
+        }
+    }
+}
+
+fn dial(address: SocketAddr, security: &Security, greeting: &[u8]) -> io::Result<Link> {
+    let link = Link::connect(address, security, greeting, RECONNECT)?;
+    link.set_timeout(Some(RECONNECT))?;
+    Ok(link)
+}
+
+fn deliver(queued: &Receiver<Arc<Message>>, dial: impl Fn() -> io::Result<Link>) {
+    let (mut link, mut next) = (None, queued.recv().ok());
+    while let Some(mut message) = next {
+        let mut send = |link: &Link| {
+            message = queued.try_iter().last().unwrap_or_else(|| message.clone());
+            let bytes = serde_json::to_vec(&*message).expect("plain data");
+            link.send(0, &bytes).and_then(|()| link.recv(&mut [])).is_ok()
+        };
+        link = link.filter(&mut send).or_else(|| dial().ok().filter(send));
+        next = queued.try_iter().last().or_else(|| queued.recv().ok());
+    }
+}

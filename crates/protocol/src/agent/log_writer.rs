@@ -1,0 +1,108 @@
+//! The machine's ledger: getting it onto the disk, and catching up with records that it has missed.
+
+use stratum_base::timeouts::HEARTBEAT;
+
+use super::{DiskEvent, DiskWork};
+use crate::{Directive, Epoch, Ledger, Machine, Record, Time};
+
+/// How many machines one check asks for the records that are missing here.
+const ASKED_FOR_GAPS: usize = 3;
+
+#[derive(Debug)]
+pub(super) struct LogWriter {
+    /// It is ahead of the disk.
+    pub ledger: Ledger,
+    /// `None` while the file cannot be trusted, and must be mended before anything is added to it.
+    synced: Option<Epoch>,
+    writing: bool,
+    /// Whether the file has been found damaged since the write under way began.
+    distrust_write: bool,
+    /// Records that others had, for gaps in the file, and how many machines have had their turn to be asked.
+    patches: Vec<Record>,
+    asked: usize,
+    /// When other machines may next be asked for records. `None` while they are being asked.
+    recall_at: Option<Time>,
+}
+
+impl LogWriter {
+    pub fn new(ledger: Ledger, is_intact: bool) -> Self {
+        Self {
+            synced: is_intact.then(|| ledger.next_epoch()),
+            ledger,
+            writing: false,
+            distrust_write: false,
+            patches: Vec::new(),
+            asked: 0,
+            recall_at: Some(Time::ZERO),
+        }
+    }
+
+    /// The first epoch whose record is not known to be synced.
+    pub fn synced(&self) -> Epoch {
+        self.synced.unwrap_or(0)
+    }
+
+    /// The write that is due, unless one is under way.
+    pub fn write(&mut self) -> Option<DiskWork> {
+        let task = match self.synced {
+            _ if self.writing => return None,
+            None => {
+                let mut patches = [&std::mem::take(&mut self.patches), self.ledger.since(0)].concat();
+                patches.sort_by_key(|patch| patch.epoch);
+                patches.dedup_by_key(|patch| patch.epoch);
+                DiskWork::MendRecords(patches)
+            }
+            Some(synced) if synced == self.ledger.next_epoch() => return None,
+            Some(synced) => DiskWork::Append(self.ledger.since(synced).to_vec()),
+        };
+        (self.writing, self.distrust_write) = (true, false);
+        Some(task)
+    }
+
+    /// Reads the file back, if anything is synced. For gaps it asks the `peers` in turn.
+    pub fn check(&mut self, peers: &[Machine]) -> Option<DiskWork> {
+        let turn = peers.iter().cycle().skip(self.asked).take(ASKED_FOR_GAPS.min(peers.len()));
+        self.asked = (self.asked + ASKED_FOR_GAPS) % peers.len().max(1);
+        Some(DiskWork::CheckRecords(self.synced.filter(|&synced| synced > 0)?, turn.cloned().collect()))
+    }
+
+    /// Asks for the next records that the coordinator no longer remembers, once the last are on the disk.
+    pub fn recall(&mut self, now: Time, Directive { tasks, known, .. }: &Directive) -> Option<DiskWork> {
+        let next = self.synced.filter(|&synced| synced == self.ledger.next_epoch())?;
+        self.recall_at.take_if(|due| now >= *due && next < *known && !tasks.recall.is_empty())?;
+        Some(DiskWork::Recall(next, tasks.recall.clone()))
+    }
+
+    /// Takes in the outcome of work, if that was its own.
+    pub fn on(&mut self, now: Time, event: &DiskEvent) {
+        match event {
+            DiskEvent::Done(DiskWork::Append(_)) | DiskEvent::Mended(_) if self.distrust_write => {
+                self.writing = false;
+            }
+            DiskEvent::Done(DiskWork::Append(records)) => {
+                self.synced = self.synced.map(|synced| records.last().map_or(synced, |last| last.epoch + 1));
+                self.writing = false;
+            }
+            // If the file now ends before the records that are remembered, the rest must come from others.
+            DiskEvent::Mended(on_disk) => {
+                let remembered = std::mem::replace(&mut self.ledger, on_disk.clone());
+                self.ledger.extend(remembered.since(on_disk.next_epoch()));
+                (self.writing, self.synced) = (false, Some(on_disk.next_epoch()));
+            }
+            DiskEvent::Recalled(from, records) => {
+                self.ledger.adopt(*from, records);
+                self.recall_at = Some(now);
+            }
+            // A failed write may have left half a line.
+            DiskEvent::Refused(Some(DiskWork::Append(_) | DiskWork::MendRecords(_)), _) => {
+                (self.writing, self.synced) = (false, None);
+            }
+            DiskEvent::Flawed(patches) => {
+                self.patches.clone_from(patches);
+                (self.synced, self.distrust_write) = (None, true);
+            }
+            DiskEvent::Unavailable(DiskWork::Recall(..), _) => self.recall_at = Some(now + HEARTBEAT),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,272 @@
+//! The nodes of one machine: starting them, listening to them, and collecting their acks.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use stratum_base::NodeId;
+use stratum_base::timeouts::{HEARTBEAT, LATE, SILENCE};
+
+use super::Work;
+use crate::{Cause, Epoch, EpochAck, Failure, GenerationId, Machine, NodesState, Part, Stall, Time};
+
+/// What a node has said or done.
+#[derive(Clone, Debug, PartialEq)]
+pub enum NodeEvent {
+    /// Its process is running.
+    Alive,
+    /// It has loaded, and listens here.
+    Ready(SocketAddr),
+    /// It has all its connections for this generation.
+    Connected(GenerationId),
+    /// These are all the peers in this generation that are late for it.
+    Unheard(GenerationId, Vec<NodeId>),
+    /// It has finished an epoch of this generation.
+    Acked(GenerationId, EpochAck),
+    /// It has written this generation's predictions.
+    Predicted(GenerationId),
+    /// It has left this generation, because a peer did.
+    PeerLeft(GenerationId),
+    /// It has given up.
+    Failed {
+        /// On which generation, or `None` if it could not even load.
+        generation: Option<GenerationId>,
+        /// The kind of trouble.
+        cause: Cause,
+        /// The other end of a connection that has failed.
+        peer: Option<NodeId>,
+        /// For the user.
+        reason: String,
+    },
+    /// Its process has ended.
+    Exited {
+        /// Whether something else killed it.
+        killed: bool,
+        /// For the user, to follow the node's name.
+        how: String,
+    },
+}
+
+/// A node's place on the machine, which outlasts its processes.
+#[derive(Debug, Default)]
+struct Node {
+    process: Option<Process>,
+    not_before: Time,
+    /// When it was first tried to start the next process.
+    wanted_since: Option<Time>,
+    strikes: u32,
+    failure: Option<Failure>,
+}
+
+#[derive(Debug, Default)]
+struct Process {
+    /// `None` while its tiles are still being fetched.
+    heard: Option<Time>,
+    address: Option<SocketAddr>,
+    /// How far it is in the running generation.
+    state: NodesState,
+    /// The peers that it does not hear, and since when.
+    unheard: BTreeMap<NodeId, Time>,
+}
+
+#[derive(Debug)]
+struct Running {
+    generation: GenerationId,
+    released: Epoch,
+    peers: Vec<SocketAddr>,
+    acks: Vec<EpochAck>,
+}
+
+#[derive(Debug)]
+pub(super) struct Nodes {
+    machine: Machine,
+    nodes: BTreeMap<NodeId, Node>,
+    running: Option<Running>,
+    /// How many failures there have been.
+    pub failures: u64,
+}
+
+impl Nodes {
+    pub fn new(machine: Machine) -> Self {
+        Self { machine, nodes: BTreeMap::new(), running: None, failures: 0 }
+    }
+
+    /// Starts the `wanted` nodes that have no process, and kills all others and those that are silent for `patience`.
+    pub fn keep(&mut self, now: Time, wanted: &[NodeId], patience: Duration, work: &mut Vec<Work>) {
+        self.nodes.retain(|id, node| {
+            work.extend((node.process.is_some() && !wanted.contains(id)).then_some(Work::Kill(*id)));
+            wanted.contains(id)
+        });
+        for &id in wanted {
+            let node = self.nodes.entry(id).or_default();
+            match &node.process {
+                Some(Process { heard: Some(heard), .. }) if now >= *heard + patience => {
+                    let how = format!("was silent for {} s, and is started again", patience.as_secs());
+                    self.restart(id, Cause::Process, &how, false, work);
+                }
+                None if now >= node.not_before => {
+                    (node.process, node.not_before) = (Some(Process::default()), now + HEARTBEAT);
+                    node.wanted_since.get_or_insert(now);
+                    work.push(Work::Spawn(id));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    pub fn on(&mut self, now: Time, id: NodeId, event: NodeEvent, work: &mut Vec<Work>) {
+        let Some(node) = self.nodes.get_mut(&id) else { return };
+        let Some(process) = &mut node.process else { return };
+        process.heard = Some(now);
+        let is_current = |generation| self.running.as_ref().is_some_and(|it| it.generation == generation);
+        match event {
+            NodeEvent::Ready(address) => (process.address, node.wanted_since) = (Some(address), None),
+            NodeEvent::Connected(of) if is_current(of) => process.state = NodesState::Running,
+            NodeEvent::Predicted(of) if is_current(of) => process.state = NodesState::Done,
+            NodeEvent::Unheard(of, peers) if is_current(of) => {
+                let since = |peer| process.unheard.get(&peer).copied().unwrap_or(now.saturating_sub(LATE));
+                process.unheard = peers.into_iter().map(|peer| (peer, since(peer))).collect();
+            }
+            NodeEvent::Acked(of, ack) if is_current(of) => {
+                self.running.iter_mut().for_each(|running| running.acks.push(ack.clone()));
+            }
+            NodeEvent::PeerLeft(of) if is_current(of) => self.note_failure(id, None),
+            NodeEvent::Exited { killed, how } => self.restart(id, Cause::Process, &how, !killed, work),
+            // Those who supply tiles may be starting too, as after a blackout.
+            NodeEvent::Failed { cause: Cause::Dataset, .. }
+                if node.wanted_since.is_some_and(|since| now < since + SILENCE) =>
+            {
+                node.process = None;
+                work.push(Work::Kill(id));
+            }
+            NodeEvent::Failed { generation, cause, peer, reason } if generation.is_none_or(is_current) => {
+                match cause {
+                    Cause::Diverged => self.note_failure(id, Some(Stall::new(cause, reason))),
+                    Cause::Network => {
+                        let reason = format!("node {id} on {} gave up: {reason}", self.machine);
+                        self.note_failure(
+                            id,
+                            Some(Stall::new(cause, reason).naming(peer).blaming([&self.machine])),
+                        );
+                    }
+                    _ => self.restart(id, cause, &format!("failed: {reason}"), true, work),
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Gives up on a node's process. The next starts afresh, and so trusts nothing that this one held.
+    pub fn restart(&mut self, id: NodeId, cause: Cause, how: &str, is_strike: bool, work: &mut Vec<Work>) {
+        let Some(node) = self.nodes.get_mut(&id) else { return };
+        (node.process, node.strikes) = (None, node.strikes + u32::from(is_strike));
+        work.push(Work::Kill(id));
+        let stall = Stall::new(cause, format!("node {id} on {} {how}", self.machine));
+        self.note_failure(id, Some(stall.naming([id]).blaming([&self.machine])));
+    }
+
+    /// A node is out of the running generation, which the coordinator will therefore end. One that only saw a
+    /// peer hang up has no stall to tell.
+    fn note_failure(&mut self, id: NodeId, stall: Option<Stall>) {
+        let Some(node) = self.nodes.get_mut(&id) else { return };
+        self.failures += 1;
+        if let Some(stall) = stall {
+            node.failure = Some(Failure { serial: self.failures, stall, strikes: node.strikes });
+        }
+        if let Some(process) = &mut node.process {
+            (process.state, process.unheard) = Default::default();
+        }
+    }
+
+    /// Ends the running generation for something that is no one node's fault.
+    pub fn fail_machine(&mut self, stall: Stall) {
+        match self.nodes.keys().next() {
+            Some(&first) => self.note_failure(first, Some(stall)),
+            None => self.failures += 1,
+        }
+    }
+
+    /// An epoch was committed, so earlier failures were not hopeless.
+    pub fn clear_strikes(&mut self) {
+        for node in self.nodes.values_mut() {
+            node.strikes = 0;
+            node.failure.iter_mut().for_each(|failure| failure.strikes = 0);
+        }
+    }
+
+    pub fn start(&mut self, generation: GenerationId, base: Epoch, peers: Vec<SocketAddr>) {
+        self.running = Some(Running { generation, released: base, peers, acks: Vec::new() });
+        self.processes_mut().for_each(|process| process.state = NodesState::Connecting);
+    }
+
+    pub fn halt(&mut self, work: &mut Vec<Work>) {
+        if self.running.take().is_some() {
+            self.processes_mut().for_each(|process| (process.state, process.unheard) = Default::default());
+            work.push(Work::Halt);
+        }
+    }
+
+    pub fn release(&mut self, epoch: Epoch, work: &mut Vec<Work>) {
+        if let Some(running) = self.running.as_mut().filter(|running| running.released < epoch) {
+            running.released = epoch;
+            running.acks.retain(|ack| ack.epoch > epoch);
+            work.push(Work::Release(epoch));
+        }
+    }
+
+    /// How far the nodes are, given the epoch that the machine could start them from.
+    pub fn state(&self, base: Option<Epoch>) -> NodesState {
+        let any_is = |state: NodesState| {
+            self.nodes
+                .values()
+                .any(|node| node.process.as_ref().map_or(&NodesState::Preparing, |it| &it.state) == &state)
+        };
+        match base {
+            _ if self.running.is_some() => {
+                [NodesState::Preparing, NodesState::Connecting, NodesState::Running]
+                    .into_iter()
+                    .find(|state| any_is(state.clone()))
+                    .unwrap_or(NodesState::Done)
+            }
+            Some(base) if self.addresses().len() == self.nodes.len() => NodesState::Ready(base),
+            _ => NodesState::Preparing,
+        }
+    }
+
+    /// When each node, and each peer that is late for one, last gave a sign of life.
+    pub fn last_signs(&self) -> impl Iterator<Item = (Part, Time)> {
+        let mut peers = BTreeMap::new();
+        for (&peer, &since) in self.processes().flat_map(|(_, process)| &process.unheard) {
+            peers.entry(peer).and_modify(|earliest| *earliest = since.min(*earliest)).or_insert(since);
+        }
+        let link = |(peer, since): (NodeId, Time)| {
+            Some((Part::Link(peer, *self.running.as_ref()?.peers.get(peer.index())?), since))
+        };
+        let own = self.processes().filter_map(|(id, process)| Some((Part::Node(id), process.heard?)));
+        own.chain(peers.into_iter().filter_map(link))
+    }
+
+    pub fn addresses(&self) -> Vec<(NodeId, SocketAddr)> {
+        self.processes().filter_map(|(id, process)| Some((id, process.address?))).collect()
+    }
+
+    pub fn released(&self) -> Epoch {
+        self.running.as_ref().map_or(0, |running| running.released)
+    }
+
+    pub fn acks(&self) -> Vec<EpochAck> {
+        self.running.as_ref().map_or(Vec::new(), |running| running.acks.clone())
+    }
+
+    pub fn latest_failures(&self) -> Vec<Failure> {
+        self.nodes.values().filter_map(|node| node.failure.clone()).collect()
+    }
+
+    fn processes(&self) -> impl Iterator<Item = (NodeId, &Process)> {
+        self.nodes.iter().filter_map(|(&id, node)| Some((id, node.process.as_ref()?)))
+    }
+
+    fn processes_mut(&mut self) -> impl Iterator<Item = &mut Process> {
+        self.nodes.values_mut().filter_map(|node| node.process.as_mut())
+    }
+}

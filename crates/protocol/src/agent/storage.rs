@@ -1,0 +1,318 @@
+//! The machine's disk: what is known to be durable on it, the work that makes more so, and its signs of life.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stratum_base::timeouts::{HEARTBEAT, SCRUB_REST, SILENCE};
+
+use super::Work;
+use super::log_writer::LogWriter;
+use crate::store::Contents;
+use crate::{Directive, Epoch, GenerationId, Ledger, Machine, Phase, Record, Source, Stored, Time};
+
+/// After each copy the scrubber rests this many times as long as it read, up to [`SCRUB_REST`].
+const REST_PER_READ: u32 = 50;
+
+/// How many of the latest repairs a heartbeat lists.
+const REPAIRS_LISTED: usize = 16;
+
+/// Work on the store. It may take any time, and pieces may finish in any order.
+#[derive(Clone, Debug, PartialEq)]
+pub enum DiskWork {
+    /// Adds records to the ledger, and syncs it.
+    Append(Vec<Record>),
+    /// Writes the ledger anew, without its bad lines, and with those of these records that fill a gap.
+    MendRecords(Vec<Record>),
+    /// Gets some records, from this epoch on, off the disk of any of these machines.
+    Recall(Epoch, Vec<Machine>),
+    /// Gets an epoch and syncs it. Outboxes are those of the generation.
+    Fetch(Epoch, Source, GenerationId),
+    /// Reads a copy through.
+    Check(Epoch),
+    /// Removes a copy.
+    Discard(Epoch),
+    /// Reads this many records back, and asks these machines for any that are missing.
+    CheckRecords(u64, Vec<Machine>),
+    /// Finds out whether a disk that has refused a write has room for a copy again.
+    Probe,
+    /// Syncs a byte, as the disk's sign of life.
+    Pulse,
+}
+
+/// How a piece of work ended.
+#[derive(Clone, Debug, PartialEq)]
+pub enum DiskEvent {
+    /// The work is done.
+    Done(DiskWork),
+    /// A fetch is done, and the copy has this `weights_sha256`.
+    Fetched(Epoch, String),
+    /// A copy was read through, and has this many shards.
+    Checked(Epoch, usize),
+    /// The ledger is mended, and this is what the disk holds.
+    Mended(Ledger),
+    /// The ledger's file must be mended, and other machines had these of its missing records.
+    Flawed(Vec<Record>),
+    /// These old records have come, from this epoch on.
+    Recalled(Epoch, Vec<Record>),
+    /// This disk failed at the work, or at a node's.
+    Refused(Option<DiskWork>, String),
+    /// The bytes that the work needed were bad or could not be had.
+    Unavailable(DiskWork, String),
+}
+
+#[derive(Debug)]
+pub(super) struct Storage {
+    machine: Machine,
+    log: LogWriter,
+    /// The `weights_sha256` of each good copy, and the bad copies. Both are behind the disk.
+    copies: BTreeMap<Epoch, String>,
+    damaged: BTreeSet<Epoch>,
+    /// Copies that were found bad or missing, and those that have been restored since.
+    rotten: BTreeSet<Epoch>,
+    repaired: Vec<(u64, Epoch)>,
+    busy: BTreeSet<Epoch>,
+    retry_at: BTreeMap<Epoch, Time>,
+    /// New epochs that could not be fetched: since when, and why.
+    unfetched: BTreeMap<Epoch, (Time, String)>,
+    /// The copies that have been read through since the nodes last ran, and their numbers of shards.
+    checked: BTreeMap<Epoch, usize>,
+    /// The copy that the scrubber has got to, when it began to read it, and when it goes on.
+    scrubbing: Epoch,
+    scrub_began: Option<Time>,
+    scrub_at: Time,
+    /// Since when the disk refuses writes, and why.
+    error: Option<(Time, String)>,
+    /// When the next pulse or probe is due, or when the one under way began.
+    pulse_at: Time,
+    is_pulsing: bool,
+}
+
+impl Storage {
+    pub fn new(now: Time, machine: Machine, contents: Contents) -> Self {
+        let Contents { ledger, ledger_intact, copies, damaged } = contents;
+        let (repaired, busy, retry_at, unfetched, checked, error) = Default::default();
+        let mut storage = Self {
+            machine,
+            log: LogWriter::new(ledger, ledger_intact),
+            copies,
+            rotten: damaged.clone(),
+            damaged,
+            repaired,
+            busy,
+            retry_at,
+            unfetched,
+            checked,
+            scrubbing: Epoch::MAX,
+            scrub_began: None,
+            scrub_at: now + SCRUB_REST,
+            error,
+            pulse_at: now,
+            is_pulsing: false,
+        };
+        storage.hold_copies_to_records(0);
+        storage
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.log.ledger
+    }
+
+    /// Takes in records, and tells whether any was new.
+    pub fn learn(&mut self, records: &[Record]) -> bool {
+        let before = self.ledger().next_epoch();
+        self.log.ledger.extend(records);
+        self.hold_copies_to_records(before);
+        self.ledger().next_epoch() > before
+    }
+
+    /// Forgets old records that are both synced and `saved`.
+    pub fn forget(&mut self, saved: Epoch) {
+        self.log.ledger.forget(Ledger::RECENT, saved.min(self.log.synced()));
+    }
+
+    /// A copy whose weights are not the recorded ones is bad, however well it passes its own checksums.
+    fn hold_copies_to_records(&mut self, from: Epoch) {
+        let differs = |(&epoch, sum): (&Epoch, &String)| {
+            self.ledger().get(epoch).filter(|record| record.weights_sha256 != *sum).map(|_| epoch)
+        };
+        for epoch in self.copies.range(from..).filter_map(differs).collect::<Vec<_>>() {
+            self.condemn(epoch);
+        }
+    }
+
+    fn condemn(&mut self, epoch: Epoch) {
+        if self.copies.remove(&epoch).is_some() {
+            self.damaged.insert(epoch);
+            self.rotten.insert(epoch);
+        }
+    }
+
+    /// The nodes have halted. Before they start again, their epoch must be read through.
+    pub fn require_checks(&mut self) {
+        (self.checked, self.unfetched, self.retry_at) = Default::default();
+    }
+
+    /// How many shards `base` has, if the machine has caught up: its ledger is synced, and `base` was read through.
+    pub fn shards_to_start_from(&self, base: Epoch) -> Option<usize> {
+        let is_ready = self.log.synced() > base && self.copies.contains_key(&base) && self.error.is_none();
+        self.checked.get(&base).copied().filter(|_| is_ready)
+    }
+
+    pub fn decide(&mut self, now: Time, directive: Option<&Directive>, work: &mut Vec<Work>) {
+        if !self.is_pulsing && now >= self.pulse_at {
+            (self.pulse_at, self.is_pulsing) = (now, true);
+            work.push(Work::Disk(if self.error.is_some() { DiskWork::Probe } else { DiskWork::Pulse }));
+        }
+        if self.error.is_none() {
+            work.extend(self.log.write().map(Work::Disk));
+        }
+        self.scrub(now, directive.map_or(&[], |directive| &directive.run.placement), work);
+        let Some(directive @ Directive { tasks, run, .. }) = directive else { return self.unfetched.clear() };
+        work.extend(self.log.recall(now, directive).map(Work::Disk));
+        for &epoch in &tasks.discard {
+            let present = self.copies.contains_key(&epoch) || self.damaged.contains(&epoch);
+            if present && self.begin(now, epoch, DiskWork::Discard(epoch), work) {
+                self.copies.remove(&epoch);
+                self.damaged.insert(epoch);
+            }
+        }
+        self.unfetched.retain(|epoch, _| tasks.fetch.iter().any(|(wanted, _)| wanted == epoch));
+        for (epoch, source) in &tasks.fetch {
+            if !self.copies.contains_key(epoch) && self.error.is_none() {
+                self.begin(now, *epoch, DiskWork::Fetch(*epoch, source.clone(), run.generation), work);
+                let was_holder =
+                    self.ledger().get(*epoch).is_some_and(|it| it.machines.contains(&self.machine));
+                self.rotten.extend((was_holder && matches!(source, Source::Copies(_))).then_some(epoch));
+            }
+        }
+        if let Phase::Preparing { base } | Phase::Running { base, .. } = run.phase
+            && (directive.start.is_some() || matches!(run.phase, Phase::Preparing { .. }))
+            && self.copies.contains_key(&base)
+            && !self.checked.contains_key(&base)
+        {
+            self.begin(now, base, DiskWork::Check(base), work);
+        }
+    }
+
+    /// Reads everything back in turn, so that rot is found while there is still a good copy to repair it from.
+    fn scrub(&mut self, now: Time, peers: &[Machine], work: &mut Vec<Work>) {
+        if self.busy.contains(&self.scrubbing) || now < self.scrub_at {
+            return;
+        }
+        if let Some(began) = self.scrub_began.take() {
+            self.scrub_at = now + SCRUB_REST.min(REST_PER_READ * (now - began));
+            return;
+        }
+        match self.copies.range(..self.scrubbing).next_back() {
+            Some((&epoch, _)) => {
+                (self.scrubbing, self.scrub_began) = (epoch, Some(now));
+                self.begin(now, epoch, DiskWork::Check(epoch), work);
+            }
+            None => {
+                (self.scrubbing, self.scrub_at) = (Epoch::MAX, now + SCRUB_REST);
+                work.extend(self.log.check(peers).map(Work::Disk));
+            }
+        }
+    }
+
+    /// Starts work on a copy, unless other work on it is under way or has just failed.
+    fn begin(&mut self, now: Time, epoch: Epoch, task: DiskWork, work: &mut Vec<Work>) -> bool {
+        self.retry_at.retain(|_, due| now < *due);
+        let begins = !self.retry_at.contains_key(&epoch) && self.busy.insert(epoch);
+        work.extend(begins.then_some(Work::Disk(task)));
+        begins
+    }
+
+    /// Why a new epoch has kept failing to come, if one has.
+    pub fn take_unfetchable(&mut self, now: Time) -> Option<String> {
+        let (epoch, (_, why)) =
+            self.unfetched.extract_if(.., |_, (since, _)| now >= *since + SILENCE).next()?;
+        Some(format!("epoch {epoch} could not be copied: {why}"))
+    }
+
+    /// A machine that holds shards is silent, which explains why they have not come.
+    pub fn excuse_unfetched(&mut self) {
+        self.unfetched.clear();
+    }
+
+    /// Takes in an outcome.
+    pub fn on(&mut self, now: Time, event: DiskEvent) {
+        let known = self.ledger().next_epoch();
+        self.log.on(now, &event);
+        self.hold_copies_to_records(known);
+        match event {
+            DiskEvent::Done(DiskWork::Discard(epoch)) => {
+                self.settle(epoch);
+                self.rotten.remove(&epoch);
+            }
+            DiskEvent::Done(task @ (DiskWork::Probe | DiskWork::Pulse)) => {
+                self.error.take_if(|_| task == DiskWork::Probe);
+                (self.pulse_at, self.is_pulsing) = (now + HEARTBEAT, false);
+            }
+            DiskEvent::Done(_) | DiskEvent::Mended(_) | DiskEvent::Flawed(_) | DiskEvent::Recalled(..) => {}
+            DiskEvent::Fetched(epoch, weights_sha256) => {
+                self.settle(epoch);
+                self.copies.insert(epoch, weights_sha256);
+                self.hold_copies_to_records(epoch);
+                if self.copies.contains_key(&epoch) && self.rotten.remove(&epoch) {
+                    self.repaired.push((self.repaired.last().map_or(1, |(count, _)| count + 1), epoch));
+                    self.repaired.drain(..self.repaired.len().saturating_sub(REPAIRS_LISTED));
+                }
+            }
+            DiskEvent::Checked(epoch, shards) => {
+                self.busy.remove(&epoch);
+                self.checked.insert(epoch, shards);
+            }
+            DiskEvent::Refused(task, why) => {
+                self.error = Some((self.error.take().map_or(now, |(since, _)| since), why));
+                task.inspect(|task| self.abandon(now, task));
+            }
+            DiskEvent::Unavailable(task, why) => {
+                self.abandon(now, &task);
+                match task {
+                    DiskWork::Check(epoch) => self.condemn(epoch),
+                    DiskWork::Fetch(epoch, Source::Outboxes(_), _) => {
+                        self.unfetched.entry(epoch).or_insert((now, why));
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    /// A copy has been replaced or removed, so what was known of it no longer holds.
+    fn settle(&mut self, epoch: Epoch) {
+        self.busy.remove(&epoch);
+        self.damaged.remove(&epoch);
+        self.checked.remove(&epoch);
+        self.unfetched.remove(&epoch);
+    }
+
+    fn abandon(&mut self, now: Time, task: &DiskWork) {
+        match *task {
+            DiskWork::Fetch(epoch, ..) | DiskWork::Check(epoch) | DiskWork::Discard(epoch) => {
+                self.busy.remove(&epoch);
+                self.retry_at.insert(epoch, now + HEARTBEAT);
+            }
+            DiskWork::Probe => (self.pulse_at, self.is_pulsing) = (now + HEARTBEAT, false),
+            _ => {}
+        }
+    }
+
+    /// When the disk was last known to take writes.
+    pub fn last_sign(&self, now: Time) -> Time {
+        self.error.as_ref().map_or(self.pulse_at.min(now), |&(since, _)| since)
+    }
+
+    pub fn stored(&self) -> Stored {
+        let known = self.ledger().next_epoch();
+        Stored {
+            error: self.error.as_ref().map(|(_, why)| why.clone()),
+            copies: self.copies.keys().copied().collect(),
+            uncommitted: self.copies.range(known..).map(|(&epoch, sum)| (epoch, sum.clone())).collect(),
+            damaged: self.damaged.clone(),
+            repaired: self.repaired.clone(),
+            known,
+            synced: self.log.synced(),
+        }
+    }
+}

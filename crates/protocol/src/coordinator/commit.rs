@@ -1,0 +1,145 @@
+//! How an epoch becomes saved.
+//!
+//! 1. Every node **acks** it, with a digest of its stage's state. The replicas of each stage must agree.
+//! 2. Enough machines **fetch** all its shards, sync them beside a manifest, and hash the weights. They must agree too.
+//! 3. One etcd transaction **commits** its record. That is guarded by the generation and by every machine's lease,
+//!    and is not even tried while the run is stalled.
+//! 4. The machines that hold it sync the record. It is then **saved**: the user is told, and the nodes are released
+//!    to run further ahead.
+
+use std::collections::BTreeMap;
+
+use stratum_base::timeouts::{HEARTBEAT, SILENCE};
+
+use super::{Coordinator, Generation, Request};
+use crate::{Cause, Epoch, EpochAck, Facts, Machine, Phase, Record, Source, Stall, Training, listed};
+
+impl Coordinator {
+    /// Takes every epoch of the running generation as far as it can go.
+    pub(super) fn commit_epochs(&mut self, generation: &Generation, training: &Training) -> Option<Request> {
+        self.declare_saved();
+        let mut acked: Vec<_> =
+            self.acks().map(|(_, ack)| ack.epoch).filter(|&it| it > self.reached).collect();
+        acked.sort();
+        acked.dedup();
+        let (mut records, mut has_gap) = (Vec::<Record>::new(), false);
+        for epoch in acked {
+            let Some((source, facts)) = self.shards_of(epoch) else { break };
+            self.assign_copies(epoch, &source);
+            let previous = records.last().or(self.ledger.latest()).filter(|it| !it.ends(training));
+            match (previous, self.agreed_copies(epoch)) {
+                _ if epoch < self.ledger.next_epoch() => {}
+                (Some(previous), Some((sum, holders))) if !has_gap && previous.epoch + 1 == epoch => {
+                    records.push(Record::after(Some(previous), training, sum, holders, facts));
+                }
+                _ => has_gap = true,
+            }
+        }
+        self.commit(generation, records)
+    }
+
+    /// Saves the initial weights like any other epoch.
+    pub(super) fn commit_initial(&mut self, generation: &Generation) -> Option<Request> {
+        if self.holders(0).next().is_none() {
+            self.assign_copies(0, &Source::Submitter);
+        }
+        let (sum, holders) = self.agreed_copies(0)?;
+        self.commit(
+            generation,
+            vec![Record::after(None, &Training::default(), sum, holders, Facts::default())],
+        )
+    }
+
+    /// etcd is given every record that the disks may not have yet.
+    ///
+    /// Commits stop a little before a stall is reported, so that none falls between `stalled` and `resumed`.
+    fn commit(&self, generation: &Generation, new: Vec<Record>) -> Option<Request> {
+        let is_stalled = self.detector.longest_silence(&generation.placement) + 2 * HEARTBEAT >= SILENCE;
+        let undeclared = self.ledger.since(self.run.saved.map_or(0, |saved| saved + 1));
+        (!new.is_empty() && !is_stalled)
+            .then(|| Request::Commit(generation.clone(), undeclared.iter().cloned().chain(new).collect()))
+    }
+
+    /// Moves the generation past the epochs that are committed and copied, and declares saved those that are durable.
+    fn declare_saved(&mut self) {
+        // An earlier coordinator may have got further.
+        let heartbeats = self.run.placement.iter().filter_map(|machine| self.current(machine));
+        self.reached = heartbeats.map(|heartbeat| heartbeat.released).fold(self.reached, Epoch::max);
+        let has_copies = |record: &&Record| self.holders(record.epoch).count() >= self.spec.copies;
+        let reached = self.ledger.since(self.reached + 1).iter().take_while(has_copies).last();
+        self.reached = reached.map_or(self.reached, |record| record.epoch);
+        let undeclared =
+            self.ledger.since(self.run.saved.map_or(0, |saved| saved + 1)).iter().map(|it| it.epoch);
+        let saved = undeclared.take_while(|&epoch| epoch <= self.reached && self.is_durable(epoch)).last();
+        self.run.saved = self.run.saved.max(saved);
+        if let Phase::Running { released, .. } = &mut self.run.phase {
+            *released = self.reached.min(self.run.saved.unwrap_or(0));
+        }
+    }
+
+    /// Whether enough machines have synced both `epoch` and its record.
+    pub(super) fn is_durable(&self, epoch: Epoch) -> bool {
+        self.holders(epoch).filter(|(_, heartbeat)| heartbeat.stored.synced > epoch).count()
+            >= self.spec.copies
+    }
+
+    fn acks(&self) -> impl Iterator<Item = (&Machine, &EpochAck)> {
+        let current = self.run.placement.iter().filter_map(|machine| Some((machine, self.current(machine)?)));
+        current.flat_map(|(machine, heartbeat)| heartbeat.acks.iter().map(move |ack| (machine, ack)))
+    }
+
+    /// Where the shards of `epoch` are and what was measured, once every node has acked it.
+    fn shards_of(&self, epoch: Epoch) -> Option<(Source, Facts)> {
+        let acks = || self.acks().filter(|(_, ack)| ack.epoch == epoch);
+        let shard =
+            |(machine, ack): (&Machine, &EpochAck)| Some((self.stage_of(ack), (machine.clone(), ack.shard?)));
+        let shards: BTreeMap<_, _> = acks().filter_map(shard).collect();
+        let facts = acks().map(|(_, ack)| ack.facts).reduce(Facts::merge)?;
+        (acks().count() == self.spec.node_count() && shards.len() == self.spec.stages as usize)
+            .then(|| (Source::Outboxes(shards.into_values().collect()), facts))
+    }
+
+    fn stage_of(&self, ack: &EpochAck) -> u32 {
+        ack.node.0 % self.spec.stages
+    }
+
+    /// The `weights_sha256` of an uncommitted epoch and its holders, once enough have synced it and all agree.
+    fn agreed_copies(&self, epoch: Epoch) -> Option<(String, Vec<Machine>)> {
+        let sums = self.uncommitted_sums(epoch);
+        let (&sum, machines) = sums.first_key_value()?;
+        (sums.len() == 1 && machines.len() >= self.spec.copies).then(|| (sum.clone(), machines.clone()))
+    }
+
+    pub(super) fn uncommitted_sums(&self, epoch: Epoch) -> BTreeMap<&String, Vec<Machine>> {
+        let mut sums = BTreeMap::<_, Vec<_>>::new();
+        for (machine, heartbeat) in self.detector.present() {
+            if let Some(sum) = heartbeat.stored.uncommitted.get(&epoch) {
+                sums.entry(sum).or_default().push(machine.clone());
+            }
+        }
+        sums
+    }
+
+    /// A job has one history, so two replicas of a stage that differ prove that a machine computed wrongly.
+    ///
+    /// A wrong value spreads, so the earliest epoch is the one to judge by, and only once all have acked it.
+    pub(super) fn disagreement(&self) -> Option<Stall> {
+        let mut replicas = BTreeMap::<_, Vec<_>>::new();
+        for (machine, ack) in self.acks() {
+            replicas.entry((ack.epoch, self.stage_of(ack))).or_default().push((machine, ack));
+        }
+        let partitions = self.spec.node_count() / self.spec.stages as usize;
+        let ((epoch, stage), replicas) = replicas.into_iter().find(|(_, replicas)| {
+            replicas.len() == partitions && replicas.iter().any(|(_, ack)| ack.digest != replicas[0].1.digest)
+        })?;
+        let backers =
+            |ack: &EpochAck| replicas.iter().filter(|(_, other)| other.digest == ack.digest).count();
+        let suspects = || replicas.iter().filter(|(_, ack)| 2 * backers(ack) <= partitions);
+        let names = listed(suspects().map(|(machine, ack)| format!("node {} on {machine}", ack.node)));
+        let reason = format!(
+            "the weights of {names} differ from other replicas of stage {stage}, so epoch {epoch} is redone"
+        );
+        let stall = Stall::new(Cause::Corrupt, reason).naming(suspects().map(|(_, ack)| ack.node));
+        Some(stall.blaming(suspects().map(|&(machine, _)| machine)))
+    }
+}

@@ -1,0 +1,318 @@
+//! When nodes start, when they must start again, and when a machine gives its slot to a spare.
+//!
+//! A stall alone ends nothing. A generation ends when state is known to be lost, or when a stall has outlasted
+//! `replace_after_seconds` and ending it can help. Each start and each end is one compare-and-swap in etcd.
+
+use stratum_base::timeouts::{FIRST_ELECTION, HEARTBEAT, LATE, SILENCE};
+
+use super::{Coordinator, Generation, Request, Start};
+use crate::{
+    Cause, Epoch, Failure, Goal, Heartbeat, Machine, NodesState, Phase, Rollback, Stall, Time, listed,
+};
+
+/// A node that fails by itself this often, with no epoch committed in between, will not do better next time.
+const MOST_STRIKES: u32 = 5;
+
+/// Each generation that ends with nothing committed adds a fifth of a heartbeat to the pause before the next.
+const LONGEST_BACK_OFF: u32 = 20;
+
+const REDO: &str =
+    "`stratum train --redo-lost-epochs` goes back to the newest good one and computes the rest again";
+
+/// What has gone wrong since an epoch was last committed. One bad machine can cause anything once.
+#[derive(Debug, Default)]
+pub(super) struct Setbacks {
+    generations: u32,
+    /// The first generation whose loss was not finite, and when that showed.
+    diverged: Option<(u64, Time)>,
+    /// Whether a spare has been tried in place of a machine whose nodes kept failing.
+    swapped: bool,
+    is_swapping: bool,
+    /// Why the run ends, once the nodes have been halted.
+    fatal: Option<Stall>,
+}
+
+impl Coordinator {
+    /// One look at the run, given what etcd holds.
+    pub(super) fn step(&mut self, stored: Option<Generation>) -> Option<Request> {
+        if matches!(self.run.phase, Phase::Failed)
+            || stored.as_ref().is_some_and(|it| it.assignment > self.spec.id)
+        {
+            return None;
+        }
+        (self.run.obstacle, self.run.overdue) = Default::default();
+        let request = match stored.filter(|it| it.assignment == self.spec.id && it.id >= self.highest_heard())
+        {
+            None => Some(self.swap(self.newest_placement(), None)),
+            Some(_) if self.run.phase == Phase::Finished => None,
+            Some(generation) => self.replace_overdue().or_else(|| match &generation.start {
+                Some(start) => self.supervise(&generation, start),
+                None => self.prepare(&generation),
+            }),
+        };
+        if self.run.generation > 0 {
+            self.look_after_copies();
+        }
+        request
+    }
+
+    /// The agents remember generations that an etcd with an old or an empty disk does not.
+    fn highest_heard(&self) -> u64 {
+        self.detector.present().map(|(_, heartbeat)| heartbeat.highest_generation).max().unwrap_or(0)
+    }
+
+    fn newest_placement(&self) -> Vec<Machine> {
+        let runs = self.detector.present().filter_map(|(_, heartbeat)| heartbeat.run.as_deref());
+        runs.chain([&self.run]).max_by_key(|run| run.generation).unwrap_or(&self.run).placement.clone()
+    }
+
+    fn swap(&self, placement: Vec<Machine>, start: Option<Start>) -> Request {
+        let from = self.stored.clone().flatten();
+        let id =
+            from.as_ref().map_or(0, |from| from.id).max(self.highest_heard()).max(self.run.generation) + 1;
+        Request::Swap { from, to: Generation { id, assignment: self.spec.id, placement, start } }
+    }
+
+    /// From here on nothing is committed, and the nodes halt.
+    fn end(&self) -> Option<Request> {
+        Some(self.swap(self.run.placement.clone(), None))
+    }
+
+    /// Commits what the running generation computes, for as long as all of its state is there.
+    fn supervise(&mut self, generation: &Generation, start: &Start) -> Option<Request> {
+        let slots = generation.placement.iter().zip(&start.incarnations);
+        let changed = slots.filter_map(|(machine, then)| {
+            self.detector
+                .last_heartbeat(machine)
+                .filter(|now| now.incarnation != *then)
+                .map(|now| (now, then))
+        });
+        let changed: Vec<_> = changed.collect();
+        let failures = changed.iter().flat_map(|(now, then)| {
+            now.failures
+                .iter()
+                .filter(|failure| failure.serial > then.failures)
+                .map(|failure| failure.stall.clone())
+        });
+        let disagreement = self.disagreement();
+        // A flipped bit can make any number overflow, so an overflow counts only if it is the root.
+        let root = failures.chain(disagreement.clone()).min_by_key(|stall| stall.cause);
+        let is_lost = !changed.is_empty() || disagreement.is_some();
+        self.run.fault = disagreement.map(|stall| (generation.id, stall)).or(self.run.fault.take());
+        match root.filter(|root| root.cause == Cause::Diverged) {
+            Some(root) => match *self.setbacks.diverged.get_or_insert((generation.id, self.now)) {
+                // Epochs that were finished before the overflow get a moment to be saved.
+                (first, seen) if first == generation.id && self.now < seen + 2 * HEARTBEAT => {}
+                (first, _) => {
+                    self.setbacks.fatal = (first != generation.id).then_some(root);
+                    return self.end();
+                }
+            },
+            None if is_lost => return self.end(),
+            None => {}
+        }
+        let Goal::Train(training) = self.spec.goal else {
+            let is_done = |machine| self.current(machine).is_some_and(|it| it.nodes == NodesState::Done);
+            // The predictions stay in the outboxes for as long as the generation does.
+            if generation.placement.iter().all(is_done) {
+                self.run.phase = Phase::Finished;
+            }
+            return None;
+        };
+        let commit = self.commit_epochs(generation, &training);
+        let is_over =
+            self.ledger.latest().is_some_and(|last| last.epoch == self.reached && last.ends(&training));
+        if is_over { self.end() } else { commit }
+    }
+
+    /// Gives a spare the slot of a machine that has held the run up for too long, or whose nodes keep failing.
+    fn replace_overdue(&mut self) -> Option<Request> {
+        let patience = SILENCE + self.spec.patience(&self.ledger);
+        let is_running = matches!(self.run.phase, Phase::Running { .. });
+        if self.run.phase == Phase::Finishing || self.spec.goal == Goal::Rest {
+            return None;
+        }
+        let mut stalls = self.detector.diagnose(&self.spec, &self.run.placement, patience);
+        stalls.retain(|_| self.detector.is_calm_for(SILENCE));
+        // An agent replaces a frozen process by itself.
+        stalls.retain(|stall| matches!(stall.cause, Cause::Machine | Cause::Disk | Cause::Network));
+        let hopeless = self.hopeless_failure();
+        let is_fatal = |stall: &Stall| !matches!(stall.cause, Cause::Disk | Cause::Dataset);
+        let worth_a_swap =
+            |stall: &&Stall| stall.cause != Cause::Dataset && !(is_fatal(stall) && self.setbacks.swapped);
+        let culprits =
+            stalls.iter().chain(hopeless.iter().filter(worth_a_swap)).flat_map(|stall| &stall.machines);
+        let host = self.run.coordinator.as_ref().map(|(host, _)| host);
+        let culprit =
+            culprits.filter(|it| self.run.placement.contains(it)).min_by_key(|it| Some(*it) == host);
+        if let Some((culprit, spare)) = culprit.zip(self.spare()) {
+            let successor = |machine: &Machine| if machine == culprit { spare } else { machine }.clone();
+            let placement = self.run.placement.iter().map(successor).collect();
+            self.setbacks.is_swapping = hopeless.is_some();
+            return Some(self.swap(placement, None));
+        }
+        if let Some(failure) = hopeless.filter(is_fatal) {
+            self.setbacks.fatal =
+                Some(failure.adding(&format!("That happened {MOST_STRIKES} times in a row")));
+        }
+        // New connections may do better. For a machine or a disk, the work in hand is kept in case it comes back.
+        let (cuts, lost): (Vec<_>, Vec<_>) =
+            stalls.into_iter().partition(|stall| stall.cause == Cause::Network);
+        self.run.overdue = lost.into_iter().flat_map(|stall| stall.machines).collect();
+        self.end().filter(|_| is_running && (!cuts.is_empty() || self.setbacks.fatal.is_some()))
+    }
+
+    fn hopeless_failure(&self) -> Option<Stall> {
+        let failures =
+            self.run.placement.iter().filter_map(|machine| self.current(machine)).flat_map(|it| &it.failures);
+        failures.filter(|Failure { strikes, .. }| *strikes >= MOST_STRIKES).map(|it| it.stall.clone()).next()
+    }
+
+    /// A machine with no slot, of which nothing is late.
+    fn spare(&self) -> Option<&Machine> {
+        let is_fit = |(machine, heartbeat): &(&Machine, &Heartbeat)| {
+            !self.run.placement.contains(machine)
+                && heartbeat.has_sound_disk()
+                && self.detector.longest_silence(std::slice::from_ref(machine)) < LATE
+        };
+        let spares: Vec<_> = self.detector.present().filter(is_fit).collect();
+        // They take turns, since one may only just have been replaced itself.
+        spares.get(self.run.generation as usize / 2 % spares.len().max(1)).map(|&(machine, _)| machine)
+    }
+
+    /// Between two starts: finds the newest epoch, and starts the nodes from it or finishes the run.
+    fn prepare(&mut self, generation: &Generation) -> Option<Request> {
+        self.run.phase = Phase::Waiting;
+        if let Some(fatal) = self.setbacks.fatal.clone() {
+            self.fail(fatal);
+            return None;
+        }
+        self.learn_ledger()?;
+        match (self.spec.goal, self.ledger.latest().map(|latest| latest.epoch)) {
+            (Goal::Rest, None) => self.run.phase = Phase::Finished,
+            (Goal::Rest, Some(last)) => self.finish(last),
+            (_, None) => {
+                let reason = "the initial weights have not come from `stratum train`; run it again";
+                let is_unserved = self.holders(0).next().is_none() && self.now >= self.since + FIRST_ELECTION;
+                self.run.obstacle = is_unserved.then(|| Stall::new(Cause::Dataset, reason));
+                return self.commit_initial(generation);
+            }
+            (Goal::Predict(epoch), _) => return self.choose_base(epoch).and_then(|base| self.start(base)),
+            (Goal::Train(training), Some(last)) => match self.choose_base(last)? {
+                base if base == last && self.ledger.latest()?.ends(&training) => self.finish(last),
+                base => return self.start(base),
+            },
+        }
+        None
+    }
+
+    /// Waits until the ledger is as long as that of etcd and of every machine that can be heard.
+    fn learn_ledger(&mut self) -> Option<()> {
+        let is_here = |machine| self.current(machine).is_some();
+        let has_waited = self.now >= self.born + SILENCE;
+        let placed_are_here = self.run.placement.iter().all(is_here);
+        // With a new etcd, a machine that has no slot any more may be the only one to know the latest epoch.
+        let all_are_here =
+            placed_are_here && (!self.recovered.is_empty() || self.spec.others.iter().all(is_here));
+        let known = self.ledger.next_epoch();
+        if !(all_are_here || has_waited) || self.detector.present().any(|(_, it)| it.stored.known > known) {
+            return None;
+        }
+        // After a loss of power nobody remembers what was declared saved, and it must not be taken for nothing.
+        self.run.saved = self.run.saved.or_else(|| (1..known).rev().find(|&epoch| self.is_durable(epoch)));
+        match self.run.saved.filter(|&saved| saved >= known) {
+            Some(_) if self.spec.goal == Goal::Rest => None,
+            Some(lost) if !self.spec.may_redo() => self.miss(lost),
+            Some(lost) => {
+                self.run.rollback.get_or_insert(Rollback { lost, base: known.saturating_sub(1) });
+                Some(())
+            }
+            None => Some(()),
+        }
+    }
+
+    /// The `wanted` epoch. Only with the user's leave is it an older one.
+    fn choose_base(&mut self, wanted: Epoch) -> Option<Epoch> {
+        let held =
+            self.detector.present().filter_map(|(_, it)| it.stored.copies.range(..=wanted).next_back()).max();
+        match held.copied() {
+            Some(base) if base == wanted => Some(base),
+            Some(base) if self.spec.may_redo() => {
+                let lost = self.run.rollback.as_ref().map_or(wanted, |earlier| earlier.lost.max(wanted));
+                self.run.rollback = Some(Rollback { lost, base });
+                Some(base)
+            }
+            _ => self.miss(wanted),
+        }
+    }
+
+    /// No machine that is here has `epoch`. That is a stall while another might, and else the end of the run.
+    fn miss<T>(&mut self, epoch: Epoch) -> Option<T> {
+        let known = self.run.placement.iter().chain(&self.spec.machines).chain(&self.spec.others);
+        let absent =
+            known.chain(self.detector.known()).filter(|machine| self.detector.get(machine).is_none());
+        let stall = Stall::new(Cause::Machine, "").blaming(absent);
+        if stall.machines.is_empty() {
+            // A heartbeat from before this generation may be out of date.
+            if self.detector.present().all(|(machine, _)| self.current(machine).is_some()) {
+                let reason = format!("every copy of saved epoch {epoch} is lost or corrupt; {REDO}");
+                self.fail(Stall::new(Cause::Corrupt, reason));
+            }
+        } else if self.now >= self.born + SILENCE {
+            let (absent, patience) = (listed(&stall.machines), self.spec.patience(&self.ledger));
+            let mut reason =
+                format!("no reachable machine has a good copy of saved epoch {epoch}; waiting for {absent}");
+            if self.now >= self.since + patience {
+                reason += &format!(". Only if they are gone for good: {REDO}");
+            }
+            let nodes = stall.machines.iter().flat_map(|it| self.spec.nodes_on(&self.run.placement, it));
+            let nodes: Vec<_> = nodes.copied().collect();
+            self.run.obstacle = Some(Stall { reason, ..stall }.naming(nodes));
+        }
+        None
+    }
+
+    fn fail(&mut self, why: Stall) {
+        (self.run.phase, self.run.obstacle) = (Phase::Failed, Some(why));
+    }
+
+    /// Starts the nodes from `base`, once every machine has caught up and has them waiting.
+    fn start(&mut self, base: Epoch) -> Option<Request> {
+        self.run.phase = Phase::Preparing { base };
+        let ready = |machine| {
+            let heartbeat =
+                self.current(machine).filter(|it| it.stored.synced == self.ledger.next_epoch())?;
+            (heartbeat.nodes == NodesState::Ready(base)).then_some(heartbeat.incarnation)
+        };
+        let incarnations = self.run.placement.iter().map(ready).collect::<Option<_>>()?;
+        let rested = self.now >= self.since + HEARTBEAT / 5 * self.setbacks.generations.min(LONGEST_BACK_OFF);
+        if !rested || !self.is_durable(base) {
+            return None;
+        }
+        self.run.saved = self.run.saved.max(Some(base));
+        Some(self.swap(self.run.placement.clone(), Some(Start { base, incarnations })))
+    }
+
+    /// Declares the goal reached, once the last epoch is durable and the copies are in order.
+    fn finish(&mut self, last: Epoch) {
+        self.run.phase = Phase::Finishing;
+        self.look_after_copies();
+        let is_tidy = std::mem::take(&mut self.tasks).is_empty() || self.spec.goal == Goal::Rest;
+        if self.is_durable(last) && (is_tidy || self.now >= self.since + self.spec.patience(&self.ledger)) {
+            (self.run.saved, self.run.phase) = (self.run.saved.max(Some(last)), Phase::Finished);
+        }
+    }
+}
+
+impl Setbacks {
+    /// An epoch was committed. An overflow in a later epoch of the same generation is still to be dealt with.
+    pub(super) fn clear(&mut self, generation: u64) {
+        *self = Self { diverged: self.diverged.filter(|&(of, _)| of == generation), ..Self::default() };
+    }
+
+    /// The generation has changed, and this is whether nodes run in the new one.
+    pub(super) fn note_swap(&mut self, is_start: bool) {
+        self.generations += u32::from(is_start);
+        self.swapped |= std::mem::take(&mut self.is_swapping);
+    }
+}

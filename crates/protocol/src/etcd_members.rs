@@ -1,0 +1,129 @@
+//! Which hosts should run a member of the bundled etcd, and the next step toward that.
+//!
+//! The elected agent takes one step at a time through etcd's own API. A new member is always a learner first, so it
+//! has caught up before it votes.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Machine;
+
+/// From this many hosts on, five run a member, and else three.
+const HOSTS_FOR_FIVE: usize = 9;
+
+/// A machine, or the submitter, that could run a member.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Host {
+    /// Its name.
+    pub name: Machine,
+    /// Where its member would listen for other members.
+    pub peer_url: String,
+    /// The submitter runs a member only where there are too few machines, since a run should outlive it.
+    pub is_submitter: bool,
+    /// Whether it holds its lease now. One that has only just lost it gives its member up to a machine, and not
+    /// yet to the submitter.
+    pub is_live: bool,
+}
+
+/// A member, as etcd lists it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Member {
+    /// etcd's id for it.
+    pub id: String,
+    /// Its host's name, once it has started.
+    pub name: Option<Machine>,
+    /// Where it listens for other members.
+    pub peer_url: String,
+    /// Where it listens for clients, once it has started.
+    pub client_url: Option<String>,
+    /// Whether it is still catching up, and has no vote.
+    pub is_learner: bool,
+}
+
+/// A change of etcd's membership.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Change {
+    /// Adds a learner with this peer URL.
+    AddLearner(String),
+    /// Gives the learner with this id a vote. etcd refuses until it has caught up.
+    Promote(String),
+    /// Removes the member with this id.
+    Remove(String),
+}
+
+/// The hosts that should run a member, given the members that there are.
+pub fn choose<'a>(hosts: &'a [Host], members: &[Member]) -> Vec<&'a Host> {
+    let has_member = |host: &Host| members.iter().any(|member| member.peer_url == host.peer_url);
+    let mut hosts: Vec<_> = hosts.iter().filter(|host| host.is_live || has_member(host)).collect();
+    hosts.sort_by_key(|host| (host.is_submitter, !host.is_live, !has_member(host), &host.name));
+    // Two members would be no safer than one.
+    hosts.truncate(match hosts.len() {
+        HOSTS_FOR_FIVE.. => 5,
+        3.. => 3,
+        _ => members.len().max(1),
+    });
+    hosts
+}
+
+/// The next step, if the members are not those that [`choose`] wants. One is added before another is removed.
+pub fn next_change(hosts: &[Host], members: &[Member]) -> Option<Change> {
+    let chosen = choose(hosts, members);
+    let is_chosen = |member: &Member| chosen.iter().any(|host| host.peer_url == member.peer_url);
+    if let Some(learner) = members.iter().find(|member| member.is_learner) {
+        let change = if is_chosen(learner) { Change::Promote } else { Change::Remove };
+        return Some(change(learner.id.clone()));
+    }
+    let surplus = members.iter().find(|member| !is_chosen(member));
+    let newcomer = chosen.iter().find(|host| members.iter().all(|member| member.peer_url != host.peer_url));
+    match (surplus, newcomer) {
+        (Some(member), _) if members.len() > chosen.len().max(3) => Some(Change::Remove(member.id.clone())),
+        (_, host) => host.map(|host| Change::AddLearner(host.peer_url.clone())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The changes that lead from `members` to rest. The host `desk` is the submitter.
+    fn changes(hosts: &[&str], members: &[&str]) -> Vec<String> {
+        let host = |&name: &&str| Host {
+            name: name.into(),
+            peer_url: name.into(),
+            is_submitter: name == "desk",
+            is_live: true,
+        };
+        let member = |id: &str, is_learner| Member {
+            id: id.into(),
+            name: None,
+            peer_url: id.into(),
+            client_url: None,
+            is_learner,
+        };
+        let hosts: Vec<_> = hosts.iter().map(host).collect();
+        let mut members: Vec<_> = members.iter().map(|id| member(id, false)).collect();
+        let step = || {
+            let change = next_change(&hosts, &members)?;
+            match &change {
+                Change::AddLearner(url) => members.push(member(url, true)),
+                Change::Promote(_) => members.iter_mut().for_each(|member| member.is_learner = false),
+                Change::Remove(id) => members.retain(|member| member.id != *id),
+            }
+            Some(format!("{change:?}").replace('"', ""))
+        };
+        std::iter::from_fn(step).collect()
+    }
+
+    #[test]
+    fn a_lost_member_goes_only_once_its_successor_has_caught_up() {
+        let steps = changes(&["a", "b", "d", "desk"], &["a", "b", "c"]);
+        assert_eq!(steps, ["AddLearner(d)", "Promote(d)", "Remove(c)"]);
+        assert!(changes(&["a", "b"], &["a", "b", "c"]).is_empty());
+    }
+
+    #[test]
+    fn the_submitter_is_the_third_only_while_there_is_no_other() {
+        assert_eq!(changes(&["a", "b", "desk"], &["a", "b"]), ["AddLearner(desk)", "Promote(desk)"]);
+        assert_eq!(changes(&["a", "b", "c", "desk"], &["a", "b", "desk"])[2], "Remove(desk)");
+        assert!(changes(&["a", "desk"], &["a"]).is_empty());
+    }
+}

@@ -1,0 +1,219 @@
+//! The stall rule.
+//!
+//! Every machine, node, disk and connection gives a sign of life twice a second, and so do etcd and the coordinator.
+//! One that gives none for [`LATE`] is *late*, and its silence counts from its last sign. **A run is stalled when
+//! such silences cover [`SILENCE`] of the last [`STALL_DEADLINE`].** One silence of 5 s does that, and so do shorter
+//! ones that follow one another, whichever parts they are of. The stall is over when nothing is late.
+//!
+//! The rest of this file finds whom to blame. The coordinator and the submitter each run it on the heartbeats that
+//! they get, so a stall is reported even when it is the coordinator that is lost.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use stratum_base::timeouts::{LATE, SILENCE, STALL_DEADLINE};
+
+use crate::{Cause, Heartbeat, Machine, Part, RunSpec, Stall, Time, listed};
+
+/// The latest heartbeat of each machine, and the silences of the last seconds.
+#[derive(Debug)]
+pub struct FailureDetector {
+    /// A machine that was never heard is silent since then.
+    started: Time,
+    now: Time,
+    heartbeats: BTreeMap<Machine, (Time, Heartbeat)>,
+    /// The spans in which something was silent for long enough to be late. They are in order, and do not overlap.
+    spans: Vec<(Time, Time)>,
+    /// When a machine or a node was last late.
+    process_late_at: Time,
+    /// When etcd or the coordinator was last late for most of the machines that were heard.
+    outage_at: Time,
+}
+
+/// A machine has not heard one of its parts, or with no part, has itself not been heard.
+struct Silence<'a> {
+    machine: &'a Machine,
+    part: Option<&'a Part>,
+    length: Duration,
+}
+
+impl FailureDetector {
+    /// Starts to listen at `now`.
+    pub fn new(now: Time) -> Self {
+        Self {
+            started: now,
+            now,
+            heartbeats: BTreeMap::new(),
+            spans: Vec::new(),
+            process_late_at: Time::ZERO,
+outage_at: Time::ZERO,
+        }
+    }
+
+    /// Takes in a heartbeat, and returns the machine's previous one.
+    pub fn hear(&mut self, now: Time, machine: &Machine, heartbeat: Heartbeat) -> Option<Heartbeat> {
+        self.now = now;
+        self.heartbeats.insert(machine.clone(), (now, heartbeat)).map(|(_, previous)| previous)
+    }
+
+    /// Notes what is late now among the machines of `placement`. Call it several times a second.
+    pub fn observe(&mut self, now: Time, placement: &[Machine]) {
+        self.now = now;
+        let is_of_process = |silence: &Silence| matches!(silence.part, None | Some(Part::Node(_)));
+        if self.silences(placement).any(|silence| silence.length >= LATE && is_of_process(&silence)) {
+            self.process_late_at = now;
+        }
+        let is_led = |it: &&Heartbeat| it.silence_of(&Part::Etcd).max(it.silence_of(&Part::Coordinator)) < LATE;
+        let heard = || placement.iter().filter_map(|machine| self.get(machine));
+        if 2 * heard().filter(is_led).count() < heard().count() {
+            self.outage_at = now;
+        }
+        let longest = self.longest_silence(placement);
+        if longest >= LATE {
+            let mut began = now.saturating_sub(longest);
+            while let Some((earlier, _)) = self.spans.pop_if(|(_, ended)| *ended >= began) {
+                began = began.min(earlier);
+            }
+            self.spans.push((began, now));
+        }
+        self.spans.retain(|&(_, ended)| now < ended + STALL_DEADLINE);
+    }
+
+    /// The stall rule, as of the last [`observe`](Self::observe).
+    pub fn is_stalled(&self) -> bool {
+        let window = self.now.saturating_sub(STALL_DEADLINE);
+        let covered: Duration = self.spans.iter().map(|&(began, ended)| ended - began.max(window)).sum();
+        covered >= SILENCE && self.spans.last().is_some_and(|&(_, ended)| ended == self.now)
+    }
+
+    /// Whether etcd and the coordinator have been back for `span`. Machines return from an outage one by one.
+    pub fn is_calm_for(&self, span: Duration) -> bool {
+        self.now >= self.outage_at + span
+    }
+
+    /// The run has made progress, so silences that have ended no longer add up.
+    pub fn forget_silences(&mut self) {
+        self.spans.clear();
+    }
+
+    /// The longest silence that goes on now.
+    pub fn longest_silence(&self, placement: &[Machine]) -> Duration {
+        self.silences(placement).map(|silence| silence.length).max().unwrap_or_default()
+    }
+
+    /// A part that was silent when its machine was last heard is taken to be so still.
+    fn silences<'a>(&'a self, placement: &'a [Machine]) -> impl Iterator<Item = Silence<'a>> {
+        placement.iter().flat_map(|machine| {
+            let unheard = self.unheard_for(machine);
+            let parts = self.last_heartbeat(machine).into_iter().flat_map(|heartbeat| &heartbeat.silences);
+            let parts = parts.map(move |(part, length)| (Some(part), *length + unheard));
+            parts.chain([(None, unheard)]).map(move |(part, length)| Silence { machine, part, length })
+        })
+    }
+
+    /// How long ago a machine's last heartbeat came.
+    pub fn unheard_for(&self, machine: &Machine) -> Duration {
+        self.now.saturating_sub(self.heartbeats.get(machine).map_or(self.started, |&(heard, _)| heard))
+    }
+
+    /// A machine's last heartbeat, however old.
+    pub fn last_heartbeat(&self, machine: &Machine) -> Option<&Heartbeat> {
+        self.heartbeats.get(machine).map(|(_, heartbeat)| heartbeat)
+    }
+
+    /// A machine's last heartbeat, unless it has fallen silent since.
+    pub fn get(&self, machine: &Machine) -> Option<&Heartbeat> {
+        self.last_heartbeat(machine).filter(|_| self.unheard_for(machine) < SILENCE)
+    }
+
+    /// Every machine that has not fallen silent, by name.
+    pub fn present(&self) -> impl Iterator<Item = (&Machine, &Heartbeat)> {
+        let present = self.heartbeats.iter().filter(|(_, (heard, _))| self.now < *heard + SILENCE);
+        present.map(|(machine, (_, heartbeat))| (machine, heartbeat))
+    }
+
+    /// Every machine that was ever heard.
+    pub fn known(&self) -> impl Iterator<Item = &Machine> {
+        self.heartbeats.keys()
+    }
+
+    /// Whom to blame for the silences that have lasted for `at_least`, with the likeliest root first.
+    ///
+    /// A machine or node that is silent also silences its connections, and may take etcd or the coordinator with it.
+    /// So those are blamed only for the time since all machines and nodes have been heard again.
+    pub fn diagnose(&self, spec: &RunSpec, placement: &[Machine], at_least: Duration) -> Vec<Stall> {
+        let with_nodes = |stall: Stall, machines: &[&Machine]| {
+            let nodes = machines.iter().flat_map(|machine| spec.nodes_on(placement, machine));
+            stall.blaming(machines.iter().copied()).naming(nodes.copied())
+        };
+        let (mut stalls, mut cuts) = (Vec::new(), BTreeMap::new());
+        let (mut silent, mut without_etcd, mut without_coordinator) = (Vec::new(), Vec::new(), Vec::new());
+        for Silence { machine, part, length } in self.silences(placement) {
+            let is_echo =
+                matches!(part, Some(Part::Link(..) | Part::Peer(_) | Part::Etcd | Part::Coordinator))
+                    && self.now < self.process_late_at + at_least;
+            let is_hearsay = part.is_some() && self.unheard_for(machine) >= LATE;
+            match part {
+                _ if length < at_least || is_echo || is_hearsay => {}
+                None => silent.push(machine),
+                Some(&Part::Node(node)) => {
+                    let stall = Stall::new(Cause::Process, format!("node {node} on {machine} is silent"));
+                    stalls.push(stall.naming([node]).blaming([machine]));
+                }
+                Some(Part::Disk) => {
+                    let error = self.last_heartbeat(machine).and_then(|it| it.stored.error.as_ref());
+                    let how = error.map_or("hangs".into(), |error| format!("refuses writes: {error}"));
+                    let stall = Stall::new(Cause::Disk, format!("the disk of {machine} {how}"));
+                    stalls.push(with_nodes(stall, &[machine]));
+                }
+                Some(Part::Link(node, address)) => cuts.extend(
+                    spec.host_of(placement, *node)
+                        .map(|host| ((machine, host), format!("node {node} at {address}"))),
+                ),
+                Some(Part::Peer(peer)) => drop(cuts.entry((machine, peer)).or_insert(peer.to_string())),
+                Some(Part::Etcd) => without_etcd.push(machine),
+                Some(Part::Coordinator) => without_coordinator.push(machine),
+            }
+        }
+        let unreachable = match silent[..] {
+            [] => None,
+            [one] => Some(format!("machine {one} is unreachable")),
+            _ => Some(format!("machines {} are unreachable", listed(&silent))),
+        };
+        stalls.extend(unreachable.map(|reason| with_nodes(Stall::new(Cause::Machine, reason), &silent)));
+        stalls.extend(explain_cuts(&cuts).map(|(stall, blamed)| with_nodes(stall, &blamed)));
+        // With no etcd there can be no coordinator. If only a few machines miss either, the fault is theirs.
+        let (missed, deaf, cause) = match without_etcd[..] {
+            [] => ("the coordinator", without_coordinator, Cause::Process),
+            _ => ("etcd", without_etcd, Cause::Etcd),
+        };
+        if 2 * deaf.len() > placement.len() {
+            stalls.push(Stall::new(cause, format!("{missed} does not answer")));
+        } else if !deaf.is_empty() && self.is_calm_for(at_least) {
+            let reason = format!("{missed} cannot be reached from {}", listed(&deaf));
+            stalls.push(Stall::new(Cause::Network, reason).blaming(deaf));
+        }
+        stalls.sort_by_key(|stall| stall.cause);
+        stalls
+    }
+}
+
+/// Blames the machines that are an end of the most cuts. Each cut is a listener and a speaker, and what is not heard.
+fn explain_cuts<'a>(
+    cuts: &BTreeMap<(&'a Machine, &'a Machine), String>,
+) -> Option<(Stall, Vec<&'a Machine>)> {
+    let mut ends = BTreeMap::<&Machine, BTreeSet<&Machine>>::new();
+    for &(listener, speaker) in cuts.keys() {
+        ends.entry(listener).or_default().insert(speaker);
+        ends.entry(speaker).or_default().insert(listener);
+    }
+    let most = ends.values().map(BTreeSet::len).max()?;
+    let (blamed, others): (Vec<_>, Vec<_>) = ends.keys().partition(|&machine| ends[machine].len() == most);
+    let ((listener, _), unheard) = cuts.iter().max_by_key(|((_, speaker), _)| blamed.contains(speaker))?;
+    let between = match others[..] {
+        [] => listed(&blamed),
+        _ => format!("{} and {}", listed(&blamed), listed(&others)),
+    };
+    let reason = format!("the network is cut between {between}: {unheard} cannot be reached from {listener}");
+    Some((Stall::new(Cause::Network, reason), blamed))
+}

@@ -1,0 +1,424 @@
+//! What the user is told: each saved epoch once and in order, each stall in time, and no epoch inside a stall.
+//!
+//! The monitor runs in the submitter, and hears every agent directly. It decides nothing about the run.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use stratum_base::timeouts::{FIRST_ELECTION, LATE, SILENCE};
+
+use crate::{
+    Cause, Epoch, FailureDetector, GenerationId, Goal, Heartbeat, Ledger, Machine, NodesState, Part, Phase,
+    Record, RunSpec, RunState, Stall, Time, listed,
+};
+
+const NEW_ETCD: &str = "If its machines come back with their disks, the run goes on by itself. If most of them or their \
+    disks are gone for good, end this command and run `stratum train --new-etcd`, which loses no saved epoch";
+
+/// Something to tell the user.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Event {
+    /// An epoch is saved.
+    Saved(Record),
+    /// Training has stopped, or there is more to say of why.
+    Stalled(Stall),
+    /// Training goes on after this epoch.
+    Resumed(Epoch),
+    /// A machine has restored its bad or missing copy of this epoch.
+    Repaired(Epoch, Machine),
+    /// The goal is reached, and this is the last record.
+    Finished(Record),
+    /// The run cannot go on.
+    Failed(Stall),
+}
+
+/// How much the user has been told.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Told {
+    /// Whether anything was.
+    pub anything: bool,
+    /// The last saved epoch.
+    pub epoch: Epoch,
+    /// Whether the last word was of a stall.
+    pub stalled: bool,
+}
+
+/// Follows one assignment.
+#[derive(Debug)]
+pub struct Monitor {
+    spec: RunSpec,
+    born: Time,
+    detector: FailureDetector,
+    ledger: Ledger,
+    /// The record that each machine was last found to lack, and the one that it has next.
+    gaps: BTreeMap<Machine, (Epoch, Record)>,
+    /// The newest word of any coordinator.
+    run: Option<Arc<RunState>>,
+    placement: Vec<Machine>,
+    saved: Epoch,
+    /// Until then etcd and the coordinator are not missed, unless they have been heard.
+    starting_until: Time,
+    /// Failures and repairs that have been heard of, and not yet told.
+    failures: Vec<Stall>,
+    repairs: Vec<Event>,
+    /// The generation that was last seen to run, and when another was first heard of.
+    running: Option<GenerationId>,
+    restarting_since: Option<Time>,
+    told: Told,
+    /// The last that was told of the present stall, the advice in it, and the epoch that was saved by then.
+    stall: Option<(Stall, String, Epoch)>,
+    has_rolled_back: bool,
+    ended: bool,
+}
+
+impl Monitor {
+    /// Follows `spec`, for a user who has been `told` so much, with the records that an earlier monitor had.
+    pub fn new(now: Time, spec: RunSpec, told: Told, ledger: Ledger) -> Self {
+        let (gaps, failures, repairs, run, running, restarting_since, stall) = Default::default();
+        Self {
+            placement: spec.machines.clone(),
+            spec,
+            born: now,
+            detector: FailureDetector::new(now),
+            ledger,
+            gaps,
+            run,
+            saved: 0,
+            starting_until: now,
+            failures,
+            repairs,
+            running,
+            restarting_since,
+            told,
+            stall,
+            has_rolled_back: false,
+            ended: false,
+        }
+    }
+
+    /// etcd has only just been founded, so it and the coordinator get time to start.
+    pub fn await_first_election(&mut self) {
+        self.starting_until = self.born + FIRST_ELECTION;
+    }
+
+    /// Takes in where the nodes last were, for as long as no coordinator says.
+    pub fn recall_placement(&mut self, placement: Vec<Machine>) {
+        self.placement = placement;
+    }
+
+    /// Takes in an agent's heartbeat.
+    pub fn hear(&mut self, now: Time, machine: &Machine, mut heartbeat: Heartbeat) {
+        self.ledger.extend(&heartbeat.records);
+        if heartbeat.assignment != self.spec.id {
+            (heartbeat.run, heartbeat.failures, heartbeat.silences) = Default::default();
+        }
+        if let Some(run) = &heartbeat.run {
+            let is_fresh = heartbeat.silence_of(&Part::Coordinator).is_zero();
+            self.hear_coordinator(run, is_fresh);
+        } else if now < self.starting_until {
+            heartbeat.silences.retain(|(part, _)| !matches!(part, Part::Etcd | Part::Coordinator));
+        }
+        let before = self.detector.last_heartbeat(machine);
+        let is_same_agent =
+            before.is_none_or(|before| before.incarnation.agent == heartbeat.incarnation.agent);
+        if !is_same_agent && self.placement.contains(machine) {
+            let stall = Stall::new(Cause::Machine, format!("machine {machine} restarted")).blaming([machine]);
+            self.failures.push(stall.naming(self.spec.nodes_on(&self.placement, machine).iter().copied()));
+        }
+        // What a machine lists when it is first heard is old news.
+        let repairs_of =
+            |heartbeat: &Heartbeat| heartbeat.stored.repaired.last().map_or(0, |&(count, _)| count);
+        let known = before.unwrap_or(&heartbeat);
+        let (failures, repairs) =
+            if is_same_agent { (known.incarnation.failures, repairs_of(known)) } else { (0, 0) };
+        let failures = heartbeat.failures.iter().filter(|failure| failure.serial > failures);
+        self.failures.extend(failures.map(|failure| failure.stall.clone()));
+        let repairs = heartbeat.stored.repaired.iter().filter(|&&(count, _)| count > repairs);
+        self.repairs.extend(repairs.map(|&(_, epoch)| Event::Repaired(epoch, machine.clone())));
+        self.detector.hear(now, machine, heartbeat);
+    }
+
+    fn hear_coordinator(&mut self, run: &Arc<RunState>, is_fresh: bool) {
+        self.saved = self.saved.max(run.saved.unwrap_or(0));
+        if let Some(newest) = self.run.as_ref().filter(|newest| newest.version() >= run.version()) {
+            // After a blackout the numbers may start lower again. No machine then remembers the last coordinator.
+            let remembers = |(_, it): (_, &Heartbeat)| it.run.as_ref().is_some_and(|it| it.coordinator == newest.coordinator);
+            if !is_fresh || run.coordinator == newest.coordinator || self.detector.present().any(remembers) {
+                return;
+            }
+        }
+        if let Some(before) = self.run.replace(run.clone()) {
+            let lost = before.coordinator.as_ref().filter(|_| before.coordinator != run.coordinator);
+            if let Some((host, _)) = lost.filter(|_| !self.told.stalled) {
+                let reason = format!("the coordinator on {host} was lost, and another has taken over");
+                self.failures.push(Stall::new(Cause::Process, reason).blaming([host]));
+            }
+            let fault = run.fault.as_ref().filter(|_| run.fault != before.fault);
+            self.failures.extend(fault.map(|(_, stall)| stall.clone()));
+        }
+        self.placement.clone_from(&run.placement);
+    }
+
+    /// What there is to tell now. Call it several times a second.
+    pub fn poll(&mut self, now: Time) -> Vec<Event> {
+        self.detector.observe(now, &self.placement);
+        let mut events = std::mem::take(&mut self.repairs);
+        let phase = self.run.as_ref().map_or(Phase::Waiting, |run| run.phase);
+        if self.ended {
+            return events;
+        }
+        if !self.told.stalled {
+            // After a restart the log catches up to where the run resumes, and no further until that is told.
+            let limit = match phase {
+                _ if self.is_resumed() || self.spec.goal == Goal::Rest => self.saved,
+                Phase::Running { base, .. } => base.min(self.saved),
+                Phase::Finishing | Phase::Finished if self.running.is_none() => 0,
+                _ => self.saved,
+            };
+            self.tell_epochs(limit, &mut events);
+        }
+        match phase {
+            _ if self.spec.goal == Goal::Rest => {}
+            Phase::Failed => {
+                self.ended = true;
+                events.extend(self.run.as_ref().and_then(|run| run.obstacle.clone()).map(Event::Failed));
+            }
+            Phase::Finished => {
+                self.tell_resumed(self.running, &mut events);
+                self.tell_epochs(self.saved, &mut events);
+                let last = self.ledger.get(self.saved).filter(|_| self.told.epoch >= self.saved);
+                self.ended = last.is_some();
+                events.extend(last.cloned().map(Event::Finished));
+            }
+            _ => {
+                self.tell_stall(now, &mut events);
+                if self.may_resume() {
+                    self.tell_resumed(self.run.as_ref().map(|run| run.generation), &mut events);
+                    self.tell_epochs(self.saved, &mut events);
+                }
+            }
+        }
+        self.ledger.forget(Ledger::RECENT, self.told.epoch);
+        events
+    }
+
+    /// Whether the user knows that the present generation runs.
+    fn is_resumed(&self) -> bool {
+        self.running.is_some() && self.running == self.run.as_ref().map(|run| run.generation)
+    }
+
+    fn tell_epochs(&mut self, limit: Epoch, events: &mut Vec<Event>) {
+        for record in self.ledger.since(self.told.epoch + 1).iter().take_while(|record| record.epoch <= limit)
+        {
+            self.told.epoch = record.epoch;
+            self.detector.forget_silences();
+            events.push(Event::Saved(record.clone()));
+        }
+    }
+
+    /// Reports a stall that has begun, and within one, whatever is new. Each report names all who hold the run up.
+    fn tell_stall(&mut self, now: Time, events: &mut Vec<Event>) {
+        let is_restarting = self.running.is_some()
+            && !self.is_resumed()
+            && self.run.as_ref().is_some_and(|run| run.phase != Phase::Finishing);
+        self.restarting_since = is_restarting.then(|| self.restarting_since.unwrap_or(now));
+        let obstacle = self.run.as_ref().and_then(|run| run.obstacle.clone());
+        let lasting = self.lasting_causes().into_iter().chain(obstacle.clone());
+        let way_out = self.advice(now);
+        let advice = way_out.clone() + obstacle.as_ref().map_or("", |obstacle| &obstacle.reason);
+        let is_due = match (&self.stall, Stall::merge(lasting.collect())) {
+            _ if !self.failures.is_empty() => true,
+            (None, lasting) => {
+                lasting.is_some()
+                    || self.detector.is_stalled()
+                    || self.restarting_since.is_some_and(|since| now >= since + SILENCE)
+            }
+            (Some((told, advised, _)), Some(lasting)) => {
+                lasting.adds_to(told) || (!advice.is_empty() && advice != *advised)
+            }
+            (Some(_), None) => false,
+        };
+        if !is_due {
+            return;
+        }
+        let mut causes = std::mem::take(&mut self.failures);
+        causes.dedup();
+        causes.extend(self.causes(LATE).into_iter().chain(obstacle));
+        let mut stall = Stall::merge(causes).unwrap_or_else(|| match is_restarting {
+            true => Stall::new(Cause::Process, "the nodes are being started again"),
+            false => {
+                Stall::new(Cause::Network, "heartbeats keep failing, now of one machine and now of another")
+            }
+        });
+        if stall.cause == Cause::Diverged {
+            stall = stall.adding("A bad machine can cause that, so the epoch is tried once more");
+        }
+        if !way_out.is_empty() {
+            stall = stall.adding(&way_out);
+        }
+        // A node that keeps failing in the same way is told of once.
+        if self.stall.as_ref().is_none_or(|(told, ..)| *told != stall) {
+            events.push(Event::Stalled(stall.clone()));
+        }
+        (self.told.stalled, self.stall) = (true, Some((stall, advice, self.saved)));
+    }
+
+    /// What has been silent for long enough to stall the run by itself.
+    fn lasting_causes(&self) -> Vec<Stall> {
+        self.causes(SILENCE)
+    }
+
+    fn causes(&self, at_least: Duration) -> Vec<Stall> {
+        let mut causes = self.detector.diagnose(&self.spec, &self.placement, at_least);
+        let members = || self.detector.present().filter_map(|(machine, it)| Some((machine, it.etcd_member?)));
+        let dead: Vec<_> =
+            members().filter(|(_, is_running)| !is_running).map(|(machine, _)| machine).collect();
+        if 2 * dead.len() > members().count() && dead.len() >= members().count().min(2) {
+            causes.retain(|stall| stall.cause != Cause::Etcd);
+            let reason = format!("etcd has lost its members on {}", listed(&dead));
+            causes.push(Stall::new(Cause::Etcd, reason).blaming(dead));
+        }
+        let host = self.run.as_ref().and_then(|run| run.coordinator.as_ref()).map(|(host, _)| host);
+        for stall in causes.iter_mut().filter(|it| it.cause == Cause::Process && it.machines.is_empty()) {
+            *stall = stall.clone().blaming(host);
+        }
+        causes
+    }
+
+    /// What the user can do about a stall that has outlasted `replace_after_seconds`, or nothing.
+    fn advice(&self, now: Time) -> String {
+        let patience = SILENCE + self.spec.patience(&self.ledger);
+        let mut silences =
+            self.detector.present().map(|(_, heartbeat)| heartbeat.silence_of(&Part::Etcd)).peekable();
+        if silences.peek().is_some()
+            && silences.all(|length| length >= patience)
+            && now >= self.born + patience
+        {
+            let way_out =
+                if self.spec.site_etcd { "The run goes on when it is back, even empty" } else { NEW_ETCD };
+            return format!("etcd has no quorum. {way_out}");
+        }
+        let overdue = self.overdue();
+        let is_up = |machine: &&Machine| self.detector.get(machine).is_some();
+        let (with_bad_disks, gone): (Vec<_>, Vec<_>) = overdue.iter().partition(is_up);
+        let ways = [
+            (!gone.is_empty()).then(|| format!("bring {} back", listed(gone))),
+            (!with_bad_disks.is_empty())
+                .then(|| format!("mend or free the disk of {}", listed(with_bad_disks))),
+        ];
+        match overdue {
+            [] => String::new(),
+            _ => format!(
+                "There is no spare: {}, or start `stratum agent` on another machine",
+                listed(ways.iter().flatten())
+            ),
+        }
+    }
+
+    /// The machines that the coordinator would replace if it had a spare. It says so only while etcd answers it.
+    pub fn overdue(&self) -> &[Machine] {
+        let is_led = |(_, it): (_, &Heartbeat)| {
+            it.run.is_some()
+                && it
+                    .silences
+                    .iter()
+                    .all(|(part, length)| *length < LATE || !matches!(part, Part::Etcd | Part::Coordinator))
+        };
+        self.run.as_ref().filter(|_| self.detector.present().any(is_led)).map_or(&[], |run| &run.overdue)
+    }
+
+    /// Whether every node runs and nothing is late. An epoch that was saved meanwhile shows as much.
+    fn may_resume(&self) -> bool {
+        let Some(run) = self.run.as_ref().filter(|run| matches!(run.phase, Phase::Running { .. })) else {
+            return false;
+        };
+        let is_running = |machine| {
+            self.detector.get(machine).is_some_and(|it| {
+                it.generation() == run.generation
+                    && matches!(it.nodes, NodesState::Running | NodesState::Done)
+            })
+        };
+        let has_saved = self.stall.as_ref().is_some_and(|&(_, _, saved)| self.saved > saved);
+        let tolerated = if has_saved || !self.told.stalled { SILENCE } else { LATE };
+        self.placement.iter().all(is_running)
+            && self.detector.longest_silence(&self.placement) < tolerated
+            && self.lasting_causes().is_empty()
+    }
+
+    fn tell_resumed(&mut self, generation: Option<GenerationId>, events: &mut Vec<Event>) {
+        let mut epoch = self.told.epoch;
+        let rollback =
+            self.run.as_ref().and_then(|run| run.rollback.as_ref()).filter(|_| !self.has_rolled_back);
+        if let Some(rollback) = rollback.filter(|it| (it.base + 1..=it.lost).contains(&epoch)) {
+            let (lost, base) = (rollback.lost, rollback.base);
+            let reason =
+                format!("no good copy of epoch {lost} is left, so the run goes back to epoch {base}");
+            events.push(Event::Stalled(Stall::new(Cause::Corrupt, reason)));
+            (epoch, self.told.stalled, self.has_rolled_back) = (base, true, true);
+        }
+        let generation = Some(generation.unwrap_or(0));
+        if self.told.stalled || (self.told.anything && self.running != generation) {
+            events.push(Event::Resumed(epoch));
+            self.detector.forget_silences();
+        }
+        (self.told.anything, self.told.stalled, self.running, self.stall) = (true, false, generation, None);
+    }
+
+    /// The machines that have forgotten or lost the next records. Someone must [`recall`](Self::recall) those.
+    pub fn sources_of_records(&self) -> impl Iterator<Item = &Machine> {
+        let is_ahead =
+            |it: &Heartbeat| it.records.last().is_some_and(|last| last.epoch > self.ledger.next_epoch());
+        self.detector.present().filter(move |(_, heartbeat)| is_ahead(heartbeat)).map(|(machine, _)| machine)
+    }
+
+    /// Takes in the records from epoch `from` on, as they were read from a machine's disk.
+    ///
+    /// One that has rotted on every machine is passed over, and its epoch is never told of.
+    pub fn recall(&mut self, machine: &Machine, from: Epoch, records: &[Record]) {
+        self.ledger.extend(records);
+        let next = self.ledger.next_epoch();
+        let Some(after) = records.iter().find(|record| from <= next && record.epoch > next) else { return };
+        self.gaps.insert(machine.clone(), (next, after.clone()));
+        let after = |machine| self.gaps.get(machine).filter(|(gap, _)| *gap == next).map(|(_, after)| after);
+        let all_here = self.placement.iter().all(|machine| self.detector.get(machine).is_some());
+        let afters: Option<Vec<_>> = self.sources_of_records().map(after).collect();
+        let first =
+            afters.into_iter().flatten().min_by_key(|after| after.epoch).filter(|_| all_here).cloned();
+        self.ledger.adopt(next, first.as_slice());
+    }
+
+    /// The records that it remembers.
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// How much the user has been told.
+    pub fn told(&self) -> Told {
+        self.told
+    }
+
+    /// The machine in each slot, as last heard.
+    pub fn placement(&self) -> &[Machine] {
+        &self.placement
+    }
+
+    /// Whether the coordinator has said that the run is over, and the last epoch's record has come.
+    pub fn is_over(&self) -> bool {
+        self.run.as_ref().is_some_and(|run| match run.phase {
+            Phase::Finished => run.saved < Some(self.ledger.next_epoch()),
+            phase => phase == Phase::Failed,
+        })
+    }
+
+    /// How a run stands by one heartbeat from each agent that answers: its phase, and what holds it up.
+    pub fn snapshot(spec: RunSpec, heartbeats: BTreeMap<Machine, Heartbeat>) -> (Phase, Option<Stall>) {
+        let mut monitor = Self::new(Time::ZERO, spec, Told::default(), Ledger::default());
+        heartbeats.into_iter().for_each(|(machine, heartbeat)| monitor.hear(SILENCE, &machine, heartbeat));
+        monitor.detector.observe(SILENCE, &monitor.placement);
+        let (phase, obstacle) =
+            monitor.run.as_ref().map_or((Phase::Waiting, None), |it| (it.phase, it.obstacle.clone()));
+        let silences = if phase == Phase::Failed { Vec::new() } else { monitor.lasting_causes() };
+        (phase, Stall::merge(silences.into_iter().chain(obstacle).collect()))
+    }
+}

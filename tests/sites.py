@@ -32,8 +32,10 @@ class Site:
         self.agents[name].finish()
         shutil.rmtree(self.lab.folder / name)
 
-    def await_need(self, cause: str = "needs_machine") -> None:
-        def is_told():
-            return cause in [stall["cause"] for stall in self.run.events("stalled")]
+    def await_need(self, words: str = "There is no spare") -> dict:
+        """The first stall that gives this advice."""
 
-        self.underway.wait_for("the call for a machine", is_told)
+        def told():
+            return [stall for stall in self.run.events("stalled") if words in stall["reason"]]
+
+        return self.underway.wait_for("the advice", told)[0]

@@ -104,16 +104,16 @@ def test_machines_that_are_gone_for_good_leave_no_threads_behind(lab):
         pids += [pid for name in "abc" for pid in site.underway.pids("agent", machine=name)]
         names = (path for pid in pids for path in Path(f"/proc/{pid}/task").glob("*/comm"))
         with contextlib.suppress(OSError):  # A thread has just ended.
-            return sum(path.read_text() == "post\n" for path in names)
+            return sum(path.read_text() == "sender\n" for path in names)
         return threads_that_send()
 
-    before, spares = threads_that_send(), [f"spare{number}" for number in range(6)]
+    # The coordinator and `train` write to each machine, and each machine to those two.
+    before, spares = 4 * 3, [f"spare{number}" for number in range(6)]
     site.agents |= {name: site.join(name, site.address) for name in spares}
-    wait_until("the spares", lambda: threads_that_send() >= before + 5 * len(spares))
+    wait_until("the spares", lambda: threads_that_send() >= before + 2 * len(spares))
     for name in spares:
         site.destroy(name)
-    # Each of the five processes calls the lost in turn, and two turns may overlap.
-    wait_until("the threads to end", lambda: threads_that_send() <= before + 5 * 2)
+    wait_until("the threads to end", lambda: threads_that_send() <= before)
     site.underway.save_more()
     assert not site.run.events("stalled")
 
@@ -173,21 +173,24 @@ def test_a_run_that_shrank_grows_back_when_it_is_restarted(lab):
     site.underway.conclude()
 
 
-def test_with_most_machines_gone_the_run_goes_on_only_by_the_users_leave(lab):
+def test_with_most_of_etcd_gone_the_run_goes_on_only_by_the_command_that_it_gives(lab):
     site = Site(lab, copies=3, replace_after_seconds=4)
     site.destroy("a")
     site.destroy("b")
-    site.await_need("needs_majority")
+    stall = site.await_need("`stratum train --new-etcd`")
+    assert stall["machines"] == ["a", "b"] and "--redo-lost-epochs" not in stall["reason"]
     site.agents |= {name: site.join(name, site.address) for name in "de"}
     before = len(site.run.events("resumed"))
-    # Time enough for two replacements, and for the 6 s that a new coordinator waits.
+    # Time enough for two replacements.
     time.sleep(25)
     assert len(site.run.events("resumed")) == before
 
     site.underway.train.terminate()
     site.underway.train.finish(code=1)
-    site.underway = Underway(lab, site.underway.job, "--redo-lost-epochs")
+    saved = site.run.latest_epoch()
+    site.underway = Underway(lab, site.underway.job, "--new-etcd")
     site.underway.save_more()
+    assert site.run.events("resumed")[before]["epoch"] == saved
     site.underway.conclude()
 
 

@@ -171,6 +171,25 @@ def test_silence_counts_after_the_healing_too(tmp_path):
     assert "no silent stall" in breaches_of(tmp_path, [saved(2, 14)], blip)
 
 
+@pytest.mark.parametrize(
+    ("later", "is_a_pause"),
+    [
+        pytest.param([saved(2, 22, seconds=19)], True, id="as promised"),
+        pytest.param([saved(2, 22, seconds=1)], False, id="begun again"),
+        pytest.param([saved(2, 25, seconds=22)], False, id="slow to go on"),
+        pytest.param(
+            [saved(2, 22, seconds=19), {"time": 23, "event": "node_started"}],
+            False,
+            id="a node restarted",
+        ),
+    ],
+)
+def test_a_pause_must_cost_only_its_length(tmp_path, later, is_a_pause):
+    usual = [saved(epoch, 30 + epoch, seconds=0.5) for epoch in (3, 4)]
+    found = breaches_of(tmp_path, [STALL, RESUME, *later, *usual], FREEZE)
+    assert ("a pause costs only its length" not in found) == is_a_pause
+
+
 def committed(epoch: int, time: float, *machines: str) -> list[dict]:
     line = [epoch, hash(time), machines[:2]]
     return [{"time": time, "note": "ledger", "machine": name, "lines": [line]} for name in machines]

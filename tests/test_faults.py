@@ -79,6 +79,24 @@ def test_what_is_frozen_is_reported_and_replaced(underway, fields):
     underway.conclude()
 
 
+@pytest.mark.parametrize("fields", [{"node": 1}, {"machine": "m0"}, {"role": "etcd"}])
+def test_what_thaws_in_time_goes_on_from_where_it_was(underway, fields):
+    before, frozen, nodes = (
+        len(underway.run.events()),
+        underway.pids(**fields),
+        underway.pids("node"),
+    )
+    underway.send(frozen, signal.SIGSTOP)
+    underway.wait_for("the stall", lambda: underway.run.events("stalled"))
+    underway.send(frozen, signal.SIGCONT)
+    underway.await_recovery(before)
+    underway.save_more(6)
+    assert underway.pids("node") == nodes
+    # An epoch's seconds are counted afresh when its nodes start again.
+    assert max(event["seconds"] for event in underway.run.events("epoch_saved")) > 3
+    underway.conclude()
+
+
 def test_an_etcd_member_rejoins_without_a_stall(underway):
     for machine in ["m0", "m1", "m2"]:
         killed = underway.pids("etcd", machine=machine)
@@ -179,6 +197,8 @@ def test_a_copy_that_rots_during_training_is_restored(underway):
             return False
 
     underway.wait_for("the repair", restored)
+    [told] = underway.wait_for("word of it", lambda: underway.run.events("copy_repaired"))
+    assert (told["epoch"], told["machine"]) == (0, rotten.parents[2].name)
     assert not underway.run.events("stalled")
     underway.conclude()
 

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from statistics import median
 
-from . import growth, ledgers, results, stalls
+from . import growth, ledgers, pauses, results, stalls
 from .record import Record
 
 PROMISES: dict[str, Callable[[Record], Iterator[str]]] = {
@@ -31,6 +31,7 @@ PROMISES: dict[str, Callable[[Record], Iterator[str]]] = {
     "no healthy node blamed": stalls.blames_rightly,
     "no silent stall": stalls.never_silent,
     "no false stall": stalls.never_false,
+    "a pause costs only its length": pauses.cost_only_their_length,
     "no growth": growth.none,
 }
 

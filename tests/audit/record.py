@@ -15,7 +15,8 @@ run on real machines.
 | `recovered` | `ok`: whether new epochs came in time, once all faults were healed |
 | `replanned` | none: a machine was kept away, with no spare, until the others trained without it |
 | `split` | `sides`: two lists of machines that cannot hear each other, until the next `healed` |
-| `leave` | the user let the run go back, having had its `last_word`; a disk still held `floor` |
+| `leave` | the user gave the `flag` that the `last_word` asked for; a disk still held `floor` |
+| `new_etcd` | the user founded a new etcd, having had the run's `last_word` |
 | `ledger` | `machine`, and the `lines` new on its disk: epoch, checksum and holders |
 | `train` | `running` |
 | `seen` | `event`: a line of the log, when it first could be read |

@@ -147,7 +147,13 @@ def carries_on(record: Record) -> Iterator[str]:
             yield f"the run failed: {event.get('reason')}"
     for note in record.notes["leave"]:
         word = note["last_word"]
-        if word["event"] == "resumed" or "--redo-lost-epochs" not in word["reason"]:
+        if (
+            word["event"] == "resumed"
+            or note.get("flag", "--redo-lost-epochs") not in word["reason"]
+        ):
             yield f"at {note['time']:.1f}, it neither went on nor asked for leave: {word}"
+    for note in record.notes["new_etcd"]:
+        if "--new-etcd" not in note["last_word"].get("reason", ""):
+            yield f"at {note['time']:.1f}, it had not asked for a new etcd: {note['last_word']}"
     if not record.events("finished"):
         yield "the run did not finish"

@@ -27,7 +27,7 @@ RESTARTED = ("kill_node", "kill_agent")
 HINDERING = ("corrupt_frames", "cut_link", "firewall_", "full_disk", "hung_disk")
 #: What must be in the name of a fault for a stall to have this cause. The desk has the dataset.
 GROUNDS = {
-    "disk": ("full_disk", "hung_disk"),
+    "disk": ("full_disk", "hung_disk", "slow_disks"),
     "corrupt": ("corrupt",),
     "dataset": (),
     "diverged": (),

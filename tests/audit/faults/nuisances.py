@@ -1,4 +1,4 @@
-"""Troubles that must raise no stall."""
+"""Troubles that must cost no work, and but for the most extreme must raise no stall."""
 
 import contextlib
 import os
@@ -26,8 +26,11 @@ def slow_disk(strike):
 
 @fault(alone=True)
 def slow_disks(strike):
-    """Every disk blocks for seconds at a time, each at its own pace, so that one is always busy."""
-    strike.announce("never", *strike.bed.machines, slows=True)
+    """Every disk blocks for seconds at a time, each at its own pace, so that one is always busy.
+
+    Slowness this extreme may be reported. It is a pause like any other, and must redo no work.
+    """
+    strike.announce("may", *strike.bed.machines, slows=True)
     with contextlib.ExitStack() as pulses:
         for machine in strike.bed.machines:
             pulses.enter_context(pulsing(machine.disk.blocked, strike.random.uniform(3, 5), 0.3))

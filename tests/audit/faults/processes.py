@@ -5,8 +5,10 @@ import signal
 
 import psutil
 
+from .. import advice
 from ..machines import ETCD_FILES, send
 from ..strike import NoTarget, Strike, frozen
+from ..testbed import wait_for
 from .kinds import fault
 
 
@@ -89,12 +91,20 @@ def freeze_etcd_quorum(strike):
 
 @fault(alone=True, kills_elders=True)
 def erase_etcd(strike):
+    """Nothing is saved until the user founds a new etcd, and that gives no leave to go back."""
     members = _etcd(strike, len(strike.bed.machines))
     with frozen(members):
         for machine in strike.bed.machines:
             for path in machine.etcd_files() + machine.disk.files(ETCD_FILES):
                 shutil.rmtree(path.parents[2], ignore_errors=True)
         send(members, signal.SIGKILL)
+    bed = strike.bed
+    wait_for(
+        lambda: advice.NEW_ETCD in advice.last_word(bed).get("reason", ""),
+        advice.OUTWAITED_SECONDS,
+    )
+    bed.notebook.write("new_etcd", last_word=advice.last_word(bed))
+    advice.train_again(bed, advice.NEW_ETCD)
     yield
 
 

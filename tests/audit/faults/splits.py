@@ -4,15 +4,13 @@ import contextlib
 import time
 from collections.abc import Iterator
 
-from .. import copies
+from .. import advice, copies
+from ..advice import OUTWAITED_SECONDS
 from ..machines import Machine
 from ..stalls import REPORT_SECONDS
 from ..strike import Strike, destroyed
-from ..testbed import wait_for
 from .kinds import fault
 
-#: Well beyond the longest that a run waits for machines: four times `replace_after_seconds`.
-OUTWAITED_SECONDS = 120
 #: Time for a spare to take over, and to save some epochs.
 REPLACED_SECONDS = 35
 
@@ -105,15 +103,15 @@ def _give_leave_if_needed(strike: Strike) -> None:
     """The run may go on by itself. If it does not, the user does as the documents say."""
     bed, before = strike.bed, strike.bed.saved_epoch()
     held = copies.epochs_held(bed.machines)
-    wait_for(lambda: bed.saved_epoch() > before or bed.desk.main.poll(), OUTWAITED_SECONDS)
-    if bed.saved_epoch() == before:
-        word, floor = (
-            bed.latest("stalled", "resumed", "failed"),
-            max({0} | held & {*range(before + 1)}),
-        )
-        bed.notebook.write("leave", last_word=word, floor=floor)
-        bed.crash(bed.desk)
-        bed.start(bed.desk, "--redo-lost-epochs")
+    floor = max({0} | held & {*range(before + 1)})
+    # A new etcd comes first, and is enough unless the latest epoch went with the lost machines.
+    for flag in (advice.NEW_ETCD, advice.REDO):
+        if not advice.is_stuck(bed, before):
+            return
+        word = advice.last_word(bed)
+        if flag == advice.REDO or flag in word.get("reason", ""):
+            bed.notebook.write("leave", last_word=word, floor=floor, flag=flag)
+            advice.train_again(bed, flag)
 
 
 @fault(alone=True, aimed=True)

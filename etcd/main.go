@@ -9,7 +9,7 @@ import (
 )
 
 func main() {
-	// A member keeps its files in memory, and would take two of 64 MB from the start.
+	// A run writes little, and a member would take two files of 64 MB from the start.
 	wal.SegmentSizeBytes = 1 << 20
 	go insist()
 	etcdmain.Main(os.Args)

@@ -12,8 +12,8 @@ const (
 	tcpRtoMaxMs           = 44
 )
 
-// insist has every connection send a lost packet again without waiting longer and longer, as Stratum's own links
-// do (crates/wire/src/pacing.rs). etcd has no hook for its sockets, so they are looked for once a second.
+// insist has every connection send a lost packet again without waiting longer and longer, as Stratum's own connections
+// do. etcd has no hook for its sockets, so they are looked for once a second.
 func insist() {
 	for range time.Tick(time.Second) {
 		open, _ := os.ReadDir("/proc/self/fd")

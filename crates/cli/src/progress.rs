@@ -12,7 +12,7 @@ use stratum_cluster::submit::{News, User};
 use stratum_job::TrainingSpec;
 use stratum_planner::{Forecast, duration};
 use stratum_protocol::monitor::Event;
-use stratum_protocol::{Ledger, Record, Scores, listed};
+use stratum_protocol::{CommitLog, Record, Scores, listed};
 
 use crate::output::print;
 
@@ -103,10 +103,10 @@ impl Progress {
     }
 
     /// Prints the result: the last epoch's, and the best one's if that is another.
-    pub fn finish(self, ledger: &Ledger) {
+    pub fn finish(self, commit_log: &CommitLog) {
         self.bar.finish_and_clear();
-        let Some(last) = ledger.latest() else { return };
-        let best = last.best_epoch().filter(|&best| best != last.epoch).and_then(|best| ledger.get(best));
+        let Some(last) = commit_log.latest() else { return };
+        let best = last.best_epoch().filter(|&best| best != last.epoch).and_then(|best| commit_log.get(best));
         let best = best.map_or(String::new(), |best| format!("best by validation loss: {}", summary(best)));
         // The terminal may be gone by now, and the run has finished all the same.
         let _ = print(format_args!("finished at {}\n{best}", summary(last)));

@@ -189,12 +189,12 @@ mod lost_history;
 #[cfg(test)]
 mod tests {
     use stratum_protocol::store::{Checksum, Manifest, shard_path};
-    use stratum_protocol::{Facts, Ledger};
+    use stratum_protocol::{CommitLog, Facts};
 
     use super::*;
 
     #[test]
-    fn a_long_ledger_is_read_in_pieces_from_any_epoch_and_mended_with_nothing_lost_but_its_damage()
+    fn a_long_commit_log_is_read_in_pieces_from_any_epoch_and_mended_with_nothing_lost_but_its_damage()
     -> io::Result<()> {
         let folder = tempfile::tempdir()?;
         let store = store_at(folder.path());
@@ -211,8 +211,8 @@ mod tests {
         let records: Vec<_> = records.take(3000).collect();
         store.record(&records)?;
         let found = store.survey(0);
-        assert!(found.ledger_intact && found.ledger.latest() == records.last());
-        assert_eq!(found.ledger.since(1).len() as u64, Ledger::RECENT);
+        assert!(found.commit_log_intact && found.commit_log.latest() == records.last());
+        assert_eq!(found.commit_log.since(1).len() as u64, CommitLog::RECENT);
         for epoch in (0..3000).step_by(37).chain([2999]) {
             let page = store.records_from(epoch as u64)?;
             assert!(page.len() < 1000 && records[epoch..].starts_with(&page));
@@ -267,8 +267,8 @@ mod tests {
             bad.truncate(rng.usize(..4 * good.len()));
             store.0.remove(file).and_then(|()| store.0.write(file, &bad))?;
             let found = store.survey(usize::MAX);
-            assert!(found.ledger.since(0).iter().all(|record| *record == records[record.epoch as usize]));
-            assert_eq!(found.ledger.since(0) == records && found.copies.contains_key(&1), bad == good);
+            assert!(found.commit_log.since(0).iter().all(|record| *record == records[record.epoch as usize]));
+            assert_eq!(found.commit_log.since(0) == records && found.copies.contains_key(&1), bad == good);
             store.0.remove(file).and_then(|()| store.0.write(file, &good))?;
         }
         Ok(())

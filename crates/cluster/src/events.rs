@@ -87,7 +87,7 @@ pub fn scores(scores: stratum_model::Scores) -> Scores {
 
 /// Where a log has got to.
 #[derive(Clone, Debug, Default)]
-pub struct Story {
+pub struct LogState {
     /// For a monitor to go on from.
     pub told: Told,
     /// What has been told of a stall that has not ended.
@@ -100,20 +100,20 @@ pub struct Story {
     bytes: u64,
 }
 
-impl Story {
+impl LogState {
     /// Reads a log. One that is missing is empty.
     pub fn read(path: &Path) -> io::Result<Self> {
-        let (mut story, mut line) = (Self::default(), Vec::new());
+        let (mut state, mut line) = (Self::default(), Vec::new());
         let mut log = match File::open(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(story),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(state),
             file => BufReader::new(file?),
         };
         while log.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {
-            serde_json::from_slice(&line).iter().for_each(|event| story.take(event));
-            story.bytes += line.len() as u64;
+            serde_json::from_slice(&line).iter().for_each(|event| state.take(event));
+            state.bytes += line.len() as u64;
             line.clear();
         }
-        Ok(story)
+        Ok(state)
     }
 
     /// The last epoch in the log, if it has any.
@@ -152,7 +152,7 @@ fn place(event: &Event) -> Option<(Machine, Part)> {
 #[derive(Debug)]
 pub struct Log {
     file: File,
-    story: Story,
+    state: LogState,
     unwritten: Vec<u8>,
     /// Wakes the thread that syncs, so that a slow disk holds up no report.
     syncs: SyncSender<()>,
@@ -161,19 +161,19 @@ pub struct Log {
 impl Log {
     /// Opens a log, and cuts off a last line that a crash left unfinished.
     pub fn open(path: &Path) -> io::Result<Self> {
-        let story = Story::read(path)?;
+        let state = LogState::read(path)?;
         let file = OpenOptions::new().write(true).create(true).truncate(false).open(path)?;
-        file.set_len(story.bytes)?;
+        file.set_len(state.bytes)?;
         let ((syncs, due), synced, folder) =
             (mpsc::sync_channel(1), file.try_clone()?, File::open(path.with_file_name("."))?);
         background("sync", move || {
             folder.sync_all().map(|()| due.iter().for_each(|()| drop(synced.sync_data())))
         });
-        Ok(Self { file, story, unwritten: Vec::new(), syncs })
+        Ok(Self { file, state, unwritten: Vec::new(), syncs })
     }
 
-    pub fn story(&self) -> &Story {
-        &self.story
+    pub fn state(&self) -> &LogState {
+        &self.state
     }
 
     /// Adds an event, unless it announces a process for the second time.
@@ -184,11 +184,11 @@ impl Log {
             #[serde(flatten)]
             event: &'a Event,
         }
-        if place(event).is_none_or(|place| self.story.processes.get(&place) != Some(event)) {
+        if place(event).is_none_or(|place| self.state.processes.get(&place) != Some(event)) {
             let line = Line { time: unix_time().as_secs_f64(), event };
             serde_json::to_writer(&mut self.unwritten, &line).expect("events are plain data");
             self.unwritten.push(b'\n');
-            self.story.take(event);
+            self.state.take(event);
         }
     }
 
@@ -208,9 +208,9 @@ impl Log {
             return Ok(());
         }
         self.file
-            .write_all_at(&self.unwritten, self.story.bytes)
-            .inspect_err(|_| drop(self.file.set_len(self.story.bytes)))?;
-        self.story.bytes += std::mem::take(&mut self.unwritten).len() as u64;
+            .write_all_at(&self.unwritten, self.state.bytes)
+            .inspect_err(|_| drop(self.file.set_len(self.state.bytes)))?;
+        self.state.bytes += std::mem::take(&mut self.unwritten).len() as u64;
         let _ = self.syncs.try_send(());
         Ok(())
     }
@@ -239,13 +239,13 @@ mod tests {
         let mut log = Log::open(&path)?;
         [1, 2].iter().for_each(|&epoch| log.add(&saved(epoch)));
         log.flush()?;
-        log.file.set_len(log.story.bytes - 5)?;
+        log.file.set_len(log.state.bytes - 5)?;
 
         let mut log = Log::open(&path)?;
-        assert_eq!(log.story().saved(), Some(1));
+        assert_eq!(log.state().saved(), Some(1));
         log.add(&saved(2));
         log.flush()?;
-        assert_eq!(Story::read(&path)?.saved(), Some(2));
+        assert_eq!(LogState::read(&path)?.saved(), Some(2));
         assert_eq!(std::fs::read_to_string(&path)?.lines().count(), 2);
         Ok(())
     }

@@ -9,7 +9,7 @@ use stratum_base::{ByteSize, Refused, bad_input, peak_resident_bytes};
 use stratum_job::{ClusterSpec, Job, Precision, TrainingSpec};
 use stratum_model::{Model, Reference, shard};
 use stratum_protocol::store::{Checksum, Manifest, Store};
-use stratum_protocol::{Facts, Ledger, Record};
+use stratum_protocol::{CommitLog, Facts, Record};
 use stratum_supply::Need;
 
 use crate::assignment::training;
@@ -17,8 +17,8 @@ use crate::disk::{self, Folder, store_at};
 use crate::events::{Event, Log, scores};
 use crate::run_folder::{ASSIGNMENT, CREDENTIALS, DATASET, EVENTS, JOB, REFERENCE_MACHINE, RunFolder};
 
-/// Trains `job` from the start in this process, into `dir`, and returns its ledger.
-pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> Result<Ledger> {
+/// Trains `job` from the start in this process, into `dir`, and returns its commit log.
+pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> Result<CommitLog> {
     let dataset = stratum_supply::open(&job.dataset, Need::Everything)?;
     let model = Model::for_job(job, dataset.meta())?;
     check_memory(&model, job.training.precision, dataset.meta().vertices)?;
@@ -37,22 +37,22 @@ pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> 
     [&store.0.0, &folder.path(EVENTS)].into_iter().try_for_each(|earlier| disk::remove(earlier))?;
     disk::create_private(&store.0.0)?;
     let (mut log, training) = (Log::open(&folder.path(EVENTS))?, training(job, false));
-    let (mut ledger, mut facts) = (Ledger::default(), Facts::default());
+    let (mut commit_log, mut facts) = (CommitLog::default(), Facts::default());
     loop {
-        let weights_sha256 = store_epoch(&store, ledger.next_epoch(), &model, &reference)?;
+        let weights_sha256 = store_epoch(&store, commit_log.next_epoch(), &model, &reference)?;
         let holders = vec![REFERENCE_MACHINE.into()];
-        let record = Record::after(ledger.latest(), &training, weights_sha256, holders, facts);
+        let record = Record::after(commit_log.latest(), &training, weights_sha256, holders, facts);
         store.record(std::slice::from_ref(&record))?;
         disk::prune(&store, &record)?;
-        ledger.extend([&record]);
-        ledger.forget(Ledger::RECENT, record.epoch);
+        commit_log.extend([&record]);
+        commit_log.forget(CommitLog::RECENT, record.epoch);
         if record.epoch > 0 {
             log.add(&Event::saved(&record));
             on_saved(&record);
         }
         if record.ends(&training) {
             log.add(&Event::finished(&record));
-            return Ok(log.flush().map(|()| ledger)?);
+            return Ok(log.flush().map(|()| commit_log)?);
         }
         log.flush()?;
         facts = train_epoch(&mut reference, &job.training, record.epoch + 1)?;

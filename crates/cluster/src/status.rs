@@ -9,7 +9,7 @@ use stratum_protocol::{Epoch, Goal, Heartbeat, Phase, Stall};
 
 use crate::archive::{Archive, PROMPT, Place};
 use crate::assignment::Assignment;
-use crate::events::{Event, Story};
+use crate::events::{Event, LogState};
 use crate::net::Query;
 use crate::run_folder::{EVENTS, JOB, RunFolder};
 
@@ -73,19 +73,19 @@ pub fn status(place: &Place) -> Result<Status> {
 }
 
 fn from_log(folder: &RunFolder, followed: bool) -> Result<Status> {
-    let story = Story::read(&folder.path(EVENTS))?;
+    let state = LogState::read(&folder.path(EVENTS))?;
     let job = folder.read::<Job>(JOB);
     // Slurm's machines and a reference also keep their epochs in the run's folder.
     let is_local = job.as_ref().is_none_or(|job| job.cluster.launcher == Launcher::Local);
     let status = Status {
         state: if followed { State::Training } else { State::Stopped },
-        epoch: story.told.epoch,
+        epoch: state.told.epoch,
         epochs: job.map(|job| job.training.epochs),
         unreachable: Vec::new(),
         reason: None,
         emulated: is_local && folder.has_cluster_machines(),
     };
-    Ok(match (story.ending, story.stalls.last()) {
+    Ok(match (state.ending, state.stalls.last()) {
         (Some(Event::Finished { .. }), _) => Status { state: State::Finished, ..status },
         (Some(Event::Failed { reason }), _) => {
             Status { state: State::Stopped, reason: Some(reason), ..status }

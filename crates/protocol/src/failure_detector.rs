@@ -46,7 +46,7 @@ impl FailureDetector {
             heartbeats: BTreeMap::new(),
             spans: Vec::new(),
             process_late_at: Time::ZERO,
-outage_at: Time::ZERO,
+            outage_at: Time::ZERO,
         }
     }
 
@@ -63,7 +63,8 @@ outage_at: Time::ZERO,
         if self.silences(placement).any(|silence| silence.length >= LATE && is_of_process(&silence)) {
             self.process_late_at = now;
         }
-        let is_led = |it: &&Heartbeat| it.silence_of(&Part::Etcd).max(it.silence_of(&Part::Coordinator)) < LATE;
+        let is_led =
+            |it: &&Heartbeat| it.silence_of(&Part::Etcd).max(it.silence_of(&Part::Coordinator)) < LATE;
         let heard = || placement.iter().filter_map(|machine| self.get(machine));
         if 2 * heard().filter(is_led).count() < heard().count() {
             self.outage_at = now;

@@ -16,10 +16,10 @@
 
 pub mod agent;
 mod clock;
+mod commit_log;
 pub mod coordinator;
 pub mod etcd_members;
 mod failure_detector;
-mod ledger;
 mod message;
 pub mod monitor;
 mod spec;
@@ -28,9 +28,9 @@ pub mod store;
 
 pub use agent::Agent;
 pub use clock::Clock;
+pub use commit_log::{CommitLog, Facts, Record, Scores};
 pub use coordinator::Coordinator;
 pub use failure_detector::FailureDetector;
-pub use ledger::{Facts, Ledger, Record, Scores};
 pub use message::*;
 pub use spec::{AssignmentId, Epoch, Goal, Machine, RunSpec, Training};
 pub use stall::{Cause, Stall, listed};

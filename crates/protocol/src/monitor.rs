@@ -9,8 +9,8 @@ use std::time::Duration;
 use stratum_base::timeouts::{FIRST_ELECTION, LATE, SILENCE};
 
 use crate::{
-    Cause, Epoch, FailureDetector, GenerationId, Goal, Heartbeat, Ledger, Machine, NodesState, Part, Phase,
-    Record, RunSpec, RunState, Stall, Time, listed,
+    Cause, CommitLog, Epoch, FailureDetector, GenerationId, Goal, Heartbeat, Machine, NodesState, Part,
+    Phase, Record, RunSpec, RunState, Stall, Time, listed,
 };
 
 const NEW_ETCD: &str = "If its machines come back with their disks, the run goes on by itself. If most of them or their \
@@ -50,7 +50,7 @@ pub struct Monitor {
     spec: RunSpec,
     born: Time,
     detector: FailureDetector,
-    ledger: Ledger,
+    commit_log: CommitLog,
     /// The record that each machine was last found to lack, and the one that it has next.
     gaps: BTreeMap<Machine, (Epoch, Record)>,
     /// The newest word of any coordinator.
@@ -74,14 +74,14 @@ pub struct Monitor {
 
 impl Monitor {
     /// Follows `spec`, for a user who has been `told` so much, with the records that an earlier monitor had.
-    pub fn new(now: Time, spec: RunSpec, told: Told, ledger: Ledger) -> Self {
+    pub fn new(now: Time, spec: RunSpec, told: Told, commit_log: CommitLog) -> Self {
         let (gaps, failures, repairs, run, running, restarting_since, stall) = Default::default();
         Self {
             placement: spec.machines.clone(),
             spec,
             born: now,
             detector: FailureDetector::new(now),
-            ledger,
+            commit_log,
             gaps,
             run,
             saved: 0,
@@ -109,7 +109,7 @@ impl Monitor {
 
     /// Takes in an agent's heartbeat.
     pub fn hear(&mut self, now: Time, machine: &Machine, mut heartbeat: Heartbeat) {
-        self.ledger.extend(&heartbeat.records);
+        self.commit_log.extend(&heartbeat.records);
         if heartbeat.assignment != self.spec.id {
             (heartbeat.run, heartbeat.failures, heartbeat.silences) = Default::default();
         }
@@ -143,7 +143,9 @@ impl Monitor {
         self.saved = self.saved.max(run.saved.unwrap_or(0));
         if let Some(newest) = self.run.as_ref().filter(|newest| newest.version() >= run.version()) {
             // After a blackout the numbers may start lower again. No machine then remembers the last coordinator.
-            let remembers = |(_, it): (_, &Heartbeat)| it.run.as_ref().is_some_and(|it| it.coordinator == newest.coordinator);
+            let remembers = |(_, it): (_, &Heartbeat)| {
+                it.run.as_ref().is_some_and(|it| it.coordinator == newest.coordinator)
+            };
             if !is_fresh || run.coordinator == newest.coordinator || self.detector.present().any(remembers) {
                 return;
             }
@@ -187,7 +189,7 @@ impl Monitor {
             Phase::Finished => {
                 self.tell_resumed(self.running, &mut events);
                 self.tell_epochs(self.saved, &mut events);
-                let last = self.ledger.get(self.saved).filter(|_| self.told.epoch >= self.saved);
+                let last = self.commit_log.get(self.saved).filter(|_| self.told.epoch >= self.saved);
                 self.ended = last.is_some();
                 events.extend(last.cloned().map(Event::Finished));
             }
@@ -199,7 +201,7 @@ impl Monitor {
                 }
             }
         }
-        self.ledger.forget(Ledger::RECENT, self.told.epoch);
+        self.commit_log.forget(CommitLog::RECENT, self.told.epoch);
         events
     }
 
@@ -209,7 +211,8 @@ impl Monitor {
     }
 
     fn tell_epochs(&mut self, limit: Epoch, events: &mut Vec<Event>) {
-        for record in self.ledger.since(self.told.epoch + 1).iter().take_while(|record| record.epoch <= limit)
+        for record in
+            self.commit_log.since(self.told.epoch + 1).iter().take_while(|record| record.epoch <= limit)
         {
             self.told.epoch = record.epoch;
             self.detector.forget_silences();
@@ -288,7 +291,7 @@ impl Monitor {
 
     /// What the user can do about a stall that has outlasted `replace_after_seconds`, or nothing.
     fn advice(&self, now: Time) -> String {
-        let patience = SILENCE + self.spec.patience(&self.ledger);
+        let patience = SILENCE + self.spec.patience(&self.commit_log);
         let mut silences =
             self.detector.present().map(|(_, heartbeat)| heartbeat.silence_of(&Part::Etcd)).peekable();
         if silences.peek().is_some()
@@ -368,7 +371,7 @@ impl Monitor {
     /// The machines that have forgotten or lost the next records. Someone must [`recall`](Self::recall) those.
     pub fn sources_of_records(&self) -> impl Iterator<Item = &Machine> {
         let is_ahead =
-            |it: &Heartbeat| it.records.last().is_some_and(|last| last.epoch > self.ledger.next_epoch());
+            |it: &Heartbeat| it.records.last().is_some_and(|last| last.epoch > self.commit_log.next_epoch());
         self.detector.present().filter(move |(_, heartbeat)| is_ahead(heartbeat)).map(|(machine, _)| machine)
     }
 
@@ -376,8 +379,8 @@ impl Monitor {
     ///
     /// One that has rotted on every machine is passed over, and its epoch is never told of.
     pub fn recall(&mut self, machine: &Machine, from: Epoch, records: &[Record]) {
-        self.ledger.extend(records);
-        let next = self.ledger.next_epoch();
+        self.commit_log.extend(records);
+        let next = self.commit_log.next_epoch();
         let Some(after) = records.iter().find(|record| from <= next && record.epoch > next) else { return };
         self.gaps.insert(machine.clone(), (next, after.clone()));
         let after = |machine| self.gaps.get(machine).filter(|(gap, _)| *gap == next).map(|(_, after)| after);
@@ -385,12 +388,12 @@ impl Monitor {
         let afters: Option<Vec<_>> = self.sources_of_records().map(after).collect();
         let first =
             afters.into_iter().flatten().min_by_key(|after| after.epoch).filter(|_| all_here).cloned();
-        self.ledger.adopt(next, first.as_slice());
+        self.commit_log.adopt(next, first.as_slice());
     }
 
     /// The records that it remembers.
-    pub fn ledger(&self) -> &Ledger {
-        &self.ledger
+    pub fn commit_log(&self) -> &CommitLog {
+        &self.commit_log
     }
 
     /// How much the user has been told.
@@ -406,14 +409,14 @@ impl Monitor {
     /// Whether the coordinator has said that the run is over, and the last epoch's record has come.
     pub fn is_over(&self) -> bool {
         self.run.as_ref().is_some_and(|run| match run.phase {
-            Phase::Finished => run.saved < Some(self.ledger.next_epoch()),
+            Phase::Finished => run.saved < Some(self.commit_log.next_epoch()),
             phase => phase == Phase::Failed,
         })
     }
 
     /// How a run stands by one heartbeat from each agent that answers: its phase, and what holds it up.
     pub fn snapshot(spec: RunSpec, heartbeats: BTreeMap<Machine, Heartbeat>) -> (Phase, Option<Stall>) {
-        let mut monitor = Self::new(Time::ZERO, spec, Told::default(), Ledger::default());
+        let mut monitor = Self::new(Time::ZERO, spec, Told::default(), CommitLog::default());
         heartbeats.into_iter().for_each(|(machine, heartbeat)| monitor.hear(SILENCE, &machine, heartbeat));
         monitor.detector.observe(SILENCE, &monitor.placement);
         let (phase, obstacle) =

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use stratum_base::NodeId;
 use stratum_base::timeouts::REPLACE_AFTER;
 
-use crate::Ledger;
+use crate::CommitLog;
 
 /// An epoch's number. Epoch 0 is the initial weights.
 pub type Epoch = u64;
@@ -120,8 +120,9 @@ impl RunSpec {
     ///
     /// Giving up costs about an epoch, so by default a run waits for as long as its last one took. Whatever happens
     /// then, it loses at most twice what it would have with hindsight.
-    pub fn patience(&self, ledger: &Ledger) -> Duration {
-        let epoch = ledger.latest().and_then(|latest| Duration::try_from_secs_f64(latest.facts.seconds).ok());
+    pub fn patience(&self, commit_log: &CommitLog) -> Duration {
+        let epoch =
+            commit_log.latest().and_then(|latest| Duration::try_from_secs_f64(latest.facts.seconds).ok());
         self.replace_after.unwrap_or(REPLACE_AFTER.max(epoch.unwrap_or_default()))
     }
 

@@ -155,7 +155,9 @@ impl World {
         match fault {
             Fault::Unplug(host) | Fault::Freeze(host) | Fault::HungDisk(host) => nodes_on(host),
             Fault::PowerLoss(host) | Fault::EmptyDisk(host) | Fault::OldDisk(host) => nodes_on(host),
-            Fault::FreezeNode(host) => nodes_on(host).into_iter().take(1).filter(|&id| self.hosts[host].node(id).is_some()).collect(),
+            Fault::FreezeNode(host) => {
+                nodes_on(host).into_iter().take(1).filter(|&id| self.hosts[host].node(id).is_some()).collect()
+            }
             _ => Vec::new(),
         }
     }

@@ -121,7 +121,7 @@ impl World {
             }
         }
         let to_coordinator = up.leader.map(|(host, _)| (host, up.agent.heartbeat_for_coordinator(time)));
-        let to_monitor = up.agent.heartbeat(time, self.monitor.ledger().next_epoch());
+        let to_monitor = up.agent.heartbeat(time, self.monitor.commit_log().next_epoch());
         self.send(index, self.desk(), Message::Heartbeat(to_monitor));
         if let Some((host, heartbeat)) = to_coordinator {
             self.send(index, host, Message::Heartbeat(heartbeat));

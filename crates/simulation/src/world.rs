@@ -10,7 +10,8 @@ use stratum_protocol::coordinator::{Answer, Request};
 use stratum_protocol::monitor::{Event, Monitor, Told};
 use stratum_protocol::store::Store;
 use stratum_protocol::{
-    AssignmentId, Directive, Epoch, GenerationId, Goal, Heartbeat, Ledger, Machine, RunSpec, Time, Training,
+    AssignmentId, CommitLog, Directive, Epoch, GenerationId, Goal, Heartbeat, Machine, RunSpec, Time,
+    Training,
 };
 
 use crate::Bug;
@@ -118,7 +119,7 @@ impl World {
         let (now, cuts, checker, requests, starts, sent, events, ids) = Default::default();
         let mut world = Self {
             hosts: names.into_iter().map(host).collect(),
-            monitor: Monitor::new(now, spec.clone(), Told::default(), Ledger::default()),
+            monitor: Monitor::new(now, spec.clone(), Told::default(), CommitLog::default()),
             rng: Rng::with_seed(setup.seed),
             setup,
             spec,
@@ -198,8 +199,9 @@ impl World {
                 self.step_host(index);
             }
         }
-        let dawdles =
-            self.setup.bug == Some(Bug::LateStall) && self.now.as_millis() % 15_000 > 0 && self.saved() > 0;
+        let dawdles = self.setup.bug == Some(Bug::LateStall)
+            && !self.now.as_millis().is_multiple_of(15_000)
+            && self.saved() > 0;
         for event in if dawdles { Vec::new() } else { self.monitor.poll(self.now) } {
             self.trace(format_args!("{event:?}"));
             self.checker.check_event(self.now, &event)?;

@@ -22,7 +22,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let job = Job::load(&args.job)?;
     let progress = Progress::new(&job.training)?;
-    let ledger = stratum_cluster::train_alone(&job, &args.run, |record| progress.saved(record))?;
-    progress.finish(&ledger);
+    let commit_log = stratum_cluster::train_alone(&job, &args.run, |record| progress.saved(record))?;
+    progress.finish(&commit_log);
     Ok(())
 }

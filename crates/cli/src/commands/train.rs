@@ -28,7 +28,7 @@ pub fn run(args: Args) -> Result<()> {
     let progress = Progress::new(&job.training)?;
     let recovery = Recovery { redo_lost: args.redo_lost_epochs, new_etcd: args.new_etcd };
     let train = || progress.show(|user| stratum_cluster::submit::train(&job, recovery, user));
-    let ledger = tensorboard::record_during(&job.run, train)?;
-    progress.finish(&ledger);
+    let commit_log = tensorboard::record_during(&job.run, train)?;
+    progress.finish(&commit_log);
     Ok(())
 }

@@ -31,7 +31,7 @@ enum News {
 }
 
 /// Work that touches the disk. One thread does it all, in order.
-type Errand = Box<dyn FnOnce(&Home) + Send>;
+type OutboxTask = Box<dyn FnOnce(&Home) + Send>;
 
 struct Node {
     serial: u64,
@@ -42,7 +42,7 @@ struct Node {
 pub struct Nodes {
     home: Arc<Home>,
     inputs: Sender<super::Input>,
-    errands: Sender<Errand>,
+    outbox_tasks: Sender<OutboxTask>,
     nodes: BTreeMap<NodeId, Node>,
     niceness: i32,
     spawned: u64,
@@ -54,10 +54,10 @@ pub struct Nodes {
 
 impl Nodes {
     pub fn new(home: Arc<Home>, inputs: Sender<super::Input>, niceness: i32) -> Self {
-        let ((errands, queue), shared) = (mpsc::channel::<Errand>(), home.clone());
-        background("outbox", move || queue.iter().for_each(|errand| errand(&shared)));
+        let ((outbox_tasks, queue), shared) = (mpsc::channel::<OutboxTask>(), home.clone());
+        background("outbox", move || queue.iter().for_each(|outbox_task| outbox_task(&shared)));
         let (nodes, running, usage, shown) = Default::default();
-        Self { home, inputs, errands, nodes, niceness, spawned: 0, running, usage, shown }
+        Self { home, inputs, outbox_tasks, nodes, niceness, spawned: 0, running, usage, shown }
     }
 
     pub fn carry_out(&mut self, work: Work) {
@@ -92,7 +92,7 @@ impl Nodes {
     /// Gives an order, after which no shard up to `released` is wanted.
     fn tell_all(&self, order: &control::Order, released: Epoch) {
         let running = self.running;
-        let _ = self.errands.send(Box::new(move |home| drop(home.outbox.release(running, released))));
+        let _ = self.outbox_tasks.send(Box::new(move |home| drop(home.outbox.release(running, released))));
         self.nodes.values().flat_map(|node| &node.process).for_each(|process| process.tell(order));
     }
 
@@ -134,7 +134,7 @@ impl Nodes {
         be_nice(command.arg("node"), self.niceness);
         let mut listener = Listener {
             reporter: self.reporter(setup.node, serial),
-            errands: self.errands.clone(),
+            outbox_tasks: self.outbox_tasks.clone(),
             stages: setup.plan.stages(),
             epoch_began: Instant::now(),
         };
@@ -196,7 +196,7 @@ impl Reporter {
 /// Reads one node's stdout.
 struct Listener {
     reporter: Reporter,
-    errands: Sender<Errand>,
+    outbox_tasks: Sender<OutboxTask>,
     stages: u32,
     epoch_began: Instant,
 }
@@ -226,11 +226,12 @@ impl Listener {
                         seconds: spent,
                     };
                     self.reporter.send(News::Used(usage));
-                    return self
-                        .after_errand(done.generation, move |home| ack(home, node, stages, &done, seconds));
+                    return self.after_outbox_task(done.generation, move |home| {
+                        ack(home, node, stages, &done, seconds)
+                    });
                 }
                 Ok(Report::Predicted { generation, rows }) => {
-                    return self.after_errand(generation, move |home| {
+                    return self.after_outbox_task(generation, move |home| {
                         home.outbox.take_predictions(node, rows.as_deref())?;
                         Ok(NodeEvent::Predicted(generation))
                     });
@@ -247,16 +248,17 @@ impl Listener {
     }
 
     /// Reports the outcome of work on the outbox, while this thread goes on passing heartbeats.
-    fn after_errand(
+    fn after_outbox_task(
         &self,
         generation: u64,
-        errand: impl FnOnce(&Home) -> Result<NodeEvent> + Send + 'static,
+        outbox_task: impl FnOnce(&Home) -> Result<NodeEvent> + Send + 'static,
     ) {
         let reporter = self.reporter.clone();
         let report = move |home: &Home| {
-            reporter.send(News::Event(errand(home).unwrap_or_else(|error| fault(Some(generation), &error))))
+            reporter
+                .send(News::Event(outbox_task(home).unwrap_or_else(|error| fault(Some(generation), &error))))
         };
-        let _ = self.errands.send(Box::new(report));
+        let _ = self.outbox_tasks.send(Box::new(report));
     }
 }
 

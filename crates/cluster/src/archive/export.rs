@@ -14,12 +14,12 @@ use stratum_base::{Corrupt, bad_input};
 use stratum_model::shard::Snapshot;
 use stratum_protocol::agent::{DiskEvent, DiskWork, Supply, Wanted};
 use stratum_protocol::store::{Contents, Manifest, Store, shard_path};
-use stratum_protocol::{Epoch, Heartbeat, Ledger, Machine, Record, Source, listed};
+use stratum_protocol::{CommitLog, Epoch, Heartbeat, Machine, Record, Source, listed};
 use stratum_wire::Credentials;
 
 use super::{Archive, Holder, PROMPT, Place};
 use crate::disk::{self, Folder, store_at};
-use crate::events::Story;
+use crate::events::LogState;
 use crate::net::{Client, Query, secured};
 use crate::run_folder::{EVENTS, KEPT};
 
@@ -70,7 +70,7 @@ fn newest_copy(archive: &Archive) -> Option<(Epoch, Machine)> {
     stored.into_iter().filter_map(|(holder, epochs)| Some((*epochs.last()?, holder))).max()
 }
 
-/// Short epochs are removed sooner than the ledger is read. So this takes the copy first, and then waits for
+/// Short epochs are removed sooner than the commit log is read. So this takes the copy first, and then waits for
 /// it to be saved.
 fn download_if_saved(
     archive: &Archive,
@@ -93,12 +93,12 @@ fn download_if_saved(
 
 /// Copies the epochs that the run keeps into the run's folder, so that they outlast the machines.
 /// Returns the older ones that no machine which answers has, since the run can go on without those.
-pub fn keep_locally(place: &Place, ledger: &Ledger) -> Result<Vec<Epoch>> {
-    let (archive, Some(last)) = (Archive::open(place)?, ledger.latest()) else { return Ok(Vec::new()) };
+pub fn keep_locally(place: &Place, commit_log: &CommitLog) -> Result<Vec<Epoch>> {
+    let (archive, Some(last)) = (Archive::open(place)?, commit_log.latest()) else { return Ok(Vec::new()) };
     let store = store_at(archive.folder.path(KEPT));
     disk::create_private(&store.0.0)?;
     let (contents, mut missing) = (archive.ask_all(Query::Contents(0), STORE_SCAN), Vec::new());
-    let kept = ledger.since(0).iter().rev().filter(|record| last.keeps(record.epoch));
+    let kept = commit_log.since(0).iter().rev().filter(|record| last.keeps(record.epoch));
     for record in kept.filter(|record| store.check(record.epoch).is_err()) {
         let holders = holders(&contents, record);
         if holders.is_empty() && record.epoch < last.epoch {
@@ -107,7 +107,7 @@ pub fn keep_locally(place: &Place, ledger: &Ledger) -> Result<Vec<Epoch>> {
             download(&archive.holders, record, &holders, &store)?;
         }
     }
-    complete_records(&archive.holders, ledger, &store)?;
+    complete_records(&archive.holders, commit_log, &store)?;
     disk::prune(&store, last)?;
     Ok(missing)
 }
@@ -117,41 +117,41 @@ pub fn keep_locally(place: &Place, ledger: &Ledger) -> Result<Vec<Epoch>> {
 /// A scheduler may give a resumed run none of the machines that it had before.
 pub fn inherit(credentials: &Credentials, submitter: SocketAddr, store: &Store<Folder>) -> Result<()> {
     let holder = Holder::Agent(Arc::new(Client::new(secured(credentials))), submitter);
-    let Contents { ledger, copies, .. } = holder.json(&Query::Kept)?;
-    if ledger.next_epoch() > store.survey(0).ledger.next_epoch() {
+    let Contents { commit_log, copies, .. } = holder.json(&Query::Kept)?;
+    if commit_log.next_epoch() > store.survey(0).commit_log.next_epoch() {
         let holders = BTreeMap::from([(Machine::from(KEPT), holder)]);
-        for record in copies.keys().filter_map(|&epoch| ledger.get(epoch)) {
+        for record in copies.keys().filter_map(|&epoch| commit_log.get(epoch)) {
             download(&holders, record, &[KEPT.into()], store)?;
         }
-        complete_records(&holders, &ledger, store)?;
+        complete_records(&holders, &commit_log, store)?;
     }
     Ok(())
 }
 
-/// Makes a store's records as many as `ledger`'s. Those that it has forgotten are read from `sources`.
+/// Makes a store's records as many as `commit log`'s. Those that it has forgotten are read from `sources`.
 fn complete_records(
     sources: &BTreeMap<Machine, Holder>,
-    ledger: &Ledger,
+    commit_log: &CommitLog,
     store: &Store<Folder>,
 ) -> Result<()> {
-    let mut stored = store.mend_records(ledger.since(0))?;
-    while stored.next_epoch() < ledger.next_epoch() {
+    let mut stored = store.mend_records(commit_log.since(0))?;
+    while stored.next_epoch() < commit_log.next_epoch() {
         let next = stored.next_epoch();
         let ask = |holder: &Holder| holder.json::<Vec<Record>>(&Query::Epoch(Wanted::Records(next))).ok();
         let recall = || {
             let has_next = |page: &Vec<Record>| page.first().is_some_and(|first| first.epoch == next);
             sources.values().filter_map(ask).find(has_next).or_else(|| sources.values().find_map(ask))
         };
-        let page = ledger.get(next).map(|_| ledger.page(next)).or_else(recall);
+        let page = commit_log.get(next).map(|_| commit_log.page(next)).or_else(recall);
         let mut page =
             page.with_context(|| format!("no machine that answers has the record of epoch {next}"))?;
         // Only the first record may follow a gap, since another source may have what this one lacks further on.
-        page.retain(|record| record.epoch < ledger.next_epoch());
+        page.retain(|record| record.epoch < commit_log.next_epoch());
         stored.adopt(next, &page[..page.len().min(1)]);
         stored.extend(&page);
         ensure!(stored.next_epoch() > next, "the record of epoch {next} is lost");
         store.record(stored.since(next))?;
-        stored.forget(Ledger::RECENT, Epoch::MAX);
+        stored.forget(CommitLog::RECENT, Epoch::MAX);
     }
     Ok(())
 }
@@ -164,23 +164,23 @@ pub fn latest_saved(place: &Place, epoch: Option<Epoch>) -> Result<Record> {
 /// The last epoch that the user has been told is saved, by the log or by any agent.
 pub(super) fn declared(archive: &Archive) -> Result<Option<Epoch>> {
     let heartbeats = archive.ask_all::<Heartbeat>(Query::Heartbeat, PROMPT);
-    let logged = Story::read(&archive.folder.path(EVENTS))?.saved();
+    let logged = LogState::read(&archive.folder.path(EVENTS))?.saved();
     Ok(heartbeats.values().map(|heartbeat| heartbeat.saved).fold(logged, Option::max))
 }
 
-/// The longest ledger, and of those the fullest. They can differ in nothing else.
-pub(super) fn longest(contents: &BTreeMap<Machine, Contents>) -> Option<&Ledger> {
+/// The longest commit log, and of those the fullest. They can differ in nothing else.
+pub(super) fn longest(contents: &BTreeMap<Machine, Contents>) -> Option<&CommitLog> {
     contents
         .values()
-        .map(|contents| &contents.ledger)
-        .max_by_key(|ledger| (ledger.next_epoch(), ledger.since(0).len()))
+        .map(|contents| &contents.commit_log)
+        .max_by_key(|commit_log| (commit_log.next_epoch(), commit_log.since(0).len()))
 }
 
 fn choose(archive: &Archive, epoch: Option<Epoch>) -> Result<(Record, Vec<Machine>)> {
     let told = declared(archive)?;
     let (declared, contents) = (told.unwrap_or(0), archive.ask_all(Query::Contents(0), PROMPT));
-    let recorded = longest(&contents).and_then(|ledger| Some((ledger, ledger.latest()?)));
-    let Some((ledger, latest)) =
+    let recorded = longest(&contents).and_then(|commit_log| Some((commit_log, commit_log.latest()?)));
+    let Some((commit_log, latest)) =
         recorded.filter(|(_, latest)| latest.epoch >= epoch.unwrap_or(declared).min(declared))
     else {
         match declared {
@@ -198,7 +198,7 @@ fn choose(archive: &Archive, epoch: Option<Epoch>) -> Result<(Record, Vec<Machin
     if epoch > latest.epoch {
         bad_input!("epoch {epoch} is not saved; the latest is {}", latest.epoch);
     }
-    let found = ledger.get(epoch).map(|record| (record.clone(), holders(&contents, record)));
+    let found = commit_log.get(epoch).map(|record| (record.clone(), holders(&contents, record)));
     let Some(found) = found.filter(|(_, holders)| !holders.is_empty() || latest.keeps(epoch)) else {
         let best = latest
             .best_epoch()

@@ -43,7 +43,7 @@ pub fn verify(place: &Place) -> Result<Verification> {
     let contents = archive.ask_all::<Contents>(Query::Contents(usize::MAX), Duration::MAX);
     // Epochs that were removed while the copies were being read are no loss.
     let afterwards = archive.ask_all::<Contents>(Query::Contents(0), PROMPT);
-    let ledger = longest(&afterwards).or(longest(&contents)).context("no machine of the run answers")?;
+    let commit_log = longest(&afterwards).or(longest(&contents)).context("no machine of the run answers")?;
     let silent = archive
         .holders
         .keys()
@@ -53,19 +53,19 @@ pub fn verify(place: &Place) -> Result<Verification> {
         .collect();
     let copies = copies_promised(&archive, contents.keys());
     let kept = |record: &&Record| {
-        record.epoch <= declared && ledger.latest().is_some_and(|latest| latest.keeps(record.epoch))
+        record.epoch <= declared && commit_log.latest().is_some_and(|latest| latest.keeps(record.epoch))
     };
     let findings: Vec<_> =
-        ledger.since(0).iter().filter(kept).map(|record| examine(record, &contents)).collect();
+        commit_log.since(0).iter().filter(kept).map(|record| examine(record, &contents)).collect();
     let given_back = archive.holders.keys().all(|holder| holder.as_str() == KEPT);
     let needed = if given_back { 0 } else { copies };
     let mut problems: Vec<_> = findings.iter().filter_map(|finding| problem(finding, needed)).collect();
-    if ledger.next_epoch() <= declared {
+    if commit_log.next_epoch() <= declared {
         problems.push(format!("no machine has the record of saved epoch {declared}"));
     }
     let torn = |(machine, before): (&Machine, &Contents)| {
-        (!before.ledger_intact && afterwards.get(machine).is_none_or(|after| !after.ledger_intact))
-            .then(|| format!("the ledger on {machine} is corrupt"))
+        (!before.commit_log_intact && afterwards.get(machine).is_none_or(|after| !after.commit_log_intact))
+            .then(|| format!("the commit log on {machine} is corrupt"))
     };
     problems.extend(contents.iter().filter_map(torn));
     Ok(Verification { findings, silent, problems })

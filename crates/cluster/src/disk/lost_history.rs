@@ -1,4 +1,4 @@
-//! An old line of the ledger that has rotted on every machine holds nobody up, and one that has not is restored.
+//! An old line of the commit log that has rotted on every machine holds nobody up, and one that has not is restored.
 
 use std::io;
 use std::sync::Arc;
@@ -109,14 +109,14 @@ fn a_line_that_another_machine_has_is_restored() {
 #[test]
 fn the_submitter_passes_over_a_record_only_once_every_machine_lacks_it() {
     let (rotten, mut monitor) =
-        (Site::with_history(true), Monitor::new(Time::ZERO, spec(), Told::default(), Ledger::default()));
+        (Site::with_history(true), Monitor::new(Time::ZERO, spec(), Told::default(), CommitLog::default()));
     for machine in &spec().machines {
         let records = rotten.0.records_from(RECORDS - 1).unwrap();
         monitor.hear(Time::ZERO, machine, Heartbeat { records, ..Heartbeat::default() });
     }
     let next_after = ["a", "a", "b"].map(|machine| {
         monitor.recall(&machine.into(), 0, &rotten.0.records_from(0).unwrap());
-        monitor.ledger().next_epoch()
+        monitor.commit_log().next_epoch()
     });
     assert_eq!(next_after, [ROTTEN, ROTTEN, ROTTEN + 2]);
 }

@@ -40,7 +40,7 @@ impl Mirror {
 pub fn mirrored(own: &Path, mirror: &Path) -> io::Result<Store<Folder>> {
     create_private(mirror)?;
     let sides = [mirror, own].map(store_at);
-    let [ahead, behind] = match sides.each_ref().map(|side| side.survey(0).ledger.next_epoch()) {
+    let [ahead, behind] = match sides.each_ref().map(|side| side.survey(0).commit_log.next_epoch()) {
         [mirrored, own] if mirrored < own => [&sides[1], &sides[0]],
         _ => sides.each_ref(),
     };
@@ -66,7 +66,7 @@ pub fn mirrored(own: &Path, mirror: &Path) -> io::Result<Store<Folder>> {
     Ok(Store(Folder(own.into(), Some(Arc::new(Mirror { folder: mirror.into(), is_lost: false.into() })))))
 }
 
-/// Copies the ledger and the store's other files that lie directly in its folder.
+/// Copies the commit log and the store's other files that lie directly in its folder.
 fn copy_files(from: &Path, to: &Path) -> io::Result<()> {
     for entry in std::fs::read_dir(from)? {
         let entry = entry?;
@@ -113,7 +113,7 @@ mod tests {
         std::fs::write(own.join(shard_path(1, 0)), "rot")?;
         open()?;
         for found in [&own, &mirror].map(|side| store_at(side).survey(usize::MAX)) {
-            assert_eq!((found.copies.len(), found.ledger.since(0).len()), (3, 3));
+            assert_eq!((found.copies.len(), found.commit_log.since(0).len()), (3, 3));
         }
         Ok(())
     }

@@ -230,7 +230,7 @@ impl Runner<'_> {
                 self.wipe().and_then(|()| self.start(entries, "existing", true))
             }
             // The elected agent sees the vacancy, and adds a learner. If this fails, it is tried again.
-            Some(own) => Ok(drop(etcd.call("cluster/member/remove", &json!({ "ID": own.id })))),
+            Some(own) => etcd.call("cluster/member/remove", &json!({ "ID": own.id })).map(drop).or(Ok(())),
             None => Ok(()),
         }
     }

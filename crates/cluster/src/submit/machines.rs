@@ -231,7 +231,7 @@ impl Session<'_> {
         let mut old = Assignment::clone(&self.assignment());
         old.readdress(&self.placement());
         let Assignment { subject, mut resources, spec, .. } = old;
-        let survives = |name: &Machine| !lost.contains(name) && self.statuses.get(name).is_some();
+        let survives = |name: &Machine| !lost.contains(name) && self.statuses.contains_key(name);
         resources.machines.retain(|machine| survives(&Machine::from(&*machine.name)));
         let unpinned = Job { plan: PlanSpec::default(), ..subject.job.clone() };
         let attempt = |job| plan(job, &subject, dataset, resources.clone(), spec.goal);

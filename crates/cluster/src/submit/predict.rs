@@ -20,7 +20,7 @@ use super::{News, User};
 use crate::archive::{Place, latest_saved};
 use crate::assignment::{Assignment, Subject};
 use crate::disk;
-use crate::events::Story;
+use crate::events::LogState;
 use crate::net::Query;
 use crate::run_folder::{EVENTS, RunFolder};
 
@@ -87,7 +87,7 @@ pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Resul
 /// An agent that restarts takes up its last assignment again, however long ago that was carried out or given up. Only
 /// training goes on without its command, and only on machines that do.
 fn is_wanted(theirs: &Assignment, folder: &RunFolder) -> bool {
-    let has_ended = Story::read(&folder.path(EVENTS)).is_ok_and(|story| story.ending.is_some())
+    let has_ended = LogState::read(&folder.path(EVENTS)).is_ok_and(|state| state.ending.is_some())
         && folder.assignment().is_some_and(|ours| ours.spec.id >= theirs.spec.id);
     matches!(theirs.spec.goal, Goal::Train(_))
         && theirs.subject.job.cluster.launcher.outlives_the_command()

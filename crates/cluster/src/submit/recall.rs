@@ -26,13 +26,13 @@ pub struct Recall {
 impl Recall {
     /// Hands the monitor what has come, and asks for what it still lacks.
     pub fn serve(&mut self, now: Time, monitor: &mut Monitor, client: &Arc<Client>, roster: &Roster) {
-        let known = monitor.ledger().next_epoch();
+        let known = monitor.commit_log().next_epoch();
         self.streams.retain(|machine, pages| {
             let take = |_| pages.try_recv().map(|(from, page)| monitor.recall(machine, from, &page));
             let end = (0..MOST_PAGES).try_for_each(take);
             end != Err(TryRecvError::Disconnected)
         });
-        let next = monitor.ledger().next_epoch();
+        let next = monitor.commit_log().next_epoch();
         if next > known {
             self.ask_at = now + HEARTBEAT;
         }

@@ -8,7 +8,7 @@ use anyhow::Result;
 use serde_json::json;
 use stratum_base::timeouts::HEARTBEAT;
 use stratum_job::Launcher;
-use stratum_protocol::{Ledger, Machine, Phase, listed};
+use stratum_protocol::{CommitLog, Machine, Phase, listed};
 
 use super::session::Session;
 use crate::archive::{Place, keep_locally};
@@ -18,7 +18,7 @@ use crate::run_folder::{NODES, ROSTER, TRACE};
 
 impl Session<'_> {
     /// Gathers all that a finished run leaves, lets the agents go, and returns the records.
-    pub fn collect_results(&mut self) -> Result<Ledger> {
+    pub fn collect_results(&mut self) -> Result<CommitLog> {
         let knows =
             |status: &Status| status.heartbeat.run.as_ref().is_some_and(|run| run.phase == Phase::Finished);
         self.linger(2 * HEARTBEAT, |session| session.statuses.values().all(knows))?;
@@ -28,17 +28,18 @@ impl Session<'_> {
     }
 
     /// Fetches the epochs that must outlast real machines, lets their agents go, and returns the records.
-    pub fn release_machines(&mut self) -> Result<Ledger> {
-        let ledger = self.monitor.as_ref().map(|monitor| monitor.ledger().clone()).unwrap_or_default();
+    pub fn release_machines(&mut self) -> Result<CommitLog> {
+        let commit_log =
+            self.monitor.as_ref().map(|monitor| monitor.commit_log().clone()).unwrap_or_default();
         if self.assignment().subject.job.cluster.launcher != Launcher::Local {
-            let missing = keep_locally(&Place { run: self.folder.0.clone(), join: None }, &ledger)?;
+            let missing = keep_locally(&Place { run: self.folder.0.clone(), join: None }, &commit_log)?;
             if !missing.is_empty() {
                 let epochs = listed(missing);
                 self.user.note(format!("no machine that answers has a copy of these older epochs: {epochs}"));
             }
             self.dismiss_agents()?;
         }
-        Ok(ledger)
+        Ok(commit_log)
     }
 
     /// Tells real machines that the submitter is done. Agents that were asked to exit then do.

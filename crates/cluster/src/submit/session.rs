@@ -180,9 +180,9 @@ impl<'a> Session<'a> {
     /// Follows an assignment as it is.
     pub fn follow(&mut self, assignment: Assignment, told: Told) -> Result<()> {
         self.join_etcd()?.follow(&assignment);
-        let ledger = self.monitor.take().map(|earlier| earlier.ledger().clone()).unwrap_or_default();
+        let commit_log = self.monitor.take().map(|earlier| earlier.commit_log().clone()).unwrap_or_default();
         let (now, id) = (self.clock.now(), assignment.spec.id);
-        let monitor = self.monitor.insert(Monitor::new(now, assignment.spec.clone(), told, ledger));
+        let monitor = self.monitor.insert(Monitor::new(now, assignment.spec.clone(), told, commit_log));
         if self.placed.0 == id {
             monitor.recall_placement(self.placed.1.clone());
         }
@@ -274,7 +274,7 @@ impl<'a> Session<'a> {
         let now = self.clock.now();
         let registered = self.read_etcd(now);
         let (known, reported) = self.monitor.as_ref().map_or((Epoch::MAX, None), |monitor| {
-            (monitor.ledger().next_epoch(), Some(monitor.told().epoch).filter(|&epoch| epoch > 0))
+            (monitor.commit_log().next_epoch(), Some(monitor.told().epoch).filter(|&epoch| epoch > 0))
         });
         let follow = Follow { assignment: self.assignment_id(), known, reported, done: self.done };
         let (placement, has_etcd) =

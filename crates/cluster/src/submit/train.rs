@@ -9,7 +9,7 @@ use stratum_graph::Dataset;
 use stratum_job::{Job, Launcher};
 use stratum_planner::{Prediction, Resources};
 use stratum_protocol::monitor::{Event, Monitor};
-use stratum_protocol::{Cause, Goal, Ledger, Stall, Time};
+use stratum_protocol::{Cause, CommitLog, Goal, Stall, Time};
 use stratum_supply::Need;
 
 use super::launcher::sbatch;
@@ -36,8 +36,8 @@ pub struct Recovery {
     pub new_etcd: bool,
 }
 
-/// Trains `job` to its end, and returns its ledger.
-pub fn train(job: &Job, Recovery { redo_lost, new_etcd }: Recovery, user: &User) -> Result<Ledger> {
+/// Trains `job` to its end, and returns its commit log.
+pub fn train(job: &Job, Recovery { redo_lost, new_etcd }: Recovery, user: &User) -> Result<CommitLog> {
     let dataset = stratum_supply::open(&job.dataset, Need::Structure)?;
     let subject = Subject::new(job, dataset.meta())?;
     let (folder, goal) = (RunFolder(job.run.clone()), Goal::Train(training(job, redo_lost)));
@@ -46,7 +46,7 @@ pub fn train(job: &Job, Recovery { redo_lost, new_etcd }: Recovery, user: &User)
     check_folder(&folder, &subject)?;
     if sbatch::is_needed(&job.cluster) {
         sbatch::train(&subject, redo_lost, user)?;
-        return Ok(store_at(folder.path(KEPT)).survey(0).ledger);
+        return Ok(store_at(folder.path(KEPT)).survey(0).commit_log);
     }
     // A job that is refused leaves no folder behind, and one that cannot resume is not planned in vain.
     let early_lock = folder.path(EVENTS).exists().then(|| claim(&folder, &subject)).transpose()?;
@@ -109,7 +109,7 @@ impl Run<'_> {
             self.session.folder.write_durably(PLAN, &prediction)?;
         }
         self.session.folder.write_durably(JOB, &assignment.subject.job)?;
-        self.session.issue(assignment, self.log.story().told)?;
+        self.session.issue(assignment, self.log.state().told)?;
         self.session.folder.write_durably(ASSIGNMENT, &self.session.assignment())
     }
 
@@ -124,7 +124,7 @@ impl Run<'_> {
                         .user
                         .note("the machines are already training this job, and are followed from here");
                     self.session.folder.write_durably(ASSIGNMENT, &theirs)?;
-                    return self.session.follow(theirs, self.log.story().told);
+                    return self.session.follow(theirs, self.log.state().told);
                 }
                 Some(mut theirs) if !self.session.can_grow(&theirs)? => {
                     if found.is_live {
@@ -143,7 +143,7 @@ impl Run<'_> {
         self.issue(assignment, prediction)
     }
 
-    fn follow(&mut self) -> Result<Ledger> {
+    fn follow(&mut self) -> Result<CommitLog> {
         let mut usage_due = Time::ZERO;
         while !self.session.user.has_interrupted() {
             let events = self.session.pump()?;
@@ -188,7 +188,7 @@ impl Run<'_> {
 
     fn shrink_if_overdue(&mut self) -> Result<()> {
         let (now, Some(monitor)) = (self.session.clock.now(), &self.session.monitor) else { return Ok(()) };
-        let patience = self.session.assignment().spec.patience(monitor.ledger()) * REPLAN_PATIENCE;
+        let patience = self.session.assignment().spec.patience(monitor.commit_log()) * REPLAN_PATIENCE;
         let lost = monitor.overdue().to_vec();
         self.needs_machine = (!lost.is_empty()).then(|| self.needs_machine.unwrap_or(now + patience));
         if self.needs_machine.is_none_or(|due| now < due) {
@@ -207,8 +207,8 @@ impl Run<'_> {
 
     /// For a run that ends early, whose own reason must not be hidden by trouble here.
     fn release_machines(&mut self) {
-        let known = self.session.monitor.as_ref().map_or(0, |monitor| monitor.ledger().next_epoch());
-        let released = match self.log.story().saved() {
+        let known = self.session.monitor.as_ref().map_or(0, |monitor| monitor.commit_log().next_epoch());
+        let released = match self.log.state().saved() {
             Some(saved) if saved >= known => Err(anyhow!("none of them has told of epoch {saved}")),
             _ => self.session.release_machines(),
         };
@@ -219,7 +219,7 @@ impl Run<'_> {
         }
     }
 
-    fn stop(&mut self) -> Result<Ledger> {
+    fn stop(&mut self) -> Result<CommitLog> {
         let assignment = self.session.assignment();
         let launcher = assignment.subject.job.cluster.launcher;
         if launcher.outlives_the_command() && !self.session.user.stop.load(Ordering::Relaxed) {
@@ -242,7 +242,7 @@ impl Run<'_> {
         if self.session.monitor.as_ref().is_some_and(Monitor::is_over) {
             self.session.retire_etcd()?;
         }
-        let epoch = self.log.story().told.epoch;
+        let epoch = self.log.state().told.epoch;
         self.log.add(&events::Event::Stopped { epoch });
         self.log.flush()?;
         self.session.write_trace()?;

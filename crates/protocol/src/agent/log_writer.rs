@@ -1,9 +1,9 @@
-//! The machine's ledger: getting it onto the disk, and catching up with records that it has missed.
+//! The machine's commit log: getting it onto the disk, and catching up with records that it has missed.
 
 use stratum_base::timeouts::HEARTBEAT;
 
 use super::{DiskEvent, DiskWork};
-use crate::{Directive, Epoch, Ledger, Machine, Record, Time};
+use crate::{CommitLog, Directive, Epoch, Machine, Record, Time};
 
 /// How many machines one check asks for the records that are missing here.
 const ASKED_FOR_GAPS: usize = 3;
@@ -11,7 +11,7 @@ const ASKED_FOR_GAPS: usize = 3;
 #[derive(Debug)]
 pub(super) struct LogWriter {
     /// It is ahead of the disk.
-    pub ledger: Ledger,
+    pub commit_log: CommitLog,
     /// `None` while the file cannot be trusted, and must be mended before anything is added to it.
     synced: Option<Epoch>,
     writing: bool,
@@ -25,10 +25,10 @@ pub(super) struct LogWriter {
 }
 
 impl LogWriter {
-    pub fn new(ledger: Ledger, is_intact: bool) -> Self {
+    pub fn new(commit_log: CommitLog, is_intact: bool) -> Self {
         Self {
-            synced: is_intact.then(|| ledger.next_epoch()),
-            ledger,
+            synced: is_intact.then(|| commit_log.next_epoch()),
+            commit_log,
             writing: false,
             distrust_write: false,
             patches: Vec::new(),
@@ -47,13 +47,13 @@ impl LogWriter {
         let task = match self.synced {
             _ if self.writing => return None,
             None => {
-                let mut patches = [&std::mem::take(&mut self.patches), self.ledger.since(0)].concat();
+                let mut patches = [&std::mem::take(&mut self.patches), self.commit_log.since(0)].concat();
                 patches.sort_by_key(|patch| patch.epoch);
                 patches.dedup_by_key(|patch| patch.epoch);
                 DiskWork::MendRecords(patches)
             }
-            Some(synced) if synced == self.ledger.next_epoch() => return None,
-            Some(synced) => DiskWork::Append(self.ledger.since(synced).to_vec()),
+            Some(synced) if synced == self.commit_log.next_epoch() => return None,
+            Some(synced) => DiskWork::Append(self.commit_log.since(synced).to_vec()),
         };
         (self.writing, self.distrust_write) = (true, false);
         Some(task)
@@ -68,7 +68,7 @@ impl LogWriter {
 
     /// Asks for the next records that the coordinator no longer remembers, once the last are on the disk.
     pub fn recall(&mut self, now: Time, Directive { tasks, known, .. }: &Directive) -> Option<DiskWork> {
-        let next = self.synced.filter(|&synced| synced == self.ledger.next_epoch())?;
+        let next = self.synced.filter(|&synced| synced == self.commit_log.next_epoch())?;
         self.recall_at.take_if(|due| now >= *due && next < *known && !tasks.recall.is_empty())?;
         Some(DiskWork::Recall(next, tasks.recall.clone()))
     }
@@ -85,12 +85,12 @@ impl LogWriter {
             }
             // If the file now ends before the records that are remembered, the rest must come from others.
             DiskEvent::Mended(on_disk) => {
-                let remembered = std::mem::replace(&mut self.ledger, on_disk.clone());
-                self.ledger.extend(remembered.since(on_disk.next_epoch()));
+                let remembered = std::mem::replace(&mut self.commit_log, on_disk.clone());
+                self.commit_log.extend(remembered.since(on_disk.next_epoch()));
                 (self.writing, self.synced) = (false, Some(on_disk.next_epoch()));
             }
             DiskEvent::Recalled(from, records) => {
-                self.ledger.adopt(*from, records);
+                self.commit_log.adopt(*from, records);
                 self.recall_at = Some(now);
             }
             // A failed write may have left half a line.

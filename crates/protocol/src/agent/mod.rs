@@ -2,7 +2,7 @@
 //!
 //! An agent never ends a generation, and halts no node for want of a coordinator. So whatever it waits out costs no work.
 
-mod errand;
+mod disk_work;
 mod log_writer;
 mod nodes;
 mod storage;
@@ -13,14 +13,14 @@ use std::time::Duration;
 use stratum_base::NodeId;
 use stratum_base::timeouts::{HEARTBEAT, SILENCE};
 
-pub use self::errand::{Supply, Wanted};
+pub use self::disk_work::{Supply, Wanted};
 pub use self::nodes::NodeEvent;
 use self::nodes::Nodes;
 use self::storage::Storage;
 pub use self::storage::{DiskEvent, DiskWork};
 use crate::store::Contents;
 use crate::{
-    AssignmentId, Cause, Directive, Epoch, GenerationId, Goal, Heartbeat, Incarnation, Ledger, Machine,
+    AssignmentId, Cause, CommitLog, Directive, Epoch, GenerationId, Goal, Heartbeat, Incarnation, Machine,
     NodesState, Part, Phase, RunSpec, Source, Stall, Time,
 };
 
@@ -209,7 +209,7 @@ impl Agent {
 
     /// How long a frozen process of this machine is waited for, before it is killed.
     pub fn patience(&self) -> Duration {
-        SILENCE + self.spec.as_ref().map_or(Duration::ZERO, |spec| spec.patience(self.ledger()))
+        SILENCE + self.spec.as_ref().map_or(Duration::ZERO, |spec| spec.patience(self.commit_log()))
     }
 
     fn current_directive(&self, now: Time) -> Option<&Directive> {
@@ -234,8 +234,8 @@ impl Agent {
     }
 
     /// The records that it knows.
-    pub fn ledger(&self) -> &Ledger {
-        self.storage.ledger()
+    pub fn commit_log(&self) -> &CommitLog {
+        self.storage.commit_log()
     }
 
     /// Whether its disk takes writes, as far as it knows.
@@ -281,7 +281,7 @@ impl Agent {
             stored: self.storage.stored(),
             saved: self.saved,
             highest_generation: self.highest_generation,
-            records: self.ledger().page(known),
+            records: self.commit_log().page(known),
             records_from: known,
         }
     }

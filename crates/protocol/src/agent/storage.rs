@@ -7,7 +7,7 @@ use stratum_base::timeouts::{HEARTBEAT, SCRUB_REST, SILENCE};
 use super::Work;
 use super::log_writer::LogWriter;
 use crate::store::Contents;
-use crate::{Directive, Epoch, GenerationId, Ledger, Machine, Phase, Record, Source, Stored, Time};
+use crate::{CommitLog, Directive, Epoch, GenerationId, Machine, Phase, Record, Source, Stored, Time};
 
 /// After each copy the scrubber rests this many times as long as it read, up to [`SCRUB_REST`].
 const REST_PER_READ: u32 = 50;
@@ -18,9 +18,9 @@ const REPAIRS_LISTED: usize = 16;
 /// Work on the store. It may take any time, and pieces may finish in any order.
 #[derive(Clone, Debug, PartialEq)]
 pub enum DiskWork {
-    /// Adds records to the ledger, and syncs it.
+    /// Adds records to the commit log, and syncs it.
     Append(Vec<Record>),
-    /// Writes the ledger anew, without its bad lines, and with those of these records that fill a gap.
+    /// Writes the commit log anew, without its bad lines, and with those of these records that fill a gap.
     MendRecords(Vec<Record>),
     /// Gets some records, from this epoch on, off the disk of any of these machines.
     Recall(Epoch, Vec<Machine>),
@@ -47,9 +47,9 @@ pub enum DiskEvent {
     Fetched(Epoch, String),
     /// A copy was read through, and has this many shards.
     Checked(Epoch, usize),
-    /// The ledger is mended, and this is what the disk holds.
-    Mended(Ledger),
-    /// The ledger's file must be mended, and other machines had these of its missing records.
+    /// The commit log is mended, and this is what the disk holds.
+    Mended(CommitLog),
+    /// The commit log's file must be mended, and other machines had these of its missing records.
     Flawed(Vec<Record>),
     /// These old records have come, from this epoch on.
     Recalled(Epoch, Vec<Record>),
@@ -88,11 +88,11 @@ pub(super) struct Storage {
 
 impl Storage {
     pub fn new(now: Time, machine: Machine, contents: Contents) -> Self {
-        let Contents { ledger, ledger_intact, copies, damaged } = contents;
+        let Contents { commit_log, commit_log_intact, copies, damaged } = contents;
         let (repaired, busy, retry_at, unfetched, checked, error) = Default::default();
         let mut storage = Self {
             machine,
-            log: LogWriter::new(ledger, ledger_intact),
+            log: LogWriter::new(commit_log, commit_log_intact),
             copies,
             rotten: damaged.clone(),
             damaged,
@@ -112,27 +112,27 @@ impl Storage {
         storage
     }
 
-    pub fn ledger(&self) -> &Ledger {
-        &self.log.ledger
+    pub fn commit_log(&self) -> &CommitLog {
+        &self.log.commit_log
     }
 
     /// Takes in records, and tells whether any was new.
     pub fn learn(&mut self, records: &[Record]) -> bool {
-        let before = self.ledger().next_epoch();
-        self.log.ledger.extend(records);
+        let before = self.commit_log().next_epoch();
+        self.log.commit_log.extend(records);
         self.hold_copies_to_records(before);
-        self.ledger().next_epoch() > before
+        self.commit_log().next_epoch() > before
     }
 
     /// Forgets old records that are both synced and `saved`.
     pub fn forget(&mut self, saved: Epoch) {
-        self.log.ledger.forget(Ledger::RECENT, saved.min(self.log.synced()));
+        self.log.commit_log.forget(CommitLog::RECENT, saved.min(self.log.synced()));
     }
 
     /// A copy whose weights are not the recorded ones is bad, however well it passes its own checksums.
     fn hold_copies_to_records(&mut self, from: Epoch) {
         let differs = |(&epoch, sum): (&Epoch, &String)| {
-            self.ledger().get(epoch).filter(|record| record.weights_sha256 != *sum).map(|_| epoch)
+            self.commit_log().get(epoch).filter(|record| record.weights_sha256 != *sum).map(|_| epoch)
         };
         for epoch in self.copies.range(from..).filter_map(differs).collect::<Vec<_>>() {
             self.condemn(epoch);
@@ -151,7 +151,7 @@ impl Storage {
         (self.checked, self.unfetched, self.retry_at) = Default::default();
     }
 
-    /// How many shards `base` has, if the machine has caught up: its ledger is synced, and `base` was read through.
+    /// How many shards `base` has, if the machine has caught up: its commit log is synced, and `base` was read through.
     pub fn shards_to_start_from(&self, base: Epoch) -> Option<usize> {
         let is_ready = self.log.synced() > base && self.copies.contains_key(&base) && self.error.is_none();
         self.checked.get(&base).copied().filter(|_| is_ready)
@@ -180,7 +180,7 @@ impl Storage {
             if !self.copies.contains_key(epoch) && self.error.is_none() {
                 self.begin(now, *epoch, DiskWork::Fetch(*epoch, source.clone(), run.generation), work);
                 let was_holder =
-                    self.ledger().get(*epoch).is_some_and(|it| it.machines.contains(&self.machine));
+                    self.commit_log().get(*epoch).is_some_and(|it| it.machines.contains(&self.machine));
                 self.rotten.extend((was_holder && matches!(source, Source::Copies(_))).then_some(epoch));
             }
         }
@@ -224,8 +224,8 @@ impl Storage {
 
     /// Why a new epoch has kept failing to come, if one has.
     pub fn take_unfetchable(&mut self, now: Time) -> Option<String> {
-        let (epoch, (_, why)) =
-            self.unfetched.extract_if(.., |_, (since, _)| now >= *since + SILENCE).next()?;
+        let (&epoch, _) = self.unfetched.iter().find(|(_, (since, _))| now >= *since + SILENCE)?;
+        let (_, why) = self.unfetched.remove(&epoch)?;
         Some(format!("epoch {epoch} could not be copied: {why}"))
     }
 
@@ -236,7 +236,7 @@ impl Storage {
 
     /// Takes in an outcome.
     pub fn on(&mut self, now: Time, event: DiskEvent) {
-        let known = self.ledger().next_epoch();
+        let known = self.commit_log().next_epoch();
         self.log.on(now, &event);
         self.hold_copies_to_records(known);
         match event {
@@ -304,7 +304,7 @@ impl Storage {
     }
 
     pub fn stored(&self) -> Stored {
-        let known = self.ledger().next_epoch();
+        let known = self.commit_log().next_epoch();
         Stored {
             error: self.error.as_ref().map(|(_, why)| why.clone()),
             copies: self.copies.keys().copied().collect(),

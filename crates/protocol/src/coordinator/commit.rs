@@ -26,9 +26,9 @@ impl Coordinator {
         for epoch in acked {
             let Some((source, facts)) = self.shards_of(epoch) else { break };
             self.assign_copies(epoch, &source);
-            let previous = records.last().or(self.ledger.latest()).filter(|it| !it.ends(training));
+            let previous = records.last().or(self.commit_log.latest()).filter(|it| !it.ends(training));
             match (previous, self.agreed_copies(epoch)) {
-                _ if epoch < self.ledger.next_epoch() => {}
+                _ if epoch < self.commit_log.next_epoch() => {}
                 (Some(previous), Some((sum, holders))) if !has_gap && previous.epoch + 1 == epoch => {
                     records.push(Record::after(Some(previous), training, sum, holders, facts));
                 }
@@ -55,7 +55,7 @@ impl Coordinator {
     /// Commits stop a little before a stall is reported, so that none falls between `stalled` and `resumed`.
     fn commit(&self, generation: &Generation, new: Vec<Record>) -> Option<Request> {
         let is_stalled = self.detector.longest_silence(&generation.placement) + 2 * HEARTBEAT >= SILENCE;
-        let undeclared = self.ledger.since(self.run.saved.map_or(0, |saved| saved + 1));
+        let undeclared = self.commit_log.since(self.run.saved.map_or(0, |saved| saved + 1));
         (!new.is_empty() && !is_stalled)
             .then(|| Request::Commit(generation.clone(), undeclared.iter().cloned().chain(new).collect()))
     }
@@ -66,10 +66,10 @@ impl Coordinator {
         let heartbeats = self.run.placement.iter().filter_map(|machine| self.current(machine));
         self.reached = heartbeats.map(|heartbeat| heartbeat.released).fold(self.reached, Epoch::max);
         let has_copies = |record: &&Record| self.holders(record.epoch).count() >= self.spec.copies;
-        let reached = self.ledger.since(self.reached + 1).iter().take_while(has_copies).last();
+        let reached = self.commit_log.since(self.reached + 1).iter().take_while(has_copies).last();
         self.reached = reached.map_or(self.reached, |record| record.epoch);
         let undeclared =
-            self.ledger.since(self.run.saved.map_or(0, |saved| saved + 1)).iter().map(|it| it.epoch);
+            self.commit_log.since(self.run.saved.map_or(0, |saved| saved + 1)).iter().map(|it| it.epoch);
         let saved = undeclared.take_while(|&epoch| epoch <= self.reached && self.is_durable(epoch)).last();
         self.run.saved = self.run.saved.max(saved);
         if let Phase::Running { released, .. } = &mut self.run.phase {

@@ -121,13 +121,13 @@ impl Coordinator {
         };
         let commit = self.commit_epochs(generation, &training);
         let is_over =
-            self.ledger.latest().is_some_and(|last| last.epoch == self.reached && last.ends(&training));
+            self.commit_log.latest().is_some_and(|last| last.epoch == self.reached && last.ends(&training));
         if is_over { self.end() } else { commit }
     }
 
     /// Gives a spare the slot of a machine that has held the run up for too long, or whose nodes keep failing.
     fn replace_overdue(&mut self) -> Option<Request> {
-        let patience = SILENCE + self.spec.patience(&self.ledger);
+        let patience = SILENCE + self.spec.patience(&self.commit_log);
         let is_running = matches!(self.run.phase, Phase::Running { .. });
         if self.run.phase == Phase::Finishing || self.spec.goal == Goal::Rest {
             return None;
@@ -187,8 +187,8 @@ impl Coordinator {
             self.fail(fatal);
             return None;
         }
-        self.learn_ledger()?;
-        match (self.spec.goal, self.ledger.latest().map(|latest| latest.epoch)) {
+        self.learn_commit_log()?;
+        match (self.spec.goal, self.commit_log.latest().map(|latest| latest.epoch)) {
             (Goal::Rest, None) => self.run.phase = Phase::Finished,
             (Goal::Rest, Some(last)) => self.finish(last),
             (_, None) => {
@@ -199,22 +199,22 @@ impl Coordinator {
             }
             (Goal::Predict(epoch), _) => return self.choose_base(epoch).and_then(|base| self.start(base)),
             (Goal::Train(training), Some(last)) => match self.choose_base(last)? {
-                base if base == last && self.ledger.latest()?.ends(&training) => self.finish(last),
+                base if base == last && self.commit_log.latest()?.ends(&training) => self.finish(last),
                 base => return self.start(base),
             },
         }
         None
     }
 
-    /// Waits until the ledger is as long as that of etcd and of every machine that can be heard.
-    fn learn_ledger(&mut self) -> Option<()> {
+    /// Waits until the commit log is as long as that of etcd and of every machine that can be heard.
+    fn learn_commit_log(&mut self) -> Option<()> {
         let is_here = |machine| self.current(machine).is_some();
         let has_waited = self.now >= self.born + SILENCE;
         let placed_are_here = self.run.placement.iter().all(is_here);
         // With a new etcd, a machine that has no slot any more may be the only one to know the latest epoch.
         let all_are_here =
             placed_are_here && (!self.recovered.is_empty() || self.spec.others.iter().all(is_here));
-        let known = self.ledger.next_epoch();
+        let known = self.commit_log.next_epoch();
         if !(all_are_here || has_waited) || self.detector.present().any(|(_, it)| it.stored.known > known) {
             return None;
         }
@@ -259,7 +259,7 @@ impl Coordinator {
                 self.fail(Stall::new(Cause::Corrupt, reason));
             }
         } else if self.now >= self.born + SILENCE {
-            let (absent, patience) = (listed(&stall.machines), self.spec.patience(&self.ledger));
+            let (absent, patience) = (listed(&stall.machines), self.spec.patience(&self.commit_log));
             let mut reason =
                 format!("no reachable machine has a good copy of saved epoch {epoch}; waiting for {absent}");
             if self.now >= self.since + patience {
@@ -281,7 +281,7 @@ impl Coordinator {
         self.run.phase = Phase::Preparing { base };
         let ready = |machine| {
             let heartbeat =
-                self.current(machine).filter(|it| it.stored.synced == self.ledger.next_epoch())?;
+                self.current(machine).filter(|it| it.stored.synced == self.commit_log.next_epoch())?;
             (heartbeat.nodes == NodesState::Ready(base)).then_some(heartbeat.incarnation)
         };
         let incarnations = self.run.placement.iter().map(ready).collect::<Option<_>>()?;
@@ -298,7 +298,8 @@ impl Coordinator {
         self.run.phase = Phase::Finishing;
         self.look_after_copies();
         let is_tidy = std::mem::take(&mut self.tasks).is_empty() || self.spec.goal == Goal::Rest;
-        if self.is_durable(last) && (is_tidy || self.now >= self.since + self.spec.patience(&self.ledger)) {
+        if self.is_durable(last) && (is_tidy || self.now >= self.since + self.spec.patience(&self.commit_log))
+        {
             (self.run.saved, self.run.phase) = (self.run.saved.max(Some(last)), Phase::Finished);
         }
     }

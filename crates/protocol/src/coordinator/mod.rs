@@ -17,8 +17,8 @@ use stratum_base::timeouts::POLL;
 
 use self::generation::Setbacks;
 use crate::{
-    AssignmentId, Directive, Epoch, FailureDetector, GenerationId, Heartbeat, Incarnation, Ledger, Machine,
-    NodesState, Phase, Record, RunSpec, RunState, Tasks, Time,
+    AssignmentId, CommitLog, Directive, Epoch, FailureDetector, GenerationId, Heartbeat, Incarnation,
+    Machine, NodesState, Phase, Record, RunSpec, RunState, Tasks, Time,
 };
 
 /// Who runs. It is the value of one key in etcd, and changes only by compare-and-swap.
@@ -83,7 +83,7 @@ pub struct Coordinator {
     retry_at: Time,
     /// When the generation last changed.
     since: Time,
-    ledger: Ledger,
+    commit_log: CommitLog,
     /// Records from etcd that wait for the agents to fill the gap before them.
     recovered: Vec<Record>,
     /// The latest epoch of the running generation that is committed and has its copies.
@@ -115,7 +115,7 @@ impl Coordinator {
             request: None,
             retry_at: now,
             since: now,
-            ledger: Ledger::default(),
+            commit_log: CommitLog::default(),
             recovered: Vec::new(),
             reached: 0,
             setbacks: Setbacks::default(),
@@ -128,8 +128,8 @@ impl Coordinator {
         if heartbeat.assignment != self.spec.id {
             return;
         }
-        self.ledger.adopt(heartbeat.records_from, &heartbeat.records);
-        self.ledger.extend(&self.recovered);
+        self.commit_log.adopt(heartbeat.records_from, &heartbeat.records);
+        self.commit_log.extend(&self.recovered);
         self.run.saved = self.run.saved.max(heartbeat.saved);
         let earlier = heartbeat.run.as_ref().filter(|run| run.coordinator != self.run.coordinator);
         self.run.term = self.run.term.max(earlier.map_or(0, |run| run.term + 1));
@@ -154,9 +154,9 @@ impl Coordinator {
     }
 
     fn learn_commit(&mut self, records: &[Record]) {
-        let before = self.ledger.next_epoch();
-        self.ledger.extend(records);
-        if self.ledger.next_epoch() > before {
+        let before = self.commit_log.next_epoch();
+        self.commit_log.extend(records);
+        if self.commit_log.next_epoch() > before {
             self.setbacks.clear(self.run.generation);
         }
     }
@@ -186,7 +186,7 @@ impl Coordinator {
                 self.step(stored)
             }
         };
-        self.ledger.forget(Ledger::RECENT, self.run.saved.unwrap_or(0));
+        self.commit_log.forget(CommitLog::RECENT, self.run.saved.unwrap_or(0));
         if self.run != *self.told {
             self.run.sequence += 1;
             self.told = Arc::new(self.run.clone());
@@ -202,9 +202,9 @@ impl Coordinator {
             let mut tasks = self.tasks.get(machine).cloned().unwrap_or_default();
             let sources = self.sources_of_records(machine, heartbeat);
             let records =
-                if sources.is_none() { self.ledger.page(heartbeat.stored.known) } else { Vec::new() };
+                if sources.is_none() { self.commit_log.page(heartbeat.stored.known) } else { Vec::new() };
             tasks.recall = sources.unwrap_or_default();
-            let (assignment, known) = (self.spec.id, self.ledger.next_epoch());
+            let (assignment, known) = (self.spec.id, self.commit_log.next_epoch());
             let start = self.start_for(machine, heartbeat);
             (machine, Directive { assignment, run: self.told.clone(), start, tasks, known, records })
         })

@@ -27,7 +27,7 @@ impl Coordinator {
         for &epoch in epochs.iter().rev() {
             let holders: Vec<_> = self.holders(epoch).map(|(machine, _)| machine.clone()).collect();
             let source = Source::Copies(holders.clone());
-            if epoch >= self.ledger.next_epoch().max(1) {
+            if epoch >= self.commit_log.next_epoch().max(1) {
                 self.settle_uncommitted(epoch, &holders);
             } else if Some(epoch) == base {
                 let lacking: Vec<_> =
@@ -47,23 +47,23 @@ impl Coordinator {
     /// The latest saved epoch's record, if that epoch has all its copies right now. Else nothing is removed.
     fn safe_record(&self) -> Option<&Record> {
         let saved = self.run.saved.filter(|_| !matches!(self.spec.goal, Goal::Predict(_)))?;
-        self.ledger.get(saved).filter(|_| self.holders(saved).count() >= self.spec.copies)
+        self.commit_log.get(saved).filter(|_| self.holders(saved).count() >= self.spec.copies)
     }
 
     /// A copy does not count if its disk will not take the record that must lie beside it.
     fn copies_lacking(&self, epoch: Epoch) -> usize {
-        let counts = |(_, heartbeat): &(_, &Heartbeat)| {
-            heartbeat.has_sound_disk() || heartbeat.stored.synced > epoch
-        };
+        let counts =
+            |(_, heartbeat): &(_, &Heartbeat)| heartbeat.has_sound_disk() || heartbeat.stored.synced > epoch;
         self.spec.copies.saturating_sub(self.holders(epoch).filter(counts).count())
     }
 
     /// Asks enough sound machines to fetch `epoch` to bring it up to its number of copies.
     pub(super) fn assign_copies(&mut self, epoch: Epoch, source: &Source) {
         let lacking = self.copies_lacking(epoch);
-        let sound = self.detector.present().filter(|(_, heartbeat)| {
-            heartbeat.has_sound_disk() && !heartbeat.stored.copies.contains(&epoch)
-        });
+        let sound = self
+            .detector
+            .present()
+            .filter(|(_, heartbeat)| heartbeat.has_sound_disk() && !heartbeat.stored.copies.contains(&epoch));
         for machine in self.ranked(epoch, sound.map(|(machine, _)| machine)).iter().take(lacking) {
             let queued = self.tasks.get(machine).map_or(0, |tasks| tasks.fetch.len());
             if queued < MOST_FETCHES || matches!(source, Source::Outboxes(_)) {
@@ -122,8 +122,8 @@ impl Coordinator {
         machine: &Machine,
         heartbeat: &Heartbeat,
     ) -> Option<Vec<Machine>> {
-        let is_forgotten = heartbeat.stored.known < self.ledger.next_epoch()
-            && self.ledger.get(heartbeat.stored.known).is_none();
+        let is_forgotten = heartbeat.stored.known < self.commit_log.next_epoch()
+            && self.commit_log.get(heartbeat.stored.known).is_none();
         let ahead = self.detector.present().filter(|(_, other)| other.stored.known > heartbeat.stored.known);
         is_forgotten.then(|| a_few_for(machine, &ahead.map(|(name, _)| name.clone()).collect::<Vec<_>>()))
     }
@@ -132,7 +132,7 @@ impl Coordinator {
     ///
     /// The lot differs from epoch to epoch, which spreads the load and the risk.
     fn ranked<'a>(&self, epoch: Epoch, machines: impl Iterator<Item = &'a Machine>) -> Vec<Machine> {
-        let named = self.ledger.get(epoch).map_or(&[][..], |record| &record.machines);
+        let named = self.commit_log.get(epoch).map_or(&[][..], |record| &record.machines);
         let mut machines: Vec<_> = machines.cloned().collect();
         machines.sort_by_cached_key(|machine| {
             (!named.contains(machine), !self.run.placement.contains(machine), lot(epoch, machine))

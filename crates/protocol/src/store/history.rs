@@ -1,12 +1,12 @@
-//! The ledger's file: every record since epoch 0, one a line.
+//! The commit log's file: every record since epoch 0, one a line.
 //!
 //! It grows with the run, so it is only ever read a piece at a time. A bad line leaves a gap and no more: the
 //! latest record says all that a decision needs, so history that is lost must not take later records with it.
 
 use std::io::{self, ErrorKind};
 
-use super::{Disk, LEDGER, Store, checked, seal, unseal};
-use crate::{Epoch, Ledger, Record};
+use super::{Disk, LOG_FILE, Store, checked, seal, unseal};
+use crate::{CommitLog, Epoch, Record};
 
 /// About 200 records.
 const PIECE_BYTES: usize = 64 << 10;
@@ -15,31 +15,31 @@ const PIECE_BYTES: usize = 64 << 10;
 const MOST_GAPS: usize = 8;
 
 impl<D: Disk> Store<D> {
-    /// Makes `records` durable: as the whole ledger if they start at epoch 0 or there is none, and else at its end.
+    /// Makes `records` durable: as the whole commit log if they start at epoch 0 or there is none, and else at its end.
     pub fn record(&self, records: &[Record]) -> io::Result<()> {
         let lines: Vec<u8> = records.iter().flat_map(seal).collect();
         if records.first().is_none_or(|first| first.epoch > 0) {
-            match self.0.append(LEDGER, &lines) {
+            match self.0.append(LOG_FILE, &lines) {
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
-                appended => return appended.and_then(|()| self.0.sync(LEDGER)),
+                appended => return appended.and_then(|()| self.0.sync(LOG_FILE)),
             }
         }
-        self.replace(LEDGER, |draft| self.0.write(draft, &lines))
+        self.replace(LOG_FILE, |draft| self.0.write(draft, &lines))
     }
 
     /// Writes the file anew without its bad lines, and with those of `patches` that fill a gap. They must be in
-    /// order. Returns the ledger that it then holds.
-    pub fn mend_records(&self, patches: &[Record]) -> io::Result<Ledger> {
-        let (mut ledger, mut piece) = (Ledger::default(), Vec::new());
-        self.replace(LEDGER, |draft| {
+    /// order. Returns the commit log that it then holds.
+    pub fn mend_records(&self, patches: &[Record]) -> io::Result<CommitLog> {
+        let (mut commit_log, mut piece) = (CommitLog::default(), Vec::new());
+        self.replace(LOG_FILE, |draft| {
             self.0.write(draft, &[])?;
             self.walk_records(|record| {
                 let before = |epoch| patches.partition_point(|patch| patch.epoch < epoch);
                 for record in
-                    patches[before(ledger.next_epoch())..before(record.epoch)].iter().chain([&record])
+                    patches[before(commit_log.next_epoch())..before(record.epoch)].iter().chain([&record])
                 {
                     piece.extend(seal(record));
-                    remember(&mut ledger, record);
+                    remember(&mut commit_log, record);
                 }
                 if piece.len() < PIECE_BYTES {
                     Ok(())
@@ -49,7 +49,7 @@ impl<D: Disk> Store<D> {
             })?;
             self.0.append(draft, &piece)
         })?;
-        Ok(ledger)
+        Ok(commit_log)
     }
 
     /// Some of the records from `epoch` on, of which the first is that epoch's unless it is lost here.
@@ -67,7 +67,7 @@ impl<D: Disk> Store<D> {
         if records.is_empty() { Err(ErrorKind::NotFound.into()) } else { Ok(records) }
     }
 
-    /// The first epoch of each gap in the ledger. `None` if its file is damaged, or if it ends
+    /// The first epoch of each gap in the commit log. `None` if its file is damaged, or if it ends
     /// before `synced` records.
     pub fn gaps_in_records(&self, synced: u64) -> Option<Vec<Epoch>> {
         let (mut lines, mut gaps, mut next) = (0, Vec::new(), 0);
@@ -84,14 +84,14 @@ impl<D: Disk> Store<D> {
         (self.walk_records(note).ok()? && next >= synced).then_some(gaps)
     }
 
-    /// The ledger's good records, and whether the file has nothing else.
-    pub(super) fn ledger(&self) -> (Ledger, bool) {
-        let mut ledger = Ledger::default();
+    /// The commit log's good records, and whether the file has nothing else.
+    pub(super) fn commit_log(&self) -> (CommitLog, bool) {
+        let mut commit_log = CommitLog::default();
         let intact = self.walk_records(|record| {
-            remember(&mut ledger, &record);
+            remember(&mut commit_log, &record);
             Ok(())
         });
-        (ledger, intact.unwrap_or(false))
+        (commit_log, intact.unwrap_or(false))
     }
 
     /// Shows `take` each good record that is later than the last, and returns whether the file has nothing else.
@@ -123,16 +123,16 @@ impl<D: Disk> Store<D> {
 
     /// A file that is missing is empty.
     fn piece(&self, offset: u64) -> io::Result<Vec<u8>> {
-        match self.0.read_part(LEDGER, offset, PIECE_BYTES) {
+        match self.0.read_part(LOG_FILE, offset, PIECE_BYTES) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
             piece => piece,
         }
     }
 }
 
-fn remember(ledger: &mut Ledger, record: &Record) {
-    ledger.adopt(0, std::slice::from_ref(record));
-    ledger.forget(Ledger::RECENT, Epoch::MAX);
+fn remember(commit_log: &mut CommitLog, record: &Record) {
+    commit_log.adopt(0, std::slice::from_ref(record));
+    commit_log.forget(CommitLog::RECENT, Epoch::MAX);
 }
 
 fn lines(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {

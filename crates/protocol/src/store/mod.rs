@@ -1,7 +1,7 @@
 //! What a machine keeps on disk, and the order of writes and syncs that lets it survive a loss of power.
 //!
 //! ```text
-//! ledger                               one record a line
+//! ledger                               the commit log: one record a line
 //! epochs/000012/manifest               a copy: the checksums of
 //! epochs/000012/stage-0.safetensors    its shards
 //! incoming/000013/                     a copy on its way
@@ -18,9 +18,9 @@ use std::io::{self, ErrorKind, Read};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Ledger};
+use crate::{CommitLog, Epoch};
 
-const LEDGER: &str = "ledger";
+const LOG_FILE: &str = "ledger";
 const EPOCHS: &str = "epochs";
 const INCOMING: &str = "incoming";
 const ROOT: &str = "";
@@ -122,9 +122,9 @@ impl Manifest {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Contents {
     /// The good records, with the old ones forgotten.
-    pub ledger: Ledger,
-    /// Whether the ledger's file holds those records and nothing else.
-    pub ledger_intact: bool,
+    pub commit_log: CommitLog,
+    /// Whether the commit log's file holds those records and nothing else.
+    pub commit_log_intact: bool,
     /// The `weights_sha256` of each good copy.
     pub copies: BTreeMap<Epoch, String>,
     /// The bad copies.
@@ -140,19 +140,19 @@ impl<D: Disk> Store<D> {
     pub fn recover(&self) -> Contents {
         // A disk too full or broken for these still serves reads, and fails again at the first write.
         let _ = self.0.remove(INCOMING);
-        let synced = [LEDGER, EPOCHS, ROOT].iter().all(|path| match self.0.sync(path) {
+        let synced = [LOG_FILE, EPOCHS, ROOT].iter().all(|path| match self.0.sync(path) {
             Err(error) => error.kind() == ErrorKind::NotFound,
             Ok(()) => true,
         });
         let mut contents = self.survey(BYTES_CHECKED_AT_START);
-        contents.ledger_intact &= synced;
+        contents.commit_log_intact &= synced;
         contents
     }
 
     /// Reads the store without changing it, checking the newest copies' shards until `budget_bytes` are read.
     pub fn survey(&self, mut budget_bytes: usize) -> Contents {
-        let (ledger, ledger_intact) = self.ledger();
-        let mut contents = Contents { ledger, ledger_intact, ..Contents::default() };
+        let (commit_log, commit_log_intact) = self.commit_log();
+        let mut contents = Contents { commit_log, commit_log_intact, ..Contents::default() };
         for epoch in self.epochs().into_iter().rev() {
             match if budget_bytes > 0 { self.check(epoch) } else { self.manifest(epoch) } {
                 Ok(manifest) => {

@@ -40,7 +40,7 @@ pub enum Farewell {
 
 /// The agents that this command has started.
 pub struct Launch {
-    keeper: Keeper,
+    handle: LaunchHandle,
     /// Each keeps agents running until the farewell, and ends early only if it cannot.
     threads: Vec<JoinHandle<Result<()>>>,
     notes: Receiver<String>,
@@ -48,13 +48,13 @@ pub struct Launch {
 
 /// A launcher's line to the command.
 #[derive(Clone)]
-struct Keeper {
+struct LaunchHandle {
     stop: Arc<AtomicBool>,
     farewell: Arc<OnceLock<Farewell>>,
     notes: Sender<String>,
 }
 
-impl Keeper {
+impl LaunchHandle {
     fn note(&self, note: String) {
         let _ = self.notes.send(note);
     }
@@ -115,18 +115,18 @@ impl Launch {
     /// Starts agents that join `address`. Emulated machines are named by the caller.
     pub fn start(job: &Job, folder: &RunFolder, address: SocketAddr, emulated: &[Machine]) -> Result<Self> {
         let (sender, notes) = mpsc::channel();
-        let keeper = Keeper { stop: Arc::default(), farewell: Arc::default(), notes: sender };
-        let mut launch = Self { keeper, threads: Vec::new(), notes };
+        let handle = LaunchHandle { stop: Arc::default(), farewell: Arc::default(), notes: sender };
+        let mut launch = Self { handle, threads: Vec::new(), notes };
         let site = Site { cluster: job.cluster.clone(), folder: folder.clone(), address };
         match job.cluster.launcher {
             Launcher::Local => emulated.iter().for_each(|name| launch.emulate(&site, name)),
             Launcher::Manual => {}
-            Launcher::Ray => launch.keep(move |keeper| ray::keep_machines(&site, keeper)),
+            Launcher::Ray => launch.keep(move |handle| ray::keep_machines(&site, handle)),
             Launcher::Slurm => {
                 let hosts = slurm::hosts(&site.cluster)?;
                 for (name, host) in site.machines().into_iter().zip(hosts) {
                     let site = site.clone();
-                    launch.keep(move |keeper| slurm::keep_agent(&site, &host, &name, keeper));
+                    launch.keep(move |handle| slurm::keep_agent(&site, &host, &name, handle));
                 }
             }
         }
@@ -147,8 +147,8 @@ impl Launch {
             inherit: false,
             emulated: true,
         };
-        self.keep(move |keeper| {
-            let outcome = supervise(&options, &keeper.stop, &|note| keeper.note(note));
+        self.keep(move |handle| {
+            let outcome = supervise(&options, &handle.stop, &|note| handle.note(note));
             // Neither is ever read again, and etcd's is large.
             ["etcd", "outbox"]
                 .iter()
@@ -157,9 +157,9 @@ impl Launch {
         });
     }
 
-    fn keep(&mut self, work: impl FnOnce(&Keeper) -> Result<()> + Send + 'static) {
-        let keeper = self.keeper.clone();
-        self.threads.push(background("launcher", move || work(&keeper)));
+    fn keep(&mut self, work: impl FnOnce(&LaunchHandle) -> Result<()> + Send + 'static) {
+        let handle = self.handle.clone();
+        self.threads.push(background("launcher", move || work(&handle)));
     }
 
     /// What there is to tell the user. Fails if agents cannot be started at all.
@@ -172,8 +172,8 @@ impl Launch {
 
     /// Stops the agents that cannot outlive this command, and settles with the scheduler for the others.
     pub fn end(self, farewell: Farewell) {
-        self.keeper.farewell.get_or_init(|| farewell);
-        self.keeper.stop.store(true, Ordering::Relaxed);
+        self.handle.farewell.get_or_init(|| farewell);
+        self.handle.stop.store(true, Ordering::Relaxed);
         self.threads.into_iter().for_each(|thread| drop(thread.join()));
     }
 }

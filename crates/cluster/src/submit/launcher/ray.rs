@@ -10,11 +10,11 @@ use serde_json::json;
 use stratum_base::timeouts::SCHEDULER_PATIENCE;
 use stratum_wire::Credentials;
 
-use super::{Keeper, Site};
+use super::{LaunchHandle, Site};
 use crate::process::{Output, Process, executable, gather};
 
 /// Reserves machines, or finds the run's reservation, and settles it when the command ends.
-pub fn keep_machines(site: &Site, keeper: &Keeper) -> Result<()> {
+pub fn keep_machines(site: &Site, handle: &LaunchHandle) -> Result<()> {
     let order = json!({
         "reservation": format!("stratum-{}", Credentials::load(&site.credentials())?.id()),
         "machines": site.machines(),
@@ -37,14 +37,14 @@ pub fn keep_machines(site: &Site, keeper: &Keeper) -> Result<()> {
     while told.is_none_or(|told| told.elapsed() < SCHEDULER_PATIENCE) {
         for output in gather(&outputs) {
             match output {
-                Output::Line(line) => keeper.note(line),
+                Output::Line(line) => handle.note(line),
                 Output::Exit(exit) => {
                     ensure!(told.is_some(), "the Ray launcher {}", exit.how);
                     return Ok(());
                 }
             }
         }
-        if let (None, Some(farewell)) = (told, keeper.farewell()) {
+        if let (None, Some(farewell)) = (told, handle.farewell()) {
             launcher.tell(&farewell);
             told = Some(Instant::now());
         }

@@ -13,7 +13,7 @@ use stratum_base::{BadInput, bad_input};
 use stratum_job::ClusterSpec;
 use stratum_protocol::Machine;
 
-use super::{Keeper, Site, apart, machines_with_spares};
+use super::{LaunchHandle, Site, apart, machines_with_spares};
 use crate::process::{Exit, Output, Process, executable, gather, host_name};
 
 /// Whether this process is part of a Slurm job.
@@ -35,16 +35,16 @@ pub fn hosts(cluster: &ClusterSpec) -> Result<Vec<String>> {
 }
 
 /// Keeps the agent of machine `name` running on `host`.
-pub fn keep_agent(site: &Site, host: &str, name: &Machine, keeper: &Keeper) -> Result<()> {
+pub fn keep_agent(site: &Site, host: &str, name: &Machine, handle: &LaunchHandle) -> Result<()> {
     let (sender, outputs) = mpsc::channel();
     let (mut running, mut due, mut pause, mut last_complaint) =
         (None, Instant::now(), SCHEDULER_POLL, String::new());
     let mut ending: Option<Exit> = None;
-    while keeper.farewell().is_none() {
+    while handle.farewell().is_none() {
         if running.is_none() && Instant::now() >= due {
             // Told only now, since at the end of a run every step ends.
             if let Some(exit) = ending.take().filter(|exit| exit.how != last_complaint) {
-                keeper.note(format!("the step of machine {name} on {host} {}; trying again", exit.how));
+                handle.note(format!("the step of machine {name} on {host} {}; trying again", exit.how));
                 last_complaint = exit.how;
             }
             let sender = sender.clone();

@@ -117,9 +117,9 @@ impl Record {
 ///
 /// No decision needs those: the latest record says which epoch is the best, and which are kept.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Ledger(Vec<Record>);
+pub struct CommitLog(Vec<Record>);
 
-impl Ledger {
+impl CommitLog {
     /// How many of the latest records are enough to remember. Whoever lags by more reads them from a disk.
     pub const RECENT: u64 = 256;
 
@@ -135,7 +135,7 @@ impl Ledger {
         }
     }
 
-    /// Takes in another ledger's [`page`](Self::page) from epoch `from`, passing over what that one lacks.
+    /// Takes in another commit log's [`page`](Self::page) from epoch `from`, passing over what that one lacks.
     pub fn adopt(&mut self, from: Epoch, page: &[Record]) {
         let next = self.next_epoch();
         self.0.extend(page.iter().filter(|record| from <= next && record.epoch >= next).cloned());

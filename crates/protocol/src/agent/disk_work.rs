@@ -8,7 +8,7 @@ use super::{DiskEvent, DiskWork};
 use crate::store::{Checksum, Disk, Manifest, Store};
 use crate::{Epoch, GenerationId, Machine, Record, Source};
 
-/// A piece of an epoch, or of the ledger, that another process has.
+/// A piece of an epoch, or of the commit log, that another process has.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Wanted {
     /// The [`Manifest`] of its copy, as JSON.
@@ -17,7 +17,7 @@ pub enum Wanted {
     StoredShard(Epoch, usize, u64),
     /// The same of a stage's shard in its outbox, from this generation.
     FreshShard(GenerationId, Epoch, usize, u64),
-    /// Some of its ledger from this epoch on, as JSON.
+    /// Some of its commit log from this epoch on, as JSON.
     Records(Epoch),
 }
 
@@ -76,7 +76,7 @@ impl DiskWork {
                 None => Err(Failure::Data(io::ErrorKind::NotFound.into())),
             },
             Self::MendRecords(patches) => match store.mend_records(patches) {
-                Ok(ledger) => return DiskEvent::Mended(ledger),
+                Ok(commit_log) => return DiskEvent::Mended(commit_log),
                 Err(error) => Err(Failure::Disk(error)),
             },
             Self::Check(epoch) => match store.check(*epoch) {

@@ -7,7 +7,7 @@
 //! 4. The machines that hold it sync the record. It is then **saved**: the user is told, and the nodes are released
 //!    to run further ahead.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stratum_base::timeouts::{HEARTBEAT, SILENCE};
 
@@ -18,12 +18,8 @@ impl Coordinator {
     /// Takes every epoch of the running generation as far as it can go.
     pub(super) fn commit_epochs(&mut self, generation: &Generation, training: &Training) -> Option<Request> {
         self.declare_saved();
-        let mut acked: Vec<_> =
-            self.acks().map(|(_, ack)| ack.epoch).filter(|&it| it > self.reached).collect();
-        acked.sort();
-        acked.dedup();
         let (mut records, mut has_gap) = (Vec::<Record>::new(), false);
-        for epoch in acked {
+        for epoch in self.acked_epochs() {
             let Some((source, facts)) = self.shards_of(epoch) else { break };
             self.assign_copies(epoch, &source);
             let previous = records.last().or(self.commit_log.latest()).filter(|it| !it.ends(training));
@@ -65,9 +61,10 @@ impl Coordinator {
         // An earlier coordinator may have got further.
         let heartbeats = self.run.placement.iter().filter_map(|machine| self.current(machine));
         self.reached = heartbeats.map(|heartbeat| heartbeat.released).fold(self.reached, Epoch::max);
-        let has_copies = |record: &&Record| self.holders(record.epoch).count() >= self.spec.copies;
-        let reached = self.commit_log.since(self.reached + 1).iter().take_while(has_copies).last();
-        self.reached = reached.map_or(self.reached, |record| record.epoch);
+        let is_through = |&epoch: &Epoch| {
+            epoch < self.commit_log.next_epoch() && self.holders(epoch).count() >= self.spec.copies
+        };
+        self.reached = self.acked_epochs().into_iter().take_while(is_through).last().unwrap_or(self.reached);
         let undeclared =
             self.commit_log.since(self.run.saved.map_or(0, |saved| saved + 1)).iter().map(|it| it.epoch);
         let saved = undeclared.take_while(|&epoch| epoch <= self.reached && self.is_durable(epoch)).last();
@@ -81,6 +78,11 @@ impl Coordinator {
     pub(super) fn is_durable(&self, epoch: Epoch) -> bool {
         self.holders(epoch).filter(|(_, heartbeat)| heartbeat.stored.synced > epoch).count()
             >= self.spec.copies
+    }
+
+    /// The epochs that any node has finished, and that the generation has not moved past.
+    fn acked_epochs(&self) -> BTreeSet<Epoch> {
+        self.acks().map(|(_, ack)| ack.epoch).filter(|&epoch| epoch > self.reached).collect()
     }
 
     fn acks(&self) -> impl Iterator<Item = (&Machine, &EpochAck)> {

@@ -180,9 +180,8 @@ fn listen(
     if let Some(port) = options.port {
         return bind(port).with_context(|| format!("cannot listen on port {port}"));
     }
-    let allowed = |port: &u16| options.ports.as_ref().is_none_or(|ports| ports.0.contains(port));
-    let last_port = last.map(|address| address.port()).filter(allowed);
-    match last_port.and_then(|port| bind(port).ok()) {
+    let reclaimed = last.and_then(|address| interface.reclaim(address.port()).ok());
+    match reclaimed.and_then(|reserved| bind(reserved.bind.port()).ok()) {
         Some(listener) => Ok(listener),
         None => Ok(interface.reserve().and_then(|reserved| bind(reserved.bind.port()))?),
     }

@@ -35,6 +35,8 @@ pub struct Reserved {
     /// What the listener binds.
     pub bind: SocketAddr,
     _socket: Socket,
+    /// Keeps other processes from reclaiming the port, which the socket above would let them.
+    _lock: UdpSocket,
 }
 
 impl Interface {
@@ -78,7 +80,12 @@ impl Interface {
         socket.bind(&wanted.into())?;
         socket.set_reuse_address(true)?;
         let bind = socket.local_addr()?.as_socket().ok_or(ErrorKind::AddrNotAvailable)?;
-        Ok(Reserved { address: SocketAddr::new(self.ip, bind.port()), bind, _socket: socket })
+        Ok(Reserved {
+            address: SocketAddr::new(self.ip, bind.port()),
+            bind,
+            _socket: socket,
+            _lock: UdpSocket::bind(bind)?,
+        })
     }
 }
 
@@ -97,6 +104,7 @@ mod tests {
         let interface = Interface { ip: Ipv4Addr::LOCALHOST.into(), ports: None };
         let reserved = interface.reserve()?;
         assert!(interface.reserve_port(reserved.bind.port(), false).is_err());
+        assert!(interface.reclaim(reserved.bind.port()).is_err());
         (0..2).try_for_each(|_| TcpListener::bind(reserved.bind).map(drop))
     }
 }

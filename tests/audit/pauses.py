@@ -8,6 +8,8 @@ from .record import Fault, Record
 #: The least default, which no audited job changes.
 REPLACE_AFTER_SECONDS = 20
 EXTRA_SECONDS = 3
+#: `slow_disks` is noted as healed when no new block begins. The last goes on for up to this long.
+LINGERING_SECONDS = {"slow_disks": 5}
 #: Faults that hold the nodes up for as long as they last.
 HOLDING = ("cut_machine", "cut_one_way", "freeze_node", "freeze_machine")
 #: Faults that lose no state.
@@ -26,7 +28,8 @@ def cost_only_their_length(record: Record) -> Iterator[str]:
             yield f"{fault}: a node was started again"
         usual = median(event["seconds"] for event in saves)
         after = next((event["time"] for event in saves if event["time"] > fault.healed), None)
-        if after and after - fault.healed > usual + EXTRA_SECONDS:
+        allowed = usual + EXTRA_SECONDS + LINGERING_SECONDS.get(fault.kind, 0)
+        if after and after - fault.healed > allowed:
             yield f"{fault}: the next epoch came {after - fault.healed:.1f} s after it was healed"
         longest = max(
             (e["seconds"] for e in saves if fault.began < e["time"] <= fault.over), default=0

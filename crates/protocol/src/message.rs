@@ -115,6 +115,8 @@ pub struct Heartbeat {
     pub silences: Vec<(Part, Duration)>,
     /// Whether its member of etcd is running, if it has one.
     pub etcd_member: Option<bool>,
+    /// Whether, as far as it knows, a member of etcd has yet to be replaced or to catch up.
+    pub etcd_is_changing: bool,
     /// How far its nodes are in the generation of `run`.
     pub nodes: NodesState,
     /// Where those that have loaded listen.

@@ -169,7 +169,7 @@ impl Loop {
         (state.has_sound_disk, state.patience) =
             (self.agent.has_sound_disk(now), self.agent.patience() - SILENCE);
         self.leader.clone_from(&state.leader);
-        self.agent.on_etcd_member(state.member_runs);
+        self.agent.on_etcd_members(state.member_runs, state.is_changing(&home.name));
         state.complaints.drain(..).for_each(|complaint| self.complain(complaint));
         if state.renewals == self.renewed.0 {
             return None;

@@ -39,12 +39,12 @@ pub(super) fn keep(shared: &Shared, wake: impl Fn()) {
         let turn = shared
             .target()
             .map(|target| Etcd::aim(&mut client, target).and_then(|etcd| lease.turn(etcd, &wake)));
-        std::thread::park_timeout(if matches!(turn, None | Some(Ok(true))) { HEARTBEAT } else { POLL });
+        std::thread::park_timeout(if matches!(turn, None | Some(Ok(true))) { HEARTBEAT } else { 2 * POLL });
     }
 }
 
 impl Lease<'_> {
-    /// Returns whether there is a leader.
+    /// Returns whether there is a leader and no member is being replaced, so that the next turn can wait.
     fn turn(&mut self, etcd: &mut Etcd, wake: &impl Fn()) -> Result<bool> {
         let (me, state) = (&self.shared.me, &self.shared.state);
         let wanted = {
@@ -67,10 +67,9 @@ impl Lease<'_> {
             (state.renewals, state.leader) = (state.renewals + 1, leader);
         }
         wake();
-        if leads || Instant::now() >= self.survey_at {
-            self.survey(etcd, wanted.0, leads)?;
-        }
-        Ok(has_leader)
+        let is_settled =
+            !(leads || Instant::now() >= self.survey_at) || self.survey(etcd, wanted.0, leads)?;
+        Ok(has_leader && is_settled)
     }
 
     /// Takes the leader's key if it is free. Returns who has it, and whether that is this process.
@@ -88,8 +87,8 @@ impl Lease<'_> {
         Ok((has_won.then_some(candidate), has_won))
     }
 
-    /// Reads who is there, and who etcd's members are.
-    fn survey(&mut self, etcd: &mut Etcd, cluster: AssignmentId, leads: bool) -> Result<()> {
+    /// Reads who is there, and who etcd's members are. Returns whether those are as they should be.
+    fn survey(&mut self, etcd: &mut Etcd, cluster: AssignmentId, leads: bool) -> Result<bool> {
         let parse =
             |(name, json): (String, String)| Ok((Machine::from(&*name), serde_json::from_str(&json)?));
         let registrations =
@@ -97,29 +96,31 @@ impl Lease<'_> {
         self.survey_at = Instant::now() + HEARTBEAT * (registrations.len() / MACHINES_PER_HEARTBEAT) as u32;
         let mut members = if etcd.is_bundled() { etcd.members()? } else { Vec::new() };
         let hosts = self.hosts(&registrations, &members);
-        let change = next_change(&hosts, &members).filter(|_| leads && etcd.is_bundled());
+        let change = next_change(&hosts, &members).filter(|_| etcd.is_bundled());
+        let is_settled = change.is_none();
         {
             let mut state = lock(&self.shared.state);
             if state.cluster.id != cluster {
-                return Ok(());
+                return Ok(false);
             }
             // A founder that has not started yet has told nobody where it will listen.
             for member in members.iter_mut().filter(|member| member.client_url.is_none()) {
                 let known = state.members.iter().find(|known| known.peer_url == member.peer_url);
                 member.client_url = known.and_then(|known| known.client_url.clone());
             }
+            state.members_are_right = is_settled;
             (state.registrations, state.members, state.hints) = (registrations, members, Vec::new());
         }
         // A learner is refused until it has caught up, and the next turn tries again.
-        let _ = match change {
+        let _ = match change.filter(|_| leads) {
             Some(Change::AddLearner(url)) => {
                 etcd.call("cluster/member/add", &json!({ "peerURLs": [url], "isLearner": true }))
             }
             Some(Change::Promote(id)) => etcd.call("cluster/member/promote", &json!({ "ID": id })),
             Some(Change::Remove(id)) => etcd.call("cluster/member/remove", &json!({ "ID": id })),
-            None => return Ok(()),
+            None => return Ok(is_settled),
         };
-        Ok(())
+        Ok(is_settled)
     }
 
     /// Those that could run a member, and those that have one and have not been gone for long.

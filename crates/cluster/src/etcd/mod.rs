@@ -111,6 +111,8 @@ pub struct State {
     pub hints: Vec<SocketAddr>,
     /// The members, as etcd last listed them.
     members: Vec<Member>,
+    /// Whether they were then the ones that there should be.
+    members_are_right: bool,
     /// How often the lease has been renewed.
     pub renewals: u64,
     /// Who was elected, when etcd last answered.
@@ -130,6 +132,12 @@ impl State {
     pub fn endpoints(&self) -> Vec<SocketAddr> {
         let voters = self.members.iter().filter(|member| !member.is_learner);
         voters.filter_map(|member| address_in(member.client_url.as_ref()?)).collect()
+    }
+
+    /// Whether a member has yet to be replaced or to catch up, such as that of this host, which is called `own`.
+    pub fn is_changing(&self, own: &Machine) -> bool {
+        let is_listed = self.members.iter().any(|member| member.name.as_ref() == Some(own));
+        !self.members_are_right || (is_listed && self.member_pid.is_none())
     }
 
     fn endpoints_and_hints(&self) -> Vec<SocketAddr> {

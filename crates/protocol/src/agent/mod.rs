@@ -63,6 +63,7 @@ pub struct Agent {
     coordinator_heard: Time,
     etcd_heard: Time,
     etcd_member: Option<bool>,
+    etcd_is_changing: bool,
     /// The machines that it waits for an answer from, and since when.
     awaited: Vec<(Machine, Time)>,
     nodes: Nodes,
@@ -85,6 +86,7 @@ impl Agent {
             coordinator_heard: now,
             etcd_heard: now,
             etcd_member: None,
+            etcd_is_changing: false,
             awaited: Vec::new(),
             work: Vec::new(),
         }
@@ -154,9 +156,9 @@ impl Agent {
         self.etcd_heard = now;
     }
 
-    /// Whether the machine's member of etcd is running, if it has one.
-    pub fn on_etcd_member(&mut self, is_running: Option<bool>) {
-        self.etcd_member = is_running;
+    /// Whether the machine's member of etcd is running, if it has one, and whether any member is being replaced.
+    pub fn on_etcd_members(&mut self, is_running: Option<bool>, is_changing: bool) {
+        (self.etcd_member, self.etcd_is_changing) = (is_running, is_changing);
     }
 
     /// Asks how long each machine from which a new epoch is being fetched has left a query unanswered.
@@ -273,6 +275,7 @@ impl Agent {
                 .filter_map(silence)
                 .collect(),
             etcd_member: self.etcd_member,
+            etcd_is_changing: self.etcd_is_changing,
             nodes: self.nodes_state(),
             addresses: self.nodes.addresses(),
             failures: self.nodes.latest_failures(),

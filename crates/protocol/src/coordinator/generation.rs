@@ -286,7 +286,10 @@ impl Coordinator {
         };
         let incarnations = self.run.placement.iter().map(ready).collect::<Option<_>>()?;
         let rested = self.now >= self.since + HEARTBEAT / 5 * self.setbacks.generations.min(LONGEST_BACK_OFF);
-        if !rested || !self.is_durable(base) {
+        // A run that has resumed should outlive the next loss, so a new member of etcd gets a moment to catch up.
+        let is_changing = |machine| self.current(machine).is_some_and(|it| it.etcd_is_changing);
+        let awaits_etcd = self.now < self.since + SILENCE && self.run.placement.iter().any(is_changing);
+        if !rested || awaits_etcd || !self.is_durable(base) {
             return None;
         }
         self.run.saved = self.run.saved.max(Some(base));

@@ -39,6 +39,7 @@ class Training:
     staleness: int = 0
     precision: Literal["float32", "int8"] = "float32"
     seed: int = 0
+    save_every: int = 1
     eval_every: int = 10
     keep_epochs: int | Literal["all"] = 3
     patience: int | None = None

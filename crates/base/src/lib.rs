@@ -1,5 +1,6 @@
 //! The words that every part of Stratum shares: ids, sizes, and the kinds of failure that have an exit code.
 
+mod cadence;
 pub mod private;
 mod process;
 pub mod timeouts;
@@ -7,6 +8,7 @@ mod units;
 
 use serde::{Deserialize, Serialize};
 
+pub use cadence::Cadence;
 pub use process::{lock, peak_resident_bytes, say, warn};
 pub use units::{ByteRate, ByteSize};
 

@@ -56,8 +56,7 @@ pub fn training(job: &Job, redo_lost: bool) -> Training {
         KeepEpochs::All => None,
         KeepEpochs::Latest(count) => Some(count),
     };
-    let TrainingSpec { epochs, eval_every, patience, .. } = job.training;
-    Training { epochs, eval_every, patience, keep, redo_lost }
+    Training { cadence: job.training.cadence(), patience: job.training.patience, keep, redo_lost }
 }
 
 /// Identifies the job's file of initial weights as it is now, if it names one that can be read.

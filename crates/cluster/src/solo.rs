@@ -37,9 +37,9 @@ pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> 
     [&store.0.0, &folder.path(EVENTS)].into_iter().try_for_each(|earlier| disk::remove(earlier))?;
     disk::create_private(&store.0.0)?;
     let (mut log, training) = (Log::open(&folder.path(EVENTS))?, training(job, false));
-    let (mut commit_log, mut facts) = (CommitLog::default(), Facts::default());
+    let (mut commit_log, mut epoch, mut facts) = (CommitLog::default(), 0, Facts::default());
     loop {
-        let weights_sha256 = store_epoch(&store, commit_log.next_epoch(), &model, &reference)?;
+        let weights_sha256 = store_epoch(&store, epoch, &model, &reference)?;
         let holders = vec![REFERENCE_MACHINE.into()];
         let record = Record::after(commit_log.latest(), &training, weights_sha256, holders, facts);
         store.record(std::slice::from_ref(&record))?;
@@ -55,7 +55,8 @@ pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> 
             return Ok(log.flush().map(|()| commit_log)?);
         }
         log.flush()?;
-        facts = train_epoch(&mut reference, &job.training, record.epoch + 1)?;
+        epoch = training.cadence.next_saved(record.epoch);
+        facts = train_epochs(&mut reference, &job.training, record.epoch, epoch)?;
     }
 }
 
@@ -73,15 +74,17 @@ fn check_memory(model: &Model, precision: Precision, vertices: u64) -> Result<()
     )))
 }
 
-fn train_epoch(reference: &mut Reference, training: &TrainingSpec, epoch: u64) -> Result<Facts> {
+/// Trains from the saved epoch `base` to `epoch`.
+fn train_epochs(reference: &mut Reference, training: &TrainingSpec, base: u64, epoch: u64) -> Result<Facts> {
     let started = Instant::now();
+    (base + 1..epoch).try_for_each(|_| reference.train_epoch().map(drop))?;
     let loss = Some(reference.train_epoch()?);
     let last_batch = epoch * training.batches_per_epoch - 1;
     let scores = if training.evaluates(epoch) { scores(reference.evaluate()?) } else { Default::default() };
     Ok(Facts {
         loss,
         scores,
-        seconds: started.elapsed().as_secs_f64(),
+        seconds: started.elapsed().as_secs_f64() / (epoch - base) as f64,
         peak_node_bytes: peak_resident_bytes()?,
         staleness_seen: last_batch - training.version_used_by(last_batch),
         ..Facts::default()

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
+use stratum_base::Cadence;
 
 /// The `[model]` table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -292,7 +293,9 @@ pub struct TrainingSpec {
     pub precision: Precision,
     /// Keys the initial weights, dropout and the batches.
     pub seed: u64,
-    /// Evaluates every this many epochs, and at the last. Zero means never.
+    /// Saves every this many epochs, and the last.
+    pub save_every: u64,
+    /// Evaluates the first saved epoch from each multiple of this on, and the last. Zero means never.
     pub eval_every: u64,
     /// How many saved epochs to keep, besides epoch 0 and the best.
     pub keep_epochs: KeepEpochs,
@@ -314,6 +317,7 @@ impl Default for TrainingSpec {
             staleness: 0,
             precision: Precision::Float32,
             seed: 0,
+            save_every: 1,
             eval_every: 10,
             keep_epochs: KeepEpochs::Latest(3),
             patience: None,
@@ -325,9 +329,14 @@ impl Default for TrainingSpec {
 }
 
 impl TrainingSpec {
+    /// Which epochs are saved and evaluated.
+    pub fn cadence(&self) -> Cadence {
+        Cadence { epochs: self.epochs, save_every: self.save_every, eval_every: self.eval_every }
+    }
+
     /// Whether `epoch` is saved with a validation and a test score.
     pub fn evaluates(&self, epoch: u64) -> bool {
-        self.eval_every > 0 && (epoch.is_multiple_of(self.eval_every) || epoch == self.epochs)
+        self.cadence().evaluates(epoch)
     }
 
     /// The version of the weights that `batch` uses, forward and backward.

@@ -147,6 +147,7 @@ impl Job {
         let training = &self.training;
         within("training.epochs", training.epochs, 0, MOST_EPOCHS)?;
         within("training.batches_per_epoch", training.batches_per_epoch, 1, MOST_BATCHES)?;
+        within("training.save_every", training.save_every, 1, MOST_EPOCHS)?;
         within("training.staleness", training.staleness, 0, MOST_BATCHES)?;
         at_least_one("training.patience", training.patience)?;
         require(

@@ -14,7 +14,7 @@ use stratum_model::Model;
 pub use stratum_model::Scores;
 use stratum_plan::Plan;
 
-/// How many finished epochs the nodes may be ahead of the last saved one.
+/// How many finished epochs may be waiting to be saved before the nodes wait too.
 pub const UNSAVED_EPOCHS: u64 = 4;
 
 /// All that stays the same for a node's life.
@@ -106,6 +106,8 @@ pub struct EpochDone {
     pub generation: u64,
     /// The epoch.
     pub epoch: u64,
+    /// How many epochs since the last report were not reported, as the job does not save them.
+    pub skipped: u64,
     /// Of the stage's weights and optimizer state: equal in all replicas, and to the shard's digest.
     pub digest: u64,
     /// The stage's shard, written but not synced, if this node is its writer.

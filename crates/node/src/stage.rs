@@ -37,6 +37,8 @@ pub(crate) struct Trainer<'a> {
     gradient_checksums: VecDeque<u32>,
     /// Epochs that are not yet reported.
     epochs: BTreeMap<u64, Guarded<EpochDone>>,
+    /// How many have ended unsaved since the last that was.
+    skipped: u64,
 }
 
 /// Does the task of a generation, from its saved epoch.
@@ -62,6 +64,7 @@ pub(crate) fn work(
         squares: VecDeque::new(),
         gradient_checksums: VecDeque::new(),
         epochs: BTreeMap::new(),
+        skipped: 0,
     };
     let outcome = match start.task {
         Task::Train => trainer.train(version),
@@ -298,7 +301,7 @@ impl<'a> Trainer<'a> {
         stepped?;
 
         let (epoch, digest) = (optimizer.epoch_of(batch), state.digest());
-        if optimizer.epoch_of(batch + 1) > epoch {
+        if optimizer.epoch_of(batch + 1) > epoch && setup.training.cadence().saves(epoch) {
             let name = format!("shard-{}-{epoch}-{stage}", self.replicas.generation.number);
             let shard = (setup.plan.shard_writer(*stage) == setup.node).then(|| setup.outbox.join(name));
             shard.iter().try_for_each(|path| shard::write(path, &setup.model, state))?;
@@ -326,10 +329,17 @@ impl<'a> Trainer<'a> {
 
     fn report(&mut self, epoch: u64) -> Result<()> {
         let Replicas { mesh, generation, .. } = self.replicas;
+        let cadence = self.cell.setup.training.cadence();
+        if !cadence.saves(epoch) {
+            self.epochs.remove(&epoch);
+            self.skipped += 1;
+            return Ok(());
+        }
         self.cell.verify_constants(self.memory)?;
         self.cell.verify_arithmetic(generation)?;
         let mut done = self.epochs.remove(&epoch).context("an epoch was reported before its step")?.take()?;
         done.loss = done.loss.map(|total| total / self.cell.setup.training.batches_per_epoch as f64);
+        done.skipped = std::mem::take(&mut self.skipped);
         (done.peak_bytes, done.spans) = (peak_resident_bytes()?, self.timeline.take_spans());
         generation.reporter.send(&Report::Epoch(done));
         if mesh.previous.is_none() {
@@ -337,8 +347,8 @@ impl<'a> Trainer<'a> {
             // Later stages vouch for an epoch only once the batches now in flight have reached them.
             let Setup { plan, training, .. } = &self.cell.setup;
             let behind = in_flight(Stage(0), plan.stages(), training.staleness) as u64 - 1;
-            let lead = UNSAVED_EPOCHS + behind / training.batches_per_epoch;
-            generation.saved.wait_for((epoch + 1).saturating_sub(lead), generation)?;
+            let vouched = epoch.saturating_sub(behind / training.batches_per_epoch);
+            generation.saved.wait_for(cadence.saved_before(vouched, UNSAVED_EPOCHS - 1), generation)?;
         }
         Ok(())
     }

@@ -35,8 +35,10 @@ impl Forecast {
 
     /// Takes note of what an epoch took, and returns the seconds left after it.
     pub fn saved(&mut self, epoch: u64, seconds: f64) -> f64 {
-        let TrainingSpec { epochs, eval_every, .. } = self.training;
-        let is_evaluated = self.training.evaluates(epoch);
+        let TrainingSpec { epochs, eval_every, save_every, .. } = self.training;
+        // Seconds are a mean over the epochs since the last save, so evaluations cannot be told apart.
+        let eval_every = if save_every > 1 { 0 } else { eval_every };
+        let is_evaluated = eval_every > 0 && self.training.evaluates(epoch);
         if is_evaluated && eval_every > 1 && self.seen > 1 {
             let share = (seconds / self.plain_seconds - 1.0).clamp(0.0, 1.0);
             self.evaluation_share = self.evaluation_share.midpoint(share);

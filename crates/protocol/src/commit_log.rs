@@ -24,7 +24,7 @@ pub struct Scores {
 pub struct Facts {
     /// The mean loss of its batches. Only the last stage knows it.
     pub loss: Option<f64>,
-    /// Wall time since the epoch before.
+    /// Wall time since the last saved epoch, for each epoch since.
     pub seconds: f64,
     /// Bytes that nodes sent to other nodes.
     pub bytes_between_nodes: u64,
@@ -56,6 +56,9 @@ impl Facts {
 pub struct Record {
     /// Its number.
     pub epoch: Epoch,
+    /// How many epochs just before it were trained and not saved, because of `save_every`.
+    #[serde(default)]
+    pub skipped: u64,
     /// Identifies its weights.
     pub weights_sha256: String,
     /// Who held it when it was saved.
@@ -73,7 +76,7 @@ pub struct Record {
 }
 
 impl Record {
-    /// The record of the epoch after `previous`, or of epoch 0.
+    /// The record of the next epoch that is saved after `previous`, or of epoch 0.
     pub fn after(
         previous: Option<&Record>,
         training: &Training,
@@ -81,17 +84,24 @@ impl Record {
         machines: Vec<Machine>,
         facts: Facts,
     ) -> Self {
-        let epoch = previous.map_or(0, |previous| previous.epoch + 1);
+        let epoch = previous.map_or(0, |previous| training.cadence.next_saved(previous.epoch));
+        let skipped = previous.map_or(0, |previous| epoch - previous.epoch - 1);
         let least = |so_far: Option<(Epoch, f64)>, loss: Option<f64>| {
             let better = loss.filter(|&loss| so_far.is_none_or(|(_, least)| loss < least));
             better.map(|loss| (epoch, loss)).or(so_far)
         };
         let best = least(previous.and_then(|previous| previous.best), facts.scores.val_loss);
-        let scheduled_loss = facts.scores.val_loss.filter(|_| epoch.is_multiple_of(training.eval_every));
+        let scheduled_loss = facts.scores.val_loss.filter(|_| training.cadence.schedules_evaluation(epoch));
         let best_scheduled = least(previous.and_then(|previous| previous.best_scheduled), scheduled_loss);
-        let kept_from = training.keep.map_or(0, |keep| (epoch + 1).saturating_sub(keep.max(1)));
+        let kept_from =
+            training.keep.map_or(0, |keep| training.cadence.saved_before(epoch, keep.saturating_sub(1)));
         let kept_from = kept_from.max(previous.map_or(0, |previous| previous.kept_from));
-        Self { epoch, weights_sha256, machines, facts, best, best_scheduled, kept_from }
+        Self { epoch, skipped, weights_sha256, machines, facts, best, best_scheduled, kept_from }
+    }
+
+    /// The first epoch after the record before it. Where a log has no gap, that is its [`CommitLog::next_epoch`].
+    pub fn first_epoch(&self) -> Epoch {
+        self.epoch - self.skipped
     }
 
     /// The epoch with the least validation loss, if any was evaluated.
@@ -106,14 +116,14 @@ impl Record {
 
     /// Whether training ends here, by count or for want of progress. Only an evaluation can show that.
     pub fn ends(&self, training: &Training) -> bool {
-        let is_scheduled = self.epoch.is_multiple_of(training.eval_every);
+        let is_scheduled = training.cadence.schedules_evaluation(self.epoch);
         let waited = self.best_scheduled.filter(|_| is_scheduled).map(|(best, _)| self.epoch - best);
-        self.epoch >= training.epochs
+        self.epoch >= training.cadence.epochs
             || waited.zip(training.patience).is_some_and(|(waited, most)| waited >= most)
     }
 }
 
-/// The records of epochs 0, 1, 2 and so on, but for old ones that have been forgotten or lost.
+/// The records of the saved epochs in order, but for old ones that have been forgotten or lost.
 ///
 /// No decision needs those: the latest record says which epoch is the best, and which are kept.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -129,7 +139,7 @@ impl CommitLog {
     /// Appends those of `records` that come next, and ignores the rest.
     pub fn extend<'a>(&mut self, records: impl IntoIterator<Item = &'a Record>) {
         for record in records {
-            if record.epoch == self.next_epoch() {
+            if record.first_epoch() == self.next_epoch() {
                 self.0.push(record.clone());
             }
         }
@@ -144,12 +154,13 @@ impl CommitLog {
     /// Forgets the records before `before`, but for the `recent` latest and those of epochs that are kept.
     pub fn forget(&mut self, recent: u64, before: Epoch) {
         let Some(latest) = self.latest() else { return };
-        let before = before.min(latest.kept_from).min(self.next_epoch().saturating_sub(recent));
+        let oldest_recent = self.0[self.0.len().saturating_sub(recent.max(1) as usize)].epoch;
+        let before = before.min(latest.kept_from).min(oldest_recent);
         let (old, best) = (self.0.len() - self.since(before).len(), latest.best_epoch());
         self.0.extract_if(..old, |record| record.epoch > 0 && Some(record.epoch) != best).for_each(drop);
     }
 
-    /// The first epoch without a record, which is also the number of records that there have been.
+    /// The epoch after the latest record.
     pub fn next_epoch(&self) -> Epoch {
         self.latest().map_or(0, |latest| latest.epoch + 1)
     }
@@ -162,6 +173,11 @@ impl CommitLog {
     /// The record of `epoch`, if it is remembered.
     pub fn get(&self, epoch: Epoch) -> Option<&Record> {
         self.since(epoch).first().filter(|record| record.epoch == epoch)
+    }
+
+    /// The record that stands for `epoch`, which it may have skipped, if that is remembered.
+    pub fn covering(&self, epoch: Epoch) -> Option<&Record> {
+        self.since(epoch).first().filter(|record| record.first_epoch() <= epoch)
     }
 
     /// The remembered records from `epoch` on.

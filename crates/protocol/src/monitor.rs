@@ -370,8 +370,9 @@ impl Monitor {
 
     /// The machines that have forgotten or lost the next records. Someone must [`recall`](Self::recall) those.
     pub fn sources_of_records(&self) -> impl Iterator<Item = &Machine> {
-        let is_ahead =
-            |it: &Heartbeat| it.records.last().is_some_and(|last| last.epoch > self.commit_log.next_epoch());
+        let is_ahead = |it: &Heartbeat| {
+            it.records.last().is_some_and(|last| last.first_epoch() > self.commit_log.next_epoch())
+        };
         self.detector.present().filter(move |(_, heartbeat)| is_ahead(heartbeat)).map(|(machine, _)| machine)
     }
 
@@ -381,7 +382,9 @@ impl Monitor {
     pub fn recall(&mut self, machine: &Machine, from: Epoch, records: &[Record]) {
         self.commit_log.extend(records);
         let next = self.commit_log.next_epoch();
-        let Some(after) = records.iter().find(|record| from <= next && record.epoch > next) else { return };
+        let Some(after) = records.iter().find(|record| from <= next && record.first_epoch() > next) else {
+            return;
+        };
         self.gaps.insert(machine.clone(), (next, after.clone()));
         let after = |machine| self.gaps.get(machine).filter(|(gap, _)| *gap == next).map(|(_, after)| after);
         let all_here = self.placement.iter().all(|machine| self.detector.get(machine).is_some());

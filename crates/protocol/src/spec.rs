@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stratum_base::NodeId;
 use stratum_base::timeouts::REPLACE_AFTER;
+use stratum_base::{Cadence, NodeId};
 
-use crate::CommitLog;
+use crate::{CommitLog, Record};
 
 /// An epoch's number. Epoch 0 is the initial weights.
 pub type Epoch = u64;
@@ -54,14 +54,12 @@ impl AssignmentId {
 /// How long to train, and what to keep.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Training {
-    /// The last epoch.
-    pub epochs: Epoch,
-    /// Epochs between scheduled evaluations.
-    #[serde(default)]
-    pub eval_every: u64,
-    /// Stops at the first of those that comes this many epochs or more after the one of least loss.
+    /// The last epoch, and which are saved and evaluated.
+    #[serde(flatten)]
+    pub cadence: Cadence,
+    /// Stops at the first scheduled evaluation that comes this many epochs or more after the one of least loss.
     pub patience: Option<u64>,
-    /// How many of the latest epochs stay, or `None` for all.
+    /// How many of the latest saved epochs stay, or `None` for all.
     pub keep: Option<u64>,
     /// The user's leave to go back to an older epoch, if no copy of the latest is left.
     pub redo_lost: bool,
@@ -121,8 +119,8 @@ impl RunSpec {
     /// Giving up costs about an epoch, so by default a run waits for as long as its last one took. Whatever happens
     /// then, it loses at most twice what it would have with hindsight.
     pub fn patience(&self, commit_log: &CommitLog) -> Duration {
-        let epoch =
-            commit_log.latest().and_then(|latest| Duration::try_from_secs_f64(latest.facts.seconds).ok());
+        let at_stake = |latest: &Record| latest.facts.seconds * (latest.skipped + 1) as f64;
+        let epoch = commit_log.latest().and_then(|latest| Duration::try_from_secs_f64(at_stake(latest)).ok());
         self.replace_after.unwrap_or(REPLACE_AFTER.max(epoch.unwrap_or_default()))
     }
 

@@ -23,9 +23,10 @@ function showAlert(text) {
 }
 
 /** Over the latest epochs, by the clock, so that stalls count against it. */
-function epochsPerHour({ time, seconds }) {
+function epochsPerHour({ epoch, time, seconds }) {
   const count = Math.min(time.length, 100);
-  return count ? (3600 * count) / (time.at(-1) - time.at(-count) + seconds.at(-count)) : null;
+  const epochs = epoch.at(-1) - epoch.at(-count) + 1;
+  return count ? (3600 * epochs) / (time.at(-1) - time.at(-count) + seconds.at(-count)) : null;
 }
 
 /** The position of the epoch with the least validation loss, or -1. */

@@ -61,11 +61,13 @@ impl Checker {
         })
     }
 
-    pub fn check_event(&mut self, now: Time, event: &Event) -> Result<(), String> {
+    pub fn check_event(&mut self, now: Time, event: &Event, save_every: u64) -> Result<(), String> {
         match event {
             Event::Saved(Record { epoch, weights_sha256, .. }) => {
                 ensure(self.stall.is_none(), || format!("epoch {epoch} was saved in a stall"))?;
-                ensure(*epoch == self.saved + 1, || format!("epoch {epoch} follows {}", self.saved))?;
+                ensure(*epoch == self.saved + save_every, || {
+                    format!("epoch {epoch} follows {}", self.saved)
+                })?;
                 let is_right = *weights_sha256 == weights_at(*epoch).to_string();
                 ensure(is_right, || format!("epoch {epoch} has wrong weights"))?;
                 self.saved = *epoch;

@@ -194,12 +194,30 @@ impl World {
 /// Runs the schedule of `seed`: rounds of one to three faults, at once or one after another. Returns how many
 /// faults there were, or the first promise that was broken.
 pub fn simulate(seed: u64, bug: Option<Bug>, trace: bool) -> Result<u64, String> {
+    simulate_saving_every(1, seed, bug, trace)
+}
+
+/// Like [`simulate`], for a job with this `save_every`.
+pub fn simulate_saving_every(
+    save_every: u64,
+    seed: u64,
+    bug: Option<Bug>,
+    trace: bool,
+) -> Result<u64, String> {
     const ROUNDS: usize = 4;
     let (machines, spares) = (2 + seed as usize % 4, seed as usize / 4 % 3);
-    let mut world =
-        World::new(Setup { machines, spares, has_late_requests: true, seed, bug, trace, ..Setup::default() });
+    let mut world = World::new(Setup {
+        machines,
+        spares,
+        save_every,
+        has_late_requests: true,
+        seed,
+        bug,
+        trace,
+        ..Setup::default()
+    });
     let mut dealt = 0;
-    world.run_to_epoch(2)?;
+    world.run_to_epoch(2 * save_every)?;
     for _ in 0..ROUNDS {
         let mut hosts: Vec<_> = (0..world.hosts.len()).collect();
         world.rng.shuffle(&mut hosts);
@@ -212,9 +230,9 @@ pub fn simulate(seed: u64, bug: Option<Bug>, trace: bool) -> Result<u64, String>
         }
         held.into_iter().for_each(|fault| world.heal(fault));
         // Long enough for rot to be found, and for every copy to be restored.
-        world.run_to_epoch(world.saved() + 40)?;
+        world.run_to_epoch(world.saved() + 40 * save_every)?;
         world.checker.is_troubled = false;
-        world.run_to_epoch(world.saved() + 2)?;
+        world.run_to_epoch(world.saved() + 2 * save_every)?;
     }
     Ok(dealt)
 }

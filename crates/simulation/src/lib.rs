@@ -15,7 +15,7 @@ mod host;
 mod nodes;
 mod world;
 
-pub use faults::{Fault, simulate};
+pub use faults::{Fault, simulate, simulate_saving_every};
 pub use world::{Setup, World};
 
 /// A mistake to plant, to show that the checks can fail.

@@ -54,6 +54,7 @@ impl World {
     /// Lets the node `id` of `host` live for one step, and returns what it says.
     pub(crate) fn step_node(&mut self, host: usize, id: NodeId) -> Vec<NodeEvent> {
         let (now, epoch_length, node_count) = (self.now, self.setup.epoch, self.spec.node_count());
+        let save_every = self.setup.save_every;
         let generation =
             self.hosts[host].node(id).and_then(|node| node.run.as_ref()).map(|run| run.generation);
         let reachable = (0..self.hosts.len()).filter(|&other| self.connects(host, other));
@@ -78,7 +79,7 @@ impl World {
         run.heard.extend(heard.iter().map(|&peer| (peer, now)));
         let unheard = run.heard.iter().filter(|(_, heard)| now >= **heard + LATE).map(|(&peer, _)| peer);
         let mut events = vec![NodeEvent::Unheard(generation, unheard.collect())];
-        if heard.len() < node_count || run.epoch >= run.released + UNSAVED_EPOCHS {
+        if heard.len() < node_count || run.epoch >= run.released + UNSAVED_EPOCHS * save_every {
             return events;
         }
         events.extend(
@@ -86,10 +87,11 @@ impl World {
         );
         run.worked += STEP;
         if run.worked >= epoch_length {
-            (run.epoch, run.weights, run.worked) = (run.epoch + 1, step(run.weights), Duration::ZERO);
+            let weights = (0..save_every).fold(run.weights, |weights, _| step(weights));
+            (run.epoch, run.weights, run.worked) = (run.epoch + save_every, weights, Duration::ZERO);
             let shard = (id.0 < STAGES).then(|| run.weights.to_le_bytes());
             up.outbox.extend(shard.map(|bytes| ((generation, run.epoch, id.index()), bytes)));
-            let facts = Facts { seconds: epoch_length.as_secs_f64(), ..Facts::default() };
+            let facts = Facts { seconds: epoch_length.as_secs_f64() / save_every as f64, ..Facts::default() };
             let shard = shard.map(|bytes| Checksum::of(&bytes));
             let ack = EpochAck { node: id, epoch: run.epoch, digest: run.weights, shard, facts };
             events.push(NodeEvent::Acked(generation, ack));

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fastrand::Rng;
-use stratum_base::NodeId;
 use stratum_base::timeouts::HEARTBEAT;
+use stratum_base::{Cadence, NodeId};
 use stratum_protocol::coordinator::{Answer, Request};
 use stratum_protocol::monitor::{Event, Monitor, Told};
 use stratum_protocol::store::Store;
@@ -32,8 +32,10 @@ pub struct Setup {
     pub machines: usize,
     /// How many more there are.
     pub spares: usize,
-    /// How long an epoch takes.
+    /// How long the nodes take from one saved epoch to the next.
     pub epoch: Duration,
+    /// The job's `save_every`.
+    pub save_every: u64,
     /// Whether a request may reach etcd long after its caller has given up.
     pub has_late_requests: bool,
     /// Decides all that is left to chance.
@@ -50,6 +52,7 @@ impl Default for Setup {
             machines: 3,
             spares: 0,
             epoch: HEARTBEAT,
+            save_every: 1,
             has_late_requests: false,
             seed: 0,
             bug: None,
@@ -93,9 +96,10 @@ impl World {
         let names: Vec<Machine> =
             (0..setup.machines + setup.spares).map(|it| format!("m{it}").as_str().into()).collect();
         let slot = |partition: u32| (0..STAGES).map(|stage| NodeId(partition * STAGES + stage)).collect();
+        let cadence = Cadence { epochs: Epoch::MAX, save_every: setup.save_every, eval_every: 0 };
         let spec = RunSpec {
             id: AssignmentId(1),
-            goal: Goal::Train(Training { epochs: Epoch::MAX, keep: Some(2), ..Training::default() }),
+            goal: Goal::Train(Training { cadence, keep: Some(2), ..Training::default() }),
             copies: if setup.bug == Some(Bug::OneCopy) { 1 } else { 2 },
             stages: STAGES,
             slots: (0..setup.machines as u32).map(slot).collect(),
@@ -148,8 +152,8 @@ impl World {
 
     /// Lets time pass until `epoch` is saved, and returns the time then.
     pub fn run_to_epoch(&mut self, epoch: Epoch) -> Result<Time, String> {
-        let deadline =
-            self.now + 240 * HEARTBEAT + self.setup.epoch * epoch.saturating_sub(self.saved()) as u32;
+        let saves = epoch.saturating_sub(self.saved()).div_ceil(self.setup.save_every);
+        let deadline = self.now + 240 * HEARTBEAT + self.setup.epoch * saves as u32;
         while self.saved() < epoch {
             self.run(STEP)?;
             if self.now > deadline {
@@ -204,7 +208,7 @@ impl World {
             && self.saved() > 0;
         for event in if dawdles { Vec::new() } else { self.monitor.poll(self.now) } {
             self.trace(format_args!("{event:?}"));
-            self.checker.check_event(self.now, &event)?;
+            self.checker.check_event(self.now, &event, self.setup.save_every)?;
             self.events.push((self.now, event));
         }
         self.checker.check_time(self.now, self.setup.epoch)

@@ -1,12 +1,19 @@
 //! A slice of the seeded schedules, and proof that the checks can fail.
 
 use rayon::prelude::*;
-use stratum_simulation::{Bug, simulate};
+use stratum_simulation::{Bug, simulate, simulate_saving_every};
 
 #[test]
 fn no_schedule_breaks_a_promise() {
     (0..500).into_par_iter().for_each(|seed| {
         simulate(seed, None, false).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+    });
+}
+
+#[test]
+fn nor_does_any_when_only_some_epochs_are_saved() {
+    (0..150).into_par_iter().for_each(|seed| {
+        simulate_saving_every(7, seed, None, false).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
     });
 }
 

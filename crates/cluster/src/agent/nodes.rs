@@ -215,8 +215,8 @@ impl Listener {
                 }
                 Ok(Report::Unheard { generation, peers }) => NodeEvent::Unheard(generation, peers),
                 Ok(Report::Epoch(done)) => {
-                    let seconds =
-                        std::mem::replace(&mut self.epoch_began, Instant::now()).elapsed().as_secs_f64();
+                    let took = std::mem::replace(&mut self.epoch_began, Instant::now()).elapsed();
+                    let seconds = took.as_secs_f64() / (done.skipped + 1) as f64;
                     let (bytes_sent, spent) = (done.bytes_sent.clone(), done.seconds.clone());
                     let usage = Usage {
                         node,

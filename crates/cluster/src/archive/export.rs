@@ -139,10 +139,10 @@ fn complete_records(
         let next = stored.next_epoch();
         let ask = |holder: &Holder| holder.json::<Vec<Record>>(&Query::Epoch(Wanted::Records(next))).ok();
         let recall = || {
-            let has_next = |page: &Vec<Record>| page.first().is_some_and(|first| first.epoch == next);
+            let has_next = |page: &Vec<Record>| page.first().is_some_and(|first| first.first_epoch() == next);
             sources.values().filter_map(ask).find(has_next).or_else(|| sources.values().find_map(ask))
         };
-        let page = commit_log.get(next).map(|_| commit_log.page(next)).or_else(recall);
+        let page = commit_log.covering(next).map(|_| commit_log.page(next)).or_else(recall);
         let mut page =
             page.with_context(|| format!("no machine that answers has the record of epoch {next}"))?;
         // Only the first record may follow a gap, since another source may have what this one lacks further on.
@@ -197,6 +197,12 @@ fn choose(archive: &Archive, epoch: Option<Epoch>) -> Result<(Record, Vec<Machin
         epoch.unwrap_or(if is_forgotten || declared < latest.kept_from { latest.epoch } else { declared });
     if epoch > latest.epoch {
         bad_input!("epoch {epoch} is not saved; the latest is {}", latest.epoch);
+    }
+    if let Some(next) = commit_log.covering(epoch).filter(|next| next.epoch > epoch) {
+        bad_input!(
+            "epoch {epoch} was not saved, because of `save_every`; the next that was is {}",
+            next.epoch
+        );
     }
     let found = commit_log.get(epoch).map(|record| (record.clone(), holders(&contents, record)));
     let Some(found) = found.filter(|(_, holders)| !holders.is_empty() || latest.keeps(epoch)) else {

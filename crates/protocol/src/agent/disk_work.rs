@@ -117,8 +117,9 @@ fn flaws<D: Disk>(
     holders: &[Machine],
 ) -> Option<Vec<Record>> {
     let Some(gaps) = store.gaps_in_records(synced) else { return Some(Vec::new()) };
-    let fill =
-        |gap| recall(supply, gap, holders).find(|page| page.first().is_some_and(|first| first.epoch == gap));
+    let fill = |gap| {
+        recall(supply, gap, holders).find(|page| page.first().is_some_and(|first| first.first_epoch() == gap))
+    };
     Some(gaps.into_iter().filter_map(fill).flatten().collect::<Vec<_>>())
         .filter(|patches| !patches.is_empty())
 }

@@ -25,7 +25,9 @@ impl Coordinator {
             let previous = records.last().or(self.commit_log.latest()).filter(|it| !it.ends(training));
             match (previous, self.agreed_copies(epoch)) {
                 _ if epoch < self.commit_log.next_epoch() => {}
-                (Some(previous), Some((sum, holders))) if !has_gap && previous.epoch + 1 == epoch => {
+                (Some(previous), Some((sum, holders)))
+                    if !has_gap && training.cadence.next_saved(previous.epoch) == epoch =>
+                {
                     records.push(Record::after(Some(previous), training, sum, holders, facts));
                 }
                 _ => has_gap = true,

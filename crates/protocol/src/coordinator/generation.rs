@@ -200,6 +200,10 @@ impl Coordinator {
             (Goal::Predict(epoch), _) => return self.choose_base(epoch).and_then(|base| self.start(base)),
             (Goal::Train(training), Some(last)) => match self.choose_base(last)? {
                 base if base == last && self.commit_log.latest()?.ends(&training) => self.finish(last),
+                _ if self.commit_log.latest()?.ends(&training) && !training.cadence.saves(last) => {
+                    let reason = format!("the run ended at epoch {last}; to redo it, set `save_every` to 1");
+                    self.fail(Stall::new(Cause::Corrupt, reason));
+                }
                 base => return self.start(base),
             },
         }

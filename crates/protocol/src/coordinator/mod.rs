@@ -142,7 +142,7 @@ impl Coordinator {
             (_, Answer::Loaded(generation, records)) => {
                 // Whatever comes before etcd's records was declared saved.
                 self.run.saved =
-                    self.run.saved.max(records.first().and_then(|first| first.epoch.checked_sub(1)));
+                    self.run.saved.max(records.first().and_then(|first| first.first_epoch().checked_sub(1)));
                 self.learn_commit(&records);
                 self.recovered = records;
                 self.enter(now, generation);

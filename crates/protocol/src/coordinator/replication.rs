@@ -123,7 +123,7 @@ impl Coordinator {
         heartbeat: &Heartbeat,
     ) -> Option<Vec<Machine>> {
         let is_forgotten = heartbeat.stored.known < self.commit_log.next_epoch()
-            && self.commit_log.get(heartbeat.stored.known).is_none();
+            && self.commit_log.covering(heartbeat.stored.known).is_none();
         let ahead = self.detector.present().filter(|(_, other)| other.stored.known > heartbeat.stored.known);
         is_forgotten.then(|| a_few_for(machine, &ahead.map(|(name, _)| name.clone()).collect::<Vec<_>>()))
     }

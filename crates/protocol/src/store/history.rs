@@ -77,7 +77,7 @@ impl<D: Disk> Store<D> {
             return Some(gaps);
         }
         let note = |record: Record| {
-            gaps.extend((record.epoch > next && gaps.len() < MOST_GAPS).then_some(next));
+            gaps.extend((record.first_epoch() > next && gaps.len() < MOST_GAPS).then_some(next));
             next = record.epoch + 1;
             Ok(())
         };

@@ -14,7 +14,7 @@ use stratum_protocol::{Coordinator, RunSpec};
 use stratum_wire::{Credentials, Listener};
 
 use crate::etcd::{Etcd, Leader, Target, carry_out};
-use crate::net::{Caller, Contact, Message, Received, Sender, Server, secured};
+use crate::net::{Caller, Contact, Message, Received, Sender, Server};
 use crate::process::{Clock, Pulse, background, exit_on_panic, gather};
 
 /// The first line of a coordinator's stdin. Every later line is a [`Target`], which says where etcd is now.
@@ -39,18 +39,19 @@ pub fn run() -> Result<()> {
     exit_on_panic();
     let (Briefing { spec, leader, credentials, bind }, mut etcd) =
         read_line().zip(read_line::<Target>()).context("no briefing on stdin")?;
-    let security = secured(&Credentials::load(&credentials)?);
+    let credentials = Credentials::load(&credentials)?;
     let (input, inputs) = mpsc::channel();
     let (from_agents, from_stdin) = (input.clone(), input.clone());
     let deliver = move |message| drop(from_agents.send(Input::Message(message)));
     let no_queries = |_| Err(std::io::ErrorKind::Unsupported.into());
-    let _server = Server::start(Listener::bind(bind, security.clone())?, deliver, no_queries);
+    let _server = Server::start(Listener::bind(bind, credentials.clone())?, deliver, no_queries);
     background("stdin", move || {
         let lines = std::iter::from_fn(read_line).map(Input::Etcd);
         lines.chain([Input::Dismissed]).for_each(|line| drop(from_stdin.send(line)));
     });
     let caller = Caller { name: leader.machine.clone(), contact: Contact::new(leader.coordinator.address) };
-    let (mut sender, mut clock, mut pulse) = (Sender::new(security, &caller), Clock::new(), Pulse::default());
+    let (mut sender, mut clock, mut pulse) =
+        (Sender::new(credentials, &caller), Clock::new(), Pulse::default());
     let mut coordinator = Coordinator::new(clock.now(), caller.name, caller.contact.started, spec);
     let (transactions, mut agents) = (transact(leader, input), BTreeMap::new());
     loop {

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use stratum_base::lock;
 use stratum_base::timeouts::{HEARTBEAT, POLL};
 use stratum_plan::STACK_BYTES;
-use stratum_wire::{Credentials, Listener, Security};
+use stratum_wire::{Credentials, Listener};
 
 use crate::cell::{Cell, Memory};
 use crate::control::{Order, Report, Setup, Start};
@@ -87,10 +87,10 @@ pub fn serve(
 }
 
 fn load(setup: Setup) -> Result<(Arc<Listener>, (Cell, Memory))> {
-    let security = Security { credentials: Credentials::load(&setup.credentials)?, tls: setup.tls };
+    let credentials = Credentials::load(&setup.credentials)?;
     let listener = match &setup.ports {
-        Some(ports) => Listener::bind_within(setup.listen, ports.start..=ports.end - 1, security)?,
-        None => Listener::bind((setup.listen, 0).into(), security)?,
+        Some(ports) => Listener::bind_within(setup.listen, ports.start..=ports.end - 1, credentials)?,
+        None => Listener::bind((setup.listen, 0).into(), credentials)?,
     };
     Ok((Arc::new(listener), Cell::load(setup)?))
 }

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use stratum_base::NodeId;
-use stratum_wire::{Channel, Credentials, Listener, Security, keep_connected};
+use stratum_wire::{Channel, Credentials, Listener, keep_connected};
 
 const FRAME_BYTES: usize = 256 << 10;
 const WINDOW_BYTES: usize = 4 << 20;
@@ -42,7 +42,7 @@ fn main() -> Result<()> {
     );
 
     for (generation, name, tls) in [(1, "plain", false), (2, "encrypted", true)] {
-        let listener = Listener::bind(addresses[me], Security { credentials: credentials.clone(), tls })?;
+        let listener = Listener::bind(addresses[me], credentials.clone())?;
         let channel =
             |&peer: &usize| Arc::new(Channel::new(NodeId(peer as u32), addresses[peer], WINDOW_BYTES, tls));
         let channels = Vec::from_iter(peers.iter().map(channel));

@@ -59,7 +59,7 @@ pub fn keep_connected(
             (Vec::new(), next_heartbeat.saturating_duration_since(Instant::now()));
         for dialer in &mut dialers {
             lock(&dialer.channel.sender).listen();
-            dialer.advance(&listener.security.credentials);
+            dialer.advance(&listener.credentials);
             let mut sender = lock(&dialer.channel.sender);
             // What is left is sent when the socket has room.
             let _ = sender.flush();

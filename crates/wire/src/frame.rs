@@ -71,8 +71,22 @@ impl Incoming {
         self.read(stream, buffer.len(), |length| &mut buffer[..length])
     }
 
+    /// Receives the rest into `payload`, which gets its length, and returns the tag.
+    pub(crate) fn read_vec(
+        &mut self,
+        stream: impl Read,
+        most_bytes: usize,
+        payload: &mut Vec<u8>,
+    ) -> io::Result<u64> {
+        let (tag, _) = self.read(stream, most_bytes, |length| {
+            payload.resize(length, 0);
+            payload
+        })?;
+        Ok(tag)
+    }
+
     /// Receives the rest, of at most `most_bytes`, into the place that `room` gives for its length.
-    pub(crate) fn read<'a>(
+    fn read<'a>(
         &mut self,
         mut stream: impl Read,
         most_bytes: usize,

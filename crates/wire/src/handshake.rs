@@ -93,11 +93,8 @@ impl Answer {
     pub fn advance(&mut self) -> io::Result<()> {
         self.connection.handshake()?;
         self.welcome.write(&mut self.connection, &[])?;
-        let read = self.frame.read(&mut self.connection, MOST_GREETING_BYTES, |length| {
-            self.greeting.resize(length, 0);
-            &mut self.greeting
-        });
-        read.map(|(tag, _)| self.tls = tag != 0)
+        self.tls = self.frame.read_vec(&mut self.connection, MOST_GREETING_BYTES, &mut self.greeting)? != 0;
+        Ok(())
     }
 
     pub fn finish(self) -> (Connection, Vec<u8>) {

@@ -1,9 +1,9 @@
 //! Connections between the processes of a run.
 //!
 //! Every connection opens with a TLS handshake, in which both ends prove that they hold the run's [`Credentials`].
-//! It then carries checksummed frames, encrypted or not. There are two ways to use one:
+//! It then carries checksummed frames. There are two ways to use one:
 //!
-//! - A [`Link`] is a single connection that blocks. It suits requests and control messages.
+//! - A [`Link`] is a single encrypted connection that blocks. It suits requests and control messages.
 //! - A [`Channel`] joins two nodes for a whole generation. It has heartbeats, and after a cut it reconnects and
 //!   resumes at the byte where it stopped. One thread runs [`keep_connected`] for all of a node's channels.
 
@@ -25,12 +25,3 @@ pub use frame::{FRAME_OVERHEAD_BYTES, Incoming, Outgoing};
 pub use link::Link;
 pub use listener::Listener;
 pub use waker::Waker;
-
-/// How connections are protected.
-#[derive(Clone, Debug)]
-pub struct Security {
-    /// What each end must prove that it holds.
-    pub credentials: Credentials,
-    /// Whether the links that this end dials are encrypted. Without it, TLS ends with the handshake.
-    pub tls: bool,
-}

@@ -1,9 +1,9 @@
-//! A single connection that carries frames, and blocks.
+//! A single encrypted connection that carries frames, and blocks.
 
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
-use std::net::{Shutdown, SocketAddr, TcpStream};
+use std::net::{SocketAddr, TcpStream};
 use std::os::fd::AsRawFd;
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use rustix::event::PollFlags;
@@ -12,27 +12,21 @@ use stratum_base::lock;
 use crate::connection::{Connection, Interest, unless_blocked, wait};
 use crate::frame::invalid;
 use crate::handshake::Dial;
-use crate::{Incoming, Outgoing, Security};
+use crate::{Credentials, Incoming, Outgoing};
 
-/// An authenticated connection. Threads may share it: frames go whole, and both ways at once.
+/// A connection for requests and their answers. Threads that share it take turns, a frame at a time.
 ///
 /// After any error the link is of no further use.
-pub struct Link {
-    socket: Arc<TcpStream>,
-    /// Never held while waiting.
-    connection: Mutex<Connection>,
-    timeout: Mutex<Duration>,
-    sending: Mutex<()>,
-    receiving: Mutex<()>,
-}
+pub struct Link(Mutex<Blocking>);
 
 impl Link {
-    /// Connects to a [`Listener`](crate::Listener), which must be in `accept` before `timeout` runs out.
+    /// Connects to a [`Listener`](crate::Listener), which must be in `accept` before `timeout` runs out. That is then
+    /// the link's timeout too.
     ///
     /// The `greeting` says who calls and why, in a few kilobytes at most.
     pub fn connect(
         address: SocketAddr,
-        security: &Security,
+        credentials: &Credentials,
         greeting: &[u8],
         timeout: Duration,
     ) -> io::Result<Self> {
@@ -43,69 +37,40 @@ impl Link {
             ),
             _ => error,
         };
-        let (began, mut dial) = (Instant::now(), Dial::start(address, &security.credentials, |_| Ok(()))?);
+        let (began, mut dial) = (Instant::now(), Dial::start(address, credentials, |_| Ok(()))?);
         while unless_blocked(dial.advance()).map_err(explain)?.is_none() {
             wait_within(dial.interest(), began, timeout)?;
         }
-        dial.greet(greeting, security.tls).map(Self::new)
+        Ok(Self::new(dial.greet(greeting, true)?, timeout))
     }
 
-    pub(crate) fn new(connection: Connection) -> Self {
+    pub(crate) fn new(connection: Connection, timeout: Duration) -> Self {
         retry_every_second(connection.socket());
-        Self {
-            socket: connection.socket().clone(),
-            connection: Mutex::new(connection),
-            timeout: Mutex::new(Duration::MAX),
-            sending: Mutex::new(()),
-            receiving: Mutex::new(()),
-        }
+        Self(Mutex::new(Blocking { connection, timeout }))
     }
 
     /// Sends one frame, waiting while the other end's window is full.
     pub fn send(&self, tag: u64, payload: &[u8]) -> io::Result<()> {
-        let _turn = lock(&self.sending);
-        Outgoing::new(tag, payload)?.write(Blocking(self), payload)
+        Outgoing::new(tag, payload)?.write(&mut *lock(&self.0), payload)
     }
 
-    /// Receives one frame straight into `buffer`, and returns its tag and length.
+    /// Receives one frame of up to `most_bytes`, and returns its tag and payload.
     ///
     /// A frame that is damaged or too long gives `InvalidData`, and a closed connection `UnexpectedEof`.
-    pub fn recv(&self, buffer: &mut [u8]) -> io::Result<(u64, usize)> {
-        let _turn = lock(&self.receiving);
-        Incoming::default().read_into(Blocking(self), buffer)
-    }
-
-    /// Like [`recv`](Self::recv), but allocates room for a payload of up to `most_bytes`.
-    pub fn recv_vec(&self, most_bytes: usize) -> io::Result<(u64, Vec<u8>)> {
-        let (_turn, mut payload) = (lock(&self.receiving), Vec::new());
-        let (tag, _) = Incoming::default().read(Blocking(self), most_bytes, |length| {
-            payload = vec![0; length];
-            &mut payload
-        })?;
+    pub fn recv(&self, most_bytes: usize) -> io::Result<(u64, Vec<u8>)> {
+        let mut payload = Vec::new();
+        let tag = Incoming::default().read_vec(&mut *lock(&self.0), most_bytes, &mut payload)?;
         Ok((tag, payload))
     }
 
-    /// Makes sending and receiving fail with `TimedOut` after this long without progress. At first they never do.
-    pub fn set_timeout(&self, timeout: Option<Duration>) -> io::Result<()> {
-        *lock(&self.timeout) = timeout.unwrap_or(Duration::MAX);
-        Ok(())
-    }
-
-    /// Makes the kernel break the link once something that was sent has gone unacknowledged for this long. It is how
-    /// an end that only sends learns of a cut.
-    pub fn set_delivery_timeout(&self, timeout: Duration) -> io::Result<()> {
-        socket2::SockRef::from(&self.socket).set_tcp_user_timeout(Some(timeout))
+    /// Makes sending and receiving fail with `TimedOut` after this long without progress.
+    pub fn set_timeout(&self, timeout: Duration) {
+        lock(&self.0).timeout = timeout;
     }
 
     /// The other end's address.
     pub fn peer_addr(&self) -> io::Result<SocketAddr> {
-        self.socket.peer_addr()
-    }
-
-    /// Closes the link, so that any thread in `send` or `recv` returns with an error.
-    pub fn close(&self) {
-        // This fails only if the connection is closed already.
-        let _ = self.socket.shutdown(Shutdown::Both);
+        lock(&self.0).connection.socket().peer_addr()
     }
 }
 
@@ -127,25 +92,27 @@ fn retry_every_second(socket: &TcpStream) {
 }
 
 /// A link's bytes.
-struct Blocking<'a>(&'a Link);
+struct Blocking {
+    connection: Connection,
+    timeout: Duration,
+}
 
-impl Blocking<'_> {
+impl Blocking {
     fn retry<T>(
-        &self,
+        &mut self,
         events: PollFlags,
         mut attempt: impl FnMut(&mut Connection) -> io::Result<T>,
     ) -> io::Result<T> {
         loop {
-            if let Some(outcome) = unless_blocked(attempt(&mut lock(&self.0.connection)))? {
+            if let Some(outcome) = unless_blocked(attempt(&mut self.connection))? {
                 return Ok(outcome);
             }
-            let timeout = *lock(&self.0.timeout);
-            wait_within((self.0.socket.clone(), events), Instant::now(), timeout)?;
+            wait_within(self.connection.interest(events), Instant::now(), self.timeout)?;
         }
     }
 }
 
-impl Read for Blocking<'_> {
+impl Read for Blocking {
     /// TLS checks a record's length only once the record is whole, and one that damage has lengthened may never be.
     /// But `buffer` is all the rest of a header or payload, and no record goes beyond one of those.
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
@@ -158,7 +125,7 @@ impl Read for Blocking<'_> {
     }
 }
 
-impl Write for Blocking<'_> {
+impl Write for Blocking {
     fn write_vectored(&mut self, pieces: &[IoSlice]) -> io::Result<usize> {
         self.retry(PollFlags::OUT, |connection| connection.write_vectored(pieces))
     }

@@ -14,7 +14,7 @@ use stratum_base::timeouts::{HANDSHAKE, HEARTBEAT, RECONNECT};
 
 use crate::connection::{Connection, Interest, unless_blocked, wait};
 use crate::handshake::Answer;
-use crate::{Link, Security};
+use crate::{Credentials, Link};
 
 /// The most handshakes under way, which bounds the memory that strangers can take.
 const MOST_CALLERS: usize = 64;
@@ -26,23 +26,23 @@ const BACKLOG: i32 = 4096;
 pub struct Listener {
     socket: TcpListener,
     address: SocketAddr,
-    pub(crate) security: Security,
+    pub(crate) credentials: Credentials,
     callers: Mutex<VecDeque<Answer>>,
 }
 
 impl Listener {
     /// Listens at `address`. Port 0 lets the kernel choose.
-    pub fn bind(address: SocketAddr, security: Security) -> io::Result<Self> {
+    pub fn bind(address: SocketAddr, credentials: Credentials) -> io::Result<Self> {
         let socket = TcpListener::bind(address)?;
         SockRef::from(&socket).listen(BACKLOG)?;
         socket.set_nonblocking(true)?;
-        Ok(Self { address: socket.local_addr()?, socket, security, callers: Mutex::default() })
+        Ok(Self { address: socket.local_addr()?, socket, credentials, callers: Mutex::default() })
     }
 
     /// Listens on the first free one of `ports`, for sites whose firewall opens only those.
-    pub fn bind_within(ip: IpAddr, ports: RangeInclusive<u16>, security: Security) -> io::Result<Self> {
+    pub fn bind_within(ip: IpAddr, ports: RangeInclusive<u16>, credentials: Credentials) -> io::Result<Self> {
         for port in ports.clone() {
-            match Self::bind((ip, port).into(), security.clone()) {
+            match Self::bind((ip, port).into(), credentials.clone()) {
                 Err(error) if error.kind() == ErrorKind::AddrInUse => {}
                 outcome => return outcome,
             }
@@ -57,12 +57,12 @@ impl Listener {
         self.address
     }
 
-    /// Waits up to `timeout` for a link, and returns it with its caller's greeting.
+    /// Waits up to `timeout` for a link, and returns it with its caller's greeting. It has no timeout yet.
     pub fn accept(&self, timeout: Duration) -> io::Result<Option<(Link, Vec<u8>)>> {
         let started = Instant::now();
         loop {
             if let Some((connection, greeting)) = self.try_accept()? {
-                return Ok(Some((Link::new(connection), greeting)));
+                return Ok(Some((Link::new(connection, Duration::MAX), greeting)));
             }
             let Some(left) = timeout.checked_sub(started.elapsed()) else { return Ok(None) };
             self.wait(Vec::new(), left.min(HEARTBEAT))?;
@@ -108,7 +108,7 @@ impl Listener {
                 Err(error) => return Err(error),
             };
             evicted.and_then(|place| callers.remove(place));
-            callers.extend(Answer::start(socket, &self.security.credentials).ok());
+            callers.extend(Answer::start(socket, &self.credentials).ok());
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::thread;
 
-use common::{End, PATIENCE, WINDOW_BYTES, channel, listen, security, wait_until};
+use common::{End, PATIENCE, WINDOW_BYTES, channel, credentials, listen, wait_until};
 use stratum_base::NodeId;
 use stratum_base::timeouts::LATE;
 use stratum_wire::{Channel, Incoming, Outgoing, Waker, keep_connected};
@@ -75,9 +75,9 @@ fn the_last_frame_outlives_its_sender() {
 
 #[test]
 fn a_call_for_another_node_or_generation_is_turned_away_and_the_caller_is_left_unheard() {
-    let security = security(false);
+    let credentials = credentials();
     let pairs = [(1, 2), (2, 1)].map(|(generation, node)| {
-        let [left, right] = [(); 2].map(|()| listen(&security));
+        let [left, right] = [(); 2].map(|()| listen(&credentials));
         let addresses = [left.local_addr(), right.local_addr()];
         [
             End::open(left, 1, [0, 1], addresses[1], false),
@@ -94,8 +94,8 @@ fn a_call_for_another_node_or_generation_is_turned_away_and_the_caller_is_left_u
 
 #[test]
 fn a_peer_that_joins_late_is_waited_for() {
-    let security = security(true);
-    let [left, right] = [(); 2].map(|()| listen(&security));
+    let credentials = credentials();
+    let [left, right] = [(); 2].map(|()| listen(&credentials));
     let (early, late) = (left.local_addr(), right.local_addr());
     let left = End::open(left, 1, [0, 1], late, true);
     wait_until("the peer is late", || left.silent_for() > 2 * LATE);
@@ -133,8 +133,8 @@ fn meddler(to: SocketAddr, place: Arc<AtomicUsize>) -> SocketAddr {
 fn damage_to_any_byte_of_the_last_frame_is_found_or_mended_without_waiting_for_more() {
     let payload = [7; 10];
     let damage = |tls, byte| {
-        let (security, place) = (security(tls), Arc::new(AtomicUsize::new(usize::MAX)));
-        let [left, right] = [(); 2].map(|()| listen(&security));
+        let (credentials, place) = (credentials(), Arc::new(AtomicUsize::new(usize::MAX)));
+        let [left, right] = [(); 2].map(|()| listen(&credentials));
         let addresses = [left.local_addr(), meddler(right.local_addr(), place.clone())];
         let ends =
             [End::open(left, 1, [0, 1], addresses[1], tls), End::open(right, 1, [1, 0], addresses[0], tls)];
@@ -157,8 +157,8 @@ fn damage_to_any_byte_of_the_last_frame_is_found_or_mended_without_waiting_for_m
 #[test]
 fn a_channel_stays_within_its_declared_memory() {
     for tls in [false, true] {
-        let (security, payload) = (security(tls), vec![7; 8 << 20]);
-        let ([left, right], mut buffer) = ([(); 2].map(|()| listen(&security)), payload.clone());
+        let (credentials, payload) = (credentials(), vec![7; 8 << 20]);
+        let ([left, right], mut buffer) = ([(); 2].map(|()| listen(&credentials)), payload.clone());
         let address = right.local_addr();
         let echo = End::open(right, 1, [1, 0], left.local_addr(), tls);
         let channels = [Arc::new(Channel::new(NodeId(1), address, WINDOW_BYTES, tls))];

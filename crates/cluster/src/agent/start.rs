@@ -13,7 +13,7 @@ use stratum_job::Ports;
 use stratum_protocol::store::Store;
 use stratum_protocol::{Agent, Machine, Time};
 use stratum_supply::Depot;
-use stratum_wire::{Credentials, Listener, Security};
+use stratum_wire::{Credentials, Listener};
 
 use super::home::{ASSIGNMENT_FILE, Home, ROSTER_FILE};
 use super::leader::CoordinatorProcess;
@@ -23,7 +23,7 @@ use super::{CAP_BYTES, Input, Loop, serve};
 use crate::archive::inherit;
 use crate::disk::{self, Folder};
 use crate::etcd::{Identity, Participant, SUBMITTER};
-use crate::net::{Caller, Client, Contact, Interface, Reserved, Roster, Sender, Server, resolve, secured};
+use crate::net::{Caller, Client, Contact, Interface, Reserved, Roster, Sender, Server, resolve};
 use crate::process::{Clock, Pulse, exit_on_panic, gather, host_name, limit_self, take_precedence};
 
 const NAME_FILE: &str = "name";
@@ -70,7 +70,7 @@ pub fn run(options: Options) -> Result<()> {
     let (home, now) = (Arc::new(home), Time::ZERO);
     let caller = Caller { name: home.name.clone(), contact: home.contact };
     let mut state = Loop {
-        sender: Sender::new(secured(&home.credentials), &caller),
+        sender: Sender::new(home.credentials.clone(), &caller),
         agent: Agent::new(now, home.name.clone(), home.contact.started, home.store.recover()),
         nodes: Nodes::new(home.clone(), input.clone(), node_niceness),
         coordinator: CoordinatorProcess::new(coordinator_port, input.clone()),
@@ -109,7 +109,7 @@ fn settle(options: Options, input: mpsc::Sender<Input>) -> Result<(Home, Listene
         BadInput(format!("cannot resolve --join {}: {error}; give HOST:PORT", options.join))
     })?;
     let interface = Interface { ip: choose_ip(&options, join_address)?, ports: options.ports.clone() };
-    let listener = listen(&options, &interface, last_address, &secured(&credentials))?;
+    let listener = listen(&options, &interface, last_address, &credentials)?;
     let contact = Contact::new(SocketAddr::new(interface.ip, listener.local_addr().port()));
     roster.meet(&name, contact);
     if !options.emulated {
@@ -122,8 +122,8 @@ fn settle(options: Options, input: mpsc::Sender<Input>) -> Result<(Home, Listene
     etcd.state().coordinator = Some(coordinator_port.address);
     let home = Home {
         etcd,
-        fetcher: Client::with_timeout(secured(&credentials), RECONNECT),
-        client: Client::new(secured(&credentials)),
+        fetcher: Client::with_timeout(credentials.clone(), RECONNECT),
+        client: Client::new(credentials.clone()),
         outbox: Outbox::new(dir.join("outbox")),
         depot: Depot::new(name.as_str(), dir.join("dataset"), credentials.key_for("cached tiles")),
         roster: Mutex::new(roster),
@@ -174,9 +174,9 @@ fn listen(
     options: &Options,
     interface: &Interface,
     last: Option<SocketAddr>,
-    security: &Security,
+    credentials: &Credentials,
 ) -> Result<Listener> {
-    let bind = |port| Listener::bind(SocketAddr::new(interface.bind_ip(), port), security.clone());
+    let bind = |port| Listener::bind(SocketAddr::new(interface.bind_ip(), port), credentials.clone());
     if let Some(port) = options.port {
         return bind(port).with_context(|| format!("cannot listen on port {port}"));
     }

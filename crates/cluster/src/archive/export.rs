@@ -20,7 +20,7 @@ use stratum_wire::Credentials;
 use super::{Archive, Holder, PROMPT, Place};
 use crate::disk::{self, Folder, store_at};
 use crate::events::LogState;
-use crate::net::{Client, Query, secured};
+use crate::net::{Client, Query};
 use crate::run_folder::{EVENTS, KEPT};
 
 /// A run with short epochs may remove the latest one while it is being read.
@@ -116,7 +116,7 @@ pub fn keep_locally(place: &Place, commit_log: &CommitLog) -> Result<Vec<Epoch>>
 ///
 /// A scheduler may give a resumed run none of the machines that it had before.
 pub fn inherit(credentials: &Credentials, submitter: SocketAddr, store: &Store<Folder>) -> Result<()> {
-    let holder = Holder::Agent(Arc::new(Client::new(secured(credentials))), submitter);
+    let holder = Holder::Agent(Arc::new(Client::new(credentials.clone())), submitter);
     let Contents { commit_log, copies, .. } = holder.json(&Query::Kept)?;
     if commit_log.next_epoch() > store.survey(0).commit_log.next_epoch() {
         let holders = BTreeMap::from([(Machine::from(KEPT), holder)]);

@@ -23,7 +23,7 @@ pub use self::verify::{Finding, Verification, verify};
 use crate::agent::answer_from_store;
 use crate::assignment::Assignment;
 use crate::disk::store_at;
-use crate::net::{Client, Query, Roster, resolve, secured};
+use crate::net::{Client, Query, Roster, resolve};
 use crate::process::background;
 use crate::run_folder::{CREDENTIALS, EVENTS, KEPT, ROSTER, RunFolder};
 
@@ -121,7 +121,7 @@ impl Archive {
 fn agents(folder: &RunFolder, mut roster: Roster, join: Option<&str>) -> Result<Vec<(Machine, Holder)>> {
     let inside = folder.path(CREDENTIALS);
     let credentials = Credentials::load(if inside.exists() { &inside } else { &folder.0 })?;
-    let client = Arc::new(Client::new(secured(&credentials)));
+    let client = Arc::new(Client::new(credentials.clone()));
     let agent = |address| Holder::Agent(client.clone(), address);
     let joined = join.map(|join| {
         resolve(join).map_err(|error| BadInput(format!("cannot resolve --join {join}: {error}")))

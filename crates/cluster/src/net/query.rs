@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use stratum_base::timeouts::{HEARTBEAT, IDLE_CONNECTION, STALL_DEADLINE};
 use stratum_base::{NodeId, lock};
 use stratum_protocol::agent::Wanted;
-use stratum_wire::{Link, Security};
+use stratum_wire::{Credentials, Link};
 
 const CHUNK_BYTES: usize = 256 << 10;
 
@@ -67,10 +67,10 @@ pub fn bytes_answer(bytes: anyhow::Result<Vec<u8>>) -> io::Result<Answer> {
 
 /// Answers one query after another, until the link closes or idles.
 pub(super) fn serve(link: &Link, answer: &(impl Fn(Query) -> io::Result<Answer> + Sync)) -> io::Result<()> {
-    link.set_timeout(Some(2 * IDLE_CONNECTION))?;
+    link.set_timeout(2 * IDLE_CONNECTION);
     let mut chunk = Vec::new();
     loop {
-        let query = serde_json::from_slice(&link.recv_vec(CHUNK_BYTES)?.1)?;
+        let query = serde_json::from_slice(&link.recv(CHUNK_BYTES)?.1)?;
         let sent = while_working(link, || answer(query)).and_then(|mut bytes| {
             while bytes.by_ref().take(CHUNK_BYTES as u64).read_to_end(&mut chunk)? > 0 {
                 link.send(DATA, &chunk)?;
@@ -100,7 +100,7 @@ fn while_working<T>(link: &Link, work: impl FnOnce() -> T) -> T {
 
 /// Asks queries. Links are reused, since short epochs would otherwise use up the host's ports.
 pub struct Client {
-    security: Security,
+    credentials: Credentials,
     /// How long it waits for a connection, or for the next frame.
     timeout: Duration,
     /// Since when each address that owes an answer has sent nothing.
@@ -110,13 +110,13 @@ pub struct Client {
 
 impl Client {
     /// A client with no links yet.
-    pub fn new(security: Security) -> Self {
-        Self::with_timeout(security, STALL_DEADLINE)
+    pub fn new(credentials: Credentials) -> Self {
+        Self::with_timeout(credentials, STALL_DEADLINE)
     }
 
     /// A client that gives up on a server that has been silent for `timeout`.
-    pub fn with_timeout(security: Security, timeout: Duration) -> Self {
-        Self { security, timeout, awaited: Mutex::default(), idle: Mutex::default() }
+    pub fn with_timeout(credentials: Credentials, timeout: Duration) -> Self {
+        Self { credentials, timeout, awaited: Mutex::default(), idle: Mutex::default() }
     }
 
     /// How long queries to `address` have gone without a sign of life, failed ones included.
@@ -135,7 +135,7 @@ impl Client {
         lock(&self.awaited).entry(address).or_insert_with(Instant::now);
         let begin = |link: Link| {
             link.send(0, &query)?;
-            Ok((link.recv_vec(CHUNK_BYTES)?, link))
+            Ok((link.recv(CHUNK_BYTES)?, link))
         };
         // An idle link may be to a process that has since been replaced at the same address.
         let reused = self.take_idle(address).and_then(|link| begin(link).ok());
@@ -147,7 +147,7 @@ impl Client {
                 (_, bytes) => sink.write_all(&bytes)?,
             }
             lock(&self.awaited).insert(address, Instant::now());
-            frame = link.recv_vec(CHUNK_BYTES)?;
+            frame = link.recv(CHUNK_BYTES)?;
         }
         lock(&self.awaited).remove(&address);
         lock(&self.idle).entry(address).or_default().push((Instant::now(), link));
@@ -168,9 +168,7 @@ impl Client {
     }
 
     fn connect(&self, address: SocketAddr) -> io::Result<Link> {
-        let link = Link::connect(address, &self.security, b"null", self.timeout)?;
-        link.set_timeout(Some(self.timeout))?;
-        Ok(link)
+        Link::connect(address, &self.credentials, b"null", self.timeout)
     }
 
     fn take_idle(&self, address: SocketAddr) -> Option<Link> {

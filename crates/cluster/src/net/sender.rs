@@ -10,7 +10,7 @@ use std::sync::mpsc::{self, Receiver};
 
 use stratum_base::timeouts::{HEARTBEAT, RECONNECT};
 use stratum_protocol::Time;
-use stratum_wire::{Link, Security};
+use stratum_wire::{Credentials, Link};
 
 use super::{Caller, Message};
 use crate::process::background;
@@ -18,7 +18,7 @@ use crate::process::background;
 /// A process's outgoing connections.
 #[derive(Debug)]
 pub struct Sender {
-    security: Security,
+    credentials: Credentials,
     greeting: Arc<[u8]>,
     queues: HashMap<SocketAddr, Queue>,
 }
@@ -31,9 +31,9 @@ struct Queue {
 
 impl Sender {
     /// For messages from `caller`.
-    pub fn new(security: Security, caller: &Caller) -> Self {
+    pub fn new(credentials: Credentials, caller: &Caller) -> Self {
         let greeting = serde_json::to_vec(&Some(caller)).expect("plain data").into();
-        Self { security, greeting, queues: HashMap::new() }
+        Self { credentials, greeting, queues: HashMap::new() }
     }
 
     /// Hangs up on receivers that are no longer written to.
@@ -45,8 +45,10 @@ impl Sender {
     pub fn publish(&mut self, now: Time, to: SocketAddr, message: Message) {
         let queue = self.queues.entry(to).or_insert_with(|| {
             let (messages, queued) = mpsc::channel();
-            let (security, greeting) = (self.security.clone(), self.greeting.clone());
-            background("sender", move || deliver(&queued, || dial(to, &security, &greeting)));
+            let (credentials, greeting) = (self.credentials.clone(), self.greeting.clone());
+            background("sender", move || {
+                deliver(&queued, || Link::connect(to, &credentials, &greeting, RECONNECT))
+            });
             Queue { messages, last: None }
         });
         if queue.last.as_ref().is_none_or(|(sent, last)| now >= *sent + HEARTBEAT || **last != message) {
@@ -55,19 +57,13 @@ impl Sender {
     }
 }
 
-fn dial(address: SocketAddr, security: &Security, greeting: &[u8]) -> io::Result<Link> {
-    let link = Link::connect(address, security, greeting, RECONNECT)?;
-    link.set_timeout(Some(RECONNECT))?;
-    Ok(link)
-}
-
 fn deliver(queued: &Receiver<Arc<Message>>, dial: impl Fn() -> io::Result<Link>) {
     let (mut link, mut next) = (None, queued.recv().ok());
     while let Some(mut message) = next {
         let mut send = |link: &Link| {
             message = queued.try_iter().last().unwrap_or_else(|| message.clone());
             let bytes = serde_json::to_vec(&*message).expect("plain data");
-            link.send(0, &bytes).and_then(|()| link.recv(&mut [])).is_ok()
+            link.send(0, &bytes).and_then(|()| link.recv(0)).is_ok()
         };
         link = link.filter(&mut send).or_else(|| dial().ok().filter(send));
         next = queued.try_iter().last().or_else(|| queued.recv().ok());

@@ -79,10 +79,10 @@ where
 
     fn receive(&self, link: &Link, caller: Arc<Caller>, number: u64) {
         let read = || -> io::Result<Message> {
-            let message = serde_json::from_slice(&link.recv_vec(MOST_MESSAGE_BYTES)?.1)?;
+            let message = serde_json::from_slice(&link.recv(MOST_MESSAGE_BYTES)?.1)?;
             link.send(0, &[]).map(|()| message)
         };
-        let _ = link.set_timeout(Some(STALL_DEADLINE));
+        link.set_timeout(STALL_DEADLINE);
         loop {
             let message = read();
             let mut newest = lock(&self.newest);

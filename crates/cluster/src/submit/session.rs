@@ -16,7 +16,7 @@ use stratum_protocol::etcd_members::{self, Host};
 use stratum_protocol::monitor::{Event, Monitor, Told};
 use stratum_protocol::store::Store;
 use stratum_protocol::{AssignmentId, Epoch, Machine, Time};
-use stratum_wire::{Credentials, Listener, Security};
+use stratum_wire::{Credentials, Listener};
 
 use super::User;
 use super::initial::InitialShard;
@@ -27,7 +27,7 @@ use crate::disk::{self, Folder, store_at};
 use crate::etcd::{self, Cluster, Identity, Participant, SUBMITTER};
 use crate::net::{
     Answer, Caller, Client, Contact, Directory, Follow, Interface, Message, Query, Received, Roster, Sender,
-    Server, Status, bytes_answer, json_answer, resolve, secured,
+    Server, Status, bytes_answer, json_answer, resolve,
 };
 use crate::process::{Clock, gather};
 use crate::run_folder::{ASSIGNMENT, CREDENTIALS, ETCD, KEPT, PLACEMENT, ROSTER, RunFolder};
@@ -77,8 +77,7 @@ impl<'a> Session<'a> {
     /// Makes the run's credentials if it has none, and listens.
     pub fn open(job: &Job, folder: RunFolder, user: &'a User<'a>) -> Result<Self> {
         let credentials = Credentials::create(&folder.path(CREDENTIALS))?;
-        let security = secured(&credentials);
-        let (listener, kept) = (listen(&job.cluster, &security)?, store_at(folder.path(KEPT)));
+        let (listener, kept) = (listen(&job.cluster, &credentials)?, store_at(folder.path(KEPT)));
         let agents_last = job.cluster.launcher.outlives_the_command();
         let roster = folder.read(ROSTER).filter(|_| agents_last).unwrap_or_default();
         let directory = Directory { roster, ..Directory::default() };
@@ -93,9 +92,9 @@ impl<'a> Session<'a> {
                 move |message| drop(deliver.send(message)),
                 move |query| answer(&offered, &kept, dataset.as_ref(), query),
             ),
-            client: Arc::new(Client::new(security.clone())),
+            client: Arc::new(Client::new(credentials.clone())),
             recall: Recall::default(),
-            sender: Sender::new(security, &Caller { name: SUBMITTER.into(), contact }),
+            sender: Sender::new(credentials.clone(), &Caller { name: SUBMITTER.into(), contact }),
             statuses: BTreeMap::new(),
             heard: BTreeMap::new(),
             clock: Clock::new(),
@@ -342,7 +341,7 @@ impl Drop for Session<'_> {
     }
 }
 
-fn listen(cluster: &ClusterSpec, security: &Security) -> Result<Listener> {
+fn listen(cluster: &ClusterSpec, credentials: &Credentials) -> Result<Listener> {
     let named = |address| {
         resolve(address).map_err(|error| BadInput(format!("`cluster.listen` is no HOST:PORT here: {error}")))
     };
@@ -358,7 +357,7 @@ fn listen(cluster: &ClusterSpec, security: &Security) -> Result<Listener> {
         .is_none_or(|address| address.parse::<SocketAddr>().is_ok() || address.starts_with("localhost:"));
     let ip = if ip.is_loopback() && !literal { Ipv4Addr::UNSPECIFIED.into() } else { ip };
     let interface = Interface { ip, ports: cluster.ports.clone() };
-    let bind = |address| Listener::bind(address, security.clone());
+    let bind = |address| Listener::bind(address, credentials.clone());
     match port {
         Some(port) => {
             bind((interface.bind_ip(), port).into()).with_context(|| format!("cannot listen on port {port}"))

@@ -8,33 +8,29 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use stratum_base::NodeId;
-use stratum_wire::{Channel, Credentials, Link, Listener, Security, keep_connected};
+use stratum_wire::{Channel, Credentials, Link, Listener, keep_connected};
 
 pub const WINDOW_BYTES: usize = 256 << 10;
 
 pub const PATIENCE: Duration = Duration::from_secs(20);
 
-pub fn security(tls: bool) -> Security {
+pub fn credentials() -> Credentials {
     let dir = tempfile::tempdir().unwrap();
-    Security { credentials: Credentials::create(&dir.path().join("credentials")).unwrap(), tls }
+    Credentials::create(&dir.path().join("credentials")).unwrap()
 }
 
-pub fn listen(security: &Security) -> Listener {
-    Listener::bind((Ipv4Addr::LOCALHOST, 0).into(), security.clone()).unwrap()
+pub fn listen(credentials: &Credentials) -> Listener {
+    Listener::bind((Ipv4Addr::LOCALHOST, 0).into(), credentials.clone()).unwrap()
 }
 
-pub fn join(listener: &Listener, security: &Security) -> (Link, Link) {
+pub fn join(listener: &Listener, credentials: &Credentials) -> (Link, Link) {
     thread::scope(|scope| {
         let caller =
-            scope.spawn(|| Link::connect(listener.local_addr(), security, b"it is I", PATIENCE).unwrap());
+            scope.spawn(|| Link::connect(listener.local_addr(), credentials, b"it is I", PATIENCE).unwrap());
         let (accepted, greeting) = listener.accept(PATIENCE).unwrap().unwrap();
         assert_eq!(greeting, b"it is I");
         (caller.join().unwrap(), accepted)
     })
-}
-
-pub fn pairs() -> [(Link, Link); 2] {
-    [false, true].map(security).map(|security| join(&listen(&security), &security))
 }
 
 /// One node with one channel, and the thread that keeps it connected.
@@ -77,8 +73,8 @@ impl Drop for End {
 
 /// Two nodes' ends of a channel, once it is connected.
 pub fn channel(tls: bool) -> [End; 2] {
-    let security = security(tls);
-    let [left, right] = [(); 2].map(|()| listen(&security));
+    let credentials = credentials();
+    let [left, right] = [(); 2].map(|()| listen(&credentials));
     let addresses = [left.local_addr(), right.local_addr()];
     let ends =
         [End::open(left, 1, [0, 1], addresses[1], tls), End::open(right, 1, [1, 0], addresses[0], tls)];

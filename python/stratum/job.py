@@ -45,6 +45,7 @@ class Training:
     patience: int | None = None
     metric: Literal["accuracy", "f1", "macro_f1", "roc_auc", "r2"] | None = None
     class_weights: Sequence[float] | None = None
+    recompute_every: int = 0
     trace: bool = False
 
 

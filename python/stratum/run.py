@@ -74,9 +74,13 @@ class Run:
         """The run's `state`, its latest `epoch`, and who is `unreachable`."""
         return dict(json.loads(execute("status", self.path, "--json")))
 
-    def verify(self) -> None:
-        """Checks every stored copy of every kept epoch, and raises if one is bad."""
-        execute("verify", self.path)
+    def verify(self, recompute: int | None = None) -> None:
+        """Checks every stored copy of every kept epoch, and raises `CorruptError` if one is bad.
+
+        With `recompute`, it instead trains that epoch again on another plan, and compares.
+        """
+        dataset = None if recompute is None else os.fspath(self.dataset)
+        execute("verify", self.path, *flags({"recompute": recompute, "dataset": dataset}))
 
     def export(self, out: PathLike, epoch: Which = "latest") -> None:
         """Writes an epoch's `state_dict` as safetensors. Epoch 0 is the initial weights."""

@@ -48,6 +48,7 @@ def test_ray_replaces_a_lost_machine_with_or_without_the_submitter(lab, site):
     assert site.reserved_machines() == 3
     underway.conclude()
     assert site.reserved_machines() == 0
+    lab.stratum("verify", underway.run, "--recompute", underway.run.latest_epoch())
 
 
 def test_a_stopped_run_goes_on_when_all_its_machines_are_gone(lab, site):

@@ -68,6 +68,9 @@ def test_the_users_own_batch_script_and_then_predictions(lab, site, job):
     assert not status(lab, job.run)["emulated"]
     lab.stratum("predict", job.run, "logits.npy")
     assert np.load(lab.folder / "logits.npy").shape == (400, graphs.CLASSES)
+    assert (
+        "same bits" in lab.stratum("verify", job.run, "--recompute", job.run.latest_epoch()).stdout
+    )
 
 
 def hold_the_machines(site) -> str:

@@ -11,6 +11,7 @@ use stratum_base::{NodeId, bad_input};
 use stratum_graph::Meta;
 use stratum_job::{ClusterSpec, Job, KeepEpochs, ModelSpec, TrainingSpec};
 use stratum_model::{Model, shard};
+use stratum_node::control::Task;
 use stratum_plan::Plan;
 use stratum_planner::Resources;
 use stratum_protocol::store::Checksum;
@@ -43,8 +44,9 @@ pub struct Assignment {
     pub plan: Plan,
     /// What the plan was made for.
     pub resources: Resources,
-    /// Whether a prediction stops before the head.
-    pub embeddings: bool,
+    /// What the nodes do with the saved epoch, if the goal is to predict.
+    #[serde(default)]
+    pub task: Option<Task>,
     /// The bundled etcd. The run's folder forgets it once the run has ended, and the next command founds another.
     #[serde(default)]
     pub etcd: Option<Cluster>,
@@ -82,6 +84,7 @@ impl Subject {
             let training = TrainingSpec {
                 epochs: 0,
                 patience: None,
+                recompute_every: 0,
                 keep_epochs: KeepEpochs::All,
                 ..job.training.clone()
             };
@@ -174,7 +177,7 @@ impl Assignment {
             replace_after: subject.job.cluster.replace_after_seconds.map(Duration::from_secs),
             site_etcd: subject.job.cluster.etcd.is_some(),
         };
-        Self { spec, subject, plan, resources, embeddings: false, etcd: None }
+        Self { spec, subject, plan, resources, task: None, etcd: None }
     }
 
     /// Hands each slot to the machine that `placement` has in it, for an assignment that follows this one.

@@ -15,6 +15,7 @@ use stratum_protocol::{Epoch, Facts, Machine, Record, Scores, Stall};
 
 use crate::net::{Part, Service, Started};
 use crate::process::{background, unix_time};
+use crate::submit::Recomputed;
 
 /// A line of the log, without its time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -48,6 +49,8 @@ pub enum Event {
         epoch: Epoch,
         machine: Machine,
     },
+    /// An epoch was trained again on another plan.
+    Recomputed(Recomputed),
     Finished {
         epoch: Epoch,
         best_epoch: Option<Epoch>,
@@ -94,6 +97,8 @@ pub struct LogState {
     pub stalls: Vec<Stall>,
     /// The event that ended the run, unless it has been started again since.
     pub ending: Option<Event>,
+    /// The latest epoch that was trained again.
+    pub recomputed: Option<Recomputed>,
     /// The announcement of each process that may still be running.
     processes: HashMap<(Machine, Part), Event>,
     /// The length of the whole lines.
@@ -129,6 +134,7 @@ impl LogState {
             }
             Event::EpochSaved { epoch, .. } => self.told.epoch = *epoch,
             Event::CopyRepaired { .. } => {}
+            Event::Recomputed(verdict) => self.recomputed = Some(*verdict),
             Event::Stalled(stall) => self.stalls.push(stall.clone()),
             Event::Resumed { .. } => self.stalls.clear(),
             Event::Finished { .. } | Event::Stopped { .. } | Event::Failed { .. } => {

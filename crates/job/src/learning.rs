@@ -305,6 +305,8 @@ pub struct TrainingSpec {
     pub metric: Option<Metric>,
     /// torch's `weight` for cross-entropy, or `pos_weight` for multi-label.
     pub class_weights: Option<Vec<f32>>,
+    /// Every this many epochs, trains one again on another plan and ends the run if it differs. Zero means never.
+    pub recompute_every: u64,
     /// Whether nodes record a timeline in the Chrome trace format.
     pub trace: bool,
 }
@@ -323,6 +325,7 @@ impl Default for TrainingSpec {
             patience: None,
             metric: None,
             class_weights: None,
+            recompute_every: 0,
             trace: false,
         }
     }

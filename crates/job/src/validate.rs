@@ -160,6 +160,11 @@ impl Job {
             "training.patience",
             "watches the validation loss, so `eval_every` must be above 0",
         )?;
+        require(
+            training.recompute_every == 0 || training.keep_epochs != KeepEpochs::Latest(1),
+            "training.recompute_every",
+            "starts from the epoch before the latest, so `keep_epochs` must be at least 2",
+        )?;
         let mut weights = training.class_weights.iter().flatten();
         weights.try_for_each(|&weight| not_negative("training.class_weights", weight.into()))
     }

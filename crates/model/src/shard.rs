@@ -235,6 +235,11 @@ impl Snapshot {
         Ok(Self { shards, newest })
     }
 
+    /// The digest of the whole state, with the optimizer's and any older versions, wherever it was cut into shards.
+    pub fn digest(&self) -> u64 {
+        self.shards.iter().fold(0, |sum, shard| sum.wrapping_add(shard.digest))
+    }
+
     /// The hash of the tensors' little-endian bytes in name order, in hexadecimal.
     pub fn sha256(&self) -> Result<String> {
         let mut hash = Sha256::new();

@@ -56,6 +56,8 @@ pub enum Task {
         /// Whether to stop before the head.
         embeddings: bool,
     },
+    /// Trains likewise, but offers the last epoch's shards as a prediction, and vouches for none.
+    Recompute,
 }
 
 /// The beginning of a generation.
@@ -169,7 +171,7 @@ pub enum Report {
         /// The generation.
         generation: u64,
         /// From the stage that computes them: for each owned vertex, its original id as a `u32` and then
-        /// its row as `f32`s, all little-endian.
+        /// its row as `f32`s, all little-endian. After [`Task::Recompute`], from each stage's writer: its shard.
         rows: Option<PathBuf>,
     },
     /// The node has left the generation and awaits orders. With no generation, it could not load and exits.

@@ -67,7 +67,8 @@ pub(crate) fn work(
         skipped: 0,
     };
     let outcome = match start.task {
-        Task::Train => trainer.train(version),
+        Task::Train => trainer.train(version, Trainer::report),
+        Task::Recompute => trainer.train(version, Trainer::offer),
         Task::Predict { embeddings } => trainer.predict(start.epoch, embeddings),
     };
     // The next generation needs the matrices that the courier holds.
@@ -93,7 +94,8 @@ fn all_reduce(
 }
 
 impl<'a> Trainer<'a> {
-    fn train(&mut self, first: u64) -> Result<()> {
+    /// Trains from batch `first`, and calls `finish` with each epoch that is complete.
+    fn train(&mut self, first: u64, finish: fn(&mut Self, u64) -> Result<()>) -> Result<()> {
         let setup = &self.cell.setup;
         if self.is_last() {
             self.weigh_batches()?;
@@ -110,7 +112,7 @@ impl<'a> Trainer<'a> {
                     let scores = self.evaluate(epoch, None)?;
                     self.record(epoch, |done| done.scores = scores)?;
                 }
-                Action::Report(epoch) => self.report(epoch)?,
+                Action::Report(epoch) => finish(self, epoch)?,
             }
             self.charge(action)?;
         }
@@ -349,6 +351,16 @@ impl<'a> Trainer<'a> {
             let behind = in_flight(Stage(0), plan.stages(), training.staleness) as u64 - 1;
             let vouched = epoch.saturating_sub(behind / training.batches_per_epoch);
             generation.saved.wait_for(cadence.saved_before(vouched, UNSAVED_EPOCHS - 1), generation)?;
+        }
+        Ok(())
+    }
+
+    /// Hands a recomputed epoch to the submitter. Nothing is vouched for, so nothing can be saved.
+    fn offer(&mut self, epoch: u64) -> Result<()> {
+        let generation = self.replicas.generation;
+        let done = self.epochs.remove(&epoch).context("an epoch was offered before its step")?.take()?;
+        if epoch == self.cell.setup.training.epochs {
+            generation.reporter.send(&Report::Predicted { generation: generation.number, rows: done.shard });
         }
         Ok(())
     }

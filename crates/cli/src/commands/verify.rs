@@ -1,23 +1,64 @@
 //! `stratum verify`.
 
+use std::path::Path;
+
 use anyhow::{Result, ensure};
 use stratum_base::Corrupt;
-use stratum_cluster::archive::{Finding, verify};
+use stratum_cluster::archive::{Finding, Place, verify};
+use stratum_cluster::submit::recompute;
+use stratum_job::{PlanSpec, TrainingSpec};
 use stratum_protocol::listed;
 
 use crate::arguments::Inquiry;
 use crate::output::print;
+use crate::progress::Progress;
 
 /// Reads every stored copy through, and fails if one is bad or missing.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     inquiry: Inquiry,
+    #[command(flatten)]
+    again: Again,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Training an epoch again, on the run's machines while they are idle")]
+struct Again {
+    /// Trains epoch N again from the one before, on another plan, and fails if any bit differs.
+    #[arg(long, value_name = "N", conflicts_with = "join")]
+    recompute: Option<u64>,
+    /// The other plan's partitions [default: one fewer than the run's, or else the nearest that fits]
+    #[arg(long, requires = "recompute", value_parser = clap::value_parser!(u32).range(1..))]
+    partitions: Option<u32>,
+    /// The other plan's stages.
+    #[arg(long, requires = "recompute", value_parser = clap::value_parser!(u32).range(1..))]
+    stages: Option<u32>,
+    /// The dataset's folder or bucket [default: where it was when the run last trained]
+    #[arg(long, requires = "recompute")]
+    dataset: Option<String>,
+}
+
+fn train_again(
+    run: &Path,
+    epoch: u64,
+    Again { partitions, stages, dataset, .. }: Again,
+    json: bool,
+) -> Result<()> {
+    let pins = partitions.or(stages).map(|_| PlanSpec { partitions, stages, ..PlanSpec::default() });
+    let progress = Progress::new(&TrainingSpec { epochs: 0, ..TrainingSpec::default() })?;
+    let verdict = progress.show(|user| recompute(run, epoch, pins, dataset, user))?;
+    print(if json { serde_json::to_string(&verdict)? } else { verdict.to_string() })?;
+    Ok(verdict.require_same()?)
 }
 
 /// Runs the command.
-pub fn run(Args { inquiry }: Args) -> Result<()> {
-    let found = verify(&inquiry.run.into())?;
+pub fn run(Args { inquiry, again }: Args) -> Result<()> {
+    let place = Place::from(inquiry.run);
+    if let Some(epoch) = again.recompute {
+        return train_again(&place.run, epoch, again, inquiry.json);
+    }
+    let found = verify(&place)?;
     if inquiry.json {
         print(serde_json::to_string(&found)?)?;
     } else {

@@ -69,7 +69,7 @@ impl Nodes {
                 let shards =
                     (0..shards).map(|stage| self.home.store.0.path(shard_path(base, stage))).collect();
                 let task = match assignment.spec.goal {
-                    Goal::Predict(_) => Task::Predict { embeddings: assignment.embeddings },
+                    Goal::Predict(_) => assignment.task.unwrap_or(Task::Predict { embeddings: false }),
                     _ => Task::Train,
                 };
                 self.running = generation;

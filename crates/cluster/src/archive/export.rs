@@ -161,6 +161,28 @@ pub fn latest_saved(place: &Place, epoch: Option<Epoch>) -> Result<Record> {
     Ok(choose(&Archive::open(place)?, epoch)?.0)
 }
 
+/// The record of a saved epoch, even if its shards are no longer kept.
+pub fn record_of(place: &Place, epoch: Epoch) -> Result<Record> {
+    let archive = Archive::open(place)?;
+    let contents = archive.ask_all(Query::Contents(0), PROMPT);
+    let remembered = longest(&contents).and_then(|log| log.get(epoch)).cloned();
+    remembered.map_or_else(|| Ok(choose(&archive, Some(epoch))?.0), Ok)
+}
+
+/// The digest of an epoch's whole state, if any machine still has it.
+pub fn digest_of(place: &Place, record: &Record) -> Result<Option<u64>> {
+    let (archive, epoch) = (Archive::open(place)?, record.epoch);
+    let holders = holders(&archive.ask_all(Query::Contents(0), PROMPT), record);
+    if holders.is_empty() {
+        return Ok(None);
+    }
+    let scratch = tempfile::tempdir_in(&place.run)?;
+    let store = store_at(scratch.path());
+    let stages = 0..download(&archive.holders, record, &holders, &store)?.shards.len();
+    let paths = Vec::from_iter(stages.map(|stage| store.0.path(shard_path(epoch, stage))));
+    Ok(Some(Snapshot::open(&paths)?.digest()))
+}
+
 /// The last epoch that the user has been told is saved, by the log or by any agent.
 pub(super) fn declared(archive: &Archive) -> Result<Option<Epoch>> {
     let heartbeats = archive.ask_all::<Heartbeat>(Query::Heartbeat, PROMPT);

@@ -18,7 +18,7 @@ use stratum_protocol::Machine;
 use stratum_wire::Credentials;
 
 pub use self::export::export;
-pub(crate) use self::export::{inherit, keep_locally, latest_saved};
+pub(crate) use self::export::{digest_of, inherit, keep_locally, latest_saved, record_of};
 pub use self::verify::{Finding, Verification, verify};
 use crate::agent::answer_from_store;
 use crate::assignment::Assignment;

@@ -1,4 +1,4 @@
-//! The submitter: `stratum train` and `stratum predict`.
+//! The submitter: `stratum train`, `predict` and `verify --recompute`.
 //!
 //! It plans, issues an assignment, starts the agents if it is to, and tells the user what they report. It decides
 //! nothing about saving, so a run on real machines goes on without it.
@@ -6,8 +6,10 @@
 mod initial;
 mod launcher;
 mod machines;
+mod pass;
 mod predict;
 mod recall;
+mod recompute;
 mod results;
 mod session;
 mod train;
@@ -19,6 +21,7 @@ use stratum_protocol::monitor::Event;
 
 pub use self::machines::check_machines;
 pub use self::predict::{Question, predict};
+pub use self::recompute::{Recomputed, recompute};
 pub use self::train::{Recovery, train};
 
 /// What the user should be told.

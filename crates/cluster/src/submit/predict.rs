@@ -5,24 +5,18 @@ use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
-use stratum_base::bad_input;
-use stratum_job::{Job, Launcher};
-use stratum_protocol::monitor::{Event, Told};
+use anyhow::{Result, ensure};
+use stratum_node::control::Task;
+use stratum_protocol::monitor::Told;
 use stratum_protocol::{Epoch, Goal};
-use stratum_supply::Need;
 
+use super::User;
 use super::launcher::sbatch;
-use super::machines::emulated_machines;
+use super::pass::{borrow_machines, find_run};
 use super::session::Session;
-use super::train::failure;
-use super::{News, User};
 use crate::archive::{Place, latest_saved};
-use crate::assignment::{Assignment, Subject};
+use crate::assignment::Assignment;
 use crate::disk;
-use crate::events::LogState;
-use crate::net::Query;
-use crate::run_folder::{EVENTS, RunFolder};
 
 /// A `.npy` header is padded to this, which leaves room for any shape.
 const HEADER_BYTES: usize = 128;
@@ -40,14 +34,8 @@ pub struct Question {
 /// Writes each vertex's output or embedding, and returns the epoch whose weights gave them.
 pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Result<Epoch> {
     let Question { epoch, embeddings, dataset } = question;
-    let folder = RunFolder(std::path::absolute(run)?);
-    let Some(mut assignment) = folder.assignment() else {
-        bad_input!(
-            "{} holds no run of `stratum train`; name the folder that the job's `run` does",
-            run.display()
-        );
-    };
-    let job = Job { dataset: find_dataset(&assignment.subject, dataset)?, ..assignment.subject.job.clone() };
+    let (folder, assignment) = find_run(run, dataset)?;
+    let job = assignment.subject.job.clone();
     let epoch = latest_saved(&Place { run: run.into(), join: None }, epoch)?.epoch;
     if sbatch::is_needed(&job.cluster) {
         return sbatch::predict(&job, &folder, epoch, embeddings, out, user).map(|()| epoch);
@@ -55,89 +43,21 @@ pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Resul
     let _lock = folder.lock()?;
     disk::replace_durably(out, |draft| {
         let file = File::create(draft)?;
-        let mut session = Session::open(&job, folder, user)?;
-        if job.cluster.launcher == Launcher::Local {
-            let machines = emulated_machines(&mut assignment, &session.folder);
-            session.emulate(&job, &machines)?;
-        } else {
-            let found = session.find_cluster(&job, false)?;
-            let is_training =
-                found.assignment.as_ref().is_some_and(|theirs| is_wanted(theirs, &session.folder));
-            ensure!(
-                !(found.is_live && is_training),
-                "the machines are still training this run; wait for it, or stop it first"
-            );
-            assignment = found.assignment.unwrap_or(assignment);
-            if found.is_live {
-                session.readdress(&mut assignment);
-            }
-        }
-        assignment.subject.job.dataset = job.dataset.clone();
-        assignment.spec.goal = Goal::Predict(epoch);
-        session.issue(Assignment { embeddings, ..assignment }, Told::default())?;
-        await_pass(&mut session)?;
-        gather(&session, file)?;
-        if job.cluster.launcher == Launcher::Local { Ok(()) } else { session.dismiss_agents() }
+        let (mut session, mut assignment) = borrow_machines(folder, assignment, user)?;
+        (assignment.spec.goal, assignment.task) = (Goal::Predict(epoch), Some(Task::Predict { embeddings }));
+        session.issue(assignment, Told::default())?;
+        session.await_pass()?;
+        gather(&session, embeddings, file)?;
+        session.give_back_machines()
     })?;
     Ok(epoch)
 }
 
-/// Whether anybody still waits for what the machines are doing.
-///
-/// An agent that restarts takes up its last assignment again, however long ago that was carried out or given up. Only
-/// training goes on without its command, and only on machines that do.
-fn is_wanted(theirs: &Assignment, folder: &RunFolder) -> bool {
-    let has_ended = LogState::read(&folder.path(EVENTS)).is_ok_and(|state| state.ending.is_some())
-        && folder.assignment().is_some_and(|ours| ours.spec.id >= theirs.spec.id);
-    matches!(theirs.spec.goal, Goal::Train(_))
-        && theirs.subject.job.cluster.launcher.outlives_the_command()
-        && !has_ended
-}
-
-/// Where the run's dataset is: at `given`, or else where it was. Real machines may hold all that they need of it.
-fn find_dataset(Subject { job, dataset, .. }: &Subject, given: Option<String>) -> Result<String> {
-    let location = match given {
-        Some(url) if stratum_base::is_bucket(&url) => url,
-        Some(path) => std::path::absolute(path)?.to_string_lossy().into_owned(),
-        None if job.cluster.launcher == Launcher::Local => job.dataset.clone(),
-        None => return Ok(job.dataset.clone()),
-    };
-    match stratum_supply::open(&location, Need::Structure) {
-        Ok(found) if found.meta() == dataset => Ok(location),
-        Ok(_) => {
-            bad_input!("{location} is not the dataset that the run was trained on; name that with --dataset")
-        }
-        Err(error) => bad_input!("{error:#}. If the dataset has moved, name it with --dataset"),
-    }
-}
-
-fn await_pass(session: &mut Session) -> Result<()> {
-    loop {
-        session.heed_user()?;
-        for event in session.pump()? {
-            match event {
-                Event::Finished(_) => return Ok(()),
-                Event::Failed(stall) => bail!(failure(stall)),
-                Event::Stalled(_) => (session.user.tell)(News::Event(&event)),
-                Event::Saved(_) | Event::Resumed(_) | Event::Repaired(..) => {}
-            }
-        }
-    }
-}
-
-fn gather(session: &Session, file: File) -> Result<()> {
-    let Assignment { spec, subject, embeddings, .. } = &*session.assignment();
-    let width = subject.model.predicted(*embeddings).width;
+fn gather(session: &Session, embeddings: bool, file: File) -> Result<()> {
+    let Assignment { spec, subject, .. } = &*session.assignment();
+    let width = subject.model.predicted(embeddings).width;
     let mut rows = Scatter::new(file, subject.dataset.vertices, width)?;
-    for (nodes, machine) in spec.slots.iter().zip(&session.placement()) {
-        for &node in nodes {
-            let streamed =
-                session.client.stream(session.address_of(machine)?, &Query::Predictions(node), &mut rows);
-            streamed.with_context(|| {
-                format!("cannot get the rows of node {node} from {machine}; run the command again")
-            })?;
-        }
-    }
+    spec.slots.iter().flatten().try_for_each(|&node| session.fetch_result(node, &mut rows))?;
     ensure!(rows.missing == 0 && rows.record.is_empty(), "the nodes left out {} vertices", rows.missing);
     Ok(())
 }

@@ -2,14 +2,14 @@
 
 use std::sync::atomic::Ordering;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use stratum_base::timeouts::{RECONNECT, SILENCE};
-use stratum_base::{Corrupt, Diverged, bad_input};
+use stratum_base::{Corrupt, Diverged, bad_input, warn};
 use stratum_graph::Dataset;
 use stratum_job::{Job, Launcher};
 use stratum_planner::{Prediction, Resources};
 use stratum_protocol::monitor::{Event, Monitor};
-use stratum_protocol::{Cause, CommitLog, Goal, Stall, Time};
+use stratum_protocol::{Cause, CommitLog, Epoch, Goal, Stall, Time};
 use stratum_supply::Need;
 
 use super::launcher::sbatch;
@@ -62,7 +62,11 @@ pub fn train(job: &Job, Recovery { redo_lost, new_etcd }: Recovery, user: &User)
     }
     folder.write_durably(DATASET, dataset.meta())?;
     let log = Log::open(&folder.path(EVENTS))?;
-    let mut run = Run { session: Session::open(job, folder, user)?, log, dataset, needs_machine: None };
+    if let Some(verdict) = log.state().recomputed.filter(|_| job.training.recompute_every > 0) {
+        verdict.require_same()?;
+    }
+    let mut run =
+        Run { session: Session::open(job, folder, user)?, log, dataset, needs_machine: None, put_off_at: 0 };
     run.session.offer_initial(&subject);
     match planned {
         Some((mut assignment, prediction)) => {
@@ -100,6 +104,8 @@ struct Run<'a> {
     dataset: Dataset,
     /// When to plan for the survivors, if the run still needs a machine then.
     needs_machine: Option<Time>,
+    /// The latest epoch when a recomputation last could not be made.
+    put_off_at: Epoch,
 }
 
 impl Run<'_> {
@@ -146,8 +152,11 @@ impl Run<'_> {
     fn follow(&mut self) -> Result<CommitLog> {
         let mut usage_due = Time::ZERO;
         while !self.session.user.has_interrupted() {
-            let events = self.session.pump()?;
-            self.log_processes();
+            let mut events = self.session.pump()?;
+            let recomputes = self.recomputes_after(&events);
+            // A run has not finished until its last check has passed.
+            events.retain(|event| !(recomputes && matches!(event, Event::Finished(_))));
+            log_processes(&self.session, &mut self.log);
             events.iter().for_each(|event| self.log.add(&logged(event)));
             let written = self.log.flush().context("cannot write events.jsonl");
             for event in events {
@@ -166,6 +175,9 @@ impl Run<'_> {
                     _ => {}
                 }
             }
+            if recomputes {
+                self.pause_to_recompute()?;
+            }
             self.shrink_if_overdue()?;
             if self.session.clock.now() >= usage_due {
                 usage_due = self.session.clock.now() + RECONNECT;
@@ -177,13 +189,65 @@ impl Run<'_> {
         self.stop()
     }
 
-    fn log_processes(&mut self) {
-        let (assignment, placement) = (self.session.assignment(), self.session.placement());
-        for (machine, status) in &self.session.statuses {
-            self.log.add_processes(machine, assignment.spec.nodes_on(&placement, machine), &status.processes);
+    /// Whether `events` save or finish, with an epoch that `recompute_every` asks for still unchecked.
+    fn recomputes_after(&self, events: &[Event]) -> bool {
+        let every = self.session.assignment().subject.job.training.recompute_every;
+        let latest = events.iter().rev().find_map(|event| match event {
+            Event::Saved(record) | Event::Finished(record) => Some(record.epoch),
+            _ => None,
+        });
+        let checked = self.log.state().recomputed.map_or(0, |verdict| verdict.epoch).max(self.put_off_at);
+        latest.is_some_and(|latest| latest.checked_div(every) > checked.checked_div(every))
+    }
+
+    /// Lends the machines to a recomputation, and then trains on. A check that cannot be made is put off until the next.
+    fn pause_to_recompute(&mut self) -> Result<()> {
+        let Self { session, log, dataset, .. } = self;
+        let mut original = Assignment::clone(&session.assignment());
+        original.readdress(&session.placement());
+        let mut rest = original.clone();
+        rest.spec.goal = Goal::Rest;
+        session.issue(rest, log.state().told)?;
+        let deadline = session.clock.now() + SILENCE;
+        while session.clock.now() < deadline && !session.monitor.as_ref().is_some_and(Monitor::is_over) {
+            pump_aside(session, log)?;
         }
-        let own = self.session.etcd.as_ref().and_then(Participant::process);
-        self.log.add_processes(&SUBMITTER.into(), &[], own.as_slice());
+        // Short epochs run on while the pause is arranged, and may have pushed the one that is due off the disks.
+        let records = session.monitor.as_ref().map(Monitor::commit_log).context("nothing is followed")?;
+        let latest = records.latest().context("no epoch is saved")?.clone();
+        let due =
+            records.covering(latest.epoch - latest.epoch % original.subject.job.training.recompute_every);
+        let record =
+            due.filter(|due| due.epoch > 0 && latest.keeps(due.first_epoch() - 1)).unwrap_or(&latest).clone();
+        let epoch = record.epoch;
+        let outcome = session.recompute(&original, dataset, &record, None, |session, other| {
+            session.issue(other, log.state().told)?;
+            while !pump_aside(session, log)? {
+                session.heed_user()?;
+                ensure!(session.monitor.iter().all(|it| it.overdue().is_empty()), "a machine is lost");
+            }
+            Ok(())
+        });
+        match outcome {
+            Ok(verdict) => {
+                session.user.note(verdict.to_string());
+                log.add(&events::Event::Recomputed(verdict));
+                if let Err(wrong) = verdict.require_same() {
+                    log.add(&events::Event::Failed { reason: wrong.to_string() });
+                    log.flush()?;
+                    let _ = session.retire_etcd();
+                    self.release_machines();
+                    return Err(wrong.into());
+                }
+            }
+            Err(error) => {
+                warn(format_args!(
+                    "epoch {epoch} could not be trained again, so it stays unchecked: {error:#}"
+                ));
+                self.put_off_at = latest.epoch;
+            }
+        }
+        self.issue(original, None)
     }
 
     fn shrink_if_overdue(&mut self) -> Result<()> {
@@ -251,6 +315,35 @@ impl Run<'_> {
         }
         Err(anyhow!("interrupted after epoch {epoch}; the same command resumes the run"))
     }
+}
+
+fn log_processes(session: &Session, log: &mut Log) {
+    let (assignment, placement) = (session.assignment(), session.placement());
+    for (machine, status) in &session.statuses {
+        log.add_processes(machine, assignment.spec.nodes_on(&placement, machine), &status.processes);
+    }
+    let own = session.etcd.as_ref().and_then(Participant::process);
+    log.add_processes(&SUBMITTER.into(), &[], own.as_slice());
+}
+
+/// Logs what happens while the machines do other work than training. Returns whether they have finished that.
+fn pump_aside(session: &mut Session, log: &mut Log) -> Result<bool> {
+    let events = session.pump()?;
+    log_processes(session, log);
+    let mut has_finished = false;
+    for event in events {
+        match event {
+            Event::Finished(_) => has_finished = true,
+            Event::Failed(stall) => return Err(failure(stall)),
+            _ => {
+                log.add(&logged(&event));
+                (session.user.tell)(News::Event(&event));
+            }
+        }
+    }
+    // Lines that a full disk refuses wait their turn.
+    let _ = log.flush();
+    Ok(has_finished)
 }
 
 fn logged(event: &Event) -> events::Event {

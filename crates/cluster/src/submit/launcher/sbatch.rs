@@ -31,6 +31,7 @@ use crate::submit::User;
 
 const TRAIN: &str = "train";
 const PREDICT: &str = "predict";
+const VERIFY: &str = "verify";
 
 /// Whether this command must be handed to Slurm, since it is not in an allocation yet.
 pub fn is_needed(cluster: &ClusterSpec) -> bool {
@@ -85,6 +86,13 @@ pub fn predict(
     })
 }
 
+/// Runs `stratum verify --recompute` in a batch job, with further `options`.
+pub fn recompute(job: &Job, folder: &RunFolder, options: Vec<String>, user: &User) -> Result<()> {
+    let request = Request { verb: VERIFY, key: key_of(&options)?, cluster: &job.cluster, folder };
+    let arguments = [folder.0.clone().into()].into_iter().chain(options.into_iter().map(OsString::from));
+    run(request, || Ok(arguments.collect()), user)
+}
+
 /// What a batch job is to do.
 struct Request<'a> {
     verb: &'static str,
@@ -113,7 +121,7 @@ fn run(request: Request, prepare: impl FnOnce() -> Result<Vec<OsString>>, user: 
         // Held from the look at the queue to the submission.
         let lock = File::create(folder.path(SLURM).join("lock"))?;
         lock.lock()?;
-        let queued = [TRAIN, PREDICT]
+        let queued = [TRAIN, PREDICT, VERIFY]
             .into_iter()
             .find_map(|verb| queued_as(&name_of(verb)).map(|id| Some((verb, id?))).transpose());
         match queued.transpose()? {
@@ -133,7 +141,7 @@ fn run(request: Request, prepare: impl FnOnce() -> Result<Vec<OsString>>, user: 
             ),
             Some((_, id)) if awaited.as_ref() == Some(&id) => {}
             Some((_, id)) => user
-                .note(format!("waiting for Slurm job {}, which predicts for this run", awaited.insert(id))),
+                .note(format!("waiting for Slurm job {}, which also works on this run", awaited.insert(id))),
         }
         drop(lock);
         std::thread::sleep(SCHEDULER_POLL);

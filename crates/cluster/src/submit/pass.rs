@@ -1,0 +1,122 @@
+//! Work that starts from a saved epoch and saves nothing, on the run's own machines: predicting, and recomputing.
+
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use stratum_base::{NodeId, bad_input};
+use stratum_job::{Job, Launcher};
+use stratum_protocol::Goal;
+use stratum_protocol::monitor::Event;
+use stratum_supply::Need;
+
+use super::machines::emulated_machines;
+use super::session::Session;
+use super::train::failure;
+use super::{News, User};
+use crate::assignment::{Assignment, Subject};
+use crate::events::LogState;
+use crate::net::Query;
+use crate::run_folder::{EVENTS, RunFolder};
+
+/// A run's folder and its last assignment, whose job names the dataset where it is now.
+pub fn find_run(run: &Path, dataset: Option<String>) -> Result<(RunFolder, Assignment)> {
+    let folder = RunFolder(std::path::absolute(run)?);
+    let Some(mut assignment) = folder.assignment() else {
+        bad_input!(
+            "{} holds no run of `stratum train`; name the folder that the job's `run` does",
+            run.display()
+        );
+    };
+    assignment.subject.job.dataset = find_dataset(&assignment.subject, dataset)?;
+    Ok((folder, assignment))
+}
+
+/// Starts or finds the machines of a run that is not training, and returns the assignment as they have it.
+pub fn borrow_machines<'a>(
+    folder: RunFolder,
+    mut assignment: Assignment,
+    user: &'a User<'a>,
+) -> Result<(Session<'a>, Assignment)> {
+    let job: Job = assignment.subject.job.clone();
+    let mut session = Session::open(&job, folder, user)?;
+    if job.cluster.launcher == Launcher::Local {
+        let machines = emulated_machines(&mut assignment, &session.folder);
+        session.emulate(&job, &machines)?;
+    } else {
+        let found = session.find_cluster(&job, false)?;
+        let is_training = found.assignment.as_ref().is_some_and(|theirs| is_wanted(theirs, &session.folder));
+        ensure!(
+            !(found.is_live && is_training),
+            "the machines are still training this run; wait for it, or stop it first"
+        );
+        assignment = found.assignment.unwrap_or(assignment);
+        if found.is_live {
+            session.readdress(&mut assignment);
+        }
+    }
+    assignment.subject.job.dataset = job.dataset.clone();
+    Ok((session, assignment))
+}
+
+/// Whether anybody still waits for what the machines are doing.
+///
+/// An agent that restarts takes up its last assignment again, however long ago that was carried out or given up. Only
+/// training goes on without its command, and only on machines that do.
+fn is_wanted(theirs: &Assignment, folder: &RunFolder) -> bool {
+    let has_ended = LogState::read(&folder.path(EVENTS)).is_ok_and(|state| state.ending.is_some())
+        && folder.assignment().is_some_and(|ours| ours.spec.id >= theirs.spec.id);
+    matches!(theirs.spec.goal, Goal::Train(_))
+        && theirs.subject.job.cluster.launcher.outlives_the_command()
+        && !has_ended
+}
+
+/// Where the run's dataset is: at `given`, or else where it was. Real machines may hold all that they need of it.
+fn find_dataset(Subject { job, dataset, .. }: &Subject, given: Option<String>) -> Result<String> {
+    let location = match given {
+        Some(url) if stratum_base::is_bucket(&url) => url,
+        Some(path) => std::path::absolute(path)?.to_string_lossy().into_owned(),
+        None if job.cluster.launcher == Launcher::Local => job.dataset.clone(),
+        None => return Ok(job.dataset.clone()),
+    };
+    match stratum_supply::open(&location, Need::Structure) {
+        Ok(found) if found.meta().fingerprint == dataset.fingerprint => Ok(location),
+        Ok(_) => {
+            bad_input!("{location} is not the dataset that the run was trained on; name that with --dataset")
+        }
+        Err(error) => bad_input!("{error:#}. If the dataset has moved, name it with --dataset"),
+    }
+}
+
+impl Session<'_> {
+    /// Waits until the nodes have done the work that was issued.
+    pub fn await_pass(&mut self) -> Result<()> {
+        loop {
+            self.heed_user()?;
+            for event in self.pump()? {
+                match event {
+                    Event::Finished(_) => return Ok(()),
+                    Event::Failed(stall) => bail!(failure(stall)),
+                    Event::Stalled(_) => (self.user.tell)(News::Event(&event)),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    /// Copies what a node has made of that work.
+    pub fn fetch_result(&self, node: NodeId, into: &mut impl Write) -> Result<()> {
+        let (assignment, placement) = (self.assignment(), self.placement());
+        let machine = assignment.spec.host_of(&placement, node).context("a node has no machine")?;
+        let streamed = self.client.stream(self.address_of(machine)?, &Query::Predictions(node), into);
+        streamed.map(drop).with_context(|| {
+            format!("cannot get the result of node {node} from {machine}; run the command again")
+        })
+    }
+
+    /// Lets go of machines that [`borrow_machines`] gave.
+    pub fn give_back_machines(&mut self) -> Result<()> {
+        let is_local = self.assignment().subject.job.cluster.launcher == Launcher::Local;
+        if is_local { Ok(()) } else { self.dismiss_agents() }
+    }
+}

@@ -1,0 +1,217 @@
+//! Training a saved epoch again, from the one before it and on another plan.
+//!
+//! A job has one possible history, so any difference proves a fault: a bit that flipped where no checksum looks, a
+//! processor that is wrong now and then, or a bug that depends on the plan. The run's own machines do the work, so
+//! this serves runs of any size. To the coordinator it is a prediction, and so it can save nothing.
+
+use std::fmt;
+use std::fs::File;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail};
+use serde::{Deserialize, Serialize};
+use stratum_base::{BadInput, Corrupt, Refused, Stage, bad_input, warn};
+use stratum_graph::Dataset;
+use stratum_job::{Job, Launcher, PlanSpec, Stash};
+use stratum_model::shard::Snapshot;
+use stratum_node::control::Task;
+use stratum_protocol::monitor::Told;
+use stratum_protocol::{Epoch, Goal, Record};
+use stratum_supply::Need;
+
+use super::User;
+use super::launcher::sbatch;
+use super::machines::plan;
+use super::pass::{borrow_machines, find_run};
+use super::session::Session;
+use crate::archive::{Place, digest_of, latest_saved, record_of};
+use crate::assignment::{Assignment, Subject};
+use crate::run_folder::SLURM;
+
+/// What came of training an epoch again.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Recomputed {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// The saved epoch before it, from which it was trained.
+    pub base: Epoch,
+    /// Whether it came out as it was saved, to the bit.
+    pub same: bool,
+    /// How often it was trained again: twice if the first time differed.
+    pub attempts: u32,
+    /// The grid of the last attempt.
+    pub partitions: u32,
+    /// Likewise.
+    pub stages: u32,
+}
+
+impl fmt::Display for Recomputed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { epoch, partitions, stages, .. } = self;
+        let outcome = if self.same { "has the same bits" } else { "DIFFERS" };
+        write!(f, "epoch {epoch} {outcome} when it is trained again on {partitions} x {stages} nodes")
+    }
+}
+
+impl Recomputed {
+    /// Fails unless the epoch came out the same.
+    pub fn require_same(&self) -> Result<(), Corrupt> {
+        if self.same {
+            return Ok(());
+        }
+        Err(Corrupt(format!(
+            "{self}, and did on another plan too, so neither it nor any later epoch can be trusted. Test the \
+             machines' memory and processors. To go on, export epoch {} as the `initial_weights` of a new run",
+            self.base
+        )))
+    }
+}
+
+/// `stratum verify --recompute`. `pins` choose the other plan, and `dataset` is for one that has moved.
+pub fn recompute(
+    run: &Path,
+    epoch: Epoch,
+    pins: Option<PlanSpec>,
+    dataset: Option<String>,
+    user: &User,
+) -> Result<Recomputed> {
+    let (folder, assignment) = find_run(run, dataset)?;
+    let job = assignment.subject.job.clone();
+    let verdict_file = format!("{SLURM}/recomputed.json");
+    let record = recomputable(run, epoch)?;
+    if sbatch::is_needed(&job.cluster) {
+        let grid = pins.iter().flat_map(|pins| [("partitions", pins.partitions), ("stages", pins.stages)]);
+        let grid = grid.filter_map(|(flag, count)| Some(format!("--{flag}={}", count?)));
+        let options = [format!("--recompute={epoch}"), format!("--dataset={}", job.dataset)];
+        sbatch::recompute(&job, &folder, options.into_iter().chain(grid).collect(), user)?;
+        return folder.read(&verdict_file).context("the Slurm job left no result");
+    }
+    let _lock = folder.lock().context("to recompute epochs while a run trains, set `recompute_every`")?;
+    let dataset = stratum_supply::open(&job.dataset, Need::Structure)?;
+    if dataset.meta().fingerprint != assignment.subject.dataset.fingerprint {
+        bad_input!(
+            "{} is not the dataset that the run was trained on; name that with --dataset",
+            job.dataset
+        );
+    }
+    let (mut session, assignment) = borrow_machines(folder, assignment, user)?;
+    let verdict = session.recompute(&assignment, &dataset, &record, pins, |session, other| {
+        session.issue(other, Told::default())?;
+        session.await_pass()
+    })?;
+    if job.cluster.launcher == Launcher::Slurm && session.folder.path(SLURM).exists() {
+        session.folder.write(&verdict_file, &verdict)?;
+    }
+    session.give_back_machines().map(|()| verdict)
+}
+
+/// The record of `epoch`, if that is saved and the saved epoch before it is still kept.
+fn recomputable(run: &Path, epoch: Epoch) -> Result<Record> {
+    let place = Place { run: run.into(), join: None };
+    let latest = latest_saved(&place, None)?.epoch;
+    if !(1..=latest).contains(&epoch) {
+        bad_input!("epoch {epoch} cannot be recomputed: the run has trained epochs 1 to {latest}");
+    }
+    let record = record_of(&place, epoch)?;
+    latest_saved(&place, Some(record.first_epoch() - 1)).map(|_| record).map_err(|error| {
+        match error.downcast::<BadInput>() {
+            Ok(why) => BadInput(format!("epoch {epoch} is trained from the one before, but {why}")).into(),
+            Err(other) => other,
+        }
+    })
+}
+
+impl Session<'_> {
+    /// Trains an epoch again on another plan than `original`'s. `carry_out` issues an assignment and awaits its end.
+    ///
+    /// One difference does not say which result is wrong, so then it is done once more, on a third plan.
+    pub fn recompute(
+        &mut self,
+        original: &Assignment,
+        dataset: &Dataset,
+        record: &Record,
+        pins: Option<PlanSpec>,
+        mut carry_out: impl FnMut(&mut Self, Assignment) -> Result<()>,
+    ) -> Result<Recomputed> {
+        let (epoch, base) = (record.epoch, record.first_epoch() - 1);
+        let saved_digest = digest_of(&Place { run: self.folder.0.clone(), join: None }, record)?;
+        let mut used = vec![original.clone()];
+        loop {
+            let attempts = used.len() as u32;
+            let mut other = match pins.clone().filter(|_| attempts == 1) {
+                Some(pins) => on_next_machines(original, dataset, pins)?,
+                None => another_plan(&used, dataset)?,
+            };
+            (other.spec.goal, other.task) = (Goal::Predict(base), Some(Task::Recompute));
+            let training = &mut other.subject.job.training;
+            (training.epochs, training.save_every, training.eval_every) = (epoch, epoch, 0);
+            let (partitions, stages) = (other.plan.partitions(), other.plan.stages());
+            self.user.note(format!("training epoch {epoch} again, on {partitions} x {stages} nodes"));
+            self.name_others(&mut other);
+            carry_out(self, other.clone())?;
+            let (sha256, digest) = self.identify_result()?;
+            let same = sha256 == record.weights_sha256 && saved_digest.is_none_or(|saved| saved == digest);
+            if same && attempts > 1 {
+                warn(format_args!(
+                    "epoch {epoch} is right, but one attempt to train it again went wrong; \
+                     test the machines' memory and processors"
+                ));
+            }
+            if same || attempts > 1 {
+                return Ok(Recomputed { epoch, base, same, attempts, partitions, stages });
+            }
+            used.push(other);
+        }
+    }
+
+    /// The hash of the weights that the nodes have just made, and the digest of their whole state.
+    fn identify_result(&self) -> Result<(String, u64)> {
+        let (plan, scratch) = (&self.assignment().plan, tempfile::tempdir_in(&self.folder.0)?);
+        let paths = Vec::from_iter((0..plan.stages()).map(|stage| scratch.path().join(stage.to_string())));
+        for (stage, path) in (0..).map(Stage).zip(&paths) {
+            self.fetch_result(plan.shard_writer(stage), &mut File::create(path)?)?;
+        }
+        let snapshot = Snapshot::open(&paths)?;
+        Ok((snapshot.sha256()?, snapshot.digest()))
+    }
+}
+
+/// A plan that fits and is none of those `used`, of which the first is the run's own.
+///
+/// Other partitions share the least with it. But a job may fit in one way only, and then every node is at least on
+/// another machine.
+fn another_plan(used: &[Assignment], dataset: &Dataset) -> Result<Assignment> {
+    let original = &used[0];
+    let (partitions, stages) = (original.plan.partitions(), original.plan.stages());
+    let grid = |partitions, stages| PlanSpec { partitions: Some(partitions), stages, ..PlanSpec::default() };
+    let same_grid = grid(partitions, Some(stages));
+    let choices = [
+        grid(partitions - 1, None),
+        grid(partitions + 1, None),
+        grid(partitions, Some(stages - 1)),
+        grid(partitions, Some(stages + 1)),
+        PlanSpec { stash: Some(Stash::Recompute), ..same_grid.clone() },
+        PlanSpec { stash: Some(Stash::Spill), ..same_grid },
+    ];
+    let is_new = |other: &Assignment| {
+        used.iter().all(|it| (&it.plan, &it.spec.machines) != (&other.plan, &other.spec.machines))
+    };
+    let possible = choices.into_iter().filter(|pins| pins.partitions != Some(0) && pins.stages != Some(0));
+    let mut found = possible
+        .chain([original.subject.job.plan.clone()])
+        .filter_map(|pins| on_next_machines(original, dataset, pins).ok());
+    let again = used.last().filter(|_| used.len() > 1).cloned();
+    match found.find(is_new).or(again) {
+        Some(other) => Ok(other),
+        None => bail!(Refused("no other plan fits the run's machines, so nothing can be recomputed".into())),
+    }
+}
+
+/// Plans with `pins`, and with each machine in the place of the one before it, whose spare tiles it has.
+fn on_next_machines(original: &Assignment, dataset: &Dataset, pins: PlanSpec) -> Result<Assignment> {
+    let (job, mut resources) =
+        (Job { plan: pins, ..original.subject.job.clone() }, original.resources.clone());
+    resources.machines.rotate_left(1);
+    let subject = Subject { job, ..original.subject.clone() };
+    Ok(plan(&subject.job, &subject, dataset, resources, original.spec.goal)?.0)
+}

@@ -13,11 +13,11 @@ from pathlib import Path
 
 import numpy as np
 import torch
+from oracle.layers import CASES, Twin
 
 import graphs
 import stratum
 from oracle.checks import GRADIENT_PROBE, assert_same_training, gradient_errors
-from oracle.layers import CASES, Twin
 from oracle.loop import TorchLoop
 
 BUILT_IN = (stratum.GCN, stratum.SAGE, stratum.GCNII)

@@ -69,6 +69,15 @@ def multi_label() -> Graph:
     return graph | {"y": (graph["x"][:, :CLASSES] > np.linspace(0, 1, CLASSES)).astype(np.float32)}
 
 
+def missing_labels() -> Graph:
+    """A third of the labels are not known, and none of some vertices'."""
+    graph = multi_label()
+    is_missing = (
+        np.random.default_rng(3).random(graph["y"].shape) < np.linspace(0, 0.7, 400)[:, None]
+    )
+    return graph | {"y": np.where(is_missing, np.float32("nan"), graph["y"])}
+
+
 def regression() -> Graph:
     graph = messy()
     return graph | {"y": graph["x"][:, :2] * np.float32([0.5, 2]) + np.float32([1, -0.3])}
@@ -138,6 +147,7 @@ MAKERS: dict[str, Callable[[], Graph]] = {
         few_labels,
         uneven_scales,
         multi_label,
+        missing_labels,
         regression,
         weighted,
         single_loops,

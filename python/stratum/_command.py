@@ -19,6 +19,7 @@ from functools import partial
 from types import TracebackType
 from typing import Self
 
+from stratum._wording import in_pythons_terms
 from stratum.errors import (
     BadInputError,
     CorruptError,
@@ -56,7 +57,7 @@ def failure(exit_code: int, stderr: str) -> StratumError:
     if not lines:
         return StratumError(f"stratum ended with code {exit_code}\n{stderr[-2000:]}".strip())
     kind = _BY_EXIT_CODE.get(exit_code) or _BY_LABEL.get(lines[-1][1], StratumError)
-    return kind(stderr[lines[-1].end() :].strip())
+    return kind(in_pythons_terms(stderr[lines[-1].end() :].strip()))
 
 
 def warn(message: str) -> None:
@@ -121,7 +122,7 @@ class Command:
         whole_lines = said[: said.rfind(b"\n") + 1]
         self._heard_bytes += len(whole_lines)
         for message in _WARNING_LINE.findall(whole_lines.decode(errors="replace")):
-            warn(message)
+            warn(in_pythons_terms(message))
 
     def output(self) -> str:
         """Waits for the end, and returns what the command printed or raises its failure."""

@@ -25,7 +25,7 @@ def drafted(save: Save, run: Path) -> Iterator[tuple[Path, Callable[[], None]]]:
             is_left = True
             _leave_beside(save, run)
 
-    with tempfile.TemporaryDirectory() as folder:
+    with tempfile.TemporaryDirectory(prefix=".stratum-") as folder:
         try:
             yield save(Path(folder, "job.toml")), leave_if_accepted
         finally:

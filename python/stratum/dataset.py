@@ -14,9 +14,10 @@ from numpy.typing import ArrayLike, NDArray
 from stratum._command import PathLike, execute, flags, warn
 from stratum.errors import BadInputError
 
-_REQUIRED = ("edge_index", "x", "y", "train_mask")
-_OPTIONAL = ("val_mask", "test_mask", "edge_weight", "edge_type")
+_REQUIRED = ("edge_index", "x")
+_OPTIONAL = ("y", "train_mask", "val_mask", "test_mask", "edge_weight", "edge_type")
 _NAMES = ("ids", "classes", "edge_types")
+_PIECE_ENTRIES = 1 << 24
 
 Task = Literal["classes", "multi-label", "regression"]
 
@@ -47,7 +48,7 @@ class Dataset:
     def __init__(self, path: PathLike) -> None:
         self.path = Path(path).absolute()
         try:
-            self._meta: dict[str, Any] = json.loads((self.path / "meta.json").read_text())
+            self.meta: dict[str, Any] = json.loads((self.path / "meta.json").read_text())
         except (OSError, ValueError) as error:
             message = f"{path} is no dataset ({error}): make one with a `Dataset.from_` method"
             raise BadInputError(message) from None
@@ -75,15 +76,19 @@ class Dataset:
         *,
         edge_index: ArrayLike,
         x: ArrayLike,
-        y: ArrayLike,
-        train_mask: ArrayLike,
+        y: ArrayLike | None = None,
+        train_mask: ArrayLike | None = None,
         val_mask: ArrayLike | None = None,
         test_mask: ArrayLike | None = None,
         edge_weight: ArrayLike | None = None,
         edge_type: ArrayLike | None = None,
         **options: Unpack[ImportOptions],
     ) -> Self:
-        """Imports arrays that have PyG's names and shapes. They may be memory-mapped."""
+        """Imports arrays that have PyG's names and shapes.
+
+        They may be memory-mapped, torch's tensors of any type, or sparse in torch or scipy. A graph
+        without `y` and masks can only be predicted on.
+        """
         arrays = {
             "edge_index": edge_index,
             "x": x,
@@ -99,7 +104,7 @@ class Dataset:
         with tempfile.TemporaryDirectory(prefix=".stratum-", dir=Path(path).parent) as source:
             for name, array in arrays.items():
                 if array is not None:
-                    np.save(Path(source, f"{name}.npy"), np.asarray(array, order="C"))
+                    _save(Path(source, f"{name}.npy"), array)
             return cls.from_files(source, path, **options)
 
     @classmethod
@@ -107,19 +112,16 @@ class Dataset:
         """Imports a `torch_geometric.data.Data`, with its `edge_weight` and `edge_type` if any."""
         if hasattr(data, "node_types"):
             raise BadInputError("a HeteroData cannot be imported: pass `data.to_homogeneous()`")
-        tensors = {name: getattr(data, name, None) for name in _REQUIRED + _OPTIONAL}
+        tensors: dict[str, Any] = {
+            name: getattr(data, name, None) for name in _REQUIRED + _OPTIONAL
+        }
         if missing := [name for name in _REQUIRED if tensors[name] is None]:
             raise BadInputError(f"the Data has no {', '.join(missing)}: set it before importing")
         others = {name for name, value in data.items() if hasattr(value, "shape")} - set(tensors)
         if others:
             ignored, read = ", ".join(sorted(others)), ", ".join(tensors)
             warn(f"import ignores {ignored} in the Data; it reads {read}")
-        arrays = {
-            name: tensor.detach().cpu().to_dense().numpy()
-            for name, tensor in tensors.items()
-            if tensor is not None
-        }
-        return cls.from_arrays(path, **arrays, **options)
+        return cls.from_arrays(path, **tensors, **options)
 
     @classmethod
     def from_ogb(
@@ -161,44 +163,34 @@ class Dataset:
     @property
     def num_nodes(self) -> int:
         """How many vertices there are."""
-        return int(self._meta["vertices"])
+        return int(self.meta["vertices"])
 
     @property
     def num_edges(self) -> int:
         """How many directed edges there are."""
-        return int(self._meta["edges"])
+        return int(self.meta["edges"])
 
     @property
     def num_features(self) -> int:
         """The width of `x`."""
-        return int(self._meta["features"])
+        return int(self.meta["features"])
 
     @property
     def num_outputs(self) -> int:
         """How many classes, labels or regression targets there are."""
-        (count,) = self._meta["labels"].values()
+        (count,) = self.meta["labels"].values()
         return int(count)
-
-    @property
-    def is_weighted(self) -> bool:
-        """Whether there is an `edge_weight`."""
-        return bool(self._meta["weighted"])
-
-    @property
-    def num_edge_types(self) -> int:
-        """How many values `edge_type` has. Without one, 0."""
-        return int(self._meta["edge_types"])
 
     @property
     def task(self) -> Task:
         """What import took `y` to mean."""
-        (kind,) = self._meta["labels"]
+        (kind,) = self.meta["labels"]
         return cast(Task, kind.replace("_", "-"))
 
     @property
     def fingerprint(self) -> str:
         """The SHA-256 of the content, which a run records."""
-        return str(self._meta["fingerprint"])
+        return str(self.meta["fingerprint"])
 
     def ids(self) -> NDArray[Any]:
         """The user's id of each vertex: the tables' strings, or else 0, 1, 2 and so on."""
@@ -224,3 +216,40 @@ class Dataset:
             f"Dataset('{self.path}', {self.num_nodes:,} vertices, {self.num_edges:,} edges, "
             f"{self.num_features} features, {self.num_outputs} outputs, task={self.task!r})"
         )
+
+
+def _save(path: Path, array: Any) -> None:
+    """Writes a `.npy` file. A sparse matrix is made dense only a few rows at a time."""
+    if hasattr(array, "detach") and "sparse" in str(array.layout) and array.dim() == 2:
+        entries = array.detach().cpu().to_sparse_coo().coalesce()
+        if entries.dense_dim():
+            return _save(path, entries.to_dense())
+        rows, columns = entries.indices().numpy()
+        _save_sparse(path, array.shape, rows, columns, _numpy(entries.values()))
+    elif hasattr(array, "tocsr"):
+        entries = array.tocsr().tocoo()
+        _save_sparse(path, array.shape, entries.row, entries.col, entries.data)
+    else:
+        np.save(path, _numpy(array))
+
+
+def _save_sparse(path: Path, shape: Sequence[int], rows: Any, columns: Any, values: Any) -> None:
+    """`rows` are in order. Entries in the same place add up."""
+    count, width = map(int, shape)
+    header = {"descr": values.dtype.str, "fortran_order": False, "shape": (count, width)}
+    with path.open("wb") as file:
+        np.lib.format.write_array_header_1_0(file, header)
+        for first in range(0, count, step := max(_PIECE_ENTRIES // max(width, 1), 1)):
+            piece = np.zeros((min(step, count - first), width), values.dtype)
+            some = slice(*np.searchsorted(rows, [first, first + step]))
+            np.add.at(piece, (rows[some] - first, columns[some]), values[some])
+            piece.tofile(file)
+
+
+def _numpy(array: Any) -> NDArray[Any]:
+    """numpy has no bfloat16 of its own, and float32 holds each exactly."""
+    is_narrow = any(name in str(getattr(array, "dtype", "")) for name in ("bfloat16", "float8"))
+    if hasattr(array, "detach"):
+        array = array.detach().cpu().to_dense()
+        return np.asarray((array.float() if is_narrow else array).numpy(), order="C")
+    return np.asarray(array, np.float32 if is_narrow else None, order="C")

@@ -30,8 +30,9 @@ if TYPE_CHECKING:
 class Training:
     """The `[training]` table.
 
-    `patience` stops a run at the first evaluation that comes that many epochs or more after the one
-    of least loss. `class_weights` is torch's `weight` for classes, or `pos_weight` for multi-label.
+    The best epoch has the least validation loss, or with `best_by="val_score"` the greatest
+    `metric`. `patience` stops a run at the first evaluation that comes that many epochs or more
+    after it. `class_weights` is torch's `weight` for classes, or `pos_weight` for multi-label.
     """
 
     epochs: int = 100
@@ -43,7 +44,10 @@ class Training:
     eval_every: int = 10
     keep_epochs: int | Literal["all"] = 3
     patience: int | None = None
-    metric: Literal["accuracy", "f1", "macro_f1", "roc_auc", "r2"] | None = None
+    metric: Literal["accuracy", "f1", "macro_f1", "roc_auc", "average_precision", "r2"] | None = (
+        None
+    )
+    best_by: Literal["val_loss", "val_score"] = "val_loss"
     class_weights: Sequence[float] | None = None
     recompute_every: int = 0
     trace: bool = False
@@ -70,7 +74,8 @@ class Job:
     `model` is a built-in one, or a `torch.nn.Module` whose `forward` takes `x` and `edge_index`,
     and `edge_weight` or `edge_type` if it names them. Training starts from the module's own weights
     and leaves it as it is. With a module, `optimizer` may be torch's own, along with a `scheduler`
-    that steps once an epoch and a `clip_grad_norm`.
+    that steps once an epoch and a `clip_grad_norm`. Its `loss` may be your own function of the
+    training vertices' outputs and labels, which returns each one's loss or their mean.
 
     `cluster` is the `[cluster]` table, such as `{"nodes": 44, "machines": 11, "memory": "2GB"}`;
     left out, the run gets a small local cluster. `pin` is the `[plan]` table, such as
@@ -83,6 +88,7 @@ class Job:
     optimizer: "Optimizer | torch.optim.Optimizer" = field(default_factory=Adam)
     training: Training = field(default_factory=Training)
     _: KW_ONLY
+    loss: Callable[[Any, Any], Any] | None = None
     scheduler: "torch.optim.lr_scheduler.LRScheduler | None" = None
     clip_grad_norm: float | None = None
     cluster: Mapping[str, Any] | None = None
@@ -109,6 +115,10 @@ class Job:
                 raise BadInputError(
                     "a built-in model takes `stratum.Adam` and the like as `optimizer`"
                 )
+            if self.loss is not None:
+                raise BadInputError(
+                    "`loss` needs a torch module, such as `stratum.pyg.Network(model, ...)`"
+                )
             return self.model, _plain(self.optimizer) | clipping
         if not hasattr(self.model, "named_parameters") or isinstance(self.model, type):
             raise BadInputError(
@@ -117,12 +127,15 @@ class Job:
             )
         from stratum.tracing import model, module, optimizer
 
-        graph = module.GraphShape.of(Dataset(self.dataset))
+        graph = module.GraphShape.of(Dataset(self.dataset).meta)
         if is_ours:
-            return model.trace(self.model, graph), _plain(self.optimizer) | clipping
+            return model.trace(self.model, graph, None, self.loss), _plain(
+                self.optimizer
+            ) | clipping
         module.materialize(self.model, graph)
         table = optimizer.table(self.optimizer, self.scheduler, self.model)
-        return model.trace(self.model, graph, optimizer.optimized(self.optimizer)), table | clipping
+        optimized = optimizer.optimized(self.optimizer)
+        return model.trace(self.model, graph, optimized, self.loss), table | clipping
 
     def _write(self, model: Model | TracedModel, optimizer: dict[str, Any], path: PathLike) -> Path:
         path = Path(path).absolute()
@@ -141,7 +154,7 @@ class Job:
 
     def plan(self) -> Plan:
         """Plans the job and trains nothing. Raises `PlanRefusedError` if it cannot fit."""
-        with tempfile.TemporaryDirectory() as folder:
+        with tempfile.TemporaryDirectory(prefix=".stratum-") as folder:
             details = json.loads(execute("plan", self.save(Path(folder, "job.toml")), "--json"))
         names = [f.name for f in dataclasses.fields(Plan) if f.name != "details"]
         return Plan(**{name: details[name] for name in names}, details=details)

@@ -4,7 +4,7 @@ A built-in model is an encoder, `num_layers` graph layers each followed by ReLU,
 """
 
 import json
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, fields
 from pathlib import Path
 from typing import Any
@@ -18,13 +18,17 @@ from stratum._command import PathLike
 
 @dataclass(frozen=True)
 class Model:
-    """A built-in model. `initial_weights` is a safetensors file holding a `state_dict`."""
+    """A built-in model. `initial_weights` is a safetensors file holding a `state_dict`.
+
+    `initial_weights_for`, such as `["encoder", "convs"]`, takes only those parts from it.
+    """
 
     kind: str = field(init=False, repr=False)
     num_layers: int
     hidden_channels: int
     dropout: float = field(default=0.0, kw_only=True)
     initial_weights: PathLike | None = field(default=None, kw_only=True)
+    initial_weights_for: Sequence[str] | None = field(default=None, kw_only=True)
 
     def table(self, job_file: Path) -> dict[str, Any]:
         """The model's table in `job_file`."""

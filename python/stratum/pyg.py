@@ -1,5 +1,6 @@
-"""The built-in models as PyTorch Geometric modules. Only this file needs torch."""
+"""The built-in models as PyTorch Geometric modules. It needs torch."""
 
+import copy
 import inspect
 from dataclasses import dataclass
 from typing import Any
@@ -66,8 +67,10 @@ class _Preparation:
 
     def __call__(self, module: Any, args: Any, kwargs: Any) -> tuple[Any, Any]:
         call = inspect.signature(module.forward).bind(*args, **kwargs)
-        given = call.arguments
-        if not {"x", "edge_index"} <= given.keys():
+        given: Any = call.arguments
+        if "data" in given:
+            given = call.arguments["data"] = copy.copy(given["data"])
+        if not {"x", "edge_index"} <= set(given.keys()):
             raise BadInputError("name the arguments of the module's `forward` `x` and `edge_index`")
         if self.normalize_features:
             sums = given["x"].abs().sum(-1, keepdim=True)

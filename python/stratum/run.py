@@ -64,10 +64,12 @@ class Run:
 
     @property
     def best(self) -> Epoch:
-        """The evaluated epoch with the least validation loss. Its weights are always kept."""
+        """The best of the evaluated epochs, by the job's `best_by`. Its weights are always kept."""
         evaluated = [epoch for epoch in self.history if epoch.val_loss is not None]
         if not evaluated:
             raise BadInputError(f"{self.path} has no evaluated epoch: set `eval_every` above 0")
+        if self._recorded("job")["training"].get("best_by") == "val_score":
+            return max(evaluated, key=lambda epoch: epoch.val_score or 0.0)
         return min(evaluated, key=lambda epoch: epoch.val_loss or 0.0)
 
     def status(self) -> dict[str, Any]:
@@ -109,22 +111,32 @@ class Run:
         if module is None and (model := built_in(job["model"])):
             sizes = dataset["features"], len(state["head.bias"])
             module = pyg.Network(model, *sizes, weighted=dataset["weighted"])
-        module = self.model if module is None else module
-        if not isinstance(module, torch.nn.Module):
-            raise BadInputError(f"{self.path} trained a torch module: pass it to `to_pyg`")
-        module = trained_copy(module, state, epoch * job["training"]["batches_per_epoch"])
+        module = trained_copy(
+            self._own_module() if module is None else module,
+            state,
+            epoch * job["training"]["batches_per_epoch"],
+        )
         return pyg.as_imported(module, **dataset.get("preparation", {})).eval()
 
     def predict(
-        self, out: PathLike | None = None, *, embeddings: bool = False, epoch: Which = "latest"
+        self,
+        out: PathLike | None = None,
+        *,
+        embeddings: bool = False,
+        epoch: Which = "latest",
+        new_graph: PathLike | None = None,
     ) -> Predictions:
         """Every vertex's logits, or its `embeddings`: what the model's last matrix is applied to.
 
         They are computed on the cluster. Name a `.npy` file as `out` to keep them, mapped from
-        there instead of held in memory.
+        there instead of held in memory. A `new_graph` is another dataset to predict on, which needs
+        the same features and no labels.
         """
-        dataset = None if "://" in os.fspath(self.dataset) else Dataset(self.dataset)
-        options = flags({"embeddings": embeddings, "dataset": os.fspath(self.dataset)})
+        location = os.fspath(new_graph or self.dataset)
+        dataset = None if "://" in location else Dataset(location)
+        options = flags(
+            {"embeddings": embeddings, "new_graph" if new_graph else "dataset": location}
+        )
         # Beside the run's other files: this host's temporary folder may be small, or in memory.
         place = self.path if os.access(self.path, os.W_OK) else None
         with tempfile.TemporaryDirectory(prefix=".predict-", dir=place) as folder:
@@ -137,6 +149,21 @@ class Run:
         """Writes a self-contained page about the run, and returns where."""
         execute("report", self.path)
         return self.path / "report.html"
+
+    def _own_module(self) -> Any:
+        """The job's module, which `Job.open` takes on trust, once it is seen to be the run's."""
+        from stratum.tracing.model import signature
+        from stratum.tracing.module import GraphShape
+
+        graphs = [self.path / "job/job.model.json", Path(self._recorded("job")["model"]["graph"])]
+        traced: Any = next((json.loads(it.read_text()) for it in graphs if it.is_file()), {})
+        if hasattr(self.model, "named_parameters"):
+            ours = signature(self.model, GraphShape.of(self._recorded("dataset")))
+            if ours == traced.get("signature", ours):
+                return self.model
+        raise BadInputError(
+            f"{self.path} trained another module than the job's: pass it to `to_pyg`"
+        )
 
     def _recorded(self, name: str) -> dict[str, Any]:
         """What the run itself says of its `job` or `dataset`, whatever the caller's say now."""

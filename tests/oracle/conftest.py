@@ -31,10 +31,11 @@ def twins(imported, tmp_path):
     """Trains a job with `stratum reference`, and starts a torch loop from its initial weights."""
     numbers = itertools.count()
 
-    def start(graph_name, model, optimizer, **training):
+    def start(graph_name, model, optimizer, loss=None, **training):
         graph, dataset = imported(graph_name)
         training = stratum.Training(**{"epochs": 5, "eval_every": 0} | training)
-        job = stratum.Job(dataset, tmp_path / f"run-{next(numbers)}", model, optimizer, training)
+        folder = tmp_path / f"run-{next(numbers)}"
+        job = stratum.Job(dataset, folder, model, optimizer, training, loss=loss)
         run = job.reference(job.run)
         return run, TorchLoop(run.to_pyg(epoch=0), graph, job)
 

@@ -49,6 +49,11 @@ class Dropout(torch.overrides.TorchFunctionMode):
             return function(*args, **kwargs or {})
         (x,), chance, keys = args, kwargs["p"], (*self.keys, self.calls)
         self.calls += 1
+        if x.dim() == 3 and x.shape[1] == self.edges.max() + 1:
+            self.calls -= 1
+            return self.__torch_function__(function, types, (x.transpose(0, 1),), kwargs).transpose(
+                0, 1
+            )
         if len(x) == self.edges.shape[1]:
             draws = np.float32((_bits(_stream(*keys), self.edges.max() + 1)[0] >> 8) / 2**24)
             streams = _stream(*draws.view(np.uint32)[self.edges])

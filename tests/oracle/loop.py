@@ -49,6 +49,15 @@ class TorchLoop:
     def loss(self, logits: torch.Tensor, mask: torch.Tensor) -> torch.Tensor:
         y, weights = self.data["y"], self.job.training.class_weights
         weights = weights and torch.tensor(weights, dtype=logits.dtype)
+        if self.job.loss:
+            losses = self.job.loss(logits[mask], y[mask].nan_to_num())
+            return losses[~y[mask].isnan()].mean() if y.isnan().any() else losses.mean()
+        if y.isnan().any():
+            known = mask[:, None] & ~y.isnan()
+            weights = weights if weights is None else weights.expand_as(y)[known]
+            return functional.binary_cross_entropy_with_logits(
+                logits[known], y[known], pos_weight=weights
+            )
         if not y.is_floating_point():
             return functional.cross_entropy(logits[mask], y[mask], weight=weights)
         if ((y == 0) | (y == 1)).all():

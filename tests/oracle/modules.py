@@ -132,6 +132,16 @@ class OwnMessage(pyg.MessagePassing):
         return self.mlp(x_j / fan_out_j.sqrt()) * weight.unsqueeze(-1)
 
 
+class UnshiftedSoftmax(pyg.MessagePassing):
+    """Weights from 1 to e^25 side by side in a row, whose small sums are then divided by."""
+
+    def forward(self, x, edge_index):
+        x = 5 * x.tanh().abs()
+        weights = (5 * x).exp()
+        sums, totals = (self.propagate(edge_index, x=it) for it in (weights * x, weights))
+        return sums / (totals + 1e-16) / 5
+
+
 class Differences(pyg.MessagePassing):
     """A message that is linear in both ends."""
 
@@ -255,6 +265,7 @@ LAYERS = {
     "signed_max": square(SignedMax, aggr="max", **WEIGHTED),
     "sgc": square(pyg.SGConv, K=2),
     "appnp": stack(pyg.APPNP, 3, 0.1),
+    "edge_dropout": stack(pyg.APPNP, 1, 0.1, dropout=0.3),
     "deeper_gcn": bare(partial(deeper_gcn, "softmax", learn_t=True), graphs=AWKWARD),
     "deeper_gcn_sharp": bare(partial(deeper_gcn, "softmax", t=60.0), lr=0.01),
     "deeper_gcn_max": bare(partial(deeper_gcn, "max"), graphs=AWKWARD),
@@ -267,6 +278,7 @@ LAYERS = {
     "tutorial": stack(TutorialGCN),
     "own_sum": stack(OwnMessage, "sum", **WEIGHTED),
     "own_max": stack(OwnMessage, "max", **WEIGHTED),
+    "unshifted_softmax": stack(UnshiftedSoftmax, graphs=AWKWARD, lr=0.02),
     "differences": stack(Differences),
     "by_hand": stack(ByHand),
     "everything": stack(Everything, graphs=AWKWARD, **RESIDUAL),
@@ -278,6 +290,7 @@ ARRANGEMENTS = {
     "GraphSAGE": ready_made(pyg.GraphSAGE, jk="cat", act="elu", act_first=True, norm="batch_norm"),
     "GraphSAGE_pair_norm": ready_made(pyg.GraphSAGE, norm=pyg.PairNorm(), act="prelu"),
     "GIN": ready_made(pyg.GIN, norm="batch_norm", jk="last", lr=0.01),
+    "GCN_lstm": ready_made(pyg.GCN, jk="lstm"),
     "GAT": ready_made(pyg.GAT, heads=3, dropout=0.3),
     "appnp_after_head": Case(partial(after_head, partial(pyg.APPNP, 4, 0.2))),
     "one_layer": Case(partial(pyg.SGConv, FEATURES, CLASSES, K=2, cached=True)),

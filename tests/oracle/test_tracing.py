@@ -52,6 +52,9 @@ def in_place(x):
     z = y
     y.mul_(2).add_(x.tanh(), alpha=0.5).clamp_(max=2)
     z[z < -1] = 0.25
+    total = x.new_ones(WIDTH)
+    total += x.mean(0)
+    y /= total + 2
     return F.relu(z, inplace=True) + y
 
 
@@ -84,6 +87,8 @@ FUNCTIONS = {
     "batch_norm_untracked": nn.BatchNorm1d(WIDTH, affine=False, track_running_stats=False),
     "frozen_batch_norm": nn.BatchNorm1d(WIDTH).eval(),
     "pyg_layer_norm": pyg.LayerNorm(WIDTH),
+    "graph_norm": pyg.GraphNorm(WIDTH),
+    "gated": pyg.GatedGraphConv(WIDTH, 2, aggr="mean"),
     "mean_subtraction": pyg.MeanSubtractionNorm(),
     "standardise": lambda x: (
         (x - x.mean(0)) / x.std(0) + x.sum(0) / 900 + x.var(1, keepdim=True) / 9
@@ -180,7 +185,7 @@ AT_A_LINE = {
     "num_nodes=x.size": lambda x, e: x * degree(e[1])[:, None],
     "draws random numbers": lambda x: x + torch.randn_like(x),
     "random numbers": lambda x, e: neighbours(x, dropout_edge(e)[0], "sum"),
-    "drops out edges": lambda x, e: scatter(F.dropout(x[e[0]]), e[1], 0, len(x)),
+    "drops out messages": lambda x, e: scatter(F.dropout(x[e[0]] + x[e[1]]), e[1], 0, len(x)),
     "both ends": lambda x, e: scatter((x[e[0]] + x[e[1]]).tanh(), e[1], 0, len(x)),
     "depends on both": lambda x, e: scatter((x[e[0]] - x[e[1]]) ** 2, e[1], 0, len(x)),
     "computes with vertex numbers": lambda x, e: neighbours(x, e[:, e[0] < 100], "sum"),
@@ -204,6 +209,7 @@ AS_A_WHOLE = {
     "number of vertices": lambda x: x + x.sum(0) / len(x),
     "vertices or edges": lambda x, e: x / e[:, e[0] != e[1]].size(1),
     "training=self.training": lambda x: F.dropout(x, 0.5),
+    "dropped out before": pyg.APPNP(2, 0.1, dropout=0.5),
     "momentum=None": nn.BatchNorm1d(WIDTH, momentum=None),
     r"GATConv(?s:.*)gatv2_conv.py(?s:.*)module function \(GATv2Conv\)": pyg.GATv2Conv(WIDTH, 4),
     "both ends(?s:.*)TransformerConv": pyg.TransformerConv(WIDTH, 4),

@@ -107,7 +107,7 @@ impl Progress {
         self.bar.finish_and_clear();
         let Some(last) = commit_log.latest() else { return };
         let best = last.best_epoch().filter(|&best| best != last.epoch).and_then(|best| commit_log.get(best));
-        let best = best.map_or(String::new(), |best| format!("best by validation loss: {}", summary(best)));
+        let best = best.map_or(String::new(), |best| format!("best by validation: {}", summary(best)));
         // The terminal may be gone by now, and the run has finished all the same.
         let _ = print(format_args!("finished at {}\n{best}", summary(last)));
     }

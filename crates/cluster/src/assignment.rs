@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use stratum_base::{NodeId, bad_input};
 use stratum_graph::Meta;
-use stratum_job::{ClusterSpec, Job, KeepEpochs, ModelSpec, TrainingSpec};
+use stratum_job::{BestBy, ClusterSpec, Job, KeepEpochs, ModelSpec, TrainingSpec};
 use stratum_model::{Model, shard};
 use stratum_node::control::Task;
 use stratum_plan::Plan;
@@ -58,7 +58,14 @@ pub fn training(job: &Job, redo_lost: bool) -> Training {
         KeepEpochs::All => None,
         KeepEpochs::Latest(count) => Some(count),
     };
-    Training { cadence: job.training.cadence(), patience: job.training.patience, keep, redo_lost }
+    let best_by_score = job.training.best_by == BestBy::ValScore;
+    Training {
+        cadence: job.training.cadence(),
+        patience: job.training.patience,
+        best_by_score,
+        keep,
+        redo_lost,
+    }
 }
 
 /// Identifies the job's file of initial weights as it is now, if it names one that can be read.
@@ -130,6 +137,9 @@ impl Subject {
                 "precision": training.precision,
                 "seed": training.seed,
                 "class_weights": training.class_weights,
+                // The best epoch so far was chosen by these.
+                "best_by": training.best_by,
+                "metric": training.metric.filter(|_| training.best_by == BestBy::ValScore),
             },
         })
     }

@@ -30,6 +30,7 @@ fn meta() -> Meta {
         train: 1,
         val: 0,
         test: 0,
+        has_missing_labels: false,
         preparation: Default::default(),
         fingerprint: "sparse".into(),
     }

@@ -103,12 +103,15 @@ pub struct Meta {
     pub weighted: bool,
     /// Number of edge types; 0 if edges have none.
     pub edge_types: u32,
-    /// Number of training vertices.
+    /// Number of training vertices. A dataset with none has no labels, and can only be predicted on.
     pub train: u64,
     /// Number of validation vertices.
     pub val: u64,
     /// Number of test vertices.
     pub test: u64,
+    /// Whether some multi-label rows in the masks hold NaN for a label that is not known.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_missing_labels: bool,
     /// How the content came from the source. The fingerprint covers only the outcome.
     #[serde(default, skip_serializing_if = "Preparation::is_none")]
     pub preparation: Preparation,

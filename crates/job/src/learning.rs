@@ -26,6 +26,8 @@ pub struct ModelSpec {
     pub graph: Option<PathBuf>,
     /// A safetensors file to start from, in place of random weights.
     pub initial_weights: Option<PathBuf>,
+    /// The parameters, or starts of their names, that are taken from that file. Left out: all.
+    pub initial_weights_for: Option<Vec<String>>,
 }
 
 impl Default for ModelSpec {
@@ -39,6 +41,7 @@ impl Default for ModelSpec {
             theta: 0.5,
             graph: None,
             initial_weights: None,
+            initial_weights_for: None,
         }
     }
 }
@@ -264,6 +267,8 @@ pub enum Metric {
     MacroF1,
     /// The mean of each class's area under the ROC curve.
     RocAuc,
+    /// The mean of each class's average precision.
+    AveragePrecision,
     /// The coefficient of determination.
     R2,
 }
@@ -277,6 +282,17 @@ pub enum Precision {
     Float32,
     /// As 8-bit integers with a scale for each row, wherever a value can bear it.
     Int8,
+}
+
+/// What makes an epoch the best.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BestBy {
+    /// The least validation loss.
+    #[default]
+    ValLoss,
+    /// The greatest validation score, by the job's metric.
+    ValScore,
 }
 
 /// The `[training]` table.
@@ -303,6 +319,8 @@ pub struct TrainingSpec {
     pub patience: Option<u64>,
     /// Left out: accuracy for classes, F1 for multi-label, R² for regression.
     pub metric: Option<Metric>,
+    /// Decides which epoch is the best, which is kept and which `patience` counts from.
+    pub best_by: BestBy,
     /// torch's `weight` for cross-entropy, or `pos_weight` for multi-label.
     pub class_weights: Option<Vec<f32>>,
     /// Every this many epochs, trains one again on another plan and ends the run if it differs. Zero means never.
@@ -324,6 +342,7 @@ impl Default for TrainingSpec {
             keep_epochs: KeepEpochs::Latest(3),
             patience: None,
             metric: None,
+            best_by: BestBy::ValLoss,
             class_weights: None,
             recompute_every: 0,
             trace: false,

@@ -73,6 +73,14 @@ impl Job {
         below_one("model.dropout", model.dropout)?;
         require((0.0..=1.0).contains(&model.alpha), "model.alpha", "must be from 0 to 1")?;
         not_negative("model.theta", model.theta)?;
+        require(
+            model
+                .initial_weights_for
+                .as_ref()
+                .is_none_or(|parts| !parts.is_empty() && model.initial_weights.is_some()),
+            "model.initial_weights_for",
+            "must name some parameters to take from `initial_weights`",
+        )?;
         let custom = model.kind == "custom";
         require(custom || model.graph.is_none(), "model.graph", "is only for kind = \"custom\"")?;
         require(
@@ -158,7 +166,7 @@ impl Job {
         require(
             training.patience.is_none() || training.eval_every > 0,
             "training.patience",
-            "watches the validation loss, so `eval_every` must be above 0",
+            "watches the evaluations, so `eval_every` must be above 0",
         )?;
         require(
             training.recompute_every == 0 || training.keep_epochs != KeepEpochs::Latest(1),

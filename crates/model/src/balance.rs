@@ -31,7 +31,9 @@ pub(crate) fn balanced(nodes: &[Node]) -> Vec<bool> {
             _ if node.width == 1 => true,
             Op::MatMul { .. } | Op::Constant(_) => true,
             Op::Bias(_) | Op::Gain(_) | Op::Gate(_) | Op::Dropout { .. } | Op::Detach => input(0),
-            Op::Slice(_) | Op::Pad(_) | Op::Spread | Op::Map(Unary::Tanh) => input(0),
+            Op::Slice(_) | Op::Pad(_) | Op::Spread => input(0),
+            Op::Map(Unary::Tanh | Unary::Gelu | Unary::Expm1) => input(0),
+            Op::Select => input(0) && input(1),
             Op::Aggregate(_) | Op::Attend(_) | Op::Route { .. } => input(0),
             Op::Combine(_) => (0..node.inputs.len()).all(input),
             Op::Multiply => input(0) && nodes[node.inputs[1].0].width == 1,
@@ -48,11 +50,12 @@ pub(crate) fn magnified(nodes: &[Node]) -> Vec<bool> {
     for (at, node) in nodes.iter().enumerate().rev() {
         let magnifies = match node.op {
             _ if node.width <= 1 => false,
-            Op::MatMul { .. } | Op::Positive | Op::LossGradient => false,
+            Op::MatMul { .. } | Op::Positive | Op::Less | Op::Equal | Op::LossGradient => false,
             Op::Bias(_) | Op::Gain(_) | Op::Gate(_) | Op::Dropout { .. } | Op::Detach => magnified[at],
             Op::Slice(_) | Op::Pad(_) | Op::Spread | Op::Concat | Op::GroupSum => magnified[at],
             Op::Aggregate(_) | Op::Attend(_) | Op::Route { .. } | Op::Maximum(_) => magnified[at],
-            Op::Combine(_) | Op::Multiply => magnified[at],
+            Op::Combine(_) | Op::Multiply | Op::Select | Op::GroupMax => magnified[at],
+            Op::Map(Unary::Gelu | Unary::Expm1) => magnified[at],
             Op::Map(Unary::Tanh | Unary::Sigmoid | Unary::Exp | Unary::Shift(_) | Unary::AtLeast(_)) => {
                 magnified[at]
             }

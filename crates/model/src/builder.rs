@@ -22,7 +22,15 @@ impl Builder {
     /// The finished model, whose output is the last value made.
     pub fn finish(self, embedding: Value) -> Model {
         let Self { parameters, nodes, layer_names, .. } = self;
-        Model { parameters, nodes, evaluation: Vec::new(), embedding, layer_names }
+        Model {
+            parameters,
+            nodes,
+            evaluation: Vec::new(),
+            embedding,
+            layer_names,
+            loss: None,
+            signature: String::new(),
+        }
     }
 
     /// How many columns `x` has.

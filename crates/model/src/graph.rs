@@ -6,7 +6,9 @@ use std::ops::Range;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use stratum_base::bad_input;
+use stratum_graph::Meta;
 
+use crate::loss::{Given, Loss};
 use crate::messages::Attention;
 use crate::ops::{Loops, Node, Op, Param, Value};
 
@@ -88,6 +90,12 @@ pub struct Model {
     pub embedding: Value,
     /// Each layer's name in messages.
     pub layer_names: Vec<String>,
+    /// The user's loss, in place of the one that suits the labels.
+    #[serde(default)]
+    pub loss: Option<Loss>,
+    /// What the tracer knows the module by, so that a run's weights are not put into another.
+    #[serde(default)]
+    pub signature: String,
 }
 
 impl Model {
@@ -152,6 +160,26 @@ impl Model {
             bad_input!("two parameters are named {}: rename one, as shards store them by name", twin.name);
         }
         self.parameters.iter().try_for_each(|parameter| self.check_parameter(parameter))
+    }
+
+    /// Refuses a loss that is not well formed, or does not suit a dataset's labels.
+    pub fn check_loss(&self, meta: &Meta) -> Result<()> {
+        let Some(Loss { nodes, mass }) = &self.loss else { return Ok(()) };
+        let suits = |(at, node): (usize, &Node)| match node.op {
+            _ if node.width == 0 || node.inputs.iter().any(|input| input.0 >= at) => false,
+            Op::Given(Given::Output) => at == 0 && node.width == meta.labels.outputs(),
+            Op::Given(_) => at > 0 && node.width == meta.labels.width(),
+            _ => at > 0 && node.op.is_arithmetic() && self.shapes_agree(node, nodes, 0),
+        };
+        let has_mass = mass.is_none_or(|mass| nodes.get(mass.0).is_some_and(|node| node.width == 1));
+        if nodes.is_empty() || !nodes.iter().enumerate().all(suits) || !has_mass {
+            bad_input!("the model's loss is no function of an output and the dataset's {}", meta.labels);
+        }
+        if meta.has_missing_labels && (mass.is_some() || nodes[nodes.len() - 1].width != meta.labels.width())
+        {
+            bad_input!("some labels are missing, so the model's loss must have a term for each label");
+        }
+        Ok(())
     }
 
     fn check_nodes(&self, nodes: &[Node], features: usize) -> Result<()> {

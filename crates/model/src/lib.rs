@@ -8,6 +8,7 @@ mod balance;
 mod builder;
 mod graph;
 mod layers;
+mod loss;
 pub mod means;
 mod messages;
 mod muon;
@@ -28,6 +29,7 @@ mod weights;
 
 pub use builder::Builder;
 pub use graph::{Init, Model, Parameter, Role};
+pub use loss::{Given, Loss};
 pub use messages::Attention;
 pub use objective::Objective;
 pub use ops::{Degree, Edges, Loops, Node, Op, Param, Unary, Value};

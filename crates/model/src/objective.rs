@@ -10,15 +10,19 @@ use stratum_kernels::binned::{self, Block};
 use stratum_kernels::checksum;
 use stratum_kernels::random::Stream;
 
-use crate::Purpose;
+use crate::loss::Differentiated;
 use crate::rows::Rows;
+use crate::{Model, Purpose};
 
-/// Cross-entropy for classes, binary cross-entropy for multi-label, and squared error for regression.
+/// Cross-entropy for classes, binary cross-entropy for multi-label, and squared error for regression,
+/// unless the user has their own. A label that is NaN is missing, and counts for nothing.
 #[derive(Clone, Debug)]
 pub struct Objective {
     pub(crate) labels: Labels,
     pub(crate) metric: Metric,
     class_weights: Vec<f32>,
+    /// The user's loss twice over, as a bit that flipped in it would spoil all the rest of a run.
+    own: Option<[Differentiated; 2]>,
     shares: Stream,
     batches_per_epoch: u64,
     /// What each of an epoch's batches divides its summed loss by.
@@ -63,7 +67,21 @@ impl Objective {
         let shares = Stream::new(training.seed).split(Purpose::Batches as u64);
         let batches_per_epoch = training.batches_per_epoch;
         let checksum = checksum::words(&class_weights);
-        Ok(Self { labels, metric, class_weights, shares, batches_per_epoch, masses: Vec::new(), checksum })
+        Ok(Self {
+            labels,
+            metric,
+            class_weights,
+            own: None,
+            shares,
+            batches_per_epoch,
+            masses: Vec::new(),
+            checksum,
+        })
+    }
+
+    /// The same with the model's own loss, if it has one.
+    pub fn for_model(self, model: &Model) -> Self {
+        Self { own: model.loss.as_ref().map(|loss| [loss, loss].map(Differentiated::new)), ..self }
     }
 
     /// Which of an epoch's batches takes a vertex's loss, if it is a training vertex.
@@ -78,9 +96,10 @@ impl Objective {
 
     /// How much a vertex counts in a mean.
     pub(crate) fn mass(&self, label: &[f32]) -> f64 {
-        match self.labels {
-            Labels::Classes(_) => self.class_weights[label[0] as usize].into(),
-            _ => label.len() as f64,
+        match (&self.own, self.labels) {
+            (Some([own, _]), _) => own.mass(label),
+            (None, Labels::Classes(_)) => self.class_weights[label[0] as usize].into(),
+            (None, _) => known(label),
         }
     }
 
@@ -107,14 +126,15 @@ impl Objective {
     /// Fails with [`Corrupt`] if a bit of what losses are scaled by has flipped.
     pub fn verify(&self) -> Result<()> {
         let found = checksum::words(&self.class_weights).wrapping_add(checksum::words(&self.masses));
-        ensure!(found == self.checksum, Corrupt("the scales of the loss changed in memory".into()));
+        let agree = self.own.as_ref().is_none_or(|[own, twin]| own == twin);
+        ensure!(found == self.checksum && agree, Corrupt("the scales of the loss changed in memory".into()));
         Ok(())
     }
 
     /// Adds a tile's loss in `batch` to the first sum of `loss`.
     pub fn add_loss(&self, outputs: &[f32], rows: &Rows, batch: u64, loss: &mut [Block]) -> Result<()> {
         let mut sum = 0.0;
-        self.each_taken(outputs, rows, batch, |_, output, label| sum += self.loss(output, label, |_, _| ()))?;
+        self.each_taken(outputs, rows, batch, |_, output, label| sum += self.loss(output, label))?;
         binned::add(loss, &[sum as f32]);
         Ok(())
     }
@@ -133,7 +153,13 @@ impl Objective {
         let (width, scale) = (self.labels.outputs(), self.inverse_mass(batch));
         out.fill(0.0);
         self.each_taken(outputs, rows, batch, |row, output, label| {
-            self.loss(output, label, |column, slope| out[row * width + column] = (slope * scale) as f32);
+            let mut set = |column, slope: f64| out[row * width + column] = (slope * scale) as f32;
+            match &self.own {
+                Some([own, _]) => {
+                    (0..).zip(own.gradient(output, label)).for_each(|(at, slope)| set(at, slope.into()))
+                }
+                None => _ = self.usual_loss(output, label, set),
+            }
         })
     }
 
@@ -154,11 +180,22 @@ impl Objective {
         Ok(())
     }
 
-    /// One vertex's loss. `slope` is told its derivative in each column.
-    pub(crate) fn loss(&self, output: &[f32], label: &[f32], mut slope: impl FnMut(usize, f64)) -> f64 {
+    /// One vertex's loss.
+    pub(crate) fn loss(&self, output: &[f32], label: &[f32]) -> f64 {
+        match &self.own {
+            Some([own, _]) => own.value(output, label),
+            None => self.usual_loss(output, label, |_, _| ()),
+        }
+    }
+
+    /// `slope` is told the derivative in each column that has one.
+    fn usual_loss(&self, output: &[f32], label: &[f32], mut slope: impl FnMut(usize, f64)) -> f64 {
         let columns = output.iter().map(|&x| f64::from(x)).enumerate();
         let term = |(column, x): (usize, f64)| {
             let y = f64::from(label[column]);
+            if y.is_nan() {
+                return 0.0;
+            }
             if matches!(self.labels, Labels::Regression(_)) {
                 slope(column, 2.0 * (x - y));
                 return (x - y) * (x - y);
@@ -175,6 +212,11 @@ impl Objective {
         }
         weight * (total - f64::from(output[class]))
     }
+}
+
+/// How many of a vertex's labels are not missing.
+pub(crate) fn known(label: &[f32]) -> f64 {
+    label.iter().filter(|y| !y.is_nan()).count() as f64
 }
 
 fn softplus(x: f64) -> f64 {

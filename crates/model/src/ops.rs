@@ -7,6 +7,7 @@
 use serde::{Deserialize, Serialize};
 use stratum_graph::Vertex;
 
+use crate::loss::Given;
 use crate::messages::Attention;
 use crate::precision::Types;
 
@@ -121,6 +122,8 @@ impl Edges {
 pub enum Op {
     /// The dataset's features.
     Features,
+    /// An input of a [`Loss`](crate::Loss).
+    Given(Given),
     /// One column holding a degree.
     Degree(Degree),
     /// One column whose bits name the vertex: its original id plus one, so that zero names nobody.
@@ -250,6 +253,18 @@ impl Op {
     /// Whether a row of the result needs its neighbours' rows.
     pub fn crosses_edges(&self) -> bool {
         self.edges().is_some()
+    }
+
+    /// Whether the result follows from the inputs' rows alone, with no weights, data or draws.
+    pub fn is_arithmetic(&self) -> bool {
+        use Op::*;
+        matches!(
+            self,
+            Constant(_) | Constants(_) | Combine(_) | Multiply | Map(_) | Power | Less | Equal | Select
+        ) || matches!(
+            self,
+            GroupMax | GroupSum | Spread | Slice(_) | Pad(_) | Concat | Positive | Gate(_) | Detach
+        )
     }
 
     /// Whether a row of the result needs no other vertex's.

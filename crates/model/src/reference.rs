@@ -39,7 +39,7 @@ impl<'a> Reference<'a> {
         let (training, meta) = (job.training.clone(), dataset.meta());
         let mut vertices = vec![Vertex::default(); meta.vertices as usize];
         dataset.read_vertices(0..meta.vertices as u32, &mut vertices)?;
-        let objective = Objective::new(meta.labels, &training)?;
+        let objective = Objective::new(meta.labels, &training)?.for_model(model);
         let optimizer = Optimizer::new(&job.optimizer, model, training.batches_per_epoch)?;
         let (tape, state) = (Tape::new(model, training.precision), shard::initial_state(model, job)?);
         let mut this = Self { dataset, vertices, model, tape, objective, optimizer, training, state };

@@ -1,4 +1,4 @@
-//! The area under the ROC curve, from histograms of scores, which add in any order.
+//! The area under the ROC curve and average precision, from histograms of scores, which add in any order.
 //!
 //! Sorting all vertices' scores would need them in one place. Counting them in fine bins does not, and
 //! differs only in that two scores in one bin count as a tie.
@@ -29,6 +29,17 @@ pub(crate) fn area(histograms: &[Block]) -> Option<f64> {
         (negatives, positives) = (negatives + negative, positives + positive);
     }
     (negatives * positives > 0.0).then(|| wins / (negatives * positives))
+}
+
+/// The mean, over positive vertices, of the precision among those that score as well or better, if there are any.
+pub(crate) fn average_precision(histograms: &[Block]) -> Option<f64> {
+    let (mut positives, mut all, mut precisions) = (0.0, 0.0, 0.0);
+    for bin in (0..BINS).rev() {
+        let [negative, positive] = [bin, BINS + bin].map(|sum| binned::value(histograms, sum));
+        (positives, all) = (positives + positive, all + positive + negative);
+        precisions += if positive > 0.0 { positive * positives / all } else { 0.0 };
+    }
+    (positives > 0.0).then(|| precisions / positives)
 }
 
 #[cfg(test)]

@@ -112,7 +112,6 @@ pub fn compute(
 ) -> Result<()> {
     let (width, count) = (node.width, rows.vertices.len());
     let x = inputs.first().copied().unwrap_or_default();
-    let x_width = x.len() / count;
     match (&node.op, context.batch) {
         (Op::Features, _) => rows.read_features(out)?,
         (&Op::Degree(degree), _) => {
@@ -121,8 +120,6 @@ pub fn compute(
         (Op::Name, _) => {
             out.iter_mut().zip(rows.vertices).for_each(|(out, v)| *out = f32::from_bits(v.original_id + 1));
         }
-        (&Op::Constant(value), _) => out.fill(value),
-        (Op::Constants(row), _) => out.chunks_exact_mut(width).for_each(|out| out.copy_from_slice(row)),
         (Op::Count, _) => out.fill(rows.dataset.meta().vertices as f32),
         (&Op::Draw(key), Some(batch)) => {
             let stream = context.dropouts(batch, key);
@@ -145,34 +142,13 @@ pub fn compute(
             pairs(out, x, count)
                 .for_each(|(out, x)| entries::zip(out, x, &context.weights[row], |x, g| x * g));
         }
-        (Op::Combine(factors), _) => combine(out, inputs, factors),
-        (Op::Multiply, _) if inputs[1].len() == x.len() => entries::zip(out, x, inputs[1], |a, b| a * b),
-        (Op::Multiply, _) => entries::scale_groups(out, x, inputs[1]),
-        (&Op::Map(function), _) => map(out, x, function),
-        (Op::Power, _) => entries::zip(out, x, inputs[1], libm::powf),
-        (Op::Less, _) => entries::zip(out, x, inputs[1], |a, b| f32::from(a < b)),
-        (Op::Equal, _) => entries::zip(out, x, inputs[1], |a, b| f32::from(a == b)),
-        (Op::Select, _) => signs::select(out, [x, inputs[1]], bytemuck::cast_slice(inputs[2]), width),
-        (Op::GroupMax, _) => entries::group_maxima(out, x),
-        (Op::GroupSum, _) => entries::sum_groups(out, x),
-        (Op::Spread, _) => out.chunks_exact_mut(width / x_width).zip(x).for_each(|(group, &x)| group.fill(x)),
-        (&Op::Slice(start), _) => {
-            pairs(out, x, count).for_each(|(out, x)| out.copy_from_slice(&x[start..][..width]))
-        }
-        (&Op::Pad(start), _) => {
-            out.fill(0.0);
-            pairs(out, x, count).for_each(|(out, x)| out[start..][..x_width].copy_from_slice(x));
-        }
-        (Op::Concat, _) => concat(out, inputs, count),
-        (Op::Positive, _) => signs::positive(bytemuck::cast_slice_mut(out), x, x_width),
-        (&Op::Gate(slope), _) => signs::gate(out, x, bytemuck::cast_slice(inputs[1]), slope, width),
         (&Op::Dropout { chance, key }, Some(batch)) => {
             let stream = context.dropouts(batch, key);
             for ((out, x), vertex) in pairs(out, x, count).zip(rows.vertices) {
                 entries::dropout(out, x, chance, stream.split(vertex.original_id.into()));
             }
         }
-        (Op::Dropout { .. } | Op::Detach, _) => out.copy_from_slice(x),
+        (Op::Dropout { .. }, _) => out.copy_from_slice(x),
         (Op::Quantize, _) => int8::quantize(out, x, width),
         (Op::Dequantize, _) => int8::dequantize(out, x, width),
         (Op::Peak, _) if node.types.operand == Type::Int8 => {
@@ -180,9 +156,43 @@ pub fn compute(
         }
         (Op::Peak, _) => entries::peaks(out, x),
         (Op::LossGradient, Some(batch)) => context.objective.gradient(out, x, rows, batch)?,
-        (other, _) => unreachable!("{other:?} is not row-wise"),
+        _ => compute_arithmetic(node, out, inputs),
     }
     Ok(())
+}
+
+/// Computes a `node` that [`Op::is_arithmetic`].
+pub(crate) fn compute_arithmetic(node: &Node, out: &mut [f32], inputs: &[&[f32]]) {
+    let (width, count) = (node.width, out.len() / node.width);
+    let x = inputs.first().copied().unwrap_or_default();
+    let x_width = x.len() / count;
+    match &node.op {
+        &Op::Constant(value) => out.fill(value),
+        Op::Constants(row) => out.chunks_exact_mut(width).for_each(|out| out.copy_from_slice(row)),
+        Op::Combine(factors) => combine(out, inputs, factors),
+        Op::Multiply if inputs[1].len() == x.len() => entries::zip(out, x, inputs[1], |a, b| a * b),
+        Op::Multiply => entries::scale_groups(out, x, inputs[1]),
+        &Op::Map(function) => map(out, x, function),
+        Op::Power => entries::zip(out, x, inputs[1], libm::powf),
+        Op::Less => entries::zip(out, x, inputs[1], |a, b| f32::from(a < b)),
+        Op::Equal => entries::zip(out, x, inputs[1], |a, b| f32::from(a == b)),
+        Op::Select => signs::select(out, [x, inputs[1]], bytemuck::cast_slice(inputs[2]), width),
+        Op::GroupMax => entries::group_maxima(out, x),
+        Op::GroupSum => entries::sum_groups(out, x),
+        Op::Spread => out.chunks_exact_mut(width / x_width).zip(x).for_each(|(group, &x)| group.fill(x)),
+        &Op::Slice(start) => {
+            pairs(out, x, count).for_each(|(out, x)| out.copy_from_slice(&x[start..][..width]))
+        }
+        &Op::Pad(start) => {
+            out.fill(0.0);
+            pairs(out, x, count).for_each(|(out, x)| out[start..][..x_width].copy_from_slice(x));
+        }
+        Op::Concat => concat(out, inputs, count),
+        Op::Positive => signs::positive(bytemuck::cast_slice_mut(out), x, x_width),
+        &Op::Gate(slope) => signs::gate(out, x, bytemuck::cast_slice(inputs[1]), slope, width),
+        Op::Detach => out.copy_from_slice(x),
+        other => unreachable!("{other:?} is not row-wise"),
+    }
 }
 
 /// Each of the `count` rows of `out`, with the same row of `x`.

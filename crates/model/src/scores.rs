@@ -7,7 +7,7 @@ use stratum_job::Metric;
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::exact::{self, Terms};
 
-use crate::objective::{Objective, log_sum_exp};
+use crate::objective::{Objective, known, log_sum_exp};
 use crate::roc;
 use crate::rows::Rows;
 use crate::{Model, diverged};
@@ -31,13 +31,14 @@ const ROUNDING: f64 = 1e-28;
 impl Objective {
     /// The blocks in each part of a split's tally. Sums in one block share a scale, so only counts do that.
     ///
-    /// 1. Exact sums: the loss, the mass, the vertices, and for each regression target its squared error,
+    /// 1. Exact sums: the loss, the mass, the known labels, and for each regression target its squared error,
     ///    label and squared label.
     /// 2. For each class or binary label, counts of hits, predicted and actual.
-    /// 3. For each of those, a ROC curve, if that is the metric.
+    /// 3. For each of those, histograms of scores, if the metric is an area under a curve.
     fn tally_parts(&self) -> [usize; 3] {
         let outputs = self.labels.outputs();
-        let curves = if self.metric == Metric::RocAuc { outputs * roc::BLOCKS } else { 0 };
+        let has_curves = matches!(self.metric, Metric::RocAuc | Metric::AveragePrecision);
+        let curves = if has_curves { outputs * roc::BLOCKS } else { 0 };
         match self.labels {
             Labels::Regression(_) => [3 + 3 * outputs, 0, 0],
             _ => [3, binned::blocks_for(3 * outputs), curves],
@@ -83,6 +84,7 @@ impl Objective {
         for (column, (curve, &x)) in curves.chunks_mut(roc::BLOCKS).zip(output).enumerate() {
             match total.map(|total| f64::from(x) - total) {
                 Some(log) => roc::add(curve, log - libm::log(-libm::expm1(log)), column == label[0] as usize),
+                None if label[column].is_nan() => {}
                 None => roc::add(curve, x.into(), label[column] > 0.5),
             }
         }
@@ -91,7 +93,7 @@ impl Objective {
     /// What a vertex adds to one triple of the exact sums.
     fn terms(&self, triple: usize, output: &[f32], label: &[f32]) -> [f64; 3] {
         let Some(target) = triple.checked_sub(1) else {
-            return [self.loss(output, label, |_, _| ()), self.mass(label), 1.0];
+            return [self.loss(output, label), self.mass(label), known(label)];
         };
         let (x, y) = (f64::from(output[target]), f64::from(label[target]));
         [(x - y) * (x - y), y, y * y]
@@ -105,6 +107,7 @@ impl Objective {
             for (column, counts) in counts.iter_mut().enumerate() {
                 let (predicted, actual) = match self.labels {
                     Labels::Classes(_) => (column == best, column == label[0] as usize),
+                    _ if label[column].is_nan() => (false, false),
                     _ => (output[column] > 0.0, label[column] > 0.5),
                 };
                 let found = [predicted && actual, predicted, actual];
@@ -119,8 +122,8 @@ impl Objective {
         let blocks = self.score_blocks() / SPLITS.len();
         let [val, test] = [0, 1].map(|split| {
             let tally = &tally[split * blocks..][..blocks];
-            let [loss, mass, vertices] = [0, 1, 2].map(|sum| exact::value(&tally[sum])[0]);
-            (mass != 0.0).then(|| (loss / mass, self.score(vertices, &tally[3..])))
+            let [loss, mass, labels] = [0, 1, 2].map(|sum| exact::value(&tally[sum])[0]);
+            (mass != 0.0).then(|| (loss / mass, self.score(labels, &tally[3..])))
         });
         let finite = val.iter().chain(&test).all(|(loss, _)| loss.is_finite());
         anyhow::ensure!(finite, diverged(model, "the evaluation's loss", model.layers() - 1, epoch));
@@ -128,7 +131,7 @@ impl Objective {
     }
 
     /// The job's metric, from what follows the first three sums of a split's tally.
-    fn score(&self, vertices: f64, blocks: &[Block]) -> f64 {
+    fn score(&self, labels: f64, blocks: &[Block]) -> f64 {
         let (counts, curves) = blocks.split_at(self.tally_parts()[1]);
         let outputs = self.labels.outputs();
         let columns = || (0..outputs).map(|column| [0, 1, 2].map(|i| binned::value(counts, 3 * column + i)));
@@ -138,18 +141,23 @@ impl Objective {
         let mean = |each: Vec<f64>| ratio(each.iter().sum(), each.len() as f64);
         let classes = matches!(self.labels, Labels::Classes(_));
         match self.metric {
-            Metric::Accuracy if classes => totals()[0] / vertices,
+            Metric::Accuracy if classes => totals()[0] / labels,
             Metric::Accuracy => {
                 let [hits, predicted, actual] = totals();
-                1.0 - (predicted + actual - 2.0 * hits) / (vertices * outputs as f64)
+                1.0 - (predicted + actual - 2.0 * hits) / labels
             }
             Metric::F1 => f1(totals()),
             Metric::RocAuc => mean(curves.chunks(roc::BLOCKS).filter_map(roc::area).collect()),
+            Metric::AveragePrecision => {
+                mean(curves.chunks(roc::BLOCKS).filter_map(roc::average_precision).collect())
+            }
             Metric::MacroF1 => {
                 let seen = columns().filter(|[_, predicted, actual]| !classes || predicted + actual > 0.0);
                 mean(seen.map(f1).collect())
             }
-            Metric::R2 => mean(blocks.as_chunks().0.iter().map(|sums| r_squared(sums, vertices)).collect()),
+            Metric::R2 => mean(
+                blocks.as_chunks().0.iter().map(|sums| r_squared(sums, labels / outputs as f64)).collect(),
+            ),
         }
     }
 }

@@ -14,7 +14,7 @@ use sha2::{Digest, Sha256};
 use stratum_base::{BadInput, Corrupt, bad_input};
 use stratum_job::Job;
 
-use crate::graph::Model;
+use crate::graph::{Model, Parameter};
 use crate::ops::Param;
 use crate::state::{MOMENT, NEWEST, State, tensor_hasher};
 use crate::tensor_file::{self, Sink, Tensor, TensorFile, in_pieces};
@@ -128,7 +128,7 @@ impl<'a> Initial<'a> {
     /// Fails with [`BadInput`] if the job's `initial_weights` are not this model's.
     pub fn open(model: &'a Model, job: &'a Job) -> Result<Self> {
         let open = |path: &PathBuf| {
-            open_given(path, model)
+            open_given(path, model, job)
                 .map_err(|error| BadInput(format!("[model] initial_weights {}: {error}", path.display())))
         };
         Ok(Self { model, job, given: job.model.initial_weights.as_ref().map(open).transpose()? })
@@ -159,8 +159,11 @@ impl<'a> Initial<'a> {
 
     fn stream(&self, param: Param, sink: Sink) -> Result<()> {
         let parameter = &self.model.parameters[param.0];
-        if let Some((file, index)) =
-            self.given.as_ref().and_then(|file| Some((file, file.find(&parameter.name)?)))
+        if let Some((file, index)) = self
+            .given
+            .as_ref()
+            .filter(|_| is_given(parameter, self.job))
+            .and_then(|file| Some((file, file.find(&parameter.name)?)))
         {
             return file.stream(index, sink);
         }
@@ -192,16 +195,31 @@ pub fn write_initial(path: &Path, model: &Model, job: &Job) -> Result<()> {
     Initial::open(model, job)?.write(&File::create(path)?)
 }
 
-fn open_given(path: &Path, model: &Model) -> Result<TensorFile> {
-    let file = TensorFile::open(path)?;
-    for wanted in &model.parameters {
+/// Whether a parameter is taken from the job's `initial_weights`.
+fn is_given(parameter: &Parameter, job: &Job) -> bool {
+    job.model.initial_weights_for.as_ref().is_none_or(|parts| parts.iter().any(|part| parameter.is_in(part)))
+}
+
+fn open_given(path: &Path, model: &Model, job: &Job) -> Result<TensorFile> {
+    let (file, parts) = (TensorFile::open(path)?, &job.model.initial_weights_for);
+    if let Some(stray) = parts.iter().flatten().find(|part| !model.parameters.iter().any(|it| it.is_in(part)))
+    {
+        bad_input!("`initial_weights_for` names `{stray}`, which matches no parameter of the model");
+    }
+    for wanted in model.parameters.iter().filter(|parameter| is_given(parameter, job)) {
         let (name, shape) = (&wanted.name, &wanted.shape);
         let Some(index) = file.find(name) else {
-            bad_input!("it lacks {name}: give the `state_dict` of the same model");
+            bad_input!(
+                "it lacks {name}: give the `state_dict` of the same model, or choose parts with `initial_weights_for`"
+            );
         };
         let found = &file.tensors[index];
         if found.shape != *shape || found.dtype != Dtype::F32 {
-            bad_input!("{name} is {} {:?}, and the model needs F32 {shape:?}", found.dtype, found.shape);
+            bad_input!(
+                "{name} is {} {:?}, and the model needs F32 {shape:?}; `initial_weights_for` can leave it out",
+                found.dtype,
+                found.shape
+            );
         }
         file.stream(index, &mut |piece| {
             ensure!(piece.iter().all(|x| x.is_finite()), "{name} holds a number that is not finite");
@@ -209,7 +227,7 @@ fn open_given(path: &Path, model: &Model) -> Result<TensorFile> {
         })?;
     }
     let is_used = |tensor: &&Tensor| model.parameters.iter().any(|parameter| parameter.name == tensor.name);
-    if let Some(unused) = file.tensors.iter().find(|tensor| !is_used(tensor)) {
+    if let Some(unused) = file.tensors.iter().find(|tensor| parts.is_none() && !is_used(tensor)) {
         bad_input!("the model has no {}: remove it, or check `num_layers`", unused.name);
     }
     Ok(file)

@@ -6,7 +6,8 @@
 use stratum_job::Precision;
 
 use crate::balance;
-use crate::graph::Model;
+use crate::graph::{Model, Parameter, Role};
+use crate::loss::Given;
 use crate::messages::Attention;
 use crate::ops::{Edges, Node, Op, Unary, Value};
 use crate::precision;
@@ -26,33 +27,9 @@ impl Tape {
     /// Differentiates `model`, and gives its values their types.
     pub fn new(model: &Model, precision: Precision) -> Self {
         let forward = model.nodes.len();
-        let mut learned = Vec::with_capacity(forward);
-        for node in &model.nodes {
-            let passes = !matches!(
-                node.op,
-                Op::Positive | Op::Peak | Op::GroupMax | Op::Less | Op::Equal | Op::Detach
-            );
-            let inherits = passes && node.inputs.iter().any(|input| learned[input.0]);
-            learned.push(inherits || node.op.parameter().is_some_and(|param| model.learns(param)));
-        }
-        let mut writer = Writer {
-            model,
-            nodes: model.nodes.clone(),
-            learned,
-            terms: vec![Vec::new(); forward],
-            layer: model.layers() - 1,
-        };
+        let mut writer = Writer::new(&model.nodes, &model.parameters);
         let seed = writer.apply(Op::LossGradient, &[model.output()]);
-        writer.contribute(model.output(), |_| seed);
-        for (index, node) in model.nodes.iter().enumerate().rev() {
-            if node.layer != writer.layer {
-                writer.settle();
-                writer.layer = node.layer;
-            }
-            if let Some(gradient) = writer.gradient(Value(index)) {
-                writer.differentiate(Value(index), node, gradient);
-            }
-        }
+        writer.go_back(&model.nodes, seed);
         if model.evaluation.is_empty() {
             return Self::typed(writer.nodes, forward, precision, model.embedding);
         }
@@ -78,8 +55,16 @@ impl Tape {
     }
 }
 
+/// A loss's nodes and then its gradient's, with the gradient of its first node, unless that is zero.
+pub(crate) fn differentiate_loss(nodes: &[Node]) -> (Vec<Node>, Option<Value>) {
+    let mut writer = Writer::new(nodes, &[]);
+    let seed = writer.push(Op::Given(Given::Counted), &[], nodes[nodes.len() - 1].width);
+    let gradient = writer.go_back(nodes, seed);
+    (writer.nodes, gradient)
+}
+
 struct Writer<'a> {
-    model: &'a Model,
+    parameters: &'a [Parameter],
     nodes: Vec<Node>,
     /// Whether each forward value depends on a learned parameter.
     learned: Vec<bool>,
@@ -88,7 +73,42 @@ struct Writer<'a> {
     layer: usize,
 }
 
-impl Writer<'_> {
+impl<'a> Writer<'a> {
+    fn new(nodes: &[Node], parameters: &'a [Parameter]) -> Self {
+        let (terms, layer) = (vec![Vec::new(); nodes.len()], nodes[nodes.len() - 1].layer);
+        let mut writer = Self { parameters, nodes: nodes.to_vec(), learned: Vec::new(), terms, layer };
+        for node in nodes {
+            let passes = !matches!(
+                node.op,
+                Op::Positive | Op::Peak | Op::GroupMax | Op::Less | Op::Equal | Op::Detach
+            );
+            let inherits = passes && node.inputs.iter().any(|input| writer.learned[input.0]);
+            writer.learned.push(inherits || writer.learns(node) || node.op == Op::Given(Given::Output));
+        }
+        writer
+    }
+
+    fn learns(&self, node: &Node) -> bool {
+        node.op.parameter().is_some_and(|param| self.parameters[param.0].role == Role::Learned)
+    }
+
+    /// Passes `seed`, the gradient of the last of `nodes`, back through them all. Returns that of the first.
+    fn go_back(&mut self, nodes: &[Node], seed: Value) -> Option<Value> {
+        self.contribute(Value(nodes.len() - 1), |_| seed);
+        let mut gradient = None;
+        for (index, node) in nodes.iter().enumerate().rev() {
+            if node.layer != self.layer {
+                self.settle();
+                self.layer = node.layer;
+            }
+            gradient = self.gradient(Value(index));
+            if let Some(gradient) = gradient {
+                self.differentiate(Value(index), node, gradient);
+            }
+        }
+        gradient
+    }
+
     fn push(&mut self, op: Op, inputs: &[Value], width: usize) -> Value {
         self.nodes.push(Node::new(op, inputs, width, self.layer));
         Value(self.nodes.len() - 1)
@@ -140,8 +160,7 @@ impl Writer<'_> {
     /// Passes `dy`, the gradient of `y`, on to the inputs and the parameter of `y`'s node.
     fn differentiate(&mut self, y: Value, node: &Node, dy: Value) {
         let Some(&x) = node.inputs.first() else { return };
-        let (width, learns) =
-            (self.width(x), node.op.parameter().is_some_and(|param| self.model.learns(param)));
+        let (width, learns) = (self.width(x), self.learns(node));
         match node.op {
             Op::MatMul { weight, transposed } => {
                 if learns {

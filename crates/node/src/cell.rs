@@ -89,7 +89,7 @@ impl Cell {
         let zeros = || Weights::zeros(model, layers.clone());
         let memory = Memory {
             state: State::empty(model, layers.clone(), &setup.optimizer, training.staleness),
-            objective: Objective::new(meta.labels, training)?,
+            objective: Objective::new(meta.labels, training)?.for_model(model),
             sums: Sums::new(model, layers.clone(), &layout)?,
             gradients: (0..layout.gradients).map(|_| zeros()).collect(),
             means: Guarded::new(Means::new()),

@@ -22,19 +22,21 @@ use crate::sums::Sums;
 
 /// A file of predictions being written.
 pub(crate) struct Prediction {
-    pub file: File,
+    /// None on the stages that do not hold the wanted rows.
+    pub file: Option<File>,
     pub embedding: bool,
 }
 
 impl Prediction {
     fn write(&self, first_row: usize, rows: &Rows, values: &[f32]) -> io::Result<()> {
+        let Some(file) = &self.file else { return Ok(()) };
         let mut records = Vec::with_capacity(values.len() + rows.vertices.len());
         for (vertex, row) in rows.vertices.iter().zip(values.chunks(values.len() / rows.vertices.len())) {
             records.push(vertex.original_id);
             records.extend_from_slice(bytemuck::cast_slice(row));
         }
         let record_bytes = 4 * records.len() / rows.vertices.len();
-        self.file.write_all_at(bytemuck::cast_slice(&records), (first_row * record_bytes) as u64)
+        file.write_all_at(bytemuck::cast_slice(&records), (first_row * record_bytes) as u64)
     }
 }
 
@@ -201,6 +203,8 @@ impl<'a> Pass<'a> {
             Work::Compute(_) => binned::add(sums, &tray[..words]),
             Work::Spill(value) => self.spill.write(self.spilled(value, block), tray)?,
             Work::Loss => objective.add_loss(&tray[..words], rows, batch.unwrap_or(0), sums)?,
+            // A graph that is only predicted on may have labels of another kind than the model's.
+            Work::Score if self.prediction.is_some() => {}
             Work::Score => objective.add_scores(&tray[..words], rows, sums)?,
             Work::Sum(_) => means::add_tile(sums, &tray[..words]),
             Work::Emit { .. } | Work::Unspill(_) | Work::Mean(_) => {}

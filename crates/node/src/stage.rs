@@ -371,7 +371,7 @@ impl<'a> Trainer<'a> {
         let rows = (setup.plan.layers[stage.index()].contains(&wanted.layer))
             .then(|| setup.outbox.join(format!("prediction-{}-{}", generation.number, setup.node)));
         let file = rows.as_ref().map(std::fs::File::create).transpose()?;
-        self.evaluate(epoch, file.map(|file| Prediction { file, embedding }).as_ref())?;
+        self.evaluate(epoch, Some(&Prediction { file, embedding }))?;
         generation.reporter.send(&Report::Predicted { generation: generation.number, rows });
         Ok(())
     }

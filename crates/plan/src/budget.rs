@@ -314,8 +314,10 @@ impl Demand<'_> {
             layout.scratch_words,
             layout.tray_words,
         ];
-        let labels =
-            4 * self.meta.tile_rows * self.meta.labels.outputs() + layout.tally_blocks * size_of::<Block>();
+        let loss = self.model.loss.as_ref().map_or(0, |loss| loss.scratch_bytes());
+        let labels = 4 * self.meta.tile_rows * self.meta.labels.outputs()
+            + loss
+            + layout.tally_blocks * size_of::<Block>();
         words.map(|words| Pages::<f32>::bytes_for(words as u64)).iter().sum::<u64>()
             + Pages::<i64>::bytes_for(layout.wide_sums as u64)
             + Pages::<i64>::bytes_for(layout.widest_exchange as u64)

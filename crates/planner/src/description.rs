@@ -62,6 +62,7 @@ impl Description {
             train: self.vertices / 10,
             val: self.vertices / 10,
             test: self.vertices / 10,
+            has_missing_labels: false,
             preparation: Default::default(),
             fingerprint: String::new(),
         }

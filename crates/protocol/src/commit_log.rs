@@ -65,7 +65,7 @@ pub struct Record {
     pub machines: Vec<Machine>,
     /// What was measured.
     pub facts: Facts,
-    /// The epoch with the least validation loss so far, and that loss.
+    /// The best epoch so far, with its validation loss, or minus its score if that decides.
     pub best: Option<(Epoch, f64)>,
     /// The same among the evaluations that `eval_every` asks for. Patience counts from here, because a run's
     /// last epoch is evaluated too, and where a run once ended must not decide where it ends.
@@ -90,8 +90,10 @@ impl Record {
             let better = loss.filter(|&loss| so_far.is_none_or(|(_, least)| loss < least));
             better.map(|loss| (epoch, loss)).or(so_far)
         };
-        let best = least(previous.and_then(|previous| previous.best), facts.scores.val_loss);
-        let scheduled_loss = facts.scores.val_loss.filter(|_| training.cadence.schedules_evaluation(epoch));
+        let Scores { val_loss, val_score, .. } = facts.scores;
+        let loss = if training.best_by_score { val_score.map(|score| -score) } else { val_loss };
+        let best = least(previous.and_then(|previous| previous.best), loss);
+        let scheduled_loss = loss.filter(|_| training.cadence.schedules_evaluation(epoch));
         let best_scheduled = least(previous.and_then(|previous| previous.best_scheduled), scheduled_loss);
         let kept_from =
             training.keep.map_or(0, |keep| training.cadence.saved_before(epoch, keep.saturating_sub(1)));
@@ -104,7 +106,7 @@ impl Record {
         self.epoch - self.skipped
     }
 
-    /// The epoch with the least validation loss, if any was evaluated.
+    /// The best epoch, if any was evaluated.
     pub fn best_epoch(&self) -> Option<Epoch> {
         self.best.map(|(epoch, _)| epoch)
     }

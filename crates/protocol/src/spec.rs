@@ -57,8 +57,11 @@ pub struct Training {
     /// The last epoch, and which are saved and evaluated.
     #[serde(flatten)]
     pub cadence: Cadence,
-    /// Stops at the first scheduled evaluation that comes this many epochs or more after the one of least loss.
+    /// Stops at the first scheduled evaluation that comes this many epochs or more after the best one.
     pub patience: Option<u64>,
+    /// Whether the best epoch has the greatest validation score, and not the least validation loss.
+    #[serde(default)]
+    pub best_by_score: bool,
     /// How many of the latest saved epochs stay, or `None` for all.
     pub keep: Option<u64>,
     /// The user's leave to go back to an older epoch, if no copy of the latest is left.

@@ -29,8 +29,10 @@ function epochsPerHour({ epoch, time, seconds }) {
   return count ? (3600 * epochs) / (time.at(-1) - time.at(-count) + seconds.at(-count)) : null;
 }
 
-/** The position of the epoch with the least validation loss, or -1. */
-function bestPosition({ val_loss: losses }) {
+/** The position of the best epoch, or -1. */
+function bestPosition({ val_loss, val_score }, job) {
+  const byScore = job?.training?.best_by === "val_score";
+  const losses = byScore ? val_score.map((score) => score && -score) : val_loss;
   return losses.reduce(
     (best, loss, at) => (loss != null && (best < 0 || loss < losses[best]) ? at : best),
     -1,
@@ -39,7 +41,7 @@ function bestPosition({ val_loss: losses }) {
 
 /** For each, a label, a value and a note. */
 function keyFigures({ status, curves, plan, job, outages, stalled_seconds }) {
-  const [rate, best] = [epochsPerHour(curves), bestPosition(curves)];
+  const [rate, best] = [epochsPerHour(curves), bestPosition(curves, job)];
   const [peak, traffic] = [curves.peak_node_bytes.at(-1), curves.traffic_bytes.at(-1)];
   const left = status.state === "training" && rate && (3600 * (status.epochs - status.epoch)) / rate;
   return [

@@ -1,4 +1,4 @@
-"""Traces a `torch.nn.Module` into the engine's graph of operations. Only this package needs torch.
+"""Traces a `torch.nn.Module` into the engine's graph of operations. It needs torch.
 
 Read from the bottom up:
 
@@ -8,6 +8,7 @@ Read from the bottom up:
 - `primitives.py` and `formulas.py` say what each of torch's operators does to those.
 - `recorder.py` hears the operators from torch, and `module.py` makes the model call them.
 - `layers.py` cuts the result into layers, and `model.py` writes it down.
+- `loss.py` and `optimizer.py` do the same for the rest of a training loop.
 
 What is not understood exactly is refused, and `refusal.py` finds the user's line.
 """

@@ -11,7 +11,9 @@ from typing import Any
 
 import torch
 from torch import Tensor
+from torch.nn import functional
 
+from stratum.tracing.messages import Ends
 from stratum.tracing.primitives import registrar
 from stratum.tracing.refusal import Unsupported
 
@@ -241,9 +243,24 @@ def _pad(x: Tensor, widths: Sequence[int], value: float = 0) -> Tensor:
     return x
 
 
+def _is_every_vertex(index: Any) -> bool:
+    """Whether it is `arange(vertices)`."""
+    on_edges = hasattr(index, "traced") and index.traced.on_edges and index.dim() == 1
+    return on_edges and [(at.loops, type(it)) for at, it in index.traced.parts] == [("added", Ends)]
+
+
+def _is_class(index: Any) -> bool:
+    """Whether it is a whole number for each vertex, such as its label."""
+    return _axis(index) is not None and not index.traced.on_edges and index.dtype != torch.bool
+
+
 @formula("index.Tensor")
 def _index(x: Tensor, indices: Sequence[Any]) -> Tensor:
     given = [(dim, index) for dim, index in enumerate(indices) if index is not None]
+    if x.dim() == len(given) == 2 and _axis(x) == 0 and _is_every_vertex(indices[0]):
+        return x.gather(1, indices[1].unsqueeze(1)).squeeze(1)
+    if len(given) == 1 and x.dim() == 1 and _axis(x) is None and _is_class(indices[0]):
+        return torch.where(_one_hot(indices[0], len(x)), x, 0).sum(-1)
     if len(given) > 1 or given[0][1].dim() > 1:
         raise Unsupported("it indexes by several tensors at once. Index one dimension at a time")
     ((dim, index),) = given
@@ -501,6 +518,58 @@ def _batch_norm(
     return _affine(centred * (variance + eps).rsqrt(), weight, bias, shape)
 
 
+# Recurrent cells.
+
+
+@formula("lstm.input")
+def _lstm(
+    x: Tensor,
+    first: Sequence[Tensor],
+    weights: Sequence[Tensor],
+    has_biases: bool,
+    layers: int,
+    dropout: float,
+    train: bool,
+    bidirectional: bool,
+    batch_first: bool,
+) -> tuple[Tensor, Tensor, Tensor]:
+    """Over a sequence within each row, as in `JumpingKnowledge("lstm")`."""
+    ways, each = 1 + bidirectional, 2 + 2 * has_biases
+    if len(weights) != layers * ways * each or (train and dropout and layers > 1):
+        raise Unsupported("its LSTM has projections or dropout. Stack plain LSTMs instead")
+    steps, lasts = x.unbind(int(batch_first)), []
+    for layer in range(layers):
+        outputs = []
+        for at, direction in zip(range(layer * ways, (layer + 1) * ways), (1, -1), strict=False):
+            states = [(first[0][at], first[1][at])]
+            for step in steps[::direction]:
+                states.append(torch.lstm_cell(step, states[-1], *weights[at * each :][:each]))
+            outputs.append([hidden for hidden, _ in states[1:]][::direction])
+            lasts.append(states[-1])
+        steps = tuple(torch.cat(parts, 1) for parts in zip(*outputs, strict=True))
+    hidden, cells = (torch.stack(it) for it in zip(*lasts, strict=True))
+    return torch.stack(steps, int(batch_first)), hidden, cells
+
+
+@formula("lstm_cell")
+def _lstm_cell(
+    x: Tensor, state: Any, w: Tensor, u: Tensor, b: Any = None, c: Any = None
+) -> tuple[Tensor, Tensor]:
+    gates = functional.linear(x, w, b) + functional.linear(state[0], u, c)
+    enter, forget, new, leave = gates.chunk(4, 1)
+    cell = forget.sigmoid() * state[1] + enter.sigmoid() * new.tanh()
+    return leave.sigmoid() * cell.tanh(), cell
+
+
+@formula("gru_cell")
+def _gru_cell(
+    x: Tensor, hidden: Tensor, w: Tensor, u: Tensor, b: Any = None, c: Any = None
+) -> Tensor:
+    new, old = functional.linear(x, w, b).chunk(3, 1), functional.linear(hidden, u, c).chunk(3, 1)
+    reset, keep = ((new[at] + old[at]).sigmoid() for at in (0, 1))
+    return (new[2] + reset * old[2]).tanh().lerp(hidden, keep)
+
+
 # Over neighbours.
 
 
@@ -534,3 +603,116 @@ def _scatter_reduce(
         torch.zeros_like(into).scatter_add(dim, index, it) for it in (rows, torch.ones_like(rows))
     )
     return torch.where(count > 0, total / count.clamp(min=1) if reduce == "mean" else total, into)
+
+
+# Labels and losses.
+
+
+def _one_hot(classes: Tensor, count: int) -> Tensor:
+    """A mask with one more dimension."""
+    return classes.unsqueeze(-1) == torch.tensor(range(count))
+
+
+@formula("one_hot")
+def _counted_one_hot(classes: Tensor, num_classes: int = -1) -> Tensor:
+    if num_classes < 0:
+        raise Unsupported("it leaves `one_hot` to count the classes. Pass `num_classes`")
+    return _one_hot(classes, num_classes).long()
+
+
+@formula("gather")
+def _gather(x: Tensor, dim: int, index: Tensor, sparse_grad: bool = False) -> Tensor:
+    if x.dim() == 1 and _axis(x) is None:
+        return x[index]
+    if _axis(index) is None or index.traced.on_edges or _dims(x, [dim]) == [_axis(x)]:
+        raise Unsupported("it gathers rows by a tensor. Write `x[index]`, or `x[:, columns]`")
+    x, index = x.movedim(dim, -1), index.movedim(dim, -1)
+    if x.shape[:-1] != index.shape[:-1]:
+        raise Unsupported("it gathers from part of a tensor. Slice the tensor first")
+    return torch.where(_one_hot(index, x.shape[-1]), x.unsqueeze(-2), 0).sum(-1).movedim(-1, dim)
+
+
+@formula("scatter.value")
+def _scatter_value(x: Tensor, dim: int, index: Tensor, value: float) -> Tensor:
+    if _axis(index) != 0 or index.traced.on_edges or index.shape != (len(x), 1) or dim == 0:
+        raise Unsupported("it writes to part of a tensor. Use `torch.where` or `F.one_hot`")
+    return torch.where(_one_hot(index[:, 0], x.shape[1]), value, x)
+
+
+def _reduced(losses: Tensor, reduction: int) -> Tensor:
+    return [torch.clone, torch.mean, torch.sum][reduction](losses)
+
+
+@formula("nll_loss_nd", "nll_loss")
+def _nll_loss(
+    logs: Tensor,
+    classes: Tensor,
+    weight: Any = None,
+    reduction: int = 1,
+    ignore_index: int = -100,
+    smoothing: float = 0,
+) -> Tensor:
+    if logs.dim() != 2 or classes.shape != logs.shape[:1]:
+        raise RuntimeError(f"the classes {list(classes.shape)} do not suit {list(logs.shape)}")
+    count, weighted = logs.shape[1], logs if weight is None else logs * weight
+    losses = -weighted.gather(1, classes.unsqueeze(1)).squeeze(1)
+    losses = losses.lerp(-weighted.mean(1), smoothing) if smoothing else losses
+    masses = None if weight is None else weight[classes]
+    if ignore_index in range(count):
+        counts = classes != ignore_index
+        losses, masses = losses * counts, counts * (1.0 if masses is None else masses)
+    if reduction == 1 and masses is not None:
+        return losses.sum() / masses.sum()
+    return _reduced(losses, reduction)
+
+
+@formula("cross_entropy_loss")
+def _cross_entropy(
+    x: Tensor,
+    target: Tensor,
+    weight: Any = None,
+    reduction: int = 1,
+    ignore_index: int = -100,
+    smoothing: float = 0,
+) -> Tensor:
+    logs = x.log_softmax(1)
+    if not target.is_floating_point():
+        return _nll_loss(logs, target, weight, reduction, ignore_index, smoothing)
+    shares = (target * (1 - smoothing) + smoothing / x.shape[1]) * (1 if weight is None else weight)
+    return _reduced(-(logs * shares).sum(1), reduction)
+
+
+@formula("binary_cross_entropy_with_logits")
+def _binary_cross_entropy_with_logits(
+    x: Tensor, y: Tensor, weight: Any = None, pos_weight: Any = None, reduction: int = 1
+) -> Tensor:
+    positive = y if pos_weight is None else y * pos_weight
+    losses = positive * _softplus(-x) + (1 - y) * _softplus(x)
+    return _reduced(losses if weight is None else losses * weight, reduction)
+
+
+@formula("binary_cross_entropy")
+def _binary_cross_entropy(p: Tensor, y: Tensor, weight: Any = None, reduction: int = 1) -> Tensor:
+    def log(x: Tensor) -> Tensor:
+        return torch.where(x == 0, -100, torch.where(x == 0, 1, x).log())
+
+    losses = -(y * log(p) + (1 - y) * log(1 - p))
+    return _reduced(losses if weight is None else losses * weight, reduction)
+
+
+@formula("huber_loss")
+def _huber_loss(x: Tensor, y: Tensor, reduction: int = 1, delta: float = 1) -> Tensor:
+    error = (x - y).abs()
+    return _reduced(
+        torch.where(error < delta, error * error / 2, delta * (error - delta / 2)), reduction
+    )
+
+
+@formula("smooth_l1_loss")
+def _smooth_l1_loss(x: Tensor, y: Tensor, reduction: int = 1, beta: float = 1) -> Tensor:
+    return _huber_loss(x, y, reduction, beta) / beta if beta else _reduced((x - y).abs(), reduction)
+
+
+@formula("mse_loss")
+def _mse_loss(x: Tensor, y: Tensor, reduction: int = 1) -> Tensor:
+    return _reduced((x - y).square(), reduction)

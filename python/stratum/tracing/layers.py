@@ -145,20 +145,14 @@ class Line:
             return len(nodes) - 1
 
         for at, value in enumerate(self.values):
-            kind, argument, inputs = (
-                value.kind,
-                value.argument,
-                [numbers[it] for it in value.inputs],
-            )
-            if kind == "parameter":
-                kind, inputs = "bias", [push({"constant": 0.0}, [], value.width, at)]
-            if name := value.parameter:
-                argument = (
-                    argument | {"weight": params[name]} if kind == "mat_mul" else params[name]
-                )
-            numbers[value] = push(
-                kind if argument is None else {kind: argument}, inputs, value.width, at
-            )
+            op, inputs, name = value.op(), [numbers[it] for it in value.inputs], value.parameter
+            if name and value.kind == "parameter":
+                op, inputs = {"bias": params[name]}, [push({"constant": 0.0}, [], value.width, at)]
+            elif name and value.kind == "mat_mul":
+                op = {"mat_mul": value.argument | {"weight": params[name]}}
+            elif name:
+                op = {value.kind: params[name]}
+            numbers[value] = push(op, inputs, value.width, at)
         if len(self.values) in cuts or self.output is not self.values[-1]:
             push({"combine": [1.0]}, [numbers[self.output]], self.output.width, len(self.values))
         return nodes, numbers

@@ -257,13 +257,15 @@ class Messages:
         return content.arranged(self.ops.detach) if isinstance(content, Score) else content
 
     def dropout(self, content: Content, chance: float, key: int) -> Sum:
+        """Only attention drops edges, so a message without any gets scores of zero."""
         term, *others = self._terms(content)
-        shape = term.ends[0].shape
-        if others or not term.score or term.dropout or term.ends[0].size > MOST_HEADS:
+        shape, zeros = term.ends[0].shape, (self._filled(0, term.ends[0]),) * 2
+        if others or term.weighted or term.dropout or term.ends[0].size > MOST_HEADS:
             raise Unsupported(
-                "it drops out edges or their messages. Drop out the vertices' rows before they are "
-                "sent, or attention's weights as `GATConv` does"
+                "it drops out messages that are sums, were dropped out before, have `edge_weight` "
+                f"in them or have over {MOST_HEADS} columns. Drop out the vertices' rows instead"
             )
+        term = replace(term, score=term.score or Score(zeros, 1.0, zeros))
         heads = np.arange(term.ends[0].size).reshape(shape)
         return Sum((replace(term, dropout=(chance, key), heads=heads),))
 
@@ -334,7 +336,7 @@ class Messages:
         if term.score and edges.loops in ("only", "added"):
             if term.dropout:
                 raise Unsupported(
-                    "it drops out attention on self loops that were added beside the graph's own. "
+                    "it drops out self loops that were added beside the graph's own. "
                     "Call `remove_self_loops` before `add_self_loops`"
                 )
             weight = ops.map("exp", self._on_loops(term.score))

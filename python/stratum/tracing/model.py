@@ -3,6 +3,7 @@
 import copy
 import math
 from collections import defaultdict
+from contextlib import AbstractContextManager
 from typing import Any
 
 import torch
@@ -11,17 +12,19 @@ from torch.nn import Module
 from stratum.errors import BadInputError
 from stratum.models import TracedModel
 from stratum.tracing.layers import Line, needed
+from stratum.tracing.loss import Loss
+from stratum.tracing.loss import trace as trace_loss
 from stratum.tracing.module import Call, GraphShape, caches, materialize, record, state_of
 from stratum.tracing.operations import Value
 from stratum.tracing.recorder import Statistic
 from stratum.tracing.refusal import Unsupported, explained
 
 
-def trace(module: Module, graph: GraphShape, optimized: set[int] | None = None) -> TracedModel:
+def trace(
+    module: Module, graph: GraphShape, optimized: set[int] | None, loss: Loss | None
+) -> TracedModel:
     """`optimized` has the `id`s of the parameters that may be learned, if not all may."""
-    with explained(
-        type(module).__name__, {id(part): name for name, part in module.named_modules()}
-    ):
+    with _explained(module):
         _check(module)
         materialize(module, graph)
         learned = {
@@ -41,7 +44,21 @@ def trace(module: Module, graph: GraphShape, optimized: set[int] | None = None) 
             raise Unsupported("it updates running statistics while it is evaluated. Call `eval()`")
         state = state_of(module)
         weights = {name: it.detach().float().cpu().numpy().copy() for name, it in state.items()}
-        return TracedModel(_written(state, learned, training, evaluation, graph.vertices), weights)
+        written = _written(state, learned, training, evaluation, graph.vertices)
+    written["loss"] = None if loss is None else trace_loss(loss, graph, training.is_flat)
+    return TracedModel(written | {"signature": signature(module, graph)}, weights)
+
+
+def signature(module: Module, graph: GraphShape) -> str:
+    """Equal for modules that evaluate alike, given the same weights."""
+    with _explained(module):
+        materialize(module, graph)
+        (call,) = record(module, graph, set(), training=False, calls=1)
+    return str(call.outline()[0].hex())
+
+
+def _explained(module: Module) -> AbstractContextManager[None]:
+    return explained(type(module).__name__, {id(it): name for name, it in module.named_modules()})
 
 
 def trained_copy(module: Module, state: dict[str, torch.Tensor], steps: int) -> Module:

@@ -10,7 +10,7 @@ import re
 import sys
 import types
 from collections import OrderedDict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -19,7 +19,7 @@ import torch
 from torch.nn import Module
 from torch.nn.parameter import is_lazy
 
-from stratum.dataset import Dataset
+from stratum.errors import BadInputError
 from stratum.tracing.layers import needed
 from stratum.tracing.messages import EdgeSet, Ends, Types
 from stratum.tracing.operations import Operations, Value
@@ -42,11 +42,21 @@ class GraphShape:
     outputs: int
     weighted: bool
     typed: bool
+    task: str
+    has_missing_labels: bool
 
     @classmethod
-    def of(cls, dataset: Dataset) -> "GraphShape":
-        sizes = dataset.num_nodes, dataset.num_edges, dataset.num_features, dataset.num_outputs
-        return cls(*sizes, dataset.is_weighted, dataset.num_edge_types > 0)
+    def of(cls, meta: Mapping[str, Any]) -> "GraphShape":
+        """From a dataset's `meta.json`."""
+        if not meta["train"]:
+            raise BadInputError(
+                "`dataset` has no labels, so it can only be `predict`'s `new_graph`"
+            )
+        ((task, outputs),) = meta["labels"].items()
+        sizes = meta["vertices"], meta["edges"], meta["features"], outputs
+        return cls(
+            *sizes, meta["weighted"], meta["edge_types"] > 0, task, "has_missing_labels" in meta
+        )
 
     def larger(self) -> "GraphShape":
         return replace(self, vertices=self.vertices + 7, edges=self.edges + 11)
@@ -58,6 +68,8 @@ class Call:
 
     output: Value
     statistics: list[Statistic]
+    # Whether a single output has no dimension of its own.
+    is_flat: bool = False
 
     def outline(self, without: str = "") -> list[Any]:
         """Equal for calls that compute the same, once operations of one kind are skipped."""
@@ -113,7 +125,7 @@ def call_with(module: Module, inputs: dict[str, Any]) -> Any:
         raise Unsupported("its `forward` takes no graph. Write `forward(self, x, edge_index)`")
     if parameters[0].kind == kinds.VAR_POSITIONAL:
         return module(inputs["x"], inputs["edge_index"])
-    if parameters[0].name in ("data", "batch", "graph"):
+    if parameters[0].name == "data":
         from torch_geometric.data import Data
 
         return module(Data(**inputs))
@@ -128,6 +140,11 @@ def call_with(module: Module, inputs: dict[str, Any]) -> Any:
             arguments.append(inputs[_FIRST[at]])
         elif name == "edge_weight" and is_required:
             named[name] = None
+        elif "adj" in name and is_required:
+            raise Unsupported(
+                f"its `forward` takes `{name}`. Take `edge_index` in its place, and `edge_weight` "
+                "if the matrix has values: PyG's layers accept either"
+            )
         elif is_required:
             raise Unsupported(
                 f"its `forward` needs `{name}`, and the dataset gives {', '.join(inputs)}. "
@@ -151,7 +168,7 @@ def record(
         traced = Traced(tuple(tensor.shape), torch.float32, None, ops.parameter(name))
         recorder.twins[id(tensor)] = recorder.given(traced)
     results, settings = [], []
-    with _lent(module, recorder), _without_randomness(), _plain_pyg():
+    with _lent(module, recorder), without_randomness(), _plain_pyg():
         # A part that was set to evaluate in a model that trains, such as a frozen norm, stays so.
         if not (training and module.training):
             module.train(training)
@@ -162,7 +179,9 @@ def record(
             }
             with recorder.recording():
                 output = call_with(module, inputs)
-            results.append(Call(_output(recorder, output, graph), recorder.statistics))
+            results.append(
+                Call(_output(recorder, output, graph), recorder.statistics, output.dim() == 1)
+            )
             settings.append(_settings(module))
     for name in settings[0]:
         if settings[0][name] != settings[-1].get(name):
@@ -256,7 +275,7 @@ def _lent(module: Module, recorder: Recorder) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def _without_randomness() -> Iterator[None]:
+def without_randomness() -> Iterator[None]:
     def generators() -> bytes:
         return pickle.dumps((random.getstate(), np.random.get_state()))
 

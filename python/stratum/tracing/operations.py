@@ -24,7 +24,7 @@ Columns = NDArray[np.int64]
 MOST_COLUMNS = 1 << 20
 MOST_PIECES = 1024
 
-_BY_VERTEX = ("features", "labels", "degree", "name", "draw", "dropout")
+_BY_VERTEX = ("features", "given", "degree", "name", "draw", "dropout")
 EXCHANGES = ("aggregate", "maximum", "attend")
 _WITHOUT_GRADIENT = ("detach", "positive", "less", "equal", "group_max")
 
@@ -58,6 +58,10 @@ class Value:
     def parameter(self) -> str | None:
         """The name of the tensor that it reads."""
         return _parameter(self.kind, self.argument)
+
+    def op(self) -> Any:
+        """The engine's `Op`, if it reads no tensor."""
+        return self.kind if self.argument is None else {self.kind: self.argument}
 
 
 def _parameter(kind: str, argument: Any) -> str | None:
@@ -126,12 +130,13 @@ class Operations:
         weight, width = _parameter(kind, argument), width or inputs[0].width
         key = (kind, json.dumps(argument), *inputs, width, self.call)
         if key not in self._known:
+            is_learned = weight in self.learned or (kind, argument) == ("given", "output")
             inherits = kind not in _WITHOUT_GRADIENT and any(it.learned for it in inputs)
             random = kind in ("dropout", "draw")
             crosses = kind in _BY_VERTEX or kind in EXCHANGES
             self._known[key] = Value(
                 *(kind, argument, tuple(inputs), width, self._starts[-1], self.module, self.call),
-                learned=inherits or weight in self.learned,
+                learned=inherits or is_learned,
                 by_batch=random or weight in self.learned or any(it.by_batch for it in inputs),
                 by_vertex=crosses or (kind != "mean" and any(it.by_vertex for it in inputs)),
             )
@@ -291,6 +296,8 @@ class Operations:
     # Along a row, and across all vertices.
 
     def mean_of_vertices(self, x: Columns) -> Columns:
+        if self.number(x) is not None:
+            return x
         return self.each(lambda x: self.record("mean", None, [x]), x)
 
     def reduce(self, kind: str, x: Columns, dim: int) -> Columns:

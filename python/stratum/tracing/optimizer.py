@@ -30,7 +30,9 @@ def table(optimizer: optim.Optimizer, scheduler: Any, module: Module) -> dict[st
     name = type(optimizer).__name__
     if type(optimizer) not in _SETTINGS:
         known = ", ".join(kind.__name__ for kind in _SETTINGS)
-        raise UnsupportedOperationError(f"`optimizer` is {name}: use torch's own {known}")
+        raise UnsupportedOperationError(
+            f"`optimizer` is {name}: use torch's {known}, or `stratum.Muon`"
+        )
     if any(optimizer.state.values()):
         raise BadInputError(
             f"`optimizer` has taken steps, whose state is not carried over: make a new {name}"

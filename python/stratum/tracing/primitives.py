@@ -167,11 +167,21 @@ def _cat(t: Tensors, tensors: Sequence[Any], dim: int = 0) -> Traced:
     return tensors[0] if len(tensors) == 1 else t.concatenate(tensors, dim, _promoted(t, *tensors))
 
 
+def _is_one_graph(t: Tensors, index: Traced) -> bool:
+    """Whether it is the `batch` that PyG's norms make up, which puts all vertices in graph 0."""
+    is_fixed = index.axis is None and index.dtype != torch.bool and t.vertices in index.shape
+    return is_fixed and t.ops.number(index.columns) == 0
+
+
 @primitive("index_select")
 def _index_select(t: Tensors, x: Any, dim: int, index: Any) -> Traced:
     x = t.lift(x)
     if not isinstance(index, Traced):
         return x.arranged(lambda it: it.take(index.reshape(-1).numpy(), x.along(dim)), x.axis)
+    if _is_one_graph(t, index) and x.shape[dim] == 1:
+        return _expand(
+            t, x, [t.vertices if at == dim % len(x.shape) else -1 for at in range(len(x.shape))]
+        )
     pick = t.choose if index.dtype == torch.bool else t.gather
     return pick(x, dim % len(x.shape), index)
 
@@ -343,7 +353,14 @@ def _matmul(t: Tensors, x: Any, matrices: Any) -> Traced:
 
 @primitive("scatter_add")
 def _scatter_add(t: Tensors, into: Any, dim: int, index: Any, rows: Any) -> Traced:
-    return t.scatter(t.lift(into), dim, t.lift(index), t.lift(rows), "sum")
+    into, index, rows = map(t.lift, (into, index, rows))
+    if _is_one_graph(t, index) and into.shape[dim] == 1 and index.shape == rows.shape:
+        rows = (
+            replace(rows, axis=0, content=t.row(rows, rows.shape, 0)) if rows.axis is None else rows
+        )
+        if rows.axis == dim % len(rows.shape) and rows.shape[dim] == t.vertices:
+            return _add(t, into, _multiply(t, _mean_of_vertices(t, rows), _vertex_count(t, rows)))
+    return t.scatter(into, dim, index, rows, "sum")
 
 
 @primitive("scatter_max")

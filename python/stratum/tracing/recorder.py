@@ -27,6 +27,10 @@ _READS_VALUES = (
 _RANDOM = (
     "it draws random numbers. Of these only dropout is the same on every plan: use `F.dropout`"
 )
+_STALE_VIEW = (
+    "it reads a tensor after writing to a view of it, as `x[:, :3] = y` does. Build the new tensor "
+    "with `torch.cat` or `torch.where`"
+)
 # Operators in place whose overloads are not named as those of their plain forms.
 _RENAMED = {"pow_.Scalar": "pow.Tensor_Scalar", "pow_.Tensor": "pow.Tensor_Tensor"}
 _FACTORIES = ("zeros", "ones", "empty", "full")
@@ -105,6 +109,7 @@ class Recorder(TorchDispatchMode):
     statistics: list[Statistic] = field(default_factory=list)
     # The storage of real tensors that do not outlive the trace, and so may be written to.
     scratch: dict[int, torch.Tensor] = field(default_factory=dict)
+    replaced: set[int] = field(default_factory=set)
 
     def __post_init__(self) -> None:
         super().__init__()
@@ -120,9 +125,9 @@ class Recorder(TorchDispatchMode):
         ):
             yield
 
-    def given(self, traced: Traced) -> StandIn:
+    def given(self, traced: Traced, lasting: bool = True) -> StandIn:
         """A stand-in for an input, a parameter or a buffer."""
-        return StandIn(self, traced, Memory(lasting=True))
+        return StandIn(self, traced, Memory(lasting, has_no_gradient=False))
 
     def disposable(self, tensor: torch.Tensor) -> torch.Tensor:
         self.scratch |= _by_storage(tensor)
@@ -185,6 +190,8 @@ class Recorder(TorchDispatchMode):
                 "it uses a learned tensor that is not among the model's `parameters()`. Keep it "
                 "in an attribute, a `ModuleList` or a `ParameterList`, made in `__init__`"
             )
+        if id(argument) not in self.twins and self.replaced & _by_storage(argument).keys():
+            raise Unsupported(_STALE_VIEW)
         return self.twins.get(id(argument), argument)
 
     def _makes_rows(self, name: str, args: Any) -> bool:
@@ -233,10 +240,7 @@ class Recorder(TorchDispatchMode):
         if argument.useless:
             raise Unsupported(argument.useless)
         if argument.writes_seen != argument.memory.writes:
-            raise Unsupported(
-                "it reads a tensor after writing to a view of it, as `x[:, :3] = y` does. Build "
-                "the new tensor with `torch.cat` or `torch.where`"
-            )
+            raise Unsupported(_STALE_VIEW)
         return argument.traced
 
     def apply(self, primitive: Callable[..., Any], args: Any, kwargs: Any, memory: Memory) -> Any:
@@ -250,9 +254,20 @@ class Recorder(TorchDispatchMode):
             result = self.tensors.detach(result)
         return StandIn(self, result, memory)
 
+    def _replace(self, constant: torch.Tensor) -> StandIn:
+        """From now on a stand-in takes the place of a constant, as after `total += x`."""
+        (storage,) = _by_storage(constant)
+        if self.scratch.get(storage) is not constant or not constant.is_floating_point():
+            raise Unsupported("it changes a constant in place. Write `a = a + b` for `a += b`")
+        twin = self.twins[id(constant)] = StandIn(self, self.tensors.lift(constant), Memory())
+        self.replaced.add(storage)
+        # Should the real tensor be read by a way that is not traced, the job diverges.
+        constant.fill_(torch.nan)
+        return twin
+
     def _overwrite(self, tensor: Any, result: Any) -> StandIn:
         if not isinstance(tensor, StandIn):
-            raise Unsupported("it adds to a constant in place. Write `a = a + b` for `a += b`")
+            tensor = self._replace(tensor)
         if tensor.memory.lasting:
             raise Unsupported(
                 "it changes an input, a parameter or a buffer in place, which would carry over to "

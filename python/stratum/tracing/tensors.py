@@ -91,7 +91,7 @@ class Tensors:
 
     def is_long(self, size: int) -> bool:
         """Whether a dimension of this size may be one of vertices or edges."""
-        return size in self._lengths.values() or size > max(self._lengths.values())
+        return size > 0 and (size in self._lengths.values() or size > max(self._lengths.values()))
 
     def of_edges(self, parts: Parts, shape: Sequence[int], axis: int, dtype: torch.dtype) -> Traced:
         length = sum(self.length(edges) for edges, _ in parts)
@@ -110,7 +110,7 @@ class Tensors:
             raise Unsupported(_OWN_ROWS)
         return Traced(tuple(x.shape), x.dtype, None, self.ops.constant(x.double().cpu().numpy()))
 
-    def _row(self, x: Traced, shape: Shape, axis: int | None) -> Columns:
+    def row(self, x: Traced, shape: Shape, axis: int | None) -> Columns:
         """One row of `x`, once that is broadcast to `shape`."""
         if x.axis is not None or axis is None:
             return np.broadcast_to(x.columns, row_shape(shape, axis))
@@ -124,7 +124,7 @@ class Tensors:
     ) -> list[Content]:
         """What `x` holds on each of the sets, once it is broadcast to `shape`."""
         if x.axis is None:
-            return [self.messages.gathered(self._row(x, shape, axis))] * len(sets)
+            return [self.messages.gathered(self.row(x, shape, axis))] * len(sets)
         if [edges for edges, _ in x.parts] != list(sets):
             raise Unsupported("it combines rows of different sets of edges")
         spread = functools.partial(np.broadcast_to, shape=row_shape(shape, axis))
@@ -147,7 +147,7 @@ class Tensors:
         edges = next((x for x in tensors if x.on_edges), None)
         if edges is None or axis is None:
             return Traced(
-                shape, dtype, axis, function(*(self._row(x, shape, axis) for x in tensors))
+                shape, dtype, axis, function(*(self.row(x, shape, axis) for x in tensors))
             )
 
         def apply(*contents: Content) -> Content:
@@ -227,7 +227,7 @@ class Tensors:
             return self._join_edges(tensors, dim, dtype)
         edges = next((x for x in tensors if x.on_edges), None)
         if edges is None or axis is None:
-            rows = np.concatenate([self._row(x, x.shape, axis) for x in tensors], dim)
+            rows = np.concatenate([self.row(x, x.shape, axis) for x in tensors], dim)
             has_axis = any(x.axis is not None for x in tensors)
             if has_axis:
                 return Traced(shape, dtype, axis, rows)
@@ -247,7 +247,7 @@ class Tensors:
             sets = [edges for edges, length in self._lengths.items() if length == x.shape[axis]]
             if not x.on_edges and not sets:
                 raise Unsupported(MIXES_ROWS)
-            row = None if x.on_edges else self._row(x, x.shape, axis)
+            row = None if x.on_edges else self.row(x, x.shape, axis)
             parts += x.parts if row is None else [(sets[0], self.messages.gathered(row))]
         # A loop's ends are one vertex, so they can be named as the edges before them have theirs.
         for at, (edges, content) in enumerate(parts):
@@ -273,7 +273,7 @@ class Tensors:
         ends = self._ends(index)
         if x.axis not in (dim, None) or x.shape[dim] != self.vertices or len(index.shape) > 1:
             raise Unsupported(MIXES_ROWS)
-        row = self._row(x, x.shape, dim)
+        row = self.row(x, x.shape, dim)
         parts = tuple((edges, self.messages.gathered(row, end)) for edges, end in ends)
         gathered = self.of_edges(parts, x.shape, dim, x.dtype)
         return self.tamed(gathered) if compact(row).size == 1 else gathered
@@ -310,7 +310,7 @@ class Tensors:
             raise Unsupported(MIXES_ROWS)
         contents = self._contents(rows, [edges for edges, _ in ends], rows.shape, dim)
         parts = [(edges, it, end) for (edges, end), it in zip(ends, contents, strict=True)]
-        before = self._row(into, into.shape, dim)
+        before = self.row(into, into.shape, dim)
         if not parts:
             after = before
         elif how == "sum":

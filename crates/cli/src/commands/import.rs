@@ -177,6 +177,7 @@ fn summary(meta: &Meta) -> String {
     let [vertices, edges, train, val, test] =
         [meta.vertices, meta.edges, meta.train, meta.val, meta.test].map(HumanCount);
     let Meta { features, labels, fingerprint, .. } = meta;
+    let labels = if meta.train == 0 { "no labels".into() } else { labels.to_string() };
     format!(
         "{vertices} vertices, {edges} edges, {features} features, {labels}\n\
          {train} vertices for training, {val} for validation, {test} for test\n\

@@ -28,11 +28,14 @@ pub struct Args {
     /// The dataset's folder or bucket [default: where it was when the run last trained]
     #[arg(long)]
     dataset: Option<String>,
+    /// Predict on this dataset instead. It needs the same features, and no labels.
+    #[arg(long, value_name = "DATASET", conflicts_with = "dataset")]
+    new_graph: Option<String>,
 }
 
 /// Runs the command.
-pub fn run(Args { run, out, epoch, embeddings, dataset }: Args) -> Result<()> {
-    let question = Question { epoch, embeddings, dataset };
+pub fn run(Args { run, out, epoch, embeddings, dataset, new_graph }: Args) -> Result<()> {
+    let question = Question { epoch, embeddings, dataset, new_graph };
     let epoch = Progress::new(&TrainingSpec { epochs: 0, ..TrainingSpec::default() })?
         .show(|user| predict(&run, &out, question, user))?;
     say(format_args!("wrote {} with the weights of epoch {epoch}", out.display()));

@@ -6,6 +6,7 @@
 mod initial;
 mod launcher;
 mod machines;
+mod new_graph;
 mod pass;
 mod predict;
 mod recall;

@@ -21,14 +21,20 @@ use crate::run_folder::{EVENTS, RunFolder};
 
 /// A run's folder and its last assignment, whose job names the dataset where it is now.
 pub fn find_run(run: &Path, dataset: Option<String>) -> Result<(RunFolder, Assignment)> {
+    let (folder, mut assignment) = open_run(run)?;
+    assignment.subject.job.dataset = find_dataset(&assignment.subject, dataset)?;
+    Ok((folder, assignment))
+}
+
+/// The same, wherever its dataset may be now.
+pub fn open_run(run: &Path) -> Result<(RunFolder, Assignment)> {
     let folder = RunFolder(std::path::absolute(run)?);
-    let Some(mut assignment) = folder.assignment() else {
+    let Some(assignment) = folder.assignment() else {
         bad_input!(
             "{} holds no run of `stratum train`; name the folder that the job's `run` does",
             run.display()
         );
     };
-    assignment.subject.job.dataset = find_dataset(&assignment.subject, dataset)?;
     Ok((folder, assignment))
 }
 
@@ -71,18 +77,28 @@ fn is_wanted(theirs: &Assignment, folder: &RunFolder) -> bool {
         && !has_ended
 }
 
+/// A bucket's URL as it is, and a path made absolute.
+pub fn located(given: String) -> Result<String> {
+    Ok(if stratum_base::is_bucket(&given) {
+        given
+    } else {
+        std::path::absolute(given)?.to_string_lossy().into_owned()
+    })
+}
+
 /// Where the run's dataset is: at `given`, or else where it was. Real machines may hold all that they need of it.
 fn find_dataset(Subject { job, dataset, .. }: &Subject, given: Option<String>) -> Result<String> {
     let location = match given {
-        Some(url) if stratum_base::is_bucket(&url) => url,
-        Some(path) => std::path::absolute(path)?.to_string_lossy().into_owned(),
+        Some(given) => located(given)?,
         None if job.cluster.launcher == Launcher::Local => job.dataset.clone(),
         None => return Ok(job.dataset.clone()),
     };
     match stratum_supply::open(&location, Need::Structure) {
         Ok(found) if found.meta().fingerprint == dataset.fingerprint => Ok(location),
         Ok(_) => {
-            bad_input!("{location} is not the dataset that the run was trained on; name that with --dataset")
+            bad_input!(
+                "{location} is not the dataset that the run was trained on; name that with --dataset, or predict on this with --new-graph"
+            )
         }
         Err(error) => bad_input!("{error:#}. If the dataset has moved, name it with --dataset"),
     }

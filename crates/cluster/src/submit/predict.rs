@@ -12,6 +12,7 @@ use stratum_protocol::{Epoch, Goal};
 
 use super::User;
 use super::launcher::sbatch;
+use super::new_graph::predict_on;
 use super::pass::{borrow_machines, find_run};
 use super::session::Session;
 use crate::archive::{Place, latest_saved};
@@ -22,6 +23,7 @@ use crate::disk;
 const HEADER_BYTES: usize = 128;
 
 /// What to predict, and from what.
+#[derive(Default)]
 pub struct Question {
     /// The epoch whose weights are used, if not the latest.
     pub epoch: Option<Epoch>,
@@ -29,11 +31,16 @@ pub struct Question {
     pub embeddings: bool,
     /// Where the dataset is, if it has moved.
     pub dataset: Option<String>,
+    /// Another dataset to predict on, which needs no labels.
+    pub new_graph: Option<String>,
 }
 
 /// Writes each vertex's output or embedding, and returns the epoch whose weights gave them.
 pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Result<Epoch> {
-    let Question { epoch, embeddings, dataset } = question;
+    let Question { epoch, embeddings, dataset, new_graph } = question;
+    if let Some(location) = new_graph {
+        return predict_on(location, run, epoch, embeddings, out, user);
+    }
     let (folder, assignment) = find_run(run, dataset)?;
     let job = assignment.subject.job.clone();
     let epoch = latest_saved(&Place { run: run.into(), join: None }, epoch)?.epoch;

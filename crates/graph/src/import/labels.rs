@@ -11,7 +11,7 @@ use super::scales::Peaks;
 use crate::meta::MAX_WIDTH;
 use crate::source::{Array, MASKS, Source};
 use crate::workspace::Workspace;
-use crate::{Labels, Vertex};
+use crate::{Labels, Meta, Vertex};
 
 /// What the labels mean, where the user says so.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,8 +67,9 @@ pub(super) fn read_splits(workspace: &Workspace, source: &Source) -> Result<Vec<
             }
         }
     }
-    if splits.iter().all(|split| split & Vertex::TRAIN == 0) {
-        let place = source.masks[0].as_ref().map_or(MASKS[0], |mask| &mask.place);
+    if let Some(Array { place, .. }) = &source.masks[0]
+        && splits.iter().all(|split| split & Vertex::TRAIN == 0)
+    {
         bad_input!("{place} selects no training vertices; set it to true for at least one labelled vertex");
     }
     for [a, b] in [[0, 1], [0, 2], [1, 2]] {
@@ -84,8 +85,12 @@ pub(super) fn read_splits(workspace: &Workspace, source: &Source) -> Result<Vec<
     Ok(splits)
 }
 
-/// Decides what the labels are, and checks those of the vertices that are in a mask.
-pub(super) fn infer(workspace: &Workspace, source: &Source, splits: &[u8]) -> Result<Labels> {
+/// Decides what the labels are, and checks those of the vertices that are in a mask. Says too if some are missing.
+pub(super) fn infer(workspace: &Workspace, source: &Source, splits: &[u8]) -> Result<(Labels, bool)> {
+    if source.masks[0].is_none() {
+        warn("the graph has no labels and no split, so it can be predicted on but not trained on");
+        return Ok((Labels::Classes(1), false));
+    }
     let (y, width) = (&source.y, source.y.width() as usize);
     let survey = Survey::take(workspace, y, splits)?;
     let task = workspace.options.task.unwrap_or_else(|| survey.guess_task(source));
@@ -103,18 +108,28 @@ pub(super) fn infer(workspace: &Workspace, source: &Source, splits: &[u8]) -> Re
              or choose another --task"
         );
     }
-    Ok(match task {
+    if survey.missing > 0 {
+        warn(format_args!(
+            "{} has NaN for {} labels in the masks, which loss and scores skip",
+            y.place, survey.missing
+        ));
+    }
+    let labels = match task {
         Task::Classes => Labels::Classes(survey.count_classes(y)?),
         Task::MultiLabel => Labels::MultiLabel(width),
         Task::Regression => {
             survey.peaks.warn_if_far_apart(&y.place);
             Labels::Regression(width)
         }
-    })
+    };
+    Ok((labels, survey.missing > 0))
 }
 
 /// A label as it is stored: 0 stands for whatever marks an unlabelled vertex in the source.
-pub(super) fn stored(labels: Labels, value: f32) -> f32 {
+pub(super) fn stored(&Meta { labels, has_missing_labels, .. }: &Meta, value: f32) -> f32 {
+    if has_missing_labels && value.is_nan() {
+        return f32::NAN;
+    }
     let is_marker = matches!(labels, Labels::Classes(count) if value >= count as f32);
     if Task::of(labels).admits(value) && !is_marker { value } else { 0.0 }
 }
@@ -124,6 +139,8 @@ pub(super) fn stored(labels: Labels, value: f32) -> f32 {
 struct Survey {
     /// By [`Task`]: the first label in a mask that it does not admit, with its row.
     misfits: [Option<(u64, f32)>; 3],
+    /// How many labels in the masks are NaN. Only a row of several binary labels may have any.
+    missing: usize,
     /// Whether a label in a mask is finite and no whole number.
     has_fractions: bool,
     /// Whether a label outside the masks is NaN or -1.
@@ -164,9 +181,12 @@ impl Survey {
             return;
         }
         self.peaks.raise(values);
+        self.missing += values.iter().filter(|value| value.is_nan()).count();
         self.has_fractions |= values.iter().any(|value| value.fract().abs() > 0.0);
         for task in [Task::Classes, Task::MultiLabel, Task::Regression] {
-            let misfit = || values.iter().find(|&&value| !task.admits(value)).map(|&value| (row, value));
+            let may_miss = task == Task::MultiLabel && values.len() > 1;
+            let fits = |value: f32| task.admits(value) || may_miss && value.is_nan();
+            let misfit = || values.iter().find(|&&value| !fits(value)).map(|&value| (row, value));
             self.misfits[task as usize] = self.misfits[task as usize].or_else(misfit);
         }
     }
@@ -180,6 +200,7 @@ impl Survey {
     fn merge(&mut self, later: Self) {
         self.misfits = std::array::from_fn(|task| self.misfits[task].or(later.misfits[task]));
         self.has_fractions |= later.has_fractions;
+        self.missing += later.missing;
         self.has_gaps |= later.has_gaps;
         self.peaks.merge(&later.peaks);
         for (set, classes) in later.classes.into_iter().enumerate() {

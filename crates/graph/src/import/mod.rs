@@ -90,7 +90,7 @@ fn convert(workspace: &Workspace, source: &Source) -> Result<Meta> {
     source.check_shapes()?;
     check_room_for(source.vertices())?;
     let splits = labels::read_splits(workspace, source)?;
-    let labels = labels::infer(workspace, source, &splits)?;
+    let (labels, has_missing_labels) = labels::infer(workspace, source, &splits)?;
     let census = Census::take(workspace, source)?;
     if census.has_negative_weights {
         warn(
@@ -112,6 +112,7 @@ fn convert(workspace: &Workspace, source: &Source) -> Result<Meta> {
         train: count(Vertex::TRAIN),
         val: count(Vertex::VAL),
         test: count(Vertex::TEST),
+        has_missing_labels,
         preparation: Preparation {
             normalize_features: workspace.options.normalize_features,
             undirected: source.undirected,

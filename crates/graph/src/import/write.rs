@@ -142,7 +142,7 @@ impl Writer<'_> {
             Ok(rows.map(vertex).collect())
         })?;
         let labels = self.write_table(Table::Labels, "writing labels", content, |rows| {
-            Ok(y(rows)?.into_iter().map(|value| labels::stored(self.meta.labels, value)).collect())
+            Ok(y(rows)?.into_iter().map(|value| labels::stored(self.meta, value)).collect())
         })?;
         let features = self.write_table(Table::Features, "writing features", content, |rows| {
             let mut values = x(rows)?;

@@ -32,7 +32,7 @@ pub(crate) struct Source {
     pub edge_type: Option<Array>,
     pub x: Array,
     pub y: Array,
-    /// As in [`MASKS`].
+    /// As in [`MASKS`]. A graph without labels has none.
     pub masks: [Option<Array>; 3],
     /// Whether `y` is float only because its file does not tell integers from floats.
     pub untyped_labels: bool,
@@ -75,10 +75,15 @@ impl Source {
         }
         arrays.warn_of_others(&[&["edge_index", "x", "y", "edge_weight", "edge_type"][..], &MASKS].concat());
         let ends = split_edge_index(&arrays.get(workspace, "edge_index")?)?;
-        let (x, y) = (require_matrix(arrays.get(workspace, "x")?)?, arrays.get(workspace, "y")?);
-        let train = Some(arrays.get(workspace, MASKS[0])?);
+        let x = require_matrix(arrays.get(workspace, "x")?)?;
         let mut find = |name| arrays.find(workspace, name);
-        let masks = [train, find(MASKS[1])?, find(MASKS[2])?];
+        let (y, masks) = match (find("y")?, [find(MASKS[0])?, find(MASKS[1])?, find(MASKS[2])?]) {
+            (Some(y), masks @ [Some(_), ..]) => (y, masks),
+            (None, masks @ [None, None, None]) => (no_labels(workspace, &x)?, masks),
+            // One of these two is missing, and says so.
+            _ => (arrays.get(workspace, "y")?, [Some(arrays.get(workspace, MASKS[0])?), None, None]),
+        };
+        let mut find = |name| arrays.find(workspace, name);
         Ok(Self {
             edge_weight: find("edge_weight")?,
             edge_type: find("edge_type")?,
@@ -137,6 +142,11 @@ impl Source {
             std::iter::once(edge).chain((undirected && edge.from != edge.to).then_some(reverse))
         }))
     }
+}
+
+/// What stands for `y` in a graph without labels.
+fn no_labels(workspace: &Workspace, x: &Array) -> Result<Array> {
+    ArrayWriter::array_of(workspace, "y", &vec![0u8; x.shape[0] as usize], 1)
 }
 
 /// Tells the user of the arrays, columns or files in a source that import has no use for.

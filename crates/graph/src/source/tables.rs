@@ -9,7 +9,7 @@ use stratum_base::{bad_input, warn};
 
 use super::names::{Coding, Names};
 use super::rows::{Cell, Rows, Width};
-use super::{Array, ArrayWriter, Source, warn_of_unused};
+use super::{Array, ArrayWriter, Source, no_labels, warn_of_unused};
 use crate::meta::{CLASSES_FILE, EDGE_TYPES_FILE, IDS_FILE};
 use crate::workspace::Workspace;
 
@@ -44,20 +44,22 @@ impl Tables {
         let (x, y, masks) = self.read_vertices(workspace, &mut ids)?;
         let (ends, edge_weight, edge_type) = self.read_edges(workspace, edges, &ids)?;
         ids.finish()?;
-        Ok(Source {
-            edge_weight,
-            edge_type,
-            untyped_labels: true,
-            ..Source::new(ends, x, y, masks.map(Some))
-        })
+        Ok(Source { edge_weight, edge_type, untyped_labels: true, ..Source::new(ends, x, y, masks) })
     }
 
-    fn read_vertices(&self, workspace: &Workspace, ids: &mut Names) -> Result<(Array, Array, [Array; 3])> {
+    fn read_vertices(
+        &self,
+        workspace: &Workspace,
+        ids: &mut Names,
+    ) -> Result<(Array, Array, [Option<Array>; 3])> {
         let rows = Rows::open(&self.vertices, true)?;
         let id = rows.column(&self.id_column, "--id-column")?;
-        let split = rows.column(&self.split_column, "--split-column")?;
-        let labels = rows.all_columns(&self.label_columns, "--label-column")?;
-        let features = self.find_features(&rows, &[&[id, split], &labels[..]].concat())?;
+        let is_labelled =
+            self.label_columns.iter().chain([&self.split_column]).any(|it| rows.columns.contains(it));
+        let split = is_labelled.then(|| rows.column(&self.split_column, "--split-column")).transpose()?;
+        let labels =
+            rows.all_columns(if is_labelled { &self.label_columns } else { &[] }, "--label-column")?;
+        let features = self.find_features(&rows, &[&[id], split.as_slice(), &labels[..]].concat())?;
 
         let (mut x, mut y) =
             (Features::new(workspace, &rows, features)?, LabelColumns::new(workspace, labels)?);
@@ -67,8 +69,9 @@ impl Tables {
             if ids.number(&name)? < known {
                 bad_input!("the id {name:?} was given before; keep one row for each vertex");
             }
-            splits.push(parse_split(cells[split])?);
             x.push(cells)?;
+            let Some(split) = split else { return Ok(()) };
+            splits.push(parse_split(cells[split])?);
             y.push(cells)
         })?;
         let place = |what: &str| format!("{} ({what})", self.vertices.display());
@@ -77,7 +80,10 @@ impl Tables {
             ArrayWriter::array_of(workspace, &place(&self.split_column), &chosen, 1)
         };
         let x = x.values.finish(&place("features"), x.width.get())?;
-        Ok((x, y.finish(&place("labels"))?, [mask(0)?, mask(1)?, mask(2)?]))
+        if !is_labelled {
+            return no_labels(workspace, &x).map(|y| (x, y, [None, None, None]));
+        }
+        Ok((x, y.finish(&place("labels"))?, [mask(0)?, mask(1)?, mask(2)?].map(Some)))
     }
 
     /// The columns that are named as features, or else all but those that are `taken`.

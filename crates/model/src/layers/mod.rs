@@ -39,7 +39,22 @@ impl Model {
     /// The model that a job asks for, once everything that it asks of the dataset has been checked.
     /// The user is warned of what it leaves unused.
     pub fn for_job(job: &Job, meta: &Meta) -> Result<Self> {
-        let model = Self::for_graph(&job.model, meta)?;
+        let model = match job.training.epochs {
+            // Such a job can only predict, which needs no labels.
+            0 if job.model.graph.is_some() => {
+                let model = custom(&job.model)?;
+                model.check(meta.features, model.nodes.last().map_or(0, |node| node.width))?;
+                model
+            }
+            _ if meta.train == 0 => bad_input!(
+                "the dataset has no labels: import it with `y` and `train_mask`, or only predict on it with --new-graph"
+            ),
+            _ => Self::for_graph(&job.model, meta)?,
+        };
+        model.check_loss(meta)?;
+        if model.loss.is_some() && job.training.class_weights.is_some() {
+            bad_input!("[training] class_weights are for the usual loss: weigh the classes in your own");
+        }
         for node in &model.nodes {
             let (Some(edges), layer) = (node.op.edges(), model.layer_name(node.layer)) else { continue };
             if edges.weighted && !meta.weighted {
@@ -62,7 +77,7 @@ impl Model {
         }
         if job.training.patience.is_some() && meta.val == 0 {
             bad_input!(
-                "[training] patience watches the validation loss: import the dataset with a `val_mask`"
+                "[training] patience watches the validation vertices: import the dataset with a `val_mask`"
             );
         }
         Objective::new(meta.labels, &job.training)?;
@@ -144,6 +159,7 @@ mod tests {
             train: 10,
             val: 0,
             test: 0,
+            has_missing_labels: false,
             preparation: Default::default(),
             fingerprint: String::new(),
         }

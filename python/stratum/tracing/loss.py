@@ -1,0 +1,136 @@
+"""A user's loss function, as the JSON form of the engine's `Loss`.
+
+The function is written for the rows of all training vertices, and the engine needs one vertex's
+share. So the means over vertices that it ends in are taken off again.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from typing import Any
+
+import torch
+
+from stratum.tracing.layers import needed
+from stratum.tracing.module import Call, GraphShape, without_randomness
+from stratum.tracing.operations import Columns, Operations, Value
+from stratum.tracing.recorder import Recorder
+from stratum.tracing.refusal import Unsupported, explained
+from stratum.tracing.tensors import Tensors, Traced
+
+Loss = Callable[[torch.Tensor, torch.Tensor], torch.Tensor]
+
+_NO_MEAN = (
+    "it is no mean of each vertex's own loss. Return a loss for each vertex or label, as with "
+    "`reduction='none'`, or their `mean()`, or their `sum()` over a sum of the labels' weights"
+)
+
+
+@dataclass(frozen=True)
+class _Average:
+    """The mean of `terms` over that of `mass`, times the number of vertices to some power."""
+
+    terms: Columns
+    mass: Columns
+    power: int = 0
+
+
+def trace(loss: Loss, graph: GraphShape, is_flat: bool) -> dict[str, Any]:
+    """`is_flat` says that the model's one output has no dimension of its own."""
+    with explained("`loss`", {}), without_randomness():
+        first, second = (_record(loss, it, is_flat) for it in (graph, graph.larger()))
+        if [Call(it, []).outline() for it in first] != [Call(it, []).outline() for it in second]:
+            raise Unsupported("it computes with the number of vertices. Use `mean()`")
+    output, terms, mass = first
+    has_mass = mass.kind != "constant"
+    values = list(dict.fromkeys([output, *needed([mass] * has_mass), *needed([terms])]))
+    numbers = {value: at for at, value in enumerate(values)}
+    nodes = [
+        {"op": it.op(), "inputs": [numbers[x] for x in it.inputs], "width": it.width, "layer": 0}
+        for it in values
+    ]
+    return {"nodes": nodes, "mass": numbers[mass] if has_mass else None}
+
+
+def _record(loss: Loss, graph: GraphShape, is_flat: bool) -> tuple[Value, Value, Value]:
+    """The output, the terms and the mass. A constant mass stands for the number of terms."""
+    ops = Operations({}, set())
+    recorder, is_class = Recorder(Tensors(ops, graph.vertices, 0)), graph.task == "classes"
+
+    def given(name: str, width: int, flat: bool, dtype: torch.dtype) -> torch.Tensor:
+        columns = ops.record("given", name, [], width).columns.reshape((1,) if flat else (1, width))
+        return recorder.given(
+            Traced((graph.vertices, *columns.shape[1:]), dtype, 0, columns), False
+        )
+
+    output = given("output", graph.outputs, is_flat, torch.float32)
+    label = given(
+        "label", *((1, True, torch.int64) if is_class else (graph.outputs, is_flat, torch.float32))
+    )
+    with recorder.recording():
+        result = loss(output, label)
+        if not isinstance(result, torch.Tensor):
+            raise Unsupported(f"it returns a {type(result).__name__}. Return a tensor")
+        mean = recorder.tensors.lift(recorder.read(result.mean()))
+    average = _average(ops, ops.side_by_side(mean.columns.ravel()))
+    terms, mass = (ops.side_by_side(it.ravel()) for it in (average.terms, average.mass))
+    if average.power or mass.learned or not terms.learned:
+        raise Unsupported(_NO_MEAN)
+    if any(it.kind in ("mean", "count", "dropout") for it in needed([terms, mass])):
+        raise Unsupported(_NO_MEAN)
+    if any(it.argument == "output" for it in needed([mass])):
+        raise Unsupported(_NO_MEAN)
+    if mass.kind == "constant":
+        terms = _by_label(ops, terms, 1 / mass.argument)
+    if graph.has_missing_labels and (terms.width != graph.outputs or mass.kind != "constant"):
+        raise Unsupported(
+            "some of the dataset's labels are missing, and it does not say which part of the loss "
+            "is whose. Return a loss for each label, as with `reduction='none'`, or their `mean()`"
+        )
+    # The terms come last, whatever else they are used for.
+    return ops.values[0], ops.record("combine", [1.0], [terms]), mass
+
+
+def _average(ops: Operations, value: Value) -> _Average:
+    """Works back from one number to the means that it was made of."""
+    one = ops.constant([1])
+    if value.kind == "mean":
+        return _Average(value.inputs[0].columns, one)
+    if value.kind in ("count", "constant", "constants"):
+        return _Average(one, one, 1) if value.kind == "count" else _Average(value.columns, one)
+    if not value.inputs:
+        raise Unsupported(_NO_MEAN)
+    first, *others = parts = [_average(ops, it) for it in value.inputs]
+    plain = [it for it in parts if not ops.by_vertex(it.terms)]
+    if value.kind == "combine" and all(
+        it.power == first.power and it.mass == first.mass for it in others
+    ):
+        total = ops.record("combine", value.argument, [ops.side_by_side(it.terms) for it in parts])
+        return replace(first, terms=total.columns)
+    if value.kind == "group_sum" and not ops.by_vertex(first.mass):
+        return replace(
+            first,
+            terms=ops.record(
+                value.kind, None, [ops.side_by_side(first.terms)], value.width
+            ).columns,
+        )
+    if value.kind == "map" and value.argument == "reciprocal" and value.width == 1:
+        return _Average(first.mass, first.terms, -first.power)
+    if value.kind == "map" and "shift" in value.argument and not first.power:
+        return replace(
+            first, terms=ops.add(first.terms, ops.scale(first.mass, value.argument["shift"]))
+        )
+    # A mean times a mean is no mean of products, above the line or below it.
+    if value.kind == "multiply" and plain and not all(ops.by_vertex(it.mass) for it in parts):
+        (second,) = others
+        terms, mass = ops.multiply(first.terms, second.terms), ops.multiply(first.mass, second.mass)
+        return _Average(terms, mass, first.power + second.power)
+    raise Unsupported(_NO_MEAN)
+
+
+def _by_label(ops: Operations, total: Value, factor: float) -> Value:
+    """The terms that `factor` times `total` is the mean of."""
+    if total.kind == "combine" and len(total.inputs) == 1:
+        return _by_label(ops, total.inputs[0], factor * total.argument[0])
+    if total.kind == "group_sum":
+        return _by_label(ops, total.inputs[0], factor * total.inputs[0].width / total.width)
+    return ops.record("combine", [factor], [total])

@@ -1,0 +1,121 @@
+"""What a trained run is good for afterwards: other graphs, and other runs."""
+
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+import pytest
+import scipy.sparse
+import torch
+import torch_geometric.nn as pyg
+
+import graphs
+import stratum
+from graphs import CLASSES, FEATURES
+
+pytestmark = pytest.mark.filterwarnings("ignore::stratum.StratumWarning")
+
+SHORT = stratum.Training(epochs=2, eval_every=1)
+
+
+def gcn(**options):
+    torch.manual_seed(0)
+    return pyg.GCN(FEATURES, 8, 2, CLASSES, norm="batch_norm", **options)
+
+
+@pytest.mark.parametrize("model", [gcn, lambda: stratum.SAGE(2, 8)])
+def test_a_run_predicts_on_a_graph_without_labels(imported, tmp_path, model):
+    job = stratum.Job(imported("messy")[1], tmp_path / "run", model(), training=SHORT)
+    run, other = job.train(progress=False), graphs.directed(900, 5000)
+    arrays = {name: other[name] for name in ("x", "edge_index")}
+    bare = stratum.Dataset.from_arrays(tmp_path / "bare", **arrays)
+    expected = run.to_pyg(epoch=1)(*map(torch.from_numpy, arrays.values())).detach()
+    np.testing.assert_allclose(run.predict(new_graph=bare, epoch=1).values, expected, atol=1e-5)
+    assert not list(run.path.glob(".new-graph*"))
+
+    other_labels = stratum.Dataset.from_arrays(
+        tmp_path / "nine", **other | {"y": np.arange(900) % 9}
+    )
+    assert run.predict(new_graph=other_labels, embeddings=True).values.shape == (900, 8)
+    with pytest.raises(stratum.BadInputError, match="no labels"):
+        replace(job, dataset=bare, run=tmp_path / "untrainable").plan()
+    misfits = {
+        "has 3 features": arrays | {"x": other["x"][:, :3]},
+        "without `normalize_features=True`": arrays | {"normalize_features": True},
+    }
+    for reason, misfit in misfits.items():
+        with pytest.raises(stratum.BadInputError, match=reason):
+            run.predict(new_graph=stratum.Dataset.from_arrays(tmp_path / "misfit", **misfit))
+
+
+def test_tables_without_labels_are_imported(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    Path("vertices.csv").write_text("id,mass\na,1\nb,2\n")
+    Path("edges.csv").write_text("source,target\na,b\n")
+    with pytest.warns(stratum.StratumWarning, match="no labels"):
+        assert list(stratum.Dataset.from_tables("vertices.csv", "edges.csv", "d").ids()) == [
+            "a",
+            "b",
+        ]
+
+
+def test_a_run_starts_from_part_of_anothers_weights(imported, tmp_path):
+    first = stratum.Job(imported("messy")[1], tmp_path / "a", stratum.GCN(2, 8), training=SHORT)
+    first.reference(first.run).export(file := tmp_path / "trained.safetensors")
+    deeper = stratum.GCN(3, 8, initial_weights=file, initial_weights_for=["encoder", "convs.1"])
+    second = replace(first, dataset=imported("regression")[1], model=deeper)
+    taken, trained = second.reference(tmp_path / "b").weights(0), first.open().weights()
+    drawn = replace(second, model=stratum.GCN(3, 8)).reference(tmp_path / "c").weights(0)
+    for name, weights in taken.items():
+        assert (
+            weights == (trained if name.startswith(("encoder", "convs.1")) else drawn)[name]
+        ).all()
+    for parts, reason in [(["head"], "needs F32"), (["conv"], "no parameter"), (None, "lacks")]:
+        with pytest.raises(stratum.BadInputError, match=reason):
+            replace(second, model=replace(deeper, initial_weights_for=parts)).reference(
+                tmp_path / "d"
+            )
+
+
+def test_a_trained_copy_is_of_the_runs_own_module_and_can_be_trained_on(tmp_path):
+    options = {"undirected": True, "normalize_features": True}
+    dataset = stratum.Dataset.from_arrays(tmp_path / "data", **graphs.messy(), **options)
+    job = stratum.Job(dataset, tmp_path / "first", gcn(), stratum.SGD(lr=0.1), SHORT)
+    run = job.reference(job.run)
+    with pytest.raises(stratum.BadInputError, match="another module"):
+        replace(job, model=gcn(act="tanh")).open().to_pyg()
+    again = replace(job, model=run.to_pyg(epoch=1)).reference(tmp_path / "second")
+    assert again.history[0].weights_sha256 == run.history[1].weights_sha256
+
+
+def test_sparse_and_bfloat16_features_are_taken(tmp_path):
+    graph = graphs.messy()
+    x = torch.from_numpy(graph["x"]).relu().bfloat16()
+    forms = [
+        x.float(),
+        x,
+        x.to_sparse(),
+        x.float().to_sparse_csr(),
+        scipy.sparse.csc_array(x.float()),
+    ]
+    datasets = [stratum.Dataset.from_arrays(tmp_path / "d", **graph | {"x": it}) for it in forms]
+    assert len({dataset.fingerprint for dataset in datasets}) == 1
+
+
+def test_errors_speak_of_pythons_arguments(imported, tmp_path):
+    job, graph = stratum.Job(imported("messy")[1], tmp_path / "run", gcn()), graphs.messy()
+    spoiled = gcn()
+    spoiled.convs[0].bias.data[0] = torch.nan
+    mistakes = {
+        "^`training.batches_per_epoch` must be [^\n]*$": replace(
+            job, training=stratum.Training(batches_per_epoch=0)
+        ).plan,
+        r"^pin.stages = 9": replace(job, pin={"stages": 9}).plan,
+        "^`model`: convs.0.bias holds": lambda: replace(job, model=spoiled).reference(job.run),
+        "^`y` has -1 .* another `task`": lambda: stratum.Dataset.from_arrays(
+            tmp_path / "d", **graph | {"y": -np.ones(400, int)}
+        ),
+    }
+    for message, mistake in mistakes.items():
+        with pytest.raises(stratum.BadInputError, match=message):
+            mistake()

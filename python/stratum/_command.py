@@ -63,7 +63,7 @@ def failure(exit_code: int, stderr: str) -> StratumError:
 def warn(message: str) -> None:
     """Issues a `StratumWarning` in the name of the user's own line."""
     frame, level = sys._getframe(), 1
-    while frame.f_back and frame.f_globals.get("__package__", "") == __package__:
+    while frame.f_back and frame.f_globals.get("__name__", "").partition(".")[0] == __package__:
         frame, level = frame.f_back, level + 1
     warnings.warn(message, StratumWarning, stacklevel=level)
 

@@ -4,8 +4,10 @@ The tracer keeps views, broadcasts and edges' rows lazily, so its mistakes would
 combinations. `STRATUM_RANDOM_MODULES=1000` tries more than usual.
 """
 
+import json
 import os
 import random
+from dataclasses import replace
 
 import pytest
 import torch
@@ -16,6 +18,8 @@ from torch_geometric import utils
 import stratum
 from graphs import CLASSES, EDGE_TYPES, FEATURES
 from oracle.checks import assert_same_training
+
+SEEDS = int(os.environ.get("STRATUM_RANDOM_MODULES", 30))
 
 pytestmark = pytest.mark.filterwarnings("ignore::stratum.StratumWarning")
 
@@ -115,9 +119,38 @@ class Program(nn.Module):
         return utils.scatter(rows, near, 0, count, reduce)
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("STRATUM_RANDOM_MODULES", 30))))
+@pytest.mark.parametrize("seed", range(SEEDS))
 def test_a_random_module_trains_as_in_torch(twins, seed):
     run, loop = twins("weighted", Program(seed), stratum.SGD(lr=0.1), epochs=2, eval_every=2)
     assert_same_training(run, loop)
     val_loss = loop.loss(loop.logits(loop.module.eval()), loop.data["val_mask"])
     assert run.history[-1].val_loss == pytest.approx(val_loss.item(), rel=1e-5)
+
+
+@pytest.mark.parametrize("seed", range(SEEDS // 5))
+def test_a_random_module_has_the_references_bits_on_any_stages(imported, tmp_path, seed):
+    dice, job = (
+        random.Random(seed),
+        stratum.Job(imported("weighted")[1], tmp_path / "run", Program(seed)),
+    )
+    traced = job.save(tmp_path / "job.toml").with_suffix(".model.json")
+    stages = min(len(json.loads(traced.read_text())["layer_names"]), 4)
+    job = replace(
+        job,
+        training=stratum.Training(
+            epochs=3,
+            eval_every=1,
+            staleness=dice.randrange(3),
+            precision=dice.choice(["float32", "int8"]),
+        ),
+        cluster={"nodes": 2 * stages, "machines": 2},
+        pin={
+            "partitions": 2,
+            "stages": stages,
+            "stash": dice.choice(["keep", "recompute", "spill"]),
+        },
+    )
+    run, alone = job.train(progress=False), job.reference(tmp_path / "alone")
+    ours, theirs = ([(e.weights_sha256, e.val_loss) for e in it.history] for it in (run, alone))
+    assert ours == theirs
+    assert run.predict(embeddings=True).values.shape == (400, 32)

@@ -47,6 +47,11 @@ class Around(nn.Module):
         return self.last(self.function(*(given[name] for name in names)).flatten(1))
 
 
+class FrozenNorm(nn.BatchNorm1d):
+    def train(self, mode=True):
+        return super().train(False)
+
+
 def in_place(x):
     y = x.clone()
     z = y
@@ -85,7 +90,7 @@ FUNCTIONS = {
     "batch_norm": nn.BatchNorm1d(WIDTH, momentum=0.3),
     "batch_norm_3d": nn.Sequential(nn.Unflatten(1, (3, 4)), nn.BatchNorm1d(3)),
     "batch_norm_untracked": nn.BatchNorm1d(WIDTH, affine=False, track_running_stats=False),
-    "frozen_batch_norm": nn.BatchNorm1d(WIDTH).eval(),
+    "frozen_batch_norm": FrozenNorm(WIDTH),
     "pyg_layer_norm": pyg.LayerNorm(WIDTH),
     "graph_norm": pyg.GraphNorm(WIDTH),
     "gated": pyg.GatedGraphConv(WIDTH, 2, aggr="mean"),
@@ -132,8 +137,6 @@ READY = [getattr(nn, name)() for name in ACTIVATIONS.split() if name != "PReLU"]
 def test_an_operation_trains_as_in_torch(twins, name):
     lr = 0.002 if name == "le" else 0.05
     run, loop = twins("messy", Around(FUNCTIONS[name]), stratum.SGD(lr=lr), epochs=3, eval_every=3)
-    if name == "frozen_batch_norm":
-        loop.module.function.eval()
     assert_same_training(run, loop)
     val_loss = loop.loss(loop.logits(loop.module.eval()), loop.data["val_mask"])
     assert run.history[-1].val_loss == pytest.approx(val_loss.item(), rel=1e-5)
@@ -165,6 +168,22 @@ def remembers(x, m):
     if getattr(m, "kept", None) is None:
         m.kept = x.detach()
     return x + m.kept
+
+
+def centres(x, features, m):
+    if m.training:
+        m.centre = features.mean()
+    return x - getattr(m, "centre", 0)
+
+
+class OwnAverage(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("average", torch.zeros(WIDTH))
+
+    def forward(self, x):
+        self.average = 0.9 * self.average + 0.1 * x.mean(0).detach()
+        return x
 
 
 TABLE, STRAY = torch.randn(400, WIDTH), nn.Linear(WIDTH, WIDTH)
@@ -205,6 +224,8 @@ AT_A_LINE = {
 AS_A_WHOLE = {
     "writing to a view": overwrites,
     "`calls` changes": counts,
+    "depends on earlier calls": centres,
+    "`function.average` changes": OwnAverage(),
     "`random` or numpy": lambda x: x if random.random() < 1 else -x,
     "number of vertices": lambda x: x + x.sum(0) / len(x),
     "vertices or edges": lambda x, e: x / e[:, e[0] != e[1]].size(1),
@@ -252,6 +273,11 @@ def test_mistakes_are_told_in_pythons_terms(imported, tmp_path):
     for message, model in mistakes.items():
         with pytest.raises(stratum.BadInputError, match=message):
             plan(imported, tmp_path, model)
+
+
+def test_a_part_that_was_set_to_evaluate_trains_with_a_warning(imported, tmp_path):
+    with pytest.warns(stratum.StratumWarning, match="`function` is set to evaluate"):
+        plan(imported, tmp_path, sized(nn.BatchNorm1d(WIDTH).eval()))
 
 
 def test_numpys_scalars_are_numbers_like_any_other(imported, tmp_path):

@@ -228,9 +228,11 @@ class Messages:
     def multiply(self, a: Content, b: Content) -> Content:
         few, many = sorted((self._terms(a), self._terms(b)), key=len)
         # Multiplied out, `(x_i - x_j) ** 2` would lose its digits in a difference of large sums.
-        if len(few) > 1:
+        if len(few) > 1 and all(
+            any(self.ops.by_vertex(x) for term in it for x in term.ends) for it in (few, many)
+        ):
             raise Unsupported(NEEDS_BOTH_ENDS)
-        return Sum(tuple(self._product(few[0], term) for term in many))
+        return Sum(tuple(self._product(one, other) for one in few for other in many))
 
     def _product(self, a: Term, b: Term) -> Term:
         if not (a.is_plain or b.is_plain):

@@ -9,6 +9,7 @@ from typing import Any
 import torch
 from torch.nn import Module
 
+from stratum._command import warn
 from stratum.errors import BadInputError
 from stratum.models import TracedModel
 from stratum.tracing.layers import Line, needed
@@ -32,7 +33,7 @@ def trace(
             for name, tensor in module.named_parameters()
             if tensor.requires_grad and (optimized is None or id(tensor) in optimized)
         }
-        training, evaluation = (_steady(module, graph, learned, mode) for mode in (True, False))
+        training, evaluation = _steady(module, graph, learned)
         if not training.output.learned:
             raise Unsupported("its output depends on no parameter that is being learned")
         if any(it.kind in ("dropout", "draw") for it in needed([evaluation.output])):
@@ -53,7 +54,7 @@ def signature(module: Module, graph: GraphShape) -> str:
     """Equal for modules that evaluate alike, given the same weights."""
     with _explained(module):
         materialize(module, graph)
-        (call,) = record(module, graph, set(), training=False, calls=1)
+        (call,) = record(module, graph, set(), False)
     return str(call.outline()[0].hex())
 
 
@@ -81,6 +82,14 @@ def trained_copy(module: Module, state: dict[str, torch.Tensor], steps: int) -> 
 
 def _check(module: Module) -> None:
     """Refuses what changes a gradient or a step without being seen by a trace."""
+    resting = [
+        name for name, part in module.named_modules() if module.training and not part.training
+    ]
+    if resting and type(module).train is Module.train:
+        warn(
+            f"the module `{resting[0]}` is set to evaluate, and will train like the rest, as after "
+            "`model.train()`; to keep it evaluating, override the model's `train`"
+        )
     for name, part in module.named_modules():
         if part._backward_hooks or part._backward_pre_hooks:
             raise Unsupported(f"the module `{name}` has a backward hook. Remove it")
@@ -93,18 +102,19 @@ def _check(module: Module) -> None:
             raise Unsupported(f"the parameter `{name}` has a hook on its gradient. Remove it")
 
 
-def _steady(module: Module, graph: GraphShape, learned: set[str], training: bool) -> Call:
-    """One call, once others have shown that it stands for all."""
-    first, *later = record(module, graph, learned, training, calls=1 + training)
-    if any(call.outline() != first.outline() for call in later):
-        raise Unsupported("two calls compute different things, and a trace is made once")
-    (other,) = record(module, graph.larger(), learned, training, calls=1)
-    if other.outline() != first.outline():
+def _steady(module: Module, graph: GraphShape, learned: set[str]) -> tuple[Call, Call]:
+    """A call that trains and one that evaluates, once others have shown that they stand for all."""
+    training, again, afterwards = record(module, graph, learned, True, True, False)
+    (evaluation,) = record(module, graph, learned, False)
+    if (again.outline(), afterwards.outline()) != (training.outline(), evaluation.outline()):
+        raise Unsupported("what it computes depends on earlier calls. Keep no state but parameters")
+    larger = record(module, graph.larger(), learned, True, False)
+    if [it.outline() for it in larger] != [training.outline(), evaluation.outline()]:
         raise Unsupported(
             "it computes with the number of vertices or edges, as in `x.sum(0) / x.size(0)`, so "
             "it would be wrong on any other graph. Use `mean(0)`, or write the number out"
         )
-    return first
+    return training, evaluation
 
 
 def _written(

@@ -157,37 +157,40 @@ def call_with(module: Module, inputs: dict[str, Any]) -> Any:
     return module(*arguments, **named)
 
 
-def record(
-    module: Module, graph: GraphShape, learned: set[str], training: bool, calls: int
-) -> list[Call]:
-    """Calls the module some times in a row, in one mode."""
+def record(module: Module, graph: GraphShape, learned: set[str], *modes: bool) -> list[Call]:
+    """Calls the module once for each of `modes`, which say whether it is training."""
     state = state_of(module)
     ops = Operations({name: tuple(it.shape) for name, it in state.items()}, learned)
     recorder = Recorder(Tensors(ops, graph.vertices, graph.edges))
     for name, tensor in state.items():
         traced = Traced(tuple(tensor.shape), torch.float32, None, ops.parameter(name))
         recorder.twins[id(tensor)] = recorder.given(traced)
-    results, settings = [], []
+    results = []
+    settings: dict[bool, dict[str, Any]] = {}
     with _lent(module, recorder), without_randomness(), _plain_pyg():
-        # A part that was set to evaluate in a model that trains, such as a frozen norm, stays so.
-        if not (training and module.training):
+        state = state_of(module)
+        for ops.call, training in enumerate(modes):
             module.train(training)
-        for ops.call in range(calls):
             ops.draws, recorder.statistics = 0, []
-            inputs = {
-                name: recorder.given(it) for name, it in _inputs(recorder.tensors, graph).items()
-            }
+            inputs = _inputs(recorder.tensors, graph)
             with recorder.recording():
-                output = call_with(module, inputs)
-            results.append(
-                Call(_output(recorder, output, graph), recorder.statistics, output.dim() == 1)
-            )
-            settings.append(_settings(module))
-    for name in settings[0]:
-        if settings[0][name] != settings[-1].get(name):
-            raise Unsupported(
-                f"`{name}` changes from call to call, and a trace is made once. Keep it fixed"
-            )
+                output = call_with(
+                    module, {name: recorder.given(it) for name, it in inputs.items()}
+                )
+            value = _output(recorder, output, graph)
+            results.append(Call(value, recorder.statistics, output.dim() == 1))
+            now = _settings(module)
+            changed = [
+                name
+                for name, it in settings.setdefault(training, now).items()
+                if now.get(name) != it
+            ]
+            changed += [name for name, it in state_of(module).items() if state.get(name) is not it]
+            if changed:
+                raise Unsupported(
+                    f"`{changed[0]}` changes from call to call, and a trace is made once. Keep it "
+                    "fixed; only BatchNorm's statistics are followed"
+                )
     return results
 
 
@@ -220,12 +223,14 @@ def _output(recorder: Recorder, output: Any, graph: GraphShape) -> Value:
 
 
 def _settings(module: Module) -> dict[str, Any]:
-    """Every number that the module keeps outside its weights."""
+    """Every number, and every generator of them, that the module keeps outside its weights."""
     settings = {}
     for prefix, part in module.named_modules():
         for name, value in (vars(part) | part._buffers).items():
             if type(value) is torch.Tensor and value.numel() == 1 and name != "num_batches_tracked":
                 value = value.item()
+            if isinstance(value, random.Random | np.random.Generator | np.random.RandomState):
+                value = hash(pickle.dumps(value))
             if isinstance(value, int | float):
                 settings[f"{prefix}.{name}".lstrip(".")] = repr(value)
     return settings

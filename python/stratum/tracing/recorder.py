@@ -77,6 +77,13 @@ class StandIn(torch.Tensor):
 
     tolist = numpy = item = __array__ = __bool__ = __int__ = __float__ = _refuse_reading
 
+    def contiguous(self, *_: Any, **__: Any) -> Any:
+        """torch may or may not copy here. A view refuses whatever could tell the difference."""
+        return self.view(self.shape)
+
+    def requires_grad_(self, requires_grad: bool = True) -> NoReturn:
+        raise Unsupported("it changes `requires_grad` as it runs. Set that once, beforehand")
+
     def register_hook(self, hook: Any) -> NoReturn:
         raise Unsupported("it hooks into a gradient. Use `detach` to stop or scale one")
 
@@ -171,16 +178,20 @@ class Recorder(TorchDispatchMode):
 
     def track(self, buffer: Any, mean: StandIn, momentum: float, samples: int | None) -> None:
         """Notes that a running statistic follows a mean over all vertices."""
-        values = []
-        for tensor, kind in ((buffer, "parameter"), (mean, "mean")):
-            columns = self.tensors.lift(self.read(tensor)).columns.ravel()
-            values.append(self.tensors.ops.owner(columns[0]))
-            if values[-1].kind != kind or list(values[-1].columns) != list(columns):
-                raise Unsupported(
-                    "it keeps running statistics of something other than vertices' rows. Use "
-                    "`track_running_stats=False`, or LayerNorm"
-                )
-        self.statistics.append(Statistic(values[0].argument, values[1], momentum, samples))
+        ops = self.tensors.ops
+        target = ops.side_by_side(self.tensors.lift(self.read(buffer)).columns.ravel())
+        columns = self.read(mean).columns.ravel()
+        taken, *others = ops.owners(columns)
+        if target.kind != "parameter" or taken.kind != "mean" or others:
+            raise Unsupported(
+                "it keeps running statistics of something other than vertices' rows. Use "
+                "`track_running_stats=False`, or LayerNorm"
+            )
+        # The buffer follows a mean that has its own columns, in their order.
+        rows = ops.side_by_side(taken.inputs[0].columns[columns - taken.first_column])
+        self.statistics.append(
+            Statistic(target.argument, ops.record("mean", None, [rows]), momentum, samples)
+        )
 
     def _twin(self, argument: Any) -> Any:
         if isinstance(argument, StandIn) or not isinstance(argument, torch.Tensor):
@@ -196,7 +207,7 @@ class Recorder(TorchDispatchMode):
 
     def _makes_rows(self, name: str, args: Any) -> bool:
         if name == "arange":
-            return self.tensors.is_long(args[:2][-1])
+            return bool(args[:2][-1] == self.tensors.vertices)
         sizes = (
             args[0]
             if name in _FACTORIES
@@ -254,10 +265,10 @@ class Recorder(TorchDispatchMode):
             result = self.tensors.detach(result)
         return StandIn(self, result, memory)
 
-    def _replace(self, constant: torch.Tensor) -> StandIn:
+    def _replace(self, constant: Any) -> StandIn:
         """From now on a stand-in takes the place of a constant, as after `total += x`."""
         (storage,) = _by_storage(constant)
-        if self.scratch.get(storage) is not constant or not constant.is_floating_point():
+        if not constant.is_floating_point() or id(self.scratch.get(storage)) != id(constant):
             raise Unsupported("it changes a constant in place. Write `a = a + b` for `a += b`")
         twin = self.twins[id(constant)] = StandIn(self, self.tensors.lift(constant), Memory())
         self.replaced.add(storage)

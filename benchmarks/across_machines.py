@@ -10,21 +10,20 @@ the stand-in job and prints the results, a line of JSON each, and only it needs 
 others train. CREDENTIALS holds, under each rival's name, the `credentials` of any run of its build.
 
 Each rival first trains `--warm-up` epochs, since trained weights send other bytes than new ones.
-Before each turn the hosts measure bare TCP. Runs stay in FOLDER, for a second call to resume.
+Bare TCP is measured before and after each turn. Runs stay in FOLDER, for another call to resume.
 """
 
 import argparse
 import json
 import shutil
+import socket
 import statistics
 import subprocess
-import sys
-import time
 from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
 
-from bare_link import bare_rate
+from bare_link import bare_rate, call
 from main_job import add_job_options, job_for
 from real_machines import link_bytes
 from runs import recorded, saved_epochs, seconds_by_work, setting, write_job
@@ -82,6 +81,19 @@ def serve(rival: Rival, options: argparse.Namespace, port: int) -> None:
     subprocess.run([*command, "--dir", options.folder / rival.name], check=True)
 
 
+def measure_links(options: argparse.Namespace) -> int:
+    """What bare TCP carries just now. The second host tells the first, which takes no part."""
+    port, (submitter, *others) = options.port - 1, options.hosts
+    if options.position == 0:
+        with socket.create_server(("", port - 1)) as server, server.accept()[0] as link:
+            return int(link.makefile().read())
+    rate = round(bare_rate(options.position - 1, port, others, 1500))
+    if options.position == 1:
+        with call(submitter, port - 1) as link:
+            link.sendall(str(rate).encode())
+    return rate
+
+
 def alone(rival: Rival, options: argparse.Namespace) -> dict:
     """The big machine gets all of its memory, as the two nodes that saving takes."""
     available_kb = int(Path("/proc/meminfo").read_text().split("MemAvailable:")[1].split()[0])
@@ -101,7 +113,9 @@ def main() -> None:
     parser.add_argument("--warm-up", type=int, default=30, metavar="EPOCHS")
     parser.add_argument("--turns", type=int, default=3)
     parser.add_argument("--yardstick", nargs="*", metavar="RIVAL", help="default: all rivals")
-    parser.add_argument("--port", type=int, default=9000, help="the first of one for each rival")
+    parser.add_argument(
+        "--port", type=int, default=9000, help="this, two below, one more for each rival"
+    )
     add_job_options(parser)
     parser.set_defaults(epochs=3)
     options = parser.parse_args()
@@ -109,13 +123,14 @@ def main() -> None:
 
     for epochs in filter(None, [options.warm_up] + [options.epochs] * options.turns):
         for port, rival in enumerate(options.rival, options.port):
-            if options.position == 0:
-                print(json.dumps(submit(rival, options, port, epochs)), flush=True)
+            before = measure_links(options)
+            if options.position > 0:
+                serve(rival, options, port)
+                measure_links(options)
                 continue
-            rate = bare_rate(options.position - 1, options.port - 1, options.hosts[1:], 1500)
-            print(json.dumps({"time": round(time.time()), "bare_bytes_a_second": round(rate)}))
-            sys.stdout.flush()
-            serve(rival, options, port)
+            result = submit(rival, options, port, epochs)
+            result["bare_bytes_a_second"] = [before, measure_links(options)]
+            print(json.dumps(result), flush=True)
     for rival in options.rival if options.position == 0 else []:
         if options.yardstick is None or rival.name in options.yardstick:
             print(json.dumps(alone(rival, options)), flush=True)

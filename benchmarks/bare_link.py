@@ -2,8 +2,9 @@
 
     python3 benchmarks/bare_link.py POSITION PORT HOST HOST... [--megabytes 1000]
 
-Run it on all the hosts together, each with its own position in the list. It prints the rate at
-which this host received, which is what an exchange could reach at best.
+Run it on all the hosts together, each with its own position in the list. It prints what each
+received, over the time until the last was done. An exchange too waits for its slowest host, so
+that is what it could reach at best.
 """
 
 import argparse
@@ -27,9 +28,9 @@ def call(host: str, port: int) -> socket.socket:
 
 
 def send(link: socket.socket, chunks: int) -> None:
-    with link:
-        for _ in range(chunks):
-            link.sendall(CHUNK)
+    for _ in range(chunks):
+        link.sendall(CHUNK)
+    link.shutdown(socket.SHUT_WR)
 
 
 def receive(link: socket.socket) -> int:
@@ -38,7 +39,7 @@ def receive(link: socket.socket) -> int:
 
 
 def bare_rate(position: int, port: int, hosts: list[str], megabytes: int) -> float:
-    """The bytes a second that this host receives, while each sends `megabytes` in all."""
+    """The bytes a second that a host receives, while each sends `megabytes` in all."""
     others = [host for at, host in enumerate(hosts) if at != position]
     chunks = megabytes * 10**6 // len(others) // len(CHUNK)
     with socket.create_server(("", port), backlog=len(others)) as server:
@@ -50,6 +51,11 @@ def bare_rate(position: int, port: int, hosts: list[str], megabytes: int) -> flo
         for link in outgoing:
             threads.submit(send, link, chunks)
         received = sum(threads.map(receive, incoming))
+    for link in incoming:
+        link.close()
+    for link in outgoing:
+        with link:
+            link.recv(1)
     return received / (time.monotonic() - began)
 
 

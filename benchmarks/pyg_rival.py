@@ -46,23 +46,30 @@ def adjacencies(kind: str, edges: torch.Tensor, vertices: int) -> list[torch.Ten
     ]
 
 
-def main(graph: Path, kind: str, layers: int, width: int, dropout: float, epochs: int) -> None:
-    names = ("edge_index", "x", "y", "train_mask")
+def use_adjacencies(convs, matrices: list[torch.Tensor]) -> None:
+    """Has PyG's layers aggregate with these, whatever `edge_index` they are given."""
+    for conv in convs:
+        conv.normalize = False
+        conv.propagate = lambda _, x, **__: Propagate.apply(
+            x[0] if isinstance(x, tuple) else x, *matrices
+        )
+
+
+def read_graph(graph: Path, names: tuple[str, ...]) -> list[torch.Tensor]:
     arrays = {n: np.load(graph / f"{n}.npy") for n in names} if graph.is_dir() else np.load(graph)
-    edges, x, y, mask = (torch.from_numpy(arrays[name]) for name in names)
+    return [torch.from_numpy(arrays[name]) for name in names]
+
+
+def main(graph: Path, kind: str, layers: int, width: int, dropout: float, epochs: int) -> None:
+    edges, x, y, mask = read_graph(graph, ("edge_index", "x", "y", "train_mask"))
     matrices, y = adjacencies(kind, edges.long(), len(x)), y.long()
 
     encoder, head = torch.nn.Linear(x.shape[1], width), torch.nn.Linear(width, int(y.max()) + 1)
     convs = [
-        GCN2Conv(width, 0.1, 0.5, depth + 1, normalize=False)
-        if kind == "gcnii"
-        else SAGEConv(width, width)
+        GCN2Conv(width, 0.1, 0.5, depth + 1) if kind == "gcnii" else SAGEConv(width, width)
         for depth in range(layers)
     ]
-    for conv in convs:
-        conv.propagate = lambda _, x, **__: Propagate.apply(
-            x if kind == "gcnii" else x[0], *matrices
-        )
+    use_adjacencies(convs, matrices)
     optimizer = torch.optim.Adam(torch.nn.ModuleList([encoder, *convs, head]).parameters(), 0.01)
 
     def drop(rows):

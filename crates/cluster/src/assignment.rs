@@ -185,6 +185,7 @@ impl Assignment {
             others,
             reported: None,
             replace_after: subject.job.cluster.replace_after_seconds.map(Duration::from_secs),
+            planned_epoch_seconds: 0.0,
             site_etcd: subject.job.cluster.etcd.is_some(),
         };
         Self { spec, subject, plan, resources, task: None, etcd: None }

@@ -111,6 +111,10 @@ impl Monitor {
     pub fn hear(&mut self, now: Time, machine: &Machine, mut heartbeat: Heartbeat) {
         self.commit_log.extend(&heartbeat.records);
         if heartbeat.assignment != self.spec.id {
+            // A machine that never takes the assignment up is as good as unreachable.
+            if now >= self.born + FIRST_ELECTION && self.detector.last_heartbeat(machine).is_some() {
+                return;
+            }
             (heartbeat.run, heartbeat.failures, heartbeat.silences) = Default::default();
         }
         if let Some(run) = &heartbeat.run {

@@ -100,6 +100,9 @@ pub struct RunSpec {
     pub reported: Option<Epoch>,
     /// The job's `replace_after_seconds`, if it sets that.
     pub replace_after: Option<Duration>,
+    /// How long the planner expects an epoch to take. It stands in until one has been saved.
+    #[serde(default)]
+    pub planned_epoch_seconds: f64,
     /// Whether etcd is the site's own, and not run by the agents.
     #[serde(default)]
     pub site_etcd: bool,
@@ -123,7 +126,8 @@ impl RunSpec {
     /// then, it loses at most twice what it would have with hindsight.
     pub fn patience(&self, commit_log: &CommitLog) -> Duration {
         let at_stake = |latest: &Record| latest.facts.seconds * (latest.skipped + 1) as f64;
-        let epoch = commit_log.latest().and_then(|latest| Duration::try_from_secs_f64(at_stake(latest)).ok());
+        let trained = commit_log.latest().filter(|latest| latest.epoch > 0);
+        let epoch = Duration::try_from_secs_f64(trained.map_or(self.planned_epoch_seconds, at_stake));
         self.replace_after.unwrap_or(REPLACE_AFTER.max(epoch.unwrap_or_default()))
     }
 

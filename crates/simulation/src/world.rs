@@ -107,6 +107,7 @@ impl World {
             others: names[setup.machines..].to_vec(),
             reported: None,
             replace_after: None,
+            planned_epoch_seconds: setup.epoch.as_secs_f64(),
             site_etcd: false,
         };
         let disk = || SimulatedDisk::new(setup.bug == Some(Bug::SkippedSync));

@@ -165,3 +165,49 @@ fn a_replica_that_differs_is_named_and_its_epoch_redone() -> Outcome {
     assert!(told[0].starts_with("stalled: the weights of node 0 on m0 differ"), "{told:?}");
     Ok(())
 }
+
+#[test]
+fn the_first_epoch_is_waited_for_as_long_as_any_other() -> Outcome {
+    let mut world = World::new(Setup { spares: 1, epoch: seconds(120.0), ..Setup::default() });
+    world.run(seconds(10.0))?;
+    world.suffer(Unplug(1), seconds(100.0))?;
+    world.run_to_epoch(1)?;
+    assert_eq!(world.starts(), 1);
+    Ok(())
+}
+
+#[test]
+fn a_machine_is_not_waited_for_long_once_the_work_is_lost() -> Outcome {
+    let mut world = training(Setup { spares: 1, epoch: seconds(120.0), ..Setup::default() })?;
+    world.strike(PowerLoss(1));
+    world.suffer(KillNode(2), seconds(30.0))?;
+    assert_eq!(world.starts(), 2);
+    Ok(())
+}
+
+/// It is the last to be heard again, and its silence is as long as the outage.
+#[test]
+fn a_machine_that_is_slow_to_return_from_an_outage_of_etcd_is_not_replaced() -> Outcome {
+    let mut world = with_a_spare()?;
+    told_of(&mut world, &[(EtcdDown, 40.0), (Freeze(2), 2.0)])?;
+    assert_eq!(world.starts(), 1);
+    Ok(())
+}
+
+/// The machine that has just lost its slot holds the last epoch, and will never sync its record.
+#[test]
+fn a_holder_whose_disk_hangs_is_not_counted_on() -> Outcome {
+    for host in 0..3 {
+        let mut world = with_a_spare()?;
+        world.strike(HungDisk(host));
+        world.run_to_epoch(world.saved() + 30)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_late_coordinator_learns_how_far_the_nodes_were_released() -> Outcome {
+    let mut world = training(Setup::default())?;
+    world.run_to_epoch(20)?;
+    told_of(&mut world, &[(KillCoordinator, 2.0), (KillCoordinator, 0.0)]).map(drop)
+}

@@ -88,6 +88,7 @@ fn spec() -> RunSpec {
         others: Vec::new(),
         reported: None,
         replace_after: None,
+        planned_epoch_seconds: 0.0,
         site_etcd: false,
     }
 }

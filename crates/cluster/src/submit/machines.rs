@@ -30,7 +30,9 @@ pub fn plan(
 ) -> Result<(Assignment, Prediction)> {
     check_machines(job, resources.machines.len())?;
     let planned = stratum_planner::plan(job, &subject.model, dataset, &resources)?;
-    Ok((Assignment::new(subject.clone(), planned.plan, resources, goal), planned.prediction))
+    let mut assignment = Assignment::new(subject.clone(), planned.plan, resources, goal);
+    assignment.spec.planned_epoch_seconds = planned.prediction.epoch_seconds;
+    Ok((assignment, planned.prediction))
 }
 
 /// Refuses a job that could not save an epoch on as many machines as it promises.

@@ -3,7 +3,7 @@
 //! A stall alone ends nothing. A generation ends when state is known to be lost, or when a stall has outlasted
 //! `replace_after_seconds` and ending it can help. Each start and each end is one compare-and-swap in etcd.
 
-use stratum_base::timeouts::{FIRST_ELECTION, HEARTBEAT, LATE, SILENCE};
+use stratum_base::timeouts::{FIRST_ELECTION, HEARTBEAT, LATE, REPLACE_AFTER, SILENCE};
 
 use super::{Coordinator, Generation, Request, Start};
 use crate::{
@@ -127,8 +127,10 @@ impl Coordinator {
 
     /// Gives a spare the slot of a machine that has held the run up for too long, or whose nodes keep failing.
     fn replace_overdue(&mut self) -> Option<Request> {
-        let patience = SILENCE + self.spec.patience(&self.commit_log);
         let is_running = matches!(self.run.phase, Phase::Running { .. });
+        // Between two starts there is no work in hand that a longer wait could save.
+        let least = self.spec.replace_after.unwrap_or(REPLACE_AFTER);
+        let patience = SILENCE + if is_running { self.spec.patience(&self.commit_log) } else { least };
         if self.run.phase == Phase::Finishing || self.spec.goal == Goal::Rest {
             return None;
         }

@@ -15,7 +15,7 @@ use stratum_wire::{Credentials, Listener};
 
 use crate::etcd::{Etcd, Leader, Target, carry_out};
 use crate::net::{Caller, Contact, Message, Received, Sender, Server};
-use crate::process::{Clock, Pulse, background, exit_on_panic, gather};
+use crate::process::{Clock, Keepalive, background, exit_on_panic, gather};
 
 /// The first line of a coordinator's stdin. Every later line is a [`Target`], which says where etcd is now.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,8 +50,8 @@ pub fn run() -> Result<()> {
         lines.chain([Input::Dismissed]).for_each(|line| drop(from_stdin.send(line)));
     });
     let caller = Caller { name: leader.machine.clone(), contact: Contact::new(leader.coordinator.address) };
-    let (mut sender, mut clock, mut pulse) =
-        (Sender::new(credentials, &caller), Clock::new(), Pulse::default());
+    let (mut sender, mut clock, mut keepalive) =
+        (Sender::new(credentials, &caller), Clock::new(), Keepalive::default());
     let mut coordinator = Coordinator::new(clock.now(), caller.name, caller.contact.started, spec);
     let (transactions, mut agents) = (transact(leader, input), BTreeMap::new());
     loop {
@@ -63,7 +63,7 @@ pub fn run() -> Result<()> {
             sender.publish(now, agents[machine], Message::Directive(directive));
         }
         sender.sweep(now);
-        pulse.beat(now, stratum_base::timeouts::SILENCE)?;
+        keepalive.beat(now, stratum_base::timeouts::SILENCE)?;
         for input in gather(&inputs) {
             match input {
                 Input::Message((from, message)) => {

@@ -233,9 +233,9 @@ fn await_exit(pid: Pid, last_words: &str) -> Exit {
 
 /// Tells the parent that this process's main loop still turns.
 #[derive(Debug, Default)]
-pub struct Pulse(Time);
+pub struct Keepalive(Time);
 
-impl Pulse {
+impl Keepalive {
     /// Writes a line to stdout if one is due: the seconds for which the parent should wait for the next.
     pub fn beat(&mut self, now: Time, patience: Duration) -> io::Result<()> {
         if now >= self.0 {

@@ -44,6 +44,16 @@ pub struct Told {
     pub stalled: bool,
 }
 
+/// The last that was told of the present stall.
+#[derive(Debug)]
+struct Report {
+    stall: Stall,
+    /// All that it said of what the user can do.
+    advice: String,
+    /// The latest epoch that was saved by then.
+    saved: Epoch,
+}
+
 /// Follows one assignment.
 #[derive(Debug)]
 pub struct Monitor {
@@ -66,8 +76,7 @@ pub struct Monitor {
     running: Option<GenerationId>,
     restarting_since: Option<Time>,
     told: Told,
-    /// The last that was told of the present stall, the advice in it, and the epoch that was saved by then.
-    stall: Option<(Stall, String, Epoch)>,
+    last_report: Option<Report>,
     has_rolled_back: bool,
     ended: bool,
 }
@@ -75,7 +84,7 @@ pub struct Monitor {
 impl Monitor {
     /// Follows `spec`, for a user who has been `told` so much, with the records that an earlier monitor had.
     pub fn new(now: Time, spec: RunSpec, told: Told, commit_log: CommitLog) -> Self {
-        let (gaps, failures, repairs, run, running, restarting_since, stall) = Default::default();
+        let (gaps, failures, repairs, run, running, restarting_since, last_report) = Default::default();
         Self {
             placement: spec.machines.clone(),
             spec,
@@ -91,7 +100,7 @@ impl Monitor {
             running,
             restarting_since,
             told,
-            stall,
+            last_report,
             has_rolled_back: false,
             ended: false,
         }
@@ -234,15 +243,15 @@ impl Monitor {
         let lasting = self.lasting_causes().into_iter().chain(obstacle.clone());
         let way_out = self.advice(now);
         let advice = way_out.clone() + obstacle.as_ref().map_or("", |obstacle| &obstacle.reason);
-        let is_due = match (&self.stall, Stall::merge(lasting.collect())) {
+        let is_due = match (&self.last_report, Stall::merge(lasting.collect())) {
             _ if !self.failures.is_empty() => true,
             (None, lasting) => {
                 lasting.is_some()
                     || self.detector.is_stalled()
                     || self.restarting_since.is_some_and(|since| now >= since + SILENCE)
             }
-            (Some((told, advised, _)), Some(lasting)) => {
-                lasting.adds_to(told) || (!advice.is_empty() && advice != *advised)
+            (Some(last), Some(lasting)) => {
+                lasting.adds_to(&last.stall) || (!advice.is_empty() && advice != last.advice)
             }
             (Some(_), None) => false,
         };
@@ -265,10 +274,10 @@ impl Monitor {
             stall = stall.adding(&way_out);
         }
         // A node that keeps failing in the same way is told of once.
-        if self.stall.as_ref().is_none_or(|(told, ..)| *told != stall) {
+        if self.last_report.as_ref().is_none_or(|last| last.stall != stall) {
             events.push(Event::Stalled(stall.clone()));
         }
-        (self.told.stalled, self.stall) = (true, Some((stall, advice, self.saved)));
+        (self.told.stalled, self.last_report) = (true, Some(Report { stall, advice, saved: self.saved }));
     }
 
     /// What has been silent for long enough to stall the run by itself.
@@ -276,12 +285,13 @@ impl Monitor {
         self.causes(SILENCE)
     }
 
+    /// What has been silent for `at_least`, and etcd if most of its members are known to be dead.
     fn causes(&self, at_least: Duration) -> Vec<Stall> {
         let mut causes = self.detector.diagnose(&self.spec, &self.placement, at_least);
         let members = || self.detector.present().filter_map(|(machine, it)| Some((machine, it.etcd_member?)));
         let dead: Vec<_> =
             members().filter(|(_, is_running)| !is_running).map(|(machine, _)| machine).collect();
-        if 2 * dead.len() > members().count() && dead.len() >= members().count().min(2) {
+        if 2 * dead.len() > members().count() {
             causes.retain(|stall| stall.cause != Cause::Etcd);
             let reason = format!("etcd has lost its members on {}", listed(&dead));
             causes.push(Stall::new(Cause::Etcd, reason).blaming(dead));
@@ -346,7 +356,7 @@ impl Monitor {
                     && matches!(it.nodes, NodesState::Running | NodesState::Done)
             })
         };
-        let has_saved = self.stall.as_ref().is_some_and(|&(_, _, saved)| self.saved > saved);
+        let has_saved = self.last_report.as_ref().is_some_and(|last| self.saved > last.saved);
         let tolerated = if has_saved || !self.told.stalled { SILENCE } else { LATE };
         self.placement.iter().all(is_running)
             && self.detector.longest_silence(&self.placement) < tolerated
@@ -369,7 +379,8 @@ impl Monitor {
             events.push(Event::Resumed(epoch));
             self.detector.forget_silences();
         }
-        (self.told.anything, self.told.stalled, self.running, self.stall) = (true, false, generation, None);
+        (self.told.anything, self.told.stalled, self.running, self.last_report) =
+            (true, false, generation, None);
     }
 
     /// The machines that have forgotten or lost the next records. Someone must [`recall`](Self::recall) those.

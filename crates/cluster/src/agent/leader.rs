@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use stratum_base::timeouts::{HEARTBEAT, SILENCE};
 use stratum_protocol::{AssignmentId, Time};
 
-use super::home::Home;
+use super::context::AgentContext;
 use super::{CAP_BYTES, Input};
 use crate::coordinator::Briefing;
 use crate::etcd::{Leader, Target};
@@ -48,10 +48,11 @@ impl CoordinatorProcess {
     }
 
     /// Starts or ends the process, as the election wants. One that is frozen holds nothing worth waiting for.
-    pub fn keep(&mut self, now: Time, home: &Home, leader: Option<&Leader>) -> Result<()> {
-        let leader =
-            leader.filter(|it| (&it.machine, it.coordinator.started) == (&home.name, home.contact.started));
-        let (Some(leader), Some(assignment), Some(etcd)) = (leader, home.assignment(), home.etcd.target())
+    pub fn keep(&mut self, now: Time, context: &AgentContext, leader: Option<&Leader>) -> Result<()> {
+        let leader = leader
+            .filter(|it| (&it.machine, it.coordinator.started) == (&context.name, context.contact.started));
+        let (Some(leader), Some(assignment), Some(etcd)) =
+            (leader, context.assignment(), context.etcd.target())
         else {
             self.running = None;
             return Ok(());
@@ -71,7 +72,7 @@ impl CoordinatorProcess {
                 let on_output = move |output| drop(inputs.send(Input::Coordinator(serial, output)));
                 let process = Process::spawn(command, Some(CAP_BYTES), on_output)
                     .context("cannot start the coordinator")?;
-                let (spec, credentials) = (assignment.spec.clone(), home.credentials.dir().into());
+                let (spec, credentials) = (assignment.spec.clone(), context.credentials.dir().into());
                 process.tell(&Briefing { spec, leader: leader.clone(), credentials, bind: self.port.bind });
                 process.tell(&etcd);
                 self.running = Some(Running { process, assignment: assignment.spec.id, etcd, heard: now });

@@ -2,7 +2,8 @@
 //!
 //! The loop never waits for a disk, the network or a child. If it did, a slow machine would pass for a dead one.
 
-mod home;
+mod context;
+mod discovery;
 mod leader;
 mod nodes;
 mod outbox;
@@ -18,18 +19,19 @@ use anyhow::Result;
 use stratum_base::lock;
 use stratum_base::timeouts::{HEARTBEAT, IDLE_CONNECTION, LATE, SILENCE};
 use stratum_protocol::agent::{DiskEvent, Work};
-use stratum_protocol::{Agent, AssignmentId, Epoch, Time};
+use stratum_protocol::{Agent, Epoch, Time};
 
-pub(crate) use self::home::ASSIGNMENT_FILE;
-use self::home::Home;
+pub(crate) use self::context::ASSIGNMENT_FILE;
+use self::context::AgentContext;
+use self::discovery::{Discovered, Discovery};
 use self::leader::CoordinatorProcess;
 use self::nodes::Nodes;
 pub(crate) use self::serve::answer_from_store;
 pub use self::start::{Options, run};
 use crate::assignment::Assignment;
 use crate::etcd::{Leader, SUBMITTER};
-use crate::net::{Directory, Follow, Message, Part, Query, Received, Sender, Service, Started, Status};
-use crate::process::{Output, Pulse, background};
+use crate::net::{Follow, Message, Part, Received, Sender, Service, Started, Status};
+use crate::process::{Keepalive, Output, background};
 
 /// The cap on an agent's address space, and on a coordinator's. Neither holds more than pieces of a checkpoint.
 const CAP_BYTES: u64 = 2_000_000_000;
@@ -39,8 +41,8 @@ enum Input {
     Message(Received),
     /// etcd has answered.
     Etcd,
-    /// Another process has been asked for its directory, and for its assignment if that is newer.
-    Discovered(Option<(Directory, Option<Arc<Assignment>>)>),
+    /// Another process has been asked the way, perhaps in vain.
+    Discovered(Option<Discovered>),
     Node(nodes::Input),
     Disk(DiskEvent),
     /// From the coordinator with this serial number.
@@ -49,7 +51,7 @@ enum Input {
 
 /// All that the loop owns.
 struct Loop {
-    home: Arc<Home>,
+    context: Arc<AgentContext>,
     inputs: mpsc::Sender<Input>,
     sender: Sender,
     agent: Agent,
@@ -60,10 +62,9 @@ struct Loop {
     renewed: (u64, Option<Time>),
     /// Those who get the machine's status for as long as they keep writing, and when each last did.
     submitters: HashMap<SocketAddr, (Time, Follow)>,
-    /// How many other processes are being asked for their directory, and when the next may be.
-    discovery: (usize, Time),
+    discovery: Discovery,
     rounds_due: Time,
-    pulse: Pulse,
+    keepalive: Keepalive,
     last_complaint: String,
 }
 
@@ -79,21 +80,23 @@ impl Loop {
                 Message::Follow(follow) => {
                     if follow.assignment >= self.agent.assignment() {
                         self.agent.on_reported(follow.reported);
-                        *lock(&self.home.submitter) = Some(from.contact.address);
+                        *lock(&self.context.submitter) = Some(from.contact.address);
                     }
                     self.submitters.insert(from.contact.address, (now, follow));
                 }
-                Message::Status(_) => self.home.update_roster(|roster| roster.meet(&from.name, from.contact)),
+                Message::Status(_) => {
+                    self.context.update_roster(|roster| roster.meet(&from.name, from.contact))
+                }
                 Message::Heartbeat(_) => {}
             },
             Input::Etcd => {}
             Input::Discovered(found) => {
-                self.discovery.0 -= 1;
-                let Some((directory, assignment)) = found else { return };
-                self.home.update_roster(|roster| roster.merge(directory.roster.contacts()));
+                self.discovery.note_answer();
+                let Some(Discovered { directory, assignment }) = found else { return };
+                self.context.update_roster(|roster| roster.merge(directory.roster.contacts()));
                 assignment.into_iter().for_each(|assignment| self.follow(now, assignment));
                 if directory.assignment == self.agent.assignment() {
-                    self.home.etcd.state().hints = directory.etcd;
+                    self.context.etcd.state().hints = directory.etcd;
                 }
             }
             Input::Node(input) => {
@@ -113,16 +116,16 @@ impl Loop {
     fn follow(&mut self, now: Time, assignment: Arc<Assignment>) {
         if assignment.spec.id > self.agent.assignment() {
             self.agent.follow(now, assignment.spec.clone());
-            self.home.etcd.follow(&assignment);
-            *lock(&self.home.assignment) = Some(assignment);
-            self.home.save_assignment();
+            self.context.etcd.follow(&assignment);
+            *lock(&self.context.assignment) = Some(assignment);
+            self.context.save_assignment();
         }
     }
 
     /// Tells the supervisor, and so the user, of trouble that trying again may not cure.
     fn complain(&mut self, complaint: String) {
         if complaint != self.last_complaint {
-            println!("machine {}: {complaint}", self.home.name);
+            println!("machine {}: {complaint}", self.context.name);
             self.last_complaint = complaint;
         }
     }
@@ -132,16 +135,17 @@ impl Loop {
         self.submitters.retain(|_, (heard, _)| now < *heard + IDLE_CONNECTION);
         let newer = self.read_etcd(now);
         self.discover(now, newer);
-        let home = &self.home;
-        let silence_of =
-            |machine: &_| home.address_of(Some(machine)).map(|address| home.fetcher.silence_of(address));
+        let context = &self.context;
+        let silence_of = |machine: &_| {
+            context.address_of(Some(machine)).map(|address| context.fetcher.silence_of(address))
+        };
         self.agent.watch_sources(now, |machine| silence_of(machine).unwrap_or_default());
         for work in self.agent.decide(now) {
             match work {
                 Work::Disk(task) => {
-                    let (home, inputs) = (self.home.clone(), self.inputs.clone());
+                    let (context, inputs) = (self.context.clone(), self.inputs.clone());
                     background("disk", move || {
-                        inputs.send(Input::Disk(task.run(&home.store, &*home))).is_ok()
+                        inputs.send(Input::Disk(task.run(&context.store, &*context))).is_ok()
                     });
                 }
                 work => self.nodes.carry_out(work),
@@ -149,27 +153,27 @@ impl Loop {
         }
         if now >= self.rounds_due {
             self.rounds_due = now + HEARTBEAT;
-            self.home.check_still_there()?;
+            self.context.check_still_there()?;
             self.sender.sweep(now);
         }
-        if let Err(error) = self.coordinator.keep(now, &self.home, self.leader.as_ref()) {
+        if let Err(error) = self.coordinator.keep(now, &self.context, self.leader.as_ref()) {
             self.complain(format!("{error:#}"));
         }
         self.send_heartbeats(now);
-        self.pulse.beat(now, self.agent.patience())?;
+        self.keepalive.beat(now, self.agent.patience())?;
         let dismisses =
             |(_, follow): &(Time, Follow)| follow.done && follow.assignment == self.agent.assignment();
-        Ok(!(self.home.options.exit_when_done && self.submitters.values().any(dismisses)))
+        Ok(!(self.context.options.exit_when_done && self.submitters.values().any(dismisses)))
     }
 
     /// Takes in what etcd has said. Returns the address of someone there who has a newer assignment.
     fn read_etcd(&mut self, now: Time) -> Option<SocketAddr> {
-        let home = self.home.clone();
-        let mut state = home.etcd.state();
+        let context = self.context.clone();
+        let mut state = context.etcd.state();
         (state.has_sound_disk, state.patience) =
             (self.agent.has_sound_disk(now), self.agent.patience() - SILENCE);
         self.leader.clone_from(&state.leader);
-        self.agent.on_etcd_members(state.member_runs, state.is_changing(&home.name));
+        self.agent.on_etcd_members(state.member_runs, state.is_changing(&context.name));
         state.complaints.drain(..).for_each(|complaint| self.complain(complaint));
         if state.renewals == self.renewed.0 {
             return None;
@@ -177,38 +181,23 @@ impl Loop {
         self.renewed = (state.renewals, Some(now));
         self.agent.on_lease_renewed(now);
         let agents = || state.registrations.iter().filter(|(name, _)| name.as_str() != SUBMITTER);
-        home.update_roster(|roster| {
+        context.update_roster(|roster| {
             agents().fold(false, |news, (name, it)| roster.meet(name, it.contact) | news)
         });
         let newer = agents().filter(|(_, it)| it.assignment > self.agent.assignment());
         newer.map(|(_, it)| it.contact.address).next()
     }
 
-    /// Asks whoever has a newer assignment for it. Without etcd, it asks anyone that it knows of for the way there.
-    fn discover(&mut self, now: Time, newer: Option<SocketAddr>) {
-        const MOST_AT_ONCE: usize = 4;
-        let (own, (asking, due)) = (self.agent.assignment(), self.discovery);
-        let is_fresh = |heard: &Time| now < *heard + LATE;
-        let ahead =
-            self.submitters.iter().find(|(_, (heard, follow))| is_fresh(heard) && follow.assignment > own);
-        let newer = ahead.map(|(&submitter, _)| submitter).or(newer);
-        let is_lost = !self.renewed.1.as_ref().is_some_and(is_fresh);
-        let is_due = now >= due || (asking == 0 && newer.is_some() && now + HEARTBEAT * 9 / 10 >= due);
-        if asking >= MOST_AT_ONCE || !is_due || !(is_lost || newer.is_some()) {
-            return;
+    /// Whom to ask the way: anyone who has a newer assignment, or while etcd cannot be reached, anyone at all.
+    fn discover(&mut self, now: Time, ahead_in_etcd: Option<SocketAddr>) {
+        let (own, is_fresh) = (self.agent.assignment(), |heard: &Time| now < *heard + LATE);
+        let mut ahead =
+            self.submitters.iter().filter(|(_, (heard, it))| is_fresh(heard) && it.assignment > own);
+        match ahead.next().map(|(&submitter, _)| submitter).or(ahead_in_etcd) {
+            Some(address) => self.discovery.ask(now, address, own),
+            None if !self.renewed.1.as_ref().is_some_and(is_fresh) => self.discovery.ask_anyone(now, own),
+            None => {}
         }
-        let address = newer.unwrap_or_else(|| {
-            let agents: Vec<_> = lock(&self.home.roster).contacts().values().map(|it| it.address).collect();
-            let entrance =
-                lock(&self.home.submitter).filter(|_| fastrand::bool()).unwrap_or(self.home.join_address);
-            let others = agents.into_iter().filter(|&address| address != self.home.contact.address);
-            fastrand::choice(others.collect::<Vec<_>>()).filter(|_| fastrand::bool()).unwrap_or(entrance)
-        });
-        self.discovery = (asking + 1, now + HEARTBEAT);
-        let (home, inputs) = (self.home.clone(), self.inputs.clone());
-        background("discovery", move || {
-            inputs.send(Input::Discovered(ask_the_way(&home, address, own))).is_ok()
-        });
     }
 
     fn send_heartbeats(&mut self, now: Time) {
@@ -216,36 +205,26 @@ impl Loop {
             let heartbeat = self.agent.heartbeat_for_coordinator(now);
             self.sender.publish(now, leader.coordinator.address, Message::Heartbeat(heartbeat));
         }
-        *lock(&self.home.heartbeat) = self.agent.heartbeat(now, Epoch::MAX);
+        *lock(&self.context.heartbeat) = self.agent.heartbeat(now, Epoch::MAX);
         let mut listeners: Vec<_> =
             self.submitters.iter().map(|(&at, (_, follow))| (at, follow.known)).collect();
-        if listeners.is_empty() && self.home.join_address != self.home.contact.address {
-            listeners.push((self.home.join_address, Epoch::MAX));
+        if listeners.is_empty() && self.context.join_address != self.context.contact.address {
+            listeners.push((self.context.join_address, Epoch::MAX));
         }
         let itself = Started {
             part: Part::Service(Service::Agent),
             pid: std::process::id(),
-            address: self.home.contact.address,
+            address: self.context.contact.address,
         };
         for (address, known) in listeners {
-            let services = [Some(itself.clone()), self.home.etcd.process(), self.coordinator.process()];
+            let services = [Some(itself.clone()), self.context.etcd.process(), self.coordinator.process()];
             let status = Status {
                 heartbeat: self.agent.heartbeat(now, known),
-                etcd: self.home.etcd.addresses(),
+                etcd: self.context.etcd.addresses(),
                 processes: services.into_iter().flatten().chain(self.nodes.processes()).collect(),
                 usage: self.nodes.usage(now),
             };
             self.sender.publish(now, address, Message::Status(status));
         }
     }
-}
-
-fn ask_the_way(
-    home: &Home,
-    address: SocketAddr,
-    own: AssignmentId,
-) -> Option<(Directory, Option<Arc<Assignment>>)> {
-    let directory: Directory = home.client.json(address, &Query::Directory).ok()?;
-    let assignment = (directory.assignment > own).then(|| home.client.json(address, &Query::Assignment).ok());
-    Some((directory, assignment.flatten().flatten()))
 }

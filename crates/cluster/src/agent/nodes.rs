@@ -16,7 +16,7 @@ use stratum_protocol::agent::{NodeEvent, Work};
 use stratum_protocol::store::shard_path;
 use stratum_protocol::{Cause, Epoch, EpochAck, Facts, GenerationId, Goal, Scores, Time};
 
-use super::home::Home;
+use super::context::AgentContext;
 use crate::assignment::Assignment;
 use crate::net::{Part, Started, Usage};
 use crate::process::{Output, Process, background, be_nice, executable};
@@ -31,7 +31,7 @@ enum News {
 }
 
 /// Work that touches the disk. One thread does it all, in order.
-type OutboxTask = Box<dyn FnOnce(&Home) + Send>;
+type OutboxTask = Box<dyn FnOnce(&AgentContext) + Send>;
 
 struct Node {
     serial: u64,
@@ -40,7 +40,7 @@ struct Node {
 }
 
 pub struct Nodes {
-    home: Arc<Home>,
+    context: Arc<AgentContext>,
     inputs: Sender<super::Input>,
     outbox_tasks: Sender<OutboxTask>,
     nodes: BTreeMap<NodeId, Node>,
@@ -53,28 +53,28 @@ pub struct Nodes {
 }
 
 impl Nodes {
-    pub fn new(home: Arc<Home>, inputs: Sender<super::Input>, niceness: i32) -> Self {
-        let ((outbox_tasks, queue), shared) = (mpsc::channel::<OutboxTask>(), home.clone());
+    pub fn new(context: Arc<AgentContext>, inputs: Sender<super::Input>, niceness: i32) -> Self {
+        let ((outbox_tasks, queue), shared) = (mpsc::channel::<OutboxTask>(), context.clone());
         background("outbox", move || queue.iter().for_each(|outbox_task| outbox_task(&shared)));
         let (nodes, running, usage, shown) = Default::default();
-        Self { home, inputs, outbox_tasks, nodes, niceness, spawned: 0, running, usage, shown }
+        Self { context, inputs, outbox_tasks, nodes, niceness, spawned: 0, running, usage, shown }
     }
 
     pub fn carry_out(&mut self, work: Work) {
-        let Some(assignment) = self.home.assignment() else { return };
+        let Some(assignment) = self.context.assignment() else { return };
         match work {
             Work::Spawn(node) => self.prepare(node, assignment),
             Work::Kill(node) => drop(self.nodes.remove(&node)),
             Work::Start { generation, base, shards, peers } => {
                 let shards =
-                    (0..shards).map(|stage| self.home.store.0.path(shard_path(base, stage))).collect();
+                    (0..shards).map(|stage| self.context.store.0.path(shard_path(base, stage))).collect();
                 let task = match assignment.spec.goal {
                     Goal::Predict(_) => assignment.task.unwrap_or(Task::Predict { embeddings: false }),
                     _ => Task::Train,
                 };
                 self.running = generation;
                 self.usage.clear();
-                self.home.fetcher.forget_silences();
+                self.context.fetcher.forget_silences();
                 self.tell_all(
                     &control::Order::Start(Start { generation, peers, epoch: base, shards, task }),
                     base,
@@ -92,15 +92,16 @@ impl Nodes {
     /// Gives an order, after which no shard up to `released` is wanted.
     fn tell_all(&self, order: &control::Order, released: Epoch) {
         let running = self.running;
-        let _ = self.outbox_tasks.send(Box::new(move |home| drop(home.outbox.release(running, released))));
+        let _ =
+            self.outbox_tasks.send(Box::new(move |context| drop(context.outbox.release(running, released))));
         self.nodes.values().flat_map(|node| &node.process).for_each(|process| process.tell(order));
     }
 
     fn prepare(&mut self, node: NodeId, assignment: Arc<Assignment>) {
         self.spawned += 1;
         self.nodes.insert(node, Node { serial: self.spawned, process: None, address: None });
-        let (home, reporter) = (self.home.clone(), self.reporter(node, self.spawned));
-        background("prepare", move || match set_up(&home, &assignment, node, reporter.serial) {
+        let (context, reporter) = (self.context.clone(), self.reporter(node, self.spawned));
+        background("prepare", move || match set_up(&context, &assignment, node, reporter.serial) {
             Ok(setup) => reporter.send(News::Prepared(Box::new(setup))),
             Err(error) => reporter.send(News::Event(fault(None, &error))),
         });
@@ -121,9 +122,9 @@ impl Nodes {
                 self.usage.insert(id, usage);
                 return None;
             }
-            News::Event(NodeEvent::Ready(bound)) => {
-                NodeEvent::Ready(*node.address.insert(SocketAddr::new(self.home.interface.ip, bound.port())))
-            }
+            News::Event(NodeEvent::Ready(bound)) => NodeEvent::Ready(
+                *node.address.insert(SocketAddr::new(self.context.interface.ip, bound.port())),
+            ),
             News::Event(event) => event,
         };
         Some((id, event))
@@ -138,7 +139,7 @@ impl Nodes {
             stages: setup.plan.stages(),
             epoch_began: Instant::now(),
         };
-        let cap_bytes = self.home.assignment().map(|assignment| assignment.resources.cap_bytes);
+        let cap_bytes = self.context.assignment().map(|assignment| assignment.resources.cap_bytes);
         let process = Process::spawn(command, cap_bytes, move |output| listener.hear(output))?;
         process.tell(setup);
         self.nodes.entry(setup.node).and_modify(|node| node.process = Some(process));
@@ -162,7 +163,12 @@ impl Nodes {
 }
 
 /// Gets all that a node needs onto this machine. It may take long, and the node is not missed meanwhile.
-fn set_up(home: &Arc<Home>, assignment: &Arc<Assignment>, node: NodeId, serial: u64) -> Result<Setup> {
+fn set_up(
+    context: &Arc<AgentContext>,
+    assignment: &Arc<Assignment>,
+    node: NodeId,
+    serial: u64,
+) -> Result<Setup> {
     let job = &assignment.subject.job;
     Ok(Setup {
         node,
@@ -170,13 +176,13 @@ fn set_up(home: &Arc<Home>, assignment: &Arc<Assignment>, node: NodeId, serial: 
         model: assignment.subject.model.clone(),
         optimizer: job.optimizer.clone(),
         training: job.training.clone(),
-        dataset: super::tiles::prepare(home, assignment, node)?,
+        dataset: super::tiles::prepare(context, assignment, node)?,
         fingerprint: assignment.subject.dataset.fingerprint.clone(),
-        outbox: home.outbox.clear_for(node, serial)?,
-        credentials: home.credentials.dir().into(),
+        outbox: context.outbox.clear_for(node, serial)?,
+        credentials: context.credentials.dir().into(),
         tls: job.cluster.tls(),
-        listen: home.interface.bind_ip(),
-        ports: home.interface.ports.as_ref().map(|ports| *ports.0.start()..*ports.0.end()),
+        listen: context.interface.bind_ip(),
+        ports: context.interface.ports.as_ref().map(|ports| *ports.0.start()..*ports.0.end()),
     })
 }
 
@@ -226,13 +232,13 @@ impl Listener {
                         seconds: spent,
                     };
                     self.reporter.send(News::Used(usage));
-                    return self.after_outbox_task(done.generation, move |home| {
-                        ack(home, node, stages, &done, seconds)
+                    return self.after_outbox_task(done.generation, move |context| {
+                        ack(context, node, stages, &done, seconds)
                     });
                 }
                 Ok(Report::Predicted { generation, rows }) => {
-                    return self.after_outbox_task(generation, move |home| {
-                        home.outbox.take_predictions(node, rows.as_deref())?;
+                    return self.after_outbox_task(generation, move |context| {
+                        context.outbox.take_predictions(node, rows.as_deref())?;
                         Ok(NodeEvent::Predicted(generation))
                     });
                 }
@@ -251,24 +257,31 @@ impl Listener {
     fn after_outbox_task(
         &self,
         generation: u64,
-        outbox_task: impl FnOnce(&Home) -> Result<NodeEvent> + Send + 'static,
+        outbox_task: impl FnOnce(&AgentContext) -> Result<NodeEvent> + Send + 'static,
     ) {
         let reporter = self.reporter.clone();
-        let report = move |home: &Home| {
-            reporter
-                .send(News::Event(outbox_task(home).unwrap_or_else(|error| fault(Some(generation), &error))))
+        let report = move |context: &AgentContext| {
+            reporter.send(News::Event(
+                outbox_task(context).unwrap_or_else(|error| fault(Some(generation), &error)),
+            ))
         };
         let _ = self.outbox_tasks.send(Box::new(report));
     }
 }
 
-fn ack(home: &Home, node: NodeId, stages: u32, done: &EpochDone, seconds: f64) -> Result<NodeEvent> {
+fn ack(
+    context: &AgentContext,
+    node: NodeId,
+    stages: u32,
+    done: &EpochDone,
+    seconds: f64,
+) -> Result<NodeEvent> {
     // A timeline is not worth an epoch.
-    let _ = home.outbox.trace(node, stages, &done.spans);
+    let _ = context.outbox.trace(node, stages, &done.spans);
     let shard = done
         .shard
         .as_ref()
-        .map(|path| home.outbox.take_shard(path, done, (node.0 % stages) as usize))
+        .map(|path| context.outbox.take_shard(path, done, (node.0 % stages) as usize))
         .transpose()?;
     let facts = Facts {
         loss: done.loss,

@@ -12,7 +12,7 @@ use stratum_planner::Hardware;
 use stratum_protocol::agent::Wanted;
 use stratum_protocol::store::Store;
 
-use super::home::Home;
+use super::context::AgentContext;
 use crate::disk::Folder;
 use crate::net::{Answer, Directory, Query, bytes_answer, json_answer};
 
@@ -22,25 +22,25 @@ const FILLER_BYTES: u64 = 4 << 20;
 /// When a link is timed. A new connection is slow, and a plan is priced by the slowest link.
 const MEASURED: Range<Duration> = Duration::from_millis(400)..Duration::from_millis(1400);
 
-pub fn answer(home: &Home, query: Query) -> io::Result<Answer> {
+pub fn answer(context: &AgentContext, query: Query) -> io::Result<Answer> {
     match query {
-        Query::Assignment => json_answer(&home.assignment()),
-        Query::Roster => json_answer(&*lock(&home.roster)),
-        Query::Heartbeat => json_answer(&*lock(&home.heartbeat)),
+        Query::Assignment => json_answer(&context.assignment()),
+        Query::Roster => json_answer(&*lock(&context.roster)),
+        Query::Heartbeat => json_answer(&*lock(&context.heartbeat)),
         Query::Directory => {
-            let assignment = home.assignment().map_or(Default::default(), |assignment| assignment.spec.id);
-            let etcd = home.etcd.state().endpoints();
-            json_answer(&Directory { assignment, etcd, roster: lock(&home.roster).clone() })
+            let assignment = context.assignment().map_or(Default::default(), |assignment| assignment.spec.id);
+            let etcd = context.etcd.state().endpoints();
+            json_answer(&Directory { assignment, etcd, roster: lock(&context.roster).clone() })
         }
         Query::Epoch(Wanted::FreshShard(generation, epoch, stage, offset)) => {
-            Ok(Box::new(Cursor::new(home.outbox.piece_of_shard(generation, epoch, stage, offset)?)))
+            Ok(Box::new(Cursor::new(context.outbox.piece_of_shard(generation, epoch, stage, offset)?)))
         }
-        Query::Predictions(node) => file(&home.outbox.predictions_path(node)),
-        Query::Tiles(request) => bytes_answer(super::tiles::answer(home, &request)),
-        Query::Trace => file(&home.outbox.trace_path()),
-        Query::Hardware(neighbours) => json_answer(&measure(home, &neighbours)?),
+        Query::Predictions(node) => file(&context.outbox.predictions_path(node)),
+        Query::Tiles(request) => bytes_answer(super::tiles::answer(context, &request)),
+        Query::Trace => file(&context.outbox.trace_path()),
+        Query::Hardware(neighbours) => json_answer(&measure(context, &neighbours)?),
         Query::Filler(bytes) => Ok(Box::new(io::repeat(0).take(bytes))),
-        query => answer_from_store(&home.store, query),
+        query => answer_from_store(&context.store, query),
     }
 }
 
@@ -58,24 +58,24 @@ fn file(path: &Path) -> io::Result<Answer> {
     Ok(Box::new(File::open(path)?))
 }
 
-fn measure(home: &Home, neighbours: &[SocketAddr]) -> io::Result<Hardware> {
-    let mut hardware = Hardware::probe(&home.store.0.0).map_err(io::Error::other)?;
+fn measure(context: &AgentContext, neighbours: &[SocketAddr]) -> io::Result<Hardware> {
+    let mut hardware = Hardware::probe(&context.store.0.0).map_err(io::Error::other)?;
     // A plan charges for the whole cache, of which a run that resumes has much already.
-    hardware.disk_bytes += home.depot.disk_bytes();
+    hardware.disk_bytes += context.depot.disk_bytes();
     // If there are no neighbours or one fails, the planner's guess stands.
-    if let Some(rate) = link_bytes_per_second(home, neighbours).ok().filter(|&rate| rate > 0.0) {
+    if let Some(rate) = link_bytes_per_second(context, neighbours).ok().filter(|&rate| rate > 0.0) {
         hardware.link_bytes_per_second = rate;
     }
     Ok(hardware)
 }
 
 /// All machines pull from several others for the same time, so links are busy both ways as in an exchange.
-fn link_bytes_per_second(home: &Home, neighbours: &[SocketAddr]) -> io::Result<f64> {
+fn link_bytes_per_second(context: &AgentContext, neighbours: &[SocketAddr]) -> io::Result<f64> {
     let started = Instant::now();
     let pull = |&neighbour: &SocketAddr| {
         let mut meter = Meter { started, bytes: 0 };
         while started.elapsed() < MEASURED.end {
-            home.client.stream(neighbour, &Query::Filler(FILLER_BYTES), &mut meter)?;
+            context.client.stream(neighbour, &Query::Filler(FILLER_BYTES), &mut meter)?;
         }
         Ok(meter.bytes as f64 / (MEASURED.end - MEASURED.start).as_secs_f64())
     };

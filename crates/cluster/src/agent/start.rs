@@ -15,7 +15,8 @@ use stratum_protocol::{Agent, Machine, Time};
 use stratum_supply::Depot;
 use stratum_wire::{Credentials, Listener};
 
-use super::home::{ASSIGNMENT_FILE, Home, ROSTER_FILE};
+use super::context::{ASSIGNMENT_FILE, AgentContext, ROSTER_FILE};
+use super::discovery::Discovery;
 use super::leader::CoordinatorProcess;
 use super::nodes::Nodes;
 use super::outbox::Outbox;
@@ -24,7 +25,7 @@ use crate::archive::inherit;
 use crate::disk::{self, Folder};
 use crate::etcd::{Identity, Participant, SUBMITTER};
 use crate::net::{Caller, Client, Contact, Interface, Reserved, Roster, Sender, Server, resolve};
-use crate::process::{Clock, Pulse, exit_on_panic, gather, host_name, limit_self, take_precedence};
+use crate::process::{Clock, Keepalive, exit_on_panic, gather, host_name, limit_self, take_precedence};
 
 const NAME_FILE: &str = "name";
 
@@ -62,33 +63,33 @@ pub fn run(options: Options) -> Result<()> {
     limit_self(Resource::As, Some(CAP_BYTES))?;
     let node_niceness = take_precedence();
     let (input, inputs) = mpsc::channel();
-    let (home, listener, coordinator_port) = settle(options, input.clone())?;
-    if home.options.inherit {
+    let (context, listener, coordinator_port) = settle(options, input.clone())?;
+    if context.options.inherit {
         // Should this fail, the run waits for a machine that has the epoch, and says so.
-        let _ = inherit(&home.credentials, home.join_address, &home.store);
+        let _ = inherit(&context.credentials, context.join_address, &context.store);
     }
-    let (home, now) = (Arc::new(home), Time::ZERO);
-    let caller = Caller { name: home.name.clone(), contact: home.contact };
+    let (context, now) = (Arc::new(context), Time::ZERO);
+    let caller = Caller { name: context.name.clone(), contact: context.contact };
     let mut state = Loop {
-        sender: Sender::new(home.credentials.clone(), &caller),
-        agent: Agent::new(now, home.name.clone(), home.contact.started, home.store.recover()),
-        nodes: Nodes::new(home.clone(), input.clone(), node_niceness),
+        sender: Sender::new(context.credentials.clone(), &caller),
+        agent: Agent::new(now, context.name.clone(), context.contact.started, context.store.recover()),
+        nodes: Nodes::new(context.clone(), input.clone(), node_niceness),
         coordinator: CoordinatorProcess::new(coordinator_port, input.clone()),
         leader: None,
         renewed: (0, None),
         submitters: Default::default(),
-        discovery: (0, now),
+        discovery: Discovery::new(context.clone(), input.clone()),
         rounds_due: now,
-        pulse: Pulse::default(),
+        keepalive: Keepalive::default(),
         last_complaint: String::new(),
         inputs: input.clone(),
-        home: home.clone(),
+        context: context.clone(),
     };
-    if let (false, Ok(assignment)) = (home.options.emulated, home.store.load(ASSIGNMENT_FILE)) {
+    if let (false, Ok(assignment)) = (context.options.emulated, context.store.load(ASSIGNMENT_FILE)) {
         state.follow(now, Arc::new(assignment));
     }
     let deliver = move |message| drop(input.send(Input::Message(message)));
-    let _server = Server::start(listener, deliver, move |query| serve::answer(&home, query));
+    let _server = Server::start(listener, deliver, move |query| serve::answer(&context, query));
     let mut clock = Clock::new();
     while state.turn(clock.now())? {
         gather(&inputs).into_iter().for_each(|input| state.take(clock.now(), input));
@@ -96,7 +97,7 @@ pub fn run(options: Options) -> Result<()> {
     Ok(())
 }
 
-fn settle(options: Options, input: mpsc::Sender<Input>) -> Result<(Home, Listener, Reserved)> {
+fn settle(options: Options, input: mpsc::Sender<Input>) -> Result<(AgentContext, Listener, Reserved)> {
     stratum_base::private::check_not_planted(&options.credentials)?;
     let credentials = Credentials::load(&options.credentials)?;
     // A real machine's folder may serve one run after another, and their epochs must never mix.
@@ -120,7 +121,7 @@ fn settle(options: Options, input: mpsc::Sender<Input>) -> Result<(Home, Listene
     let etcd = Participant::start(me, &interface, move || drop(input.send(Input::Etcd)))?;
     let coordinator_port = interface.reserve()?;
     etcd.state().coordinator = Some(coordinator_port.address);
-    let home = Home {
+    let context = AgentContext {
         etcd,
         fetcher: Client::with_timeout(credentials.clone(), RECONNECT),
         client: Client::new(credentials.clone()),
@@ -141,7 +142,7 @@ fn settle(options: Options, input: mpsc::Sender<Input>) -> Result<(Home, Listene
         folder_lock,
         dir,
     };
-    Ok((home, listener, coordinator_port))
+    Ok((context, listener, coordinator_port))
 }
 
 fn choose_name(options: &Options, store: &Store<Folder>) -> Result<Machine> {

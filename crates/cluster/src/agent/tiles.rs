@@ -9,7 +9,7 @@ use stratum_base::{NodeId, Partition, lock};
 use stratum_protocol::Machine;
 use stratum_supply::{Network, Request, Shares, Whereabouts};
 
-use super::home::Home;
+use super::context::AgentContext;
 use crate::assignment::Assignment;
 use crate::net::Query;
 use crate::process::background;
@@ -18,44 +18,50 @@ use crate::process::background;
 const SPARE_ATTEMPTS: u32 = 10;
 
 /// The folder from which `node` reads, with all that it needs checked and in place.
-pub fn prepare(home: &Arc<Home>, assignment: &Arc<Assignment>, node: NodeId) -> Result<PathBuf> {
+pub fn prepare(context: &Arc<AgentContext>, assignment: &Arc<Assignment>, node: NodeId) -> Result<PathBuf> {
     let (job, plan) = (&assignment.subject.job, &assignment.plan);
-    if home.options.emulated && !job.reads_a_bucket() {
+    if context.options.emulated && !job.reads_a_bucket() {
         return Ok(job.dataset.clone().into());
     }
     let shares = shares(assignment);
-    let folder = home.depot.stock(whereabouts(home, assignment), &shares, plan.cell_of(node).0)?;
+    let folder = context.depot.stock(whereabouts(context, assignment), &shares, plan.cell_of(node).0)?;
 
     let machine = plan.cells[node.index()].machine;
     let is_first_here = plan.cells[..node.index()].iter().all(|cell| cell.machine != machine);
     if is_first_here && job.keeps_spare_tiles() {
-        let (home, assignment) = (home.clone(), assignment.clone());
+        let (context, assignment) = (context.clone(), assignment.clone());
         background("spare tiles", move || {
             let spares = shares.spares_on(&assignment.resources.machines[machine as usize].name);
-            spares.into_iter().for_each(|partition| keep_spare(&home, &assignment, &shares, partition));
+            spares.into_iter().for_each(|partition| keep_spare(&context, &assignment, &shares, partition));
         });
     }
     Ok(folder.to_owned())
 }
 
 /// Answers another machine's request for tiles.
-pub fn answer(home: &Home, request: &Request) -> Result<Vec<u8>> {
-    let assignment = home.assignment().context("it has no job yet")?;
-    home.depot.answer(whereabouts(home, &assignment), request)
+pub fn answer(context: &AgentContext, request: &Request) -> Result<Vec<u8>> {
+    let assignment = context.assignment().context("it has no job yet")?;
+    context.depot.answer(whereabouts(context, &assignment), request)
 }
 
-fn keep_spare(home: &Home, assignment: &Assignment, shares: &Shares, partition: Partition) {
+fn keep_spare(context: &AgentContext, assignment: &Assignment, shares: &Shares, partition: Partition) {
     for _ in 0..SPARE_ATTEMPTS {
-        let is_current = home.assignment().is_some_and(|current| current.spec.id == assignment.spec.id);
-        if !is_current || home.depot.keep_spare(whereabouts(home, assignment), shares, partition).is_ok() {
+        let is_current = context.assignment().is_some_and(|current| current.spec.id == assignment.spec.id);
+        if !is_current
+            || context.depot.keep_spare(whereabouts(context, assignment), shares, partition).is_ok()
+        {
             return;
         }
         std::thread::sleep(SILENCE);
     }
 }
 
-fn whereabouts<'a>(home: &'a Home, Assignment { subject, .. }: &'a Assignment) -> Whereabouts<'a> {
-    Whereabouts { location: &subject.job.dataset, fingerprint: &subject.dataset.fingerprint, network: home }
+fn whereabouts<'a>(context: &'a AgentContext, Assignment { subject, .. }: &'a Assignment) -> Whereabouts<'a> {
+    Whereabouts {
+        location: &subject.job.dataset,
+        fingerprint: &subject.dataset.fingerprint,
+        network: context,
+    }
 }
 
 fn shares(Assignment { plan, resources, .. }: &Assignment) -> Shares {
@@ -70,7 +76,7 @@ fn shares(Assignment { plan, resources, .. }: &Assignment) -> Shares {
     Shares { owners: plan.owners.clone(), holders, hub_degree: plan.hub_degree, hubs: plan.hubs }
 }
 
-impl Network for Home {
+impl Network for AgentContext {
     fn ask(&self, machine: Option<&str>, request: &Request) -> Result<Vec<u8>> {
         let address = self.address_of(machine.map(Machine::from).as_ref())?;
         Ok(self.client.bytes(address, &Query::Tiles(request.clone()))?)

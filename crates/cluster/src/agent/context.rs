@@ -27,7 +27,7 @@ use crate::process::background;
 pub const ASSIGNMENT_FILE: &str = "assignment";
 pub const ROSTER_FILE: &str = "roster";
 
-pub struct Home {
+pub struct AgentContext {
     pub options: Options,
     pub name: Machine,
     pub contact: Contact,
@@ -54,7 +54,7 @@ pub struct Home {
     pub heartbeat: Mutex<Heartbeat>,
 }
 
-impl Home {
+impl AgentContext {
     /// The assignment in force.
     pub fn assignment(&self) -> Option<Arc<Assignment>> {
         lock(&self.assignment).clone()
@@ -62,22 +62,22 @@ impl Home {
 
     /// Writes the assignment in force. If that fails, the next agent learns it from another machine.
     pub fn save_assignment(self: &Arc<Self>) {
-        let home = self.clone();
+        let context = self.clone();
         background("assignment", move || {
-            let _alone = lock(&home.saving);
-            home.store.save(ASSIGNMENT_FILE, &home.assignment())
+            let _alone = lock(&context.saving);
+            context.store.save(ASSIGNMENT_FILE, &context.assignment())
         });
     }
 
     /// Lets `change` alter the roster, and saves it if `change` says that it did.
     pub fn update_roster(self: &Arc<Self>, change: impl FnOnce(&mut Roster) -> bool) {
         if change(&mut lock(&self.roster)) && !self.options.emulated {
-            let home = self.clone();
+            let context = self.clone();
             background("roster", move || {
-                let _alone = lock(&home.saving);
-                let roster = lock(&home.roster).clone();
-                if home.store.load::<Roster>(ROSTER_FILE).ok().as_ref() != Some(&roster) {
-                    let _ = home.store.save(ROSTER_FILE, &roster);
+                let _alone = lock(&context.saving);
+                let roster = lock(&context.roster).clone();
+                if context.store.load::<Roster>(ROSTER_FILE).ok().as_ref() != Some(&roster) {
+                    let _ = context.store.save(ROSTER_FILE, &roster);
                 }
             });
         }
@@ -102,7 +102,7 @@ impl Home {
     }
 }
 
-impl Supply for Home {
+impl Supply for AgentContext {
     fn ask(&self, holder: Option<&Machine>, wanted: Wanted) -> io::Result<Vec<u8>> {
         if let (Wanted::FreshShard(generation, epoch, stage, offset), true) =
             (wanted, holder == Some(&self.name))

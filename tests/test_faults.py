@@ -250,6 +250,15 @@ def test_a_run_can_go_back_further_than_its_processes_remember(lab, job):
     assert run.history()[-1] == lab.reference(job).history()[-1]
 
 
+def test_with_no_checkpoint_left_a_run_can_go_back_to_its_initial_weights(lab, job):
+    run = lab.train(job)
+    for epochs in run.folder.glob("machines/*/epochs"):
+        shutil.rmtree(epochs)
+    lab.stratum("train", job.update(training={"epochs": 10}), "--redo-lost-epochs")
+    assert run.events("resumed")[-1]["epoch"] == 0
+    assert run.history() == lab.reference(job).history()
+
+
 def test_losing_every_machine_is_not_taken_for_a_new_run(lab, job):
     run = lab.train(job)
     shutil.rmtree(run.folder / "machines")

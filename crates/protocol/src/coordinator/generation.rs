@@ -7,7 +7,7 @@ use stratum_base::timeouts::{FIRST_ELECTION, HEARTBEAT, LATE, REPLACE_AFTER, SIL
 
 use super::{Coordinator, Generation, Request, Start};
 use crate::{
-    Cause, Epoch, Failure, Goal, Heartbeat, Machine, NodesState, Phase, Rollback, Stall, Time, listed,
+    Cause, Epoch, Failure, Goal, Heartbeat, Machine, NodesState, Phase, Rollback, Source, Stall, Time, listed,
 };
 
 /// A node that fails by itself this often, with no epoch committed in between, will not do better next time.
@@ -247,6 +247,11 @@ impl Coordinator {
                 let lost = self.run.rollback.as_ref().map_or(wanted, |earlier| earlier.lost.max(wanted));
                 self.run.rollback = Some(Rollback { lost, base });
                 Some(base)
+            }
+            // With no checkpoint left at all, the submitter still has the initial weights.
+            None if self.spec.may_redo() => {
+                self.assign_copies(0, &Source::Submitter);
+                None
             }
             _ => self.miss(wanted),
         }

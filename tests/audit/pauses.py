@@ -8,15 +8,15 @@ from .record import Fault, Record
 #: The least default, which no audited job changes.
 REPLACE_AFTER_SECONDS = 20
 EXTRA_SECONDS = 3
-#: `slow_disks` is noted as healed when no new block begins. The last goes on for up to this long.
-LINGERING_SECONDS = {"slow_disks": 5}
+#: These are noted as healed when no new block begins. The last goes on for up to this long.
+LINGERING_SECONDS = {"slow_disks": 5, "crawling_node": 2}
 #: Faults that hold the nodes up for as long as they last.
 HOLDING = ("cut_machine", "cut_one_way", "freeze_node", "freeze_machine")
 #: Faults that lose no state.
 PAUSES = (
     *HOLDING,
     *("cut_link", "firewall_nodes", "freeze_agent", "freeze_coordinator", "freeze_etcd_quorum"),
-    *("hung_disk", "slow_disk", "slow_disks"),
+    *("hung_disk", "slow_disk", "slow_disks", "crawling_node"),
 )
 
 

@@ -62,10 +62,13 @@ def slow_machine(strike):
 
 @fault(alone=True)
 def crawling_node(strike):
-    """One node runs for a moment every two seconds, so that no epoch ends."""
+    """One node runs for a moment every two seconds, so that no epoch ends.
+
+    On a busy host it misses some of those moments, and is then silent for four seconds or more.
+    """
     machine = strike.worker()
     node = strike.choose(sorted(strike.bed.nodes(machine).items()))[1]
-    strike.announce("never", machine, slows=True)
+    strike.announce("may", machine, slows=True)
     with pulsing(lambda: frozen([node]), 2, 0.02):
         yield
 

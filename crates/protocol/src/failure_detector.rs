@@ -102,6 +102,14 @@ impl FailureDetector {
         self.silences(placement).map(|silence| silence.length).max().unwrap_or_default()
     }
 
+    /// The machines that are late, or of which a part is.
+    pub fn late<'a>(&self, placement: &'a [Machine]) -> Vec<&'a Machine> {
+        placement
+            .iter()
+            .filter(|&machine| self.longest_silence(std::slice::from_ref(machine)) >= LATE)
+            .collect()
+    }
+
     /// A part that was silent when its machine was last heard is taken to be so still.
     fn silences<'a>(&'a self, placement: &'a [Machine]) -> impl Iterator<Item = Silence<'a>> {
         placement.iter().flat_map(|machine| {

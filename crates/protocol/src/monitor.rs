@@ -9,8 +9,8 @@ use std::time::Duration;
 use stratum_base::timeouts::{FIRST_ELECTION, LATE, SILENCE};
 
 use crate::{
-    Cause, CommitLog, Epoch, FailureDetector, GenerationId, Goal, Heartbeat, Machine, NodesState, Part,
-    Phase, Record, RunSpec, RunState, Stall, Time, listed,
+    Cause, CommitLog, Epoch, Failure, FailureDetector, GenerationId, Goal, Heartbeat, Machine, NodesState,
+    Part, Phase, Record, RunSpec, RunState, Stall, Time, listed,
 };
 
 const NEW_ETCD: &str = "If its machines come back with their disks, the run goes on by itself. If most of them or their \
@@ -146,7 +146,12 @@ impl Monitor {
         let (failures, repairs) =
             if is_same_agent { (known.incarnation.failures, repairs_of(known)) } else { (0, 0) };
         let failures = heartbeat.failures.iter().filter(|failure| failure.serial > failures);
-        self.failures.extend(failures.map(|failure| failure.stall.clone()));
+        // A damaged frame may be the fault of either end.
+        let with_both_ends = |Failure { stall, .. }: &Failure| {
+            let hosts = stall.unreachable.iter().filter_map(|&node| self.spec.host_of(&self.placement, node));
+            stall.clone().blaming(hosts)
+        };
+        self.failures.extend(failures.map(with_both_ends));
         let repairs = heartbeat.stored.repaired.iter().filter(|&&(count, _)| count > repairs);
         self.repairs.extend(repairs.map(|&(_, epoch)| Event::Repaired(epoch, machine.clone())));
         self.detector.hear(now, machine, heartbeat);
@@ -261,10 +266,12 @@ impl Monitor {
         let mut causes = std::mem::take(&mut self.failures);
         causes.dedup();
         causes.extend(self.causes(LATE).into_iter().chain(obstacle));
-        let mut stall = Stall::merge(causes).unwrap_or_else(|| match is_restarting {
-            true => Stall::new(Cause::Process, "the nodes are being started again"),
-            false => {
-                Stall::new(Cause::Network, "heartbeats keep failing, now of one machine and now of another")
+        let mut stall = Stall::merge(causes).unwrap_or_else(|| match self.detector.late(&self.placement) {
+            late if late.is_empty() => Stall::new(Cause::Process, "the nodes are being started again"),
+            late => {
+                let reason =
+                    format!("one thing after another falls silent, at present for {}", listed(&late));
+                Stall::new(Cause::Network, reason).blaming(late)
             }
         });
         if stall.cause == Cause::Diverged {
@@ -295,6 +302,13 @@ impl Monitor {
             causes.retain(|stall| stall.cause != Cause::Etcd);
             let reason = format!("etcd has lost its members on {}", listed(&dead));
             causes.push(Stall::new(Cause::Etcd, reason).blaming(dead));
+        }
+        let hosts: Vec<_> = members().map(|(machine, _)| machine).collect();
+        for stall in causes
+            .iter_mut()
+            .filter(|it| it.cause == Cause::Etcd && it.machines.is_empty() && !hosts.is_empty())
+        {
+            stall.reason += &format!(" (it has members on {})", listed(&hosts));
         }
         let host = self.run.as_ref().and_then(|run| run.coordinator.as_ref()).map(|(host, _)| host);
         for stall in causes.iter_mut().filter(|it| it.cause == Cause::Process && it.machines.is_empty()) {

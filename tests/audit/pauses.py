@@ -8,8 +8,6 @@ from .record import Fault, Record
 #: The least default, which no audited job changes.
 REPLACE_AFTER_SECONDS = 20
 EXTRA_SECONDS = 3
-#: These are noted as healed when no new block begins. The last goes on for up to this long.
-LINGERING_SECONDS = {"slow_disks": 5, "crawling_node": 2}
 #: Faults that hold the nodes up for as long as they last.
 HOLDING = ("cut_machine", "cut_one_way", "freeze_node", "freeze_machine")
 #: Faults that lose no state.
@@ -27,10 +25,12 @@ def cost_only_their_length(record: Record) -> Iterator[str]:
         if any(fault.began < e["time"] < fault.over for e in record.seen("node_started")):
             yield f"{fault}: a node was started again"
         usual = median(event["seconds"] for event in saves)
-        after = next((event["time"] for event in saves if event["time"] > fault.healed), None)
-        allowed = usual + EXTRA_SECONDS + LINGERING_SECONDS.get(fault.kind, 0)
-        if after and after - fault.healed > allowed:
-            yield f"{fault}: the next epoch came {after - fault.healed:.1f} s after it was healed"
+        # A fault is noted as healed just before that is done, which for one that pulses takes long.
+        ends = (note["time"] for note in record.notes["lifted"] if note["id"] == fault.id)
+        ended = next(ends, fault.healed)
+        after = next((event["time"] for event in saves if event["time"] > ended), None)
+        if after and after - ended > usual + EXTRA_SECONDS:
+            yield f"{fault}: the next epoch came {after - ended:.1f} s after it was healed"
         longest = max(
             (e["seconds"] for e in saves if fault.began < e["time"] <= fault.over), default=0
         )

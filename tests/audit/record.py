@@ -12,6 +12,7 @@ run on real machines.
 | `setup` | `seed`, `staleness`, `cap_bytes`, `spill_bytes`, and how many `machines` |
 | `fault` | `id`, `kind`, `machines`, `nodes`, `stall` (must, may, never), `slows` |
 | `healed` | `id` |
+| `lifted` | `id`: the healing, which began at `healed`, is done |
 | `recovered` | `ok`: whether new epochs came in time, once all faults were healed |
 | `replanned` | none: a machine was kept away, with no spare, until the others trained without it |
 | `split` | `sides`: two lists of machines that cannot hear each other, until the next `healed` |

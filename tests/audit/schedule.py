@@ -112,6 +112,7 @@ class Audit:
                 stack.enter_context(KINDS[kind].strike(strike))
             yield
             self.note("healed", id=strike.id)
+        self.note("lifted", id=strike.id)
 
     def _recovers(self) -> bool:
         """Waits until the run is plainly training again."""

@@ -64,7 +64,10 @@ pub fn choose<'a>(hosts: &'a [Host], members: &[Member]) -> Vec<&'a Host> {
     hosts
 }
 
-/// The next step, if the members are not those that [`choose`] wants. One is added before another is removed.
+/// The next step, if the members are not those that [`choose`] wants.
+///
+/// A member that works stays until its successor votes. One whose host is lost goes first, if the others can do without
+/// it, since a learner cannot join while a member that is stuck gives it an old list.
 pub fn next_change(hosts: &[Host], members: &[Member]) -> Option<Change> {
     let chosen = choose(hosts, members);
     let is_chosen = |member: &Member| chosen.iter().any(|host| host.peer_url == member.peer_url);
@@ -74,7 +77,13 @@ pub fn next_change(hosts: &[Host], members: &[Member]) -> Option<Change> {
     }
     let surplus = members.iter().find(|member| !is_chosen(member));
     let newcomer = chosen.iter().find(|host| members.iter().all(|member| member.peer_url != host.peer_url));
+    let is_live = |member: &Member| hosts.iter().any(|host| host.is_live && host.peer_url == member.peer_url);
+    let can_spare_one =
+        members.len() >= 3 && 2 * members.iter().filter(|member| is_live(member)).count() > members.len();
     match (surplus, newcomer) {
+        (Some(member), Some(_)) if !is_live(member) && can_spare_one => {
+            Some(Change::Remove(member.id.clone()))
+        }
         (Some(member), _) if members.len() > chosen.len().max(3) => Some(Change::Remove(member.id.clone())),
         (_, host) => host.map(|host| Change::AddLearner(host.peer_url.clone())),
     }
@@ -114,9 +123,9 @@ mod tests {
     }
 
     #[test]
-    fn a_lost_member_goes_only_once_its_successor_has_caught_up() {
+    fn a_lost_member_goes_only_if_it_has_a_successor() {
         let steps = changes(&["a", "b", "d", "desk"], &["a", "b", "c"]);
-        assert_eq!(steps, ["AddLearner(d)", "Promote(d)", "Remove(c)"]);
+        assert_eq!(steps, ["Remove(c)", "AddLearner(d)", "Promote(d)"]);
         assert!(changes(&["a", "b"], &["a", "b", "c"]).is_empty());
     }
 

@@ -48,6 +48,8 @@ pub struct Told {
 #[derive(Debug)]
 struct Report {
     stall: Stall,
+    /// The root of what had then been silent for long enough to stall the run by itself.
+    root: Option<Cause>,
     /// All that it said of what the user can do.
     advice: String,
     /// The latest epoch that was saved by then.
@@ -245,10 +247,11 @@ impl Monitor {
             && self.run.as_ref().is_some_and(|run| run.phase != Phase::Finishing);
         self.restarting_since = is_restarting.then(|| self.restarting_since.unwrap_or(now));
         let obstacle = self.run.as_ref().and_then(|run| run.obstacle.clone());
-        let lasting = self.lasting_causes().into_iter().chain(obstacle.clone());
+        let lasting = Stall::merge(self.lasting_causes().into_iter().chain(obstacle.clone()).collect());
+        let root = lasting.as_ref().map(|lasting| lasting.cause);
         let way_out = self.advice(now);
         let advice = way_out.clone() + obstacle.as_ref().map_or("", |obstacle| &obstacle.reason);
-        let is_due = match (&self.last_report, Stall::merge(lasting.collect())) {
+        let is_due = match (&self.last_report, lasting) {
             _ if !self.failures.is_empty() => true,
             (None, lasting) => {
                 lasting.is_some()
@@ -256,7 +259,9 @@ impl Monitor {
                     || self.restarting_since.is_some_and(|since| now >= since + SILENCE)
             }
             (Some(last), Some(lasting)) => {
-                lasting.adds_to(&last.stall) || (!advice.is_empty() && advice != last.advice)
+                lasting.names_more_than(&last.stall)
+                    || (lasting.cause != last.stall.cause && root != last.root)
+                    || (!advice.is_empty() && advice != last.advice)
             }
             (Some(_), None) => false,
         };
@@ -284,7 +289,8 @@ impl Monitor {
         if self.last_report.as_ref().is_none_or(|last| last.stall != stall) {
             events.push(Event::Stalled(stall.clone()));
         }
-        (self.told.stalled, self.last_report) = (true, Some(Report { stall, advice, saved: self.saved }));
+        (self.told.stalled, self.last_report) =
+            (true, Some(Report { stall, root, advice, saved: self.saved }));
     }
 
     /// What has been silent for long enough to stall the run by itself.

@@ -86,10 +86,9 @@ impl Stall {
         Some(root)
     }
 
-    /// Whether it says anything that `told` has not.
-    pub(crate) fn adds_to(&self, told: &Self) -> bool {
-        self.cause != told.cause
-            || self.unreachable.iter().any(|node| !told.unreachable.contains(node))
+    /// Whether it names a node or a machine that `told` does not.
+    pub(crate) fn names_more_than(&self, told: &Self) -> bool {
+        self.unreachable.iter().any(|node| !told.unreachable.contains(node))
             || self.machines.iter().any(|machine| !told.machines.contains(machine))
     }
 }

@@ -1,5 +1,7 @@
 # Who may go on when machines are missing
 
+*The vote described here is gone: etcd's quorum is now the only one. See [pauses.md](pauses.md).*
+
 A lost machine's slot goes to a spare, and etcd is founded afresh when it has no quorum. Together those let both sides of a split
 network go on. The simulation first showed it, in 9 of 3,000 aimed schedules. On real processes, with two machines and two spares,
 one side saved 275 epochs and the other 264. The bits were the same, but a side resumed below an epoch that the other had saved,

@@ -1,5 +1,7 @@
 # Saving: where copies go, and what etcd is trusted with
 
+*etcd is no longer disposable. See [pauses.md](pauses.md).*
+
 An epoch must be on two machines before anyone is told, the run must outlive etcd's data, and a member with an old
 disk must not vote. Saving must cost under 2% of an epoch of minutes, and must not slow one of 50 ms.
 [docs/protocol.md](../docs/protocol.md) has the result. Timings are from a 32-core host at a load of 140 to 270

@@ -1,5 +1,7 @@
 # Telling a stall in time, and naming its victims
 
+*The watchers described here have given way to one rule. See [pauses.md](pauses.md).*
+
 ## One clock
 
 In the simulation (seed 48690 on 69d1ef6) a disk hung, its agent and the coordinator's machine died 5.5 s later, and the

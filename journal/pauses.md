@@ -1,0 +1,86 @@
+# A stall is a pause, and etcd is the only authority
+
+The first control plane ended a generation at every stall, and had a vote of its own so that it could outlive etcd. We
+replaced it. Now a stall only holds commits back, one rule says what a stall is, and etcd keeps its data on disk.
+[docs/protocol.md](../docs/protocol.md) has the result.
+
+This is what decided it. Four machines of one core and a spare trained a 16-layer GCNII whose epochs take 26 to 30 s. Each fault was dealt
+once, and no node was started again.
+
+| fault | `stalled` after | `resumed` after it ended | that epoch took |
+|---|---|---|---|
+| a machine with the coordinator and a member of etcd is cut off for 12 s | 4.9 s | 1.0 s | 41.9 s |
+| a machine is frozen for 15 s | 4.6 s | 0.1 s | 41.2 s |
+| a machine can hear but not send for 20 s | 4.9 s | 1.4 s | 49.2 s |
+| a disk hangs for 12 s | 5.8 s | 0.7 s | 28.7 s |
+
+A fault costs its own length and about a second. A hung disk costs nothing if no epoch ends meanwhile.
+
+## The audit, before and after
+
+One host with a load of 40 to 50, the `small` job, seed 5. Times are medians, with the worst in brackets where a fault came more than once.
+
+| fault | reported, old | reported, new | next epoch after healing, new |
+|---|---|---|---|
+| a machine is cut off | 5.6 s | 5.0 s (5.0) | 0.9 s (1.5) |
+| in one direction | 6.1 s | 5.2 s (5.5) | 1.6 s (1.8) |
+| a node is frozen | 6.0 s | 5.0 s | 0.2 s |
+| a machine is frozen | 5.8 s | 4.6 s | 0.4 s (0.6) |
+| a disk hangs | 7.7 s | 5.5 s | 0.1 s |
+
+The old build fails the check that a fault costs only its length four times in 31 faults, so that check can fail.
+
+## Losing etcd
+
+| on the same machines | what happened |
+|---|---|
+| All lose power, and one worker's disk is wiped. | etcd came back from its disks. The run resumed from its last saved epoch 6.3 s after `stratum train` was started again. |
+
+The old design founded a new etcd by itself, and so needed a second vote to keep both sides of a split from doing it
+([quorum.md](quorum.md)). That vote had its own holes, such as a wiped machine that forgot how it had voted. Now the run asks the user,
+who can know what no machine can: whether the others are gone or only out of reach.
+
+**A disk that was rolled back cannot be told from a good one.** That was our reason for a disposable etcd ([saving.md](saving.md)).
+It still holds, so a member that returns to a living quorum is always removed and added anew. Only after a blackout does a member
+read its disk, and then the machines' commit logs supply whatever etcd forgot.
+
+## Size
+
+Lines of Rust, tests included, when the rewrite landed.
+
+| | before | after |
+|---|---|---|
+| `protocol` | 6,260 | 4,006 |
+| `simulation` | 2,460 | 1,469 |
+| `cluster` | 6,775 | 7,291 |
+| `wire` | 2,270 | 2,535 |
+| together | 17,765 | 15,301 |
+
+**We aimed at 10,000 and missed.** The decisions and their simulation shrank by over a third. `cluster` also holds the launchers, the supply of
+tiles and the run's folder, which gained streamed checkpoints and private folders at the same time, and `wire` gained links that outlast a cut.
+There are 16 timeouts, in one file, and 8 causes of a stall.
+
+## Wrong guesses
+
+- **That 20 s is long enough to wait for a machine.** Giving up costs an epoch, which may be half an hour. The default is now the length of the last epoch. In the
+  first epoch there is no last one, and the plan's prediction stands in.
+- **That a new member of etcd can be added before the lost one is removed.** etcd refuses a learner while a member is unhealthy, so beside a hung
+  disk the successor never joined. The lost member goes first.
+- **That training may resume while the new member is still a learner.** A Ray test lost a second machine 0.1 s after `resumed`, and with it the quorum. Nodes now wait
+  until the member on their machine has a vote.
+- **That some checkpoint always survives.** When most machines were destroyed, both holders of every kept epoch were among them. `--redo-lost-epochs` now goes back as far as the
+  initial weights.
+- **That slowness can be told from silence.** The old design tried, with a timeout for each kind of slowness. A node that runs a hundredth of the time, or
+  a disk that blocks for 5 s, is now reported like any other silence. That is harmless, because a report no longer costs anything.
+
+## What the simulation found
+
+None of 3,000 schedules, with 23,567 faults, breaks a promise, and all four planted bugs are caught. These came up on the way, and
+each is now a scripted scenario:
+
+- A coordinator that took over running nodes forgot which epochs had been released.
+- After a blackout with an old etcd, generations counted from a lower number, and the submitter ignored them.
+- A machine that was the last to renew its lease after etcd's outage was replaced.
+- A machine with no slot was chosen to hold a copy while its disk hung.
+
+The simulation does not model changes to etcd's members. The second and third wrong guesses above were there, and only tests of real processes found them.

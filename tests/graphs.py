@@ -112,6 +112,31 @@ def single_loops() -> Graph:
     return graph | {name: graph[name][..., kept] for name in graph if name.startswith("edge_")}
 
 
+def linked(types: int = 3, kinds: int = 2) -> Graph:
+    """Pairs in the place of labels. Half of the edges are learned, repeats and loops among them."""
+    graph, random = weighted(), np.random.default_rng(1)
+    vertices, edges = len(graph["x"]), graph["edge_index"]
+    new = np.array(np.divmod(random.permutation(vertices**2), vertices))[:, :2000]
+    new = new[:, ~np.isin(new[0] * vertices + new[1], edges[0] * vertices + edges[1])]
+    # Most start at the same few vertices, whose other answers must then be filtered out.
+    new[0, ::2] %= 3
+    new = np.unique(new[:, :400], axis=1)
+    new = random.permutation(
+        new[:, ~np.isin(new[0] * vertices + new[1], edges[0] * vertices + edges[1])], axis=1
+    )
+    links = {name: graph[name] for name in ("x", "edge_index", "edge_type")}
+    for split, pairs in (("train", edges[:, ::2]), ("val", new[:, ::2]), ("test", new[:, 1::2])):
+        links[f"{split}_edge_index"] = pairs
+        if types:
+            links[f"{split}_edge_type"] = random.integers(types, size=pairs.shape[1])
+    return links | ({"node_type": np.arange(vertices) % 7 % kinds} if kinds > 1 else {})
+
+
+def without_features(graph: Graph) -> Graph:
+    others = {name: array for name, array in graph.items() if name != "x"}
+    return others | {"num_nodes": np.array(len(graph["x"]))}
+
+
 def with_value(array: np.ndarray, index, value) -> np.ndarray:
     """A copy with one entry changed, in a type that can hold it."""
     array = array.astype(np.result_type(array, np.array(value)))

@@ -23,7 +23,7 @@ from stratum.events import Epoch, Stall
 from stratum.job import Job, Plan, Training
 from stratum.models import GCN, GCNII, SAGE
 from stratum.optim import SGD, Adam, AdamW, CosineAnnealingLR, ExponentialLR, Muon, StepLR
-from stratum.run import Predictions, Run
+from stratum.run import Link, Predictions, Run
 
 __all__ = [
     "GCN",
@@ -40,6 +40,7 @@ __all__ = [
     "Epoch",
     "ExponentialLR",
     "Job",
+    "Link",
     "Muon",
     "Plan",
     "PlanRefusedError",

@@ -11,12 +11,15 @@ from typing import Any, Literal, Self, TypedDict, Unpack, cast
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from stratum import _hetero
 from stratum._command import PathLike, execute, flags, warn
 from stratum.errors import BadInputError
 
-_REQUIRED = ("edge_index", "x")
-_OPTIONAL = ("y", "train_mask", "val_mask", "test_mask", "edge_weight", "edge_type")
-_NAMES = ("ids", "classes", "edge_types")
+_ARRAYS = (
+    *("edge_index", "x", "num_nodes", "y", "edge_weight", "edge_type", "edge_attr", "node_type"),
+    *(f"{split}_{it}" for it in ("mask", "edge_index", "edge_type") for split in _hetero.SPLITS),
+)
+_NAMES = ("ids", "classes", "edge_types", "node_types", "pair_types")
 _PIECE_ENTRIES = 1 << 24
 
 Task = Literal["classes", "multi-label", "regression"]
@@ -31,6 +34,8 @@ class ImportOptions(TypedDict, total=False):
     """What `y` means. By default its type and values decide, and import says what it decided."""
     undirected: bool
     """Adds the reverse of every edge, for a source that lists each undirected edge once."""
+    disjoint_train_ratio: float
+    """Learns only this share of the training pairs, and keeps their edges out of the messages."""
     keep_order: bool
     """Keeps the source's order of vertices instead of finding communities."""
     threads: int
@@ -75,30 +80,30 @@ class Dataset:
         path: PathLike,
         *,
         edge_index: ArrayLike,
-        x: ArrayLike,
+        x: ArrayLike | None = None,
+        num_nodes: int | None = None,
         y: ArrayLike | None = None,
         train_mask: ArrayLike | None = None,
         val_mask: ArrayLike | None = None,
         test_mask: ArrayLike | None = None,
         edge_weight: ArrayLike | None = None,
         edge_type: ArrayLike | None = None,
+        edge_attr: ArrayLike | None = None,
+        node_type: ArrayLike | None = None,
+        train_edge_index: ArrayLike | None = None,
+        val_edge_index: ArrayLike | None = None,
+        test_edge_index: ArrayLike | None = None,
+        train_edge_type: ArrayLike | None = None,
+        val_edge_type: ArrayLike | None = None,
+        test_edge_type: ArrayLike | None = None,
         **options: Unpack[ImportOptions],
     ) -> Self:
         """Imports arrays that have PyG's names and shapes.
 
         They may be memory-mapped, torch's tensors of any type, or sparse in torch or scipy. A graph
-        without `y` and masks can only be predicted on.
+        has `x` or `num_nodes`. Without `y` and masks, or pairs, it can only be predicted on.
         """
-        arrays = {
-            "edge_index": edge_index,
-            "x": x,
-            "y": y,
-            "train_mask": train_mask,
-            "val_mask": val_mask,
-            "test_mask": test_mask,
-            "edge_weight": edge_weight,
-            "edge_type": edge_type,
-        }
+        arrays = {name: value for name, value in locals().items() if name in _ARRAYS}
         # Beside the dataset, since the system's temporary disk is often small.
         Path(path).parent.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(prefix=".stratum-", dir=Path(path).parent) as source:
@@ -109,19 +114,21 @@ class Dataset:
 
     @classmethod
     def from_pyg(cls, data: Any, path: PathLike, **options: Unpack[ImportOptions]) -> Self:
-        """Imports a `torch_geometric.data.Data`, with its `edge_weight` and `edge_type` if any."""
+        """Imports a `Data` whose attributes are named as `from_arrays`' are, or a `HeteroData`."""
         if hasattr(data, "node_types"):
-            raise BadInputError("a HeteroData cannot be imported: pass `data.to_homogeneous()`")
-        tensors: dict[str, Any] = {
-            name: getattr(data, name, None) for name in _REQUIRED + _OPTIONAL
-        }
-        if missing := [name for name in _REQUIRED if tensors[name] is None]:
+            flat, names = _hetero.flatten(data)
+            cls.from_arrays(path, **flat, **options)
+            for kind, lines in names.items():
+                Path(path, f"{kind}.txt").write_text("".join(f"{line}\n" for line in lines))
+            return cls(path)
+        arrays: dict[str, Any] = {name: data[name] for name in _ARRAYS if name in data}
+        needed = ["edge_index", "num_nodes" if "num_nodes" in arrays else "x"]
+        if missing := [name for name in needed if name not in arrays]:
             raise BadInputError(f"the Data has no {', '.join(missing)}: set it before importing")
-        others = {name for name, value in data.items() if hasattr(value, "shape")} - set(tensors)
-        if others:
-            ignored, read = ", ".join(sorted(others)), ", ".join(tensors)
+        if others := {name for name, it in data.items() if hasattr(it, "shape")} - set(_ARRAYS):
+            ignored, read = ", ".join(sorted(others)), ", ".join(_ARRAYS)
             warn(f"import ignores {ignored} in the Data; it reads {read}")
-        return cls.from_arrays(path, **tensors, **options)
+        return cls.from_arrays(path, **arrays, **options)
 
     @classmethod
     def from_ogb(
@@ -150,15 +157,21 @@ class Dataset:
         target_column: str = "target",
         weight_column: str | None = None,
         type_column: str | None = None,
+        pairs: PathLike | None = None,
+        kind_column: str | None = None,
         **options: Unpack[ImportOptions],
     ) -> Self:
         """Imports two Parquet or CSV tables, streaming them. Ids may be strings.
 
         The split column says `train`, `val`, `test` or nothing. Several label columns are
         multi-label. The features are all the vertices' other columns, unless some are named.
+
+        For link prediction, `pairs` is a third table with a source, a target, a split and perhaps
+        a type. The vertices then need no labels or features, and `kind_column` gives their kinds.
         """
         columns = {name: value for name, value in locals().items() if name.endswith("_column")}
-        return cls._import(vertices, path, {"edges": os.fspath(edges), **columns, **options})
+        tables = {"edges": os.fspath(edges), "pairs": pairs and os.fspath(pairs)}
+        return cls._import(vertices, path, {**tables, **columns, **options})
 
     @property
     def num_nodes(self) -> int:
@@ -177,13 +190,17 @@ class Dataset:
 
     @property
     def num_outputs(self) -> int:
-        """How many classes, labels or regression targets there are."""
+        """How many classes, labels or regression targets there are. For links, 0."""
+        if self.task == "links":
+            return 0
         (count,) = self.meta["labels"].values()
         return int(count)
 
     @property
-    def task(self) -> Task:
-        """What import took `y` to mean."""
+    def task(self) -> Task | Literal["links"]:
+        """What import took `y` to mean, or that there are pairs instead."""
+        if "pairs" in self._meta:
+            return "links"
         (kind,) = self.meta["labels"]
         return cast(Task, kind.replace("_", "-"))
 
@@ -204,6 +221,14 @@ class Dataset:
     def edge_types(self) -> list[str]:
         """The name of each `edge_type`, from 0, if a table named them."""
         return self._names("edge_types")
+
+    def node_types(self) -> list[str]:
+        """The name of each `node_type`, from 0, if the source named them."""
+        return self._names("node_types")
+
+    def pair_types(self) -> list[str]:
+        """The name of each type of pair, from 0, if the source named them."""
+        return self._names("pair_types")
 
     def _names(self, kind: str) -> list[str]:
         return bytes(self._name_files.get(kind, b"")).decode().split("\n")[:-1]

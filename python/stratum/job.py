@@ -26,6 +26,12 @@ if TYPE_CHECKING:
     import torch
 
 
+Metric = (
+    Literal["accuracy", "f1", "macro_f1", "roc_auc", "average_precision", "r2", "mrr"]
+    | Literal["hits@1", "hits@3", "hits@10", "hits@20", "hits@50", "hits@100"]
+)
+
+
 @dataclass(frozen=True, kw_only=True)
 class Training:
     """The `[training]` table.
@@ -33,6 +39,7 @@ class Training:
     The best epoch has the least validation loss, or with `best_by="val_score"` the greatest
     `metric`. `patience` stops a run at the first evaluation that comes that many epochs or more
     after it. `class_weights` is torch's `weight` for classes, or `pos_weight` for multi-label.
+    `loss`, `negatives` and `eval_negatives` are for link prediction.
     """
 
     epochs: int = 100
@@ -44,12 +51,13 @@ class Training:
     eval_every: int = 10
     keep_epochs: int | Literal["all"] = 3
     patience: int | None = None
-    metric: Literal["accuracy", "f1", "macro_f1", "roc_auc", "average_precision", "r2"] | None = (
-        None
-    )
+    metric: Metric | None = None
     best_by: Literal["val_loss", "val_score"] = "val_loss"
     class_weights: Sequence[float] | None = None
     recompute_every: int = 0
+    loss: Literal["cross_entropy", "binary_cross_entropy"] | None = None
+    negatives: int | None = None
+    eval_negatives: int | None = None
     trace: bool = False
 
 
@@ -80,6 +88,9 @@ class Job:
     `cluster` is the `[cluster]` table, such as `{"nodes": 44, "machines": 11, "memory": "2GB"}`;
     left out, the run gets a small local cluster. `pin` is the `[plan]` table, such as
     `{"partitions": 11}`, which takes choices away from the planner.
+
+    On a dataset with pairs, the model's output is an embedding of each vertex, and `decoder` scores
+    two of them. Left out, it is DistMult if pairs have types, and else the dot product.
     """
 
     dataset: PathLike
@@ -93,6 +104,7 @@ class Job:
     clip_grad_norm: float | None = None
     cluster: Mapping[str, Any] | None = None
     pin: Mapping[str, Any] | None = None
+    decoder: Literal["dot", "distmult"] | None = None
 
     def save(self, path: PathLike) -> Path:
         """Writes the job file, for `stratum train` or a scheduler's script."""
@@ -143,7 +155,7 @@ class Job:
         tables = {
             "dataset": self._dataset_location(),
             "run": Path(self.run),
-            "model": model.table(path),
+            "model": model.table(path) | {"decoder": self.decoder},
             "optimizer": optimizer,
             "training": self.training,
             "cluster": self.cluster,

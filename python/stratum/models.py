@@ -7,7 +7,7 @@ import json
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, fields
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 import safetensors.numpy
@@ -21,12 +21,14 @@ class Model:
     """A built-in model. `initial_weights` is a safetensors file holding a `state_dict`.
 
     `initial_weights_for`, such as `["encoder", "convs"]`, takes only those parts from it.
+    `embeddings` gives each vertex a row of its own. Without features, it has a learned one.
     """
 
     kind: str = field(init=False, repr=False)
     num_layers: int
     hidden_channels: int
     dropout: float = field(default=0.0, kw_only=True)
+    embeddings: Literal["learned", "random"] | None = field(default=None, kw_only=True)
     initial_weights: PathLike | None = field(default=None, kw_only=True)
     initial_weights_for: Sequence[str] | None = field(default=None, kw_only=True)
 
@@ -78,5 +80,11 @@ def built_in(table: Mapping[str, Any]) -> Model | None:
     """The built-in model that a `[model]` table with every key describes, if it is one."""
     for model in (GCN, SAGE, GCNII):
         if model.kind == table["kind"]:
-            return model(**{key.name: table[key.name] for key in fields(model) if key.init})
+            return model(
+                **{
+                    key.name: table[key.name]
+                    for key in fields(model)
+                    if key.init and key.name in table
+                }
+            )
     return None

@@ -17,15 +17,23 @@ from stratum.models import GCN, GCNII, SAGE, Model
 class Network(torch.nn.Module):
     """A built-in model, with the parameter names that Stratum exports.
 
-    GCN and GCNII use an `edge_weight`, and insist on one if they were trained `weighted`.
+    GCN and GCNII use an `edge_weight`, and insist on one if they were trained `weighted`. It has
+    learned embeddings for `embedded` vertices. Without features, `x` is None.
     """
 
     def __init__(
-        self, model: Model, in_channels: int, out_channels: int, *, weighted: bool = False
+        self,
+        model: Model,
+        in_channels: int,
+        out_channels: int,
+        embedded: int = 0,
+        *,
+        weighted: bool = False,
     ) -> None:
         super().__init__()
         self.dropout = torch.nn.Dropout(model.dropout)
-        self.encoder = torch.nn.Linear(in_channels, model.hidden_channels)
+        self.encoder = torch.nn.Linear(in_channels, model.hidden_channels) if in_channels else None
+        self.embedding = torch.nn.Embedding(embedded, model.hidden_channels) if embedded else None
         self.convs = torch.nn.ModuleList(_conv(model, index) for index in range(model.num_layers))
         self.head = torch.nn.Linear(model.hidden_channels, out_channels)
         self.weighted = weighted and not isinstance(model, SAGE)
@@ -41,7 +49,9 @@ class Network(torch.nn.Module):
         """The logits."""
         if self.weighted and edge_weight is None:
             raise BadInputError("this model was trained with edge weights: pass `edge_weight`")
-        x = x_0 = functional.relu(self.encoder(self.dropout(x)))
+        parts = [functional.relu(self.encoder(self.dropout(x)))] if self.encoder else []
+        parts += [self.embedding.weight] if self.embedding else []
+        x = x_0 = sum(parts[1:], parts[0])
         for conv in self.convs:
             rows = (self.dropout(x), x_0) if isinstance(conv, GCN2Conv) else (self.dropout(x),)
             edges = (edge_index,) if isinstance(conv, SAGEConv) else (edge_index, edge_weight)

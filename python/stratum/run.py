@@ -3,10 +3,11 @@
 import json
 import os
 import tempfile
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any, Literal, NamedTuple
 
 import numpy as np
 import safetensors.numpy
@@ -19,6 +20,15 @@ from stratum.events import Epoch, Event, EventLog
 from stratum.models import built_in
 
 Which = int | Literal["latest", "best"]
+
+
+class Link(NamedTuple):
+    """A pair that a model proposes, by the user's ids."""
+
+    source: str
+    target: str
+    type: str | None
+    score: float
 
 
 @dataclass(frozen=True)
@@ -99,6 +109,7 @@ class Run:
 
         It is a copy of the job's module, or of `module`; a built-in model is made of PyG's layers.
         Give it the arrays as import got them: it repeats `normalize_features` and `undirected`.
+        For link prediction it gives the embeddings, and `weights()` has DistMult's `decoder.weight`.
         """
         import torch
 
@@ -108,8 +119,16 @@ class Run:
         epoch = self._number(epoch)
         state = {name: torch.tensor(array) for name, array in self.weights(epoch).items()}
         dataset, job = self._recorded("dataset"), self._recorded("job")
+        if "pairs" in dataset:
+            state.pop("decoder.weight", None)
         if module is None and (model := built_in(job["model"])):
-            sizes = dataset["features"], len(state["head.bias"])
+            if model.embeddings == "random":
+                raise BadInputError("torch cannot draw the run's random embeddings: use `predict`")
+            sizes = (
+                dataset["features"],
+                len(state["head.bias"]),
+                len(state.get("embedding.weight", ())),
+            )
             module = pyg.Network(model, *sizes, weighted=dataset["weighted"])
         module = trained_copy(
             self._own_module() if module is None else module,
@@ -137,13 +156,41 @@ class Run:
         options = flags(
             {"embeddings": embeddings, "new_graph" if new_graph else "dataset": location}
         )
-        # Beside the run's other files: this host's temporary folder may be small, or in memory.
-        place = self.path if os.access(self.path, os.W_OK) else None
-        with tempfile.TemporaryDirectory(prefix=".predict-", dir=place) as folder:
+
+        with self._scratch() as folder:
             path = out or Path(folder, "rows.npy")
             execute("predict", self.path, path, *self._choose(epoch), *options)
             values = np.load(path, mmap_mode="r" if out else None)
         return Predictions(dataset, values)
+
+    def score_pairs(
+        self, pairs: Iterable[Sequence[str | int]], epoch: Which = "latest"
+    ) -> NDArray[np.float32]:
+        """The score of each `(source, target)` or `(source, target, type)`, by the user's ids."""
+        return np.array([line[-1] for line in self._ask("pairs", pairs, epoch)], np.float32)
+
+    def partners(
+        self, queries: Iterable[Sequence[str | int]], top: int = 10, epoch: Which = "latest"
+    ) -> list[Link]:
+        """For each `(vertex,)` or `(vertex, type)`, its best pairs that the dataset does not have."""
+        lines = self._ask("partners", queries, epoch, top=top)
+        return [Link(a, b, next(iter(kind), None), float(score)) for a, b, *kind, score in lines]
+
+    def _ask(
+        self, what: str, lines: Iterable[Sequence[str | int]], epoch: Which, **options: int
+    ) -> list[list[str]]:
+        with self._scratch() as folder:
+            asked, out = Path(folder, f"{what}.tsv"), Path(folder, "answers.tsv")
+            rows = ([line] if isinstance(line, str | int) else line for line in lines)
+            asked.write_text("".join("\t".join(map(str, row)) + "\n" for row in rows))
+            given = {what: os.fspath(asked), "dataset": os.fspath(self.dataset), **options}
+            execute("predict", self.path, out, *self._choose(epoch), *flags(given))
+            return [line.split("\t") for line in out.read_text().split("\n")[:-1]]
+
+    def _scratch(self) -> tempfile.TemporaryDirectory[str]:
+        """Beside the run's other files: this host's temporary folder may be small, or in memory."""
+        place = self.path if os.access(self.path, os.W_OK) else None
+        return tempfile.TemporaryDirectory(prefix=".predict-", dir=place)
 
     def report(self) -> Path:
         """Writes a self-contained page about the run, and returns where."""

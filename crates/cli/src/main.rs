@@ -7,6 +7,7 @@ mod arguments;
 mod commands;
 mod failure;
 mod output;
+mod pairs;
 mod progress;
 mod signals;
 

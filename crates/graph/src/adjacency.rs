@@ -1,6 +1,7 @@
 //! The edges of one direction: a block for each tile, and the index that says where each block lies.
 //!
-//! A block holds the tile's row offsets, then its neighbours, weights and types.
+//! A block holds the tile's row offsets, then its neighbours, weights and types. The ends of pairs are kept in
+//! blocks as well, whose index follows the edges'.
 
 use std::ops::Range;
 use std::path::Path;
@@ -10,8 +11,9 @@ use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
 use serde::{Deserialize, Serialize};
 use stratum_base::TileId;
 
-use crate::Meta;
+use crate::pairs::PAIRS_FILE;
 use crate::table::{DataFile, checksum};
+use crate::{Meta, PairEnd};
 
 /// The name of the index inside a dataset's folder.
 pub(crate) const INDEX_FILE: &str = "index.bin";
@@ -96,7 +98,18 @@ pub(crate) fn block_offset(meta: &Meta, tile: u32, edges_before: u64) -> u64 {
 
 /// Length of the index file.
 pub(crate) fn index_bytes(meta: &Meta) -> u64 {
-    u64::from(meta.tiles()) * (Direction::stored(meta).len() * size_of::<IndexEntry>()) as u64
+    let files = Direction::stored(meta).len() + usize::from(meta.pairs.is_some());
+    u64::from(meta.tiles()) * (files * size_of::<IndexEntry>()) as u64
+}
+
+/// The name, entries and length of each file of blocks, in the order of the index.
+pub(crate) fn block_files(meta: &Meta) -> impl Iterator<Item = (&'static str, u64, u64)> {
+    let edges = Direction::stored(meta)
+        .iter()
+        .map(|direction| (direction.file_name(), meta.edges, block_offset(meta, meta.tiles(), meta.edges)));
+    edges.chain(
+        meta.pairs.iter().map(|pairs| (PAIRS_FILE, pairs.ends, pairs.ends * size_of::<PairEnd>() as u64)),
+    )
 }
 
 /// One direction's file with its part of the index.
@@ -107,19 +120,18 @@ pub(crate) struct Adjacency {
 }
 
 impl Adjacency {
-    /// Opens every stored direction.
+    /// Opens every stored direction, and then the pairs if there are any.
     pub fn open_all(folder: &Path, meta: &Meta, index_checksum: u32) -> Result<Vec<Self>> {
         let index_file = DataFile::open(folder, INDEX_FILE, index_bytes(meta))?;
         let (mut hasher, mut all) = (crc32fast::Hasher::new(), Vec::new());
-        for direction in Direction::stored(meta) {
+        for (name, entries, file_bytes) in block_files(meta) {
             let mut index = vec![IndexEntry::zeroed(); meta.tiles() as usize];
             index_file.read_at((all.len() * size_of_val(&index[..])) as u64, &mut index)?;
             hasher.update(cast_slice(&index));
             let counted = index.last().context("there are no tiles")?.edges_so_far;
             let ordered = index.is_sorted_by_key(|entry| entry.edges_so_far);
-            ensure!(ordered && counted == meta.edges, "{INDEX_FILE} does not add up to {} edges", meta.edges);
-            let file_bytes = block_offset(meta, meta.tiles(), meta.edges);
-            all.push(Self { file: DataFile::open(folder, direction.file_name(), file_bytes)?, index });
+            ensure!(ordered && counted == entries, "{INDEX_FILE} does not add up to {entries} edges");
+            all.push(Self { file: DataFile::open(folder, name, file_bytes)?, index });
         }
         ensure!(hasher.finalize() == index_checksum, "{INDEX_FILE} fails its checksum");
         Ok(all)
@@ -135,6 +147,22 @@ impl Adjacency {
     pub fn span(&self, meta: &Meta, tile: TileId) -> Range<u64> {
         let edges = self.edges(tile);
         block_offset(meta, tile.0, edges.start)..block_offset(meta, tile.0 + 1, edges.end)
+    }
+
+    /// The same in the file of pairs.
+    pub fn pair_span(&self, tile: TileId) -> Range<u64> {
+        let (ends, size) = (self.edges(tile), size_of::<PairEnd>() as u64);
+        ends.start * size..ends.end * size
+    }
+
+    pub fn read_pairs(&self, tile: TileId, into: &mut Vec<PairEnd>) -> Result<()> {
+        let ends = self.edges(tile);
+        let bytes = resized(into, (ends.end - ends.start) as usize)?;
+        self.file.read_at(self.pair_span(tile).start, bytes)?;
+        if checksum(tile.0, &[bytes]) != self.checksum(tile) {
+            return Err(self.file.corrupt(format_args!("tile {tile} is missing or fails its checksum")));
+        }
+        Ok(())
     }
 
     pub fn checksum(&self, tile: TileId) -> u32 {

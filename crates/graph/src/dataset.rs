@@ -13,7 +13,7 @@ use stratum_base::{BadInput, TileId, bad_input};
 use crate::adjacency::Adjacency;
 use crate::meta::{MANIFEST_FILE, MAX_MANIFEST_BYTES, Manifest};
 use crate::table::{DataFile, STACK_ROWS, Table, checksum, salted};
-use crate::{Direction, Meta, TileEdges};
+use crate::{Candidate, Direction, Meta, PairEnd, TileEdges};
 
 /// What is known of a vertex besides its features and label.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -99,6 +99,18 @@ impl Dataset {
         self.adjacency(direction).read(&self.meta, tile, into)
     }
 
+    /// Reads the ends of pairs at a tile's vertices, reusing `into`. The dataset must have pairs.
+    pub fn read_pairs(&self, tile: TileId, into: &mut Vec<PairEnd>) -> Result<()> {
+        self.pair_blocks().read_pairs(tile, into)
+    }
+
+    /// Reads the kind and rank of a tile's vertices. The dataset must have pairs.
+    pub fn read_candidates(&self, tile: TileId) -> Result<Vec<Candidate>> {
+        let rows = self.meta.tile_range(tile);
+        let mut candidates = vec![Candidate::default(); rows.len()];
+        self.read_table(Table::Labels, rows, &mut candidates).map(|()| candidates)
+    }
+
     /// Reads one [`Vertex`] for each of `rows`.
     pub fn read_vertices(&self, rows: Range<u32>, into: &mut [Vertex]) -> Result<()> {
         assert_eq!(into.len(), rows.len(), "the buffer must fit rows {rows:?}");
@@ -174,6 +186,10 @@ impl Dataset {
 
     pub(crate) fn row_checksum(&self, id: u32, row: &[u8]) -> u32 {
         salted(checksum(id, &[row]), self.row_salt)
+    }
+
+    pub(crate) fn pair_blocks(&self) -> &Adjacency {
+        &self.adjacencies[Direction::stored(&self.meta).len()]
     }
 
     pub(crate) fn adjacency(&self, direction: Direction) -> &Adjacency {

@@ -32,6 +32,7 @@ fn meta() -> Meta {
         test: 0,
         has_missing_labels: false,
         preparation: Default::default(),
+        pairs: None,
         fingerprint: "sparse".into(),
     }
 }

@@ -11,6 +11,7 @@ mod import;
 mod large_offsets;
 mod meta;
 mod order;
+mod pairs;
 pub mod partial;
 mod sorter;
 mod source;
@@ -23,7 +24,8 @@ pub use adjacency::{Direction, TileEdges};
 pub use dataset::{Dataset, Vertex};
 pub use generate::{Recipe, generate};
 pub use import::{Observer, Options, Task, import, import_tables};
-pub use meta::{Labels, Meta, Preparation};
+pub use meta::{IDS_FILE, Labels, Meta, PAIR_TYPES_FILE, Preparation};
+pub use pairs::{Candidate, PairEnd, Pairs};
 pub use source::Tables;
 pub use workspace::Progress;
 

@@ -6,16 +6,20 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use stratum_base::TileId;
 
-use crate::Direction;
 use crate::adjacency::{block_offset, index_bytes};
 use crate::table::{STACK_ROWS, Table};
 use crate::tags::TAG_BYTES;
+use crate::{Direction, PairEnd, Pairs};
 
 /// The name of the manifest inside a dataset's folder.
 pub(crate) const MANIFEST_FILE: &str = "meta.json";
 
 // The files that give a dataset's numbers their names, one name a line.
-pub(crate) const IDS_FILE: &str = "ids.txt";
+/// The vertices' ids.
+pub const IDS_FILE: &str = "ids.txt";
+/// The types of pair.
+pub const PAIR_TYPES_FILE: &str = "pair_types.txt";
+pub(crate) const NODE_TYPES_FILE: &str = "node_types.txt";
 pub(crate) const CLASSES_FILE: &str = "classes.txt";
 pub(crate) const EDGE_TYPES_FILE: &str = "edge_types.txt";
 /// No manifest is longer.
@@ -40,20 +44,24 @@ pub enum Labels {
     MultiLabel(usize),
     /// This many real numbers.
     Regression(usize),
+    /// Which other vertices it is paired with: see [`Meta::pairs`].
+    Links,
 }
 
 impl Labels {
-    /// The width of a model's head.
+    /// The width of a model's head. For links any width will do, and this is the least.
     pub fn outputs(self) -> usize {
         match self {
             Self::Classes(count) | Self::MultiLabel(count) | Self::Regression(count) => count,
+            Self::Links => 1,
         }
     }
 
-    /// The `f32`s stored for a vertex. A class is stored as one.
+    /// The `f32`s stored for a vertex. A class is stored as one, and for links a [`Candidate`](crate::Candidate) as two.
     pub fn width(self) -> usize {
         match self {
             Self::Classes(_) => 1,
+            Self::Links => 2,
             Self::MultiLabel(count) | Self::Regression(count) => count,
         }
     }
@@ -65,6 +73,7 @@ impl std::fmt::Display for Labels {
             Self::Classes(count) => write!(f, "{count} classes"),
             Self::MultiLabel(count) => write!(f, "{count} binary labels"),
             Self::Regression(count) => write!(f, "{count} regression targets"),
+            Self::Links => write!(f, "pairs to predict"),
         }
     }
 }
@@ -91,7 +100,7 @@ pub struct Meta {
     pub vertices: u64,
     /// Number of directed edges, loops and repeats included.
     pub edges: u64,
-    /// Features a vertex.
+    /// Features a vertex, which may be none.
     pub features: usize,
     /// What is predicted.
     pub labels: Labels,
@@ -103,15 +112,18 @@ pub struct Meta {
     pub weighted: bool,
     /// Number of edge types; 0 if edges have none.
     pub edge_types: u32,
-    /// Number of training vertices. A dataset with none has no labels, and can only be predicted on.
+    /// Number of training vertices or pairs. A dataset with none has no labels, and can only be predicted on.
     pub train: u64,
-    /// Number of validation vertices.
+    /// Number of validation vertices or pairs.
     pub val: u64,
-    /// Number of test vertices.
+    /// Number of test vertices or pairs.
     pub test: u64,
     /// Whether some multi-label rows in the masks hold NaN for a label that is not known.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_missing_labels: bool,
+    /// The pairs, if the labels are [`Labels::Links`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pairs: Option<Pairs>,
     /// How the content came from the source. The fingerprint covers only the outcome.
     #[serde(default, skip_serializing_if = "Preparation::is_none")]
     pub preparation: Preparation,
@@ -159,7 +171,13 @@ impl Meta {
         let lists = lists.min(block_offset(self, self.tiles(), self.edges) + BLOCK_BYTES);
         let lists = lists + u64::from(self.tiles()) * TAG_BYTES as u64 + BLOCK_BYTES;
         let headers = index_bytes(self) + 2 * BLOCK_BYTES;
-        tables.iter().sum::<u64>() + lists * Direction::stored(self).len() as u64 + headers
+        let pairs = self.pairs.as_ref().map_or(0, |pairs| {
+            let ends = pairs.ends.min(tiles * pairs.most_tile_ends);
+            ends * size_of::<PairEnd>() as u64
+                + (tiles + 1) * BLOCK_BYTES
+                + u64::from(self.tiles()) * TAG_BYTES as u64
+        });
+        tables.iter().sum::<u64>() + lists * Direction::stored(self).len() as u64 + headers + pairs
     }
 
     /// The pieces in which the ranking of vertices by degree is read.
@@ -172,12 +190,15 @@ impl Meta {
     fn is_possible(&self) -> bool {
         (1..=MAX_VERTICES).contains(&self.vertices)
             && self.edges <= MAX_EDGES
-            && (1..=MAX_WIDTH).contains(&self.features)
+            && self.features <= MAX_WIDTH
+            && self.pairs.is_some() == (self.labels == Labels::Links)
+            && self.pairs.as_ref().is_none_or(|it| it.ends <= MAX_EDGES && it.types <= 1 << 16)
             && (1..=MAX_WIDTH).contains(&self.labels.outputs())
             && self.tile_rows == Self::tile_rows_for(self.vertices)
             && self.edge_types <= 1 << 16
             && self.fingerprint.bytes().all(|byte| byte.is_ascii_alphanumeric())
-            && self.train.max(self.val).max(self.test) <= self.vertices
+            && self.train.max(self.val).max(self.test)
+                <= self.pairs.as_ref().map_or(self.vertices, |it| it.ends)
     }
 }
 

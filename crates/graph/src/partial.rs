@@ -14,8 +14,9 @@ use bytemuck::pod_read_unaligned;
 use serde::{Deserialize, Serialize};
 use stratum_base::{Corrupt, TileId};
 
-use crate::adjacency::{INDEX_FILE, block_offset};
+use crate::adjacency::{INDEX_FILE, block_files};
 use crate::meta::{MANIFEST_FILE, Manifest};
+use crate::pairs::PAIRS_FILE;
 use crate::table::{STACK_ROWS, Table, checksum};
 use crate::tags::{Tags, Units};
 use crate::{Dataset, Direction, Meta, TileEdges};
@@ -39,6 +40,7 @@ pub struct Part(Kind);
 enum Kind {
     Rows(Table, Range<u32>),
     Edges(Direction, TileId),
+    Pairs(TileId),
 }
 
 impl Part {
@@ -52,7 +54,7 @@ impl Part {
     pub fn tile(meta: &Meta, tile: TileId) -> impl Iterator<Item = Self> + use<> {
         let data =
             [Table::Features, Table::Labels].map(|table| Self(Kind::Rows(table, meta.tile_range(tile))));
-        Self::structure(meta, tile).chain(data)
+        Self::structure(meta, tile).chain(data).chain(meta.pairs.is_some().then_some(Self(Kind::Pairs(tile))))
     }
 
     /// What a mirror of a vertex needs.
@@ -83,6 +85,7 @@ impl Part {
             Kind::Edges(direction, tile) => {
                 Direction::stored(meta).contains(direction) && tile.0 < meta.tiles()
             }
+            Kind::Pairs(tile) => meta.pairs.is_some() && tile.0 < meta.tiles(),
         }
     }
 
@@ -91,6 +94,7 @@ impl Part {
         match &self.0 {
             Kind::Rows(table, _) => table.file_name(),
             Kind::Edges(direction, _) => direction.file_name(),
+            Kind::Pairs(_) => PAIRS_FILE,
         }
     }
 
@@ -99,6 +103,7 @@ impl Part {
         match &self.0 {
             Kind::Rows(table, rows) => table.spans(dataset.meta(), rows).into(),
             Kind::Edges(direction, tile) => vec![dataset.adjacency(*direction).span(dataset.meta(), *tile)],
+            Kind::Pairs(tile) => vec![dataset.pair_blocks().pair_span(*tile)],
         }
     }
 
@@ -120,6 +125,7 @@ impl Part {
             Kind::Edges(direction, tile) => {
                 checksum(tile.0, &[bytes]) == dataset.adjacency(*direction).checksum(*tile)
             }
+            Kind::Pairs(tile) => checksum(tile.0, &[bytes]) == dataset.pair_blocks().checksum(*tile),
         }
     }
 
@@ -127,7 +133,7 @@ impl Part {
     fn units<'a>(&self, bytes: &'a [u8]) -> Units<'a> {
         let (first, count, bytes) = match &self.0 {
             Kind::Rows(_, rows) => (rows.start, rows.len(), &bytes[..bytes.len() - 4 * rows.len()]),
-            Kind::Edges(_, tile) => (tile.0, 1, bytes),
+            Kind::Edges(_, tile) | Kind::Pairs(tile) => (tile.0, 1, bytes),
         };
         Units { file_name: self.file_name(), first, count, bytes }
     }
@@ -137,6 +143,7 @@ impl Part {
         let file = match &self.0 {
             Kind::Rows(table, _) => dataset.table_file(*table),
             Kind::Edges(direction, _) => dataset.adjacency(*direction).file(),
+            Kind::Pairs(_) => dataset.pair_blocks().file(),
         };
         let start = onto.len();
         for span in self.spans(dataset) {
@@ -320,9 +327,7 @@ fn create_empty(
     }
     fs::create_dir_all(folder)?;
     let tables = Table::ALL.map(|table| (table.file_name(), table.file_bytes(meta)));
-    let edge_file_bytes = block_offset(meta, meta.tiles(), meta.edges);
-    let edges = Direction::stored(meta).iter().map(|direction| (direction.file_name(), edge_file_bytes));
-    for (name, bytes) in edges.chain(tables) {
+    for (name, bytes) in block_files(meta).map(|(name, _, bytes)| (name, bytes)).chain(tables) {
         File::create(folder.join(name))?.set_len(bytes)?;
     }
     [(INDEX_FILE, index), (MANIFEST_FILE, manifest)].into_iter().try_for_each(|(name, bytes)| {

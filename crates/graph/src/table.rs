@@ -101,7 +101,8 @@ impl Table {
     pub fn row_bytes(self, meta: &Meta) -> u64 {
         4 * match self {
             Self::Vertices => 5,
-            Self::Features => meta.features as u64,
+            // Without features there is a column of zeros.
+            Self::Features => meta.features.max(1) as u64,
             Self::Labels => meta.labels.width() as u64,
             Self::Ranking => 3,
         }

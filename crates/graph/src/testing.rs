@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
 use crate::import::import_with;
-use crate::source::{ArrayWriter, MASKS, Source};
+use crate::source::{ArrayWriter, MASKS, PairList, Source};
 use crate::workspace::Workspace;
 use crate::{Dataset, Labels, Options, Task};
 
@@ -32,6 +32,10 @@ pub struct InMemoryGraph {
     pub masks: [Vec<bool>; 3],
     /// Whether the dataset keeps the original ids instead of ordering by community.
     pub keep_order: bool,
+    /// The head, tail and type of the training, validation and test pairs, which replace `y` and the masks.
+    pub pairs: [Vec<[u32; 3]>; 3],
+    /// One for each vertex, or none.
+    pub node_types: Vec<u32>,
 }
 
 impl InMemoryGraph {
@@ -49,11 +53,23 @@ impl InMemoryGraph {
             Labels::Classes(count) if at == 0 => (count - 1) as f32,
             Labels::Classes(count) => random.random_range(0..count) as f32,
             Labels::MultiLabel(_) => f32::from(random.random_bool(0.3)),
-            Labels::Regression(_) => random.random_range(-2.0..2.0),
+            Labels::Regression(_) | Labels::Links => random.random_range(-2.0..2.0),
         });
         let masks = [0, 1, 2].map(|split| (0..vertices).map(|vertex| vertex % 4 == split).collect());
         let (y, edge_weights, edge_types) = (y.collect(), Vec::new(), Vec::new());
-        Self { edges, edge_weights, edge_types, features, x, labels, y, masks, keep_order: false }
+        Self {
+            edges,
+            edge_weights,
+            edge_types,
+            features,
+            x,
+            labels,
+            y,
+            masks,
+            keep_order: false,
+            pairs: Default::default(),
+            node_types: Vec::new(),
+        }
     }
 
     /// About 300 vertices with all that tends to break things: directed and repeated edges, repeated loops,
@@ -92,6 +108,25 @@ impl InMemoryGraph {
         Self { edge_types: (0..count).cycle().take(self.edges.len()).collect(), ..self }
     }
 
+    /// Makes it a graph for link prediction, with pairs of `types` types among vertices of `kinds` kinds. Some
+    /// pairs are edges, some are random, and a few are repeated or pair a vertex with itself.
+    pub fn linked(self, types: u32, kinds: u32, seed: u64) -> Self {
+        let (mut random, vertices) = (Pcg64Mcg::seed_from_u64(seed), self.masks[0].len() as u32);
+        let mut strangers = |count| {
+            Vec::from_iter(
+                (0..count).map(|_| (random.random_range(0..vertices), random.random_range(0..vertices))),
+            )
+        };
+        let ends = [
+            [&self.edges[..self.edges.len() / 2], &[(5, 5), (3, 9), (3, 9)]].concat(),
+            strangers(90),
+            strangers(70),
+        ];
+        let pairs = ends.map(|ends| ends.iter().zip(0..).map(|(&(a, b), at)| [a, b, at % types]).collect());
+        let node_types = (0..vertices).map(|vertex| vertex % 7 % kinds).collect();
+        Self { pairs, node_types, labels: Labels::Links, y: vec![0.0; 2 * vertices as usize], ..self }
+    }
+
     fn source(&self, workspace: &Workspace) -> Result<Source> {
         let ids = |name: &str, ids: Vec<u32>| ArrayWriter::array_of(workspace, name, &ids, 1);
         let floats =
@@ -103,7 +138,17 @@ impl InMemoryGraph {
         let (weights, types) =
             (&self.edge_weights, self.edge_types.iter().map(|&kind| kind.into()).collect());
         let (x, y) = (floats("x", &self.x, self.features)?, floats("y", &self.y, self.labels.width())?);
+        let mut pairs = [None, None, None];
+        for (list, given) in pairs.iter_mut().zip(&self.pairs).filter(|(_, given)| !given.is_empty()) {
+            let column = |at: usize| ids("pairs", given.iter().map(|pair| pair[at]).collect());
+            let types = self.pairs[0].iter().any(|pair| pair[2] > 0).then(|| column(2)).transpose()?;
+            *list = Some(PairList { ends: [column(0)?, column(1)?], types });
+        }
         Ok(Source {
+            pairs,
+            node_type: (!self.node_types.is_empty())
+                .then(|| ids("node_type", self.node_types.clone()))
+                .transpose()?,
             edge_weight: (!weights.is_empty()).then(|| floats("edge_weight", weights, 1)).transpose()?,
             edge_type: (!self.edge_types.is_empty()).then(|| ids("edge_type", types)).transpose()?,
             ..Source::new(
@@ -121,7 +166,7 @@ impl InMemoryGraph {
 /// # Panics
 /// If the graph is not valid.
 pub fn dataset(folder: &Path, graph: &InMemoryGraph) -> Dataset {
-    let task = Some(Task::of(graph.labels));
+    let task = Task::of(graph.labels);
     let options = Options { task, keep_order: graph.keep_order, threads: Some(1), ..Options::default() };
     import_with(folder, &options, |workspace| graph.source(workspace)).expect("the graph is valid");
     Dataset::open(folder).expect("what was just imported opens")

@@ -14,7 +14,8 @@ use stratum_base::{BadInput, ByteSize, bad_input};
 
 use crate::Options;
 use crate::adjacency::{Direction, INDEX_FILE};
-use crate::meta::{CLASSES_FILE, EDGE_TYPES_FILE, IDS_FILE, MANIFEST_FILE};
+use crate::meta::{CLASSES_FILE, EDGE_TYPES_FILE, IDS_FILE, MANIFEST_FILE, NODE_TYPES_FILE, PAIR_TYPES_FILE};
+use crate::pairs::PAIRS_FILE;
 use crate::table::Table;
 
 /// The memory that justifies one more thread. A thread uses up to a third of it; the rest is left for the
@@ -220,7 +221,16 @@ fn check_replaceable(destination: &Path) -> Result<()> {
 fn is_part_of_a_dataset(name: &OsStr) -> bool {
     let edges = [Direction::In, Direction::Out].map(Direction::file_name);
     let tables = Table::ALL.map(Table::file_name);
-    let others = [MANIFEST_FILE, INDEX_FILE, IDS_FILE, CLASSES_FILE, EDGE_TYPES_FILE];
+    let others = [
+        MANIFEST_FILE,
+        INDEX_FILE,
+        IDS_FILE,
+        CLASSES_FILE,
+        EDGE_TYPES_FILE,
+        NODE_TYPES_FILE,
+        PAIR_TYPES_FILE,
+        PAIRS_FILE,
+    ];
     edges.iter().chain(&tables).chain(&others).any(|own| *own == name)
 }
 

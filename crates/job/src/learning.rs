@@ -22,6 +22,12 @@ pub struct ModelSpec {
     pub alpha: f64,
     /// GCNII's strength of the identity mapping.
     pub theta: f64,
+    /// Gives each vertex an embedding of `hidden_channels`. Left out: learned ones if there are no features.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub embeddings: Option<Embeddings>,
+    /// What scores a pair. Left out: DistMult if pairs have types, and else the dot product.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub decoder: Option<DecoderKind>,
     /// For `custom`: the operation graph, as JSON.
     pub graph: Option<PathBuf>,
     /// A safetensors file to start from, in place of random weights.
@@ -39,11 +45,43 @@ impl Default for ModelSpec {
             dropout: 0.0,
             alpha: 0.1,
             theta: 0.5,
+            embeddings: None,
+            decoder: None,
             graph: None,
             initial_weights: None,
             initial_weights_for: None,
         }
     }
+}
+
+/// Where vertices' embeddings come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Embeddings {
+    /// A table of parameters, which is added to the encoder's result.
+    Learned,
+    /// The seed and the vertex's original id. They are more features, and nothing is saved.
+    Random,
+}
+
+/// How a pair is scored from its two embeddings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum DecoderKind {
+    /// Their dot product.
+    Dot,
+    /// The same, with a learned weight for each column and type of pair.
+    DistMult,
+}
+
+/// How a true pair is set against the negatives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LinkLoss {
+    /// A softmax over it and them, which learns to rank a vertex's partners.
+    CrossEntropy,
+    /// Each on its own, which learns scores that compare between vertices.
+    BinaryCrossEntropy,
 }
 
 /// Which of `torch.optim`'s rules to follow.
@@ -271,6 +309,47 @@ pub enum Metric {
     AveragePrecision,
     /// The coefficient of determination.
     R2,
+
+    /// For pairs, the filtered mean reciprocal rank.
+    Mrr,
+    /// For pairs, the share whose filtered rank is 1.
+    #[serde(rename = "hits@1")]
+    Hits1,
+    /// Or at most 3.
+    #[serde(rename = "hits@3")]
+    Hits3,
+    /// Or at most 10.
+    #[serde(rename = "hits@10")]
+    Hits10,
+    /// Or at most 20.
+    #[serde(rename = "hits@20")]
+    Hits20,
+    /// Or at most 50.
+    #[serde(rename = "hits@50")]
+    Hits50,
+    /// Or at most 100.
+    #[serde(rename = "hits@100")]
+    Hits100,
+}
+
+impl Metric {
+    /// The k of Hits@k.
+    pub fn hits_at(self) -> Option<u32> {
+        let all = [
+            (Self::Hits1, 1),
+            (Self::Hits3, 3),
+            (Self::Hits10, 10),
+            (Self::Hits20, 20),
+            (Self::Hits50, 50),
+            (Self::Hits100, 100),
+        ];
+        all.into_iter().find_map(|(metric, k)| (metric == self).then_some(k))
+    }
+
+    /// Whether it comes from each pair's rank.
+    pub fn ranks(self) -> bool {
+        self == Self::Mrr || self.hits_at().is_some()
+    }
 }
 
 /// How the rows that training sums, stashes, hands on and multiplies are held. Weights are always float32.
@@ -317,7 +396,7 @@ pub struct TrainingSpec {
     pub keep_epochs: KeepEpochs,
     /// Stops at the first evaluation that comes this many epochs or more after the one of least loss.
     pub patience: Option<u64>,
-    /// Left out: accuracy for classes, F1 for multi-label, R² for regression.
+    /// Left out: accuracy for classes, F1 for multi-label, R² for regression, MRR for pairs.
     pub metric: Option<Metric>,
     /// Decides which epoch is the best, which is kept and which `patience` counts from.
     pub best_by: BestBy,
@@ -325,6 +404,15 @@ pub struct TrainingSpec {
     pub class_weights: Option<Vec<f32>>,
     /// Every this many epochs, trains one again on another plan and ends the run if it differs. Zero means never.
     pub recompute_every: u64,
+    /// For pairs. Left out: cross-entropy if the metric is of ranks, and else binary cross-entropy.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub loss: Option<LinkLoss>,
+    /// For pairs, how many vertices of each kind a batch draws as negatives. Left out: 256.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub negatives: Option<u32>,
+    /// For pairs, among how many vertices of its kind an answer is ranked, if there are more. Left out: 20,000.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub eval_negatives: Option<u32>,
     /// Whether nodes record a timeline in the Chrome trace format.
     pub trace: bool,
 }
@@ -345,6 +433,9 @@ impl Default for TrainingSpec {
             best_by: BestBy::ValLoss,
             class_weights: None,
             recompute_every: 0,
+            loss: None,
+            negatives: None,
+            eval_negatives: None,
             trace: false,
         }
     }

@@ -9,6 +9,7 @@ const MOST_LAYERS: u64 = 10_000;
 const MOST_EPOCHS: u64 = 1_000_000_000_000;
 const MOST_BATCHES: u64 = 1_000_000;
 const MOST_MACHINES: u64 = 100_000;
+const MOST_NEGATIVES: u64 = 100_000_000;
 
 /// An agent's own, and one for a node.
 const FEWEST_PORTS: usize = 5;
@@ -158,6 +159,8 @@ impl Job {
         within("training.save_every", training.save_every, 1, MOST_EPOCHS)?;
         within("training.staleness", training.staleness, 0, MOST_BATCHES)?;
         at_least_one("training.patience", training.patience)?;
+        within("training.negatives", training.negatives.unwrap_or(1), 1, MOST_NEGATIVES)?;
+        within("training.eval_negatives", training.eval_negatives.unwrap_or(1), 1, MOST_NEGATIVES)?;
         require(
             training.keep_epochs != KeepEpochs::Latest(0),
             "training.keep_epochs",

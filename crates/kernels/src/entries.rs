@@ -38,6 +38,11 @@ pub fn update(out: &mut [f32], x: &[f32], f: impl Fn(f32, f32) -> f32) {
     }
 }
 
+/// `out += factor * a * b`
+pub fn add_product(out: &mut [f32], a: &[f32], b: &[f32], factor: f32) {
+    vectorized! { out.iter_mut().zip(a).zip(b).for_each(|((out, a), b)| *out += factor * a * b) }
+}
+
 /// Cuts `x` into one equal group for each entry of `factors`, and multiplies the group by it.
 pub fn scale_groups(out: &mut [f32], x: &[f32], factors: &[f32]) {
     let group = x.len() / factors.len();

@@ -21,6 +21,7 @@ pub mod packing;
 mod pages;
 pub mod random;
 pub mod scaled;
+pub mod scoring;
 mod self_test;
 pub mod signs;
 

@@ -29,7 +29,7 @@ pub(crate) fn balanced(nodes: &[Node]) -> Vec<bool> {
         let input = |at: usize| balanced[node.inputs[at].0];
         let is = match node.op {
             _ if node.width == 1 => true,
-            Op::MatMul { .. } | Op::Constant(_) => true,
+            Op::MatMul { .. } | Op::Constant(_) | Op::Random | Op::Embedding(_) | Op::PairGradient => true,
             Op::Bias(_) | Op::Gain(_) | Op::Gate(_) | Op::Dropout { .. } | Op::Detach => input(0),
             Op::Slice(_) | Op::Pad(_) | Op::Spread => input(0),
             Op::Map(Unary::Tanh | Unary::Gelu | Unary::Expm1) => input(0),
@@ -50,7 +50,9 @@ pub(crate) fn magnified(nodes: &[Node]) -> Vec<bool> {
     for (at, node) in nodes.iter().enumerate().rev() {
         let magnifies = match node.op {
             _ if node.width <= 1 => false,
-            Op::MatMul { .. } | Op::Positive | Op::Less | Op::Equal | Op::LossGradient => false,
+            Op::MatMul { .. } | Op::Positive | Op::Less | Op::Equal | Op::LossGradient | Op::PairGradient => {
+                false
+            }
             Op::Bias(_) | Op::Gain(_) | Op::Gate(_) | Op::Dropout { .. } | Op::Detach => magnified[at],
             Op::Slice(_) | Op::Pad(_) | Op::Spread | Op::Concat | Op::GroupSum => magnified[at],
             Op::Aggregate(_) | Op::Attend(_) | Op::Route { .. } | Op::Maximum(_) => magnified[at],

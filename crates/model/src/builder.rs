@@ -29,6 +29,7 @@ impl Builder {
             embedding,
             layer_names,
             loss: None,
+            decoder: None,
             signature: String::new(),
         }
     }
@@ -51,7 +52,12 @@ impl Builder {
 
     /// Declares a parameter of the current layer.
     pub fn parameter(&mut self, name: &str, shape: &[usize], init: Init) -> Param {
-        let (name, layer) = (format!("{}.{name}", self.layer_names[self.layer]), self.layer);
+        self.parameter_named(format!("{}.{name}", self.layer_names[self.layer]), shape, init)
+    }
+
+    /// The same, under a name that does not start with the layer's.
+    pub fn parameter_named(&mut self, name: String, shape: &[usize], init: Init) -> Param {
+        let layer = self.layer;
         self.parameters.push(Parameter { name, shape: shape.to_vec(), init, layer, role: Role::Learned });
         Param(self.parameters.len() - 1)
     }

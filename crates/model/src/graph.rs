@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use stratum_base::bad_input;
 use stratum_graph::Meta;
 
+use crate::links::Decoder;
 use crate::loss::{Given, Loss};
 use crate::messages::Attention;
 use crate::ops::{Loops, Node, Op, Param, Value};
@@ -96,6 +97,9 @@ pub struct Model {
     /// What the tracer knows the module by, so that a run's weights are not put into another.
     #[serde(default)]
     pub signature: String,
+    /// What scores pairs from the output, on a dataset that has them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub decoder: Option<Decoder>,
 }
 
 impl Model {
@@ -229,7 +233,8 @@ impl Model {
         match (&node.op, &widths[..]) {
             (Op::Features, []) => width == features,
             (Op::Degree(_) | Op::Name | Op::Count | Op::Draw(_), []) | (Op::Peak, [_]) => width == 1,
-            (Op::Constant(_), []) => true,
+            (Op::Constant(_) | Op::Random, []) => true,
+            (Op::Embedding(table), []) => self.parameters[table.0].as_matrix()[1] == width,
             (Op::Constants(row), []) => row.len() == width,
             (&Op::MatMul { weight, transposed }, &[x]) => {
                 self.parameters[weight.0].as_matrix() == if transposed { [width, x] } else { [x, width] }

@@ -8,6 +8,7 @@ mod balance;
 mod builder;
 mod graph;
 mod layers;
+pub mod links;
 mod loss;
 pub mod means;
 mod messages;
@@ -29,6 +30,7 @@ mod weights;
 
 pub use builder::Builder;
 pub use graph::{Init, Model, Parameter, Role};
+pub use layers::RELATIONS;
 pub use loss::{Given, Loss};
 pub use messages::Attention;
 pub use objective::Objective;
@@ -47,4 +49,6 @@ enum Purpose {
     Weights,
     Dropout,
     Batches,
+    Links,
+    Embeddings,
 }

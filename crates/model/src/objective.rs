@@ -15,7 +15,8 @@ use crate::rows::Rows;
 use crate::{Model, Purpose};
 
 /// Cross-entropy for classes, binary cross-entropy for multi-label, and squared error for regression,
-/// unless the user has their own. A label that is NaN is missing, and counts for nothing.
+/// unless the user has their own. A label that is NaN is missing, and counts for nothing. Pairs have
+/// [`Links`](crate::links::Links) instead.
 #[derive(Clone, Debug)]
 pub struct Objective {
     pub(crate) labels: Labels,
@@ -39,13 +40,17 @@ impl Objective {
             Labels::Classes(_) => Metric::Accuracy,
             Labels::MultiLabel(_) => Metric::F1,
             Labels::Regression(_) => Metric::R2,
+            Labels::Links => Metric::Mrr,
         });
-        if regression != (metric == Metric::R2) {
+        let suits_pairs_too = matches!(metric, Metric::RocAuc | Metric::AveragePrecision);
+        if regression != (metric == Metric::R2)
+            || !suits_pairs_too && metric.ranks() != (labels == Labels::Links)
+        {
             bad_input!("[training] metric does not suit the dataset's {labels}: leave it out");
         }
         let class_weights = match &training.class_weights {
             None => vec![1.0; labels.outputs()],
-            Some(_) if regression => {
+            Some(_) if regression || labels == Labels::Links => {
                 bad_input!("[training] class_weights does not suit the dataset's {labels}: leave it out")
             }
             Some(weights) if weights.len() == labels.outputs() => weights.clone(),
@@ -219,7 +224,7 @@ pub(crate) fn known(label: &[f32]) -> f64 {
     label.iter().filter(|y| !y.is_nan()).count() as f64
 }
 
-fn softplus(x: f64) -> f64 {
+pub(crate) fn softplus(x: f64) -> f64 {
     x.max(0.0) + libm::log1p(libm::exp(-x.abs()))
 }
 

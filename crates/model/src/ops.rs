@@ -1,6 +1,6 @@
 //! The operations that models and their gradients are made of.
 //!
-//! Every value has one row for each vertex. All operations but [`Op::Mean`] and those that follow [`Op::edges`]
+//! Every value has one row for each vertex. All operations but [`Op::Mean`] and those that [stand alone](Op::stands_alone)
 //! compute a row from the same row of their inputs, so they can run on any machine, in any company, with the
 //! same result.
 
@@ -136,6 +136,10 @@ pub enum Op {
     Count,
     /// One column holding a random number below 1, drawn afresh for each batch. The key tells draws apart.
     Draw(u64),
+    /// Random numbers of variance 1 that depend only on the seed and the vertex's original id.
+    Random,
+    /// The vertex's row of a table, by its original id.
+    Embedding(Param),
     /// `x W`, or `x Wᵀ` if `transposed`, which is how `torch.nn.Linear` stores it.
     MatMul {
         /// The matrix `W`.
@@ -213,6 +217,11 @@ pub enum Op {
     Attend(Attention),
     /// The gradient of the batch's loss with respect to the input, which is the model's output.
     LossGradient,
+    /// The same for the loss of the batch's pairs, which takes other vertices' rows. It also adds to the gradient of
+    /// the [decoder](crate::Model::decoder).
+    PairGradient,
+    /// Has no result. Adds the input to the vertex's row of a table's gradient.
+    EmbeddingGradient(Param),
     /// Has no result. Adds `xᵀ dy`, summed over vertices, to a matrix's gradient.
     MatrixGradient {
         /// The matrix.
@@ -228,12 +237,14 @@ impl Op {
     /// The parameter that this operation reads.
     pub fn parameter(&self) -> Option<Param> {
         match *self {
-            Op::MatMul { weight: param, .. } | Op::Bias(param) | Op::Gain(param) => Some(param),
+            Op::MatMul { weight: param, .. } | Op::Bias(param) | Op::Gain(param) | Op::Embedding(param) => {
+                Some(param)
+            }
             _ => None,
         }
     }
 
-    /// The parameter whose gradient this operation adds to.
+    /// The parameter to whose whole gradient this operation adds a tile at a time.
     pub fn gradient_of(&self) -> Option<Param> {
         match *self {
             Op::MatrixGradient { weight: param, .. } | Op::RowGradient(param) => Some(param),
@@ -269,7 +280,12 @@ impl Op {
 
     /// Whether a row of the result needs no other vertex's.
     pub fn is_row_wise(&self) -> bool {
-        !self.crosses_edges() && *self != Op::Mean
+        !self.stands_alone() && *self != Op::Mean
+    }
+
+    /// Whether it reads and writes whole matrices, and so shares no pass.
+    pub fn stands_alone(&self) -> bool {
+        self.crosses_edges() || *self == Op::PairGradient
     }
 }
 

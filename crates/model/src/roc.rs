@@ -14,17 +14,23 @@ const REACH: f64 = 5.0;
 /// The size of one label's histograms: its negative vertices', and then its positive ones'.
 pub(crate) const BLOCKS: usize = 2 * BINS / BLOCK_SUMS;
 
-/// Counts one vertex.
+/// Counts one vertex. Histograms of fewer than [`BLOCKS`] have wider bins.
 pub(crate) fn add(histograms: &mut [Block], log_odds: f64, positive: bool) {
-    let bin = ((libm::asinh(log_odds) / REACH + 1.0) * (BINS / 2) as f64) as usize;
-    binned::add_one(histograms, usize::from(positive) * BINS + bin.min(BINS - 1), 1.0);
+    let bins = histograms.len() * BLOCK_SUMS / 2;
+    let bin = ((libm::asinh(log_odds) / REACH + 1.0) * (bins / 2) as f64) as usize;
+    binned::add_one(histograms, usize::from(positive) * bins + bin.min(bins - 1), 1.0);
+}
+
+/// Each bin's negatives and positives, from the lowest score up.
+fn bins(histograms: &[Block]) -> impl DoubleEndedIterator<Item = [f64; 2]> {
+    let bins = histograms.len() * BLOCK_SUMS / 2;
+    (0..bins).map(move |bin| [bin, bins + bin].map(|sum| binned::value(histograms, sum)))
 }
 
 /// The chance that a positive vertex outscores a negative one, if there are both.
 pub(crate) fn area(histograms: &[Block]) -> Option<f64> {
     let (mut negatives, mut positives, mut wins) = (0.0, 0.0, 0.0);
-    for bin in 0..BINS {
-        let [negative, positive] = [bin, BINS + bin].map(|sum| binned::value(histograms, sum));
+    for [negative, positive] in bins(histograms) {
         wins += positive * (negatives + negative / 2.0);
         (negatives, positives) = (negatives + negative, positives + positive);
     }
@@ -34,8 +40,7 @@ pub(crate) fn area(histograms: &[Block]) -> Option<f64> {
 /// The mean, over positive vertices, of the precision among those that score as well or better, if there are any.
 pub(crate) fn average_precision(histograms: &[Block]) -> Option<f64> {
     let (mut positives, mut all, mut precisions) = (0.0, 0.0, 0.0);
-    for bin in (0..BINS).rev() {
-        let [negative, positive] = [bin, BINS + bin].map(|sum| binned::value(histograms, sum));
+    for [negative, positive] in bins(histograms).rev() {
         (positives, all) = (positives + positive, all + positive + negative);
         precisions += if positive > 0.0 { positive * positives / all } else { 0.0 };
     }

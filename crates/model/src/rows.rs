@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use anyhow::Result;
 use stratum_graph::{Dataset, Meta, Vertex};
+use stratum_kernels::binned::{self, Block};
 use stratum_kernels::random::Stream;
 use stratum_kernels::{dense, entries, int8, signs};
 
@@ -125,6 +126,20 @@ pub fn compute(
             let stream = context.dropouts(batch, key);
             for (out, vertex) in out.iter_mut().zip(rows.vertices) {
                 *out = (stream.bits(vertex.original_id) >> 8) as f32 / (1 << 24) as f32;
+            }
+        }
+        (Op::Random, _) => {
+            let stream = Stream::new(context.seed).split(Purpose::Embeddings as u64);
+            for (out, vertex) in out.chunks_exact_mut(width).zip(rows.vertices) {
+                let stream = stream.split(vertex.original_id.into());
+                out.iter_mut()
+                    .zip(0..)
+                    .for_each(|(out, column)| *out = 3f32.sqrt() * stream.signed_unit(column));
+            }
+        }
+        (&Op::Embedding(table), _) => {
+            for (out, vertex) in out.chunks_exact_mut(width).zip(rows.vertices) {
+                out.copy_from_slice(&context.weights[table][vertex.original_id as usize * width..][..width]);
             }
         }
         (&Op::MatMul { weight, transposed }, _) => {
@@ -264,6 +279,13 @@ fn normal_share(x: f32) -> f32 {
 
 fn normal_density(x: f32) -> f32 {
     0.5 * FRAC_2_SQRT_PI * FRAC_1_SQRT_2 * libm::expf(-0.5 * x * x)
+}
+
+/// Adds each vertex's row of `dy` to its row of a table's gradient.
+pub fn add_to_table(table: &mut [Block], dy: &[f32], vertices: &[Vertex]) {
+    for (row, vertex) in dy.chunks_exact(dy.len() / vertices.len()).zip(vertices) {
+        binned::add_from(table, vertex.original_id as usize * row.len(), row);
+    }
 }
 
 /// Adds a tile's next `count` vertices to `tile_sum`, its share of a parameter's gradient, which starts at zero.

@@ -158,6 +158,7 @@ impl Objective {
             Metric::R2 => mean(
                 blocks.as_chunks().0.iter().map(|sums| r_squared(sums, labels / outputs as f64)).collect(),
             ),
+            other => unreachable!("{other:?} is for pairs"),
         }
     }
 }

@@ -117,6 +117,14 @@ pub fn digest(path: &Path) -> Result<u64> {
     Ok(Shard::open(path)?.digest)
 }
 
+/// One tensor of an exported epoch, or nothing if it has none of that name.
+pub fn read_exported(path: &Path, name: &str) -> Result<Vec<f32>> {
+    let file = TensorFile::open(path)?;
+    let Some(index) = file.find(name) else { return Ok(Vec::new()) };
+    let mut tensor = vec![0.0; file.tensors[index].shape.iter().product()];
+    file.read(index, &mut tensor).map(|()| tensor)
+}
+
 /// The weights of epoch 0: random ones, or those of the job's `initial_weights`.
 pub struct Initial<'a> {
     model: &'a Model,

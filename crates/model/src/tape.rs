@@ -28,7 +28,10 @@ impl Tape {
     pub fn new(model: &Model, precision: Precision) -> Self {
         let forward = model.nodes.len();
         let mut writer = Writer::new(&model.nodes, &model.parameters);
-        let seed = writer.apply(Op::LossGradient, &[model.output()]);
+        let seed = writer.apply(
+            if model.decoder.is_some() { Op::PairGradient } else { Op::LossGradient },
+            &[model.output()],
+        );
         writer.go_back(&model.nodes, seed);
         if model.evaluation.is_empty() {
             return Self::typed(writer.nodes, forward, precision, model.embedding);
@@ -159,6 +162,9 @@ impl<'a> Writer<'a> {
 
     /// Passes `dy`, the gradient of `y`, on to the inputs and the parameter of `y`'s node.
     fn differentiate(&mut self, y: Value, node: &Node, dy: Value) {
+        if let Op::Embedding(table) = node.op {
+            self.push(Op::EmbeddingGradient(table), &[dy], 0);
+        }
         let Some(&x) = node.inputs.first() else { return };
         let (width, learns) = (self.width(x), self.learns(node));
         match node.op {

@@ -6,13 +6,16 @@ use anyhow::{Result, ensure};
 use stratum_base::{Corrupt, Stage};
 use stratum_graph::Dataset;
 use stratum_job::TrainingSpec;
+use stratum_model::links::Links;
 use stratum_model::means::Means;
 use stratum_model::{Objective, Optimizer, Packed, State, Tape, Weights};
 use stratum_plan::{Demand, Layout, MirrorWidths, Program};
 
 use crate::control::Setup;
 use crate::crew::Crew;
+use crate::decoder::Decoder;
 use crate::exchange::Grids;
+use crate::fetch::Fetcher;
 use crate::generation::Generation;
 use crate::part::Part;
 use crate::pool::Pool;
@@ -52,6 +55,9 @@ pub(crate) struct Memory {
     pub hub_sums: Vec<f32>,
     /// What other partitions' vertices have told: their wanted columns, or scalars for attention and maxima.
     pub told: Vec<f32>,
+    pub fetcher: Fetcher,
+    /// In the last stage, if the job predicts links.
+    pub decoder: Option<Decoder>,
 }
 
 impl Cell {
@@ -68,7 +74,7 @@ impl Cell {
         let held = MirrorWidths::of(dataset.meta(), &program);
         let part = Part::load(dataset, plan, partition, held)?;
         let meta = part.dataset.meta();
-        let layout = Demand {
+        let demand = Demand {
             meta,
             model,
             training,
@@ -83,8 +89,8 @@ impl Cell {
             largest_tile_edges: plan.largest_tile_edges,
             threads,
             tls: setup.tls,
-        }
-        .layout();
+        };
+        let layout = demand.layout();
 
         let zeros = || Weights::zeros(model, layers.clone());
         let memory = Memory {
@@ -97,6 +103,8 @@ impl Cell {
             grids: Grids::new(&part, layout.grids_a_row),
             hub_sums: vec![0.0; layout.hub_words],
             told: vec![0.0; layout.told_words],
+            fetcher: Fetcher::new(layout.fetching.rows, layout.fetching.words)?,
+            decoder: demand.links().map(|links| Decoder::new(links, &part, threads)).transpose()?,
         };
         let optimizer = Optimizer::new(&setup.optimizer, model, training.batches_per_epoch)?;
         let spill = Spill::new(&layout, part.blocks(), &setup.outbox.join(format!("spill-{}", setup.node)))?;
@@ -110,6 +118,10 @@ impl Cell {
         let (program, optimizer, training) = &self.twins;
         let agree = (program, optimizer, training) == (&self.program, &self.optimizer, &self.setup.training);
         ensure_intact(agree, "the job")?;
+        if let Some(decoder) = &memory.decoder {
+            let twin = Links::new(&self.setup.model, self.part.dataset.meta(), training)?;
+            ensure_intact(twin.as_ref() == Some(&decoder.links), "the job")?;
+        }
         self.part.verify()?;
         memory.objective.verify()
     }

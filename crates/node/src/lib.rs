@@ -8,7 +8,9 @@ mod cell;
 mod collective;
 pub mod control;
 mod crew;
+mod decoder;
 mod exchange;
+mod fetch;
 #[cfg(test)]
 mod flipped_bits;
 mod generation;

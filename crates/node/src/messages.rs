@@ -36,7 +36,7 @@ pub(crate) struct Messages<'a> {
 pub(crate) struct Columns<'a>(pub &'a [f32], pub usize);
 
 impl<'a> Columns<'a> {
-    fn row(self, row: usize) -> &'a [f32] {
+    pub fn row(self, row: usize) -> &'a [f32] {
         &self.0[row * self.1..][..self.1]
     }
 }

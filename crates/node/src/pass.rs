@@ -11,6 +11,7 @@ use stratum_base::lock;
 use stratum_kernels::binned;
 use stratum_model::means::{self, Means};
 use stratum_model::rows::{self, Context, Rows};
+use stratum_model::{Node, Op};
 use stratum_plan::{Instruction, Room, Step, Work};
 
 use crate::block::{Block, Held, Loan};
@@ -60,6 +61,8 @@ pub(crate) struct Pass<'a> {
     pub prediction: Option<&'a Prediction>,
     /// How many blocks of sums each instruction adds to.
     pub sum_blocks: Vec<usize>,
+    /// The stage's. A table is too large for each thread to sum its gradient apart.
+    pub sums: Mutex<&'a mut Sums>,
     /// What each block holds.
     pub lent: Vec<Mutex<Vec<Loan<'a>>>>,
 }
@@ -121,7 +124,8 @@ impl<'a> Pass<'a> {
     }
 
     /// Adds every thread's sums to the stage's.
-    pub fn collect(&self, crew: &Crew, sums: &mut Sums) -> Result<()> {
+    pub fn collect(&self, crew: &Crew) -> Result<()> {
+        let sums = &mut *lock(&self.sums);
         for mut desk in crew.desks() {
             let bench = &mut desk.bench;
             if std::mem::take(&mut bench.has_sums) {
@@ -175,6 +179,9 @@ impl<'a> Pass<'a> {
         let Keeping { instruction, tray, words, .. } = keeping;
         let inputs = Vec::from_iter(instruction.inputs.iter().map(|&place| block.read(place)));
         match &instruction.work {
+            &Work::Compute(Node { op: Op::EmbeddingGradient(table), .. }) => {
+                rows::add_to_table(lock(&self.sums).gradient(table), inputs[0], rows.vertices);
+            }
             Work::Compute(node) => {
                 rows::add_gradient(node, &mut tray[..*words], &inputs, block.strip.len());
             }
@@ -207,7 +214,7 @@ impl<'a> Pass<'a> {
             Work::Score if self.prediction.is_some() => {}
             Work::Score => objective.add_scores(&tray[..words], rows, sums)?,
             Work::Sum(_) => means::add_tile(sums, &tray[..words]),
-            Work::Emit { .. } | Work::Unspill(_) | Work::Mean(_) => {}
+            Work::Emit { .. } | Work::Unspill(_) | Work::Mean(_) | Work::ScorePairs => {}
         }
         Ok(())
     }

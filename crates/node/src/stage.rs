@@ -97,7 +97,7 @@ impl<'a> Trainer<'a> {
     /// Trains from batch `first`, and calls `finish` with each epoch that is complete.
     fn train(&mut self, first: u64, finish: fn(&mut Self, u64) -> Result<()>) -> Result<()> {
         let setup = &self.cell.setup;
-        if self.is_last() {
+        if self.has_labels() {
             self.weigh_batches()?;
         }
         let batches = first..first.max(setup.training.epochs * setup.training.batches_per_epoch);
@@ -138,6 +138,17 @@ impl<'a> Trainer<'a> {
 
     fn is_last(&self) -> bool {
         self.replicas.mesh.next.is_none()
+    }
+
+    /// Whether the loss is here, and is of vertices.
+    fn has_labels(&self) -> bool {
+        self.is_last() && self.memory.decoder.is_none()
+    }
+
+    fn record_loss(&mut self, epoch: u64, loss: f64) -> Result<()> {
+        let model = &self.cell.setup.model;
+        ensure!(loss.is_finite(), diverged(model, "the loss", model.layers() - 1, epoch));
+        self.record(epoch, |done| *done.loss.get_or_insert(0.0) += loss)
     }
 
     fn clips(&self) -> bool {
@@ -244,12 +255,11 @@ impl<'a> Trainer<'a> {
         let means = self.take_means();
         self.stashes.push_back((stash, means));
         self.send(Flow::Forward, batch, Vec::new(), outbound)?;
-        if self.is_last() {
-            let (model, tally) = (&self.cell.setup.model, &mut self.memory.sums.tally[..1]);
+        if self.has_labels() {
+            let tally = &mut self.memory.sums.tally[..1];
             all_reduce(self.replicas, self.timeline, batch, tally)?;
             let loss = self.memory.objective.mean_loss(batch, tally);
-            ensure!(loss.is_finite(), diverged(model, "the loss", model.layers() - 1, run.epoch));
-            self.record(run.epoch, |done| *done.loss.get_or_insert(0.0) += loss)?;
+            self.record_loss(run.epoch, loss)?;
         }
         Ok(())
     }
@@ -261,6 +271,10 @@ impl<'a> Trainer<'a> {
         self.memory.means = means;
         let mut squares = vec![0.0; if self.clips() { model.layers() } else { 0 }];
         let [outbound, _] = self.perform(run, Flow::Backward, &mut squares, stash)?;
+        // The loss of pairs is found along with its gradient.
+        if let Some(decoder) = &self.memory.decoder {
+            self.record_loss(run.epoch, decoder.links.mean_loss(&decoder.tally))?;
+        }
         if self.clips() {
             let gradient = self.finish_gradient(batch)?;
             let own = self.memory.gradients[gradient].squares_by_layer(model);
@@ -323,6 +337,12 @@ impl<'a> Trainer<'a> {
         self.send(Flow::Forward, version, Vec::new(), outbound)?;
         if !self.is_last() {
             return Ok(None);
+        }
+        if let Some(decoder) = &self.memory.decoder {
+            return prediction
+                .is_none()
+                .then(|| decoder.links.scores(&decoder.tally, &setup.model, epoch))
+                .transpose();
         }
         let tally = &mut self.memory.sums.tally[..self.memory.objective.score_blocks()];
         all_reduce(self.replicas, self.timeline, version, tally)?;

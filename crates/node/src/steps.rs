@@ -7,14 +7,17 @@
 use std::sync::Mutex;
 
 use anyhow::{Result, ensure};
+use stratum_model::links::Decoder;
 use stratum_model::rows::Context;
-use stratum_model::{Node, Op, diverged};
+use stratum_model::{Node, Op, State, Weights, diverged};
 use stratum_plan::{Instruction, Room, Routine, Step, Work};
 
 use crate::block::Held;
 use crate::cell::{Cell, Memory};
 use crate::collective::Replicas;
+use crate::decoder::Pairing;
 use crate::exchange::{Exchange, Grids};
+use crate::fetch::Peers;
 use crate::messages::Columns;
 use crate::mirrors::HubSums;
 use crate::pass::{Pass, Prediction};
@@ -33,6 +36,12 @@ pub(crate) struct Run<'a> {
     pub batch: Option<u64>,
     pub epoch: u64,
     pub prediction: Option<&'a Prediction>,
+}
+
+impl Run<'_> {
+    fn weights<'s>(&self, state: &'s State) -> Result<&'s Weights> {
+        if self.batch.is_some() { state.training_weights(self.version) } else { state.weights(self.version) }
+    }
 }
 
 /// A run under way.
@@ -57,9 +66,10 @@ impl<'a> Steps<'a> {
             let outcome = match (fused, step.exchange()) {
                 (Some(pass), _) => self.pass(Some(step), pass, slots, memory),
                 (None, Some(node)) => self.exchange_alone(node, step, slots, memory),
-                (None, None) => self.pass(None, step, slots, memory),
+                (None, None) if step.is_pass() => self.pass(None, step, slots, memory),
+                (None, None) => self.decode(step, slots, memory),
             };
-            for slot in step.read().filter(|_| step.exchange().is_some()) {
+            for slot in step.read().filter(|_| !step.is_pass()) {
                 slots[slot].iter_mut().for_each(|matrix| matrix.unchecked = true);
             }
             outcome?;
@@ -107,7 +117,7 @@ impl<'a> Steps<'a> {
 
     fn can_fuse(&self, exchange: &Step, pass: &Step, memory: &Memory) -> bool {
         let Some(node @ Node { op: Op::Aggregate(_), .. }) = exchange.exchange() else { return false };
-        pass.exchange().is_none()
+        pass.is_pass()
             && !pass.written().any(|slot| exchange.read().any(|read| read == slot))
             && self.cell.part.mirrored_rows.len() * node.words() <= memory.hub_sums.len()
     }
@@ -157,6 +167,31 @@ impl<'a> Steps<'a> {
         if matches!(node.op, Op::Maximum(_)) { Ok(()) } else { self.check_finite(node, grids) }
     }
 
+    fn peers(&self) -> Peers<'_> {
+        Peers { replicas: self.replicas, part: &self.cell.part, owners: &self.cell.setup.plan.owners }
+    }
+
+    /// Takes the gradient of a batch's pairs, or scores an evaluation's.
+    fn decode(&self, step: &Step, slots: &mut Slots, memory: &mut Memory) -> Result<()> {
+        let Memory { state, sums, fetcher, decoder: Some(decoder), .. } = memory else {
+            unreachable!("the last stage has it")
+        };
+        let mut out = step.written().next().and_then(|slot| Some((slot, slots[slot].take()?)));
+        let z = step.read().find_map(|slot| slots[slot].as_ref()).expect("it reads the embeddings");
+        let (peers, weights, z) = (self.peers(), self.run.weights(state)?, Columns(&z.rows, z.width));
+        let pairing = Pairing { peers, weights, batch: self.run.batch, z };
+        match (&mut out, decoder.links.decoder) {
+            (Some((_, out)), Decoder::DistMult(param)) => {
+                decoder.differentiate(pairing, fetcher, out, sums.gradient(param))?
+            }
+            (Some((_, out)), Decoder::Dot) => decoder.differentiate(pairing, fetcher, out, &mut [])?,
+            (None, _) if self.run.prediction.is_some() => {}
+            (None, _) => decoder.evaluate(pairing, fetcher)?,
+        }
+        out.into_iter().for_each(|(slot, out)| slots[slot] = Some(out));
+        Ok(())
+    }
+
     /// Runs a pass, and with it the exchange that it is fused to, if any.
     fn pass(
         &self,
@@ -167,10 +202,7 @@ impl<'a> Steps<'a> {
     ) -> Result<()> {
         let (Cell { setup, part, spill, .. }, run) = (self.cell, self.run);
         let Memory { state, objective, sums, means, packed, grids, hub_sums, told, .. } = memory;
-        let weights = match run.batch {
-            Some(_) => state.training_weights(run.version)?,
-            None => state.weights(run.version)?,
-        };
+        let weights = run.weights(state)?;
         packed.fill(&setup.model, weights, step.nodes());
         let blocks_for = |instruction: &Instruction| match instruction.work {
             Work::Sum(_) => run.routine.width(step, instruction.inputs[0]),
@@ -185,6 +217,7 @@ impl<'a> Steps<'a> {
             spill,
             prediction: run.prediction,
             sum_blocks: step.instructions.iter().map(blocks_for).collect(),
+            sums: Mutex::new(sums),
             lent: (0..part.blocks()).map(|_| Mutex::default()).collect(),
         };
         let (mut read, mut sum) = (vec![&[][..]; slots.len()], None);
@@ -210,7 +243,7 @@ impl<'a> Steps<'a> {
         } else {
             pass.run(self.replicas, 0..part.blocks())?;
         }
-        pass.collect(self.replicas.crew, sums)?;
+        pass.collect(self.replicas.crew)?;
         means.read()?;
         packed.verify()
     }

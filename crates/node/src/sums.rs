@@ -38,6 +38,12 @@ impl Sums {
         found.map(|(_, range)| range.clone())
     }
 
+    /// The sums of one of the stage's parameters, for work that adds to them directly.
+    pub fn gradient(&mut self, param: Param) -> &mut [Block] {
+        let found = self.ranges.iter().find(|(other, _)| *other == param).expect("the stage holds it");
+        &mut self.gradients[found.1.clone()]
+    }
+
     /// How many blocks some work adds to.
     pub fn blocks_for(&self, work: &Work) -> usize {
         match work {

@@ -11,7 +11,7 @@ use anyhow::{Result, bail};
 use stratum_base::{NodeId, Partition, Stage};
 use stratum_graph::testing::{self, InMemoryGraph};
 use stratum_graph::{Dataset, Direction, Labels, TileEdges};
-use stratum_job::{Job, Precision};
+use stratum_job::{Embeddings, Job, Metric, Precision};
 use stratum_kernels::random::Stream;
 use stratum_model::{Init, Model, Reference, shard};
 use stratum_node::control::{EpochDone, Order, Report, Setup, Start, Task};
@@ -149,6 +149,8 @@ enum Case {
     CustomStrips,
     /// Either kind of model, where some lists are long enough to be summed before the rounds.
     LongLists,
+    /// Pairs in the place of labels, and embeddings.
+    Links,
 }
 
 /// Several hubs have many thousands of repeated edges, and the greatest has little but loops.
@@ -201,6 +203,7 @@ fn check(seed: u64, case: Case, precision: Precision, folder: &Path) -> Result<(
         Case::Strips | Case::CustomStrips => graph_of_full_tiles(dice, seed),
         Case::LongLists => graph_of_long_lists(seed),
         Case::BuiltIn | Case::Custom => InMemoryGraph::awkward(seed),
+        Case::Links => InMemoryGraph::awkward(seed).linked(dice.pick(&[1, 3]), dice.pick(&[1, 3]), seed),
     };
     if is_custom {
         // Pairs of repeated edges straddle the ends of a hub's narrow sums.
@@ -210,6 +213,13 @@ fn check(seed: u64, case: Case, precision: Precision, folder: &Path) -> Result<(
     let dataset = testing::dataset(&folder.join("dataset"), &graph);
     let mut job = random_job(dice)?;
     job.training.precision = precision;
+    if case == Case::Links {
+        job.model.embeddings = dice.pick(&[None, Some(Embeddings::Learned), Some(Embeddings::Random)]);
+        job.training.metric =
+            Some(dice.pick(&[Metric::Mrr, Metric::Hits10, Metric::RocAuc, Metric::AveragePrecision]));
+        job.training.negatives = Some(dice.pick(&[1, 20, 1000]));
+        job.training.eval_negatives = Some(dice.pick(&[30, 1000]));
+    }
     if has_strips {
         job.model.hidden_channels = [256, 200, 300, 100][seed as usize % 4];
         job.model.num_layers = job.model.num_layers.min(2);
@@ -320,6 +330,11 @@ fn so_it_does_for_tiles_of_several_strips_and_predictions_miss_no_row() {
 #[test]
 fn so_it_does_for_maxima_and_attention_on_tiles_of_several_strips() {
     check_many(Case::CustomStrips, 4);
+}
+
+#[test]
+fn so_it_does_for_pairs_and_embeddings() {
+    check_many(Case::Links, 16);
 }
 
 #[test]

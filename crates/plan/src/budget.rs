@@ -11,6 +11,7 @@ use stratum_kernels::binned::{self, Block};
 use stratum_kernels::{Pages, packing};
 use stratum_model::{Model, Node, Objective, Op, Optimizer, Packed, State, Type};
 
+use crate::fetching::Fetching;
 use crate::grid::Counts;
 use crate::program::{Matrices, Program, Routine, Step};
 use crate::room::Room;
@@ -111,6 +112,8 @@ pub struct Layout {
     pub narrow_sums: usize,
     /// Words for what other partitions' vertices tell of the sums that are made for them.
     pub told_words: usize,
+    /// The buffer for rows that are fetched by id.
+    pub fetching: Fetching,
     /// Words of each thread's scratch.
     pub scratch_words: usize,
     /// Words of each thread's trays.
@@ -234,6 +237,7 @@ impl Demand<'_> {
                     .max()
                     .unwrap_or(0),
             told_words: told * counts.forward.rows_out.max(counts.backward.rows_out) as usize,
+            fetching: self.fetching(),
             scratch_words,
             tray_words,
             packed_words: steps().map(|step| Packed::words_for(model, step.nodes())).max().unwrap_or(0),
@@ -259,6 +263,8 @@ impl Demand<'_> {
         let training = [
             ("activations", matrices.sum::<u64>() + checksums + 4 * layout.hub_words as u64),
             ("neighbours' requests", 4 * layout.told_words as u64),
+            ("fetched rows", self.fetching_bytes()),
+            ("decoder", self.decoder_bytes()),
             ("weights and optimizer", self.parameter_bytes(&layout)),
             ("threads' buffers", self.threads as u64 * self.thread_bytes(&layout) + long_sums),
         ];

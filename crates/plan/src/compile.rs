@@ -140,20 +140,26 @@ impl<'a> Cut<'a> {
     fn forward(&self, training: bool) -> Routine {
         let arriving = self.crossing(self.forward_part(), self.layers.start);
         let mut lister = Lister::new(self, &arriving, false);
-        let output = Value(self.tape.forward - 1);
+        let (output, has_pairs) = (Value(self.tape.forward - 1), self.model.decoder.is_some());
         let last = (self.layers.end == self.model.layers() && self.ambient[output.0]).then_some(output);
         for value in arriving.iter().copied().chain(self.own(self.forward_part())).chain(last) {
             let mut uses = Vec::new();
             if training {
                 uses.extend(self.spilled_index(value).map(Work::Spill));
-                uses.extend((value == output).then_some(Work::Loss));
+                uses.extend((value == output && !has_pairs).then_some(Work::Loss));
             } else if value == output {
-                uses = vec![Work::Score, Work::Emit { embedding: false }];
+                uses.extend(
+                    (!has_pairs).then_some(Work::Score).into_iter().chain([Work::Emit { embedding: false }]),
+                );
             }
             let embeds = !training && value == self.model.embedding && !arriving.contains(&value);
             uses.extend(embeds.then_some(Work::Emit { embedding: true }));
             let register = lister.get(value);
             uses.into_iter().for_each(|work| _ = lister.listing.push(work, vec![register], 0));
+        }
+        if has_pairs && !training && self.layers.end == self.model.layers() {
+            let embeddings = lister.get(output);
+            lister.listing.push(Work::ScorePairs, vec![embeddings], 0);
         }
         lister.send(&self.crossing(self.forward_part(), self.layers.end));
         for &value in self.kept.iter().filter(|_| training) {
@@ -317,7 +323,7 @@ impl<'a> Lister<'a> {
                 types,
             ));
         }
-        if node.op.crosses_edges() {
+        if node.op.stands_alone() {
             self.end_pass();
             // An exchange rounds its own totals.
             return self.listing.push(Work::Compute(node.clone()), inputs, node.words());

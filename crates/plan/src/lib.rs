@@ -3,6 +3,7 @@
 
 mod budget;
 mod compile;
+mod fetching;
 mod grid;
 mod program;
 mod registers;
@@ -13,6 +14,7 @@ pub use budget::{
     Budget, DISK_BLOCK_BYTES, Demand, HANDOFF_WORDS, LINK_BYTES, Layout, MOST_LONG_LISTS, MirrorWidths,
     STACK_BYTES, TLS_LINK_BYTES,
 };
+pub use fetching::Fetching;
 pub use grid::{Cell, Counts, Flow, Plan};
 pub use program::{Instruction, Matrices, Place, Program, Routine, Step, Work};
 pub use room::Room;

@@ -44,11 +44,20 @@ pub enum Work {
     Loss,
     /// Adds the output's scores to the tally, when evaluating.
     Score,
+    /// The same for pairs. It is a step of its own.
+    ScorePairs,
     /// Writes its input to the prediction, when that is what was asked for.
     Emit {
         /// Whether the input is the embedding, and not the output.
         embedding: bool,
     },
+}
+
+impl Work {
+    /// Whether it is a step of its own.
+    pub fn stands_alone(&self) -> bool {
+        matches!(self, Work::Compute(node) if node.op.stands_alone()) || *self == Work::ScorePairs
+    }
 }
 
 /// One piece of work, with its places. The output never shares a place with an input.
@@ -74,7 +83,7 @@ impl Instruction {
     }
 }
 
-/// A pass, or an exchange.
+/// A pass, an exchange, or the decoder's work.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Step {
     /// Slots that take a matrix before the step.
@@ -110,6 +119,11 @@ impl Step {
     pub fn mean(&self) -> Option<(Value, Place)> {
         let last = self.instructions.last()?;
         if let Work::Sum(mean) = last.work { Some((mean, last.inputs[0])) } else { None }
+    }
+
+    /// Whether it is a pass of row-wise instructions.
+    pub fn is_pass(&self) -> bool {
+        !self.instructions.first().is_some_and(|first| first.work.stands_alone())
     }
 
     /// The aggregation, if this step is an exchange.

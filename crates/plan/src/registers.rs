@@ -24,12 +24,8 @@ struct Line {
 }
 
 impl Line {
-    fn crosses_edges(&self) -> bool {
-        matches!(&self.work, Work::Compute(node) if node.op.crosses_edges())
-    }
-
     fn shares_a_pass_with(&self, next: &Self) -> bool {
-        !self.crosses_edges() && !next.crosses_edges() && !matches!(self.work, Work::Sum(_))
+        !self.work.stands_alone() && !next.work.stands_alone() && !matches!(self.work, Work::Sum(_))
     }
 }
 
@@ -102,7 +98,7 @@ impl Allocator<'_> {
         for (at, line) in (first..).zip(lines) {
             if let Some(Register(output)) = line.output {
                 let (width, lasts) = (self.widths[output], self.ends[output] >= Some(first + lines.len()));
-                let needs_slot = lasts || line.crosses_edges();
+                let needs_slot = lasts || line.work.stands_alone();
                 let suits = |&(place, w): &(Place, usize)| w == width && place.slot().is_some() == needs_slot;
                 self.places[output] = Some(match free.iter().rposition(suits) {
                     Some(position) => free.remove(position).0,

@@ -88,7 +88,9 @@ impl Layout<'_> {
     pub fn exchanged_bytes(&self, work: &Work, counts: &Counts) -> [f64; 2] {
         let peers = u64::from(self.split.partitions() - 1);
         let most_rounds = self.split.counts.iter().map(|counts| self.rounds(work, counts)).max().unwrap_or(0);
-        let mut bytes = [self.gradient_bytes(work); 2];
+        let most_tiles = self.split.counts.iter().map(|counts| counts.tiles).max().unwrap_or(0);
+        let fetched = work.fetches.bytes(counts, self.split.partitions(), most_tiles);
+        let mut bytes = fetched.map(|bytes| bytes + self.gradient_bytes(work));
         for (way, flow) in [counts.forward, counts.backward].into_iter().enumerate() {
             let sent = (flow.rows_out, [flow.bits_out, flow.byte_bits[0]], counts.mirrored, flow.rows_in);
             let received = (flow.rows_in, [flow.bits_in, flow.byte_bits[1]], counts.mirrors, flow.rows_out);
@@ -145,10 +147,11 @@ impl Layout<'_> {
         });
         let [handed_bytes, _] = self.handed_bytes(work, counts);
         let beside = [
-            (Unit::TileParameter, work.parameters * counts.tiles as f64),
+            (Unit::TileParameter, (work.parameters - work.table_entries).max(0.0) * counts.tiles as f64),
             (Unit::SocketByte, sent + received),
         ];
-        let parallel = summing.fold(work.row * rows + Bill::of(beside), Add::add);
+        let fetching = work.fetches.bill * (counts.tiles as f64 / f64::from(self.graph.meta.tiles()));
+        let parallel = summing.fold(work.row * rows + Bill::of(beside) + fetching, Add::add);
         let serial = Bill::of([
             (Unit::HandedByte, handed_bytes),
             (Unit::Parameter, work.parameters),

@@ -64,6 +64,7 @@ impl Description {
             test: self.vertices / 10,
             has_missing_labels: false,
             preparation: Default::default(),
+            pairs: None,
             fingerprint: String::new(),
         }
     }

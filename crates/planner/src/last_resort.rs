@@ -152,7 +152,7 @@ mod tests {
         let graph = &Splits::of(&dataset, None)?;
         for seed in 0..20 {
             let job = &random_job(&mut fastrand::Rng::with_seed(seed));
-            let programs = &Programs::new(Model::for_job(job, &graph.meta)?, graph.meta.labels, job)?;
+            let programs = &Programs::new(Model::for_job(job, &graph.meta)?, &graph.meta, job)?;
             let roomy = Search { job, programs, graph, resources: &Resources::alike(job, HARDWARE) };
             let mut needs = Vec::new();
             for grid in grids::worth_trying(&roomy) {

@@ -13,6 +13,7 @@ mod candidate;
 mod cost;
 mod cuts;
 mod description;
+mod fetching;
 mod forecast;
 mod grids;
 mod last_resort;
@@ -78,8 +79,7 @@ pub fn imagine(job: &Job, model: &Model, graph: &Description, resources: &Resour
 }
 
 fn choose(job: &Job, model: &Model, graph: &Splits, resources: &Resources) -> Result<Planned> {
-    let search =
-        Search { job, programs: &Programs::new(model.clone(), graph.meta.labels, job)?, graph, resources };
+    let search = Search { job, programs: &Programs::new(model.clone(), &graph.meta, job)?, graph, resources };
     grids::check_pins(&search)?;
     let candidates = search.run()?;
     let (first, others) = candidates.split_first().expect("possible pins leave a grid");

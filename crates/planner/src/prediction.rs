@@ -133,7 +133,7 @@ impl Planned {
 fn epoch_seconds_in_int8(search: &Search, winner: &Candidate) -> Result<Option<f64>> {
     let mut job = search.job.clone();
     job.training.precision = Precision::Int8;
-    let programs = &Programs::new(search.programs.model.clone(), search.graph.meta.labels, &job)?;
+    let programs = &Programs::new(search.programs.model.clone(), &search.graph.meta, &job)?;
     let layouts = Search { job: &job, programs, ..*search }.layouts_of(winner.grid(), &winner.layout.split);
     let best = Candidate::best_among(&layouts);
     Ok(best.fits().then(|| best.epoch_seconds()))

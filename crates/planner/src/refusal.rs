@@ -166,7 +166,7 @@ impl Change {
             }
             false => Some(Model::for_graph(&job.model, meta).ok()?),
         };
-        let programs = model.map(|model| Programs::new(model, meta.labels, job)).transpose().ok()?;
+        let programs = model.map(|model| Programs::new(model, meta, job)).transpose().ok()?;
         let programs = programs.as_ref().unwrap_or(old.programs);
         let search = Search { job, programs, graph: old.graph, resources: &old.resources.restated(job) };
         grids::check_pins(&search).ok().and_then(|()| question(&search))

@@ -7,14 +7,16 @@ use std::sync::Arc;
 use anyhow::Result;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
-use stratum_graph::Labels;
+use stratum_graph::Meta;
 use stratum_job::{Job, OptimizerSpec};
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::packing::PIECE;
+use stratum_model::links::Links;
 use stratum_model::{Model, Objective, Op, Optimizer, Tape, Type};
 use stratum_plan::{Program, Routine, Stash};
 
 use crate::bills;
+use crate::fetching::Fetches;
 use crate::memo::Memo;
 use crate::prices::{Bill, Unit};
 
@@ -62,11 +64,14 @@ pub(crate) struct Work {
     pub summed_bytes: f64,
     /// The optimizer's matrix products, which every replica takes on one thread.
     pub step_flops: f64,
+    pub fetches: Fetches,
+    /// The entries of tables, whose gradient a tile adds only its own rows to.
+    pub table_entries: f64,
 }
 
 impl Work {
     fn add(&mut self, routine: &Routine, times: f64) {
-        for step in routine.steps.iter().filter(|step| step.exchange().is_none()) {
+        for step in routine.steps.iter().filter(|step| step.is_pass()) {
             self.row = self.row + bills::pass_row(routine, step) * times;
         }
         for (words, slots) in self.handed_words.iter_mut().zip([&routine.outbound, &routine.inbound]) {
@@ -125,6 +130,9 @@ pub(crate) struct Programs {
     pub model: Model,
     tape: Tape,
     optimizer: OptimizerSpec,
+    meta: Meta,
+    links: Option<Links>,
+    batches: u64,
     /// A usual epoch, and the one that sends the most.
     usual: Epoch,
     heaviest: Epoch,
@@ -136,9 +144,9 @@ pub(crate) struct Programs {
 
 impl Programs {
     /// Evaluation counts as work only if every epoch has it, so that the prediction is of a usual epoch.
-    pub fn new(model: Model, labels: Labels, Job { optimizer, training, .. }: &Job) -> Result<Self> {
+    pub fn new(model: Model, meta: &Meta, Job { optimizer, training, .. }: &Job) -> Result<Self> {
         let (batches, score_blocks) =
-            (training.batches_per_epoch, Objective::new(labels, training)?.score_blocks());
+            (training.batches_per_epoch, Objective::new(meta.labels, training)?.score_blocks());
         let epoch = |evaluates: bool, more_blocks: usize| Epoch {
             evaluations: f64::from(evaluates) / batches as f64,
             tally_blocks: 1.0 + (usize::from(evaluates) * score_blocks + more_blocks) as f64 / batches as f64,
@@ -154,6 +162,9 @@ impl Programs {
             packed_share: packed_share(&model, training.epochs * batches),
             recent: Cache::with_weighter(256, layers_kept, Layers),
             works: Memo::default(),
+            meta: meta.clone(),
+            links: Links::new(&model, meta, training)?,
+            batches,
             model,
         })
     }
@@ -196,6 +207,14 @@ impl Programs {
         work.add(&program.forward, 1.0);
         work.add(&program.backward, 1.0);
         work.add(&program.evaluate, epoch.evaluations);
+        if let Some(links) = self.links.as_ref().filter(|_| layers.end == self.model.layers()) {
+            work.fetches.add_pairs(links, &self.meta, self.batches, epoch.evaluations);
+            work.summed_bytes += work.fetches.summed_bytes;
+        }
+        for node in self.model.nodes.iter().filter(|node| layers.contains(&node.layer)) {
+            work.table_entries += f64::from(matches!(node.op, Op::Embedding(_)))
+                * (self.meta.vertices as usize * node.width) as f64;
+        }
         work
     }
 }

@@ -32,7 +32,8 @@ class Line:
         self.position: dict[Value, int] = {}
         # What is the same for all vertices waits for its first use.
         for value in needed([output, *means]):
-            if value.by_vertex or value.kind == "mean" or value is output:
+            is_own = value.by_vertex and value.kind != "embedding"
+            if is_own or value.kind == "mean" or value is output:
                 self._place(value)
         self.values, self.output = list(self.position), output
         self.spans: dict[str, tuple[int, int]] = {}

@@ -46,6 +46,10 @@ def trace(
         state = state_of(module)
         weights = {name: it.detach().float().cpu().numpy().copy() for name, it in state.items()}
         written = _written(state, learned, training, evaluation, graph.vertices)
+    if loss is not None and graph.task == "links":
+        raise BadInputError(
+            "a `loss` of your own takes labels: for pairs, choose `Training(loss=)`"
+        )
     written["loss"] = None if loss is None else trace_loss(loss, graph, training.is_flat)
     return TracedModel(written | {"signature": signature(module, graph)}, weights)
 

@@ -44,6 +44,8 @@ class GraphShape:
     typed: bool
     task: str
     has_missing_labels: bool
+    # The rows of a table of vertices' embeddings, which `larger` leaves alone.
+    table_rows: int
 
     @classmethod
     def of(cls, meta: Mapping[str, Any]) -> "GraphShape":
@@ -52,10 +54,15 @@ class GraphShape:
             raise BadInputError(
                 "`dataset` has no labels, so it can only be `predict`'s `new_graph`"
             )
-        ((task, outputs),) = meta["labels"].items()
+        ((task, outputs),) = [("links", 0)] if "pairs" in meta else meta["labels"].items()
         sizes = meta["vertices"], meta["edges"], meta["features"], outputs
         return cls(
-            *sizes, meta["weighted"], meta["edge_types"] > 0, task, "has_missing_labels" in meta
+            *sizes,
+            meta["weighted"],
+            meta["edge_types"] > 0,
+            task,
+            "has_missing_labels" in meta,
+            meta["vertices"],
         )
 
     def larger(self) -> "GraphShape":
@@ -90,6 +97,17 @@ def state_of(module: Module) -> dict[str, torch.Tensor]:
     return {name: it for name, it in tensors if it.is_floating_point() and it.numel()}
 
 
+def _tables(module: Module, graph: GraphShape) -> set[int]:
+    """The `id`s of the embeddings, and of the user's own matrices, that have a row for each vertex."""
+    return {
+        id(tensor)
+        for part in module.modules()
+        if isinstance(part, torch.nn.Embedding) or not type(part).__module__.startswith("torch")
+        for tensor in part.parameters(recurse=False)
+        if not is_lazy(tensor) and tensor.dim() == 2 and len(tensor) == graph.table_rows
+    }
+
+
 def caches(part: Module) -> dict[str, Any]:
     """What PyG's `cached=True` has kept of some graph."""
     return {name: kept for name, kept in vars(part).items() if name.startswith("_cached_")}
@@ -105,6 +123,10 @@ def materialize(module: Module, graph: GraphShape) -> None:
     if not any(map(is_lazy, itertools.chain(module.parameters(), module.buffers()))):
         return
     inputs = {"x": torch.ones(2, graph.features), "edge_index": torch.tensor([[0, 1], [1, 0]])}
+    if _tables(module, graph):
+        inputs["x"] = torch.ones(graph.vertices, graph.features)
+    if not graph.features:
+        del inputs["x"]
     inputs |= {"edge_weight": torch.ones(2)} if graph.weighted else {}
     inputs |= {"edge_type": torch.zeros(2, dtype=torch.int64)} if graph.typed else {}
     modes = {part: part.training for part in module.modules()}
@@ -124,7 +146,7 @@ def call_with(module: Module, inputs: dict[str, Any]) -> Any:
     if not parameters:
         raise Unsupported("its `forward` takes no graph. Write `forward(self, x, edge_index)`")
     if parameters[0].kind == kinds.VAR_POSITIONAL:
-        return module(inputs["x"], inputs["edge_index"])
+        return module(inputs.get("x"), inputs["edge_index"])
     if parameters[0].name == "data":
         from torch_geometric.data import Data
 
@@ -137,7 +159,9 @@ def call_with(module: Module, inputs: dict[str, Any]) -> Any:
         elif name in inputs:
             named[name] = inputs[name]
         elif at < 2 and is_required and _FIRST[at] not in names and not _MEANS_OTHER.search(name):
-            arguments.append(inputs[_FIRST[at]])
+            arguments.append(inputs.get(_FIRST[at]))
+        elif name == "x" and at == 0:
+            arguments.append(None)
         elif name == "edge_weight" and is_required:
             named[name] = None
         elif "adj" in name and is_required:
@@ -162,8 +186,13 @@ def record(module: Module, graph: GraphShape, learned: set[str], *modes: bool) -
     state = state_of(module)
     ops = Operations({name: tuple(it.shape) for name, it in state.items()}, learned)
     recorder = Recorder(Tensors(ops, graph.vertices, graph.edges))
+    tables = _tables(module, graph)
     for name, tensor in state.items():
-        traced = Traced(tuple(tensor.shape), torch.float32, None, ops.parameter(name))
+        if id(tensor) in tables:
+            rows = ops.record("embedding", name, [], tensor.shape[1]).columns[None]
+            traced = Traced((graph.vertices, tensor.shape[1]), torch.float32, 0, rows)
+        else:
+            traced = Traced(tuple(tensor.shape), torch.float32, None, ops.parameter(name))
         recorder.twins[id(tensor)] = recorder.given(traced)
     results = []
     settings: dict[bool, dict[str, Any]] = {}
@@ -195,12 +224,12 @@ def record(module: Module, graph: GraphShape, learned: set[str], *modes: bool) -
 
 
 def _inputs(t: Tensors, graph: GraphShape) -> dict[str, Traced]:
-    features = t.ops.record("features", None, [], graph.features).columns[None]
+    inputs = {}
+    if graph.features:
+        features = t.ops.record("features", None, [], graph.features).columns[None]
+        inputs["x"] = Traced((graph.vertices, graph.features), torch.float32, 0, features)
     ends, ones = Ends(np.array([[0], [1]])), t.ops.constant([1])
-    inputs = {
-        "x": Traced((graph.vertices, graph.features), torch.float32, 0, features),
-        "edge_index": t.of_edges(((EdgeSet(), ends),), (2, 1), 1, torch.int64),
-    }
+    inputs["edge_index"] = t.of_edges(((EdgeSet(), ends),), (2, 1), 1, torch.int64)
     if graph.weighted:
         weights = t.messages.gathered(ones, weighted=True)
         inputs["edge_weight"] = t.of_edges(((EdgeSet(), weights),), (1,), 0, torch.float32)
@@ -213,6 +242,9 @@ def _output(recorder: Recorder, output: Any, graph: GraphShape) -> Value:
     if not isinstance(output, torch.Tensor):
         raise Unsupported(f"it returns a {type(output).__name__}. Return only the logits")
     traced, wanted = recorder.tensors.lift(recorder.read(output)), (graph.vertices, graph.outputs)
+    if not graph.outputs:
+        # Embeddings for a decoder may have any width.
+        wanted = (graph.vertices, traced.shape[-1] if len(traced.shape) > 1 else 1)
     fits = traced.shape == wanted or (*traced.shape, 1) == wanted
     if not fits or traced.axis != 0 or traced.on_edges:
         raise Unsupported(

@@ -24,7 +24,7 @@ Columns = NDArray[np.int64]
 MOST_COLUMNS = 1 << 20
 MOST_PIECES = 1024
 
-_BY_VERTEX = ("features", "given", "degree", "name", "draw", "dropout")
+_BY_VERTEX = ("features", "embedding", "given", "degree", "name", "draw", "dropout")
 EXCHANGES = ("aggregate", "maximum", "attend")
 _WITHOUT_GRADIENT = ("detach", "positive", "less", "equal", "group_max")
 
@@ -67,7 +67,7 @@ class Value:
 def _parameter(kind: str, argument: Any) -> str | None:
     if kind == "mat_mul":
         return str(argument["weight"])
-    return argument if kind in ("parameter", "bias", "gain") else None
+    return argument if kind in ("parameter", "embedding", "bias", "gain") else None
 
 
 def compact(columns: Columns) -> Columns:
@@ -122,7 +122,8 @@ class Operations:
 
     def record(self, kind: str, argument: Any, inputs: Sequence[Value], width: int = 0) -> Value:
         """An operation's result, as wide as its first input unless a `width` is given."""
-        if any(it.by_batch and it.call != self.call and it.kind != "parameter" for it in inputs):
+        made = (it for it in inputs if it.kind not in ("parameter", "embedding"))
+        if any(it.by_batch and it.call != self.call for it in made):
             raise Unsupported(
                 "it uses a result that it kept from an earlier call, and that weights or dropout "
                 "went into. Compute it in every call (in PyG, `cached=False`)"

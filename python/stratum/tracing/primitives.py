@@ -186,6 +186,21 @@ def _index_select(t: Tensors, x: Any, dim: int, index: Any) -> Traced:
     return pick(x, dim % len(x.shape), index)
 
 
+@primitive("embedding")
+def _embedding(t: Tensors, table: Any, index: Any, padding_idx: int = -1, *_: Any) -> Traced:
+    table = t.lift(table)
+    if padding_idx != -1:
+        raise Unsupported("an embedding has a `padding_idx`. Leave it out")
+    if table.axis is None:
+        return _index_select(t, table, 0, index)
+    if isinstance(index, Traced):
+        is_every_vertex = index.on_edges and [it for it, _ in index.parts] == [EdgeSet("added")]
+    else:
+        rows = t.ops.shapes[t.ops.owner(table.columns.flat[0]).argument][0]
+        is_every_vertex = torch.equal(index, torch.arange(rows))
+    return table if is_every_vertex else t.gather(table, 0, index)
+
+
 # Entry-wise arithmetic.
 
 

@@ -21,8 +21,8 @@ MIXES_ROWS = (
     "or all at once by `mean(0)`; the dataset's masks choose which vertices are trained on"
 )
 _OWN_ROWS = (
-    "it uses a tensor of its own with a row for each vertex or edge, such as an embedding table or "
-    "a graph that it keeps. Put such data into the dataset's `x`, `edge_index` or `edge_weight`"
+    "it uses a tensor of its own with a row for each vertex or edge, such as features or a graph "
+    "that it keeps. Put such data into the dataset, or learn it as a `torch.nn.Embedding`"
 )
 
 

@@ -18,7 +18,8 @@ const BAR_LENGTH: u64 = 1000;
 #[derive(clap::Args)]
 pub struct Args {
     /// A folder of .npy files or one .npz, with edge_index, x, y and train_mask, and optionally val_mask,
-    /// test_mask, edge_weight and edge_type. Or an OGB folder. Or, with --edges, a table of vertices.
+    /// test_mask, edge_weight and edge_type; for link prediction, train_edge_index replaces y and the masks.
+    /// Or an OGB folder. Or, with --edges, a table of vertices.
     source: PathBuf,
     /// The folder to make. A dataset that is already there is replaced.
     dataset: PathBuf,
@@ -35,6 +36,10 @@ pub struct Args {
     /// Add the reverse of every edge, for a source that lists each undirected edge once.
     #[arg(long)]
     undirected: bool,
+    /// For link prediction: learn only this share of the training pairs, and keep every edge between their ends out
+    /// of the messages.
+    #[arg(long, value_name = "SHARE")]
+    disjoint_train_ratio: Option<f64>,
     /// Which of an OGB folder's splits to use, if it has several.
     #[arg(long, conflicts_with = "edges")]
     split: Option<String>,
@@ -74,6 +79,12 @@ struct Columns {
     /// The edges' types, as names or numbers.
     #[arg(long, requires = "edges")]
     type_column: Option<String>,
+    /// For link prediction, the table with a row for each pair: its source, target, split, and perhaps type.
+    #[arg(long, requires = "edges")]
+    pairs: Option<PathBuf>,
+    /// The vertices' kinds, as names or numbers. A feature that a kind lacks may then be left empty.
+    #[arg(long, requires = "pairs")]
+    kind_column: Option<String>,
 }
 
 impl Columns {
@@ -89,6 +100,8 @@ impl Columns {
             target_column: self.target_column,
             weight_column: self.weight_column,
             type_column: self.type_column,
+            pairs: self.pairs,
+            kind_column: self.kind_column,
         })
     }
 }
@@ -121,6 +134,7 @@ pub fn run(args: Args) -> Result<()> {
         TaskName::MultiLabel => Task::MultiLabel,
         TaskName::Regression => Task::Regression,
     });
+    let disjoint_train_ratio = args.disjoint_train_ratio;
     let Args { source, dataset, normalize_features, keep_order, undirected, split, limits, columns, .. } =
         args;
     make_dataset(&dataset, &limits, |options| {
@@ -128,6 +142,7 @@ pub fn run(args: Args) -> Result<()> {
             normalize_features,
             keep_order,
             undirected,
+            disjoint_train_ratio,
             ogb_split: split.as_deref(),
             task,
             ..options
@@ -178,9 +193,10 @@ fn summary(meta: &Meta) -> String {
         [meta.vertices, meta.edges, meta.train, meta.val, meta.test].map(HumanCount);
     let Meta { features, labels, fingerprint, .. } = meta;
     let labels = if meta.train == 0 { "no labels".into() } else { labels.to_string() };
+    let what = if meta.pairs.is_some() { "pairs" } else { "vertices" };
     format!(
         "{vertices} vertices, {edges} edges, {features} features, {labels}\n\
-         {train} vertices for training, {val} for validation, {test} for test\n\
+         {train} {what} for training, {val} for validation, {test} for test\n\
          fingerprint {fingerprint}"
     )
 }

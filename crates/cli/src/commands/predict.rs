@@ -1,22 +1,28 @@
 //! `stratum predict`.
 
-use std::path::PathBuf;
+use std::fs::File;
+use std::io::BufWriter;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use stratum_base::say;
-use stratum_cluster::submit::{Question, predict};
+use stratum_base::{bad_input, say};
+use stratum_cluster::archive::{Place, export};
+use stratum_cluster::submit::{Question, open_dataset, predict};
 use stratum_job::TrainingSpec;
+use stratum_model::{RELATIONS, shard};
 
 use crate::arguments::{file, folder};
+use crate::pairs::{Questions, Scorer};
 use crate::progress::Progress;
 
-/// Writes every vertex's logits, computed on the run's cluster, in the source's vertex order.
+/// Writes every vertex's logits, computed on the run's cluster, in the source's vertex order. For link prediction
+/// it writes their embeddings, or answers questions about pairs.
 #[derive(clap::Args)]
 pub struct Args {
     /// The run's folder.
     #[arg(value_parser = folder())]
     run: PathBuf,
-    /// The .npy file to write.
+    /// The .npy file to write, or with --pairs or --partners a file of lines.
     #[arg(value_parser = file())]
     out: PathBuf,
     /// The epoch whose weights to use [default: the latest saved]
@@ -25,6 +31,15 @@ pub struct Args {
     /// Write what the head is given, instead of what it gives.
     #[arg(long)]
     embeddings: bool,
+    /// Score the pairs in this file. A line has two ids, and a type if pairs have any, with tabs between them.
+    #[arg(long, value_parser = file(), conflicts_with_all = ["embeddings", "new_graph", "partners"])]
+    pairs: Option<PathBuf>,
+    /// List the best new partners of the vertices in this file. A line has an id, and a type if pairs have any.
+    #[arg(long, value_parser = file(), conflicts_with_all = ["embeddings", "new_graph"])]
+    partners: Option<PathBuf>,
+    /// How many partners to list for each.
+    #[arg(long, default_value_t = 10, requires = "partners")]
+    top: usize,
     /// The dataset's folder or bucket [default: where it was when the run last trained]
     #[arg(long)]
     dataset: Option<String>,
@@ -34,10 +49,45 @@ pub struct Args {
 }
 
 /// Runs the command.
-pub fn run(Args { run, out, epoch, embeddings, dataset, new_graph }: Args) -> Result<()> {
-    let question = Question { epoch, embeddings, dataset, new_graph };
-    let epoch = Progress::new(&TrainingSpec { epochs: 0, ..TrainingSpec::default() })?
-        .show(|user| predict(&run, &out, question, user))?;
-    say(format_args!("wrote {} with the weights of epoch {epoch}", out.display()));
+pub fn run(args: Args) -> Result<()> {
+    let (dataset, new_graph) = (args.dataset.clone(), args.new_graph.clone());
+    let question = Question { epoch: args.epoch, embeddings: args.embeddings, dataset, new_graph };
+    let epoch = match args.pairs.as_ref().or(args.partners.as_ref()) {
+        Some(asked) => answer(&args, asked, question)?,
+        None => write_rows(&args.run, &args.out, question)?,
+    };
+    say(format_args!("wrote {} with the weights of epoch {epoch}", args.out.display()));
     Ok(())
+}
+
+fn write_rows(run: &Path, out: &Path, question: Question) -> Result<u64> {
+    Progress::new(&TrainingSpec { epochs: 0, ..TrainingSpec::default() })?
+        .show(|user| predict(run, out, question, user))
+}
+
+/// Checks the questions, has the cluster make the embeddings, and answers from those.
+fn answer(Args { run, out, pairs, top, .. }: &Args, asked: &Path, question: Question) -> Result<u64> {
+    let (dataset, width) = open_dataset(run, question.dataset.clone())?;
+    let questions = Questions::read(asked, if pairs.is_some() { 2 } else { 1 }, &dataset)?;
+    let folder = std::path::absolute(out)?.with_file_name("");
+    let Ok(scratch) = tempfile::Builder::new().prefix(".predict-").tempdir_in(folder) else {
+        bad_input!("cannot write {}: its folder is missing or read-only", out.display());
+    };
+    let [rows, weights, draft] =
+        ["rows.npy", "weights.safetensors", "draft"].map(|name| scratch.path().join(name));
+    let epoch = export(&Place { run: run.clone(), join: None }, &weights, question.epoch)?;
+    write_rows(run, &rows, Question { epoch: Some(epoch), ..question })?;
+    let scorer = Scorer {
+        embeddings: File::open(rows)?,
+        width,
+        relations: shard::read_exported(&weights, RELATIONS)?,
+    };
+    let mut file = BufWriter::new(File::create(&draft)?);
+    match pairs {
+        Some(_) => questions.score(&scorer, &mut file)?,
+        None => questions.list_partners(&scorer, *top, &mut file)?,
+    }
+    file.into_inner()?.sync_all()?;
+    std::fs::rename(draft, out)?;
+    Ok(epoch)
 }

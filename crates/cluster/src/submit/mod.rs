@@ -21,7 +21,7 @@ use stratum_planner::Prediction;
 use stratum_protocol::monitor::Event;
 
 pub use self::machines::check_machines;
-pub use self::predict::{Question, predict};
+pub use self::predict::{Question, open_dataset, predict};
 pub use self::recompute::{Recomputed, recompute};
 pub use self::train::{Recovery, train};
 

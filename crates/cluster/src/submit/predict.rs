@@ -6,9 +6,11 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use stratum_graph::Dataset;
 use stratum_node::control::Task;
 use stratum_protocol::monitor::Told;
 use stratum_protocol::{Epoch, Goal};
+use stratum_supply::Need;
 
 use super::User;
 use super::launcher::sbatch;
@@ -33,6 +35,14 @@ pub struct Question {
     pub dataset: Option<String>,
     /// Another dataset to predict on, which needs no labels.
     pub new_graph: Option<String>,
+}
+
+/// A run's dataset, which is at `given` if it has moved, and the width of its model's output.
+pub fn open_dataset(run: &Path, given: Option<String>) -> Result<(Dataset, usize)> {
+    let (_, Assignment { subject, .. }) = find_run(run, given)?;
+    let dataset = stratum_supply::open(&subject.job.dataset, Need::Everything)?;
+    ensure!(*dataset.meta() == subject.dataset, "{} is no longer the run's dataset", subject.job.dataset);
+    Ok((dataset, subject.model.predicted(false).width))
 }
 
 /// Writes each vertex's output or embedding, and returns the epoch whose weights gave them.

@@ -25,11 +25,12 @@ pub enum Task {
 }
 
 impl Task {
-    pub(crate) fn of(labels: Labels) -> Self {
+    pub(crate) fn of(labels: Labels) -> Option<Self> {
         match labels {
-            Labels::Classes(_) => Self::Classes,
-            Labels::MultiLabel(_) => Self::MultiLabel,
-            Labels::Regression(_) => Self::Regression,
+            Labels::Classes(_) => Some(Self::Classes),
+            Labels::MultiLabel(_) => Some(Self::MultiLabel),
+            Labels::Regression(_) => Some(Self::Regression),
+            Labels::Links => None,
         }
     }
 
@@ -131,7 +132,7 @@ pub(super) fn stored(&Meta { labels, has_missing_labels, .. }: &Meta, value: f32
         return f32::NAN;
     }
     let is_marker = matches!(labels, Labels::Classes(count) if value >= count as f32);
-    if Task::of(labels).admits(value) && !is_marker { value } else { 0.0 }
+    if Task::of(labels).is_some_and(|task| task.admits(value)) && !is_marker { value } else { 0.0 }
 }
 
 /// What one pass over the labels tells.

@@ -5,6 +5,7 @@
 
 mod census;
 mod labels;
+mod pairs;
 mod scales;
 mod write;
 
@@ -18,7 +19,7 @@ pub use labels::Task;
 
 use crate::source::{Source, Tables};
 use crate::workspace::{Workspace, check_room_for};
-use crate::{Meta, Preparation, Progress, Vertex, order};
+use crate::{Labels, Meta, Preparation, Progress, Vertex, order};
 
 /// Is told of an import's progress.
 pub type Observer<'a> = dyn Fn(Progress) -> Result<()> + Sync + 'a;
@@ -32,6 +33,8 @@ pub struct Options<'a> {
     pub keep_order: bool,
     /// Add the reverse of every edge but loops, for a source that lists each undirected edge once.
     pub undirected: bool,
+    /// Learn only this share of the training pairs, and leave every edge between their ends out of the messages.
+    pub disjoint_train_ratio: Option<f64>,
     /// Which of an OGB folder's splits to use, if it has several.
     pub ogb_split: Option<&'a str>,
     /// What the labels mean; by default their type and values decide.
@@ -53,6 +56,7 @@ impl Default for Options<'_> {
             normalize_features: false,
             keep_order: false,
             undirected: false,
+            disjoint_train_ratio: None,
             ogb_split: None,
             task: None,
             threads: None,
@@ -81,16 +85,25 @@ pub(crate) fn import_with(
     open: impl FnOnce(&Workspace) -> Result<Source> + Send,
 ) -> Result<Meta> {
     Workspace::build(destination, options, |workspace| {
-        convert(workspace, &Source { undirected: options.undirected, ..open(workspace)? })
+        convert(workspace, Source { undirected: options.undirected, ..open(workspace)? })
     })
 }
 
-fn convert(workspace: &Workspace, source: &Source) -> Result<Meta> {
+fn convert(workspace: &Workspace, mut source: Source) -> Result<Meta> {
     // Everything is checked before the slow work begins.
     source.check_shapes()?;
     check_room_for(source.vertices())?;
-    let splits = labels::read_splits(workspace, source)?;
-    let (labels, has_missing_labels) = labels::infer(workspace, source, &splits)?;
+    let pairs = pairs::PairCensus::take(workspace, &source)?;
+    let (splits, (labels, has_missing_labels)) = if let Some(pairs) = &pairs {
+        source.hidden = pairs.hidden(workspace, &source)?;
+        pairs::warn_of_leaks(workspace, &source)?;
+        (vec![0; source.vertices() as usize], (Labels::Links, false))
+    } else {
+        let splits = labels::read_splits(workspace, &source)?;
+        let labels = labels::infer(workspace, &source, &splits)?;
+        (splits, labels)
+    };
+    let (source, pairs) = (&source, pairs.as_ref());
     let census = Census::take(workspace, source)?;
     if census.has_negative_weights {
         warn(
@@ -100,19 +113,22 @@ fn convert(workspace: &Workspace, source: &Source) -> Result<Meta> {
     scales::check_features(workspace, &source.x)?;
 
     let count = |flag: u8| splits.iter().filter(|&&split| split & flag != 0).count() as u64;
+    let [train, val, test] =
+        pairs.map_or_else(|| [Vertex::TRAIN, Vertex::VAL, Vertex::TEST].map(count), |it| it.counts);
     let meta = Meta {
         vertices: source.vertices(),
         edges: census.edges,
-        features: source.x.width() as usize,
+        features: if source.featureless { 0 } else { source.x.width() as usize },
         labels,
         tile_rows: Meta::tile_rows_for(source.vertices()),
         symmetric: census.symmetric,
         weighted: source.edge_weight.is_some(),
         edge_types: census.edge_types,
-        train: count(Vertex::TRAIN),
-        val: count(Vertex::VAL),
-        test: count(Vertex::TEST),
+        train,
+        val,
+        test,
         has_missing_labels,
+        pairs: None,
         preparation: Preparation {
             normalize_features: workspace.options.normalize_features,
             undirected: source.undirected,
@@ -124,5 +140,6 @@ fn convert(workspace: &Workspace, source: &Source) -> Result<Meta> {
     } else {
         order::by_communities(workspace, source, &census, meta.tile_rows as u32)?
     };
-    write::Writer { workspace, source, census: &census, splits: &splits, order: &order, meta: &meta }.write()
+    write::Writer { workspace, source, census: &census, pairs, splits: &splits, order: &order, meta: &meta }
+        .write()
 }

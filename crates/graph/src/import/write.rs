@@ -7,11 +7,12 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use anyhow::{Result, ensure};
-use bytemuck::{Pod, cast_slice};
+use bytemuck::{Pod, cast, cast_slice};
 use rayon::prelude::*;
 use sha2::{Digest, Sha256};
 use stratum_base::TileId;
 
+use super::pairs::PairCensus;
 use super::{Census, labels};
 use crate::adjacency::{INDEX_FILE, IndexEntry};
 use crate::meta::{MANIFEST_FILE, Manifest};
@@ -30,11 +31,12 @@ pub(super) struct Writer<'a> {
     pub workspace: &'a Workspace<'a>,
     pub source: &'a Source,
     pub census: &'a Census,
+    pub pairs: Option<&'a PairCensus>,
     /// By original id.
     pub splits: &'a [u8],
     /// The original id of each vertex.
     pub order: &'a [u32],
-    /// Complete but for the fingerprint.
+    /// Complete but for the pairs and the fingerprint.
     pub meta: &'a Meta,
 }
 
@@ -64,7 +66,12 @@ impl Writer<'_> {
                 self.write_edges(direction, self.sort_edges::<2>(direction)?, &mut written)?;
             }
         }
-        let Written { mut content, index, self_loops } = written;
+        let Written { mut content, mut index, self_loops } = written;
+        let layout = (self.meta, self.order);
+        let pairs = self
+            .pairs
+            .map(|pairs| pairs.write(self.workspace, self.source, layout, &mut index, &mut content))
+            .transpose()?;
         let tables = self.write_tables(&mut content, &self_loops)?;
         let fingerprint = content.finalize();
         let row_salt = crc32fast::hash(&fingerprint);
@@ -76,7 +83,7 @@ impl Writer<'_> {
 
         let index = cast_slice(&index);
         self.workspace.create(INDEX_FILE)?.write_all(index)?;
-        let meta = Meta { fingerprint: format!("{fingerprint:x}"), ..self.meta.clone() };
+        let meta = Meta { pairs, fingerprint: format!("{fingerprint:x}"), ..self.meta.clone() };
         let manifest = Manifest::new(meta, crc32fast::hash(index), row_salt);
         self.workspace.create(MANIFEST_FILE)?.write_all(&serde_json::to_vec_pretty(&manifest)?)?;
         Ok(manifest.meta)
@@ -142,12 +149,17 @@ impl Writer<'_> {
             Ok(rows.map(vertex).collect())
         })?;
         let labels = self.write_table(Table::Labels, "writing labels", content, |rows| {
+            if let Some(pairs) = self.pairs {
+                return Ok(rows
+                    .flat_map(|row| cast::<_, [f32; 2]>(pairs.candidates[self.order[row] as usize]))
+                    .collect());
+            }
             Ok(y(rows)?.into_iter().map(|value| labels::stored(self.meta, value)).collect())
         })?;
         let features = self.write_table(Table::Features, "writing features", content, |rows| {
             let mut values = x(rows)?;
             if self.workspace.options.normalize_features {
-                values.chunks_mut(self.meta.features).for_each(normalize);
+                values.chunks_mut(self.meta.features.max(1)).for_each(normalize);
             }
             Ok(values)
         })?;

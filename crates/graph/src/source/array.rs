@@ -93,6 +93,20 @@ impl Array {
         floats -> f32
     }
 
+    /// A column of zeros, which takes no room.
+    pub fn zeros(workspace: &Workspace, place: &str, rows: u64) -> Result<Self> {
+        let file = Arc::new(workspace.scratch_file()?);
+        file.set_len(rows)?;
+        Ok(Self {
+            place: place.into(),
+            shape: vec![rows, 1],
+            element: Element::U8,
+            big_endian: false,
+            file,
+            offset: 0,
+        })
+    }
+
     /// Elements in each row.
     pub fn width(&self) -> u64 {
         self.shape.iter().skip(1).product()

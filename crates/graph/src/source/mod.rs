@@ -4,6 +4,7 @@ mod array;
 mod names;
 mod npy;
 mod ogb;
+mod pairs;
 mod quotes;
 mod rows;
 mod tables;
@@ -16,6 +17,7 @@ use anyhow::Result;
 use stratum_base::{bad_input, warn};
 
 pub(crate) use array::{Array, ArrayWriter};
+pub(crate) use pairs::{PAIR_ARRAYS, PairList};
 pub use tables::Tables;
 
 use crate::meta::{MAX_VERTICES, MAX_WIDTH};
@@ -30,8 +32,16 @@ pub(crate) struct Source {
     pub ends: [Array; 2],
     pub edge_weight: Option<Array>,
     pub edge_type: Option<Array>,
+    pub node_type: Option<Array>,
+    /// A column of zeros if the source is `featureless`.
     pub x: Array,
+    pub featureless: bool,
+    /// A column of zeros if there are `pairs`.
     pub y: Array,
+    /// As in [`PAIR_ARRAYS`].
+    pub pairs: [Option<PairList>; 3],
+    /// The sorted [`Edge::unordered`] of the edges that are left out.
+    pub hidden: Vec<u64>,
     /// As in [`MASKS`]. A graph without labels has none.
     pub masks: [Option<Array>; 3],
     /// Whether `y` is float only because its file does not tell integers from floats.
@@ -49,6 +59,13 @@ pub(crate) struct Edge {
     pub weight_bits: u32,
 }
 
+impl Edge {
+    /// Its two ends as one number, which is the same for its reverse.
+    pub fn unordered(&self) -> u64 {
+        u64::from(self.from.min(self.to)) << 32 | u64::from(self.from.max(self.to))
+    }
+}
+
 impl Source {
     /// A source whose edges have neither weights nor types.
     pub fn new(ends: [Array; 2], x: Array, y: Array, masks: [Option<Array>; 3]) -> Self {
@@ -56,6 +73,10 @@ impl Source {
             ends,
             edge_weight: None,
             edge_type: None,
+            node_type: None,
+            featureless: false,
+            pairs: [None, None, None],
+            hidden: Vec::new(),
             x,
             y,
             masks,
@@ -73,22 +94,38 @@ impl Source {
         if workspace.options.ogb_split.is_some() {
             bad_input!("{} is no OGB folder, so its masks are the split; drop --split", path.display());
         }
-        arrays.warn_of_others(&[&["edge_index", "x", "y", "edge_weight", "edge_type"][..], &MASKS].concat());
+        let pairs = PairList::find_all(workspace, &mut arrays)?;
+        let has_pairs = pairs.iter().any(Option::is_some);
+        let own = if has_pairs { [PAIR_ARRAYS.as_flattened(), &["node_type"]] } else { [&["y"][..], &MASKS] };
+        arrays.warn_of_others(
+            &[&["edge_index", "x", "num_nodes", "edge_weight", "edge_type"][..], own[0], own[1]].concat(),
+        );
         let ends = split_edge_index(&arrays.get(workspace, "edge_index")?)?;
-        let x = require_matrix(arrays.get(workspace, "x")?)?;
-        let mut find = |name| arrays.find(workspace, name);
-        let (y, masks) = match (find("y")?, [find(MASKS[0])?, find(MASKS[1])?, find(MASKS[2])?]) {
-            (Some(y), masks @ [Some(_), ..]) => (y, masks),
-            (None, masks @ [None, None, None]) => (no_labels(workspace, &x)?, masks),
-            // One of these two is missing, and says so.
-            _ => (arrays.get(workspace, "y")?, [Some(arrays.get(workspace, MASKS[0])?), None, None]),
+        let (x, featureless) = find_features(workspace, &mut arrays)?;
+        let mut source = if has_pairs {
+            if pairs[0].is_none() {
+                bad_input!("{} has pairs to score and none to learn; add train_edge_index", path.display());
+            }
+            let (y, node_type) = (no_labels(workspace, &x)?, arrays.find(workspace, "node_type")?);
+            Self { pairs, node_type, ..Self::new(ends, x, y, [None, None, None]) }
+        } else {
+            let mut find = |name| arrays.find(workspace, name);
+            let (y, masks) = match (find("y")?, [find(MASKS[0])?, find(MASKS[1])?, find(MASKS[2])?]) {
+                (Some(y), masks @ [Some(_), ..]) => (y, masks),
+                (None, masks @ [None, None, None]) => (no_labels(workspace, &x)?, masks),
+                // One of these two is missing, and says so.
+                _ => (arrays.get(workspace, "y")?, [Some(arrays.get(workspace, MASKS[0])?), None, None]),
+            };
+            Self::new(ends, x, y, masks)
         };
-        let mut find = |name| arrays.find(workspace, name);
-        Ok(Self {
-            edge_weight: find("edge_weight")?,
-            edge_type: find("edge_type")?,
-            ..Self::new(ends, x, y, masks)
-        })
+        source.edge_weight = arrays.find(workspace, "edge_weight")?;
+        source.edge_type = arrays.find(workspace, "edge_type")?;
+        Ok(Self { featureless, ..source })
+    }
+
+    /// The splits that have pairs, by number.
+    pub fn pair_lists(&self) -> impl Iterator<Item = (usize, &PairList)> {
+        self.pairs.iter().enumerate().filter_map(|(split, list)| Some((split, list.as_ref()?)))
     }
 
     pub fn vertices(&self) -> u64 {
@@ -115,6 +152,11 @@ impl Source {
             require_rows(mask, vertices, 1, "row of x")?;
             require_integers(mask, "bool")?;
         }
+        if let Some(kinds) = &self.node_type {
+            require_rows(kinds, vertices, 1, "vertex")?;
+            require_integers(kinds, "int64")?;
+        }
+        self.pair_lists().try_for_each(|(_, list)| list.check_shapes())?;
         for array in self.ends.iter().chain(&self.edge_type).chain(&self.edge_weight) {
             require_rows(array, edges, 1, "edge")?;
         }
@@ -124,7 +166,7 @@ impl Source {
     }
 
     /// Reads and checks some edges.
-    pub fn read_edges(&self, range: &Range<u64>) -> Result<impl Iterator<Item = Edge> + use<>> {
+    pub fn read_edges(&self, range: &Range<u64>) -> Result<impl Iterator<Item = Edge> + use<'_>> {
         let read_ends = |array| read_ids(array, range, self.vertices(), "vertex ids (x has a row for each)");
         let (from, to) = (read_ends(&self.ends[0])?, read_ends(&self.ends[1])?);
         let kinds =
@@ -137,16 +179,37 @@ impl Source {
             weight_bits: weights.as_ref().map_or(0, |weights| weights[at].to_bits()),
         });
         let undirected = self.undirected;
-        Ok(listed.flat_map(move |edge| {
-            let reverse = Edge { from: edge.to, to: edge.from, ..edge };
-            std::iter::once(edge).chain((undirected && edge.from != edge.to).then_some(reverse))
-        }))
+        Ok(listed.filter(|edge| self.hidden.binary_search(&edge.unordered()).is_err()).flat_map(
+            move |edge| {
+                let reverse = Edge { from: edge.to, to: edge.from, ..edge };
+                std::iter::once(edge).chain((undirected && edge.from != edge.to).then_some(reverse))
+            },
+        ))
+    }
+}
+
+/// The features, or zeros for `num_nodes` vertices; and whether it is those.
+fn find_features(workspace: &Workspace, arrays: &mut npy::Arrays) -> Result<(Array, bool)> {
+    let Some(count) = arrays.find(workspace, "num_nodes")? else {
+        return Ok((require_matrix(arrays.get(workspace, "x")?)?, false));
+    };
+    let is_number = count.shape.iter().all(|&axis| axis == 1) && !count.element.is_float();
+    let vertices = if is_number { count.integers(slice::from_ref(&(0..1)))?[0] as u64 } else { 0 };
+    if !(1..=MAX_VERTICES).contains(&vertices) {
+        bad_input!("{} must be one integer from 1 to {MAX_VERTICES}", count.place);
+    }
+    match arrays.find(workspace, "x")?.map(require_matrix).transpose()? {
+        Some(x) if x.shape[0] != vertices => {
+            bad_input!("{} has {} rows, and num_nodes is {vertices}; make them agree", x.place, x.shape[0])
+        }
+        Some(x) if x.width() > 0 => Ok((x, false)),
+        _ => Ok((Array::zeros(workspace, "x", vertices)?, true)),
     }
 }
 
 /// What stands for `y` in a graph without labels.
 fn no_labels(workspace: &Workspace, x: &Array) -> Result<Array> {
-    ArrayWriter::array_of(workspace, "y", &vec![0u8; x.shape[0] as usize], 1)
+    Array::zeros(workspace, "y", x.shape[0])
 }
 
 /// Tells the user of the arrays, columns or files in a source that import has no use for.
@@ -172,12 +235,13 @@ pub(crate) fn read_finite(array: &Array, rows: &Range<u64>) -> Result<Vec<f32>> 
     Ok(values)
 }
 
-fn read_ids(array: &Array, range: &Range<u64>, limit: u64, what: &str) -> Result<Vec<u32>> {
+pub(crate) fn read_ids(array: &Array, range: &Range<u64>, limit: u64, what: &str) -> Result<Vec<u32>> {
     let ids = array.integers(slice::from_ref(range))?;
     if let Some(at) = ids.iter().position(|&id| id as u64 >= limit) {
         let (place, edge, id) = (&array.place, range.start + at as u64, ids[at]);
+        let each = if array.place.contains("node_type") { "vertex" } else { "edge" };
         bad_input!(
-            "{place} has {id} at edge {edge}, which is out of range; number {what} from 0 to {}",
+            "{place} has {id} at {each} {edge}, which is out of range; number {what} from 0 to {}",
             limit - 1
         );
     }

@@ -84,7 +84,8 @@ impl<'a> Arrays<'a> {
         let Some(array) = self.find(workspace, name)? else {
             let (Self::Folder(path) | Self::Archive(path, _)) = self;
             bad_input!(
-                "{} has no {name}.npy; a source needs edge_index, x, y and train_mask, named as in PyTorch Geometric",
+                "{} has no {name}.npy; a source needs edge_index, x, y and train_mask, named as in PyTorch Geometric, \
+                 or train_edge_index in place of the last two",
                 path.display()
             )
         };

@@ -2,15 +2,15 @@
 //!
 //! The ids are written to the dataset as they are read. Memory holds only a hash of each.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use stratum_base::{bad_input, warn};
 
 use super::names::{Coding, Names};
 use super::rows::{Cell, Rows, Width};
-use super::{Array, ArrayWriter, Source, no_labels, warn_of_unused};
-use crate::meta::{CLASSES_FILE, EDGE_TYPES_FILE, IDS_FILE};
+use super::{Array, ArrayWriter, PairList, Source, no_labels, warn_of_unused};
+use crate::meta::{CLASSES_FILE, EDGE_TYPES_FILE, IDS_FILE, NODE_TYPES_FILE, PAIR_TYPES_FILE};
 use crate::workspace::Workspace;
 
 /// Two CSV or Parquet files, and which of their columns mean what.
@@ -36,11 +36,34 @@ pub struct Tables {
     pub weight_column: Option<String>,
     /// Its type, a name or a number.
     pub type_column: Option<String>,
+    /// For link prediction, the table with a row for each pair. It has the edges' columns of ends, the vertices'
+    /// column of splits, and may have the edges' column of types. The vertices then need no labels or features.
+    pub pairs: Option<PathBuf>,
+    /// With pairs, each vertex's kind, a name or a number. A feature that is empty then counts as 0.
+    pub kind_column: Option<String>,
 }
 
 impl Tables {
     pub(crate) fn open(&self, workspace: &Workspace) -> Result<Source> {
         let (mut ids, edges) = (Names::new(workspace, IDS_FILE)?, Rows::open(&self.edges, true)?);
+        if let Some(pairs) = &self.pairs {
+            let (x, node_type) = self.read_unlabelled(workspace, &mut ids)?;
+            let (ends, edge_weight, edge_type) = self.read_edges(workspace, edges, &ids)?;
+            let (pairs, zeros) = (
+                self.read_pairs(workspace, pairs, &ids)?,
+                Array::zeros(workspace, "the vertices", ids.count().into())?,
+            );
+            ids.finish()?;
+            let (featureless, x) = (x.is_none(), x.unwrap_or(zeros.clone()));
+            return Ok(Source {
+                edge_weight,
+                edge_type,
+                node_type,
+                featureless,
+                pairs,
+                ..Source::new(ends, x, zeros, [None, None, None])
+            });
+        }
         let (x, y, masks) = self.read_vertices(workspace, &mut ids)?;
         let (ends, edge_weight, edge_type) = self.read_edges(workspace, edges, &ids)?;
         ids.finish()?;
@@ -65,10 +88,7 @@ impl Tables {
             (Features::new(workspace, &rows, features)?, LabelColumns::new(workspace, labels)?);
         let mut splits = Vec::new();
         rows.for_each(workspace, |cells| {
-            let (name, known) = (cells[id].text(), ids.count());
-            if ids.number(&name)? < known {
-                bad_input!("the id {name:?} was given before; keep one row for each vertex");
-            }
+            add_id(ids, cells[id])?;
             x.push(cells)?;
             let Some(split) = split else { return Ok(()) };
             splits.push(parse_split(cells[split])?);
@@ -84,6 +104,89 @@ impl Tables {
             return no_labels(workspace, &x).map(|y| (x, y, [None, None, None]));
         }
         Ok((x, y.finish(&place("labels"))?, [mask(0)?, mask(1)?, mask(2)?].map(Some)))
+    }
+
+    /// The features and kinds of vertices that have pairs in the place of labels.
+    fn read_unlabelled(
+        &self,
+        workspace: &Workspace,
+        ids: &mut Names,
+    ) -> Result<(Option<Array>, Option<Array>)> {
+        let rows = Rows::open(&self.vertices, true)?;
+        let id = rows.column(&self.id_column, "--id-column")?;
+        let kind = self.kind_column.as_ref().map(|name| rows.column(name, "--kind-column")).transpose()?;
+        let taken = Vec::from_iter([id].into_iter().chain(kind));
+        let features =
+            if taken.len() == rows.columns.len() { Vec::new() } else { self.find_features(&rows, &taken)? };
+        let mut x = (!features.is_empty()).then(|| Features::new(workspace, &rows, features)).transpose()?;
+        let (mut kinds, mut kind_names) =
+            (ArrayWriter::new(workspace)?, Coding::new(workspace, NODE_TYPES_FILE));
+        rows.for_each(workspace, |cells| {
+            add_id(ids, cells[id])?;
+            kind.iter()
+                .try_for_each(|&column| kinds.extend(&[parse_type(cells[column], &mut kind_names)?]))?;
+            let filled = cells.iter().map(|&cell| {
+                if kind.is_some() && matches!(cell, Cell::Empty) { Cell::Text("0") } else { cell }
+            });
+            x.iter_mut().try_for_each(|x| x.push(&Vec::from_iter(filled.clone())))
+        })?;
+        kind_names.finish()?;
+        let place = |what: &str| format!("{} ({what})", self.vertices.display());
+        Ok((
+            x.map(|x| x.values.finish(&place("features"), x.width.get())).transpose()?,
+            kind.map(|_| kinds.finish(&place("node_type"), 1)).transpose()?,
+        ))
+    }
+
+    fn read_pairs(&self, workspace: &Workspace, path: &Path, ids: &Names) -> Result<[Option<PairList>; 3]> {
+        let rows = Rows::open(path, true)?;
+        let ends = [
+            rows.column(&self.source_column, "--source-column")?,
+            rows.column(&self.target_column, "--target-column")?,
+        ];
+        let split = rows.column(&self.split_column, "--split-column")?;
+        let kind = rows.columns.iter().position(|name| Some(name) == self.type_column.as_ref());
+        let others = rows.other_columns(&Vec::from_iter(ends.into_iter().chain([split]).chain(kind)));
+        warn_of_unused(
+            path,
+            others.iter().map(|&at| rows.columns[at].as_str()),
+            "name a column as the type column to use it",
+        );
+        // Heads, tails and types, for one split after another.
+        let mut columns = (0..9).map(|_| ArrayWriter::<i64>::new(workspace)).collect::<Result<Vec<_>>>()?;
+        let mut type_names = Coding::new(workspace, PAIR_TYPES_FILE);
+        rows.for_each(workspace, |cells| {
+            let Some(split) = parse_split(cells[split])? else {
+                bad_input!("a pair has no split; write train, val or test")
+            };
+            let [head, tail] = ends.map(|column| self.find_id(ids, cells[column]));
+            let pair_type = kind.map_or(Ok(0), |column| parse_type(cells[column], &mut type_names))?;
+            let mut fields =
+                columns[3 * usize::from(split)..].iter_mut().zip([head?.into(), tail?.into(), pair_type]);
+            fields.try_for_each(|(column, field)| column.extend(&[field]))
+        })?;
+        type_names.finish()?;
+        let arrays = columns
+            .into_iter()
+            .map(|it| it.finish(&path.display().to_string(), 1))
+            .collect::<Result<Vec<_>>>()?;
+        Ok([0, 3, 6].map(|at| {
+            Some(PairList {
+                ends: [at, at + 1].map(|at| arrays[at].clone()),
+                types: kind.map(|_| arrays[at + 2].clone()),
+            })
+        }))
+    }
+
+    fn find_id(&self, ids: &Names, cell: Cell) -> Result<u32> {
+        let name = cell.text();
+        let Some(vertex) = ids.find(&name) else {
+            bad_input!(
+                "{name:?} is not an id in {}; add the vertex or drop the edge",
+                self.vertices.display()
+            )
+        };
+        Ok(vertex)
     }
 
     /// The columns that are named as features, or else all but those that are `taken`.
@@ -121,14 +224,7 @@ impl Tables {
         let mut kind_names = Coding::new(workspace, EDGE_TYPES_FILE);
         rows.for_each(workspace, |cells| {
             for (column, ends) in [(from, &mut sources), (to, &mut targets)] {
-                let name = cells[column].text();
-                let Some(vertex) = ids.find(&name) else {
-                    bad_input!(
-                        "{name:?} is not an id in {}; add the vertex or drop the edge",
-                        self.vertices.display()
-                    )
-                };
-                ends.extend(&[vertex])?;
+                ends.extend(&[self.find_id(ids, cells[column])?])?;
             }
             if let Some(column) = weight {
                 weights.extend(&[parse_weight(cells[column])?])?;
@@ -146,6 +242,14 @@ impl Tables {
             kind.map(|_| kinds.finish(&place("types"), 1)).transpose()?,
         ))
     }
+}
+
+fn add_id(ids: &mut Names, cell: Cell) -> Result<()> {
+    let (name, known) = (cell.text(), ids.count());
+    if ids.number(&name)? < known {
+        bad_input!("the id {name:?} was given before; keep one row for each vertex");
+    }
+    Ok(())
 }
 
 fn parse_weight(cell: Cell) -> Result<f32> {

@@ -1,5 +1,6 @@
 //! The built-in models: an encoder, a stack of one kind of graph layer, and a head.
 
+mod ends;
 mod gcn;
 mod gcnii;
 mod sage;
@@ -15,8 +16,20 @@ use stratum_kernels::binned::MOST_TERMS;
 
 use crate::builder::Builder;
 use crate::graph::Model;
-use crate::ops::{Op, Value};
+use crate::links::Links;
+use crate::ops::Value;
 use crate::{Objective, Optimizer};
+pub use ends::RELATIONS;
+
+/// What a model needs to know of a dataset.
+#[derive(Clone, Copy)]
+struct Shape {
+    vertices: usize,
+    features: usize,
+    /// The width of the labels, unless pairs are predicted.
+    outputs: Option<usize>,
+    weighted: bool,
+}
 
 /// What a graph layer is given.
 struct Inputs<'a> {
@@ -42,8 +55,13 @@ impl Model {
         let model = match job.training.epochs {
             // Such a job can only predict, which needs no labels.
             0 if job.model.graph.is_some() => {
-                let model = custom(&job.model)?;
+                let mut model = custom(&job.model)?;
                 model.check(meta.features, model.nodes.last().map_or(0, |node| node.width))?;
+                ends::check_tables(&model, meta)?;
+                // A trained model gives only embeddings on a new graph.
+                if model.decoder.take().is_none() && meta.pairs.is_some() {
+                    ends::add_decoder(&mut model, &job.model, meta)?;
+                }
                 model
             }
             _ if meta.train == 0 => bad_input!(
@@ -51,6 +69,9 @@ impl Model {
             ),
             _ => Self::for_graph(&job.model, meta)?,
         };
+        if model.loss.is_some() && meta.pairs.is_some() {
+            bad_input!("a loss of your own takes labels: for pairs, choose [training] loss");
+        }
         model.check_loss(meta)?;
         if model.loss.is_some() && job.training.class_weights.is_some() {
             bad_input!("[training] class_weights are for the usual loss: weigh the classes in your own");
@@ -81,6 +102,7 @@ impl Model {
             );
         }
         Objective::new(meta.labels, &job.training)?;
+        Links::new(&model, meta, &job.training)?;
         Optimizer::new(&job.optimizer, &model, job.training.batches_per_epoch)?;
         unused::complaints(job, &model, meta).into_iter().for_each(warn);
         Ok(model)
@@ -88,35 +110,40 @@ impl Model {
 
     /// The model that `spec` means on a dataset.
     pub fn for_graph(spec: &ModelSpec, meta: &Meta) -> Result<Self> {
-        Self::build(spec, meta.features, meta.labels.outputs(), meta.weighted)
+        let outputs = meta.pairs.is_none().then(|| meta.labels.outputs());
+        let Meta { vertices, features, weighted, .. } = *meta;
+        let mut model =
+            Self::build(spec, Shape { vertices: vertices as usize, features, outputs, weighted })?;
+        ends::check_tables(&model, meta)?;
+        ends::add_decoder(&mut model, spec, meta)?;
+        Ok(model)
     }
 
     /// The same on any dataset with `features` columns, `outputs` labels and no edge weights.
     pub fn new(spec: &ModelSpec, features: usize, outputs: usize) -> Result<Self> {
-        Self::build(spec, features, outputs, false)
+        Self::build(spec, Shape { vertices: 1, features, outputs: Some(outputs), weighted: false })
     }
 
-    fn build(spec: &ModelSpec, features: usize, outputs: usize, weighted: bool) -> Result<Self> {
+    fn build(spec: &ModelSpec, shape: Shape) -> Result<Self> {
         let model = match LAYERS.iter().find(|(name, _)| *name == spec.kind) {
-            Some(&(_, layer)) => stack(spec, layer, features, outputs, weighted),
+            Some(&(_, layer)) => stack(spec, layer, shape),
             None if spec.kind == "custom" => custom(spec)?,
             None => {
                 let known = LAYERS.map(|(name, _)| name).join(", ");
                 bad_input!("[model] kind = \"{}\" is unknown: use {known} or custom", spec.kind)
             }
         };
-        model.check(features, outputs)?;
+        model.check(
+            shape.features,
+            shape.outputs.or(model.nodes.last().map(|last| last.width)).unwrap_or(1),
+        )?;
         Ok(model)
     }
 }
 
-fn stack(spec: &ModelSpec, layer: Layer, features: usize, outputs: usize, weighted: bool) -> Model {
-    let (mut net, norm) = (Builder::default(), weighted.then(OnceCell::new));
-    net.begin_layer("encoder");
-    let x = net.push(Op::Features, &[], features);
-    let x = net.dropout(x, spec.dropout);
-    let x = net.linear(x, "", spec.hidden_channels);
-    let x0 = net.relu(x);
+fn stack(spec: &ModelSpec, layer: Layer, shape: Shape) -> Model {
+    let (mut net, norm) = (Builder::default(), shape.weighted.then(OnceCell::new));
+    let x0 = ends::encoder(&mut net, spec, shape);
 
     let embedding = (1..=spec.num_layers).fold(x0, |x, depth| {
         net.begin_layer(&format!("convs.{}", depth - 1));
@@ -127,11 +154,14 @@ fn stack(spec: &ModelSpec, layer: Layer, features: usize, outputs: usize, weight
 
     net.begin_layer("head");
     let x = net.dropout(embedding, spec.dropout);
-    net.linear(x, "", outputs);
+    net.linear(x, "", shape.outputs.unwrap_or(spec.hidden_channels));
     net.finish(embedding)
 }
 
 fn custom(spec: &ModelSpec) -> Result<Model> {
+    if spec.embeddings.is_some() {
+        bad_input!("[model] embeddings is for built-in models: give a module a `torch.nn.Embedding` instead");
+    }
     let Some(path) = &spec.graph else {
         bad_input!("[model] kind = \"custom\" needs `graph`, the file that holds its operations");
     };
@@ -161,6 +191,7 @@ mod tests {
             test: 0,
             has_missing_labels: false,
             preparation: Default::default(),
+            pairs: None,
             fingerprint: String::new(),
         }
     }
@@ -188,7 +219,7 @@ mod tests {
     fn a_filter_on_edges_refuses_the_type_that_added_loops_have() -> Result<()> {
         let filter = |model: &mut Model| {
             for node in &mut model.nodes {
-                if let Op::Aggregate(edges) = &mut node.op {
+                if let crate::Op::Aggregate(edges) = &mut node.op {
                     edges.edge_type = Some(0);
                 }
             }

@@ -102,7 +102,7 @@ pub fn replan(running: Running, findings: &Findings) -> Result<Option<Move>> {
     let Running { job, model, dataset, plan, resources, .. } = running;
     pool(MOST_THREADS)?.install(|| {
         let graph = &Splits::of(dataset, job.plan.random_tiles)?.starting_from(plan);
-        let programs = &Programs::new(model.clone(), graph.meta.labels, job)?;
+        let programs = &Programs::new(model.clone(), &graph.meta, job)?;
         let search = Search { job, programs, graph, resources };
         let present_on = |resources: &Resources| Candidate::running(&search, resources, plan);
         let probed = findings.with_links(resources);

@@ -2,6 +2,8 @@
 //!
 //! This defines the bits that every plan must produce. It has no partitions, mirrors, stages or exchanges.
 
+mod links;
+
 use std::borrow::Cow;
 
 use anyhow::Result;
@@ -14,6 +16,7 @@ use stratum_kernels::binned::{self, Block};
 use stratum_kernels::neighbours::{Grid, round};
 use stratum_kernels::{entries, int8, maximum, signs};
 
+use crate::links::{Decoder, Links};
 use crate::means::{self, Means};
 use crate::ops::{Edges, Loops, Node, Op, Value};
 use crate::precision::Type;
@@ -27,10 +30,19 @@ pub struct Reference<'a> {
     model: &'a Model,
     tape: Tape,
     objective: Objective,
+    links: Option<Links>,
     optimizer: Optimizer,
     training: TrainingSpec,
     /// The weights and optimizer state so far.
     pub state: State,
+}
+
+/// What running a tape gives.
+struct Outcome {
+    outputs: Vec<f32>,
+    gradient: Weights,
+    /// The batch's loss, if it is of pairs.
+    pairs_loss: Option<f64>,
 }
 
 impl<'a> Reference<'a> {
@@ -42,7 +54,8 @@ impl<'a> Reference<'a> {
         let objective = Objective::new(meta.labels, &training)?.for_model(model);
         let optimizer = Optimizer::new(&job.optimizer, model, training.batches_per_epoch)?;
         let (tape, state) = (Tape::new(model, training.precision), shard::initial_state(model, job)?);
-        let mut this = Self { dataset, vertices, model, tape, objective, optimizer, training, state };
+        let links = Links::new(model, meta, &training)?;
+        let mut this = Self { dataset, vertices, model, tape, objective, links, optimizer, training, state };
 
         let blocks = binned::blocks_for(this.training.batches_per_epoch as usize);
         let masses =
@@ -76,11 +89,12 @@ impl<'a> Reference<'a> {
             let (batch, model) = (self.state.version(), self.model);
             let epoch = self.optimizer.epoch_of(batch);
             let weights = self.state.training_weights(self.training.version_used_by(batch))?;
-            let (outputs, gradient) = self.run(&self.tape.nodes, weights, Some(batch))?;
+            let Outcome { outputs, gradient, pairs_loss } =
+                self.run(&self.tape.nodes, weights, Some(batch))?;
             let sums = self.sum_tiles(1, |tile, sums| {
                 self.objective.add_loss(self.part(&outputs, tile), &self.rows(tile), batch, sums)
             })?;
-            total += self.objective.mean_loss(batch, &sums);
+            total += pairs_loss.unwrap_or_else(|| self.objective.mean_loss(batch, &sums));
             anyhow::ensure!(total.is_finite(), diverged(model, "the loss", model.layers() - 1, epoch));
             gradient.check_finite(model, "gradient", epoch)?;
             let clip = self.optimizer.clip_factor(&gradient.squares_by_layer(model));
@@ -92,21 +106,26 @@ impl<'a> Reference<'a> {
     /// Scores the newest weights.
     pub fn evaluate(&self) -> Result<Scores> {
         let tape = self.tape.evaluating();
-        let (outputs, _) =
-            self.run(&tape.nodes[..tape.forward], self.state.weights(self.state.version())?, None)?;
+        let (weights, epoch) = (
+            self.state.weights(self.state.version())?,
+            self.state.version() / self.training.batches_per_epoch,
+        );
+        let Outcome { outputs, .. } = self.run(&tape.nodes[..tape.forward], weights, None)?;
+        if let Some(links) = &self.links {
+            return links.scores(&self.score_pairs(links, weights, &outputs)?, self.model, epoch);
+        }
         let tally = self.sum_tiles(self.objective.score_blocks(), |tile, tally| {
             self.objective.add_scores(self.part(&outputs, tile), &self.rows(tile), tally)
         })?;
-        self.objective.scores(&tally, self.model, self.state.version() / self.training.batches_per_epoch)
+        self.objective.scores(&tally, self.model, epoch)
     }
 
-    /// Runs `nodes`, and returns the model's output and its parameters' gradient.
-    fn run(&self, nodes: &[Node], weights: &Weights, batch: Option<u64>) -> Result<(Vec<f32>, Weights)> {
+    fn run(&self, nodes: &[Node], weights: &Weights, batch: Option<u64>) -> Result<Outcome> {
         let (model, output) = (self.model, batch.map_or(nodes.len() - 1, |_| self.model.output().0));
         let (last_use, mut means) = (last_uses(nodes), Means::new());
         let empty = |entries| vec![Block::zeroed(); binned::blocks_for(entries)];
         let mut sums: Vec<_> = model.parameters.iter().map(|parameter| empty(parameter.entries())).collect();
-        let mut values = Vec::<Vec<f32>>::new();
+        let (mut values, mut pairs_loss) = (Vec::<Vec<f32>>::new(), None);
         let mut packed =
             Packed::new(nodes.iter().map(|node| Packed::words_for(model, [node])).max().unwrap_or(0))?;
 
@@ -144,6 +163,21 @@ impl<'a> Reference<'a> {
                         .zip(wanted)
                         .for_each(|(row, bits)| signs::keep(row, bits));
                 }
+            } else if let Op::EmbeddingGradient(table) = node.op {
+                rows::add_to_table(&mut sums[table.0], &operands[0], &self.vertices);
+            } else if let (Op::PairGradient, Some(links)) = (&node.op, &self.links) {
+                let relations = if let Decoder::DistMult(param) = links.decoder {
+                    &mut sums[param.0][..]
+                } else {
+                    &mut []
+                };
+                pairs_loss = Some(self.differentiate_pairs(
+                    links,
+                    (weights, batch),
+                    &operands[0],
+                    &mut out,
+                    relations,
+                )?);
             } else if node.op == Op::Mean {
                 let sums = self.sum_tiles(node.width, |tile, sums| {
                     means::add_tile(sums, inputs(tile)[0]);
@@ -175,7 +209,7 @@ impl<'a> Reference<'a> {
         if batch.is_some() {
             means::track(&mut gradient, model, &means);
         }
-        Ok((values.swap_remove(output), gradient))
+        Ok(Outcome { outputs: values.swap_remove(output), gradient, pairs_loss })
     }
 
     /// Each vertex rounds its terms to a grid set by the largest, and adds them as integers.

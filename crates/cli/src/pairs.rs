@@ -1,0 +1,206 @@
+//! `stratum predict --pairs` and `--partners`: scores pairs from a file of embeddings, under the user's own ids.
+//!
+//! Memory holds the questions and their answers. The embeddings and the dataset are only ever streamed.
+
+use std::collections::{HashMap, HashSet};
+use std::fs::File;
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use anyhow::Result;
+use stratum_base::{BadInput, TileId, bad_input};
+use stratum_graph::{Dataset, IDS_FILE, PAIR_TYPES_FILE, Vertex};
+use stratum_kernels::scoring;
+
+/// One line of the user's file.
+struct Question {
+    line: String,
+    /// The original id of each vertex that it names.
+    vertices: Vec<u32>,
+    pair_type: usize,
+}
+
+/// Checked questions about a dataset.
+pub struct Questions<'a> {
+    dataset: &'a Dataset,
+    all: Vec<Question>,
+}
+
+/// A trained model's view of the vertices.
+pub struct Scorer {
+    /// A `.npy` file that ends in a row for each vertex.
+    pub embeddings: File,
+    pub width: usize,
+    /// DistMult's rows, or nothing.
+    pub relations: Vec<f32>,
+}
+
+impl Scorer {
+    /// A function that reads a vertex's embedding.
+    fn rows(&self, vertices: u64) -> Result<impl Fn(u32) -> Result<Vec<f32>>> {
+        let row_bytes = 4 * self.width as u64;
+        let start = self.embeddings.metadata()?.len() - vertices * row_bytes;
+        Ok(move |vertex: u32| {
+            let mut row = vec![0.0; self.width];
+            let place = start + u64::from(vertex) * row_bytes;
+            self.embeddings.read_exact_at(bytemuck::cast_slice_mut(&mut row), place)?;
+            Ok(row)
+        })
+    }
+
+    fn query(&self, mut row: Vec<f32>, pair_type: usize) -> Vec<f32> {
+        row.iter_mut().zip(self.relations.iter().skip(pair_type * self.width)).for_each(|(x, r)| *x *= r);
+        row
+    }
+}
+
+/// Visits the lines of one of a dataset's files of names, with their numbers. Returns whether there is one.
+fn each_name(dataset: &Dataset, file: &str, mut visit: impl FnMut(u32, String)) -> Result<bool> {
+    let Ok(file) = File::open(dataset.folder().join(file)) else { return Ok(false) };
+    BufReader::new(file).split(b'\n').zip(0..).try_for_each(|(name, number)| {
+        visit(number, String::from_utf8(name?)?);
+        anyhow::Ok(())
+    })?;
+    Ok(true)
+}
+
+/// The numbers of those of `names` that the dataset knows. Where it has no names, numbers below `count` are.
+fn numbers<'n>(
+    dataset: &Dataset,
+    file: &str,
+    count: u64,
+    names: HashSet<&'n str>,
+) -> Result<HashMap<&'n str, u32>> {
+    let mut found = HashMap::new();
+    if !each_name(dataset, file, |number, name| found.extend(names.get(&*name).map(|&name| (name, number))))?
+    {
+        let parsed = names.iter().filter_map(|&name| Some((name, name.parse().ok()?)));
+        found.extend(parsed.filter(|&(_, number)| u64::from(number) < count));
+    }
+    Ok(found)
+}
+
+impl<'a> Questions<'a> {
+    /// Reads lines of `ends` vertices, and a type if the dataset's pairs have any, with tabs between them.
+    pub fn read(path: &Path, ends: usize, dataset: &'a Dataset) -> Result<Self> {
+        let (meta, place) = (dataset.meta(), path.display());
+        let Some(pairs) = &meta.pairs else {
+            bad_input!("the run's dataset has no pairs, so its model scores none")
+        };
+        let text = std::fs::read_to_string(path)
+            .map_err(|error| BadInput(format!("cannot read {place}: {error}")))?;
+        let lines = Vec::from_iter(text.lines().map(|line| (line, Vec::from_iter(line.split('\t')))));
+        let fields = || lines.iter().map(|(_, fields)| fields.iter().copied());
+        let vertices =
+            numbers(dataset, IDS_FILE, meta.vertices, fields().flat_map(|it| it.take(ends)).collect())?;
+        let types = numbers(
+            dataset,
+            PAIR_TYPES_FILE,
+            pairs.types.into(),
+            fields().flat_map(|it| it.skip(ends)).collect(),
+        )?;
+        let mut all = Vec::new();
+        for ((line, fields), number) in lines.iter().zip(1..).filter(|((line, _), _)| !line.is_empty()) {
+            if fields.len() != ends + usize::from(pairs.types > 0) {
+                let wanted = ["one vertex", "two vertices"][ends - 1];
+                let typed = if pairs.types > 0 { " and a type" } else { "" };
+                bad_input!(
+                    "line {number} of {place} is {line:?}; give {wanted}{typed}, with tabs between them"
+                );
+            }
+            let find = |known: &HashMap<&str, u32>, what: &str, name: &str| {
+                let unknown =
+                    || BadInput(format!("line {number} of {place} has the unknown {what} {name:?}"));
+                known.get(name).copied().ok_or_else(unknown)
+            };
+            all.push(Question {
+                line: line.to_string(),
+                vertices: fields[..ends]
+                    .iter()
+                    .map(|name| find(&vertices, "vertex", name))
+                    .collect::<Result<_, _>>()?,
+                pair_type: fields.get(ends).map_or(Ok(0), |name| find(&types, "type", name))? as usize,
+            });
+        }
+        Ok(Self { dataset, all })
+    }
+
+    /// Writes each pair with its score.
+    pub fn score(&self, scorer: &Scorer, out: &mut impl Write) -> Result<()> {
+        let row = scorer.rows(self.dataset.meta().vertices)?;
+        self.all.iter().try_for_each(|Question { line, vertices, pair_type }| {
+            let score = scoring::dot(&scorer.query(row(vertices[0])?, *pair_type), &row(vertices[1])?);
+            Ok(writeln!(out, "{line}\t{score}")?)
+        })
+    }
+
+    /// Writes each vertex's `top` partners with their scores, best first. They are of the kinds that the dataset
+    /// pairs with the vertex's by that type, and it has none of these pairs, in either order.
+    pub fn list_partners(&self, scorer: &Scorer, top: usize, out: &mut impl Write) -> Result<()> {
+        let (dataset, meta) = (self.dataset, self.dataset.meta());
+        let each_tile = |visit: &mut dyn FnMut(TileId, &[Vertex]) -> Result<()>| {
+            (0..meta.tiles()).map(TileId).try_for_each(|tile| {
+                let mut vertices = vec![Vertex::default(); meta.tile_range(tile).len()];
+                dataset
+                    .read_vertices(meta.tile_range(tile), &mut vertices)
+                    .and_then(|()| visit(tile, &vertices))
+            })
+        };
+        let mut kind_of = HashMap::<u32, u32>::from_iter(self.all.iter().map(|it| (it.vertices[0], 0)));
+        let (mut known, mut paired_kinds, mut ends) = (HashSet::new(), HashSet::new(), Vec::new());
+        each_tile(&mut |tile, vertices| {
+            let (candidates, first) = (dataset.read_candidates(tile)?, meta.tile_range(tile).start);
+            vertices
+                .iter()
+                .zip(&candidates)
+                .for_each(|(it, own)| _ = kind_of.entry(it.original_id).and_modify(|kind| *kind = own.kind));
+            dataset.read_pairs(tile, &mut ends)?;
+            for ends in ends.chunk_by(|a, b| a.has_query_of(b)) {
+                let (row, pair_type) = ((ends[0].vertex - first) as usize, ends[0].pair_type());
+                paired_kinds.insert((candidates[row].kind, pair_type, ends[0].answer().kind));
+                let id = vertices[row].original_id;
+                known.extend(
+                    ends.iter().filter(|_| kind_of.contains_key(&id)).map(|end| (id, pair_type, end.partner)),
+                );
+            }
+            Ok(())
+        })?;
+
+        let row = scorer.rows(meta.vertices)?;
+        let queries = self.all.iter().map(|it| Ok(scorer.query(row(it.vertices[0])?, it.pair_type)));
+        let (queries, mut best) =
+            (queries.collect::<Result<Vec<_>>>()?, vec![Vec::<(f32, u32)>::new(); self.all.len()]);
+        each_tile(&mut |tile, vertices| {
+            for ((id, vertex), candidate) in
+                meta.tile_range(tile).zip(vertices).zip(dataset.read_candidates(tile)?)
+            {
+                let (row, partner) = (row(vertex.original_id)?, vertex.original_id);
+                for ((question, query), best) in self.all.iter().zip(&queries).zip(&mut best) {
+                    let (score, own, pair_type) =
+                        (scoring::dot(query, &row), question.vertices[0], question.pair_type);
+                    let place = best.partition_point(|&(other, earlier)| (other, partner) > (score, earlier));
+                    if place < top
+                        && partner != own
+                        && paired_kinds.contains(&(kind_of[&own], pair_type, candidate.kind))
+                        && !known.contains(&(own, pair_type, id))
+                    {
+                        best.insert(place, (score, partner));
+                        best.truncate(top);
+                    }
+                }
+            }
+            Ok(())
+        })?;
+
+        let mut names =
+            HashMap::<u32, String>::from_iter(best.iter().flatten().map(|&(_, id)| (id, id.to_string())));
+        each_name(dataset, IDS_FILE, |id, name| _ = names.entry(id).and_modify(|number| *number = name))?;
+        for (Question { line, .. }, best) in self.all.iter().zip(best) {
+            let (vertex, pair_type) = line.split_at(line.find('\t').unwrap_or(line.len()));
+            best.iter()
+                .try_for_each(|(score, id)| writeln!(out, "{vertex}\t{}{pair_type}\t{score}", names[id]))?;
+        }
+        Ok(())
+    }
+}

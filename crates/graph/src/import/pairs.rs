@@ -1,0 +1,259 @@
+//! Checks the pairs of a source for link prediction, and writes them by tile.
+
+use std::collections::BTreeSet;
+use std::io::{self, BufWriter, Seek, Write};
+use std::ops::Range;
+
+use anyhow::Result;
+use bytemuck::{cast, cast_slice};
+use rayon::prelude::*;
+use sha2::{Digest, Sha256};
+use stratum_base::{ByteSize, bad_input, warn};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::adjacency::IndexEntry;
+use crate::order::inverse;
+use crate::pairs::{MAX_KINDS, PAIRS_FILE};
+use crate::sorter::{Sorted, Sorter};
+use crate::source::{Edge, PAIR_ARRAYS, PairList, Source, read_ids};
+use crate::table::Checksum;
+use crate::workspace::{Workspace, ranges};
+use crate::{Candidate, Meta, PairEnd, Pairs};
+
+/// The share of import's memory that a list of pairs may take.
+const MEMORY_SHARE: u64 = 4;
+
+/// What one pass over the pairs tells. Vertices have their original ids.
+pub(super) struct PairCensus {
+    pub candidates: Vec<Candidate>,
+    /// How many ends each vertex has.
+    degrees: Vec<u32>,
+    /// Pairs that are learned, validated on and tested on.
+    pub counts: [u64; 3],
+    types: u32,
+    kinds: Vec<u32>,
+}
+
+/// Whether a training pair is learned. That depends only on its two vertices, in either order.
+fn is_learned(workspace: &Workspace, pair: Edge) -> bool {
+    let draw = xxh3_64(&pair.unordered().to_le_bytes()) as f64 / 2f64.powi(64);
+    workspace.options.disjoint_train_ratio.is_none_or(|ratio| draw < ratio)
+}
+
+fn each_pair(
+    workspace: &Workspace,
+    source: &Source,
+    list: &PairList,
+    mut visit: impl FnMut(Edge) + Send,
+) -> Result<()> {
+    let read = |range: &Range<u64>| list.read(range, source.vertices());
+    workspace.map_in_order("checking pairs", &workspace.tasks(list.len(), 32), read, |pairs| {
+        pairs.into_iter().for_each(&mut visit);
+        Ok(())
+    })
+}
+
+impl PairCensus {
+    /// There is none if the source has no pairs.
+    pub fn take(workspace: &Workspace, source: &Source) -> Result<Option<Self>> {
+        let ratio = workspace.options.disjoint_train_ratio;
+        if ratio.is_some_and(|ratio| source.pairs[0].is_none() || !(ratio > 0.0 && ratio <= 1.0)) {
+            bad_input!("--disjoint-train-ratio needs a train_edge_index, and a share above 0 and up to 1");
+        }
+        let Some(training) = &source.pairs[0] else { return Ok(None) };
+        let (candidates, sizes) = read_kinds(workspace, source)?;
+        let (mut degrees, mut kinds) = (vec![0u32; candidates.len()], vec![0; sizes.len()]);
+        let (mut counts, mut types) = ([0; 3], [(); 3].map(|()| BTreeSet::new()));
+        for (split, list) in source.pair_lists() {
+            if list.types.is_some() != training.types.is_some() {
+                let [ours, theirs] = [PAIR_ARRAYS[0][1], PAIR_ARRAYS[split][1]];
+                bad_input!("the source has only one of {ours} and {theirs}; give types to all pairs or none");
+            }
+            each_pair(workspace, source, list, |pair| {
+                counts[split] += u64::from(split > 0 || is_learned(workspace, pair));
+                types[split].insert(pair.kind);
+                for end in [pair.from as usize, pair.to as usize] {
+                    let kind = candidates[end].kind as usize;
+                    (degrees[end], kinds[kind]) = (degrees[end].saturating_add(1), sizes[kind]);
+                }
+            })?;
+        }
+        if counts[0] == 0 {
+            bad_input!(
+                "there are no pairs to learn; give train_edge_index some, or raise --disjoint-train-ratio"
+            );
+        }
+        check_types(&types)?;
+        let types = training.types.as_ref().and(types[0].last()).map_or(0, |last| last + 1);
+        Ok(Some(Self { candidates, degrees, counts, types, kinds }))
+    }
+
+    /// The pairs whose edges are kept out of the messages, for [`Source::hidden`].
+    pub fn hidden(&self, workspace: &Workspace, source: &Source) -> Result<Vec<u64>> {
+        let Some(training) =
+            source.pairs[0].as_ref().filter(|_| workspace.options.disjoint_train_ratio.is_some())
+        else {
+            return Ok(Vec::new());
+        };
+        let needed = ByteSize(MEMORY_SHARE * 8 * self.counts[0]);
+        if needed.0 > workspace.options.memory_bytes {
+            bad_input!("keeping {} pairs out of the messages needs --memory {needed}", self.counts[0]);
+        }
+        let mut hidden = Vec::with_capacity(self.counts[0] as usize);
+        each_pair(workspace, source, training, |pair| {
+            hidden.extend(is_learned(workspace, pair).then(|| pair.unordered()));
+        })?;
+        hidden.par_sort_unstable();
+        Ok(hidden)
+    }
+
+    /// Writes the pairs' file, adds its blocks to `index` and `content`, and describes it.
+    pub fn write(
+        &self,
+        workspace: &Workspace,
+        source: &Source,
+        (meta, order): (&Meta, &[u32]),
+        index: &mut Vec<IndexEntry>,
+        content: &mut Sha256,
+    ) -> Result<Pairs> {
+        let degree = |row: u32| u64::from(self.degrees[order[row as usize] as usize]);
+        let sorter = Sorter::<4>::new(workspace, meta.vertices as u32, meta.tile_rows as u32, degree)?;
+        let new_id = inverse(order);
+        for (split, list) in source.pair_lists() {
+            let both_ends = |pair: Edge| {
+                let flag = u8::from(split > 0 || is_learned(workspace, pair)) << split;
+                [([pair.from, pair.to], false), ([pair.to, pair.from], true)].map(|(ends, is_tail)| {
+                    let (ids, answer) =
+                        (ends.map(|id| new_id[id as usize]), self.candidates[ends[1] as usize]);
+                    cast(PairEnd::new(ids, answer, pair.kind, flag, is_tail))
+                })
+            };
+            let push = |range: &Range<u64>| {
+                sorter.push(list.read(range, meta.vertices)?.into_iter().flat_map(both_ends))
+            };
+            workspace.map_in_order("sorting pairs", &workspace.tasks(list.len(), 96), push, Ok)?;
+        }
+
+        let cut_into_tiles = |rows: Range<u32>, sorted: Sorted<4>| {
+            let (mut bytes, mut blocks, mut start) = (workspace.spooled_file(), Vec::new(), 0);
+            for tile in rows.step_by(meta.tile_rows).map(|first| meta.tile_of(first)) {
+                let ends = meta.tile_range(tile).map(degree).sum::<u64>();
+                let (mut checksum, mut digest) = (Checksum::at(tile.0), Sha256::new());
+                let mut partners = BTreeSet::new();
+                sorted.scan(start..start + ends, |records| {
+                    checksum.update(cast_slice(records));
+                    digest.update(cast_slice::<_, u8>(records));
+                    partners.extend(cast_slice::<_, PairEnd>(records).iter().map(|end| end.partner));
+                    Ok(bytes.write_all(cast_slice(records))?)
+                })?;
+                start += ends;
+                blocks.push((ends, partners.len() as u64, checksum.finish(), digest.finalize()));
+            }
+            bytes.rewind()?;
+            Ok((bytes, blocks))
+        };
+        let mut file = BufWriter::with_capacity(1 << 20, workspace.create(PAIRS_FILE)?);
+        let (types, kinds) = (self.types, self.kinds.clone());
+        let mut pairs = Pairs { types, kinds, ends: 0, most_tile_ends: 0, most_tile_partners: 0 };
+        sorter.drain(workspace, "writing pairs", cut_into_tiles, |(mut bytes, blocks)| {
+            io::copy(&mut bytes, &mut file)?;
+            for (ends, partners, checksum, digest) in blocks {
+                pairs.ends += ends;
+                pairs.most_tile_ends = pairs.most_tile_ends.max(ends);
+                pairs.most_tile_partners = pairs.most_tile_partners.max(partners);
+                index.push(IndexEntry { edges_so_far: pairs.ends, checksum });
+                content.update(digest);
+            }
+            Ok(())
+        })?;
+        file.flush()?;
+        Ok(pairs)
+    }
+}
+
+/// Each vertex's kind and rank, and each kind's size.
+fn read_kinds(workspace: &Workspace, source: &Source) -> Result<(Vec<Candidate>, Vec<u32>)> {
+    let (mut candidates, mut sizes) = (Vec::with_capacity(source.vertices() as usize), Vec::new());
+    for rows in workspace.tasks(source.vertices(), 16) {
+        let kinds = match &source.node_type {
+            Some(array) => read_ids(array, &rows, MAX_KINDS, "kinds of vertex")?,
+            None => vec![0; (rows.end - rows.start) as usize],
+        };
+        for kind in kinds {
+            sizes.resize(sizes.len().max(kind as usize + 1), 0);
+            candidates.push(Candidate { kind, rank: sizes[kind as usize] });
+            sizes[kind as usize] += 1;
+        }
+    }
+    Ok((candidates, sizes))
+}
+
+/// Nothing is learned of a type that no training pair has.
+fn check_types([trained, others @ ..]: &[BTreeSet<u32>; 3]) -> Result<()> {
+    for (types, [_, name]) in others.iter().zip(&PAIR_ARRAYS[1..]) {
+        if let Some(unknown) = types.last().filter(|&last| Some(last) > trained.last()) {
+            let last = trained.last().unwrap_or(&0);
+            bad_input!(
+                "{name} has the unknown type {unknown}, as train_edge_type ends at {last}; remove those pairs, \
+                 or number the types alike in all splits"
+            );
+        }
+        if let Some(unseen) = types.difference(trained).next() {
+            warn(format_args!(
+                "{name} has type {unseen}, which no training pair has, so its scores mean nothing"
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// Warns of validation and test pairs that the model is shown, as messages or as pairs to learn. It holds as many
+/// of them at once as memory allows.
+pub(super) fn warn_of_leaks(workspace: &Workspace, source: &Source) -> Result<()> {
+    let Some(training) = &source.pairs[0] else { return Ok(()) };
+    let most_held = workspace.options.memory_bytes / MEMORY_SHARE / 48;
+    for (split, list) in source.pair_lists().skip(1) {
+        let mut leaks = [0; 2];
+        for held in ranges(list.len(), most_held.max(1)) {
+            let mut held = Vec::from_iter(
+                list.read(&held, source.vertices())?.iter().map(|it| (it.from, it.to, it.kind)),
+            );
+            held.par_sort_unstable();
+            let count = |tasks: &[Range<u64>],
+                         by_type,
+                         read: &(dyn Fn(&Range<u64>) -> Result<Vec<Edge>> + Sync)| {
+                let matching = |edge: Edge| {
+                    let [least, most] = if by_type { [edge.kind; 2] } else { [0, u32::MAX] };
+                    let first = held.partition_point(|&it| it < (edge.from, edge.to, least));
+                    first
+                        ..first
+                            + held[first..].iter().take_while(|&&it| it <= (edge.from, edge.to, most)).count()
+                };
+                let find =
+                    |range: &Range<u64>| Ok(Vec::from_iter(read(range)?.into_iter().flat_map(matching)));
+                let mut is_leaked = vec![false; held.len()];
+                workspace.map_in_order("looking for leaks", tasks, find, |found| {
+                    found.into_iter().for_each(|at| is_leaked[at] = true);
+                    Ok(())
+                })?;
+                anyhow::Ok(is_leaked.iter().filter(|&&is| is).count())
+            };
+            let by_type = list.types.is_some() && source.edge_type.is_some();
+            leaks[0] += count(&source.edge_tasks(workspace, 48), by_type, &|it| {
+                Ok(source.read_edges(it)?.collect())
+            })?;
+            leaks[1] += count(&workspace.tasks(training.len(), 48), true, &|it| {
+                training.read(it, source.vertices())
+            })?;
+        }
+        for (leaks, other) in leaks.into_iter().zip(["edge_index", PAIR_ARRAYS[0][0]]).filter(|it| it.0 > 0) {
+            warn(format_args!(
+                "{leaks} of the {} pairs of {} leak into {other}, so their scores flatter the model; remove them \
+                 from {other}, in both directions",
+                list.len(),
+                PAIR_ARRAYS[split][0]
+            ));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,88 @@
+//! The two ends of a model: what makes a vertex's first row, and what scores pairs from its last.
+
+use anyhow::Result;
+use stratum_base::bad_input;
+use stratum_graph::Meta;
+use stratum_job::{DecoderKind, Embeddings, ModelSpec};
+
+use super::Shape;
+use crate::builder::Builder;
+use crate::graph::{Init, Model, Parameter, Role};
+use crate::links::Decoder;
+use crate::ops::{Op, Param, Value};
+
+/// The name of DistMult's parameter, which has a row for each type of pair.
+pub const RELATIONS: &str = "decoder.weight";
+
+/// `relu(linear(x))` of the features and any random embeddings, plus any learned ones.
+pub(super) fn encoder(net: &mut Builder, spec: &ModelSpec, Shape { vertices, features, .. }: Shape) -> Value {
+    net.begin_layer("encoder");
+    let width = spec.hidden_channels;
+    let embeddings = spec.embeddings.or((features == 0).then_some(Embeddings::Learned));
+    let mut inputs = Vec::from_iter((features > 0).then(|| net.push(Op::Features, &[], features)));
+    inputs.extend((embeddings == Some(Embeddings::Random)).then(|| net.push(Op::Random, &[], width)));
+    let x =
+        if inputs.len() > 1 { Some(net.push(Op::Concat, &inputs, features + width)) } else { inputs.pop() };
+    let encoded = x.map(|x| {
+        let x = net.dropout(x, spec.dropout);
+        let x = net.linear(x, "", width);
+        net.relu(x)
+    });
+    let learned = (embeddings == Some(Embeddings::Learned)).then(|| {
+        let table = net.parameter_named("embedding.weight".into(), &[vertices, width], Init::fan_in(width));
+        net.push(Op::Embedding(table), &[], width)
+    });
+    match (encoded, learned) {
+        (Some(encoded), Some(learned)) => net.combine(&[(1.0, encoded), (1.0, learned)]),
+        _ => encoded.or(learned).expect("a vertex without features has an embedding"),
+    }
+}
+
+/// Refuses a table that does not have a row for each vertex.
+pub(super) fn check_tables(model: &Model, meta: &Meta) -> Result<()> {
+    for node in model.nodes.iter().chain(&model.evaluation) {
+        if let Op::Embedding(table) = node.op
+            && let Parameter { name, shape, .. } = &model.parameters[table.0]
+            && shape[0] as u64 != meta.vertices
+        {
+            bad_input!(
+                "{name} has {} rows: give it one for each of the {} vertices",
+                shape[0],
+                meta.vertices
+            );
+        }
+    }
+    Ok(())
+}
+
+/// On a dataset with pairs, makes the model's output the embeddings that a decoder scores.
+pub(super) fn add_decoder(model: &mut Model, spec: &ModelSpec, meta: &Meta) -> Result<()> {
+    if model.decoder.is_some()
+        || model.parameters.iter().any(|parameter| parameter.name == RELATIONS) && meta.pairs.is_some()
+    {
+        bad_input!(
+            "the model has a decoder of its own: have it return embeddings, and choose [model] decoder"
+        );
+    }
+    let Some(pairs) = &meta.pairs else {
+        if spec.decoder.is_some() {
+            bad_input!("[model] decoder scores pairs: import the dataset with a `train_edge_index`");
+        }
+        return Ok(());
+    };
+    model.embedding = Value(model.evaluated().len() - 1);
+    model.decoder = Some(Decoder::Dot);
+    if spec.decoder.map_or(pairs.types > 0, |kind| kind == DecoderKind::DistMult) {
+        model.decoder = Some(Decoder::DistMult(Param(model.parameters.len())));
+        let (shape, layer) =
+            (vec![pairs.types.max(1) as usize, model.predicted(true).width], model.layers() - 1);
+        model.parameters.push(Parameter {
+            name: RELATIONS.into(),
+            shape,
+            init: Init::Uniform(1.0),
+            layer,
+            role: Role::Learned,
+        });
+    }
+    Ok(())
+}

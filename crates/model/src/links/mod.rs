@@ -1,0 +1,253 @@
+//! Link prediction. The model's output is an embedding `z` of each vertex, and a decoder scores a pair:
+//!
+//! ```text
+//! dot:       s(u, v)    = z[u] · z[v]
+//! DistMult:  s(u, r, v) = (z[u] ⊙ R[r]) · z[v]        (Yang et al., 2015)
+//! ```
+//!
+//! Each end of a pair asks a *query*: which vertices of the other end's kind are paired with this one, by this
+//! type? The true answer competes with a [`Pool`] of negatives that all queries share, so they score as one dense
+//! product. All of a vertex's queries are worked out with its tile, in the order of the dataset. The result
+//! therefore does not depend on who holds the tile, or the partners' rows.
+
+mod loss;
+mod pool;
+mod ranking;
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use stratum_base::{TileId, bad_input};
+use stratum_graph::{Candidate, Dataset, Meta, PairEnd, Vertex};
+use stratum_job::{LinkLoss, Metric, TrainingSpec};
+use stratum_kernels::random::Stream;
+use stratum_kernels::{dense, entries};
+
+pub use loss::LinkSums;
+pub use pool::Pool;
+
+use crate::{Model, Param, Purpose, Weights};
+
+/// How many queries are scored in one product.
+const QUERY_ROWS: usize = 48;
+
+/// What scores a pair.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Decoder {
+    /// The dot product.
+    Dot,
+    /// DistMult, with a row of this parameter for each type of pair.
+    DistMult(Param),
+}
+
+/// The loss and the metric of a job on a dataset with pairs.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Links {
+    /// What scores a pair.
+    pub decoder: Decoder,
+    /// The columns of an embedding.
+    pub width: usize,
+    loss: LinkLoss,
+    metric: Metric,
+    /// At least 1.
+    types: usize,
+    /// [`Pairs::kinds`](stratum_graph::Pairs::kinds).
+    kinds: Vec<u32>,
+    /// The most negatives of each kind in training, and in evaluation.
+    negatives: [usize; 2],
+    most_tile_ends: usize,
+    /// Whether a known pair also rules out its reverse when answers are ranked.
+    undirected: bool,
+    stream: Stream,
+    batches_per_epoch: u64,
+    /// What a batch's summed loss is multiplied by: one over the ends that a batch has on average.
+    scale: f64,
+}
+
+/// A vertex's embedding, and its row of [`Links::normalize`].
+pub type Partner<'a> = [&'a [f32]; 2];
+
+/// What the decoder is given for any tile.
+#[derive(Clone, Copy)]
+pub struct Decoding<'a> {
+    /// The version in use.
+    pub weights: &'a Weights,
+    /// The negatives.
+    pub pool: &'a Pool,
+    /// Finds any vertex of the tile, or that one of its [`Tile::partners`] names.
+    pub rows: &'a (dyn Fn(u32) -> Partner<'a> + Sync),
+}
+
+/// One tile's pairs, and a thread's room to work on them.
+pub struct Tile {
+    first_vertex: u32,
+    candidates: Vec<Candidate>,
+    ends: Vec<PairEnd>,
+    /// [`QUERY_ROWS`] queries, their scores against the pool, and their gradients.
+    queries: Vec<f32>,
+    scores: Vec<f32>,
+    query_gradients: Vec<f32>,
+    /// The tile's share of the gradients of the pool and of DistMult's rows.
+    pool_gradient: Vec<f32>,
+    relation_gradient: Vec<f32>,
+}
+
+impl Tile {
+    /// The other end of each pair that will be scored.
+    pub fn partners(&self, training: bool) -> impl Iterator<Item = u32> {
+        self.ends.iter().filter(move |end| training || is_held_out(end)).map(|end| end.partner)
+    }
+
+    fn own(&self, end: &PairEnd) -> Candidate {
+        self.candidates[(end.vertex - self.first_vertex) as usize]
+    }
+}
+
+fn is_held_out(end: &PairEnd) -> bool {
+    end.split() & (Vertex::VAL | Vertex::TEST) != 0
+}
+
+impl Links {
+    /// There is none for a dataset without pairs. Options that do not suit the dataset are refused.
+    pub fn new(model: &Model, meta: &Meta, training: &TrainingSpec) -> Result<Option<Self>> {
+        let (Some(pairs), Some(decoder)) = (&meta.pairs, model.decoder) else {
+            let is_chosen =
+                training.loss.is_some() || training.negatives.or(training.eval_negatives).is_some();
+            if is_chosen && training.epochs > 0 {
+                bad_input!(
+                    "[training] loss, negatives and eval_negatives are for a dataset with pairs: leave them out"
+                );
+            }
+            return Ok(None);
+        };
+        let metric = training.metric.unwrap_or(Metric::Mrr);
+        let usual_loss = if metric.ranks() { LinkLoss::CrossEntropy } else { LinkLoss::BinaryCrossEntropy };
+        Ok(Some(Self {
+            decoder,
+            width: model.nodes[model.output().0].width,
+            loss: training.loss.unwrap_or(usual_loss),
+            metric,
+            types: pairs.types.max(1) as usize,
+            kinds: pairs.kinds.clone(),
+            negatives: [training.negatives.unwrap_or(256), training.eval_negatives.unwrap_or(20_000)]
+                .map(|it| it as usize),
+            most_tile_ends: pairs.most_tile_ends as usize,
+            undirected: meta.symmetric,
+            stream: Stream::new(training.seed).split(Purpose::Links as u64),
+            batches_per_epoch: training.batches_per_epoch,
+            scale: training.batches_per_epoch as f64 / (2 * meta.train) as f64,
+        }))
+    }
+
+    /// The words of a [`Tile`]'s buffers, in the order of its fields.
+    fn tile_words(&self) -> [usize; 5] {
+        let widest =
+            self.kinds.iter().map(|&size| self.negatives[0].max(self.negatives[1]).min(size as usize)).max();
+        let relations = if self.decoder == Decoder::Dot { 0 } else { self.types };
+        let queries = QUERY_ROWS * self.width;
+        [
+            queries,
+            QUERY_ROWS * widest.unwrap_or(0),
+            queries + self.width,
+            self.pool_rows(true) * self.width,
+            relations * self.width,
+        ]
+    }
+
+    /// The memory of [`Self::tile`].
+    pub fn tile_bytes(&self) -> u64 {
+        (4 * self.tile_words().iter().sum::<usize>() + self.most_tile_ends * size_of::<PairEnd>()) as u64
+    }
+
+    /// Room for any tile.
+    pub fn tile(&self) -> Tile {
+        let [queries, scores, query_gradients, pool_gradient, relation_gradient] =
+            self.tile_words().map(|words| vec![0.0; words]);
+        let ends = Vec::with_capacity(self.most_tile_ends);
+        Tile {
+            first_vertex: 0,
+            candidates: Vec::new(),
+            ends,
+            queries,
+            scores,
+            query_gradients,
+            pool_gradient,
+            relation_gradient,
+        }
+    }
+
+    /// Reads the pairs that `batch` learns from, or for an evaluation all of them.
+    pub fn read(&self, dataset: &Dataset, id: TileId, batch: Option<u64>, tile: &mut Tile) -> Result<()> {
+        (tile.first_vertex, tile.candidates) =
+            (dataset.meta().tile_range(id).start, dataset.read_candidates(id)?);
+        let mut ends = std::mem::take(&mut tile.ends);
+        let outcome = dataset.read_pairs(id, &mut ends);
+        if let Some(batch) = batch.filter(|_| outcome.is_ok()) {
+            // Each epoch deals the pairs out afresh.
+            let (count, shares) =
+                (self.batches_per_epoch, self.stream.split(0).split(batch / self.batches_per_epoch));
+            let share =
+                |end: &PairEnd| (u64::from(pair_stream(shares, tile.own(end), end).bits(0)) * count) >> 32;
+            ends.retain(|end| end.split() == Vertex::TRAIN && (count == 1 || share(end) == batch % count));
+        }
+        tile.ends = ends;
+        outcome
+    }
+
+    /// Sets `query` to what the other end's embedding is multiplied by.
+    fn query(&self, query: &mut [f32], row: &[f32], end: &PairEnd, weights: &Weights) {
+        match self.relation(end, weights) {
+            None => query.copy_from_slice(row),
+            Some(relation) => entries::zip(query, row, relation, |z, r| z * r),
+        }
+    }
+
+    fn relation<'w>(&self, end: &PairEnd, weights: &'w Weights) -> Option<&'w [f32]> {
+        let Decoder::DistMult(param) = self.decoder else { return None };
+        Some(&weights[param][end.pair_type() * self.width..][..self.width])
+    }
+
+    /// Scores the queries that have a `wanted` end against the pool, a few at a time and one kind after another.
+    fn each_product(
+        &self,
+        (ends, queries, scores): (&[PairEnd], &mut [f32], &mut [f32]),
+        Decoding { weights, pool, rows }: Decoding,
+        wanted: fn(&PairEnd) -> bool,
+        mut visit: impl FnMut(Product),
+    ) {
+        for kind in (0..self.kinds.len()).filter(|&kind| self.kinds[kind] > 0) {
+            let all = ends.chunk_by(PairEnd::has_query_of);
+            let mut all =
+                all.filter(|ends| ends[0].answer().kind as usize == kind && ends.iter().any(wanted));
+            loop {
+                let ends = Vec::from_iter(all.by_ref().take(QUERY_ROWS));
+                if ends.is_empty() {
+                    break;
+                }
+                let (negatives, queries) = (pool.slots(kind).len(), &mut queries[..ends.len() * self.width]);
+                for (query, ends) in queries.chunks_exact_mut(self.width).zip(&ends) {
+                    self.query(query, rows(ends[0].vertex)[0], &ends[0], weights);
+                }
+                let scores = &mut scores[..ends.len() * negatives];
+                dense::product(scores, queries, pool.by_column(kind), negatives);
+                visit(Product { kind, negatives, ends: &ends, queries, scores });
+            }
+        }
+    }
+}
+
+/// Some queries for one kind of vertex, with a row each of `queries` and `scores`.
+struct Product<'a> {
+    kind: usize,
+    negatives: usize,
+    ends: &'a [&'a [PairEnd]],
+    queries: &'a [f32],
+    scores: &'a mut [f32],
+}
+
+/// A stream that both ends of a pair agree on, and that does not depend on how import ordered the vertices.
+fn pair_stream(stream: Stream, own: Candidate, end: &PairEnd) -> Stream {
+    let [own, other] = [own, end.answer()].map(|it| u64::from(it.kind) << 32 | u64::from(it.rank));
+    let [head, tail] = if end.is_tail() { [other, own] } else { [own, other] };
+    stream.split(head).split(tail << 16 | end.pair_type() as u64)
+}

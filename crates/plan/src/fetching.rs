@@ -1,0 +1,68 @@
+//! The room for rows that a tile's owner fetches from other partitions, and for the decoder that reads them.
+
+use stratum_graph::Meta;
+use stratum_kernels::Pages;
+use stratum_kernels::binned::Block;
+use stratum_model::links::Links;
+
+use crate::budget::Demand;
+
+/// A round fetches up to this many words, so that it has tiles for all threads, unless one tile needs more.
+const ROUND_WORDS: u64 = 4 << 20;
+
+/// The size of a node's buffer for fetched rows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Fetching {
+    /// The most vertices in a round.
+    pub rows: usize,
+    /// The words of all their rows. The pool of negatives passes through here too.
+    pub words: usize,
+}
+
+impl Fetching {
+    /// For rows of `width` words, of which a tile needs at most `tile_rows`.
+    fn of(meta: &Meta, tile_rows: u64, width: usize) -> Self {
+        let rows = (ROUND_WORDS / width as u64).min(meta.vertices / 8).max(tile_rows) as usize;
+        Self { rows, words: rows * width }
+    }
+
+    /// What the decoder needs.
+    pub fn for_pairs(meta: &Meta, links: &Links) -> Self {
+        let partners = meta.pairs.as_ref().map_or(0, |pairs| pairs.most_tile_partners);
+        let own = Self::of(meta, partners, links.width + links.normalizers());
+        Self { words: own.words.max(links.pool_words()[0]), ..own }
+    }
+}
+
+impl Demand<'_> {
+    /// The job's decoder, if this stage has it.
+    pub fn links(&self) -> Option<Links> {
+        Links::new(self.model, self.meta, self.training)
+            .ok()?
+            .filter(|_| self.layers.end == self.model.layers())
+    }
+
+    pub(crate) fn fetching(&self) -> Fetching {
+        let links = self.links().filter(|_| self.partitions > 1);
+        links.map_or_else(Fetching::default, |links| Fetching::for_pairs(self.meta, &links))
+    }
+
+    /// The rows, this node's marks and lists of what it wants, and the others' lists.
+    pub(crate) fn fetching_bytes(&self) -> u64 {
+        let (Fetching { rows, words }, own_rows) =
+            (self.fetching(), self.counts.tiles * self.meta.tile_rows as u64);
+        let lists = 12 * rows as u64 + u64::from(self.partitions) * (4 * own_rows.min(rows as u64) + 4096);
+        if words == 0 { 0 } else { Pages::<f32>::bytes_for(words as u64) + self.meta.vertices / 8 + lists }
+    }
+
+    pub(crate) fn decoder_bytes(&self) -> u64 {
+        let Some(links) = self.links() else { return 0 };
+        let (own_rows, [rows, packed]) = (self.counts.tiles * self.meta.tile_rows as u64, links.pool_words());
+        // A query's known answers and their scores, and each buffer's last page.
+        let lists = 32 * self.meta.pairs.as_ref().map_or(0, |it| it.most_tile_partners) + (64 << 10);
+        self.threads as u64 * (links.tile_bytes() + lists)
+            + (4 * (rows + packed) + 48 * rows / links.width) as u64
+            + Pages::<f32>::bytes_for(own_rows * links.normalizers() as u64)
+            + Pages::<Block>::bytes_for(links.gradient_blocks().max(links.score_blocks()) as u64)
+    }
+}

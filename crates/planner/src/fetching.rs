@@ -1,0 +1,70 @@
+//! The cost of the work that tiles' owners do on fetched rows. The planner does not count which rows cross the
+//! cut, so its bytes are a bound: every row that a tile wants is taken to be another partition's.
+
+use stratum_graph::Meta;
+use stratum_kernels::binned::Block;
+use stratum_model::links::Links;
+use stratum_plan::Counts;
+use stratum_wire::FRAME_OVERHEAD_BYTES;
+
+use crate::prices::{Bill, Unit};
+
+/// The frames that two nodes trade in a round, if it is a short one.
+const ROUND_FRAMES: u64 = 8;
+
+/// A batch's work on fetched rows.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Fetches {
+    /// What all of a stage's nodes compute together, and the most that they fetch.
+    pub bill: Bill,
+    bytes: f64,
+    /// What every node is given: the pool of negatives.
+    pooled_bytes: f64,
+    /// The words that each mirror is sent afterwards.
+    finished_words: f64,
+    /// How often the tiles are gone through.
+    sweeps: f64,
+    /// What the replicas add up.
+    pub summed_bytes: f64,
+}
+
+impl Fetches {
+    /// Adds the decoder's work for one of an epoch's `batches`, and so many `evaluations`.
+    pub fn add_pairs(&mut self, links: &Links, meta: &Meta, batches: u64, evaluations: f64) {
+        let Some(pairs) = &meta.pairs else { return };
+        let (width, kinds) =
+            (links.width as f64, pairs.kinds.iter().filter(|&&size| size > 0).count() as f64);
+        let all_queries = meta.vertices as f64 * f64::from(pairs.types.max(1)) * kinds;
+        let training =
+            (1.0, meta.train as f64 / batches as f64, links.normalizers(), links.gradient_blocks());
+        let evaluating = (evaluations, (meta.val + meta.test) as f64, 0, links.score_blocks());
+        for (trains, (times, count, normalizers, blocks)) in [(true, training), (false, evaluating)] {
+            let (ends, pool) = (2.0 * count, links.pool_rows(trains) as f64);
+            let products = if trains { 3.0 + f64::from(normalizers > 0) } else { 1.0 };
+            let scores = ends.min(all_queries) * pool / kinds;
+            let bill = [
+                (Unit::ProductFlop, 2.0 * products * scores * width),
+                (Unit::EntryWord, 2.0 * products * scores + 2.0 * ends * width),
+                (Unit::LibmWord, 4.0 * ends),
+            ];
+            self.bill = self.bill + Bill::of(bill) * times;
+            let rows = ends.min(f64::from(meta.tiles()) * pairs.most_tile_partners as f64);
+            self.bytes += times * rows * 4.0 * (width + normalizers as f64 + 1.0);
+            self.pooled_bytes += times * pool * 4.0 * (width + 1.0);
+            self.summed_bytes += times * (blocks * size_of::<Block>()) as f64;
+            self.sweeps += times;
+        }
+        self.finished_words += width;
+    }
+
+    /// A node's share of the most that is sent, and of the most that is received.
+    pub fn bytes(&self, counts: &Counts, partitions: u32, most_tiles: u64) -> [f64; 2] {
+        let (peers, partitions) = (u64::from(partitions - 1), f64::from(partitions));
+        let frames =
+            self.sweeps * (peers * (most_tiles + 1) * ROUND_FRAMES * (FRAME_OVERHEAD_BYTES + 8)) as f64;
+        let rows = (self.bytes * f64::from(peers > 0) + self.pooled_bytes * peers as f64) / partitions;
+        // Long rounds take more frames, each of at least 100 KB.
+        [counts.mirrored, counts.mirrors]
+            .map(|hubs| frames + 1.001 * (rows + 4.0 * self.finished_words * hubs as f64))
+    }
+}

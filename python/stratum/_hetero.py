@@ -1,0 +1,118 @@
+"""A `HeteroData` as the arrays of one graph whose vertices and edges have kinds."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from stratum._command import warn
+from stratum.errors import BadInputError
+
+Array = NDArray[Any]
+
+SPLITS = ("train", "val", "test")
+_OF_VERTICES = {"x", "y", "ids", "num_nodes", *(f"{split}_mask" for split in SPLITS)}
+_OF_EDGES = {"edge_index", "edge_weight", "edge_attr", *(f"{it}_edge_index" for it in SPLITS)}
+
+
+def array_of(tensor: Any) -> Array:
+    """A torch tensor, dense and in this process's memory."""
+    return np.asarray(tensor.detach().cpu().to_dense().numpy())
+
+
+def flatten(data: Any) -> tuple[dict[str, Any], dict[str, list[str]]]:
+    """The arrays, and the names of their numbers. The kinds' vertices follow one another."""
+    vertices, edges = dict(data.node_items()), dict(data.edge_items())
+    others = {name for it in vertices.values() for name in it} - _OF_VERTICES
+    if others := others | {name for it in edges.values() for name in it} - _OF_EDGES:
+        warn(f"import ignores {', '.join(sorted(others))} in the HeteroData")
+    counts = {
+        kind: len(store.ids) if "ids" in store else store.num_nodes
+        for kind, store in vertices.items()
+    }
+    for kind, count in counts.items():
+        if count is None or any(len(vertices[kind].get(it, range(count))) != count for it in "xy"):
+            raise BadInputError(f"the HeteroData's {kind!r} needs one `num_nodes` for its arrays")
+    firsts = dict(zip(counts, np.cumsum([0, *counts.values()]), strict=False))
+
+    def index(name: str, keys: list[Any]) -> dict[str, Array]:
+        """The `name` of each type in `keys` that has one, under the new numbers, with its type."""
+        parts, types = [np.zeros((2, 0), np.int64)], [np.zeros(0, np.int64)]
+        for number, key in enumerate(keys):
+            if name in edges[key]:
+                ends, kinds = array_of(edges[key][name]), (key[0], key[2])
+                for row, kind in zip(ends, kinds, strict=True):
+                    if ((row < 0) | (row >= counts.get(kind, 0))).any():
+                        raise BadInputError(
+                            f"the {name} of {key} is out of range: {kind!r} has "
+                            f"{counts.get(kind, 0)} vertices, numbered from 0"
+                        )
+                parts.append(ends + np.array([[firsts[kind]] for kind in kinds]))
+                types.append(np.full(ends.shape[1], number))
+        return {name: np.hstack(parts), name.replace("index", "type"): np.hstack(types)}
+
+    followed = [key for key in edges if "edge_index" in edges[key]]
+    paired = [key for key in edges if any(f"{it}_edge_index" in edges[key] for it in SPLITS)]
+    arrays: dict[str, Any] = index("edge_index", followed) | {"num_nodes": sum(counts.values())}
+    arrays["x"] = _side_by_side([(it.get("x"), counts[kind]) for kind, it in vertices.items()])
+    stores = [(edges[key], edges[key].edge_index.shape[1]) for key in followed]
+    arrays["edge_attr"] = _side_by_side([(it.get("edge_attr"), count) for it, count in stores])
+    if any("edge_weight" in it for it, _ in stores):
+        arrays["edge_weight"] = _stacked([(it.get("edge_weight"), n) for it, n in stores], 1)
+    names = {"node_types": list(counts), "edge_types": ["__".join(key) for key in followed]}
+    names["ids"] = [
+        str(name)
+        for kind, store in vertices.items()
+        for name in (
+            np.asarray(store.ids)
+            if "ids" in store
+            else (f"{kind}:{n}" for n in range(counts[kind]))
+        )
+    ]
+    if len(set(names["ids"])) < len(names["ids"]) or any("\n" in it for it in names["ids"]):
+        raise BadInputError(
+            "the HeteroData's `ids` must be unique among all kinds, and one line each"
+        )
+    if paired:
+        arrays["node_type"] = np.repeat(np.arange(len(counts)), list(counts.values()))
+        for split in SPLITS:
+            arrays |= index(f"{split}_edge_index", paired)
+        names["pair_types"] = ["__".join(key) for key in paired]
+        if len(paired) == 1:
+            arrays |= {f"{split}_edge_type": None for split in SPLITS}
+            del names["pair_types"]
+        return arrays, names
+    if sum("y" in store for store in vertices.values()) != 1:
+        raise BadInputError(
+            "give one kind of the HeteroData's vertices `y` and `train_mask`, or some types of "
+            "its edges `train_edge_index`"
+        )
+    for name in ("y", *(f"{split}_mask" for split in SPLITS)):
+        parts = [(it.get(name) if "y" in it else None, counts[k]) for k, it in vertices.items()]
+        arrays[name] = _stacked(parts, 0)
+    return arrays, names
+
+
+def _stacked(parts: list[tuple[Any, int]], missing: int) -> Array | None:
+    """One kind's rows after another's. A kind that has none gets `missing`."""
+    like = next((array_of(tensor) for tensor, _ in parts if tensor is not None), None)
+    if like is None:
+        return None
+    rows = [
+        np.full((count, *like.shape[1:]), missing, like.dtype) if it is None else array_of(it)
+        for it, count in parts
+    ]
+    return np.concatenate(rows)
+
+
+def _side_by_side(parts: list[tuple[Any, int]]) -> Array | None:
+    """Each kind's features in columns of its own, so that a matrix has other weights for each."""
+    blocks = [
+        np.zeros((count, 0)) if it is None else np.atleast_2d(array_of(it).T).T
+        for it, count in parts
+    ]
+    rows, columns = (np.cumsum([0, *(block.shape[axis] for block in blocks)]) for axis in (0, 1))
+    features = np.zeros((rows[-1], columns[-1]), np.float32)
+    for at, block in enumerate(blocks):
+        features[rows[at] : rows[at + 1], columns[at] : columns[at + 1]] = block
+    return features if columns[-1] else None

@@ -1,0 +1,146 @@
+"""Link prediction from outside: import, clusters, crashes, and questions about pairs."""
+
+import json
+
+import numpy as np
+import pytest
+import torch
+from torch_geometric.data import HeteroData
+
+import graphs
+import stratum
+from faults import Underway
+from harness import grid
+
+GRAPH = graphs.linked()
+LEAKY = np.hstack([GRAPH["edge_index"], GRAPH["test_edge_index"][:, :7]])
+
+
+@pytest.mark.parametrize(
+    ("shape", "model", "training"),
+    [
+        ((3, 2), {"embeddings": "random"}, {"precision": "int8", "metric": "roc_auc"}),
+        ((4, 1), {"decoder": "dot"}, {"batches_per_epoch": 2, "negatives": 30}),
+    ],
+)
+def test_a_cluster_gives_the_reference_bits_within_its_plan(lab, shape, model, training):
+    dataset = lab.dataset(graphs.without_features(GRAPH))
+    job = lab.job(dataset, model=model, training=training, **grid(*shape))
+    plan, run = json.loads(lab.stratum("plan", job, "--json").stdout), lab.train(job)
+    assert run.history() == lab.reference(job).history()
+    for event in run.events("epoch_saved"):
+        assert event["bytes_between_nodes"] <= plan["bytes_between_nodes"]
+        assert event["peak_node_bytes"] <= plan["peak_node_bytes"]
+
+
+def test_killing_a_node_of_the_decoder_changes_no_bit(lab):
+    tables = {"model": {"embeddings": "learned"}, "training": {"negatives": 30, "staleness": 1}}
+    underway = Underway(lab, lab.job(lab.dataset(GRAPH), **tables, **grid(3, 2, machines=3)))
+    underway.save_more()
+    assert underway.stall_after(underway.pids(node=3))
+    underway.conclude()
+
+
+@pytest.mark.parametrize(
+    ("changes", "words"),
+    [
+        (
+            {"val_edge_index": graphs.with_value(GRAPH["val_edge_index"], (1, 4), 9999)},
+            "out of range",
+        ),
+        ({"train_edge_index": -GRAPH["train_edge_index"]}, "out of range"),
+        ({"test_edge_type": graphs.with_value(GRAPH["test_edge_type"], 2, 3)}, "unknown type 3"),
+        ({"test_edge_type": GRAPH["test_edge_type"][1:]}, "one value for each pair"),
+        ({"val_edge_type": None}, "types to all pairs or none"),
+        ({"train_edge_index": None, "train_edge_type": None}, "add train_edge_index"),
+        ({"node_type": GRAPH["node_type"] - 1}, "out of range"),
+        ({"num_nodes": np.array(7)}, "make them agree"),
+    ],
+)
+def test_bad_pairs_are_refused_and_nothing_is_written(lab, changes, words):
+    source = lab.source({name: it for name, it in (GRAPH | changes).items() if it is not None})
+    assert words in lab.stratum("import", source, "data", code=2).stderr
+    assert [path.name for path in lab.folder.iterdir()] == [source.name]
+
+
+def test_leaks_are_counted(lab):
+    graph = {name: it for name, it in GRAPH.items() if name != "edge_type"}
+    assert "leak" not in lab.stratum("import", lab.source(graph), "data").stderr
+    warning = lab.stratum("import", lab.source(graph | {"edge_index": LEAKY}), "data").stderr
+    assert "7 of the" in warning
+    assert "test_edge_index leak into edge_index" in warning
+
+
+def test_learned_pairs_can_be_kept_out_of_the_messages(tmp_path):
+    ring = np.stack([np.arange(500), np.arange(1, 501) % 500])
+    arrays = {"edge_index": np.hstack([ring, ring[::-1]]), "train_edge_index": ring}
+    stratum.Dataset.from_arrays(
+        tmp_path / "data", num_nodes=500, **arrays, disjoint_train_ratio=0.3
+    )
+    meta = json.loads((tmp_path / "data" / "meta.json").read_text())
+    assert 100 < meta["train"] < 200
+    assert meta["edges"] == 2 * (500 - meta["train"])
+
+
+def test_options_for_the_other_task_are_refused(lab):
+    labelled, linked = lab.dataset(graphs.messy()), lab.dataset(GRAPH)
+    for dataset, tables in [
+        (labelled, {"training": {"metric": "mrr"}}),
+        (labelled, {"training": {"negatives": 5}}),
+        (labelled, {"model": {"decoder": "dot"}}),
+        (linked, {"training": {"metric": "accuracy"}}),
+    ]:
+        lab.stratum("plan", lab.job(dataset, **tables), code=2)
+
+
+def test_tables_to_ranked_partners_by_the_users_ids(tmp_path):
+    drugs, proteins = [f"drug {n}" for n in range(40)], [f"P{n}" for n in range(60)]
+    vertices = [f"{it},protein,{n / 60}" for n, it in enumerate(proteins)]
+    pairs = [(drugs[n % 40], drugs[(n * n + 1) % 39], ["rash", "nausea"][n % 2]) for n in range(70)]
+    tables = {
+        "vertices": ["id,kind,mass", *vertices, *(f"{it},drug," for it in drugs)],
+        "edges": ["source,target,type", *(f"P{n},{drugs[n % 40]},binds" for n in range(60))],
+        "pairs": ["source,target,type,split", *(",".join([*it, "train"]) for it in pairs)],
+    }
+    files = {name: tmp_path / f"{name}.csv" for name in tables}
+    for name, lines in tables.items():
+        files[name].write_text("\n".join(lines))
+    options = {"type_column": "type", "kind_column": "kind"}
+    dataset = stratum.Dataset.from_tables(path=tmp_path / "data", **files, **options)
+    assert (dataset.node_types(), dataset.pair_types()) == (["protein", "drug"], ["rash", "nausea"])
+    model = stratum.GCN(1, 8, embeddings="learned")
+    run = stratum.Job(dataset, tmp_path / "run", model, training=stratum.Training(epochs=3)).train()
+
+    z, relations = run.predict(embeddings=True), run.weights()["decoder.weight"]
+    scores = {other: z["drug 1"] * relations[1] @ z[other] for other in drugs}
+    found = run.score_pairs([("drug 1", other, "nausea") for other in drugs])
+    np.testing.assert_allclose(found, list(scores.values()), atol=1e-6)
+    known = {it for pair in pairs if {"drug 1", "nausea"} < set(pair) for it in pair}
+    best = sorted(set(drugs) - known, key=lambda other: -scores[other])
+    assert [link.target for link in run.partners([("drug 1", "nausea")], top=50)] == best
+    with pytest.raises(stratum.BadInputError, match='line 1 .* unknown type "fever"'):
+        run.score_pairs([("drug 1", "drug 2", "fever")])
+
+
+def test_hetero_data_is_its_flat_arrays(tmp_path):
+    data = HeteroData()
+    data["gene"].x, data["paper"].x = torch.ones(3, 2), torch.full((2, 1), 5.0)
+    data["disease"].ids = ["flu", "gout"]
+    data["paper", "names", "gene"].edge_index = torch.tensor([[0, 1], [2, 0]])
+    data["gene", "causes", "disease"].edge_index = torch.tensor([[1], [1]])
+    data["gene", "causes", "disease"].train_edge_index = torch.tensor([[1, 2], [1, 0]])
+    dataset = stratum.Dataset.from_pyg(data, tmp_path / "hetero")
+    flat = stratum.Dataset.from_arrays(
+        tmp_path / "flat",
+        x=np.float32([[1, 1, 0]] * 3 + [[0, 0, 5]] * 2 + [[0, 0, 0]] * 2),
+        node_type=[0, 0, 0, 1, 1, 2, 2],
+        edge_index=[[3, 4, 1], [2, 0, 6]],
+        edge_type=[0, 0, 1],
+        train_edge_index=[[1, 2], [6, 5]],
+    )
+    assert dataset.fingerprint == flat.fingerprint
+    assert list(dataset.ids()[[0, 4, 6]]) == ["gene:0", "paper:1", "gout"]
+    assert dataset.edge_types() == ["paper__names__gene", "gene__causes__disease"]
+    data["paper", "names", "gene"].edge_index += 1
+    with pytest.raises(stratum.BadInputError, match="out of range"):
+        stratum.Dataset.from_pyg(data, tmp_path / "bad")

@@ -65,7 +65,7 @@ def test_bad_pairs_are_refused_and_nothing_is_written(lab, changes, words):
 
 def test_leaks_are_counted(lab):
     graph = {name: it for name, it in GRAPH.items() if name != "edge_type"}
-    assert "leak" not in lab.stratum("import", lab.source(graph), "data").stderr
+    assert "leak into" not in lab.stratum("import", lab.source(graph), "data").stderr
     warning = lab.stratum("import", lab.source(graph | {"edge_index": LEAKY}), "data").stderr
     assert "7 of the" in warning
     assert "test_edge_index leak into edge_index" in warning

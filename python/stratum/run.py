@@ -109,7 +109,7 @@ class Run:
 
         It is a copy of the job's module, or of `module`; a built-in model is made of PyG's layers.
         Give it the arrays as import got them: it repeats `normalize_features` and `undirected`.
-        For link prediction it gives the embeddings, and `weights()` has DistMult's `decoder.weight`.
+        For link prediction it gives the embeddings; DistMult's `decoder.weight` is in `weights()`.
         """
         import torch
 
@@ -172,7 +172,7 @@ class Run:
     def partners(
         self, queries: Iterable[Sequence[str | int]], top: int = 10, epoch: Which = "latest"
     ) -> list[Link]:
-        """For each `(vertex,)` or `(vertex, type)`, its best pairs that the dataset does not have."""
+        """For each `(vertex,)` or `(vertex, type)`, the best pairs that the dataset lacks."""
         lines = self._ask("partners", queries, epoch, top=top)
         return [Link(a, b, next(iter(kind), None), float(score)) for a, b, *kind, score in lines]
 

@@ -217,6 +217,10 @@ fn open_given(path: &Path, model: &Model, job: &Job) -> Result<TensorFile> {
     for wanted in model.parameters.iter().filter(|parameter| is_given(parameter, job)) {
         let (name, shape) = (&wanted.name, &wanted.shape);
         let Some(index) = file.find(name) else {
+            // A torch module gives embeddings, and the decoder is added to it.
+            if name == crate::RELATIONS && job.model.graph.is_some() {
+                continue;
+            }
             bad_input!(
                 "it lacks {name}: give the `state_dict` of the same model, or choose parts with `initial_weights_for`"
             );

@@ -98,7 +98,7 @@ def state_of(module: Module) -> dict[str, torch.Tensor]:
 
 
 def _tables(module: Module, graph: GraphShape) -> set[int]:
-    """The `id`s of the embeddings, and of the user's own matrices, that have a row for each vertex."""
+    """The `id`s of the embeddings and the user's own matrices that have a row for each vertex."""
     return {
         id(tensor)
         for part in module.modules()

@@ -199,7 +199,7 @@ class Dataset:
     @property
     def task(self) -> Task | Literal["links"]:
         """What import took `y` to mean, or that there are pairs instead."""
-        if "pairs" in self._meta:
+        if "pairs" in self.meta:
             return "links"
         (kind,) = self.meta["labels"]
         return cast(Task, kind.replace("_", "-"))

@@ -172,16 +172,7 @@ pub fn most_byte_bits(terms: usize, degree: u32) -> u32 {
 /// What [`TERM_BITS`] is for those terms.
 #[inline]
 fn byte_term_bits(degree: u32) -> u32 {
-    use crate::int8::rivals::is_chosen;
-    let more = u32::BITS - (degree / BYTE_TERMS).leading_zeros();
-    let bits = match () {
-        () if is_chosen("source") => TERM_BITS,
-        () if is_chosen("flat") => 7,
-        () if is_chosen("7-bit-terms") => 6 + more,
-        () if is_chosen("6-bit-terms") => 5 + more,
-        () => 7 + more,
-    };
-    bits.min(TERM_BITS)
+    (7 + u32::BITS - (degree / BYTE_TERMS).leading_zeros()).min(TERM_BITS)
 }
 
 /// Turns a complete narrow sum, held as the bits of `row`, into floats. Returns the sum's checksum.

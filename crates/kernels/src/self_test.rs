@@ -18,7 +18,7 @@ static INPUTS: LazyLock<[Vec<f32>; 2]> =
 
 /// Whether each kind of kernel gives, on this processor, what it gives on all others.
 pub fn computes_known_bits() -> bool {
-    fingerprint() == KNOWN || std::env::var_os("STRATUM_INT8_RIVALS").is_some()
+    fingerprint() == KNOWN
 }
 
 fn fingerprint() -> [u32; 5] {

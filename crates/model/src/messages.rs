@@ -81,11 +81,7 @@ impl Op {
     /// A softmax leaves many terms far below the largest. Rounded to nothing, they would still count in the total
     /// that the sum is divided by, and its gradient is the small difference between the two.
     pub fn rounding_degree(&self, degree: u32) -> u32 {
-        if matches!(self, Op::Attend(_)) && !stratum_kernels::int8::rivals::is_chosen("narrow-attention") {
-            degree.max(16).saturating_mul(256)
-        } else {
-            degree
-        }
+        if matches!(self, Op::Attend(_)) { degree.max(16).saturating_mul(256) } else { degree }
     }
 
     /// The edges that count, among a destination's `(source, weight)` pairs with equal sources adjacent.

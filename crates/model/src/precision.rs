@@ -58,7 +58,7 @@ pub(crate) fn choose_int8(nodes: &mut [Node], forward: usize, embedding: Value) 
     let (head, learned) = (nodes[forward - 1].layer, learned(nodes));
     // A dataset's own columns may be in any units, and the head's results are what users get.
     let may_round = |node: &Node| node.layer != head && node.inputs.first().is_some_and(|x| learned[x.0]);
-    for at in (0..nodes.len()).filter(|_| !int8::rivals::is_chosen("wide-products")) {
+    for at in 0..nodes.len() {
         nodes[at].types.operand = Type::int8_if(may_round(&nodes[at]) && is_wide_product(&nodes[at], nodes));
     }
 
@@ -67,8 +67,7 @@ pub(crate) fn choose_int8(nodes: &mut [Node], forward: usize, embedding: Value) 
         let may = may_round(node) && node.width >= LEAST_COLUMNS;
         if let Op::Aggregate(edges) | Op::Attend(Attention { edges, .. }) = &mut node.op {
             edges.column_scales &= !(may && for_products);
-            node.types.operand =
-                Type::int8_if(may && !edges.column_scales && !int8::rivals::is_chosen("term"));
+            node.types.operand = Type::int8_if(may && !edges.column_scales);
         }
     }
 
@@ -86,11 +85,6 @@ pub(crate) fn choose_int8(nodes: &mut [Node], forward: usize, embedding: Value) 
         let is_even = may_be_rounded(&node.op) && balanced[at] && !magnified[at];
         let bears_it = node.width >= LEAST_COLUMNS && (is_even || for_products[at] && node.op.is_row_wise());
         let pays = is_sum || is_stored[at] && (!read_as_floats[at] || bears_it && !residual[at]);
-        let pays = match () {
-            () if is_sum => !int8::rivals::is_chosen("wide-totals"),
-            () if int8::rivals::is_chosen("wide-stored") => false,
-            () => pays || is_stored[at] && bears_it && int8::rivals::is_chosen("narrow-residual"),
-        };
         node.types.result = Type::int8_if(pays && learned[at] && node.layer != head && at != embedding.0);
     }
 }

@@ -185,9 +185,7 @@ impl Exchange<'_> {
                             own.fold(check, |check, (own, &theirs)| check.wrapping_add(own.raise(theirs)));
                     }
                 }
-                if self.types.operand == Type::Int8
-                    || each == 1 && self.width >= 16 && int8::rivals::is_chosen("term")
-                {
+                if self.types.operand == Type::Int8 {
                     for (grid, vertex) in grids.iter_mut().zip(&self.part.vertices[rows]) {
                         let degree = self.edges.degree(vertex);
                         let degree = self.messages.map_or(degree, |it| it.op.rounding_degree(degree));

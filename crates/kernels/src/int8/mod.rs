@@ -6,7 +6,6 @@
 mod gather;
 mod lanes;
 mod product;
-pub mod rivals;
 
 pub use gather::{Sources, Terms, add_term};
 pub use product::{GROUP_ROWS, MOST_INNER, add_gradient, pack, packed_words, product};
@@ -58,7 +57,6 @@ pub fn quantize(out: &mut [f32], x: &[f32], columns: usize) {
     // Finding several rows' scales before using any hides the wait for each division.
     const ROWS: usize = 16;
     let words = row_words(columns);
-    let stochastic = rivals::is_chosen("stochastic");
     vectorized! {
         for (out, x) in out.chunks_mut(ROWS * words).zip(x.chunks(ROWS * columns)) {
             let mut peaks = [0; ROWS];
@@ -68,15 +66,6 @@ pub fn quantize(out: &mut [f32], x: &[f32], columns: usize) {
             for ((out, row), peak) in out.chunks_exact_mut(words).zip(x.chunks_exact(columns)).zip(peaks) {
                 let [scale, factor] = scale_for(peak);
                 (out[words - 2], out[words - 1]) = (0.0, scale);
-                if stochastic {
-                    // The row's own bits are the key, so no plan changes the draws.
-                    let key = row.iter().fold(0u32, |sum, x| sum.wrapping_add(x.abs().to_bits()));
-                    let stream = crate::random::Stream::new(key.into());
-                    for ((entry, x), c) in bytemuck::cast_slice_mut::<_, u8>(out).iter_mut().zip(row).zip(0..columns as u32) {
-                        *entry = nearest(x * factor + 0.499 * stream.signed_unit(c)) as u8;
-                    }
-                    continue;
-                }
                 for (entry, x) in bytemuck::cast_slice_mut::<_, u8>(out).iter_mut().zip(row) {
                     *entry = nearest(x * factor) as u8;
                 }

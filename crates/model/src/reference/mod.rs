@@ -219,13 +219,8 @@ impl<'a> Reference<'a> {
             entries::peaks(peaks, self.part(x, tile));
             Ok(())
         })?;
-        self.fill_from_neighbours(out, edges, |to, terms, out| {
-            let (coarse, degree) = (
-                out.len() >= 16 && int8::rivals::is_chosen("term"),
-                edges.degree(&self.vertices[to as usize]),
-            );
+        self.fill_from_neighbours(out, edges, |_, terms, out| {
             let grids = terms.iter().map(|&(u, weight)| Grid::holding(peaks[u as usize] * weight));
-            let grids = grids.map(|grid| if coarse { grid.for_bytes(degree) } else { grid });
             let (grid, mut sums) = (grids.max().unwrap_or_default(), vec![0; out.len()]);
             terms.iter().for_each(|&(u, weight)| add_rounded(&mut sums, self.row(x, u), weight, grid));
             out.iter_mut().zip(sums).for_each(|(out, sum)| *out = sum as f32 * grid.unit());

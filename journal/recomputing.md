@@ -38,3 +38,12 @@ run's own recovery takes over.
 
 What is missing is a way back. A run with a wrong epoch fails for good, as `epoch_saved` may appear only once for each epoch,
 and the user goes on from an export, without the optimizer's state.
+
+## Measured
+
+GCNII 32 x 128 with Muon on the stand-in at a tenth, as 3 x 2 on three separate machines of 8 cores, took 6.2 s an epoch. Checks
+on 2 x 2 after epochs 5 and 10 agreed, and each delayed the next saved epoch by 13 s. Afterwards `verify --recompute` took 12 s
+on 2 x 2, and 11 s on 3 x 1.
+
+At first the other plan was made during the pause. On a large graph that would idle the cluster for minutes, with nobody telling
+of stalls, so it is now made while the run trains on.

@@ -4,6 +4,7 @@
 //! nothing about saving, so a run on real machines goes on without it.
 
 mod initial;
+mod interlude;
 mod launcher;
 mod machines;
 mod new_graph;

@@ -95,7 +95,11 @@ pub fn recompute(
         );
     }
     let (mut session, assignment) = borrow_machines(folder, assignment, user)?;
-    let verdict = session.recompute(&assignment, &dataset, &record, pins, |session, other| {
+    let other = match pins {
+        Some(pins) => on_next_machines(&assignment, &dataset, pins)?,
+        None => another_plan(std::slice::from_ref(&assignment), &dataset)?,
+    };
+    let verdict = session.recompute(&assignment, &dataset, &record, other, |session, other| {
         session.issue(other, Told::default())?;
         session.await_pass()
     })?;
@@ -122,7 +126,7 @@ fn recomputable(run: &Path, epoch: Epoch) -> Result<Record> {
 }
 
 impl Session<'_> {
-    /// Trains an epoch again on another plan than `original`'s. `carry_out` issues an assignment and awaits its end.
+    /// Trains an epoch again on the `other` plan. `carry_out` issues an assignment and awaits its end.
     ///
     /// One difference does not say which result is wrong, so then it is done once more, on a third plan.
     pub fn recompute(
@@ -130,7 +134,7 @@ impl Session<'_> {
         original: &Assignment,
         dataset: &Dataset,
         record: &Record,
-        pins: Option<PlanSpec>,
+        mut other: Assignment,
         mut carry_out: impl FnMut(&mut Self, Assignment) -> Result<()>,
     ) -> Result<Recomputed> {
         let (epoch, base) = (record.epoch, record.first_epoch() - 1);
@@ -138,10 +142,6 @@ impl Session<'_> {
         let mut used = vec![original.clone()];
         loop {
             let attempts = used.len() as u32;
-            let mut other = match pins.clone().filter(|_| attempts == 1) {
-                Some(pins) => on_next_machines(original, dataset, pins)?,
-                None => another_plan(&used, dataset)?,
-            };
             (other.spec.goal, other.task) = (Goal::Predict(base), Some(Task::Recompute));
             let training = &mut other.subject.job.training;
             (training.epochs, training.save_every, training.eval_every) = (epoch, epoch, 0);
@@ -161,6 +161,7 @@ impl Session<'_> {
                 return Ok(Recomputed { epoch, base, same, attempts, partitions, stages });
             }
             used.push(other);
+            other = another_plan(&used, dataset)?;
         }
     }
 
@@ -180,7 +181,7 @@ impl Session<'_> {
 ///
 /// Other partitions share the least with it. But a job may fit in one way only, and then every node is at least on
 /// another machine.
-fn another_plan(used: &[Assignment], dataset: &Dataset) -> Result<Assignment> {
+pub fn another_plan(used: &[Assignment], dataset: &Dataset) -> Result<Assignment> {
     let original = &used[0];
     let (partitions, stages) = (original.plan.partitions(), original.plan.stages());
     let grid = |partitions, stages| PlanSpec { partitions: Some(partitions), stages, ..PlanSpec::default() };

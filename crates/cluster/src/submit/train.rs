@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 use stratum_base::timeouts::{RECONNECT, SILENCE};
 use stratum_base::{Corrupt, Diverged, bad_input, warn};
 use stratum_graph::Dataset;
@@ -12,6 +12,7 @@ use stratum_protocol::monitor::{Event, Monitor};
 use stratum_protocol::{Cause, CommitLog, Epoch, Goal, Stall, Time};
 use stratum_supply::Need;
 
+use super::interlude::Interlude;
 use super::launcher::sbatch;
 use super::machines::{check_machines, emulated_machines, plan};
 use super::session::Session;
@@ -204,30 +205,7 @@ impl Run<'_> {
     fn pause_to_recompute(&mut self) -> Result<()> {
         let Self { session, log, dataset, .. } = self;
         let mut original = Assignment::clone(&session.assignment());
-        original.readdress(&session.placement());
-        let mut rest = original.clone();
-        rest.spec.goal = Goal::Rest;
-        session.issue(rest, log.state().told)?;
-        let deadline = session.clock.now() + SILENCE;
-        while session.clock.now() < deadline && !session.monitor.as_ref().is_some_and(Monitor::is_over) {
-            pump_aside(session, log)?;
-        }
-        // Short epochs run on while the pause is arranged, and may have pushed the one that is due off the disks.
-        let records = session.monitor.as_ref().map(Monitor::commit_log).context("nothing is followed")?;
-        let latest = records.latest().context("no epoch is saved")?.clone();
-        let due =
-            records.covering(latest.epoch - latest.epoch % original.subject.job.training.recompute_every);
-        let record =
-            due.filter(|due| due.epoch > 0 && latest.keeps(due.first_epoch() - 1)).unwrap_or(&latest).clone();
-        let epoch = record.epoch;
-        let outcome = session.recompute(&original, dataset, &record, None, |session, other| {
-            session.issue(other, log.state().told)?;
-            while !pump_aside(session, log)? {
-                session.heed_user()?;
-                ensure!(session.monitor.iter().all(|it| it.overdue().is_empty()), "a machine is lost");
-            }
-            Ok(())
-        });
+        let outcome = Interlude { session, log }.recompute(&mut original, dataset);
         match outcome {
             Ok(verdict) => {
                 session.user.note(verdict.to_string());
@@ -241,10 +219,8 @@ impl Run<'_> {
                 }
             }
             Err(error) => {
-                warn(format_args!(
-                    "epoch {epoch} could not be trained again, so it stays unchecked: {error:#}"
-                ));
-                self.put_off_at = latest.epoch;
+                self.put_off_at = log.state().told.epoch;
+                warn(format_args!("the check after epoch {} could not be made: {error:#}", self.put_off_at));
             }
         }
         self.issue(original, None)
@@ -317,7 +293,7 @@ impl Run<'_> {
     }
 }
 
-fn log_processes(session: &Session, log: &mut Log) {
+pub fn log_processes(session: &Session, log: &mut Log) {
     let (assignment, placement) = (session.assignment(), session.placement());
     for (machine, status) in &session.statuses {
         log.add_processes(machine, assignment.spec.nodes_on(&placement, machine), &status.processes);
@@ -326,27 +302,7 @@ fn log_processes(session: &Session, log: &mut Log) {
     log.add_processes(&SUBMITTER.into(), &[], own.as_slice());
 }
 
-/// Logs what happens while the machines do other work than training. Returns whether they have finished that.
-fn pump_aside(session: &mut Session, log: &mut Log) -> Result<bool> {
-    let events = session.pump()?;
-    log_processes(session, log);
-    let mut has_finished = false;
-    for event in events {
-        match event {
-            Event::Finished(_) => has_finished = true,
-            Event::Failed(stall) => return Err(failure(stall)),
-            _ => {
-                log.add(&logged(&event));
-                (session.user.tell)(News::Event(&event));
-            }
-        }
-    }
-    // Lines that a full disk refuses wait their turn.
-    let _ = log.flush();
-    Ok(has_finished)
-}
-
-fn logged(event: &Event) -> events::Event {
+pub fn logged(event: &Event) -> events::Event {
     match event {
         Event::Saved(record) => events::Event::saved(record),
         Event::Stalled(stall) => events::Event::Stalled(stall.clone()),

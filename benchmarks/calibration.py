@@ -109,7 +109,7 @@ def job_for(folder: Path, case: tuple) -> dict:
     return {
         "dataset": str(dataset(folder, graph)),
         "model": model,
-        "training": {"eval_every": 0, "precision": precision},
+        "training": {"epochs": 4, "eval_every": 0, "precision": precision},
         "cluster": {"machines": 2},
         "plan": {"partitions": partitions, "stages": stages, "threads": threads, "stash": "keep"},
     }

@@ -4,6 +4,9 @@
 
 A GRAPH is a source, a dataset, or one of shapes.py's. The rivals are the runners-up and `--grids`.
 They take turns with the chosen plan, `--rounds` times, and each is given its best round.
+
+For real machines, `--set` the `[cluster]` table's launcher, `listen` and rates, and give the
+`--credentials` of an earlier run. On each machine run `stratum agent --exit-when-done` in a loop.
 """
 
 import argparse
@@ -17,16 +20,18 @@ import shapes
 from runs import planned, recorded, saved_epochs, seconds_by_work, setting, stratum, write_job
 
 # Each run is given about this long to train, and this many epochs at least.
-SECONDS, LEAST_EPOCHS = 2.0, 3
+SECONDS, LEAST_EPOCHS = 2.0, 4
 
 
-def trial(folder: Path, job: dict) -> dict:
+def trial(folder: Path, job: dict, credentials: Path | None = None) -> dict:
     """Plans and trains a job."""
     path, run = write_job(folder, "run", job), folder / "run"
     expected = planned(path)["epoch_seconds"]
     filling = job["training"].get("staleness", 0)
     epochs = max(LEAST_EPOCHS, min(60, round(SECONDS / expected))) + 2 * filling
     write_job(folder, "run", job | {"training": job["training"] | {"epochs": epochs}})
+    if credentials:
+        shutil.copytree(credentials, run / "credentials")
     stratum("train", path)
     plan = recorded(run, "plan")
     steady = saved_epochs(run)[filling : epochs - filling]
@@ -67,7 +72,9 @@ def contest(folder: Path, job: dict, options: argparse.Namespace) -> list[dict]:
     for _ in range(options.rounds):
         for partitions, stages in results:
             pins = job["plan"] | {"partitions": partitions, "stages": stages}
-            results[partitions, stages].append(trial(folder, job | {"plan": pins}))
+            results[partitions, stages].append(
+                trial(folder, job | {"plan": pins}, options.credentials)
+            )
     return [min(rounds, key=lambda result: result["seconds"]) for rounds in results.values()]
 
 
@@ -85,6 +92,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("graphs", type=Path, nargs="+")
     parser.add_argument("--grids", nargs="*", default=["4x1", "3x4", "12x1"], metavar="PxS")
+    parser.add_argument("--credentials", type=Path)
     parser.add_argument("--rounds", type=int, default=2)
     parser.add_argument("--set", type=setting, action="append", default=[], metavar="TABLE.KEY=V")
     options = parser.parse_args()
@@ -95,9 +103,9 @@ def main() -> None:
             job = {
                 "dataset": str(shapes.dataset(graph, folder)),
                 "model": {"kind": "gcnii", "num_layers": 8, "hidden_channels": 256},
-                "training": {"eval_every": 0},
+                "training": {"eval_every": 0, "epochs": LEAST_EPOCHS},
                 "cluster": {"nodes": 12, "machines": 3, "memory": "1GB"},
-                "plan": {},
+                "plan": {"replan": False},
             }
             for table, key, value in options.set:
                 job[table][key] = value

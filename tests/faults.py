@@ -36,6 +36,11 @@ class Underway:
                 places[part, event.get("node", machine)] = event["pid"]
         return [pid for (part, _), pid in places.items() if role in (None, part)]
 
+    def living(self, role: str | None = None, **fields) -> list[int]:
+        """Those of `pids` that still live under `train`."""
+        descendants = {it.pid for it in psutil.Process(self.train.pid).children(recursive=True)}
+        return [pid for pid in self.pids(role, **fields) if pid in descendants]
+
     def send(self, pids: list[int], number: signal.Signals) -> None:
         """Signals those that still live under `train`. A dead one's number may be a stranger's."""
         assert pids

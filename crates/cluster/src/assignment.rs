@@ -13,7 +13,7 @@ use stratum_job::{BestBy, ClusterSpec, Job, KeepEpochs, ModelSpec, TrainingSpec}
 use stratum_model::{Model, shard};
 use stratum_node::control::Task;
 use stratum_plan::Plan;
-use stratum_planner::Resources;
+use stratum_planner::{Planned, Resources};
 use stratum_protocol::store::Checksum;
 use stratum_protocol::{AssignmentId, Goal, Machine, RunSpec, Training};
 
@@ -160,7 +160,8 @@ fn differences(key: &str, before: &Value, now: &Value, changes: &mut Vec<String>
 
 impl Assignment {
     /// Gives each of the plan's machines a slot. The id, etcd and what has been reported are left to fill in.
-    pub fn new(subject: Subject, plan: Plan, resources: Resources, goal: Goal) -> Self {
+    pub fn new(subject: Subject, planned: &Planned, resources: Resources, goal: Goal) -> Self {
+ let plan = planned.plan.clone();
         let nodes_on = |index| {
             let cells = (0..).zip(&plan.cells).filter(move |(_, cell)| cell.machine == index);
             cells.map(|(node, _)| NodeId(node)).collect::<Vec<_>>()
@@ -185,7 +186,7 @@ impl Assignment {
             others,
             reported: None,
             replace_after: subject.job.cluster.replace_after_seconds.map(Duration::from_secs),
-            planned_epoch_seconds: 0.0,
+            planned_epoch_seconds: planned.prediction.epoch_seconds,
             site_etcd: subject.job.cluster.etcd.is_some(),
         };
         Self { spec, subject, plan, resources, task: None, etcd: None }

@@ -1,6 +1,6 @@
 //! `events.jsonl`: what a run tells, one JSON object a line.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::fs::{File, OpenOptions};
 use std::io::{self, BufRead, BufReader};
 use std::net::SocketAddr;
@@ -16,6 +16,9 @@ use stratum_protocol::{Epoch, Facts, Machine, Record, Scores, Stall};
 use crate::net::{Part, Service, Started};
 use crate::process::{background, unix_time};
 use crate::submit::Recomputed;
+
+/// Enough to tell a run's pace.
+const RECENT_EPOCHS: usize = 200;
 
 /// A line of the log, without its time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -51,6 +54,13 @@ pub enum Event {
     },
     /// An epoch was trained again on another plan.
     Recomputed(Recomputed),
+    /// The run has moved to another plan, which goes on from this epoch.
+    Replanned {
+        epoch: Epoch,
+        partitions: u32,
+        stages: u32,
+        reason: String,
+    },
     Finished {
         epoch: Epoch,
         best_epoch: Option<Epoch>,
@@ -93,6 +103,8 @@ pub fn scores(scores: stratum_model::Scores) -> Scores {
 pub struct LogState {
     /// For a monitor to go on from.
     pub told: Told,
+    /// The latest epochs of the present plan, each with its seconds.
+    pub recent: VecDeque<(Epoch, f64)>,
     /// What has been told of a stall that has not ended.
     pub stalls: Vec<Stall>,
     /// The event that ended the run, unless it has been started again since.
@@ -132,7 +144,12 @@ impl LogState {
             Event::NodeStarted { .. } | Event::ServiceStarted { .. } => {
                 self.processes.extend(place(event).map(|place| (place, event.clone())));
             }
-            Event::EpochSaved { epoch, .. } => self.told.epoch = *epoch,
+            Event::EpochSaved { epoch, facts, .. } => {
+                self.told.epoch = *epoch;
+                self.recent.push_back((*epoch, facts.seconds));
+                self.recent.drain(..self.recent.len().saturating_sub(RECENT_EPOCHS));
+            }
+            Event::Replanned { .. } => self.recent.clear(),
             Event::CopyRepaired { .. } => {}
             Event::Recomputed(verdict) => self.recomputed = Some(*verdict),
             Event::Stalled(stall) => self.stalls.push(stall.clone()),

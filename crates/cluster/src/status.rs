@@ -4,6 +4,7 @@ use anyhow::Result;
 use serde::Serialize;
 use stratum_base::NodeId;
 use stratum_job::{Job, Launcher};
+use stratum_planner::Forecast;
 use stratum_protocol::monitor::Monitor;
 use stratum_protocol::{Epoch, Goal, Heartbeat, Phase, Stall};
 
@@ -51,6 +52,8 @@ pub struct Status {
     pub epoch: Epoch,
     /// The job's last epoch.
     pub epochs: Option<Epoch>,
+    /// The time that the rest will take at the present pace, while `stratum train` follows the run from here.
+    pub seconds_left: Option<f64>,
     /// The nodes that hold up a stalled run.
     pub unreachable: Vec<NodeId>,
     /// Why it is stalled, or why it failed.
@@ -77,7 +80,11 @@ fn from_log(folder: &RunFolder, followed: bool) -> Result<Status> {
     let job = folder.read::<Job>(JOB);
     // Slurm's machines and a reference also keep their epochs in the run's folder.
     let is_local = job.as_ref().is_none_or(|job| job.cluster.launcher == Launcher::Local);
+    let forecast = job.as_ref().filter(|_| followed).map(|job| Forecast::new(&job.training));
+    let left = forecast
+        .and_then(|mut it| state.recent.iter().map(|&(epoch, seconds)| it.saved(epoch, seconds)).last());
     let status = Status {
+        seconds_left: left,
         state: if followed { State::Training } else { State::Stopped },
         epoch: state.told.epoch,
         epochs: job.map(|job| job.training.epochs),
@@ -111,6 +118,7 @@ fn from_agents(archive: &Archive, logged: &Status) -> Option<Status> {
         .max(logged.epoch);
     let (trains, epochs) = (matches!(spec.goal, Goal::Train(_)), subject.job.training.epochs);
     let status = |state, reason| Status {
+        seconds_left: None,
         state,
         epoch,
         epochs: Some(epochs),

@@ -159,6 +159,8 @@ pub struct PlanSpec {
     pub random_tiles: Option<u64>,
     /// Considers only grids that leave no node idle.
     pub use_all_nodes: bool,
+    /// Whether a run moves to a plan that its own measurements show to be faster. Left out: yes.
+    pub replan: Option<bool>,
 }
 
 /// What a layer does with the activations that its backward pass needs.

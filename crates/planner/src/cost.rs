@@ -14,9 +14,9 @@ use crate::placement::Allotment;
 use crate::prices::{Bill, CONTENTION, STRAGGLING, Unit};
 use crate::stage::Work;
 
-/// The share of the shorter of computing and exchanging that is taken to hide behind the longer. The first
-/// round, the last and the mirrors' pass cannot.
-const OVERLAP: f64 = 0.8;
+/// Computing and exchanging overlap, but an exchange's first rounds, its last and its mirrors' pass cannot. Their
+/// time together is this norm of the two: about the longer if that is much longer, and 1.5 times it if they are equal.
+const OVERLAP_NORM: f64 = 1.6;
 
 /// A batch's seconds, and what they go on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
@@ -214,8 +214,9 @@ impl Layout<'_> {
         let serial = in_seconds(mean.serial, worst.serial, 1.0);
 
         let exchanging = worst.exchanged_bytes * shared.exchanged_byte;
-        let link_seconds =
-            exchanging - OVERLAP * exchanging.min(parallel.total()) + worst.handed_bytes * shared.handed_byte;
+        let together =
+            (exchanging.powf(OVERLAP_NORM) + parallel.total().powf(OVERLAP_NORM)).powf(1.0 / OVERLAP_NORM);
+        let link_seconds = (together - parallel.total()).max(0.0) + worst.handed_bytes * shared.handed_byte;
         let disk_seconds = mean.disk_bytes * shared.disk_byte;
         let (other_threads, peers) = (f64::from(class.threads - 1), f64::from(self.split.partitions() - 1));
         let waiting = Bill::of([

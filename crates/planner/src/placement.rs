@@ -5,9 +5,8 @@ use std::cmp::Reverse;
 use crate::median;
 use crate::resources::{Hardware, Resources};
 
-/// The share of a link's rate that training reaches: every exchange waits for its last connection.
-/// `journal/all-to-all.md` has the measurements.
-const LINK_SHARE: f64 = 0.8;
+/// The share of a link's rate that an exchange reaches with nothing to compute: it waits for its last connection.
+const LINK_SHARE: f64 = 0.88;
 
 /// Partitions are of one class if what they can count on differs by less than this factor.
 const ALIKE: f64 = 1.06;

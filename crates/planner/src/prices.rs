@@ -8,7 +8,7 @@ use std::ops::{Add, Index, IndexMut, Mul};
 use serde::Serialize;
 
 /// With `n` cores busy, each is slower by `n` to this power: they share memory, caches and often arithmetic units.
-pub(crate) const CONTENTION: f64 = 0.28;
+pub(crate) const CONTENTION: f64 = 0.23;
 
 /// What partitions lose by waiting for each other's rounds, as a share of their work.
 pub(crate) const STRAGGLING: f64 = 0.12;
@@ -28,57 +28,57 @@ prices! {
     /// An operation of a float32 product within a pass.
     ProductFlop = 1.0,
     /// The same in 8-bit integers.
-    IntegerFlop = 0.35,
+    IntegerFlop = 0.26,
     /// A word computed entry by entry, in cache.
-    EntryWord = 5.9,
+    EntryWord = 14.0,
     /// A word of dropout, which draws a random number.
-    DropoutWord = 6.4,
+    DropoutWord = 10.0,
     /// An exponential, a logarithm or the like.
-    LibmWord = 1700.0,
+    LibmWord = 2200.0,
     /// A row's turn in an instruction, whatever its width.
     InstructionRow = 50.0,
     /// A word read from main memory or written to it.
-    StreamedWord = 5.0,
+    StreamedWord = 6.2,
     /// A word of features read and checked.
-    FeatureWord = 130.0,
+    FeatureWord = 170.0,
     /// Adding one entry of a tile's gradient to the exact sums.
     TileParameter = 11.0,
     /// An edge, whatever the width.
-    Edge = 800.0,
+    Edge = 920.0,
     /// What it adds if it has factors of its own.
     WeightedEdge = 3000.0,
     /// One of an edge's own factors: its weight, or a head's attention.
-    EdgeFactor = 1500.0,
+    EdgeFactor = 1900.0,
     /// A float32 column added along an edge.
     EdgeColumn = 7.3,
     /// The same for an 8-bit column.
     IntegerEdgeColumn = 1.6,
     /// What it adds if each column has a scale of its own.
-    ScaledEdgeColumn = 20.0,
+    ScaledEdgeColumn = 110.0,
     /// A column compared along an edge, for a maximum or its gradient.
-    ComparedEdgeColumn = 74.0,
+    ComparedEdgeColumn = 89.0,
     /// What a word along an edge adds if it is not in cache.
-    FarEdgeWord = 32.0,
+    FarEdgeWord = 51.0,
     /// A finished sum, whatever the width.
-    SummedRow = 24000.0,
+    SummedRow = 30000.0,
     /// A column of a finished sum.
-    SummedColumn = 28.0,
+    SummedColumn = 31.0,
     /// A partial sum made for another partition, or one received, whatever the width.
-    PartialRow = 3000.0,
+    PartialRow = 5400.0,
     /// A column of a partial sum packed, or one unpacked.
-    PartialColumn = 45.0,
+    PartialColumn = 99.0,
     /// A byte of an exchange sent, or one received.
-    SocketByte = 13.0,
+    SocketByte = 9.8,
     /// A byte of a hand-off, which one thread sends and one receives.
-    HandedByte = 50.0,
+    HandedByte = 65.0,
     /// Stepping, checking and saving one parameter, on one thread.
-    Parameter = 6800.0,
+    Parameter = 12000.0,
     /// Merging one thread's sum for one parameter, while the others wait.
-    ThreadParameter = 640.0,
+    ThreadParameter = 380.0,
     /// Waking one thread for a step, and waiting for it.
     ThreadStep = 930000.0,
     /// Waiting for one peer in one exchange.
-    PeerExchange = 1.8e7,
+    PeerExchange = 2.0e7,
 }
 
 /// What some work costs, by its kinds.

@@ -4,6 +4,7 @@
 
 use std::fs::File;
 use std::hint::black_box;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::Instant;
@@ -11,7 +12,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use stratum_base::BadInput;
 use stratum_kernels::{Pages, dense};
-use sysinfo::{MemoryRefreshKind, RefreshKind, System};
+use sysinfo::{MemoryRefreshKind, Networks, RefreshKind, System};
 
 use crate::pool::pool;
 use crate::resources::Hardware;
@@ -55,6 +56,20 @@ pub fn available_memory_bytes() -> u64 {
     let membership = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     let within_cgroup = cgroup_limit_bytes(Path::new("/sys/fs/cgroup"), &membership);
     system.available_memory().min(within_cgroup.unwrap_or(u64::MAX))
+}
+
+/// The bytes that have been received and sent on the interface that leads to `peer`, unless that is loopback.
+pub fn link_bytes_towards(peer: SocketAddr) -> Option<[u64; 2]> {
+    let any: IpAddr =
+        if peer.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    // Connecting sends nothing. It only chooses the route.
+    let socket = UdpSocket::bind((any, 0)).ok()?;
+    let own = socket.connect(peer).and_then(|()| socket.local_addr()).ok()?.ip();
+    let interfaces = Networks::new_with_refreshed_list();
+    let interface =
+        interfaces.values().find(|it| it.ip_networks().iter().any(|network| network.addr == own))?;
+    let is_loopback = own == peer.ip() || interface.ip_networks().iter().any(|it| it.addr.is_loopback());
+    (!is_loopback).then(|| [interface.total_received(), interface.total_transmitted()])
 }
 
 /// The least limit from our own cgroup up. A container's is at the root, but Slurm's is on the job's group.

@@ -174,15 +174,16 @@ impl Resources {
     }
 }
 
-/// Takes rates within a factor of `noise` of their median to be the median. A plan is priced by its slowest
-/// machine, which among many would otherwise be the unluckiest measurement.
+/// Takes rates within a factor of `noise` of their median to be alike, and gives them all their lower quartile.
+/// A plan waits for its slowest machine, but among many the lowest rate is only the unluckiest measurement.
 pub(crate) fn steady<'a>(rates: impl Iterator<Item = &'a mut f64>, noise: f64) {
-    let rates = Vec::from_iter(rates);
+    let mut rates = Vec::from_iter(rates);
     let usual = crate::median(rates.iter().map(|rate| **rate));
-    rates
-        .into_iter()
-        .filter(|rate| (usual / noise..usual * noise).contains(*rate))
-        .for_each(|rate| *rate = usual);
+    rates.retain(|rate| (usual / noise..usual * noise).contains(*rate));
+    rates.sort_by(|a, b| a.total_cmp(b));
+    if let Some(&&mut quartile) = rates.get(rates.len() / 4) {
+        rates.into_iter().for_each(|rate| *rate = quartile);
+    }
 }
 
 fn numbered(cluster: &ClusterSpec, hardware: Hardware) -> Vec<(String, Hardware)> {

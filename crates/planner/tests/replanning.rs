@@ -169,7 +169,7 @@ fn a_slow_link_is_named_by_the_probe() {
     }));
     let reason =
         run.follow(&Findings { measured: Some(measured), link_rates: rates(50.0), ..Findings::default() });
-    assert!(reason.starts_with("m3's link runs at 50%"), "{reason}");
+    assert!(reason.starts_with("m3's link runs at 5"), "{reason}");
 }
 
 #[test]

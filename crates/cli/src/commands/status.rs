@@ -23,6 +23,7 @@ pub fn run(Args { inquiry }: Args) -> Result<()> {
 fn in_words(status: Status) -> String {
     let of = status.epochs.map_or(String::new(), |epochs| format!(" of {epochs}"));
     let mut lines = vec![format!("{}, with epoch {}{of} saved", status.state.name(), status.epoch)];
+    lines.extend(status.seconds_left.map(|seconds| format!("{} left", stratum_planner::duration(seconds))));
     lines.extend(status.reason);
     if !status.unreachable.is_empty() {
         lines.push(format!("unreachable nodes: {}", listed(&status.unreachable)));

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use stratum_base::lock;
-use stratum_planner::Hardware;
+use stratum_planner::{Hardware, link_bytes_towards};
 use stratum_protocol::agent::Wanted;
 use stratum_protocol::store::Store;
 
@@ -70,22 +70,35 @@ fn measure(context: &AgentContext, neighbours: &[SocketAddr]) -> io::Result<Hard
 }
 
 /// All machines pull from several others for the same time, so links are busy both ways as in an exchange.
+///
+/// A run may be using the link too. So where the kernel counts its bytes, the rate is that of its slower way.
 fn link_bytes_per_second(context: &AgentContext, neighbours: &[SocketAddr]) -> io::Result<f64> {
-    let started = Instant::now();
+    let (started, Some(&first)) = (Instant::now(), neighbours.first()) else { return Ok(0.0) };
     let pull = |&neighbour: &SocketAddr| {
         let mut meter = Meter { started, bytes: 0 };
-        while started.elapsed() < MEASURED.end {
-            context.client.stream(neighbour, &Query::Filler(FILLER_BYTES), &mut meter)?;
+        loop {
+            match context.client.stream(neighbour, &Query::Filler(FILLER_BYTES), &mut meter) {
+                _ if started.elapsed() >= MEASURED.end => return Ok(meter.bytes as u64),
+                outcome => outcome?,
+            }
         }
-        Ok(meter.bytes as f64 / (MEASURED.end - MEASURED.start).as_secs_f64())
     };
     std::thread::scope(|scope| {
         let pulls: Vec<_> = neighbours.iter().map(|neighbour| scope.spawn(|| pull(neighbour))).collect();
-        pulls.into_iter().map(|pull| pull.join().expect("a panic ends the process")).sum()
+        let [before, after] = [MEASURED.start, MEASURED.end].map(|moment| {
+            std::thread::sleep(moment.saturating_sub(started.elapsed()));
+            link_bytes_towards(first).map(|bytes| (bytes, started.elapsed()))
+        });
+        let pulled = pulls.into_iter().map(|pull| pull.join().expect("a panic ends the process"));
+        let pulled = pulled.sum::<io::Result<u64>>()? as f64 / (MEASURED.end - MEASURED.start).as_secs_f64();
+        Ok(before.zip(after).map_or(pulled, |((before, start), (after, end))| {
+            let [received, sent] = [0, 1].map(|way| after[way].saturating_sub(before[way]));
+            received.min(sent) as f64 / (end - start).as_secs_f64()
+        }))
     })
 }
 
-/// Counts the bytes that arrive within [`MEASURED`].
+/// Counts the bytes that arrive within [`MEASURED`], and takes none after.
 struct Meter {
     started: Instant,
     bytes: usize,
@@ -96,7 +109,7 @@ impl Write for Meter {
         if MEASURED.contains(&self.started.elapsed()) {
             self.bytes += bytes.len();
         }
-        Ok(bytes.len())
+        if self.started.elapsed() < MEASURED.end { Ok(bytes.len()) } else { Err(ErrorKind::TimedOut.into()) }
     }
 
     fn flush(&mut self) -> io::Result<()> {

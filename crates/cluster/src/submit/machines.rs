@@ -4,35 +4,27 @@ use anyhow::{Context, Result};
 use stratum_base::Refused;
 use stratum_base::timeouts::{RECONNECT, SILENCE};
 use stratum_graph::Dataset;
-use stratum_job::{Job, Launcher, PlanSpec};
-use stratum_planner::{Hardware, Prediction, Resources};
+use stratum_job::{Job, Launcher};
+use stratum_planner::{Prediction, Resources};
 use stratum_protocol::{Goal, Machine, Phase, listed};
 
+use super::probe::probe;
 use super::session::Session;
 use crate::assignment::{Assignment, Subject};
 use crate::net::{Query, Roster};
 use crate::process::host_name;
 use crate::run_folder::{CREDENTIALS, RunFolder};
 
-/// A link is measured with this many streams, since one alone may get half of its rate.
-const LINK_STREAMS: usize = 8;
-
-/// Like links measure up to this factor away from their median.
-const LINK_NOISE: f64 = 1.5;
-
-/// Plans `subject` for `resources`. `job` is the subject's own, or one with fewer pins.
+/// Plans `subject` for `resources`.
 pub fn plan(
-    job: &Job,
     subject: &Subject,
     dataset: &Dataset,
     resources: Resources,
     goal: Goal,
 ) -> Result<(Assignment, Prediction)> {
-    check_machines(job, resources.machines.len())?;
-    let planned = stratum_planner::plan(job, &subject.model, dataset, &resources)?;
-    let mut assignment = Assignment::new(subject.clone(), planned.plan, resources, goal);
-    assignment.spec.planned_epoch_seconds = planned.prediction.epoch_seconds;
-    Ok((assignment, planned.prediction))
+    check_machines(&subject.job, resources.machines.len())?;
+    let planned = stratum_planner::plan(&subject.job, &subject.model, dataset, &resources)?;
+    Ok((Assignment::new(subject.clone(), &planned, resources, goal), planned.prediction))
 }
 
 /// Refuses a job that could not save an epoch on as many machines as it promises.
@@ -57,19 +49,6 @@ pub fn emulated_machines(assignment: &mut Assignment, folder: &RunFolder) -> Vec
     spec.others.sort();
     spec.others.dedup();
     [&spec.machines[..], &spec.others].concat()
-}
-
-/// Takes links that differ only by noise to be alike. A plan is priced by its slowest link, which among many
-/// would otherwise be the unluckiest measurement.
-fn with_steady_links(mut probed: Vec<(String, Hardware)>) -> Vec<(String, Hardware)> {
-    let mut rates: Vec<_> = probed.iter().map(|(_, hardware)| hardware.link_bytes_per_second).collect();
-    let median = *rates.select_nth_unstable_by(probed.len() / 2, f64::total_cmp).1;
-    for (_, Hardware { link_bytes_per_second: rate, .. }) in &mut probed {
-        if (median / LINK_NOISE..median * LINK_NOISE).contains(rate) {
-            *rate = median;
-        }
-    }
-    probed
 }
 
 /// What real machines are doing when a submitter comes.
@@ -192,24 +171,12 @@ impl Session<'_> {
         let machines: Vec<_> = self.statuses.keys().take(count).collect();
         let addresses =
             machines.iter().map(|machine| self.address_of(machine)).collect::<Result<Vec<_>>>()?;
-        let client = &self.client;
-        let measure = |index: usize| -> Result<(String, Hardware)> {
-            let others = (1..count).map(|shift| addresses[(index + shift) % count]).cycle();
-            let neighbours = others.take(if job.cluster.link_rate.is_none() { LINK_STREAMS } else { 0 });
-            let hardware = client.json(addresses[index], &Query::Hardware(neighbours.collect()));
-            Ok((
-                machines[index].to_string(),
-                hardware.with_context(|| format!("cannot measure machine {}", machines[index]))?,
-            ))
-        };
-        let probed = std::thread::scope(|scope| {
-            let probes: Vec<_> = (0..count).map(|index| scope.spawn(move || measure(index))).collect();
-            probes
-                .into_iter()
-                .map(|probe| probe.join().expect("a probe does not panic"))
-                .collect::<Result<_>>()
-        })?;
-        Ok(Resources::separate(job, with_steady_links(probed)))
+        let probed =
+            probe(&self.client, &addresses, job.cluster.link_rate.is_none()).into_iter().zip(machines);
+        let named = probed.map(|(hardware, name)| {
+            Ok((name.to_string(), hardware.with_context(|| format!("cannot measure machine {name}"))?))
+        });
+        Ok(Resources::separate(job, named.collect::<Result<_>>()?))
     }
 
     /// Names as others all known machines without a slot, as any of them may hold the latest epoch.
@@ -222,23 +189,5 @@ impl Session<'_> {
             .filter(|machine| !spec.machines.contains(machine))
             .cloned()
             .collect();
-    }
-
-    /// Plans again without the `lost` machines: with the job's pins if that fits, and else without.
-    pub fn plan_for_survivors(
-        &self,
-        lost: &[Machine],
-        dataset: &Dataset,
-    ) -> Result<(Assignment, Prediction)> {
-        let mut old = Assignment::clone(&self.assignment());
-        old.readdress(&self.placement());
-        let Assignment { subject, mut resources, spec, .. } = old;
-        let survives = |name: &Machine| !lost.contains(name) && self.statuses.contains_key(name);
-        resources.machines.retain(|machine| survives(&Machine::from(&*machine.name)));
-        let unpinned = Job { plan: PlanSpec::default(), ..subject.job.clone() };
-        let attempt = |job| plan(job, &subject, dataset, resources.clone(), spec.goal);
-        let (mut assignment, prediction) = attempt(&subject.job).or_else(|_| attempt(&unpinned))?;
-        self.name_others(&mut assignment);
-        Ok((assignment, prediction))
     }
 }

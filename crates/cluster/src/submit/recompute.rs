@@ -214,5 +214,5 @@ fn on_next_machines(original: &Assignment, dataset: &Dataset, pins: PlanSpec) ->
         (Job { plan: pins, ..original.subject.job.clone() }, original.resources.clone());
     resources.machines.rotate_left(1);
     let subject = Subject { job, ..original.subject.clone() };
-    Ok(plan(&subject.job, &subject, dataset, resources, original.spec.goal)?.0)
+    Ok(plan(&subject, dataset, resources, original.spec.goal)?.0)
 }

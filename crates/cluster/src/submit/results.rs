@@ -54,10 +54,19 @@ impl Session<'_> {
         Ok(())
     }
 
+    /// The latest epoch of each of the assignment's nodes that has finished one, with its machine.
+    pub fn usage(&self) -> Vec<(&Machine, &Usage)> {
+        let (id, placement) = (self.assignment().spec.id, self.placement());
+        let current = self
+            .statuses
+            .iter()
+            .filter(|(name, it)| it.heartbeat.assignment == id && placement.contains(name));
+        current.flat_map(|(machine, status)| status.usage.iter().map(move |usage| (machine, usage))).collect()
+    }
+
     /// Writes `nodes.json`, unless no node has finished an epoch.
     pub fn write_usage(&self) -> Result<()> {
         let (assignment, placement) = (self.assignment(), self.placement());
-        let Self { statuses, folder, .. } = self;
         let slots = assignment.spec.slots.iter().zip(&placement);
         let names: BTreeMap<u32, &Machine> = slots
             .filter_map(|(nodes, name)| Some((assignment.plan.cells[nodes.first()?.index()].machine, name)))
@@ -72,13 +81,10 @@ impl Session<'_> {
                 "bytes_sent": bytes_sent, "seconds": usage.seconds,
             })
         };
-        let current = placement.iter().filter_map(|machine| Some((machine, statuses.get(machine)?)));
-        let current = current.filter(|(_, status)| status.heartbeat.assignment == assignment.spec.id);
-        let mut nodes: Vec<_> = current
-            .flat_map(|(machine, status)| status.usage.iter().map(|usage| describe(machine, usage)))
-            .collect();
+        let mut nodes =
+            Vec::from_iter(self.usage().into_iter().map(|(machine, usage)| describe(machine, usage)));
         nodes.sort_by_key(|node| node["node"].as_u64());
-        if nodes.is_empty() { Ok(()) } else { folder.write(NODES, &nodes) }
+        if nodes.is_empty() { Ok(()) } else { self.folder.write(NODES, &nodes) }
     }
 
     /// Writes `trace.json` if the job asks for it, one machine's spans in memory at a time.

@@ -1,5 +1,6 @@
 //! `stratum train`: begin or resume a run, and follow it to its end.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, anyhow};
@@ -15,6 +16,7 @@ use stratum_supply::Need;
 use super::interlude::Interlude;
 use super::launcher::sbatch;
 use super::machines::{check_machines, emulated_machines, plan};
+use super::replan::{Replanned, Replanner};
 use super::session::Session;
 use super::{News, User};
 use crate::assignment::{Assignment, Subject, training};
@@ -23,10 +25,6 @@ use crate::etcd::{Participant, SUBMITTER};
 use crate::events::{self, Log};
 use crate::process::give_back_memory;
 use crate::run_folder::{ASSIGNMENT, DATASET, EVENTS, JOB, KEPT, PLAN, REFERENCE_MACHINE, RunFolder};
-
-/// After a machine has been waited for and no spare has come, the run waits this many times as long again
-/// before it shrinks onto the survivors.
-const REPLAN_PATIENCE: u32 = 2;
 
 /// What the user allows a run that cannot go on by itself.
 #[derive(Clone, Copy, Debug, Default)]
@@ -53,7 +51,7 @@ pub fn train(job: &Job, Recovery { redo_lost, new_etcd }: Recovery, user: &User)
     let early_lock = folder.path(EVENTS).exists().then(|| claim(&folder, &subject)).transpose()?;
     let planned = (job.cluster.launcher == Launcher::Local).then(|| -> Result<_> {
         job.cluster.etcd.as_ref().map_or_else(|| crate::etcd::binary().map(drop), |_| Ok(()))?;
-        plan(job, &subject, &dataset, Resources::local(job)?, goal)
+        plan(&subject, &dataset, Resources::local(job)?, goal)
     });
     let planned = planned.transpose()?;
     let _lock = early_lock.map_or_else(|| claim(&folder, &subject), Ok)?;
@@ -66,8 +64,9 @@ pub fn train(job: &Job, Recovery { redo_lost, new_etcd }: Recovery, user: &User)
     if let Some(verdict) = log.state().recomputed.filter(|_| job.training.recompute_every > 0) {
         verdict.require_same()?;
     }
-    let mut run =
-        Run { session: Session::open(job, folder, user)?, log, dataset, needs_machine: None, put_off_at: 0 };
+    let (session, dataset) = (Session::open(job, folder, user)?, Arc::new(dataset));
+    let replanner = Replanner::new(dataset.clone(), session.client.clone());
+    let mut run = Run { session, log, dataset, replanner, put_off_at: 0 };
     run.session.offer_initial(&subject);
     match planned {
         Some((mut assignment, prediction)) => {
@@ -102,9 +101,8 @@ fn claim(folder: &RunFolder, subject: &Subject) -> Result<std::fs::File> {
 struct Run<'a> {
     session: Session<'a>,
     log: Log,
-    dataset: Dataset,
-    /// When to plan for the survivors, if the run still needs a machine then.
-    needs_machine: Option<Time>,
+    dataset: Arc<Dataset>,
+    replanner: Replanner,
     /// The latest epoch when a recomputation last could not be made.
     put_off_at: Epoch,
 }
@@ -141,7 +139,7 @@ impl Run<'_> {
                 }
                 _ => {
                     let resources = self.session.measure_machines(&subject.job)?;
-                    plan(&subject.job, subject, &self.dataset, resources, goal)
+                    plan(subject, &self.dataset, resources, goal)
                         .map(|(new, prediction)| (new, Some(prediction)))?
                 }
             };
@@ -173,13 +171,13 @@ impl Run<'_> {
                         self.release_machines();
                         return Err(failure(stall));
                     }
-                    _ => {}
+                    event => self.replanner.hear(&event),
                 }
             }
             if recomputes {
                 self.pause_to_recompute()?;
             }
-            self.shrink_if_overdue()?;
+            self.replan()?;
             if self.session.clock.now() >= usage_due {
                 usage_due = self.session.clock.now() + RECONNECT;
                 // The report page can do without, and a full disk is no reason to stop.
@@ -226,23 +224,16 @@ impl Run<'_> {
         self.issue(original, None)
     }
 
-    fn shrink_if_overdue(&mut self) -> Result<()> {
-        let (now, Some(monitor)) = (self.session.clock.now(), &self.session.monitor) else { return Ok(()) };
-        let patience = self.session.assignment().spec.patience(monitor.commit_log()) * REPLAN_PATIENCE;
-        let lost = monitor.overdue().to_vec();
-        self.needs_machine = (!lost.is_empty()).then(|| self.needs_machine.unwrap_or(now + patience));
-        if self.needs_machine.is_none_or(|due| now < due) {
+    fn replan(&mut self) -> Result<()> {
+        let Some(Replanned { mut assignment, prediction, reason, .. }) = self.replanner.poll(&self.session)
+        else {
             return Ok(());
-        }
-        self.needs_machine = Some(Time::MAX);
-        match self.session.plan_for_survivors(&lost, &self.dataset) {
-            Ok((assignment, prediction)) => self.issue(assignment, Some(prediction))?,
-            Err(error) => self
-                .session
-                .user
-                .note(format!("the run waits, as no plan fits the machines that are left: {error:#}")),
-        }
-        Ok(())
+        };
+        let (epoch, Prediction { partitions, stages, .. }) = (self.log.state().told.epoch, &prediction);
+        self.session.user.note(format!("replanned after epoch {epoch}: {reason}"));
+        self.log.add(&events::Event::Replanned { epoch, partitions: *partitions, stages: *stages, reason });
+        self.session.name_others(&mut assignment);
+        self.issue(assignment, Some(prediction))
     }
 
     /// For a run that ends early, whose own reason must not be hidden by trouble here.

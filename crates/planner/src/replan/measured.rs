@@ -62,21 +62,22 @@ impl Measured {
         if resources.host.is_some() {
             return fitted;
         }
-        let with_links = |factor: f64| {
-            let mut scaled = fitted.clone();
+        let with_links = |mut scaled: Resources, factor: f64| {
             scaled.machines.iter_mut().for_each(|machine| machine.hardware.link_bytes_per_second *= factor);
             scaled
         };
-        let (mut slow, mut fast) = match self.waits_for_links() {
-            true => (1.0 / MOST_LINK_FACTOR, MOST_LINK_FACTOR),
-            false => (1.0, MOST_LINK_FACTOR),
-        };
+        // Otherwise the epoch tells only that the links alone took no longer.
+        let (mut judged, mut slow, mut fast) = (fitted.clone(), 1.0 / MOST_LINK_FACTOR, MOST_LINK_FACTOR);
+        if !self.waits_for_links() {
+            judged.machines.iter_mut().for_each(|machine| machine.hardware.core_flops *= 1e6);
+            slow = 1.0;
+        }
         for _ in 0..12 {
             let middle = (slow * fast).sqrt();
-            *(if on(&with_links(middle)).epoch_seconds() > self.seconds { &mut slow } else { &mut fast }) =
-                middle;
+            let is_too_slow = on(&with_links(judged.clone(), middle)).epoch_seconds() > self.seconds;
+            *(if is_too_slow { &mut slow } else { &mut fast }) = middle;
         }
-        with_links(fast)
+        with_links(fitted, slow)
     }
 
     /// Corrects one rate of every machine. One that was not timed keeps its proportion to the others.

@@ -71,6 +71,8 @@ pub struct Running<'a> {
 pub struct Findings {
     /// What an epoch takes.
     pub measured: Option<Measured>,
+    /// An earlier epoch of this plan that waited for links. It tells their rate when a slow machine hides that.
+    pub link_bound: Option<Measured>,
     /// The rate of each of the plan's machines' links, if all were probed. Only their proportions count.
     pub link_rates: Option<Vec<f64>>,
     /// Machines that are gone.
@@ -105,8 +107,12 @@ pub fn replan(running: Running, findings: &Findings) -> Result<Option<Move>> {
         let programs = &Programs::new(model.clone(), &graph.meta, job)?;
         let search = Search { job, programs, graph, resources };
         let present_on = |resources: &Resources| Candidate::running(&search, resources, plan);
-        let probed = findings.with_links(resources);
-        let fitted = findings.measured.as_ref().map_or(probed.clone(), |it| it.fit(&probed, present_on));
+        let fit = |epoch: &Option<Measured>, resources: Resources| match epoch {
+            Some(epoch) => epoch.fit(&resources, present_on),
+            None => resources,
+        };
+        let fitted =
+            fit(&findings.measured, findings.with_links(&fit(&findings.link_bound, resources.clone())));
         let offered = findings.offer(running, &fitted);
 
         let lost = Vec::from_iter(in_use(plan, resources).filter(|it| findings.lost.contains(&it.name)));
@@ -247,7 +253,7 @@ impl Choice<'_> {
             let pins = if broken > 0 { ", and the rest cannot hold the plan that the job pins" } else { "" };
             return Some(format!("{} gone{pins}", named(lost, "is", "are")));
         }
-        let is_new = |machine: &&Machine| in_use(plan, resources).all(|used| used.name != machine.name);
+        let is_new = |machine: &&Machine| resources.machines.iter().all(|known| known.name != machine.name);
         let added = Vec::from_iter(in_use(new, &self.offered).filter(is_new));
         let mut causes = self.changes();
         causes.extend((!added.is_empty()).then(|| format!("{} available", named(&added, "is", "are"))));

@@ -28,6 +28,8 @@ const ROUTINE: (f64, f64) = (100.0, 600.0);
 pub struct Due {
     /// What an epoch takes now.
     pub measured: Measured,
+    /// What an earlier review of this plan saw, if the run then waited for links and does not now.
+    pub link_bound: Option<Measured>,
     /// Whether only the plan's age called for it.
     pub is_routine: bool,
 }
@@ -43,6 +45,8 @@ pub struct Reviews {
     previous: Option<Measured>,
     /// What the last review of this plan saw.
     reviewed: Option<Measured>,
+    /// The last of those that waited for links.
+    link_bound: Option<Measured>,
     /// This plan's reviews for a change, its routine ones, its windows and its seconds.
     reviews: i32,
     routines: i32,
@@ -69,7 +73,11 @@ impl Reviews {
         }
         *(if is_routine { &mut self.routines } else { &mut self.reviews }) += 1;
         self.reviewed = Some(measured.clone());
-        Some(Due { measured, is_routine })
+        let link_bound = self.link_bound.clone().filter(|_| !measured.waits_for_links());
+        if measured.waits_for_links() {
+            self.link_bound = Some(measured.clone());
+        }
+        Some(Due { measured, link_bound, is_routine })
     }
 
     /// The latest window's mean epoch.
@@ -77,9 +85,11 @@ impl Reviews {
         self.previous.as_ref()
     }
 
-    /// Forgets the epochs before a stall, which tell nothing of those after it.
-    pub fn interrupted(&mut self) {
+    /// Forgets the epochs before a stall, which tell nothing of those after it. A review that it
+    /// `cut_short` will be due again.
+    pub fn interrupted(&mut self, cut_short: bool) {
         (self.open, self.previous) = (None, None);
+        self.reviewed.take_if(|_| cut_short);
     }
 
     /// Takes note that the run has moved to another plan.

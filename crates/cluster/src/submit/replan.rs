@@ -1,0 +1,304 @@
+//! Changes a run's plan while it trains. The planner decides; this gathers what it needs, and picks the moment.
+//!
+//! Planning takes minutes on a large graph, so it has a thread of its own, and the run goes on meanwhile.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use stratum_base::timeouts::RECONNECT;
+use stratum_graph::Dataset;
+use stratum_planner::{Due, Findings, Measured, Move, Prediction, Reviews, Running, Spent};
+use stratum_protocol::monitor::{Event, Monitor};
+use stratum_protocol::{Epoch, Machine};
+
+use super::probe::probe;
+use super::session::Session;
+use crate::assignment::Assignment;
+use crate::net::{Client, Usage};
+
+/// After a machine has been waited for and no spare has come, the run waits this many times as long again
+/// before it shrinks onto the survivors.
+const SHRINK_PATIENCE: u32 = 2;
+
+/// A machine that is given up although it can be heard, for a bad disk or a cut between others, is not tried again
+/// for this many times the wait for it. The next time, that is squared.
+const QUARANTINE: u32 = 4;
+
+/// No move repays with less than this left of a run.
+const LEAST_SECONDS_LEFT: f64 = 5.0;
+
+/// An epoch this young has cost nothing to speak of.
+const JUST_SAVED_SECONDS: f64 = 0.5;
+
+/// An assignment to issue in place of the running one.
+pub struct Replanned {
+    pub assignment: Assignment,
+    pub prediction: Prediction,
+    pub reason: String,
+    /// What it saves in an epoch.
+    gain: Duration,
+}
+
+/// A search for another plan.
+#[derive(Default)]
+enum Review {
+    #[default]
+    None,
+    UnderWay(JoinHandle<Result<Option<Replanned>>>),
+    Found(Box<Replanned>),
+}
+
+/// What the run is doing, and what is watched meanwhile.
+#[derive(Default)]
+enum Watch {
+    /// It starts or is stalled.
+    #[default]
+    Waiting,
+    /// It has needed these machines since then, and has no spare.
+    Short(Vec<Machine>, Instant),
+    Training(Training),
+}
+
+struct Training {
+    /// The latest saved epoch, and when the next began.
+    saved: (Epoch, Instant),
+    /// The latest epoch that has been measured, or that cannot be.
+    measured: Epoch,
+    /// The machines that a shrunk run could take back, and since when, unless a review has considered them.
+    newcomers: (Vec<Machine>, Option<Instant>),
+}
+
+/// Watches one run for reasons to plan again.
+pub struct Replanner {
+    dataset: Arc<Dataset>,
+    client: Arc<Client>,
+    reviews: Reviews,
+    review: Review,
+    watch: Watch,
+    /// Machines that were given up while they could be heard: how often, and until when.
+    quarantined: BTreeMap<Machine, (u32, Instant)>,
+}
+
+impl Replanner {
+    pub fn new(dataset: Arc<Dataset>, client: Arc<Client>) -> Self {
+        let (reviews, review, watch, quarantined) = Default::default();
+        Self { dataset, client, reviews, review, watch, quarantined }
+    }
+
+    pub fn hear(&mut self, event: &Event) {
+        match (event, &mut self.watch) {
+            (Event::Saved(record), Watch::Training(training)) => {
+                training.saved = (record.epoch, Instant::now())
+            }
+            (Event::Saved(record), _) => self.turn_to(Watch::Training(Training {
+                saved: (record.epoch, Instant::now()),
+                measured: record.epoch.saturating_sub(1),
+                newcomers: Default::default(),
+            })),
+            (Event::Stalled(_), Watch::Training(_)) | (Event::Resumed(_), _) => self.turn_to(Watch::Waiting),
+            _ => {}
+        }
+    }
+
+    /// The assignment to issue now, if any.
+    pub fn poll(&mut self, session: &Session) -> Option<Replanned> {
+        self.review = match std::mem::take(&mut self.review) {
+            Review::UnderWay(thread) if thread.is_finished() => {
+                let outcome = thread.join().expect("a panic ends the process");
+                let found = outcome
+                    .inspect_err(|error| session.user.note(format!("the run keeps its plan: {error:#}")));
+                found.ok().flatten().map_or(Review::None, |found| Review::Found(found.into()))
+            }
+            review => review,
+        };
+        self.look(session);
+        let Review::Found(found) = &self.review else { return None };
+        let is_time = match (&self.watch, &session.monitor) {
+            // The epoch under way is given up only while it has cost less than finishing it would.
+            (Watch::Training(training), _) => training.saved.1.elapsed() < found.gain,
+            (Watch::Short(_, since), Some(monitor)) => {
+                let patience = session.assignment().spec.patience(monitor.commit_log()) * SHRINK_PATIENCE;
+                since.elapsed() >= patience && !monitor.overdue().is_empty()
+            }
+            _ => false,
+        };
+        let Review::Found(found) = std::mem::take(is_time.then_some(&mut self.review)?) else { return None };
+        if let Watch::Short(lost, since) = std::mem::take(&mut self.watch) {
+            for machine in lost.into_iter().filter(|machine| session.statuses.contains_key(machine)) {
+                let times = self.quarantined.get(&machine).map_or(1, |&(times, _)| (times + 1).min(8));
+                self.quarantined
+                    .insert(machine, (times, Instant::now() + since.elapsed() * QUARANTINE.pow(times)));
+            }
+        }
+        self.reviews.moved();
+        Some(*found)
+    }
+
+    /// A stall may end on other machines, so no review outlasts the state that it was begun in.
+    fn turn_to(&mut self, watch: Watch) {
+        self.reviews.interrupted(!matches!(std::mem::take(&mut self.review), Review::None));
+        self.watch = watch;
+    }
+
+    /// The machines that can be heard and planned for.
+    fn usable(&mut self, session: &Session) -> Vec<Machine> {
+        // One that falls silent may be under repair.
+        self.quarantined.retain(|machine, _| session.statuses.contains_key(machine));
+        let placement = session.placement();
+        let is_usable = |name: &&Machine| match &self.watch {
+            Watch::Short(lost, _) if lost.contains(name) => false,
+            _ => {
+                placement.contains(name) || self.quarantined.get(name).is_none_or(|it| it.1 < Instant::now())
+            }
+        };
+        session.statuses.keys().filter(is_usable).cloned().collect()
+    }
+
+    /// Begins a review if one is due. That for the survivors is begun at once, to be ready when patience ends.
+    fn look(&mut self, session: &Session) {
+        let overdue = session.monitor.as_ref().map_or(&[][..], Monitor::overdue);
+        let usable = self.usable(session);
+        match &mut self.watch {
+            Watch::Training(training) if matches!(self.review, Review::None) => {
+                let (assignment, saved) = (session.assignment(), training.saved.0);
+                let epochs_left = assignment.subject.job.training.epochs.saturating_sub(saved);
+                let due = training.observe(session, &mut self.reviews).filter(|due| {
+                    assignment.subject.job.plan.replan != Some(false)
+                        && due.measured.seconds * epochs_left as f64 > LEAST_SECONDS_LEFT
+                });
+                if due.is_some()
+                    || training.has_newcomers(session, usable, RECONNECT * self.reviews.patience())
+                {
+                    self.begin(session, due, epochs_left);
+                }
+            }
+            Watch::Training(_) => {}
+            Watch::Short(lost, _) if lost == overdue => {}
+            _ if overdue.is_empty() => {}
+            _ => {
+                self.turn_to(Watch::Short(overdue.to_vec(), Instant::now()));
+                self.begin(session, None, 0);
+            }
+        }
+    }
+
+    fn begin(&mut self, session: &Session, due: Option<Due>, epochs_left: u64) {
+        let mut running = Assignment::clone(&session.assignment());
+        running.readdress(&session.placement());
+        let addressed = |name: Machine| session.address_of(&name).ok().map(|address| (name, address));
+        let alive = Vec::from_iter(self.usable(session).into_iter().filter_map(addressed));
+        let findings = match due {
+            Some(Due { measured, link_bound, is_routine }) => {
+                Findings { measured: Some(measured), link_bound, forgives: is_routine, ..Findings::default() }
+            }
+            None => Findings { measured: self.reviews.latest().cloned(), ..Findings::default() },
+        };
+        let (dataset, client) = (self.dataset.clone(), self.client.clone());
+        self.review = Review::UnderWay(std::thread::spawn(move || {
+            review(&running, &dataset, epochs_left, &survey(&client, &alive, findings, &running))
+        }));
+    }
+}
+
+impl Training {
+    /// Heartbeats may skip short epochs, so the latest stands for those before it.
+    fn observe(&mut self, session: &Session, reviews: &mut Reviews) -> Option<Due> {
+        let (assignment, usage) =
+            (session.assignment(), Vec::from_iter(session.usage().into_iter().map(|it| it.1)));
+        let latest =
+            usage.iter().map(|it| it.epoch).min().filter(|_| usage.len() == assignment.plan.cells.len())?;
+        let (epochs, training) = (latest.saturating_sub(self.measured), &assignment.subject.job.training);
+        self.measured += epochs;
+        if epochs == 0 || training.eval_every != 1 && usage.iter().any(|it| training.evaluates(it.epoch)) {
+            return None;
+        }
+        let epoch = measured(&assignment, &usage);
+        (0..epochs).filter_map(|_| reviews.observe(epoch.clone())).last()
+    }
+
+    /// Whether a run that is short of machines has had others for `patience`, which no review has considered.
+    fn has_newcomers(&mut self, session: &Session, mut idle: Vec<Machine>, patience: Duration) -> bool {
+        let (assignment, placement) = (session.assignment(), session.placement());
+        let planned = &assignment.resources.machines;
+        if planned.len() >= assignment.subject.job.cluster.machine_count() {
+            return false;
+        }
+        idle.retain(|name| !placement.contains(name) && planned.iter().all(|it| it.name != name.as_str()));
+        if idle != self.newcomers.0 {
+            self.newcomers = (idle, Some(Instant::now()));
+        }
+        !self.newcomers.0.is_empty() && self.newcomers.1.take_if(|since| since.elapsed() > patience).is_some()
+    }
+}
+
+/// An epoch's figures by machine.
+fn measured(Assignment { plan, resources, .. }: &Assignment, usage: &[&Usage]) -> Measured {
+    let mut machines = vec![Spent::default(); resources.machines.len()];
+    for Usage { node, seconds, .. } in usage {
+        let on = |kinds: &[&str]| kinds.iter().filter_map(|&kind| seconds.get(kind)).sum::<f64>();
+        let spent = &mut machines[plan.cells[node.index()].machine as usize];
+        spent.computing += on(&["forward", "backward", "evaluate"]);
+        spent.link += on(&["link"]);
+        spent.disk += on(&["disk"]);
+    }
+    // A node's seconds add up to the epoch's, as they include its waits.
+    let seconds = usage.iter().map(|it| it.seconds.values().sum::<f64>()).sum::<f64>() / usage.len() as f64;
+    Measured { seconds, machines }
+}
+
+/// Adds to `findings` which machines have gone and come, and their links' rates if the run waits for those.
+fn survey(
+    client: &Client,
+    alive: &[(Machine, SocketAddr)],
+    mut findings: Findings,
+    running: &Assignment,
+) -> Findings {
+    let (planned, is_emulated) = (&running.resources.machines, running.resources.host.is_some());
+    let address_of =
+        |name: &str| alive.iter().find(|(it, _)| it.as_str() == name).map(|&(_, address)| address);
+    findings.lost =
+        planned.iter().map(|it| it.name.clone()).filter(|name| address_of(name).is_none()).collect();
+    for (name, address) in alive.iter().filter(|(name, _)| planned.iter().all(|it| it.name != name.as_str()))
+    {
+        let probed = if is_emulated {
+            Some(planned[0].hardware)
+        } else {
+            probe(client, &[*address], false).remove(0).ok()
+        };
+        findings.joined.extend(probed.map(|hardware| (name.to_string(), hardware)));
+    }
+    let addresses = Option::<Vec<_>>::from_iter(planned.iter().map(|it| address_of(&it.name)));
+    let addresses = addresses.filter(|all| !is_emulated && all.iter().any(|it| !it.ip().is_loopback()));
+    if let Some(addresses) =
+        addresses.filter(|_| findings.measured.as_ref().is_some_and(Measured::waits_for_links))
+    {
+        let rates =
+            probe(client, &addresses, true).into_iter().map(|it| Some(it.ok()?.link_bytes_per_second));
+        findings.link_rates = rates.collect();
+    }
+    findings
+}
+
+fn review(
+    running: &Assignment,
+    dataset: &Dataset,
+    epochs_left: u64,
+    findings: &Findings,
+) -> Result<Option<Replanned>> {
+    let Assignment { subject, plan, resources, .. } = running;
+    let (job, model) = (&subject.job, &subject.model);
+    let left = resources.machines.len() - findings.lost.len() + findings.joined.len();
+    super::check_machines(job, left)?;
+    let found =
+        stratum_planner::replan(Running { job, model, dataset, plan, resources, epochs_left }, findings)?;
+    Ok(found.map(|Move { planned, resources, reason, gain_seconds }| Replanned {
+        assignment: Assignment::new(subject.clone(), &planned, resources, running.spec.goal),
+        prediction: planned.prediction,
+        reason,
+        gain: Duration::from_secs_f64(gain_seconds.max(JUST_SAVED_SECONDS)),
+    }))
+}

@@ -11,7 +11,7 @@ use stratum_wire::FRAME_OVERHEAD_BYTES;
 
 use crate::layout::{Class, Layout};
 use crate::placement::Allotment;
-use crate::prices::{Bill, CONTENTION, STRAGGLING, Unit};
+use crate::prices::{Bill, CONTENTION, SLICED_CORES, STRAGGLING, Unit};
 use crate::stage::Work;
 
 /// Computing and exchanging overlap, but an exchange's first rounds, its last and its mirrors' pass cannot. Their
@@ -127,7 +127,9 @@ impl Layout<'_> {
     fn contention(&self, allotment: &Allotment, threads: u32) -> f64 {
         let Allotment { sharers_alone, sharers_at_once, cores_at_once, .. } = *allotment;
         let nodes = sharers_at_once.min(sharers_alone * self.in_flight() as f64);
-        (nodes * f64::from(threads)).min(sharers_at_once * cores_at_once).powf(CONTENTION)
+        let cores = sharers_at_once * cores_at_once;
+        let busy = (nodes * f64::from(threads)).min(cores);
+        (busy * (SLICED_CORES / cores).max(1.0)).powf(CONTENTION)
     }
 
     fn effort(&self, class: &Class, work: &Work, counts: &Counts) -> Effort {

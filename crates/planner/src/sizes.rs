@@ -6,9 +6,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use stratum_plan::Stash;
+use stratum_plan::{Counts, Stash};
 
-use crate::layout::Layout;
+use crate::layout::{Class, Layout};
 
 /// Sizes are whole numbers of this part of the mean, so that like ones compare as equal.
 const PARTS: f64 = 200.0;
@@ -16,8 +16,13 @@ const PARTS: f64 = 200.0;
 /// Sizes closer together than this factor are not worth their uneven cut.
 const NOTICEABLE: f64 = 1.08;
 
-/// A small partition sends more for each of its vertices, so it is made smaller by this power.
-const SMALLER_STILL: f64 = 1.2;
+/// A slow machine's partition is made smaller by a power: the first if half of the machines are slow, and up to
+/// the second if few are. It sends more for each of its vertices, its speed is known only roughly, and if it is
+/// too large everybody waits, while the many others hardly notice a little more.
+const SMALLER_STILL: [f64; 2] = [1.1, 1.6];
+
+/// No machine is given less than this share of the mean for being slow.
+const LEAST_SHARE: f64 = 0.05;
 
 /// The share of a node's memory that is counted on, since no partition comes out exactly at its size.
 const USABLE_MEMORY: f64 = 0.95;
@@ -60,16 +65,25 @@ impl Sizes {
         }
         let layers = even.programs.model.layers();
         let whole = even.programs.work(&(0..layers), &vec![Stash::Keep; layers]);
-        let (mut speeds, mut room) = (vec![0.0; partitions as usize], vec![0.0; partitions as usize]);
+        let [mut fixed, mut speeds, mut room] = [(); 3].map(|()| vec![0.0; partitions as usize]);
         for (class, members) in even.classes.iter().zip(&even.placement.classes) {
-            let speed = 1.0 / even.class_time(class, &whole).alone.seconds;
+            let empty = Class { mean: Counts::default(), worst: Counts::default(), ..*class };
+            let [empty, full] = [&empty, class].map(|class| even.class_time(class, &whole).alone.seconds);
             let fitting = (USABLE_MEMORY * even.room_to_grow(class)).max(1.0 / PARTS);
-            members.partitions.iter().for_each(|&at| (speeds[at], room[at]) = (speed, fitting));
+            for &at in &members.partitions {
+                (fixed[at], speeds[at], room[at]) = (empty, 1.0 / (full - empty).max(1e-9), fitting);
+            }
         }
-        let median = crate::median(speeds.iter().copied());
-        for speed in &mut speeds {
-            *speed = (*speed / median).min((*speed / median).powf(SMALLER_STILL));
-        }
+        // The time in which all finish together, each after the part that no size changes.
+        let head_starts = fixed.iter().zip(&speeds).map(|(fixed, speed)| fixed * speed).sum::<f64>();
+        let seconds = (f64::from(partitions) + head_starts) / speeds.iter().sum::<f64>();
+        let shares =
+            fixed.iter().zip(&speeds).map(|(fixed, speed)| ((seconds - fixed) * speed).max(LEAST_SHARE));
+        let (usual, shares) = (crate::median(shares.clone()), Vec::from_iter(shares));
+        let slow =
+            shares.iter().filter(|&share| share * NOTICEABLE < usual).count() as f64 / f64::from(partitions);
+        let power = SMALLER_STILL[1] - 2.0 * slow * (SMALLER_STILL[1] - SMALLER_STILL[0]);
+        let speeds = Vec::from_iter(shares.iter().map(|it| (it / usual).min((it / usual).powf(power))));
         [Self::even(partitions), Self::like(&speeds), Self::like(&within(&speeds, &room))].into()
     }
 }

@@ -49,6 +49,10 @@ const RESTART_SECONDS: f64 = 2.0;
 const LOADED_EDGES_A_SECOND: f64 = 5e6;
 const LOADED_BYTES_A_SECOND: f64 = 2e9;
 
+/// A reason names a few machines at most, whose speeds have changed by this factor.
+const MOST_NAMED: usize = 3;
+const NOTABLE_CHANGE: f64 = 1.4;
+
 /// A job as it runs.
 #[derive(Clone, Copy)]
 pub struct Running<'a> {
@@ -232,6 +236,14 @@ impl Findings {
     }
 }
 
+/// One of a machine's rates over the usual one: as the running plan took it to be, and as measured.
+struct Change<'a> {
+    machine: &'a str,
+    what: &'static str,
+    then: f64,
+    now: f64,
+}
+
 /// The running plan and its best rival.
 struct Choice<'a> {
     running: Running<'a>,
@@ -255,7 +267,10 @@ impl Choice<'_> {
         }
         let is_new = |machine: &&Machine| resources.machines.iter().all(|known| known.name != machine.name);
         let added = Vec::from_iter(in_use(new, &self.offered).filter(is_new));
-        let mut causes = self.changes();
+        let told = |it: &Change| {
+            format!("{}'s {} at {:.0}% of the usual speed", it.machine, it.what, 100.0 * it.now)
+        };
+        let mut causes = Vec::from_iter(self.changes().iter().take(MOST_NAMED).map(told));
         causes.extend((!added.is_empty()).then(|| format!("{} available", named(&added, "is", "are"))));
         match broken.cmp(&broken_pins(&job.plan, plan, resources)) {
             std::cmp::Ordering::Greater => return None,
@@ -267,7 +282,7 @@ impl Choice<'_> {
         }
         let has_grown = self.offered.machines.len() > resources.machines.len() && !added.is_empty();
         let (gain, cost) = (self.present_seconds - self.new_seconds, self.move_seconds());
-        let least = match !are_alike(resources) && are_alike(&self.offered) {
+        let least = match self.has_recovered() {
             true => LEAST_GAIN_OF_A_RECOVERY * self.present_seconds,
             false => LEAST_GAIN_SECONDS.max(LEAST_GAIN * self.present_seconds),
         };
@@ -285,9 +300,8 @@ impl Choice<'_> {
         is_worth_it.then(|| causes.join("; "))
     }
 
-    /// The machines whose speeds, against the others', are not those that the running plan was made for.
-    fn changes(&self) -> Vec<String> {
-        const MOST_NAMED: usize = 3;
+    /// Each rate of each machine that has changed against the others', most changed first.
+    fn changes(&self) -> Vec<Change<'_>> {
         type Rate = fn(&Hardware) -> f64;
         let rates: [(&str, Rate); 3] = [
             ("cores run", |it| it.core_flops),
@@ -300,14 +314,23 @@ impl Choice<'_> {
                 let usual = usual(resources, rate);
                 resources.machines.iter().map(move |machine| rate(&machine.hardware) / usual)
             });
-            for ((then, now), machine) in then.zip(now).zip(&self.fitted.machines) {
-                let text = format!("{}'s {what} at {:.0}% of the usual speed", machine.name, 100.0 * now);
-                changes.push(((now / then).max(then / now), text));
-            }
+            let each = then.zip(now).zip(&self.fitted.machines);
+            changes.extend(each.map(|((then, now), machine)| Change {
+                machine: &machine.name,
+                what,
+                then,
+                now,
+            }));
         }
-        changes.retain(|&(factor, _)| factor > Hardware::SPEED_NOISE);
-        changes.sort_by(|a, b| b.0.total_cmp(&a.0));
-        changes.into_iter().take(MOST_NAMED).map(|(_, text)| text).collect()
+        let factor = |change: &Change| (change.now / change.then).max(change.then / change.now);
+        changes.retain(|change| factor(change) > NOTABLE_CHANGE);
+        changes.sort_by(|a, b| factor(b).total_cmp(&factor(a)));
+        changes
+    }
+
+    /// Whether a machine that was planned for as slow is so no longer.
+    fn has_recovered(&self) -> bool {
+        self.changes().iter().any(|it| it.then * NOTABLE_CHANGE < 1.0 && it.now * Hardware::SPEED_NOISE > 1.0)
     }
 
     /// About how long the machine with most to do takes to fetch its new tiles and load its nodes.
@@ -341,12 +364,6 @@ impl Choice<'_> {
         let gain_seconds = self.present_seconds - self.new_seconds;
         Move { planned: self.planned, resources: self.offered, reason, gain_seconds }
     }
-}
-
-/// Whether no machine is slower than another, core for core and link for link.
-fn are_alike(resources: &Resources) -> bool {
-    let speeds = |machine: &Machine| (machine.hardware.core_flops, machine.hardware.link_bytes_per_second);
-    resources.machines.iter().all(|machine| speeds(machine) == speeds(&resources.machines[0]))
 }
 
 /// Such as `machines m1, m2 are`.

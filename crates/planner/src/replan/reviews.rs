@@ -1,7 +1,7 @@
 //! When a running plan is worth a review. This decides without I/O or a clock, from the epochs alone.
 //!
 //! Epochs are gathered into *windows*. A review needs two windows in a row that agree with each other and
-//! differ from what the last review saw, so that a hiccup changes nothing. Every move doubles the windows, so
+//! differ from what the last review saw, so that a hiccup changes nothing. Each move but the first triples the windows, so
 //! a machine whose speed keeps changing is soon judged by its mean, and the plan comes to rest.
 
 use super::measured::Measured;
@@ -94,12 +94,12 @@ impl Reviews {
 
     /// Takes note that the run has moved to another plan.
     pub fn moved(&mut self) {
-        *self = Self { moves: (self.moves + 1).min(20), ..Self::default() };
+        *self = Self { moves: (self.moves + 1).min(12), ..Self::default() };
     }
 
     /// How many times longer than at first the run now waits before it moves.
     pub fn patience(&self) -> u32 {
-        1 << self.moves
+        3u32.pow(self.moves.saturating_sub(1))
     }
 
     fn close_window(&mut self, epoch: Measured) -> Option<Measured> {

@@ -142,7 +142,7 @@ fn a_machine_that_slows_is_relieved_once_and_gets_its_share_back_when_it_recover
     assert!(run.epoch(slow_m3).measured.unwrap().seconds < 1.2 * healthy.measured.unwrap().seconds);
     assert!(run.stays(&run.epoch(slow_m3)));
 
-    assert!(run.follow(&run.epoch(|_| 10.0)).starts_with("m3's cores run at"));
+    assert!(run.follow(&run.epoch(|_| 10.0)).starts_with("m3's cores run at 100%"));
     assert!(run.stays(&run.epoch(|_| 10.0)));
 }
 

@@ -1,5 +1,6 @@
 //! What a run's epochs took, and the speeds of machines that would explain it.
 
+use super::NOTABLE_CHANGE;
 use crate::candidate::Candidate;
 use crate::layout::Layout;
 use crate::resources::{Hardware, Resources, steady};
@@ -92,8 +93,12 @@ impl Measured {
         let factors = Vec::from_iter(expected.iter().zip(&self.machines).map(factor));
         if factors.iter().any(Option::is_some) {
             let usual = crate::median(factors.iter().flatten().copied());
+            let usual_rate = crate::median(resources.machines.iter_mut().map(|it| *rate(&mut it.hardware)));
             for (machine, factor) in resources.machines.iter_mut().zip(factors) {
-                *rate(&mut machine.hardware) *= factor.unwrap_or(usual);
+                let rate = rate(&mut machine.hardware);
+                // A slow machine's small partition fits its caches better, so it shows a recovery and no more.
+                let most = if *rate * NOTABLE_CHANGE < usual_rate { usual_rate * usual } else { f64::MAX };
+                *rate = most.min(*rate * factor.unwrap_or(usual));
             }
             steady(resources.machines.iter_mut().map(|it| rate(&mut it.hardware)), Hardware::SPEED_NOISE);
         }

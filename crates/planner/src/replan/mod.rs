@@ -29,17 +29,14 @@ use crate::{MOST_THREADS, choose, grids, median, pool};
 /// The least share of an epoch that a move must save. Measurements and the model are no surer than that.
 const LEAST_GAIN: f64 = 0.1;
 
-/// The same for going back to even partitions when a machine has recovered, which rests on no guess.
-const LEAST_GAIN_OF_A_RECOVERY: f64 = 0.02;
-
 /// Below this, an epoch's time is latency that the model knows little of.
 const LEAST_GAIN_SECONDS: f64 = 0.05;
 
 /// The rest of the run must save this many times what the move takes.
 const REPAYMENT: f64 = 2.0;
 
-/// A run that has shrunk takes back its machines, even for a gain too small to tell, if the move is below this
-/// share of the rest of it.
+/// A run takes back machines that have returned or recovered, even for a gain too small to tell, if the move is
+/// below this share of the rest of it.
 const NEGLIGIBLE: f64 = 0.05;
 
 /// What any move takes: new nodes start, call each other and read the checkpoint.
@@ -282,10 +279,7 @@ impl Choice<'_> {
         }
         let has_grown = self.offered.machines.len() > resources.machines.len() && !added.is_empty();
         let (gain, cost) = (self.present_seconds - self.new_seconds, self.move_seconds());
-        let least = match self.has_recovered() {
-            true => LEAST_GAIN_OF_A_RECOVERY * self.present_seconds,
-            false => LEAST_GAIN_SECONDS.max(LEAST_GAIN * self.present_seconds),
-        };
+        let least = LEAST_GAIN_SECONDS.max(LEAST_GAIN * self.present_seconds);
         causes.push(format!(
             "an epoch takes {} and should take {}, for a move of about {}",
             duration(self.present_seconds),
@@ -293,7 +287,7 @@ impl Choice<'_> {
             duration(cost)
         ));
         let repays = gain * epochs_left as f64 >= REPAYMENT * cost;
-        let is_worth_it = match has_grown {
+        let is_worth_it = match has_grown || self.has_recovered() && self.was_sized() {
             true => repays || cost < NEGLIGIBLE * self.present_seconds * epochs_left as f64,
             false => repays && gain >= least,
         };
@@ -326,6 +320,14 @@ impl Choice<'_> {
         changes.retain(|change| factor(change) > NOTABLE_CHANGE);
         changes.sort_by(|a, b| factor(b).total_cmp(&factor(a)));
         changes
+    }
+
+    /// Whether the running plan's partitions are uneven, or it leaves out a machine that its rival uses.
+    fn was_sized(&self) -> bool {
+        let Running { plan, resources, .. } = self.running;
+        let tiles = || plan.counts.iter().map(|counts| counts.tiles as f64);
+        tiles().any(|size| size * NOTABLE_CHANGE < median(tiles()))
+            || in_use(plan, resources).count() < in_use(&self.planned.plan, &self.offered).count()
     }
 
     /// Whether a machine that was planned for as slow is so no longer.

@@ -161,7 +161,7 @@ fn differences(key: &str, before: &Value, now: &Value, changes: &mut Vec<String>
 impl Assignment {
     /// Gives each of the plan's machines a slot. The id, etcd and what has been reported are left to fill in.
     pub fn new(subject: Subject, planned: &Planned, resources: Resources, goal: Goal) -> Self {
- let plan = planned.plan.clone();
+        let plan = planned.plan.clone();
         let nodes_on = |index| {
             let cells = (0..).zip(&plan.cells).filter(move |(_, cell)| cell.machine == index);
             cells.map(|(node, _)| NodeId(node)).collect::<Vec<_>>()

@@ -152,6 +152,16 @@ class Lab:
         self._made += 1
         return self.folder / f"{stem}-{self._made}{suffix}"
 
+    def planted(self, name: str) -> Path:
+        """A folder that another user made first, in a place like /var/tmp. It takes root."""
+        nobody = 65534
+        (public := self.fresh("public")).mkdir()
+        public.chmod(0o1777)
+        (folder := public / name).mkdir()
+        folder.chmod(0o777)
+        os.chown(folder, nobody, nobody)
+        return folder
+
     def stratum(self, *arguments, code: int = 0, env: dict | None = None):
         """Runs a `stratum` command to its end, which must be the exit code `code`."""
         return self.run(self.binary, *arguments, code=code, env=env)

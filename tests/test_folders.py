@@ -12,23 +12,11 @@ import stratum
 from harness import grid, wait_until
 from sites import MANUAL, Site
 
-STRANGER = 65534
-
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
 
 
 def contents(folder: Path) -> dict[Path, bytes | None]:
     return {path: path.read_bytes() if path.is_file() else None for path in folder.rglob("*")}
-
-
-def planted(lab, name: str) -> Path:
-    """A folder that another user made first, in a place like /var/tmp."""
-    (public := lab.fresh("public")).mkdir()
-    public.chmod(0o1777)
-    (folder := public / name).mkdir()
-    folder.chmod(0o777)
-    os.chown(folder, STRANGER, STRANGER)
-    return folder
 
 
 @pytest.mark.parametrize(
@@ -104,7 +92,7 @@ def test_a_folder_that_another_user_made_first_is_not_used(lab):
     job = lab.job(lab.dataset(graphs.messy()), **grid(2, 1, **MANUAL))
     train = lab.start("train", job)
     place = ["--join", train.join_address(), "--credentials", job.run.folder / "credentials"]
-    theirs = planted(lab, "scratch")
+    theirs = lab.planted("scratch")
     for folder in (theirs, theirs / "m0"):
         agent = lab.start("agent", *place, "--dir", folder)
         wait_until("an answer", lambda: agent.log.read_text().endswith("\n"))  # noqa: B023

@@ -1,6 +1,6 @@
 """The Ray launcher: reserves machines of a Ray cluster, and keeps an agent running on each.
 
-`stratum train` runs this module, with an `Order` as JSON in its one argument, and shows the user
+`stratum train` runs this module, with a `Request` as JSON in its one argument, and shows the user
 each line that it prints. A line on stdin ends it, and says what becomes of the reservation.
 
 The reservation is a placement group with a bundle on each machine, and an actor in each bundle.
@@ -39,12 +39,12 @@ ANSWER_SECONDS = 3
 
 
 @dataclass
-class Order:
+class Request:
     """What to reserve, and how to start an agent there."""
 
     reservation: str
     machines: list[str]
-    heirs: list[str]
+    restoring: list[str]
     cores: int | None
     memory_bytes: int | None
     binary: str
@@ -58,11 +58,11 @@ class Order:
 class Machine:
     """The actor that holds a machine for as long as its agent lives."""
 
-    def __init__(self, order: Order, name: str, secrets: dict[str, bytes]) -> None:
+    def __init__(self, request: Request, name: str, secrets: dict[str, bytes]) -> None:
         self.born = time.time()
         ip = ray.util.get_node_ip_address()
         # By address, since several Ray nodes may share a host or the scratch folder.
-        folder = Path(order.scratch, ip)
+        folder = Path(request.scratch, ip)
         _create_private(folder)
         self.credentials = tempfile.TemporaryDirectory(dir=folder)
         for file, secret in secrets.items():
@@ -70,19 +70,19 @@ class Machine:
             Path(self.credentials.name, file).write_bytes(secret)
 
         replaces = ray.get_runtime_context().was_current_actor_reconstructed
-        join = (replaces and _eldest_agent(order, name)) or f"{order.host}:{order.port}"
+        join = (replaces and _oldest_agent(request, name)) or f"{request.host}:{request.port}"
         command = [
-            shutil.which(order.binary) or "stratum",
+            shutil.which(request.binary) or "stratum",
             *("agent", "--exit-when-done", "--join", join, "--name", name, "--dir", str(folder)),
             *("--credentials", self.credentials.name, "--advertise", ip),
-            *(["--ports", order.ports] if order.ports else []),
-            *(["--inherit"] if name in order.heirs and not replaces else []),
+            *(["--ports", request.ports] if request.ports else []),
+            *(["--inherit"] if name in request.restoring and not replaces else []),
         ]
         self.agent = subprocess.Popen(
             command, stderr=subprocess.PIPE, text=True, preexec_fn=_die_with_parent
         )
         self.address: str | None = None
-        self.last_words = ""
+        self.last_line = ""
         self.has_spoken = threading.Event()
         threading.Thread(target=self._follow_agent, daemon=True).start()
 
@@ -90,12 +90,12 @@ class Machine:
         """When this machine's agent began, and where it listens."""
         self.has_spoken.wait()
         if self.address is None:
-            raise RuntimeError(self.last_words)
+            raise RuntimeError(self.last_line)
         return self.born, self.address
 
     def _follow_agent(self) -> None:
         for line in self.agent.stderr or ():
-            self.last_words = line
+            self.last_line = line
             print(line, end="", file=sys.stderr)
             if found := re.search(r"listens at (\S+),", line):
                 self.address = found[1]
@@ -122,9 +122,9 @@ def _die_with_parent() -> None:
     ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGTERM)
 
 
-def _eldest_agent(order: Order, newcomer: str) -> str | None:
+def _oldest_agent(request: Request, newcomer: str) -> str | None:
     """Whom a replacement joins, since the submitter may be gone or at another address by now."""
-    others = {f"{order.reservation}-{name}" for name in order.machines if name != newcomer}
+    others = {f"{request.reservation}-{name}" for name in request.machines if name != newcomer}
     names = others.intersection(ray.util.list_named_actors())
     asked = [ray.get_actor(name).introduce.remote() for name in names]
     if not asked:
@@ -136,11 +136,11 @@ def _eldest_agent(order: Order, newcomer: str) -> str | None:
     return min(answers)[1] if answers else None
 
 
-def _bundle(order: Order) -> dict[str, float]:
+def _bundle(request: Request) -> dict[str, float]:
     """What the job says that a machine has, or else all cores of the smallest one."""
     cores = [node["Resources"].get("CPU") for node in ray.nodes() if node["Alive"]]
-    bundle = {"CPU": order.cores or min(filter(None, cores), default=1)}
-    return bundle | ({"memory": order.memory_bytes} if order.memory_bytes else {})
+    bundle = {"CPU": request.cores or min(filter(None, cores), default=1)}
+    return bundle | ({"memory": request.memory_bytes} if request.memory_bytes else {})
 
 
 def _own_host() -> str:
@@ -150,43 +150,43 @@ def _own_host() -> str:
         return probe.getsockname()[0]
 
 
-def _release(order: Order, group: Any) -> None:
+def _release(request: Request, group: Any) -> None:
     # Ray would keep trying to restart actors whose group is gone, and their names would stay taken.
     for name in ray.util.list_named_actors():
-        if name.startswith(order.reservation):
+        if name.startswith(request.reservation):
             ray.kill(ray.get_actor(name))
     remove_placement_group(group)
 
 
-def _running_reservation(order: Order) -> Any:
+def _running_reservation(request: Request) -> Any:
     """The run's reservation from an earlier command, unless it is of no use to this one."""
     try:
-        group = get_placement_group(order.reservation)
+        group = get_placement_group(request.reservation)
     except ValueError:
         return None
-    if f"{order.reservation}-{order.machines[0]}" not in ray.util.list_named_actors():
-        _release(order, group)
+    if f"{request.reservation}-{request.machines[0]}" not in ray.util.list_named_actors():
+        _release(request, group)
         return None
-    if group.bundle_count < len(order.machines):
+    if group.bundle_count < len(request.machines):
         sys.exit(f"the run holds {group.bundle_count} machines; stop it before asking for more")
     return group
 
 
-def _start_agents(order: Order, group: Any) -> None:
-    order.host = order.host or _own_host()
-    secrets = {file.name: file.read_bytes() for file in Path(order.credentials).iterdir()}
+def _start_agents(request: Request, group: Any) -> None:
+    request.host = request.host or _own_host()
+    secrets = {file.name: file.read_bytes() for file in Path(request.credentials).iterdir()}
     actors = [
         ray.remote(Machine)
         .options(
-            name=f"{order.reservation}-{name}",
+            name=f"{request.reservation}-{name}",
             lifetime="detached",
             max_restarts=-1,
             max_task_retries=-1,
             num_cpus=0,
             scheduling_strategy=PlacementGroupSchedulingStrategy(group, index),
         )
-        .remote(order, name, secrets)
-        for index, name in enumerate(order.machines)
+        .remote(request, name, secrets)
+        for index, name in enumerate(request.machines)
     ]
     # Raises if a machine cannot start an agent at all.
     ray.get([actor.introduce.remote() for actor in actors])
@@ -202,31 +202,31 @@ def _await_machines(group: Any, count: int) -> bool:
     return True
 
 
-def main(order: Order) -> None:
+def main(request: Request) -> None:
     ray.init(
         os.environ.get("RAY_ADDRESS", "auto"),
         namespace=NAMESPACE,
         log_to_driver=False,
         logging_level="ERROR",
     )
-    group, releasing_words = _running_reservation(order), {"done"}
+    group, releasing_words = _running_reservation(request), {"done"}
     if group is None:
-        bundles = [_bundle(order)] * len(order.machines)
-        group = placement_group(bundles, "STRICT_SPREAD", order.reservation, lifetime="detached")
+        bundles = [_bundle(request)] * len(request.machines)
+        group = placement_group(bundles, "STRICT_SPREAD", request.reservation, lifetime="detached")
         releasing_words.add("unused")
         started = False
         try:
             if not _await_machines(group, len(bundles)):
                 return
-            _start_agents(order, group)
+            _start_agents(request, group)
             started = True
         finally:
             if not started:
-                _release(order, group)
-        print(f"Ray has reserved {len(bundles)} machines as {order.reservation}")
+                _release(request, group)
+        print(f"Ray has reserved {len(bundles)} machines as {request.reservation}")
     if sys.stdin.readline().strip('"\n') in releasing_words:
-        _release(order, group)
+        _release(request, group)
 
 
 if __name__ == "__main__":
-    main(Order(**json.loads(sys.argv[1])))
+    main(Request(**json.loads(sys.argv[1])))

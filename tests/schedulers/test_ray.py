@@ -75,3 +75,12 @@ def test_a_refused_job_holds_no_machines(lab, site):
         site.add_worker(ip)
     lab.stratum("train", ray_job(site, machines=2, memory="1MB"), code=3)
     assert site.reserved_machines() == 0
+
+
+def test_no_credentials_go_into_a_scratch_folder_that_another_user_made_first(lab, site):
+    for ip in WORKERS[:2]:
+        site.add_worker(ip)
+    site.scratch = lab.planted("scratch")
+    assert "belongs to another user" in lab.stratum("train", ray_job(site, 2), code=1).stderr
+    assert not any(site.scratch.iterdir())
+    assert site.reserved_machines() == 0

@@ -123,3 +123,9 @@ def test_saved_epochs_are_on_the_machines_own_disks_and_outlive_the_shared_copie
 def test_a_refusal_inside_the_job_reaches_the_user(lab, job):
     message = lab.stratum("train", job.update(cluster={"memory": "1MB"}), code=3).stderr
     assert "Slurm job 1 failed" in message
+
+
+def test_a_scratch_folder_that_another_user_made_first_ends_the_job(lab, job):
+    job.update(cluster={"scratch": str(scratch := lab.planted("scratch"))})
+    assert "belongs to another user" in lab.stratum("train", job, code=2).stderr
+    assert not any(scratch.iterdir())

@@ -1,4 +1,4 @@
-//! A machine's store on a real file system.
+//! The checkpoint store on a real file system, and files that are replaced whole or not at all.
 
 mod mirror;
 
@@ -18,13 +18,17 @@ use stratum_protocol::store::{Disk, PIECE_BYTES, Store};
 
 use self::mirror::Mirror;
 
-/// A folder, as a [`Disk`], and its mirror if it has one.
+/// A folder, as a [`Disk`].
 #[derive(Clone, Debug)]
-pub struct Folder(pub PathBuf, Option<Arc<Mirror>>);
+pub struct Folder {
+    /// Where it is.
+    pub root: PathBuf,
+    mirror: Option<Arc<Mirror>>,
+}
 
 /// The store in `path`.
 pub fn store_at(path: impl Into<PathBuf>) -> Store<Folder> {
-    Store(Folder(path.into(), None))
+    Store(Folder { root: path.into(), mirror: None })
 }
 
 /// An agent's store in its folder `dir`, which lies in the folder `within` that the user named, and the lock on it.
@@ -56,18 +60,18 @@ pub fn prune(store: &Store<Folder>, latest: &Record) -> io::Result<()> {
 impl Folder {
     /// The full path of something in the folder.
     pub fn path(&self, path: impl AsRef<Path>) -> PathBuf {
-        self.0.join(path)
+        self.root.join(path)
     }
 
     /// Whether something has been removed from its mirror.
     pub fn has_lost_its_mirror(&self) -> bool {
-        self.1.as_ref().is_some_and(|mirror| mirror.is_lost())
+        self.mirror.as_ref().is_some_and(|mirror| mirror.is_lost())
     }
 
     /// Makes a change, given the folder, here and then in the mirror.
     fn change(&self, change: impl Fn(&Path) -> io::Result<()>) -> io::Result<()> {
-        change(&self.0)?;
-        self.1.iter().try_for_each(|mirror| mirror.change(&change))
+        change(&self.root)?;
+        self.mirror.iter().try_for_each(|mirror| mirror.change(&change))
     }
 
     /// Hashes the weights in the shards at these paths of the folder.

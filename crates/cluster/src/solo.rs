@@ -34,8 +34,8 @@ pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> 
     let cluster = ClusterSpec { copies: Some(1), ..ClusterSpec::default() };
     folder.write_durably(JOB, &Job { cluster, ..job.clone() })?;
     folder.write_durably(DATASET, dataset.meta())?;
-    [&store.0.0, &folder.path(EVENTS)].into_iter().try_for_each(|earlier| disk::remove(earlier))?;
-    disk::create_private(&store.0.0)?;
+    [&store.0.root, &folder.path(EVENTS)].into_iter().try_for_each(|earlier| disk::remove(earlier))?;
+    disk::create_private(&store.0.root)?;
     let (mut log, training) = (Log::open(&folder.path(EVENTS))?, training(job, false));
     let (mut commit_log, mut epoch, mut facts) = (CommitLog::default(), 0, Facts::default());
     loop {

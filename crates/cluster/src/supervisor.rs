@@ -18,7 +18,7 @@ use stratum_protocol::Time;
 use crate::agent::Options;
 use crate::process::{Clock, Exit, Output, Process, executable, gather};
 
-const EXIT_CODE_OF_BAD_INPUT: i32 = 2;
+const EXIT_CODE_OF_BAD_INPUT: i32 = BadInput::EXIT_CODE as i32;
 
 /// Runs agents one after another until `stop` is set, one is dismissed, or one finds its options wrong.
 pub fn supervise(options: &Options, stop: &AtomicBool, note: &dyn Fn(String)) -> Result<()> {

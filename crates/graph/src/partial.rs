@@ -212,7 +212,7 @@ pub struct PartialCopy {
 impl Origin for PartialCopy {
     fn header_file(&self, name: &str) -> Result<Vec<u8>> {
         let bytes = self.dataset.header_file(name)?;
-        ensure!(self.tags.vouch_for(&Units::whole(name, &bytes)), "its {name} was not fetched by this run");
+        ensure!(self.tags.matches(&Units::whole(name, &bytes)), "its {name} was not fetched by this run");
         Ok(bytes)
     }
 
@@ -264,7 +264,7 @@ impl PartialCopy {
         let start = onto.len();
         part.read(&self.dataset, onto)?;
         let forged = || Corrupt(format!("{:?} of {} was not fetched by this run", part.0, part.file_name()));
-        ensure!(self.tags.vouch_for(&part.units(&onto[start..])), forged());
+        ensure!(self.tags.matches(&part.units(&onto[start..])), forged());
         Ok(())
     }
 

@@ -48,14 +48,14 @@ impl Tags {
         Self { folder: folder.into(), key: Key::new(HMAC_SHA256, key.as_ref()) }
     }
 
-    /// Vouches for units that have come from a trusted origin.
+    /// Tags units that have come from a trusted origin.
     pub fn write(&self, units: &Units) -> io::Result<()> {
         let file = File::options().write(true).create(true).truncate(false).open(self.path(units))?;
         file.write_all_at(&self.compute(units), units.tags_offset())
     }
 
-    /// Whether these very units were vouched for.
-    pub fn vouch_for(&self, units: &Units) -> bool {
+    /// Whether these very units were tagged.
+    pub fn matches(&self, units: &Units) -> bool {
         let mut stored = vec![0; units.count * TAG_BYTES];
         let read = File::open(self.path(units))
             .and_then(|file| file.read_exact_at(&mut stored, units.tags_offset()));

@@ -1,12 +1,12 @@
 //! Gets a dataset's tiles onto the machines that need them.
 //!
 //! A dataset's *source* is the submitter's disk, a path that all machines see, or an S3 bucket. Each machine
-//! has a [`Depot`], a partial copy that it fills and serves to others. Every tile has one *seeder* among the
+//! has a [`TileCache`], a partial copy that it fills and serves to others. Every tile has one *seeder* among the
 //! machines that need it. Only the seeder asks the source for it, and everyone else asks the seeder, so the
 //! source sends the dataset about once however many machines there are.
 
 mod bucket;
-mod depot;
+mod cache;
 mod request;
 mod shares;
 
@@ -19,8 +19,8 @@ use stratum_graph::Dataset;
 use stratum_graph::partial::{Part, PartialCopy, batches};
 
 use bucket::Bucket;
-pub use depot::Depot;
-pub use request::{Network, Request, Unavailable, Whereabouts};
+pub use cache::TileCache;
+pub use request::{Network, Request, Sources, Unavailable};
 pub use shares::Shares;
 
 /// How much of a remote dataset a command reads itself.

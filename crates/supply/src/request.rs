@@ -64,7 +64,7 @@ impl Request {
 
 /// The way to other machines.
 pub trait Network: Sync {
-    /// Puts a request to a machine's depot, or to the submitter if `machine` is `None`.
+    /// Puts a request to a machine's cache, or to the submitter if `machine` is `None`.
     fn ask(&self, machine: Option<&str>, request: &Request) -> Result<Vec<u8>>;
 
     /// The names of all other machines.
@@ -73,12 +73,12 @@ pub trait Network: Sync {
 
 /// Which dataset is wanted, and where it can be had.
 #[derive(Clone, Copy)]
-pub struct Whereabouts<'a> {
+pub struct Sources<'a> {
     /// The job's `dataset`: a bucket, or a path that this machine may or may not see.
     pub location: &'a str,
     /// The dataset's fingerprint.
     pub fingerprint: &'a str,
-    /// The way to the submitter and to other depots.
+    /// The way to the submitter and to other caches.
     pub network: &'a dyn Network,
 }
 
@@ -94,7 +94,7 @@ pub(crate) enum Supplier {
 
 impl Supplier {
     /// Those who have the whole dataset.
-    pub const SOURCES: [Self; 2] = [Self::Location, Self::Submitter];
+    pub const WHOLE: [Self; 2] = [Self::Location, Self::Submitter];
 
     fn name(&self) -> &str {
         match self {
@@ -106,20 +106,20 @@ impl Supplier {
 }
 
 /// Asks suppliers in turn, and remembers which of them are not worth waiting for.
-pub(crate) struct Errand<'a> {
-    pub whereabouts: Whereabouts<'a>,
+pub(crate) struct Fetcher<'a> {
+    pub sources: Sources<'a>,
     location: OnceCell<Result<Box<dyn Origin>>>,
     slow: RefCell<Vec<String>>,
 }
 
-impl<'a> Errand<'a> {
-    pub fn new(whereabouts: Whereabouts<'a>) -> Self {
-        Self { whereabouts, location: Default::default(), slow: Default::default() }
+impl<'a> Fetcher<'a> {
+    pub fn new(sources: Sources<'a>) -> Self {
+        Self { sources, location: Default::default(), slow: Default::default() }
     }
 
     /// Every other machine, as a last resort.
     pub fn holders(&self) -> impl Iterator<Item = Supplier> + use<> {
-        self.whereabouts.network.others().into_iter().map(Supplier::Holder)
+        self.sources.network.others().into_iter().map(Supplier::Holder)
     }
 
     /// Calls `attempt` with one supplier after another until it succeeds.
@@ -134,7 +134,7 @@ impl<'a> Errand<'a> {
             let started = Instant::now();
             let outcome = match supplier {
                 Supplier::Location => self.location().and_then(|origin| attempt(supplier, origin)),
-                _ => attempt(supplier, &Remote { whereabouts: self.whereabouts, supplier }),
+                _ => attempt(supplier, &Remote { sources: self.sources, supplier }),
             };
             match outcome {
                 Ok(done) => return Ok(done),
@@ -147,11 +147,11 @@ impl<'a> Errand<'a> {
             }
         }
         failures.truncate(4);
-        Err(Unavailable { location: self.whereabouts.location.to_owned(), failures }.into())
+        Err(Unavailable { location: self.sources.location.to_owned(), failures }.into())
     }
 
     fn location(&self) -> Result<&dyn Origin> {
-        let location = self.whereabouts.location;
+        let location = self.sources.location;
         let opened = self.location.get_or_init(|| {
             if is_bucket(location) {
                 return Ok(Box::new(Bucket::open(location)?));
@@ -167,16 +167,14 @@ impl<'a> Errand<'a> {
 }
 
 struct Remote<'a> {
-    whereabouts: Whereabouts<'a>,
+    sources: Sources<'a>,
     supplier: &'a Supplier,
 }
 
 impl Remote<'_> {
     fn ask(&self, wanted: Wanted) -> Result<Vec<u8>> {
         let machine = (*self.supplier != Supplier::Submitter).then(|| self.supplier.name());
-        self.whereabouts
-            .network
-            .ask(machine, &Request { fingerprint: self.whereabouts.fingerprint.into(), wanted })
+        self.sources.network.ask(machine, &Request { fingerprint: self.sources.fingerprint.into(), wanted })
     }
 }
 

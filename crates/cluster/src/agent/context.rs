@@ -12,7 +12,7 @@ use stratum_base::lock;
 use stratum_protocol::agent::{Supply, Wanted};
 use stratum_protocol::store::Store;
 use stratum_protocol::{Heartbeat, Machine, listed};
-use stratum_supply::Depot;
+use stratum_supply::TileCache;
 use stratum_wire::Credentials;
 
 use super::Options;
@@ -40,7 +40,7 @@ pub struct AgentContext {
     pub etcd: Participant,
     pub store: Store<Folder>,
     pub outbox: Outbox,
-    pub depot: Depot,
+    pub tile_cache: TileCache,
     /// The machine's folder for this run.
     pub dir: PathBuf,
     /// The folder itself, locked.

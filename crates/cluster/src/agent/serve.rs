@@ -59,9 +59,9 @@ fn file(path: &Path) -> io::Result<Answer> {
 }
 
 fn measure(context: &AgentContext, neighbours: &[SocketAddr]) -> io::Result<Hardware> {
-    let mut hardware = Hardware::probe(&context.store.0.0).map_err(io::Error::other)?;
+    let mut hardware = Hardware::probe(&context.store.0.root).map_err(io::Error::other)?;
     // A plan charges for the whole cache, of which a run that resumes has much already.
-    hardware.disk_bytes += context.depot.disk_bytes();
+    hardware.disk_bytes += context.tile_cache.disk_bytes();
     // If there are no neighbours or one fails, the planner's guess stands.
     if let Some(rate) = link_bytes_per_second(context, neighbours).ok().filter(|&rate| rate > 0.0) {
         hardware.link_bytes_per_second = rate;

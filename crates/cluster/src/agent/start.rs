@@ -12,7 +12,7 @@ use stratum_base::{BadInput, bad_input};
 use stratum_job::Ports;
 use stratum_protocol::store::Store;
 use stratum_protocol::{Agent, Machine, Time};
-use stratum_supply::Depot;
+use stratum_supply::TileCache;
 use stratum_wire::{Credentials, Listener};
 
 use super::context::{ASSIGNMENT_FILE, AgentContext, ROSTER_FILE};
@@ -126,7 +126,7 @@ fn settle(options: Options, input: mpsc::Sender<Input>) -> Result<(AgentContext,
         fetcher: Client::with_timeout(credentials.clone(), RECONNECT),
         client: Client::new(credentials.clone()),
         outbox: Outbox::new(dir.join("outbox")),
-        depot: Depot::new(name.as_str(), dir.join("dataset"), credentials.key_for("cached tiles")),
+        tile_cache: TileCache::new(name.as_str(), dir.join("dataset"), credentials.key_for("cached tiles")),
         roster: Mutex::new(roster),
         assignment: Mutex::default(),
         submitter: Mutex::default(),

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use stratum_base::timeouts::SILENCE;
 use stratum_base::{NodeId, Partition, lock};
 use stratum_protocol::Machine;
-use stratum_supply::{Network, Request, Shares, Whereabouts};
+use stratum_supply::{Network, Request, Shares, Sources};
 
 use super::context::AgentContext;
 use crate::assignment::Assignment;
@@ -24,7 +24,7 @@ pub fn prepare(context: &Arc<AgentContext>, assignment: &Arc<Assignment>, node: 
         return Ok(job.dataset.clone().into());
     }
     let shares = shares(assignment);
-    let folder = context.depot.stock(whereabouts(context, assignment), &shares, plan.cell_of(node).0)?;
+    let folder = context.tile_cache.fill(sources(context, assignment), &shares, plan.cell_of(node).0)?;
 
     let machine = plan.cells[node.index()].machine;
     let is_first_here = plan.cells[..node.index()].iter().all(|cell| cell.machine != machine);
@@ -41,14 +41,14 @@ pub fn prepare(context: &Arc<AgentContext>, assignment: &Arc<Assignment>, node: 
 /// Answers another machine's request for tiles.
 pub fn answer(context: &AgentContext, request: &Request) -> Result<Vec<u8>> {
     let assignment = context.assignment().context("it has no job yet")?;
-    context.depot.answer(whereabouts(context, &assignment), request)
+    context.tile_cache.answer(sources(context, &assignment), request)
 }
 
 fn keep_spare(context: &AgentContext, assignment: &Assignment, shares: &Shares, partition: Partition) {
     for _ in 0..SPARE_ATTEMPTS {
         let is_current = context.assignment().is_some_and(|current| current.spec.id == assignment.spec.id);
         if !is_current
-            || context.depot.keep_spare(whereabouts(context, assignment), shares, partition).is_ok()
+            || context.tile_cache.keep_spare(sources(context, assignment), shares, partition).is_ok()
         {
             return;
         }
@@ -56,12 +56,8 @@ fn keep_spare(context: &AgentContext, assignment: &Assignment, shares: &Shares, 
     }
 }
 
-fn whereabouts<'a>(context: &'a AgentContext, Assignment { subject, .. }: &'a Assignment) -> Whereabouts<'a> {
-    Whereabouts {
-        location: &subject.job.dataset,
-        fingerprint: &subject.dataset.fingerprint,
-        network: context,
-    }
+fn sources<'a>(context: &'a AgentContext, Assignment { subject, .. }: &'a Assignment) -> Sources<'a> {
+    Sources { location: &subject.job.dataset, fingerprint: &subject.dataset.fingerprint, network: context }
 }
 
 fn shares(Assignment { plan, resources, .. }: &Assignment) -> Shares {

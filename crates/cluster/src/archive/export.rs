@@ -96,7 +96,7 @@ fn download_if_saved(
 pub fn keep_locally(place: &Place, commit_log: &CommitLog) -> Result<Vec<Epoch>> {
     let (archive, Some(last)) = (Archive::open(place)?, commit_log.latest()) else { return Ok(Vec::new()) };
     let store = store_at(archive.folder.path(KEPT));
-    disk::create_private(&store.0.0)?;
+    disk::create_private(&store.0.root)?;
     let (contents, mut missing) = (archive.ask_all(Query::Contents(0), STORE_SCAN), Vec::new());
     let kept = commit_log.since(0).iter().rev().filter(|record| last.keeps(record.epoch));
     for record in kept.filter(|record| store.check(record.epoch).is_err()) {
@@ -128,7 +128,7 @@ pub fn inherit(credentials: &Credentials, submitter: SocketAddr, store: &Store<F
     Ok(())
 }
 
-/// Makes a store's records as many as `commit log`'s. Those that it has forgotten are read from `sources`.
+/// Makes a store's records as many as `commit_log`'s. Those that it has forgotten are read from `sources`.
 fn complete_records(
     sources: &BTreeMap<Machine, Holder>,
     commit_log: &CommitLog,
@@ -258,7 +258,7 @@ fn download(
     match fetch.run(store, &Download { sources, into: &store.0 }) {
         DiskEvent::Fetched(epoch, sum) if sum == record.weights_sha256 => Ok(store.manifest(epoch)?),
         DiskEvent::Refused(_, why) => {
-            Err(io::Error::other(why)).context(format!("cannot write to {}", store.0.0.display()))
+            Err(io::Error::other(why)).context(format!("cannot write to {}", store.0.root.display()))
         }
         _ => bail!(Corrupt(format!(
             "no machine that answers has a good copy of epoch {}; see `stratum verify`",

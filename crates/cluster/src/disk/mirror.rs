@@ -44,8 +44,15 @@ pub fn mirrored(own: &Path, mirror: &Path) -> io::Result<Store<Folder>> {
         [mirrored, own] if mirrored < own => [&sides[1], &sides[0]],
         _ => sides.each_ref(),
     };
-    // Copies come first, so that no record is ever without its own.
-    for epoch in ahead.epochs().union(&behind.epochs()).copied() {
+    // Checkpoints come first, so that no record is ever without its own.
+    let epochs = &ahead.epochs() | &behind.epochs();
+    let newest = ahead.survey(0).commit_log.latest().map(|record| record.epoch);
+    for epoch in epochs {
+        // A run may keep thousands. Older ones that both sides have are left to the agent's scrubber.
+        let manifests = sides.each_ref().map(|side| side.manifest(epoch).ok());
+        if Some(epoch) < newest && manifests[0] == manifests[1] {
+            continue;
+        }
         let good = sides.each_ref().map(|side| side.check(epoch).ok());
         let Some((source, manifest)) =
             sides.iter().zip(&good).find_map(|(side, it)| Some((side, it.as_ref()?)))
@@ -62,8 +69,9 @@ pub fn mirrored(own: &Path, mirror: &Path) -> io::Result<Store<Folder>> {
             side.keep(manifest)?;
         }
     }
-    copy_files(&ahead.0.0, &behind.0.0)?;
-    Ok(Store(Folder(own.into(), Some(Arc::new(Mirror { folder: mirror.into(), is_lost: false.into() })))))
+    copy_files(&ahead.0.root, &behind.0.root)?;
+    let mirror = Mirror { folder: mirror.into(), is_lost: false.into() };
+    Ok(Store(Folder { root: own.into(), mirror: Some(Arc::new(mirror)) }))
 }
 
 /// Copies the commit log and the store's other files that lie directly in its folder.
@@ -110,7 +118,7 @@ mod tests {
             std::fs::remove_dir_all(lost)?;
         }
         open()?;
-        std::fs::write(own.join(shard_path(1, 0)), "rot")?;
+        std::fs::write(own.join(shard_path(2, 0)), "rot")?;
         open()?;
         for found in [&own, &mirror].map(|side| store_at(side).survey(usize::MAX)) {
             assert_eq!((found.copies.len(), found.commit_log.since(0).len()), (3, 3));

@@ -20,7 +20,7 @@ use stratum_wire::{Credentials, Listener};
 
 use super::User;
 use super::initial::InitialShard;
-use super::launcher::{Farewell, Launch};
+use super::launcher::{Launch, Shutdown};
 use super::recall::Recall;
 use crate::assignment::{Assignment, Subject};
 use crate::disk::{self, Folder, store_at};
@@ -328,12 +328,12 @@ impl<'a> Session<'a> {
 
 impl Drop for Session<'_> {
     fn drop(&mut self) {
-        let farewell = match (self.done, &self.monitor) {
-            (true, _) => Farewell::Done,
-            (false, None) => Farewell::Unused,
-            (false, Some(_)) => Farewell::Leave,
+        let shutdown = match (self.done, &self.monitor) {
+            (true, _) => Shutdown::Done,
+            (false, None) => Shutdown::Unused,
+            (false, Some(_)) => Shutdown::Leave,
         };
-        self.launch.take().into_iter().for_each(|launch| launch.end(farewell));
+        self.launch.take().into_iter().for_each(|launch| launch.end(shutdown));
         drop(self.etcd.take());
         if !self.agents_last {
             let _ = disk::remove(&self.folder.path(ETCD));

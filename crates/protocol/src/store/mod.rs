@@ -1,8 +1,9 @@
-//! What a machine keeps on disk, and the order of writes and syncs that lets it survive a loss of power.
+//! The checkpoint store: what a machine keeps on disk, and the order of writes and syncs that lets it survive a loss
+//! of power.
 //!
 //! ```text
 //! ledger                               the commit log: one record a line
-//! epochs/000012/manifest               a copy: the checksums of
+//! epochs/000012/manifest               a copy of a checkpoint: the checksums of
 //! epochs/000012/stage-0.safetensors    its shards
 //! incoming/000013/                     a copy on its way
 //! ```
@@ -10,7 +11,7 @@
 //! Everything is checksummed, and whatever fails its check counts as absent. A shard may be larger than the
 //! machine's memory, so it is only ever read, written and sent a piece at a time.
 
-mod history;
+mod log_file;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind, Read};

@@ -29,7 +29,7 @@ const DEFAULT_SCRATCH: &str = "/var/tmp";
 /// How the command ends, which decides the fate of machines that could outlive it.
 #[derive(Clone, Copy, Debug, Serialize)]
 #[serde(rename_all = "lowercase")]
-pub enum Farewell {
+pub enum Shutdown {
     /// All that they hold has been collected.
     Done,
     /// This command gave them nothing to do.
@@ -41,7 +41,7 @@ pub enum Farewell {
 /// The agents that this command has started.
 pub struct Launch {
     handle: LaunchHandle,
-    /// Each keeps agents running until the farewell, and ends early only if it cannot.
+    /// Each keeps agents running until the shutdown, and ends early only if it cannot.
     threads: Vec<JoinHandle<Result<()>>>,
     notes: Receiver<String>,
 }
@@ -50,7 +50,7 @@ pub struct Launch {
 #[derive(Clone)]
 struct LaunchHandle {
     stop: Arc<AtomicBool>,
-    farewell: Arc<OnceLock<Farewell>>,
+    shutdown: Arc<OnceLock<Shutdown>>,
     notes: Sender<String>,
 }
 
@@ -59,8 +59,8 @@ impl LaunchHandle {
         let _ = self.notes.send(note);
     }
 
-    fn farewell(&self) -> Option<Farewell> {
-        self.farewell.get().copied()
+    fn shutdown(&self) -> Option<Shutdown> {
+        self.shutdown.get().copied()
     }
 }
 
@@ -80,7 +80,7 @@ impl Site {
     }
 
     /// The machines that start with the epochs that the run's folder has kept.
-    fn heirs(&self) -> Vec<Machine> {
+    fn restoring(&self) -> Vec<Machine> {
         self.machines().into_iter().take(self.cluster.copies() as usize).collect()
     }
 
@@ -115,7 +115,7 @@ impl Launch {
     /// Starts agents that join `address`. Emulated machines are named by the caller.
     pub fn start(job: &Job, folder: &RunFolder, address: SocketAddr, emulated: &[Machine]) -> Result<Self> {
         let (sender, notes) = mpsc::channel();
-        let handle = LaunchHandle { stop: Arc::default(), farewell: Arc::default(), notes: sender };
+        let handle = LaunchHandle { stop: Arc::default(), shutdown: Arc::default(), notes: sender };
         let mut launch = Self { handle, threads: Vec::new(), notes };
         let site = Site { cluster: job.cluster.clone(), folder: folder.clone(), address };
         match job.cluster.launcher {
@@ -171,8 +171,8 @@ impl Launch {
     }
 
     /// Stops the agents that cannot outlive this command, and settles with the scheduler for the others.
-    pub fn end(self, farewell: Farewell) {
-        self.handle.farewell.get_or_init(|| farewell);
+    pub fn end(self, shutdown: Shutdown) {
+        self.handle.shutdown.get_or_init(|| shutdown);
         self.handle.stop.store(true, Ordering::Relaxed);
         self.threads.into_iter().for_each(|thread| drop(thread.join()));
     }

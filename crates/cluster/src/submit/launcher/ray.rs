@@ -15,10 +15,10 @@ use crate::process::{Output, Process, executable, gather};
 
 /// Reserves machines, or finds the run's reservation, and settles it when the command ends.
 pub fn keep_machines(site: &Site, handle: &LaunchHandle) -> Result<()> {
-    let order = json!({
+    let request = json!({
         "reservation": format!("stratum-{}", Credentials::load(&site.credentials())?.id()),
         "machines": site.machines(),
-        "heirs": site.heirs(),
+        "restoring": site.restoring(),
         "cores": site.cluster.cores,
         "memory_bytes": site.cluster.machine_memory,
         "binary": executable(),
@@ -29,7 +29,7 @@ pub fn keep_machines(site: &Site, handle: &LaunchHandle) -> Result<()> {
         "ports": site.cluster.ports,
     });
     let mut command = Command::new(python());
-    command.args(["-u", "-m", "stratum._ray", &order.to_string()]);
+    command.args(["-u", "-m", "stratum._ray", &request.to_string()]);
     let (sender, outputs) = mpsc::channel();
     let launcher = Process::spawn(super::apart(command), None, move |output| drop(sender.send(output)))
         .context("the Ray launcher needs Python, with `pip install stratum[ray]`")?;
@@ -44,8 +44,8 @@ pub fn keep_machines(site: &Site, handle: &LaunchHandle) -> Result<()> {
                 }
             }
         }
-        if let (None, Some(farewell)) = (told, handle.farewell()) {
-            launcher.tell(&farewell);
+        if let (None, Some(shutdown)) = (told, handle.shutdown()) {
+            launcher.tell(&shutdown);
             told = Some(Instant::now());
         }
     }

@@ -36,11 +36,11 @@ pub fn hosts(cluster: &ClusterSpec) -> Result<Vec<String>> {
 
 /// Keeps the agent of machine `name` running on `host`.
 pub fn keep_agent(site: &Site, host: &str, name: &Machine, handle: &LaunchHandle) -> Result<()> {
-    let (sender, outputs) = mpsc::channel();
+    let ((sender, outputs), began) = (mpsc::channel(), Instant::now());
     let (mut running, mut due, mut pause, mut last_complaint) =
         (None, Instant::now(), SCHEDULER_POLL, String::new());
     let mut ending: Option<Exit> = None;
-    while handle.farewell().is_none() {
+    while handle.shutdown().is_none() {
         if running.is_none() && Instant::now() >= due {
             // Told only now, since at the end of a run every step ends.
             if let Some(exit) = ending.take().filter(|exit| exit.how != last_complaint) {
@@ -52,7 +52,8 @@ pub fn keep_agent(site: &Site, host: &str, name: &Machine, handle: &LaunchHandle
             running = Some(step.context("cannot run srun")?);
         }
         if let Some(Output::Exit(exit)) = gather(&outputs).pop() {
-            if exit.code == Some(BadInput::EXIT_CODE.into()) {
+            // Options that have served for a while are not wrong: a shared file system may only be away.
+            if exit.code == Some(BadInput::EXIT_CODE.into()) && began.elapsed() < SCHEDULER_PATIENCE {
                 bad_input!("the step of machine {name} on {host} {}", exit.how);
             }
             (running, ending, due) = (None, Some(exit), Instant::now() + pause);
@@ -71,7 +72,7 @@ fn step(site: &Site, host: &str, name: &Machine) -> Command {
     command.arg("--credentials").arg(site.credentials()).arg("--dir").arg(site.scratch().join(name.as_str()));
     command.arg("--mirror").arg(site.folder.machine(name.as_str()));
     command.args(site.cluster.ports.clone().map(|ports| format!("--ports={}", String::from(ports))));
-    command.args(site.heirs().contains(name).then_some("--inherit"));
+    command.args(site.restoring().contains(name).then_some("--inherit"));
     apart(command)
 }
 

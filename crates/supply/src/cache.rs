@@ -10,18 +10,18 @@ use anyhow::{Result, anyhow};
 use stratum_base::{Partition, TileId, lock};
 use stratum_graph::partial::{Part, PartialCopy, batches};
 
-use crate::request::{Errand, Supplier, Wanted};
-use crate::{Request, Shares, Whereabouts};
+use crate::request::{Fetcher, Supplier, Wanted};
+use crate::{Request, Shares, Sources};
 
 /// A machine's cache of the dataset. All its threads share one.
 #[derive(Debug)]
-pub struct Depot {
+pub struct TileCache {
     machine: String,
     folder: PathBuf,
     secret: [u8; 32],
     copy: Mutex<Option<Arc<PartialCopy>>>,
-    /// Held while tiles are stocked for nodes. It has the latest check of each partition.
-    stocked: Mutex<HashMap<Partition, Check>>,
+    /// Held while tiles are filled for nodes. It has the latest check of each partition.
+    filled: Mutex<HashMap<Partition, Check>>,
     /// Held while a source is asked, so that nothing is asked for twice. No other lock is taken under it.
     at_source: Mutex<()>,
 }
@@ -29,13 +29,13 @@ pub struct Depot {
 /// A partition's tiles and its plan's degree for hubs, and when all that those call for was found whole.
 type Check = ((Vec<TileId>, u64), Instant);
 
-impl Depot {
-    /// The depot of the machine with this name. Nothing is read or written yet.
+impl TileCache {
+    /// The cache of the machine with this name. Nothing is read or written yet.
     ///
-    /// Of what it finds in `folder`, it uses only what a depot with the same `secret` has put there.
+    /// Of what it finds in `folder`, it uses only what a cache with the same `secret` has put there.
     pub fn new(machine: &str, folder: PathBuf, secret: [u8; 32]) -> Self {
-        let (copy, stocked, at_source) = Default::default();
-        Self { machine: machine.to_owned(), folder, secret, copy, stocked, at_source }
+        let (copy, filled, at_source) = Default::default();
+        Self { machine: machine.to_owned(), folder, secret, copy, filled, at_source }
     }
 
     /// The disk that the cache takes now.
@@ -47,44 +47,44 @@ impl Depot {
     /// Makes sure that all which a node of `partition` reads is here and intact, and returns the folder.
     ///
     /// It reads all of that each time, so calling it again repairs whatever has been damaged since.
-    pub fn stock(&self, whereabouts: Whereabouts, shares: &Shares, partition: Partition) -> Result<&Path> {
+    pub fn fill(&self, sources: Sources, shares: &Shares, partition: Partition) -> Result<&Path> {
         let (asked, key) = (Instant::now(), (shares.tiles_of(partition), shares.hub_degree));
-        let mut stocked = lock(&self.stocked);
+        let mut filled = lock(&self.filled);
         // Nodes of one partition start together, and one check serves them all.
-        if stocked.get(&partition).is_some_and(|(checked, whole)| *checked == key && *whole > asked) {
+        if filled.get(&partition).is_some_and(|(checked, whole)| *checked == key && *whole > asked) {
             return Ok(&self.folder);
         }
-        let (errand, tiles) = (Errand::new(whereabouts), &key.0);
-        let copy = self.reopen(&errand)?;
+        let (fetcher, tiles) = (Fetcher::new(sources), &key.0);
+        let copy = self.reopen(&fetcher)?;
         let meta = copy.dataset().meta();
-        self.fetch_tiles(&copy, &errand, shares, tiles)?;
-        self.fetch(&copy, &errand, &shares.holders[0][0], Part::ranking(meta, shares.hubs).collect())?;
+        self.fetch_tiles(&copy, &fetcher, shares, tiles)?;
+        self.fetch(&copy, &fetcher, &shares.holders[0][0], Part::ranking(meta, shares.hubs).collect())?;
         let hubs = copy.hubs_next_to(tiles, shares.hub_degree)?.into_iter();
         self.fetch_all(
             &copy,
-            &errand,
+            &fetcher,
             shares,
             hubs.flat_map(|hub| Part::vertex(hub).map(move |part| (meta.tile_of(hub), part))),
         )?;
-        stocked.insert(partition, (key, Instant::now()));
+        filled.insert(partition, (key, Instant::now()));
         Ok(&self.folder)
     }
 
     /// Keeps a copy of `partition`'s tiles for whoever may have to take its machine's place.
-    pub fn keep_spare(&self, whereabouts: Whereabouts, shares: &Shares, partition: Partition) -> Result<()> {
-        let errand = Errand::new(whereabouts);
-        self.fetch_tiles(&*self.open(&errand)?, &errand, shares, &shares.tiles_of(partition))
+    pub fn keep_spare(&self, sources: Sources, shares: &Shares, partition: Partition) -> Result<()> {
+        let fetcher = Fetcher::new(sources);
+        self.fetch_tiles(&*self.open(&fetcher)?, &fetcher, shares, &shares.tiles_of(partition))
     }
 
     /// Answers another machine.
-    pub fn answer(&self, whereabouts: Whereabouts, request: &Request) -> Result<Vec<u8>> {
+    pub fn answer(&self, sources: Sources, request: &Request) -> Result<Vec<u8>> {
         match &request.wanted {
-            Wanted::Seeded(parts) if request.fingerprint == whereabouts.fingerprint => {
-                let errand = Errand::new(whereabouts);
-                let copy = self.open(&errand)?;
+            Wanted::Seeded(parts) if request.fingerprint == sources.fingerprint => {
+                let fetcher = Fetcher::new(sources);
+                let copy = self.open(&fetcher)?;
                 Part::check_batch(copy.dataset(), parts)?;
                 request.answer_from_copy(&copy).or_else(|_| {
-                    self.fetch_batch(&copy, &errand, parts, Supplier::SOURCES)?;
+                    self.fetch_batch(&copy, &fetcher, parts, Supplier::WHOLE)?;
                     request.answer_from_copy(&copy)
                 })
             }
@@ -95,14 +95,14 @@ impl Depot {
         }
     }
 
-    fn open(&self, errand: &Errand) -> Result<Arc<PartialCopy>> {
-        let (mut held, fingerprint) = (lock(&self.copy), errand.whereabouts.fingerprint);
+    fn open(&self, fetcher: &Fetcher) -> Result<Arc<PartialCopy>> {
+        let (mut held, fingerprint) = (lock(&self.copy), fetcher.sources.fingerprint);
         if let Some(copy) = held.as_ref().filter(|copy| copy.dataset().meta().fingerprint == fingerprint) {
             return Ok(copy.clone());
         }
-        let suppliers = Supplier::SOURCES.into_iter().chain(errand.holders());
+        let suppliers = Supplier::WHOLE.into_iter().chain(fetcher.holders());
         let copy = PartialCopy::resume(&self.folder, fingerprint, &self.secret).or_else(|_| {
-            errand.first(suppliers, |_, origin| {
+            fetcher.first(suppliers, |_, origin| {
                 PartialCopy::start(&self.folder, fingerprint, &self.secret, origin)
             })
         })?;
@@ -110,27 +110,27 @@ impl Depot {
     }
 
     /// Opens the files anew, as a node will: they may have been removed or cut short.
-    fn reopen(&self, errand: &Errand) -> Result<Arc<PartialCopy>> {
+    fn reopen(&self, fetcher: &Fetcher) -> Result<Arc<PartialCopy>> {
         lock(&self.copy).take();
-        self.open(errand)
+        self.open(fetcher)
     }
 
     fn fetch_tiles(
         &self,
         copy: &PartialCopy,
-        errand: &Errand,
+        fetcher: &Fetcher,
         shares: &Shares,
         tiles: &[TileId],
     ) -> Result<()> {
         let meta = copy.dataset().meta();
         let parts = tiles.iter().flat_map(|&tile| Part::tile(meta, tile).map(move |part| (tile, part)));
-        self.fetch_all(copy, errand, shares, parts)
+        self.fetch_all(copy, fetcher, shares, parts)
     }
 
     fn fetch_all(
         &self,
         copy: &PartialCopy,
-        errand: &Errand,
+        fetcher: &Fetcher,
         shares: &Shares,
         parts: impl Iterator<Item = (TileId, Part)>,
     ) -> Result<()> {
@@ -138,26 +138,26 @@ impl Depot {
         let mut groups = shares.by_seeder(parts);
         let own = groups.partition_point(|&(seeder, _)| seeder < self.machine.as_str());
         groups.rotate_left(own);
-        groups.into_iter().try_for_each(|(seeder, parts)| self.fetch(copy, errand, seeder, parts))
+        groups.into_iter().try_for_each(|(seeder, parts)| self.fetch(copy, fetcher, seeder, parts))
     }
 
-    fn fetch(&self, copy: &PartialCopy, errand: &Errand, seeder: &str, parts: Vec<Part>) -> Result<()> {
+    fn fetch(&self, copy: &PartialCopy, fetcher: &Fetcher, seeder: &str, parts: Vec<Part>) -> Result<()> {
         let seeder = (seeder != self.machine).then(|| Supplier::Seeder(seeder.to_owned()));
         batches(copy.dataset(), &copy.missing(parts)).try_for_each(|batch| {
-            let suppliers = seeder.iter().cloned().chain(Supplier::SOURCES).chain(errand.holders());
-            self.fetch_batch(copy, errand, batch, suppliers)
+            let suppliers = seeder.iter().cloned().chain(Supplier::WHOLE).chain(fetcher.holders());
+            self.fetch_batch(copy, fetcher, batch, suppliers)
         })
     }
 
     fn fetch_batch(
         &self,
         copy: &PartialCopy,
-        errand: &Errand,
+        fetcher: &Fetcher,
         batch: &[Part],
         suppliers: impl IntoIterator<Item = Supplier>,
     ) -> Result<()> {
-        errand.first(suppliers, |supplier, origin| {
-            if !Supplier::SOURCES.contains(supplier) {
+        fetcher.first(suppliers, |supplier, origin| {
+            if !Supplier::WHOLE.contains(supplier) {
                 return copy.fetch(batch, origin);
             }
             let _alone = lock(&self.at_source);

@@ -1,4 +1,4 @@
-//! Depots that call each other directly, on machines that cannot see the submitter's folder.
+//! Caches that call each other directly, on machines that cannot see the submitter's folder.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -12,7 +12,7 @@ use stratum_base::{Partition, TileId};
 use stratum_graph::partial::Part;
 use stratum_graph::testing::{self, InMemoryGraph};
 use stratum_graph::{Dataset, Direction, Labels, TileEdges};
-use stratum_supply::{Depot, Network, Request, Shares, Whereabouts};
+use stratum_supply::{Network, Request, Shares, Sources, TileCache};
 use tempfile::TempDir;
 
 const HUB_DEGREE: u64 = 100;
@@ -22,7 +22,7 @@ struct Site {
     folder: TempDir,
     dataset: Dataset,
     shares: Shares,
-    depots: BTreeMap<String, Depot>,
+    caches: BTreeMap<String, TileCache>,
     /// `None` stands for the submitter.
     gone: Mutex<Vec<Option<&'static str>>>,
     submitted_bytes: AtomicU64,
@@ -40,17 +40,17 @@ impl Network for Machine<'_> {
             site.submitted_bytes.fetch_add(answer.len() as u64, Ordering::Relaxed);
             return Ok(answer);
         };
-        site.depots[name].answer(Machine(site, name).whereabouts(), request)
+        site.caches[name].answer(Machine(site, name).sources(), request)
     }
 
     fn others(&self) -> Vec<String> {
-        self.0.depots.keys().filter(|name| *name != self.1).cloned().collect()
+        self.0.caches.keys().filter(|name| *name != self.1).cloned().collect()
     }
 }
 
 impl Machine<'_> {
-    fn whereabouts(&self) -> Whereabouts<'_> {
-        Whereabouts {
+    fn sources(&self) -> Sources<'_> {
+        Sources {
             location: "/not/on/this/machine",
             fingerprint: &self.0.dataset.meta().fingerprint,
             network: self,
@@ -79,26 +79,26 @@ impl Site {
             hubs: dataset.hubs(HUB_DEGREE).unwrap().len() as u64,
         };
         let machines = shares.holders.iter().flatten().map(String::as_str).chain([NEWCOMER]);
-        let depots = machines
-            .map(|name| (name.to_owned(), Depot::new(name, folder.path().join(name), [7; 32])))
+        let caches = machines
+            .map(|name| (name.to_owned(), TileCache::new(name, folder.path().join(name), [7; 32])))
             .collect();
-        Self { folder, dataset, shares, depots, gone: Mutex::default(), submitted_bytes: 0.into() }
+        Self { folder, dataset, shares, caches, gone: Mutex::default(), submitted_bytes: 0.into() }
     }
 
-    fn stock(&self, name: &str, partition: u32) -> Result<()> {
+    fn fill(&self, name: &str, partition: u32) -> Result<()> {
         let folder =
-            self.depots[name].stock(Machine(self, name).whereabouts(), &self.shares, Partition(partition))?;
+            self.caches[name].fill(Machine(self, name).sources(), &self.shares, Partition(partition))?;
         self.assert_serves(folder, Partition(partition));
         Ok(())
     }
 
-    /// Stocks every machine at once, and returns the bytes that the submitter sent.
-    fn stock_all(&self) -> u64 {
+    /// Fills every machine at once, and returns the bytes that the submitter sent.
+    fn fill_all(&self) -> u64 {
         std::thread::scope(|scope| {
             for (partition, holders) in (0..).zip(&self.shares.holders) {
                 holders
                     .iter()
-                    .for_each(|name| drop(scope.spawn(move || self.stock(name, partition).unwrap())));
+                    .for_each(|name| drop(scope.spawn(move || self.fill(name, partition).unwrap())));
             }
         });
         self.submitted_bytes.swap(0, Ordering::Relaxed)
@@ -135,22 +135,22 @@ impl Site {
 #[test]
 fn machines_get_only_their_own_tiles_and_the_submitter_sends_each_once() {
     let site = Site::new(2, 4);
-    let (sent_bytes, meta) = (site.stock_all(), site.dataset.meta());
+    let (sent_bytes, meta) = (site.fill_all(), site.dataset.meta());
     let parts = (0..meta.tiles()).flat_map(|tile| Part::tile(meta, TileId(tile)));
     let whole_bytes: u64 = parts.map(|part| part.bytes(&site.dataset)).sum();
     assert!((whole_bytes..whole_bytes * 101 / 100).contains(&sent_bytes), "{sent_bytes} of {whole_bytes}");
     let copy = Dataset::open(&site.folder.path().join("m5")).unwrap();
     assert!(site.tiles_in(&copy).iter().all(|tile| site.shares.owners[tile.index()] == Partition(1)));
-    assert_eq!(site.stock_all(), 0);
+    assert_eq!(site.fill_all(), 0);
 }
 
 #[test]
-fn a_depot_remembers_no_more_for_each_plan_that_it_has_served() {
+fn a_cache_remembers_no_more_for_each_plan_that_it_has_served() {
     let mut site = Site::new(1, 1);
     let remembered = [1, 2, 3].map(|more| {
         site.shares.hub_degree = HUB_DEGREE + more;
-        site.stock_all();
-        format!("{:?}", site.depots["m0"]).matches("TileId").count()
+        site.fill_all();
+        format!("{:?}", site.caches["m0"]).matches("TileId").count()
     });
     assert!(remembered[0] > 0 && remembered == [remembered[0]; 3], "{remembered:?}");
 }
@@ -158,47 +158,47 @@ fn a_depot_remembers_no_more_for_each_plan_that_it_has_served() {
 #[test]
 fn damage_is_repaired_and_never_passed_on() {
     let site = Site::new(1, 2);
-    site.stock_all();
+    site.fill_all();
     let file = |machine: &str, name: &str| site.folder.path().join(machine).join(name);
     for machine in ["m0", "m1"] {
         let features = fs::File::options().write(true).open(file(machine, "features.bin")).unwrap();
         features.write_all_at(b"rot", 1000).unwrap();
     }
-    assert!((1..100_000).contains(&site.stock_all()));
+    assert!((1..100_000).contains(&site.fill_all()));
 
     site.gone.lock().unwrap().push(None);
     fs::write(file("m0", "edges_in.bin"), "cut short").unwrap();
-    site.stock("m0", 0).unwrap();
+    site.fill("m0", 0).unwrap();
     fs::remove_dir_all(file("m1", "")).unwrap();
-    site.stock("m1", 0).unwrap();
+    site.fill("m1", 0).unwrap();
 }
 
 #[test]
 fn a_newcomer_gets_a_lost_machines_tiles_without_the_submitter() {
     let site = Site::new(3, 1);
-    site.stock_all();
+    site.fill_all();
     site.gone.lock().unwrap().extend([None, Some("m2")]);
-    let message = site.stock(NEWCOMER, 2).unwrap_err().to_string();
+    let message = site.fill(NEWCOMER, 2).unwrap_err().to_string();
     assert!(message.contains("run `stratum train` where the dataset is"), "{message}");
 
     site.gone.lock().unwrap().pop();
     assert_eq!(site.shares.spares_on("m0"), [Partition(2)]);
-    site.depots["m0"].keep_spare(Machine(&site, "m0").whereabouts(), &site.shares, Partition(2)).unwrap();
+    site.caches["m0"].keep_spare(Machine(&site, "m0").sources(), &site.shares, Partition(2)).unwrap();
     site.gone.lock().unwrap().push(Some("m2"));
-    site.stock(NEWCOMER, 2).unwrap();
+    site.fill(NEWCOMER, 2).unwrap();
 }
 
 #[test]
 fn a_cache_takes_no_more_disk_than_a_plan_charges_for_it() {
     let site = Site::new(3, 1);
-    site.stock_all();
+    site.fill_all();
     let (meta, Shares { hubs, .. }) = (site.dataset.meta(), &site.shares);
     for name in site.shares.holders.iter().flatten() {
         let tiles = site.tiles_in(&Dataset::open(&site.folder.path().join(name)).unwrap());
         let edges = |way| tiles.iter().map(|&tile| site.dataset.tile_edge_count(tile, way)).sum::<u64>();
         let charged =
             meta.copy_bytes(tiles.len() as u64, edges(Direction::In).max(edges(Direction::Out)), *hubs);
-        let taken = site.depots[name].disk_bytes();
+        let taken = site.caches[name].disk_bytes();
         assert!((charged / 4..=charged).contains(&taken), "{taken} of {charged}");
     }
 }

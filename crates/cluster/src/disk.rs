@@ -148,6 +148,11 @@ pub fn create_private(path: &Path) -> io::Result<()> {
     missing.into_iter().try_for_each(sync_name)
 }
 
+/// A private folder in `parent` that goes when it is dropped.
+pub fn scratch_in(parent: &Path, prefix: &str) -> io::Result<tempfile::TempDir> {
+    tempfile::Builder::new().prefix(prefix).permissions(Permissions::from_mode(0o700)).tempdir_in(parent)
+}
+
 /// Has `fill` write a draft, and renames it to `path`, so that no reader sees half a file.
 ///
 /// The draft is a new file with a random name, so it is neither the user's nor a link that a stranger has laid.

@@ -1,10 +1,9 @@
 //! Getting one saved epoch out of a run.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{File, Permissions};
+use std::fs::File;
 use std::io;
 use std::net::SocketAddr;
-use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -30,8 +29,7 @@ const ATTEMPTS: usize = 20;
 pub fn export(place: &Place, out: &Path, epoch: Option<Epoch>) -> Result<Epoch> {
     let archive = Archive::open(place)?;
     let folder = out.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    let Ok(scratch) = tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir_in(folder)
-    else {
+    let Ok(scratch) = disk::scratch_in(folder, ".weights-") else {
         bad_input!("cannot write {}: its folder is missing or read-only", out.display());
     };
     let store = store_at(scratch.path());
@@ -176,7 +174,7 @@ pub fn digest_of(place: &Place, record: &Record) -> Result<Option<u64>> {
     if holders.is_empty() {
         return Ok(None);
     }
-    let scratch = tempfile::tempdir_in(&place.run)?;
+    let scratch = disk::scratch_in(&place.run, ".weights-")?;
     let store = store_at(scratch.path());
     let stages = 0..download(&archive.holders, record, &holders, &store)?.shards.len();
     let paths = Vec::from_iter(stages.map(|stage| store.0.path(shard_path(epoch, stage))));

@@ -30,7 +30,7 @@ pub(super) fn predict_on(
 ) -> Result<Epoch> {
     let ((folder, Assignment { subject: trained, .. }), location) = (open_run(run)?, located(location)?);
     check_alike(&location, stratum_supply::open(&location, Need::Structure)?.meta(), &trained)?;
-    let scratch = tempfile::Builder::new().prefix(".new-graph-").tempdir_in(folder.0)?;
+    let scratch = crate::disk::scratch_in(&folder.0, ".new-graph-")?;
     let [graph, weights] = ["model.json", "weights.safetensors"].map(|name| scratch.path().join(name));
     fs::write(&graph, serde_json::to_vec(&Model { loss: None, ..trained.model.clone() })?)?;
     let epoch = export(&Place { run: run.into(), join: None }, &weights, epoch)?;

@@ -26,6 +26,7 @@ use super::pass::{borrow_machines, find_run};
 use super::session::Session;
 use crate::archive::{Place, digest_of, latest_saved, record_of};
 use crate::assignment::{Assignment, Subject};
+use crate::disk;
 use crate::run_folder::SLURM;
 
 /// What came of training an epoch again.
@@ -167,7 +168,7 @@ impl Session<'_> {
 
     /// The hash of the weights that the nodes have just made, and the digest of their whole state.
     fn identify_result(&self) -> Result<(String, u64)> {
-        let (plan, scratch) = (&self.assignment().plan, tempfile::tempdir_in(&self.folder.0)?);
+        let (plan, scratch) = (&self.assignment().plan, disk::scratch_in(&self.folder.0, ".weights-")?);
         let paths = Vec::from_iter((0..plan.stages()).map(|stage| scratch.path().join(stage.to_string())));
         for (stage, path) in (0..).map(Stage).zip(&paths) {
             self.fetch_result(plan.shard_writer(stage), &mut File::create(path)?)?;

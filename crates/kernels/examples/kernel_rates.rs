@@ -68,7 +68,6 @@ fn main() -> std::io::Result<()> {
         let (mut unpacker, _) = Unpacker::new(&mut frame[..words]).expect("it is a frame");
         (0..WIDTH).for_each(|_| unpacker.add_to(&mut total, None));
     });
-    time("keep", tile, || bits.chunks(WIDTH / 32).for_each(|bits| signs::keep(&mut total, bits)));
 
     let mut rows = Pages::new(WIDTH * int8::row_words(WIDTH))?;
     let mut packed = Pages::new(int8::packed_words(WIDTH, WIDTH))?;

@@ -7,6 +7,8 @@ use std::ops::Range;
 
 use crate::checksum;
 use crate::isa::{Isa, Kernel, Vector, prefetch, vectorized};
+use crate::lanes::{LANES, Lanes};
+use crate::packing::Wanted;
 
 /// A term's magnitude is under 2 to this power, in units of its grid.
 pub(crate) const TERM_BITS: u32 = 25;
@@ -83,9 +85,75 @@ pub struct Sources<'a> {
 }
 
 impl Sources<'_> {
-    /// Sets `sum` to that of the rows that `terms` lists, which are at most [`NARROW_TERMS`].
-    pub fn sum(self, sum: &mut [i32], terms: Range<usize>, grid: Grid) {
-        Isa::chosen().run(Gather { sources: self, sum, terms, scale: grid.scale() });
+    /// Sets `sum` to that of the rows that `terms` lists, which are at most [`NARROW_TERMS`], and to zero where it is
+    /// not `wanted`. Returns its checksum.
+    pub fn sum(self, sum: &mut [i32], terms: Range<usize>, grid: Grid, wanted: Wanted) -> i64 {
+        let mut checksum = 0;
+        let gather = Gather { sources: self, sum, terms, scale: grid.scale() };
+        Isa::chosen().run(GatherAndKeep { gather, wanted, checksum: &mut checksum });
+        checksum
+    }
+}
+
+/// Zeroes the columns of a sum that are not `wanted`, and returns the checksum of the rest.
+pub fn keep(sum: &mut [i32], wanted: Wanted) -> i64 {
+    let mut checksum = 0;
+    Isa::chosen().run(Keep { sum, wanted, checksum: &mut checksum });
+    checksum
+}
+
+struct Keep<'a> {
+    sum: &'a mut [i32],
+    wanted: Wanted<'a>,
+    checksum: &'a mut i64,
+}
+
+impl Kernel for Keep<'_> {
+    #[inline(always)]
+    fn run<V: Vector>(self) {
+        let mask = |vector: usize| {
+            self.wanted.map_or(u16::MAX, |bits| (bits[vector / 2] >> (vector % 2 * LANES)) as u16)
+        };
+        let (whole, rest) = bytemuck::cast_slice_mut::<_, u32>(self.sum).as_chunks_mut::<LANES>();
+        let mut checksum = 0;
+        // Each lane adds up its words, and apart from them their high halves, which so many cannot overflow.
+        for (part, first) in whole.chunks_mut(1 << 15).zip((0..).step_by(1 << 15)) {
+            // SAFETY: these are the kernel's own lanes.
+            let [all, high] = unsafe {
+                let (zero, half) = (V::Lanes::splat(0), V::Lanes::splat(16));
+                let (mut all, mut high) = (zero, zero);
+                for (words, vector) in part.iter_mut().zip(first..) {
+                    let x = V::Lanes::select(V::Lanes::mask(mask(vector)), V::Lanes::load(words), zero);
+                    (*words, all, high) =
+                        (x.words(), all.add(x), high.add(x.shr(half).or(x.signs().shl(half))));
+                }
+                [all.sub(high.shl(half)).words(), high.words()]
+            };
+            checksum += (0..LANES)
+                .map(|lane| (i64::from(high[lane] as i32) << 16) + i64::from(all[lane]))
+                .sum::<i64>();
+        }
+        for (bit, x) in rest.iter_mut().enumerate() {
+            *x *= u32::from(mask(whole.len()) >> bit & 1);
+            checksum += i64::from(*x as i32);
+        }
+        *self.checksum = checksum;
+    }
+}
+
+/// Both in one call, since most lists have only a term or two.
+struct GatherAndKeep<'a> {
+    gather: Gather<'a>,
+    wanted: Wanted<'a>,
+    checksum: &'a mut i64,
+}
+
+impl Kernel for GatherAndKeep<'_> {
+    #[inline(always)]
+    fn run<V: Vector>(self) {
+        let Self { gather, wanted, checksum } = self;
+        Gather { sum: gather.sum, ..gather }.run::<V>();
+        Keep { sum: gather.sum, wanted, checksum }.run::<V>();
     }
 }
 
@@ -204,7 +272,7 @@ pub fn finish_wide(row: &mut [f32], sum: &[i64], grids: &[Grid]) -> i64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::random::test_numbers;
+    use crate::random::{Stream, test_numbers};
 
     #[test]
     fn every_instruction_set_gives_the_plain_sum() {
@@ -230,11 +298,22 @@ mod tests {
     }
 
     #[test]
+    fn every_instruction_set_keeps_the_wanted_columns_and_gives_their_checksum() {
+        for (isa, width) in Isa::all().flat_map(|isa| [1, 16, 50, 256].map(|width| (isa, width))) {
+            let words = Vec::from_iter((0..width as u32).map(|at| Stream::new(1).bits(at)));
+            let plain = (0..width).map(|c| words[c] as i32 * (words[c / 32] >> (c % 32) & 1) as i32);
+            let (mut sum, mut checksum) = (bytemuck::cast_slice(&words).to_vec(), 0);
+            isa.run(Keep { sum: &mut sum, wanted: Some(&words), checksum: &mut checksum });
+            assert_eq!((checksum, &sum), (checksum::narrow(&sum), &Vec::from_iter(plain)), "{isa:?}");
+        }
+    }
+
+    #[test]
     fn the_longest_narrow_sum_of_the_largest_terms_fits() {
         for peak in [0.0, 1e-44, 1e-30, 1.0f32.next_down(), 3e30] {
             let (grid, mut sum) = (Grid::holding(peak), [0.0]);
             let sources = Sources { rows: &[peak], list: &[0; NARROW_TERMS] };
-            sources.sum(bytemuck::cast_slice_mut(&mut sum), 0..NARROW_TERMS, grid);
+            sources.sum(bytemuck::cast_slice_mut(&mut sum), 0..NARROW_TERMS, grid, None);
             finish_narrow(&mut sum, &[grid]);
             assert!((sum[0] - 63.0 * peak).abs() <= 1e-5 * peak + 1e-36, "{peak} gave {sum:?}");
         }

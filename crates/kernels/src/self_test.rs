@@ -29,7 +29,7 @@ fn fingerprint() -> [u32; 5] {
     dense::product(&mut product, x, &packed, WIDTH);
 
     let mut sum = [0; WIDTH];
-    Sources { rows: &product, list: &[3, 1, 4, 1, 5, 9] }.sum(&mut sum, 0..6, Grid::holding(8.0));
+    Sources { rows: &product, list: &[3, 1, 4, 1, 5, 9] }.sum(&mut sum, 0..6, Grid::holding(8.0), None);
 
     let mut blocks = [binned::Block::zeroed(); 2];
     product.chunks(WIDTH).for_each(|row| binned::add(&mut blocks, row));

@@ -3,7 +3,6 @@
 //! Each row's bits start on a new word.
 
 use crate::isa::{Isa, Kernel, Vector, vectorized};
-use crate::lanes::{LANES, Lanes};
 
 /// Sets a bit for each entry that is positive or NaN, so that ReLU hides no NaN.
 pub fn positive(bits: &mut [u32], x: &[f32], width: usize) {
@@ -26,32 +25,6 @@ pub fn select(out: &mut [f32], [a, b]: [&[f32]; 2], bits: &[u32], width: usize) 
                 }
             }
         }
-    }
-}
-
-/// Zeroes the entries of one row whose bit is clear.
-pub fn keep(row: &mut [i32], bits: &[u32]) {
-    Isa::chosen().run(Keep { row: bytemuck::cast_slice_mut(row), bits });
-}
-
-struct Keep<'a> {
-    row: &'a mut [u32],
-    bits: &'a [u32],
-}
-
-impl Kernel for Keep<'_> {
-    #[inline(always)]
-    fn run<V: Vector>(self) {
-        let (whole, rest) = self.row.as_chunks_mut::<LANES>();
-        let half = |at: usize| (self.bits[at / 2] >> (at % 2 * LANES)) as u16;
-        for (at, words) in whole.iter_mut().enumerate() {
-            // SAFETY: these are the kernel's own lanes.
-            unsafe {
-                let kept = V::Lanes::mask(half(at));
-                *words = V::Lanes::select(kept, V::Lanes::load(words), V::Lanes::splat(0)).words();
-            }
-        }
-        rest.iter_mut().enumerate().for_each(|(bit, x)| *x *= u32::from(half(whole.len()) >> bit & 1));
     }
 }
 
@@ -136,10 +109,6 @@ mod tests {
             isa.run(Positive { bits: &mut bits, x: &x, width });
             isa.run(Gate { out: &mut out, x: &x, bits: &bits, slope: 0.25, width });
             assert_eq!(out, x.iter().map(|&x| x.max(0.25 * x)).collect::<Vec<_>>());
-
-            let mut row = vec![7; width];
-            isa.run(Keep { row: &mut row, bits: &bits });
-            assert!(row.iter().zip(&x).all(|(&kept, &x)| kept == if x > 0.0 { 7 } else { 0 }));
 
             isa.run(Positive { bits: &mut bits[..1], x: &[[0.0, f32::NAN]; 16].concat(), width: 32 });
             assert_eq!(bits[0], 0xaaaa_aaaa);

@@ -12,7 +12,7 @@ use bytemuck::Pod;
 use stratum_base::Corrupt;
 use stratum_kernels::neighbours::{self as sums, Grid, NARROW_TERMS, Sources};
 use stratum_kernels::packing::{Packer, Wanted};
-use stratum_kernels::{checksum, int8, scaled, signs};
+use stratum_kernels::{checksum, int8, scaled};
 use stratum_model::{Edges, Type, Types};
 
 use crate::all_to_all::{Due, Turns};
@@ -313,12 +313,11 @@ impl Exchange<'_> {
                 sum.fill(0);
                 self.column_terms(lists, terms, |terms| terms.add_to(sum, request.grids));
             }
-            (true, Type::Float32) => Sources { rows, list }.sum(sum, terms, grid),
+            (true, Type::Float32) => return Sources { rows, list }.sum(sum, terms, grid, request.wanted),
             (true, Type::Int8) => return int8::Sources { rows, list }.sum(sum, terms, grid, request.wanted),
             (false, _) => self.scaled_sum(sum, lists, terms, grid),
         }
-        request.wanted.inspect(|bits| signs::keep(sum, bits));
-        checksum::narrow(sum)
+        sums::keep(sum, request.wanted)
     }
 
     /// Sets `sum`, from among the `long` ones if it is there, and returns its checksum.

@@ -8,9 +8,8 @@ use std::ops::Range;
 use super::lanes::{IntegerKernel, Integers};
 use super::{parts, row_words};
 use crate::isa::{Isa, prefetch, vectorized};
-use crate::neighbours::{Grid, round};
+use crate::neighbours::{Grid, keep, round};
 use crate::packing::Wanted;
-use crate::{checksum, signs};
 
 /// How many edges ahead a row is asked for. An edge takes so little time that many must be under way.
 const LOOK_AHEAD: usize = 32;
@@ -82,8 +81,7 @@ impl Sources<'_> {
         if finished.columns == sum.len() {
             return finished.checksum;
         }
-        wanted.inspect(|bits| signs::keep(sum, bits));
-        checksum::narrow(sum)
+        keep(sum, wanted)
     }
 }
 
@@ -307,7 +305,7 @@ mod tests {
                     };
                     let check = sources.sum_with(isa, sum, 0..count, grid, wanted);
                     assert_eq!(*sum, plain(&|t, c| f32::from(counts(t, c))), "{isa:?} {grid:?}");
-                    assert_eq!(check, checksum::narrow(sum));
+                    assert_eq!(check, crate::checksum::narrow(sum));
                 }
                 let finished = &mut Finished::default();
                 sum.fill(0);

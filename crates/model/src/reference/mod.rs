@@ -14,7 +14,7 @@ use stratum_graph::{Dataset, Direction, TileEdges, Vertex};
 use stratum_job::{Job, Precision, TrainingSpec};
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::neighbours::{Grid, round};
-use stratum_kernels::{entries, int8, maximum, signs};
+use stratum_kernels::{entries, int8, maximum};
 
 use crate::links::{Decoder, Links};
 use crate::means::{self, Means};
@@ -157,11 +157,12 @@ impl<'a> Reference<'a> {
                     _ => self.sum_messages(&mut out, &node.op, &whole, edges)?,
                 }
                 if let (Op::Aggregate(_), &[_, wanted]) = (&node.op, &whole[..]) {
-                    let wanted = bytemuck::cast_slice(wanted).par_chunks(node.width.div_ceil(32));
-                    bytemuck::cast_slice_mut(&mut out)
-                        .par_chunks_mut(node.width)
-                        .zip(wanted)
-                        .for_each(|(row, bits)| signs::keep(row, bits));
+                    let wanted = bytemuck::cast_slice::<_, u32>(wanted).par_chunks(node.width.div_ceil(32));
+                    out.par_chunks_mut(node.width).zip(wanted).for_each(|(row, bits)| {
+                        let unwanted =
+                            row.iter_mut().enumerate().filter(|(c, _)| bits[c / 32] >> (c % 32) & 1 == 0);
+                        unwanted.for_each(|(_, x)| *x = 0.0);
+                    });
                 }
             } else if let Op::EmbeddingGradient(table) = node.op {
                 rows::add_to_table(&mut sums[table.0], &operands[0], &self.vertices);

@@ -226,8 +226,9 @@ impl Program {
         let mut moments = self.routines().map(Routine::peak).to_vec();
         if overlap {
             let sending = most(self.routines().map(|routine| routine.count(&routine.outbound)));
-            let [forward, backward, _] = self.routines().map(|routine| routine.count(&routine.inbound));
-            moments.push(sum([sending, most([forward, sum([backward, stash.clone()])])]));
+            let [forward, backward, evaluate] =
+                self.routines().map(|routine| routine.count(&routine.inbound));
+            moments.push(sum([sending, most([forward, evaluate, sum([backward, stash.clone()])])]));
         }
         sum(std::iter::repeat_n(stash, in_flight - 1).chain([most(moments)]))
     }

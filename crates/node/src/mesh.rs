@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::JoinHandle;
+use std::time::Instant;
 
 use anyhow::Result;
 use stratum_base::timeouts::POLL;
@@ -142,9 +143,10 @@ impl Mesh {
 
     /// Waits for as long as it takes every peer to join.
     pub fn wait_until_connected(&self) -> Result<()> {
+        let began = Instant::now();
         for peer in self.peers() {
             while !peer.link.is_connected().map_err(|error| peer.broke(error))? {
-                std::thread::sleep(POLL / 10);
+                std::thread::sleep(began.elapsed().min(POLL));
             }
         }
         Ok(())

@@ -42,6 +42,14 @@ pub fn keep_connected(
         |channel| Dialer { channel, generation, me, dial: None, dials: 0, not_before: Instant::now() };
     let mut dialers = Vec::from_iter(channels.iter().map(|channel| dialer(&**channel)));
     let mut next_heartbeat = Instant::now();
+    // On a starved machine a round of handshakes takes long, and must not make the other connections look cut.
+    let mut send_heartbeats_if_due = || {
+        if Instant::now() >= next_heartbeat {
+            next_heartbeat = Instant::now() + HEARTBEAT;
+            channels.iter().for_each(|channel| lock(&channel.receiver).send_heartbeat());
+        }
+        next_heartbeat.saturating_duration_since(Instant::now())
+    };
     while !channels.iter().all(|channel| channel.is_closed()) {
         while let Some((connection, greeting)) = listener.try_accept()? {
             if let Ok(greeting) = serde_json::from_slice::<Greeting>(&greeting)
@@ -50,21 +58,18 @@ pub fn keep_connected(
             {
                 lock(&channel.receiver).adopt(connection, greeting.dial, greeting.offset);
             }
+            send_heartbeats_if_due();
         }
-        if Instant::now() >= next_heartbeat {
-            next_heartbeat = Instant::now() + HEARTBEAT;
-            channels.iter().for_each(|channel| lock(&channel.receiver).send_heartbeat());
-        }
-        let (mut interests, mut timeout) =
-            (Vec::new(), next_heartbeat.saturating_duration_since(Instant::now()));
+        let (mut interests, mut timeout) = (Vec::new(), HEARTBEAT);
         for dialer in &mut dialers {
+            timeout = timeout.min(send_heartbeats_if_due());
             lock(&dialer.channel.sender).listen();
             dialer.advance(&listener.credentials);
             let mut sender = lock(&dialer.channel.sender);
             // What is left is sent when the socket has room.
             let _ = sender.flush();
             interests.extend(sender.interest().into_iter().chain(dialer.dial.as_ref().map(Dial::interest)));
-            if sender.needs_a_connection() || !sender.is_accepted() {
+            if dialer.dial.is_none() && (sender.needs_a_connection() || sender.has_hung_up()) {
                 timeout = timeout.min(POLL);
             }
         }
@@ -108,8 +113,7 @@ impl Dialer<'_> {
         lock(sender).resume(|offset| {
             let greeting =
                 Greeting { generation: self.generation, from: self.me, to: *peer, dial: self.dials, offset };
-            let connection = dial.greet(&serde_json::to_vec(&greeting)?, *tls)?;
-            stop_timing(&connection).map(|()| connection)
+            dial.greet(&serde_json::to_vec(&greeting)?, *tls)
         })
     }
 }
@@ -128,10 +132,10 @@ fn configure(socket: &Socket, address: SocketAddr) -> io::Result<()> {
 }
 
 /// From now on the heartbeats judge the connection, and a receiver may leave it unread for as long as it likes.
-fn stop_timing(connection: &Connection) -> io::Result<()> {
+pub(crate) fn stop_timing(connection: &Connection) {
     let socket = SockRef::from(connection.socket());
-    socket.set_keepalive(false)?;
-    socket.set_tcp_user_timeout(None)
+    // If this fails, the connection breaks some day and is dialled again.
+    let _ = socket.set_keepalive(false).and_then(|()| socket.set_tcp_user_timeout(None));
 }
 
 fn is_this_host(ip: IpAddr) -> bool {

@@ -45,8 +45,10 @@ impl TlsConfigs {
         let chain = vec![CertificateDer::from_pem_file(&files.cert)?];
         let key = PrivateKeyDer::from_pem_file(&files.key)?;
         let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
+        // A stage opens thousands of connections at once, and the default's first choice, P-384, is far slower.
+        let kx_groups = vec![ring::kx_group::X25519];
         #[allow(deprecated, reason = "the successor, aws-lc, is a far longer build")]
-        let provider = Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() });
+        let provider = Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() });
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?

@@ -7,11 +7,12 @@ use std::time::{Duration, Instant};
 
 use rustix::event::PollFlags;
 use socket2::SockRef;
-use stratum_base::timeouts::RECONNECT;
+use stratum_base::timeouts::{HANDSHAKE, RECONNECT};
 
 use super::{BUSY, Blocked};
 use crate::Incoming;
 use crate::connection::{Connection, Interest};
+use crate::connector::stop_timing;
 
 /// With less room than this in the window, a write is not worth its system calls.
 const LEAST_ROOM_BYTES: usize = 32 << 10;
@@ -44,10 +45,11 @@ enum Peer {
 /// The connection in use.
 struct Current {
     connection: Connection,
-    opened: Instant,
+    /// When it was opened, and later when it was accepted.
+    since: Instant,
     /// The offset up to which it has been given bytes.
     written: u64,
-    /// Whether a heartbeat has come. Until then the receiver may still turn it away, with all that its kernel has taken.
+    /// Whether a heartbeat has come. Until then the receiver may still turn it away, so it is given no bytes.
     is_accepted: bool,
     fell_silent: bool,
     heartbeat: Incoming,
@@ -55,6 +57,13 @@ struct Current {
     read: u64,
     /// What had been taken by the last heartbeat, and so should have arrived by the next.
     due: u64,
+}
+
+impl Current {
+    /// Whether it has yet to give its socket some of the bytes before `offset`.
+    fn is_behind(&self, offset: u64) -> bool {
+        self.written < offset || self.connection.has_unsent()
+    }
 }
 
 impl Sender {
@@ -84,7 +93,9 @@ impl Sender {
     /// Once it does, it does until it gets one. Old heartbeats may come through long before the data moves again.
     pub fn needs_a_connection(&mut self) -> bool {
         let Some(current) = &mut self.current else { return !self.has_hung_up() };
-        current.fell_silent |= self.heard.max(current.opened).elapsed() >= RECONNECT;
+        // The kernel still times one that is not yet accepted, and another would only burden a peer that is busy.
+        let patience = if current.is_accepted { RECONNECT } else { HANDSHAKE };
+        current.fell_silent |= self.heard.max(current.since).elapsed() >= patience;
         current.fell_silent
     }
 
@@ -94,7 +105,7 @@ impl Sender {
         let start = self.taken - self.unacknowledged.len() as u64;
         let new = Current {
             connection: open(start)?,
-            opened: Instant::now(),
+            since: Instant::now(),
             written: start,
             is_accepted: false,
             fell_silent: false,
@@ -128,7 +139,11 @@ impl Sender {
             if offset != BUSY {
                 current.read = offset;
             }
-            (current.heartbeat, current.due, current.is_accepted) = (Incoming::default(), self.taken, true);
+            if !std::mem::replace(&mut current.is_accepted, true) {
+                current.since = Instant::now();
+                stop_timing(&current.connection);
+            }
+            (current.heartbeat, current.due) = (Incoming::default(), self.taken);
             self.peer = Peer::Present;
         }
     }
@@ -138,7 +153,7 @@ impl Sender {
         let current = self.current.as_ref()?;
         let mut events = PollFlags::RDHUP;
         events.set(PollFlags::IN, !current.is_accepted || self.silent_for() >= RECONNECT);
-        events.set(PollFlags::OUT, current.written < self.taken || current.connection.has_unsent());
+        events.set(PollFlags::OUT, current.is_accepted && current.is_behind(self.taken));
         Some(current.connection.interest(events))
     }
 
@@ -168,7 +183,7 @@ impl Sender {
 
     /// Gives the connection all that has been taken, some of which a new one has yet to see.
     pub fn flush(&mut self) -> io::Result<()> {
-        let current = self.current.as_mut().ok_or(ErrorKind::WouldBlock)?;
+        let current = self.current.as_mut().filter(|it| it.is_accepted).ok_or(ErrorKind::WouldBlock)?;
         let mut replay = || {
             while current.written < self.taken {
                 let start = self.unacknowledged.len() - (self.taken - current.written) as usize;
@@ -183,9 +198,9 @@ impl Sender {
 
     pub fn blocked(&mut self, longest: Duration) -> Blocked {
         let has_room = self.room().is_some();
-        match &self.current {
+        match self.current.as_ref().filter(|current| current.is_accepted) {
             // Only the socket can hold up a connection that has bytes to be given.
-            Some(current) if has_room || current.written < self.taken || current.connection.has_unsent() => {
+            Some(current) if has_room || current.is_behind(self.taken) => {
                 (Some(current.connection.interest(PollFlags::OUT)), longest)
             }
             Some(_) => (None, WINDOW_CHECK.max(self.silent_for().saturating_sub(RECONNECT)).min(longest)),

@@ -58,7 +58,7 @@ impl Credentials {
     /// Makes new credentials in `dir`, unless it holds some already, and loads them.
     pub fn create(dir: &Path) -> Result<Self> {
         create_once(dir, |draft| {
-            let key = KeyPair::generate()?;
+            let key = new_key()?;
             let token =
                 generate::<[u8; TOKEN_BYTES]>(&SystemRandom::new()).ok().context("no random bytes")?;
             write_secret(&draft.join(TOKEN_FILE), &hex::encode(token.expose()))?;
@@ -150,6 +150,11 @@ fn create_once(dir: &Path, fill: impl FnOnce(&Path) -> Result<()>) -> Result<Cre
     Credentials::load(dir)
 }
 
+/// With the default, P-384, handshakes take so long that a stage's thousands hold up its start.
+fn new_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
+}
+
 fn read_authority_key(dir: &Path) -> Result<KeyPair> {
     let pem = fs::read_to_string(dir.join(AUTHORITY_KEY_FILE)).context(AUTHORITY_KEY_FILE)?;
     KeyPair::from_pem(&pem).context(AUTHORITY_KEY_FILE)
@@ -171,7 +176,7 @@ fn write_identity(files: &PemFiles, ca: &str, authority_key: KeyPair, hosts: &[S
     params.extended_key_usages =
         vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
     params.use_authority_key_identifier_extension = true;
-    let key = KeyPair::generate()?;
+    let key = new_key()?;
     let cert = params.signed_by(&key, &Issuer::new(authority(), authority_key))?;
     write_secret(&files.ca, ca)?;
     write_secret(&files.cert, &cert.pem())?;

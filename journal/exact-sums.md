@@ -21,6 +21,7 @@ Not built, and why:
 - *Bins as in ReproBLAS, for neighbours too.* It would save the two rounds that agree on grids, at twice the bytes in
   every partial sum. Grids are 2 bytes against 1,024.
 - *Widths that follow the data*, such as skipping ReLU's zeros. The planner could no longer predict bytes.
+  That was a poor reason, and they came later ([fewer bytes](fewer-bytes.md)).
 
 ## Within a product: our own kernel
 

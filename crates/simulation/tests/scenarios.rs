@@ -185,6 +185,15 @@ fn a_machine_is_not_waited_for_long_once_the_work_is_lost() -> Outcome {
     Ok(())
 }
 
+/// To the coordinator, a thousand nodes that are slow to connect look the same.
+#[test]
+fn connections_are_given_longer_at_each_start() -> Outcome {
+    let mut world = training(Setup::default())?;
+    told_of(&mut world, &[(Cut(1, 2), 200.0)])?;
+    assert_eq!(world.starts(), 4);
+    Ok(())
+}
+
 /// It is the last to be heard again, and its silence is as long as the outage.
 #[test]
 fn a_machine_that_is_slow_to_return_from_an_outage_of_etcd_is_not_replaced() -> Outcome {

@@ -3,6 +3,9 @@
 //! A stall alone ends nothing. A generation ends when state is known to be lost, or when a stall has outlasted
 //! `replace_after_seconds` and ending it can help. Each start and each end is one compare-and-swap in etcd.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use stratum_base::timeouts::{FIRST_ELECTION, HEARTBEAT, LATE, REPLACE_AFTER, SILENCE};
 
 use super::{Coordinator, Generation, Request, Start};
@@ -23,6 +26,8 @@ const REDO: &str =
 #[derive(Debug, Default)]
 pub(super) struct Setbacks {
     generations: u32,
+    /// The generations that were given up because of their connections.
+    cut_off: BTreeSet<u64>,
     /// The first generation whose loss was not finite, and when that showed.
     diverged: Option<(u64, Time)>,
     /// Whether a spare has been tried in place of a machine whose nodes kept failing.
@@ -137,7 +142,8 @@ impl Coordinator {
         let mut stalls = self.detector.diagnose(&self.spec, &self.run.placement, patience);
         stalls.retain(|_| self.detector.is_calm_for(SILENCE));
         // An agent replaces a frozen process by itself.
-        stalls.retain(|stall| matches!(stall.cause, Cause::Machine | Cause::Disk | Cause::Network));
+        stalls.retain(|stall| matches!(stall.cause, Cause::Machine | Cause::Disk));
+        stalls.extend(self.overdue_cuts(patience));
         let hopeless = self.hopeless_failure();
         let is_fatal = |stall: &Stall| !matches!(stall.cause, Cause::Disk | Cause::Dataset);
         let worth_a_swap =
@@ -162,6 +168,15 @@ impl Coordinator {
             stalls.into_iter().partition(|stall| stall.cause == Cause::Network);
         self.run.overdue = lost.into_iter().flat_map(|stall| stall.machines).collect();
         self.end().filter(|_| is_running && (!cuts.is_empty() || self.setbacks.fatal.is_some()))
+    }
+
+    /// Connections get longer at each try, or nodes that are only slow to make them would start again for ever.
+    fn overdue_cuts(&mut self, patience: Duration) -> Vec<Stall> {
+        let tries = 1 + self.setbacks.cut_off.range(..self.run.generation).count() as u32;
+        let mut cuts = self.detector.diagnose(&self.spec, &self.run.placement, patience * tries);
+        cuts.retain(|stall| stall.cause == Cause::Network && self.detector.is_calm_for(SILENCE));
+        self.setbacks.cut_off.extend(cuts.first().map(|_| self.run.generation));
+        cuts
     }
 
     fn hopeless_failure(&self) -> Option<Stall> {

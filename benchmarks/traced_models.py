@@ -3,6 +3,7 @@
 python benchmarks/traced_models.py DATASET [MODEL ...]
 """
 
+import os
 import statistics
 import sys
 import tempfile
@@ -71,6 +72,15 @@ def sage(width: int) -> nn.Module:
     return pyg.SAGEConv(width, width)
 
 
+class PlainSoftmax(pyg.SimpleConv):
+    """Softmax over neighbours as two plain sums, which overflow where a score passes 88."""
+
+    def forward(self, x, edge_index):
+        weights = x.exp()
+        total = super().forward(weights, edge_index)
+        return super().forward(weights * x, edge_index) / (total + 1e-16)
+
+
 def relu(_: int) -> nn.Module:
     return nn.ReLU()
 
@@ -85,6 +95,8 @@ MODELS = {
     "sage_batch_norm": Recipe(sage, (nn.BatchNorm1d, relu)),
     "max": Recipe(lambda width: pyg.GraphConv(width, width, "max"), (relu,)),
     "gat": Recipe(gat, (relu,)),
+    "softmax": Recipe(lambda _: pyg.SimpleConv("softmax"), (nn.LayerNorm,)),
+    "plain_softmax": Recipe(lambda _: PlainSoftmax(), (nn.LayerNorm,)),
     "deeper_gcn_max": Recipe(partial(deeper_gcn, "max")),
     "deeper_gcn_softmax": Recipe(partial(deeper_gcn, "softmax")),
 }
@@ -100,19 +112,22 @@ def row(dataset: stratum.Dataset, name: str, folder: Path) -> str:
         cluster={"nodes": 4, "machines": 2, "memory": "2GB"},
         pin={"partitions": 4, "stages": 1, "threads": 1},
     )
-    plan, epochs = job.plan(), job.train(progress=False).history[1:]
+    plan, before = job.plan(), os.times()
+    epochs = job.train(progress=False).history[1:]
+    cpu_seconds = sum(os.times()[2:4]) - sum(before[2:4])
     seconds, last = statistics.median(epoch.seconds for epoch in epochs), epochs[-1]
     pairs = [
         (seconds, plan.epoch_seconds),
         (last.bytes_between_nodes / 1e6, plan.bytes_between_nodes / 1e6),
         (last.peak_node_bytes / 1e6, plan.peak_node_bytes / 1e6),
     ]
-    return " | ".join([name, *(f"{found:.4g} ({planned:.4g})" for found, planned in pairs)])
+    cells = [f"{found:.4g} ({planned:.4g})" for found, planned in pairs]
+    return " | ".join([name, *cells, f"{cpu_seconds:.1f}"])
 
 
 def main() -> None:
     dataset, *names = sys.argv[1:]
-    print("| model | seconds an epoch (planned) | MB moved | peak MB |\n|---|---|---|---|")
+    print("| model | seconds an epoch (planned) | MB moved | peak MB | CPU seconds |\n|---|---|---|---|---|")
     with tempfile.TemporaryDirectory() as folder:
         for name in names or MODELS:
             print(f"| {row(stratum.Dataset(dataset), name, Path(folder))} |", flush=True)

@@ -127,7 +127,8 @@ def row(dataset: stratum.Dataset, name: str, folder: Path) -> str:
 
 def main() -> None:
     dataset, *names = sys.argv[1:]
-    print("| model | seconds an epoch (planned) | MB moved | peak MB | CPU seconds |\n|---|---|---|---|---|")
+    print("| model | seconds an epoch (planned) | MB moved | peak MB | CPU seconds |")
+    print("|---" * 5 + "|")
     with tempfile.TemporaryDirectory() as folder:
         for name in names or MODELS:
             print(f"| {row(stratum.Dataset(dataset), name, Path(folder))} |", flush=True)

@@ -101,17 +101,6 @@ def weighted_loops() -> Graph:
     return graph | {"edge_weight": weights.astype(np.float32)}
 
 
-def single_loops() -> Graph:
-    """Weighted, with at most one loop on a vertex. PyG keeps any one of several loops' weights."""
-    graph = weighted()
-    source, target = graph["edge_index"]
-    is_first = np.isin(
-        np.arange(len(source)), np.unique(source * 400 + target, return_index=True)[1]
-    )
-    kept = is_first | (source != target)
-    return graph | {name: graph[name][..., kept] for name in graph if name.startswith("edge_")}
-
-
 def linked(types: int = 3, kinds: int = 2) -> Graph:
     """Pairs in the place of labels. Half of the edges are learned, repeats and loops among them."""
     graph, random = weighted(), np.random.default_rng(1)
@@ -175,7 +164,6 @@ MAKERS: dict[str, Callable[[], Graph]] = {
         missing_labels,
         regression,
         weighted,
-        single_loops,
         weighted_loops,
     )
 }

@@ -7,6 +7,7 @@ import shutil
 import signal
 import ssl
 import time
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -60,6 +61,21 @@ def test_a_killed_node_is_named_and_only_it_starts_again(underway):
     others = set(underway.pids()) - set(underway.pids(node=4))
     assert named(underway.stall_after(underway.pids(node=4))) == {4}
     assert others < set(underway.pids())
+    underway.conclude()
+
+
+def test_a_traced_models_running_statistics_survive_a_killed_machine(lab, job):
+    from torch_geometric.nn import GAT
+
+    import stratum
+
+    module = GAT(graphs.FEATURES, 8, 3, graphs.CLASSES, heads=2, dropout=0.2, norm="batch_norm")
+    dataset = job.path.parent / job.tables["dataset"]
+    traced = stratum.Job(dataset, "unused", module).save(lab.folder / "traced.toml")
+    model = dict.fromkeys(job.tables["model"]) | tomllib.loads(traced.read_text())["model"]
+    underway = Underway(lab, job.update(model=model, training={"staleness": 1}))
+    underway.save_more()
+    assert underway.stall_after(underway.pids(machine="m1"))
     underway.conclude()
 
 

@@ -15,7 +15,6 @@ import tomli_w
 from stratum._command import PathLike, execute, flags
 from stratum._job_file import drafted
 from stratum._progress import Watcher
-from stratum.dataset import Dataset
 from stratum.errors import BadInputError
 from stratum.events import Epoch, Stall
 from stratum.models import Model, TracedModel
@@ -139,7 +138,7 @@ class Job:
             )
         from stratum.tracing import model, module, optimizer
 
-        graph = module.GraphShape.of(Dataset(self.dataset).meta)
+        graph = module.GraphShape.of(json.loads(execute("describe", self.dataset)))
         if is_ours:
             return model.trace(self.model, graph, None, self.loss), _plain(
                 self.optimizer

@@ -244,7 +244,9 @@ LAYERS = {
     "gcn_without_loops": square(pyg.GCNConv, add_self_loops=False),
     "gcn_unnormalised": square(pyg.GCNConv, normalize=False, lr=0.01, **WEIGHTED),
     "gcn_weighted": square(LooplessGCN, **WEIGHTED),
-    "gcn_improved": square(pyg.GCNConv, improved=True, **WEIGHTED | {"graphs": ("single_loops",)}),
+    "gcn_improved": square(
+        pyg.GCNConv, improved=True, **WEIGHTED | {"graphs": ("weighted_loops",)}
+    ),
     "gcnii": stack(pyg.GCN2Conv, WIDTH, 0.1, 0.5, 2, **RESIDUAL),
     "gcnii_unshared": stack(pyg.GCN2Conv, WIDTH, 0.2, shared_weights=False, **RESIDUAL),
     "sage": square(pyg.SAGEConv, graphs=AWKWARD),

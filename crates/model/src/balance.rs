@@ -7,7 +7,7 @@
 //!
 //! An operation that is not named here is taken to need them, which is slower but never wrong.
 
-use crate::ops::{Node, Op, Unary};
+use crate::ops::{Node, Op, Unary, Value};
 
 /// Sets [`Edges::column_scales`](crate::Edges::column_scales) on the sums that need it.
 pub(crate) fn choose_scales(nodes: &mut [Node]) {
@@ -31,17 +31,27 @@ pub(crate) fn balanced(nodes: &[Node]) -> Vec<bool> {
             _ if node.width == 1 => true,
             Op::MatMul { .. } | Op::Constant(_) | Op::Random | Op::Embedding(_) | Op::PairGradient => true,
             Op::Bias(_) | Op::Gain(_) | Op::Gate(_) | Op::Dropout { .. } | Op::Detach => input(0),
-            Op::Slice(_) | Op::Pad(_) | Op::Spread => input(0),
+            Op::Slice(_) | Op::Pad(_) | Op::Spread | Op::Mean => input(0),
             Op::Map(Unary::Tanh | Unary::Gelu | Unary::Expm1) => input(0),
             Op::Select => input(0) && input(1),
             Op::Aggregate(_) | Op::Attend(_) | Op::Route { .. } => input(0),
             Op::Combine(_) => (0..node.inputs.len()).all(input),
-            Op::Multiply => input(0) && nodes[node.inputs[1].0].width == 1,
+            Op::Multiply => input(0) && is_even_factor(nodes, node.inputs[1]),
             _ => false,
         };
         balanced.push(is);
     }
     balanced
+}
+
+/// Whether multiplying by a value leaves a row balanced: it is one number, a gate as in SiLU, or BatchNorm's
+/// `1 / sqrt(variance + ε)`, which brings every column to the same size.
+fn is_even_factor(nodes: &[Node], factor: Value) -> bool {
+    let mut back = std::iter::successors(Some(&nodes[factor.0]), |node| Some(&nodes[node.inputs.first()?.0]));
+    let ops = [(); 4].map(|()| back.next().map(|node| &node.op));
+    let is_variance = matches!(ops[2..], [Some(Op::Mean), _] | [Some(Op::Bias(_)), Some(Op::Constant(_))]);
+    let is_standardising = matches!(ops[..2], [Some(Op::Map(Unary::Rsqrt)), Some(Op::Map(Unary::Shift(_)))]);
+    nodes[factor.0].width == 1 || ops[0] == Some(&Op::Map(Unary::Sigmoid)) || is_standardising && is_variance
 }
 
 /// For each value, whether the error of a small column may grow before a product mixes the columns.
@@ -54,7 +64,7 @@ pub(crate) fn magnified(nodes: &[Node]) -> Vec<bool> {
                 false
             }
             Op::Bias(_) | Op::Gain(_) | Op::Gate(_) | Op::Dropout { .. } | Op::Detach => magnified[at],
-            Op::Slice(_) | Op::Pad(_) | Op::Spread | Op::Concat | Op::GroupSum => magnified[at],
+            Op::Slice(_) | Op::Pad(_) | Op::Spread | Op::Concat | Op::GroupSum | Op::Mean => magnified[at],
             Op::Aggregate(_) | Op::Attend(_) | Op::Route { .. } | Op::Maximum(_) => magnified[at],
             Op::Combine(_) | Op::Multiply | Op::Select | Op::GroupMax => magnified[at],
             Op::Map(Unary::Gelu | Unary::Expm1) => magnified[at],

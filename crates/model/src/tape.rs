@@ -300,20 +300,29 @@ impl<'a> Writer<'a> {
         let &[x, source, target] = inputs else { unreachable!("a checked attention has three inputs") };
         let heads = self.width(target) - self.width(source);
         let back = Attention { edges: attention.edges.back(), ..attention };
-        let score_gradient = |w: &mut Self, row, attention, inputs: &[Value]| {
-            let sum = w.apply(Op::Attend(Attention { derivative: true, ..attention }), inputs);
+        let derivative = |w: &mut Self, attention, inputs: &[Value]| {
+            w.apply(Op::Attend(Attention { derivative: true, ..attention }), inputs)
+        };
+        let score_gradient = |w: &mut Self, row, sum| {
             let product = w.apply(Op::Multiply, &[row, sum]);
             w.push(Op::GroupSum, &[product], heads)
         };
         self.contribute(target, |w| {
-            let db = score_gradient(w, dy, attention, inputs);
+            let sum = derivative(w, attention, inputs);
+            let db = score_gradient(w, dy, sum);
             w.push(Op::Pad(0), &[db], w.width(target))
         });
-        self.contribute(source, |w| match score_gradient(w, x, back, &[dy, target, source]) {
-            da if w.width(source) == heads => da,
-            da => w.push(Op::Pad(0), &[da], w.width(source)),
+        // With a slope of 1, as in a plain softmax, `w'` is `w`, and one sum serves twice.
+        let mut dx = None;
+        self.contribute(source, |w| {
+            let sum = derivative(w, back, &[dy, target, source]);
+            dx = Some(sum).filter(|_| attention.slope == 1.0);
+            match score_gradient(w, x, sum) {
+                da if w.width(source) == heads => da,
+                da => w.push(Op::Pad(0), &[da], w.width(source)),
+            }
         });
-        self.contribute(x, |w| w.apply(Op::Attend(back), &[dy, target, source]));
+        self.contribute(x, |w| dx.unwrap_or_else(|| w.apply(Op::Attend(back), &[dy, target, source])));
     }
 
     /// `dy` times the derivative of `y = function(x)`.

@@ -15,8 +15,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use stratum_base::{TileId, is_bucket, private};
-use stratum_graph::Dataset;
 use stratum_graph::partial::{Part, PartialCopy, batches};
+use stratum_graph::{Dataset, Meta};
 
 use bucket::Bucket;
 pub use cache::TileCache;
@@ -30,6 +30,15 @@ pub enum Need {
     Structure,
     /// Features and labels too.
     Everything,
+}
+
+/// What a dataset says of itself. Nothing else of a remote one is read.
+pub fn meta(location: &str) -> Result<Meta> {
+    Ok(if is_bucket(location) {
+        Bucket::open(location)?.meta()?
+    } else {
+        Dataset::open(Path::new(location))?.meta().clone()
+    })
 }
 
 /// Opens a job's `dataset`. What is needed of a remote one is first copied into the user's cache.

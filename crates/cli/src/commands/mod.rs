@@ -2,6 +2,7 @@
 
 mod agent;
 mod coordinator;
+mod describe;
 mod export;
 mod generate;
 mod import;
@@ -19,6 +20,7 @@ mod verify;
 pub enum Command {
     Import(Box<import::Args>),
     Generate(generate::Args),
+    Describe(describe::Args),
     Plan(plan::Args),
     Train(train::Args),
     Reference(reference::Args),
@@ -40,6 +42,7 @@ impl Command {
         match self {
             Self::Import(args) => import::run(*args),
             Self::Generate(args) => generate::run(args),
+            Self::Describe(args) => describe::run(args),
             Self::Plan(args) => plan::run(args),
             Self::Train(args) => train::run(args),
             Self::Reference(args) => reference::run(args),

@@ -76,7 +76,7 @@ impl Run {
             disk: 0.0,
         };
         let machines = computing.into_iter().map(spent).collect();
-        Findings { measured: Some(Measured { seconds, machines }), ..Findings::default() }
+        Findings { measured: Some(Measured { seconds, bytes: None, machines }), ..Findings::default() }
     }
 
     fn review(&self, findings: &Findings, epochs_left: u64) -> anyhow::Result<Option<Move>> {
@@ -154,22 +154,23 @@ fn a_move_that_the_rest_of_the_run_cannot_repay_is_not_made() {
 }
 
 #[test]
-fn a_slow_link_is_named_by_the_probe() {
-    let mut run = Run::new(ELEVEN, SLOW_LINKS, |_| ());
-    let seconds = 2.0 * run.seconds();
-    let measured = Measured {
-        seconds,
-        machines: vec![Spent { computing: 0.1 * seconds, link: 0.9 * seconds, disk: 0.0 }; 11],
-    };
-    let rates = |m3: f64| Some((0..11).map(|at| if at == 3 { m3 } else { 95.0 + f64::from(at) }).collect());
-    assert!(run.stays(&Findings {
-        measured: Some(measured.clone()),
-        link_rates: rates(90.0),
-        ..Findings::default()
-    }));
-    let reason =
-        run.follow(&Findings { measured: Some(measured), link_rates: rates(50.0), ..Findings::default() });
-    assert!(reason.starts_with("m3's link runs at 5"), "{reason}");
+fn a_slow_link_is_named_by_the_probe_even_before_an_epoch_shows_it() {
+    for slowdown in [2.0, 1.0] {
+        let mut run = Run::new(ELEVEN, SLOW_LINKS, |_| ());
+        let (seconds, bytes) = (slowdown * run.seconds(), Some(run.planned.prediction.expected_bytes as f64));
+        let machines = vec![Spent { computing: 0.3 * run.seconds(), link: 0.7 * seconds, disk: 0.0 }; 11];
+        let with_m3 = |rate: f64| Findings {
+            measured: Some(Measured { seconds, bytes, machines: machines.clone() }),
+            link_rates: Some(
+                (0..11).map(|at| if at == 3 { rate } else { 9.5e6 + 1e5 * f64::from(at) }).collect(),
+            ),
+            ..Findings::default()
+        };
+        assert!(run.stays(&with_m3(9e6)));
+        let reason = run.follow(&with_m3(5e6));
+        assert!(reason.starts_with("m3's link runs at 5"), "{reason}");
+        assert!(2 * run.tiles_on("m3") < run.tiles_on("m4"), "{}", run.planned.prediction);
+    }
 }
 
 #[test]

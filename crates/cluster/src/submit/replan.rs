@@ -247,7 +247,8 @@ fn measured(Assignment { plan, resources, .. }: &Assignment, usage: &[&Usage]) -
     }
     // A node's seconds add up to the epoch's, as they include its waits.
     let seconds = usage.iter().map(|it| it.seconds.values().sum::<f64>()).sum::<f64>() / usage.len() as f64;
-    Measured { seconds, machines }
+    let bytes = usage.iter().flat_map(|it| it.bytes_sent.values()).sum::<u64>();
+    Measured { seconds, bytes: Some(bytes as f64), machines }
 }
 
 /// Adds to `findings` which machines have gone and come, and their links' rates if the run waits for those.

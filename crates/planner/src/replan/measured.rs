@@ -11,6 +11,9 @@ const LINK_BOUND: f64 = 0.15;
 /// A fit moves the links' rates by no more than this factor.
 const MOST_LINK_FACTOR: f64 = 16.0;
 
+/// It raises them by no more than this above a probe.
+const MOST_PROBED_FACTOR: f64 = 1.1;
+
 /// The seconds that a machine's nodes spent on an epoch, added up.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Spent {
@@ -27,6 +30,8 @@ pub struct Spent {
 pub struct Measured {
     /// Its time.
     pub seconds: f64,
+    /// The bytes that its nodes sent, if they are known.
+    pub bytes: Option<f64>,
     /// By the machines' positions in the plan's resources.
     pub machines: Vec<Spent>,
 }
@@ -39,7 +44,8 @@ impl Measured {
             link: each(a.link, b.link),
             disk: each(a.disk, b.disk),
         });
-        Self { seconds: each(self.seconds, other.seconds), machines: machines.collect() }
+        let bytes = self.bytes.zip(other.bytes).map(|(a, b)| each(a, b));
+        Self { seconds: each(self.seconds, other.seconds), bytes, machines: machines.collect() }
     }
 
     /// Whether every machine with nodes waits for the others, so that no machine's cores set the pace.
@@ -51,10 +57,12 @@ impl Measured {
     /// on any resources.
     ///
     /// Cores and disks are timed machine by machine. A slow link makes everybody wait alike, so links keep
-    /// their proportions, and are scaled together to explain the rest of the time.
+    /// their proportions, and are scaled together to explain the rest of the time. Links that have just
+    /// been probed can carry little more than that, even if the epoch is from before one of them slowed.
     pub(super) fn fit<'a>(
         &self,
         resources: &Resources,
+        are_links_probed: bool,
         on: impl Fn(&Resources) -> Candidate<'a>,
     ) -> Resources {
         let (mut fitted, expected) = (resources.clone(), expected(&on(resources), resources));
@@ -67,8 +75,9 @@ impl Measured {
             scaled.machines.iter_mut().for_each(|machine| machine.hardware.link_bytes_per_second *= factor);
             scaled
         };
+        let most = if are_links_probed { MOST_PROBED_FACTOR } else { MOST_LINK_FACTOR };
         // Otherwise the epoch tells only that the links alone took no longer.
-        let (mut judged, mut slow, mut fast) = (fitted.clone(), 1.0 / MOST_LINK_FACTOR, MOST_LINK_FACTOR);
+        let (mut judged, mut slow, mut fast) = (fitted.clone(), 1.0 / MOST_LINK_FACTOR, most);
         if !self.waits_for_links() {
             judged.machines.iter_mut().for_each(|machine| machine.hardware.core_flops *= 1e6);
             slow = 1.0;

@@ -74,7 +74,7 @@ pub struct Findings {
     pub measured: Option<Measured>,
     /// An earlier epoch of this plan that waited for links. It tells their rate when a slow machine hides that.
     pub link_bound: Option<Measured>,
-    /// The rate of each of the plan's machines' links, if all were probed. Only their proportions count.
+    /// The rate of each of the plan's machines' links, if all were probed.
     pub link_rates: Option<Vec<f64>>,
     /// Machines that are gone.
     pub lost: Vec<String>,
@@ -105,15 +105,19 @@ pub fn replan(running: Running, findings: &Findings) -> Result<Option<Move>> {
     let Running { job, model, dataset, plan, resources, .. } = running;
     pool(MOST_THREADS)?.install(|| {
         let graph = &Splits::of(dataset, job.plan.random_tiles)?.starting_from(plan);
-        let programs = &Programs::new(model.clone(), &graph.meta, job)?;
+        let mut programs = Programs::new(model.clone(), &graph.meta, job)?;
+        if let Some(bytes) = findings.measured.as_ref().and_then(|measured| measured.bytes) {
+            fit_packed_share(&mut programs, running, graph, bytes);
+        }
+        let programs = &programs;
         let search = Search { job, programs, graph, resources };
         let present_on = |resources: &Resources| Candidate::running(&search, resources, plan);
-        let fit = |epoch: &Option<Measured>, resources: Resources| match epoch {
-            Some(epoch) => epoch.fit(&resources, present_on),
+        let fit = |epoch: &Option<Measured>, resources: Resources, are_links_probed| match epoch {
+            Some(epoch) => epoch.fit(&resources, are_links_probed, present_on),
             None => resources,
         };
-        let fitted =
-            fit(&findings.measured, findings.with_links(&fit(&findings.link_bound, resources.clone())));
+        let probed = findings.with_links(fit(&findings.link_bound, resources.clone(), false));
+        let fitted = fit(&findings.measured, probed, findings.link_rates.is_some());
         let offered = findings.offer(running, &fitted);
 
         let lost = Vec::from_iter(in_use(plan, resources).filter(|it| findings.lost.contains(&it.name)));
@@ -135,6 +139,18 @@ pub fn replan(running: Running, findings: &Findings) -> Result<Option<Move>> {
         };
         Ok(choice.reason(&lost).map(|reason| choice.take(reason)))
     })
+}
+
+/// Sets the share of their bound that exchanges send, so that an epoch of the running plan sends `bytes`.
+fn fit_packed_share(programs: &mut Programs, running: Running, graph: &Splits, bytes: f64) {
+    let (Running { job, plan, resources, .. }, guess) = (running, programs.packed_share);
+    let [least, most] = [0.0, 1.0].map(|share| {
+        programs.packed_share = share;
+        let present = Candidate::running(&Search { job, programs, graph, resources }, resources, plan);
+        present.batch_bytes() * job.training.batches_per_epoch as f64
+    });
+    programs.packed_share =
+        if most > least { ((bytes - least) / (most - least)).clamp(0.01, 1.0) } else { guess };
 }
 
 /// The best plan with all the job's pins, or else without its partitions, without its grid, or with none.
@@ -181,19 +197,15 @@ fn broken_pins(pins: &PlanSpec, plan: &Plan, resources: &Resources) -> usize {
 }
 
 impl Findings {
-    /// `resources` with their links in the proportions that were probed.
-    fn with_links(&self, resources: &Resources) -> Resources {
-        let (mut probed, Some(rates)) = (resources.clone(), &self.link_rates) else {
-            return resources.clone();
-        };
-        let scale = usual(resources, |it| it.link_bytes_per_second) / median(rates.iter().copied());
-        let links = probed.machines.iter_mut().map(|machine| &mut machine.hardware.link_bytes_per_second);
-        let links = links.zip(rates).map(|(link, rate)| {
-            *link = scale * rate;
-            link
+    /// `resources` with their links as they were probed.
+    fn with_links(&self, mut resources: Resources) -> Resources {
+        let machines = resources.machines.iter_mut().zip(self.link_rates.iter().flatten());
+        let links = machines.map(|(machine, &rate)| {
+            machine.hardware.link_bytes_per_second = rate;
+            &mut machine.hardware.link_bytes_per_second
         });
         steady(links, Hardware::LINK_NOISE);
-        probed
+        resources
     }
 
     /// The machines to plan for: no more than the job names, and the fastest of those that there are.

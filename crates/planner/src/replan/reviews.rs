@@ -138,6 +138,7 @@ mod tests {
     fn epoch(seconds: f64) -> Measured {
         Measured {
             seconds,
+            bytes: None,
             machines: vec![Spent { computing: seconds, ..Spent::default() }, Spent::default()],
         }
     }

@@ -24,9 +24,9 @@ use crate::prices::{Bill, Unit};
 const OPERATIONS_KEPT: usize = 80_000;
 
 /// The share of its bound that an exchange sends with new weights, and with trained ones before a ReLU.
-const PACKED_SHARE: [f64; 2] = [0.95, 0.63];
+const PACKED_SHARE: [f64; 2] = [0.95, 0.62];
 /// The steps in which the gap between those two shrinks by a factor of e.
-const STEPS_TO_SPARSITY: f64 = 7.0;
+const STEPS_TO_SPARSITY: f64 = 2.0;
 /// The share of a dropped entry's bits that is saved.
 const DROPPED_SHARE: f64 = 0.9;
 

@@ -154,23 +154,23 @@ fn a_move_that_the_rest_of_the_run_cannot_repay_is_not_made() {
 }
 
 #[test]
-fn a_slow_link_is_named_by_the_probe_even_before_an_epoch_shows_it() {
-    for slowdown in [2.0, 1.0] {
-        let mut run = Run::new(ELEVEN, SLOW_LINKS, |_| ());
-        let (seconds, bytes) = (slowdown * run.seconds(), Some(run.planned.prediction.expected_bytes as f64));
-        let machines = vec![Spent { computing: 0.3 * run.seconds(), link: 0.7 * seconds, disk: 0.0 }; 11];
-        let with_m3 = |rate: f64| Findings {
-            measured: Some(Measured { seconds, bytes, machines: machines.clone() }),
-            link_rates: Some(
-                (0..11).map(|at| if at == 3 { rate } else { 9.5e6 + 1e5 * f64::from(at) }).collect(),
-            ),
+fn a_slow_link_is_named_by_the_probe_once_the_epochs_show_it() {
+    let mut run = Run::new(ELEVEN, SLOW_LINKS, |_| ());
+    let (healthy, bytes) = (run.seconds(), Some(run.planned.prediction.expected_bytes as f64));
+    let found = |seconds: f64, m3: f64| {
+        let machines =
+            vec![Spent { computing: 0.15 * healthy, link: seconds - 0.15 * healthy, disk: 0.0 }; 11];
+        let link_rates = (0..11).map(|at| if at == 3 { m3 } else { 9.5e6 + 1e5 * f64::from(at) }).collect();
+        Findings {
+            measured: Some(Measured { seconds, bytes, machines }),
+            link_rates: Some(link_rates),
             ..Findings::default()
-        };
-        assert!(run.stays(&with_m3(9e6)));
-        let reason = run.follow(&with_m3(5e6));
-        assert!(reason.starts_with("m3's link runs at 5"), "{reason}");
-        assert!(2 * run.tiles_on("m3") < run.tiles_on("m4"), "{}", run.planned.prediction);
-    }
+        }
+    };
+    assert!(run.stays(&found(2.0 * healthy, 9e6)) && run.stays(&found(healthy, 5e6)));
+    let reason = run.follow(&found(2.0 * healthy, 5e6));
+    assert!(reason.starts_with("m3's link runs at 5"), "{reason}");
+    assert!(2 * run.tiles_on("m3") < run.tiles_on("m4"), "{}", run.planned.prediction);
 }
 
 #[test]

@@ -129,11 +129,13 @@ pub fn replan(running: Running, findings: &Findings) -> Result<Option<Move>> {
         };
         let modelled = present_on(&fitted).epoch_seconds();
         let present_seconds = findings.measured.as_ref().map_or(modelled, |measured| measured.seconds);
+        // If the probe found slower links than the epochs had, no plan may count on the difference.
+        let least_error = if findings.link_rates.is_some() { 1.0 } else { 0.0 };
         let choice = Choice {
             running,
             fitted: &fitted,
             present_seconds,
-            new_seconds: planned.prediction.epoch_seconds * present_seconds / modelled,
+            new_seconds: planned.prediction.epoch_seconds * (present_seconds / modelled).max(least_error),
             planned,
             offered,
         };

@@ -1,5 +1,7 @@
 # Links that are crowded out, and links after a short cut
 
+The brake and the rules below were removed in 93f14e1, once a stall no longer cost an epoch ([reconnecting.md](reconnecting.md)).
+
 Two faults were left by the rule that gives up a stuck link ([telling](telling.md)). After a short cut in a generation's
 first epoch, a link could trickle with no stall told. And where many connections shared a slow network, single ones were
 starved for so long that they were taken for cut ([scale](scale.md#how-bad-a-network-may-be)).

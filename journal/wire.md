@@ -1,5 +1,8 @@
 # The wire: frames, strangers, TLS and cut links
 
+The frames and the choice of Reno on loopback still stand. The handshake has since been [replaced by TLS's](tls.md), and the
+reading of `TCP_INFO` by [heartbeats and reconnecting](reconnecting.md).
+
 The stand-in job moves gigabytes a second between nodes, on cores that also do the mathematics. Every port must
 keep strangers out, a node has no memory for threads or buffers that its budget does not list, and a cut link must
 be told from a slow peer within 10 seconds.

@@ -107,7 +107,7 @@ impl<'a> Board<'a> {
         let next = Due { round: due.round + 1, ..due };
         self.turns[due.partition.index()][way as usize].store(next.round, SeqCst);
         let sleeper = self.sleepers.iter().position(|it| it[way as usize].load(SeqCst) == self.ticket(next));
-        sleeper.inspect(|&thread| self.replicas.crew.bells[thread].wake());
+        sleeper.inspect(|&thread| self.replicas.crew.wakers[thread].wake());
     }
 }
 
@@ -149,7 +149,7 @@ impl Porter<'_> {
     fn sleep(&self, awaited: Option<(Due, usize)>) -> Result<()> {
         let (board, tickets) = (self.board, &self.board.sleepers[self.thread]);
         let held = self.held.as_ref().map(|&(due, bytes, _)| (due, bytes));
-        // A turn that is passed after its ticket shows rings the bell, and one passed before is seen here.
+        // A turn that is passed after its ticket shows wakes the thread, and one passed before is seen here.
         let moving = [(Way::In, awaited), (Way::Out, held)].map(|(way, frame)| {
             tickets[way as usize].store(frame.map_or(0, |(due, _)| board.ticket(due)), SeqCst);
             frame.filter(|&(due, _)| board.has_turn(way, due))
@@ -157,7 +157,7 @@ impl Porter<'_> {
         if moving.iter().flatten().all(|&(_, bytes)| bytes > 0) {
             let [readable, writable] = moving.map(|frame| Some(&*board.peer(frame?.0).link));
             lock(&board.waiting).change(1, 0);
-            let woken = board.replicas.crew.bells[self.thread].wait(readable, writable, POLL);
+            let woken = board.replicas.crew.wakers[self.thread].wait(readable, writable, POLL);
             lock(&board.waiting).change(-1, 0);
             woken?;
         }
@@ -233,13 +233,13 @@ impl Replicas<'_> {
             replicas: self,
             make: &make,
             begun: Mutex::new(vec![0; rounds_to.len()]),
-            busy_frames: self.crew.bells.len().div_ceil((rounds_to.len() - 1).max(1)),
+            busy_frames: self.crew.wakers.len().div_ceil((rounds_to.len() - 1).max(1)),
             rounds_to,
             turns: self.partitions().map(|_| Default::default()).collect(),
-            sleepers: self.crew.bells.iter().map(|_| Default::default()).collect(),
+            sleepers: self.crew.wakers.iter().map(|_| Default::default()).collect(),
             waiting: Mutex::new(Waiting {
                 asleep: 0,
-                idle: self.crew.bells.len() as i32,
+                idle: self.crew.wakers.len() as i32,
                 since: Instant::now(),
                 total: Duration::ZERO,
             }),

@@ -65,7 +65,7 @@ pub(crate) struct Crew {
     pool: ThreadPool,
     desks: Vec<Mutex<Desk>>,
     /// What wakes each thread from waiting on its links.
-    pub bells: Vec<Waker>,
+    pub wakers: Vec<Waker>,
     pub frame_bytes: usize,
     /// What the mean thread has lost to links, and no timeline has yet been told.
     link_wait: Mutex<Duration>,
@@ -88,7 +88,7 @@ impl Crew {
         Ok(Self {
             pool: builder.thread_name(|index| format!("worker-{index}")).build()?,
             desks: (0..threads).map(desk).collect::<Result<_>>()?,
-            bells: (0..threads).map(|_| Waker::new()).collect::<Result<_, _>>()?,
+            wakers: (0..threads).map(|_| Waker::new()).collect::<Result<_, _>>()?,
             frame_bytes: 4 * layout.frame_words,
             link_wait: Mutex::default(),
         })

@@ -141,15 +141,15 @@ impl Mesh {
         Ok((mesh, thread))
     }
 
-    /// Waits for as long as it takes every peer to join.
-    pub fn wait_until_connected(&self) -> Result<()> {
+    /// Waits for as long as it takes every peer to join. It does so even if one has hung up already, since a peer that
+    /// was never answered would not learn that this node has left.
+    pub fn wait_until_connected(&self) {
         let began = Instant::now();
         for peer in self.peers() {
-            while !peer.link.is_connected().map_err(|error| peer.broke(error))? {
+            while !(peer.link.is_connected() || peer.link.has_ended()) {
                 std::thread::sleep(began.elapsed().min(POLL));
             }
         }
-        Ok(())
     }
 
     fn peers(&self) -> impl Iterator<Item = &Peer> {

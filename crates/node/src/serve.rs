@@ -75,7 +75,9 @@ pub fn serve(
     for (start, generation) in started {
         let outcome = Mesh::open(&cell, &listener, &start, &generation).map(|(mesh, links)| {
             let mesh = Arc::new(mesh);
-            mesh.wait_until_connected()
+            mesh.wait_until_connected();
+            generation
+                .check()
                 .and_then(|()| stage::work(&cell, &mut memory, &mesh, &generation, &start))
                 .unwrap_or_else(|error| generation.fail(&error));
             // Peers may still be reading when the task is done, so the links stay open until the generation ends.

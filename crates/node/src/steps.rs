@@ -75,7 +75,7 @@ impl<'a> Steps<'a> {
             outcome?;
             self.finish_mean(fused.unwrap_or(step), memory)?;
             timeline.add_wait("link", self.cell.crew.take_link_wait(), tag);
-            timeline.add_wait("disk", self.cell.spill.take_wait() / self.cell.crew.bells.len() as u32, tag);
+            timeline.add_wait("disk", self.cell.spill.take_wait() / self.cell.crew.wakers.len() as u32, tag);
             [step]
                 .into_iter()
                 .chain(fused)

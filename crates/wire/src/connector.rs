@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, Socket, TcpKeepalive};
@@ -121,8 +121,7 @@ impl Dialer<'_> {
 /// Has the kernel give up a dial that the other machine does not acknowledge, before its retries grow far apart.
 /// A peer that is only frozen or busy still acknowledges, and is waited for.
 fn configure(socket: &Socket, address: SocketAddr) -> io::Result<()> {
-    let second = Duration::from_secs(1);
-    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(second).with_interval(second))?;
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(RECONNECT / 2).with_interval(RECONNECT / 2))?;
     socket.set_tcp_user_timeout(Some(RECONNECT))?;
     if is_this_host(address.ip()) {
         // Where BBR is the default it paces even loopback, at a third of its speed (journal/wire.md).

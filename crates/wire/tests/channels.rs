@@ -67,7 +67,7 @@ fn the_last_frame_outlives_its_sender() {
     for [left, right] in [false, true].map(channel) {
         left.send(1, b"bye").unwrap();
         drop(left);
-        wait_until("the peer is known to have hung up", || right.is_connected().is_err());
+        wait_until("the peer is known to have hung up", || right.has_ended());
         assert_eq!(right.recv(&mut [0; 8]).unwrap(), (1, 3));
         assert_eq!(right.recv(&mut [0; 8]).unwrap_err().kind(), ErrorKind::UnexpectedEof);
     }
@@ -87,7 +87,7 @@ fn a_call_for_another_node_or_generation_is_turned_away_and_the_caller_is_left_u
     for [left, right] in pairs {
         left.try_send(&mut Outgoing::new(0, &[]).unwrap(), &[]).unwrap();
         wait_until("the caller is late", || left.silent_for() > LATE);
-        assert!(!left.is_connected().unwrap());
+        assert!(!left.is_connected());
         assert_eq!(right.try_recv(&mut Incoming::default(), &mut []).unwrap(), None);
     }
 }
@@ -138,7 +138,7 @@ fn damage_to_any_byte_of_the_last_frame_is_found_or_mended_without_waiting_for_m
         let addresses = [left.local_addr(), meddler(right.local_addr(), place.clone())];
         let ends =
             [End::open(left, 1, [0, 1], addresses[1], tls), End::open(right, 1, [1, 0], addresses[0], tls)];
-        wait_until("the channel is connected", || ends[0].is_connected().unwrap());
+        wait_until("the channel is connected", || ends[0].is_connected());
         place.store(byte, SeqCst);
         ends[0].send(0, &payload).unwrap();
         let (mut frame, mut room) = (Incoming::default(), [0; 10]);

@@ -63,11 +63,15 @@ impl Channel {
         self.peer
     }
 
-    /// Whether both directions have a connection. It fails once the peer has hung up.
-    pub fn is_connected(&self) -> io::Result<bool> {
-        self.check()?;
+    /// Whether both directions have a connection, so that the peer would learn of a [`close`](Self::close).
+    pub fn is_connected(&self) -> bool {
         let can_send = lock(&self.sender).is_accepted();
-        Ok(can_send && lock(&self.receiver).is_connected())
+        can_send && lock(&self.receiver).is_connected()
+    }
+
+    /// Whether either end has hung up.
+    pub fn has_ended(&self) -> bool {
+        lock(&self.sender).has_hung_up()
     }
 
     /// How long the peer has given no sign that what is sent reaches it. One that has hung up is not silent.
@@ -127,7 +131,7 @@ impl Channel {
     }
 
     fn check(&self) -> io::Result<()> {
-        if self.is_closed() || lock(&self.sender).has_hung_up() { Err(closed()) } else { Ok(()) }
+        if self.has_ended() { Err(closed()) } else { Ok(()) }
     }
 
     /// A connection may be replaced meanwhile, so no thread sleeps on one for long.

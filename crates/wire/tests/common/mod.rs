@@ -78,7 +78,7 @@ pub fn channel(tls: bool) -> [End; 2] {
     let addresses = [left.local_addr(), right.local_addr()];
     let ends =
         [End::open(left, 1, [0, 1], addresses[1], tls), End::open(right, 1, [1, 0], addresses[0], tls)];
-    wait_until("the channel is connected", || ends.iter().all(|end| end.is_connected().unwrap()));
+    wait_until("the channel is connected", || ends.iter().all(|end| end.is_connected()));
     ends
 }
 

@@ -13,6 +13,9 @@ CLASSES = 5
 EDGE_TYPES = 3
 
 
+EDGE_FEATURES = 4
+
+
 def directed(vertices: int = 400, edges: int = 2400) -> Graph:
     """A directed power-law graph whose labels can be learnt from the features."""
     random = np.random.default_rng(0)
@@ -92,6 +95,13 @@ def weighted() -> Graph:
     return graph | {"edge_weight": weights, "edge_type": types}
 
 
+def attributed() -> Graph:
+    """The same, with features on the edges."""
+    graph = weighted()
+    shape = len(graph["edge_type"]), EDGE_FEATURES
+    return graph | {"edge_attr": np.random.default_rng(3).normal(size=shape).astype(np.float32)}
+
+
 def weighted_loops() -> Graph:
     """The same, with repeated loops of one weight, and a vertex whose weights are all zero."""
     graph = weighted()
@@ -165,5 +175,6 @@ MAKERS: dict[str, Callable[[], Graph]] = {
         regression,
         weighted,
         weighted_loops,
+        attributed,
     )
 }

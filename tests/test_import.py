@@ -96,7 +96,7 @@ def test_whatever_is_doubtful_or_unused_in_a_source_is_told(lab):
         ({"y": x[:, :2] * [1e3, 1e-6]}, {"regression": 2}, "in column 1"),
         ({"x": x * np.logspace(-4, 9, x.shape[1])}, five, "standardise"),
         ({"val_mask": known}, five, "train_mask and val_mask overlap"),
-        ({"valid_mask": known, "edge_attr": x}, five, "ignores edge_attr, valid_mask"),
+        ({"valid_mask": known, "edge_time": x}, five, "ignores edge_time, valid_mask"),
         ({"edge_weight": graph["edge_index"][0] - 1.0}, five, "is negative"),
     ]:
         np.savez(archive := lab.fresh("graph", ".npz"), **graph | change)

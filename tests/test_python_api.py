@@ -163,10 +163,10 @@ def test_python_tells_what_import_decided_and_what_goes_unused(job, capsys):
     from torch_geometric.data import Data
 
     data = Data(**{name: torch.from_numpy(array) for name, array in graphs.weighted().items()})
-    data.y, data.edge_attr = data.y.float(), data.edge_weight[:, None]
+    data.y, data.edge_time = data.y.float(), data.edge_weight[:, None]
     with pytest.warns(UserWarning) as told:
         dataset = stratum.Dataset.from_pyg(data, job.dataset)
-    assert "ignores edge_attr" in str(told[0].message) and "regression" in str(told[1].message)
+    assert "ignores edge_time" in str(told[0].message) and "regression" in str(told[1].message)
     assert {warning.filename for warning in told} == {__file__}
     assert dataset.task == "regression" and "1 regression targets" in capsys.readouterr().err
 

@@ -10,7 +10,7 @@ from torch import nn
 from torch.nn import functional
 from torch_geometric.utils import add_self_loops, degree, remove_self_loops
 
-from graphs import CLASSES, EDGE_TYPES, FEATURES
+from graphs import CLASSES, EDGE_FEATURES, EDGE_TYPES, FEATURES
 
 WIDTH = 21
 
@@ -36,9 +36,10 @@ class Stack(nn.Module):
         self.convs = nn.ModuleList(make_layer() for _ in range(3))
         self.head = nn.Linear(WIDTH, CLASSES)
 
-    def forward(self, x, edge_index, edge_weight=None, edge_type=None):
+    def forward(self, x, edge_index, edge_weight=None, edge_type=None, edge_attr=None):
         x = x_0 = self.encoder(x).relu()
         given = dict(x_0=x_0, edge_index=edge_index, edge_weight=edge_weight, edge_type=edge_type)
+        given["edge_attr"] = edge_attr
         for conv in self.convs:
             x = self.act(conv(*((given | {"x": x})[name] for name in self.call)))
         return self.head(x)
@@ -238,6 +239,67 @@ AWKWARD = ("messy", "huge_hub", "uneven_scales")
 WEIGHTED = {"graphs": ("weighted",), "call": "x edge_index edge_weight"}
 RESIDUAL = {"call": "x x_0 edge_index"}
 
+
+class CompGCN(pyg.MessagePassing):
+    """Vashishth et al. (2020), with types from `forward_types` on as the inverse relations."""
+
+    def __init__(self, compose, forward_types=1):
+        super().__init__("sum")
+        self.compose, self.forward_types = compose, forward_types
+        self.relations = nn.Embedding(EDGE_TYPES, WIDTH)
+        self.lin, self.root = nn.Linear(2 * WIDTH, WIDTH), nn.Linear(WIDTH, WIDTH)
+
+    def forward(self, x, edge_index, edge_type):
+        scale = degree(edge_index[1], len(x), x.dtype).clamp(min=1).rsqrt()[:, None]
+        return self.lin(self.propagate(edge_index, x=x, s=scale, kind=edge_type)) + self.root(x)
+
+    def message(self, x_j, s_i, s_j, kind):
+        composed = self.compose(x_j, self.relations(kind)) * s_j
+        is_forward = (kind < self.forward_types)[:, None]
+        return torch.cat([composed * is_forward, composed * ~is_forward], 1) * s_i
+
+
+class EdgeMLP(pyg.MessagePassing):
+    """A network on each edge, weighed, and without the self loops."""
+
+    def __init__(self):
+        super().__init__("mean")
+        self.mlp = nn.Sequential(
+            nn.Linear(WIDTH + EDGE_FEATURES, 9), nn.Tanh(), nn.Linear(9, WIDTH)
+        )
+
+    def forward(self, x, edge_index, edge_weight, edge_attr):
+        kept = edge_index[0] != edge_index[1]
+        return self.propagate(edge_index[:, kept], x=x, w=edge_weight[kept], e=edge_attr[kept]) + x
+
+    def message(self, x_j, w, e):
+        return self.mlp(torch.cat([x_j, e], 1)) * w[:, None]
+
+
+def gine():
+    return pyg.GINEConv(nn.Linear(WIDTH, WIDTH), train_eps=True, edge_dim=EDGE_FEATURES)
+
+
+BY_ATTR = {"call": "x edge_index edge_attr", "graphs": ("attributed",)}
+BY_TYPE = {"call": "x edge_index edge_type", "graphs": ("weighted",)}
+
+# Messages that read their edge.
+FORMULAS = {
+    "gine": stack(gine, lr=0.003, **BY_ATTR),
+    "gen_edges": square(pyg.GENConv, learn_t=True, norm="layer", edge_dim=EDGE_FEATURES, **BY_ATTR),
+    "gen_edges_sharp": square(pyg.GENConv, t=60.0, norm=None, edge_dim=EDGE_FEATURES, **BY_ATTR),
+    "gen_edges_mean": square(
+        pyg.GENConv, aggr="mean", norm=None, edge_dim=EDGE_FEATURES, **BY_ATTR
+    ),
+    "edge_mlp": stack(EdgeMLP, **BY_ATTR | {"call": "x edge_index edge_weight edge_attr"}),
+    "rgcn_bases": square(pyg.RGCNConv, num_relations=EDGE_TYPES, num_bases=2, **BY_TYPE),
+    "rgcn_blocks": square(pyg.RGCNConv, num_relations=EDGE_TYPES, num_blocks=7, **BY_TYPE),
+    "rgcn_many": square(pyg.RGCNConv, num_relations=40, aggr="sum", lr=0.01, **BY_TYPE),
+    "rgcn_fast": square(pyg.FastRGCNConv, num_relations=EDGE_TYPES, num_blocks=3, **BY_TYPE),
+    "compgcn_mult": stack(CompGCN, torch.mul, **BY_TYPE),
+    "compgcn_sub": stack(CompGCN, torch.sub, **BY_TYPE),
+}
+
 LAYERS = {
     "gcn": square(pyg.GCNConv, graphs=AWKWARD),
     "gcn_cached": square(pyg.GCNConv, cached=True, bias=False),
@@ -303,4 +365,4 @@ ARRANGEMENTS = {
     "page_rank": Case(PageRank),
 }
 
-CASES = LAYERS | ARRANGEMENTS
+CASES = LAYERS | FORMULAS | ARRANGEMENTS

@@ -11,7 +11,7 @@ import stratum
 from graphs import CLASSES, FEATURES
 from oracle.checks import GRADIENT_PROBE, assert_gradients_as_good_as_float32, assert_same_training
 from oracle.loop import TorchLoop
-from oracle.modules import ARRANGEMENTS, CASES
+from oracle.modules import ARRANGEMENTS, CASES, FORMULAS
 
 EACH_ON_ITS_GRAPHS = [(name, graph) for name, case in CASES.items() for graph in case.graphs]
 
@@ -38,7 +38,7 @@ def test_each_layers_gradient_is_as_close_to_float64_as_pygs(twins, name, graph)
 @pytest.mark.parametrize("name", CASES)
 def test_a_cluster_gives_the_references_bits(imported, tmp_path, name):
     job = stratum.Job(
-        imported("weighted")[1],
+        imported("attributed" if name in FORMULAS else "weighted")[1],
         tmp_path / "run",
         CASES[name].model(),
         stratum.Adam(lr=0.01),

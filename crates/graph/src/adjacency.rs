@@ -1,6 +1,6 @@
 //! The edges of one direction: a block for each tile, and the index that says where each block lies.
 //!
-//! A block holds the tile's row offsets, then its neighbours, weights and types. The ends of pairs are kept in
+//! A block holds the tile's row offsets, then its neighbours, weights, types and features. The ends of pairs are kept in
 //! blocks as well, whose index follows the edges'.
 
 use std::ops::Range;
@@ -52,6 +52,8 @@ pub struct TileEdges {
     pub weights: Vec<f32>,
     /// The type of each edge; empty if the graph has none.
     pub types: Vec<u16>,
+    /// The features of each edge, row by row.
+    pub attrs: Vec<f32>,
 }
 
 impl TileEdges {
@@ -60,13 +62,20 @@ impl TileEdges {
         self.offsets[row] as usize..self.offsets[row + 1] as usize
     }
 
+    /// An edge's features.
+    pub fn attr(&self, edge: usize) -> &[f32] {
+        let width = self.attrs.len() / self.neighbours.len();
+        &self.attrs[edge * width..][..width]
+    }
+
     /// The block's bytes, in the order of the file.
-    pub(crate) fn parts(&self) -> [&[u8]; 4] {
+    pub(crate) fn parts(&self) -> [&[u8]; 5] {
         [
             cast_slice(&self.offsets),
             cast_slice(&self.neighbours),
             cast_slice(&self.weights),
             cast_slice(&self.types),
+            cast_slice(&self.attrs),
         ]
     }
 
@@ -181,6 +190,7 @@ impl Adjacency {
             resized(&mut into.neighbours, count)?,
             resized(&mut into.weights, if meta.weighted { count } else { 0 })?,
             resized(&mut into.types, if meta.edge_types > 0 { count } else { 0 })?,
+            resized(&mut into.attrs, count * meta.edge_features)?,
         ];
         let mut offset = self.span(meta, tile).start;
         for part in parts {

@@ -33,6 +33,7 @@ fn meta() -> Meta {
         has_missing_labels: false,
         preparation: Default::default(),
         pairs: None,
+        edge_features: 0,
         fingerprint: "sparse".into(),
     }
 }

@@ -28,6 +28,8 @@ pub(crate) const MAX_MANIFEST_BYTES: u64 = 1 << 16;
 pub(crate) const MAX_WIDTH: usize = 1 << 24;
 /// The most vertices: ids and the end of the last tile must fit 32 bits.
 pub(crate) const MAX_VERTICES: u64 = u32::MAX as u64 - MAX_TILE_ROWS as u64;
+/// The most features that an edge may have.
+pub(crate) const MAX_EDGE_FEATURES: usize = 1 << 12;
 const MAX_EDGES: u64 = 1 << 56;
 const MAX_TILE_ROWS: usize = 256;
 /// The unit in which a file system gives a sparse file its space.
@@ -107,11 +109,15 @@ pub struct Meta {
     /// Vertices in every tile but the last.
     pub tile_rows: usize,
     /// Whether every edge has a reverse with the same weight and type, so that one list serves both ways.
+    /// Edges with features are always listed both ways.
     pub symmetric: bool,
     /// Whether edges have weights.
     pub weighted: bool,
     /// Number of edge types; 0 if edges have none.
     pub edge_types: u32,
+    /// The columns of `edge_attr`; 0 if edges have none.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub edge_features: usize,
     /// Number of training vertices or pairs. A dataset with none has no labels, and can only be predicted on.
     pub train: u64,
     /// Number of validation vertices or pairs.
@@ -129,6 +135,10 @@ pub struct Meta {
     pub preparation: Preparation,
     /// SHA-256 of the whole content, the order of the vertices included.
     pub fingerprint: String,
+}
+
+fn is_zero(count: &usize) -> bool {
+    *count == 0
 }
 
 impl Meta {
@@ -153,9 +163,9 @@ impl Meta {
         TileId(vertex >> self.tile_rows.trailing_zeros())
     }
 
-    /// Bytes that one stored edge takes: its neighbour, weight and type.
+    /// Bytes that one stored edge takes: its neighbour, weight, type and features.
     pub fn edge_bytes(&self) -> u64 {
-        4 + 4 * u64::from(self.weighted) + 2 * u64::from(self.edge_types > 0)
+        4 + 4 * u64::from(self.weighted) + 2 * u64::from(self.edge_types > 0) + 4 * self.edge_features as u64
     }
 
     /// About the disk that a partial copy takes for some tiles, their edges in each direction, and some single
@@ -189,7 +199,8 @@ impl Meta {
     /// Whether sizes computed from these numbers are free of overflow.
     fn is_possible(&self) -> bool {
         (1..=MAX_VERTICES).contains(&self.vertices)
-            && self.edges <= MAX_EDGES
+            && self.edge_features <= MAX_EDGE_FEATURES
+            && self.edges <= MAX_EDGES / (1 + self.edge_features as u64)
             && self.features <= MAX_WIDTH
             && self.pairs.is_some() == (self.labels == Labels::Links)
             && self.pairs.as_ref().is_none_or(|it| it.ends <= MAX_EDGES && it.types <= 1 << 16)

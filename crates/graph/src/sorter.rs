@@ -100,9 +100,9 @@ impl<const N: usize> Sorter<N> {
     fn read_sorted(&self, span: Range<u64>) -> Result<Vec<[u32; N]>> {
         let mut records = read(&self.file, span)?;
         // One wide integer compares faster than its words do.
-        records.sort_unstable_by_key(|words| {
-            words.iter().fold(0u128, |key, &word| key << 32 | u128::from(word))
-        });
+        let key = |words: &[u32]| words.iter().fold(0u128, |key, &word| key << 32 | u128::from(word));
+        const { assert!(N <= 8) };
+        records.sort_unstable_by_key(|words| (key(&words[..N.min(4)]), key(&words[N.min(4)..])));
         Ok(records)
     }
 

@@ -20,6 +20,8 @@ pub struct InMemoryGraph {
     pub edge_weights: Vec<f32>,
     /// One for each edge, or none.
     pub edge_types: Vec<u16>,
+    /// Equally many for each edge, or none.
+    pub edge_attr: Vec<f32>,
     /// The width of `x`.
     pub features: usize,
     /// The features, row by row.
@@ -67,6 +69,7 @@ impl InMemoryGraph {
             y,
             masks,
             keep_order: false,
+            edge_attr: Vec::new(),
             pairs: Default::default(),
             node_types: Vec::new(),
         }
@@ -101,6 +104,15 @@ impl InMemoryGraph {
     pub fn weighted(self, seed: u64) -> Self {
         let mut random = Pcg64Mcg::seed_from_u64(seed);
         Self { edge_weights: self.edges.iter().map(|_| random.random_range(0.01..3.0)).collect(), ..self }
+    }
+
+    /// Gives every edge `count` random features.
+    pub fn with_edge_features(self, count: usize, seed: u64) -> Self {
+        let mut random = Pcg64Mcg::seed_from_u64(seed);
+        Self {
+            edge_attr: (0..self.edges.len() * count).map(|_| random.random_range(-1.0..1.0)).collect(),
+            ..self
+        }
     }
 
     /// Gives the edges `count` types, in turn.
@@ -144,8 +156,10 @@ impl InMemoryGraph {
             let types = self.pairs[0].iter().any(|pair| pair[2] > 0).then(|| column(2)).transpose()?;
             *list = Some(PairList { ends: [column(0)?, column(1)?], types });
         }
+        let attr = || floats("edge_attr", &self.edge_attr, self.edge_attr.len() / self.edges.len());
         Ok(Source {
             pairs,
+            edge_attr: (!self.edge_attr.is_empty()).then(attr).transpose()?,
             node_type: (!self.node_types.is_empty())
                 .then(|| ids("node_type", self.node_types.clone()))
                 .transpose()?,

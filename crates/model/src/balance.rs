@@ -18,6 +18,8 @@ pub(crate) fn choose_scales(nodes: &mut [Node]) {
             edges.column_scales = needs;
         } else if let Op::Attend(attention) = &mut nodes[at].op {
             attention.edges.column_scales = needs;
+        } else if let Op::Messages(formula) = &mut nodes[at].op {
+            formula.edges.column_scales = !formula.greatest;
         }
     }
 }

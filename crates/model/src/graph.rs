@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use stratum_base::bad_input;
 use stratum_graph::Meta;
 
+use crate::formula::EdgeInput;
 use crate::links::Decoder;
 use crate::loss::{Given, Loss};
 use crate::messages::Attention;
@@ -144,6 +145,9 @@ impl Model {
     pub fn check(&self, features: usize, outputs: usize) -> Result<()> {
         for nodes in [&self.nodes, self.evaluated()] {
             self.check_nodes(nodes, features)?;
+            if nodes.iter().any(|node| matches!(node.op, Op::Edge(_))) {
+                bad_input!("the model reads an edge outside the formula of a message");
+            }
             if nodes.last().is_none_or(|node| node.width != outputs || node.layer + 1 != self.layers()) {
                 bad_input!(
                     "the model's last layer must end in {outputs} columns, as the dataset's labels do"
@@ -201,6 +205,12 @@ impl Model {
             if parameter.is_some_and(|found| found.is_none_or(|parameter| parameter.layer != layer)) {
                 bad_input!("{place} uses a parameter of another layer: make one layer of all that share it");
             }
+            if let Some(formula) = node.op.formula() {
+                if formula.nodes.iter().any(|inner| inner.layer != layer) {
+                    bad_input!("{place} has a formula with operations of another layer");
+                }
+                self.check_nodes(&formula.nodes, 0)?;
+            }
             if node.width == 0 || !self.shapes_agree(node, nodes, features) {
                 bad_input!("{place} has inputs or a parameter that do not suit its width, {}", node.width);
             }
@@ -233,7 +243,13 @@ impl Model {
         match (&node.op, &widths[..]) {
             (Op::Features, []) => width == features,
             (Op::Degree(_) | Op::Name | Op::Count | Op::Draw(_), []) | (Op::Peak, [_]) => width == 1,
-            (Op::Constant(_) | Op::Random, []) => true,
+            (Op::Edge(EdgeInput::Table(table)), []) => {
+                self.parameters[table.0].entries().is_multiple_of(width)
+            }
+            (Op::Constant(_) | Op::Random | Op::TypeCounts | Op::Edge(_), []) => true,
+            (Op::Messages(formula), _) => formula.suits(&widths, width),
+            (&Op::Fold(run), &[x]) => x.is_multiple_of(width) && width.is_multiple_of(run),
+            (&Op::Unfold(run), &[x]) => width.is_multiple_of(x) && x.is_multiple_of(run),
             (Op::Embedding(table), []) => self.parameters[table.0].as_matrix()[1] == width,
             (Op::Constants(row), []) => row.len() == width,
             (&Op::MatMul { weight, transposed }, &[x]) => {

@@ -6,6 +6,7 @@
 
 mod balance;
 mod builder;
+pub mod formula;
 mod graph;
 mod layers;
 pub mod links;

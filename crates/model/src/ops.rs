@@ -7,6 +7,7 @@
 use serde::{Deserialize, Serialize};
 use stratum_graph::Vertex;
 
+use crate::formula::{EdgeInput, Formula};
 use crate::loss::Given;
 use crate::messages::Attention;
 use crate::precision::Types;
@@ -126,6 +127,8 @@ pub enum Op {
     Given(Given),
     /// One column holding a degree.
     Degree(Degree),
+    /// How many edges of each type end at the vertex. Only its owner knows, so this is for a formula's targets.
+    TypeCounts,
     /// One column whose bits name the vertex: its original id plus one, so that zero names nobody.
     Name,
     /// The same number everywhere.
@@ -171,6 +174,10 @@ pub enum Op {
     GroupSum,
     /// Repeats each column to fill a group: the transpose of [`Op::GroupSum`].
     Spread,
+    /// Cuts the row into runs of this many columns, and adds equal groups of adjacent runs together.
+    Fold(usize),
+    /// Repeats each run of this many columns to fill a group: the transpose of [`Op::Fold`].
+    Unfold(usize),
     /// The columns from this one on.
     Slice(usize),
     /// Zeros, with the input placed from this column on: the transpose of [`Op::Slice`].
@@ -215,6 +222,17 @@ pub enum Op {
     /// Sums the first input over neighbours, weighted by attention. The second input is the scalars of
     /// the end that a row comes from, and the third those of the end that it goes to.
     Attend(Attention),
+    /// The sum of a formula's messages to each vertex. Their maxima are followed by as many columns of no use.
+    Messages(Box<Formula>),
+    /// The gradient of its first input, from that, the sum's gradient and any second input. It also adds to the
+    /// gradients of the formula's parameters.
+    #[serde(skip)]
+    MessagesGradient(Box<Formula>),
+    /// Within a formula, something of the edge.
+    Edge(EdgeInput),
+    /// Has no result. Within a formula, adds the input to the gradient of what was read.
+    #[serde(skip)]
+    EdgeGradient(EdgeInput),
     /// The gradient of the batch's loss with respect to the input, which is the model's output.
     LossGradient,
     /// The same for the loss of the batch's pairs, which takes other vertices' rows. It also adds to the gradient of
@@ -237,9 +255,11 @@ impl Op {
     /// The parameter that this operation reads.
     pub fn parameter(&self) -> Option<Param> {
         match *self {
-            Op::MatMul { weight: param, .. } | Op::Bias(param) | Op::Gain(param) | Op::Embedding(param) => {
-                Some(param)
-            }
+            Op::MatMul { weight: param, .. }
+            | Op::Bias(param)
+            | Op::Gain(param)
+            | Op::Embedding(param)
+            | Op::Edge(EdgeInput::Table(param)) => Some(param),
             _ => None,
         }
     }
@@ -247,7 +267,9 @@ impl Op {
     /// The parameter to whose whole gradient this operation adds a tile at a time.
     pub fn gradient_of(&self) -> Option<Param> {
         match *self {
-            Op::MatrixGradient { weight: param, .. } | Op::RowGradient(param) => Some(param),
+            Op::MatrixGradient { weight: param, .. }
+            | Op::RowGradient(param)
+            | Op::EdgeGradient(EdgeInput::Table(param)) => Some(param),
             _ => None,
         }
     }
@@ -257,8 +279,19 @@ impl Op {
         match *self {
             Op::Aggregate(edges) | Op::Maximum(edges) | Op::Route { edges, .. } => Some(edges),
             Op::Attend(attention) => Some(attention.edges),
+            Op::Messages(ref formula) => Some(formula.edges),
             _ => None,
         }
+    }
+
+    /// The formula that it runs on edges, if any.
+    pub fn formula(&self) -> Option<&Formula> {
+        if let Op::Messages(formula) | Op::MessagesGradient(formula) = self { Some(formula) } else { None }
+    }
+
+    /// Whether it takes a maximum over neighbours.
+    pub fn is_maximum(&self) -> bool {
+        matches!(self, Op::Maximum(_)) || self.formula().is_some_and(|formula| formula.greatest)
     }
 
     /// Whether a row of the result needs its neighbours' rows.
@@ -275,7 +308,7 @@ impl Op {
         ) || matches!(
             self,
             GroupMax | GroupSum | Spread | Slice(_) | Pad(_) | Concat | Positive | Gate(_) | Detach
-        )
+        ) || matches!(self, Fold(_) | Unfold(_))
     }
 
     /// Whether a row of the result needs no other vertex's.
@@ -285,7 +318,7 @@ impl Op {
 
     /// Whether it reads and writes whole matrices, and so shares no pass.
     pub fn stands_alone(&self) -> bool {
-        self.crosses_edges() || *self == Op::PairGradient
+        self.crosses_edges() || matches!(self, Op::PairGradient | Op::MessagesGradient(_))
     }
 }
 
@@ -311,6 +344,16 @@ impl Node {
     /// An operation on float32.
     pub fn new(op: Op, inputs: &[Value], width: usize, layer: usize) -> Self {
         Self { op, inputs: inputs.to_vec(), width, layer, types: Types::default() }
+    }
+
+    /// This operation, and those of its formula.
+    pub fn with_inner(&self) -> impl Iterator<Item = &Node> {
+        std::iter::once(self).chain(self.op.formula().into_iter().flat_map(|formula| &formula.nodes))
+    }
+
+    /// The parameters that those read.
+    pub fn parameters(&self) -> impl Iterator<Item = Param> {
+        self.with_inner().filter_map(|node| node.op.parameter())
     }
 
     /// For a sum over neighbours, how many grids each vertex has.

@@ -42,7 +42,7 @@ fn matrix_of(model: &Model, node: &Node) -> Option<(Key, usize)> {
 impl Packed {
     /// The room that `nodes` need together.
     pub fn words_for<'n>(model: &Model, nodes: impl IntoIterator<Item = &'n Node>) -> usize {
-        nodes.into_iter().filter_map(|node| Some(matrix_of(model, node)?.1)).sum()
+        nodes.into_iter().flat_map(Node::with_inner).filter_map(|node| Some(matrix_of(model, node)?.1)).sum()
     }
 
     /// Empty room.
@@ -53,7 +53,7 @@ impl Packed {
     /// Takes from `weights` what `nodes` multiply by, in place of what was held.
     pub fn fill<'n>(&mut self, model: &Model, weights: &Weights, nodes: impl IntoIterator<Item = &'n Node>) {
         self.places.clear();
-        for node in nodes {
+        for node in nodes.into_iter().flat_map(Node::with_inner) {
             let Some((key @ (weight, transposed, operand), words)) = matrix_of(model, node) else { continue };
             let start = self.places.last().map_or(0, |place| place.words.end);
             let (packed, matrix) = (&mut self.words[start..][..words], &weights[weight]);

@@ -85,7 +85,9 @@ pub(crate) fn choose_int8(nodes: &mut [Node], forward: usize, embedding: Value) 
         let is_even = may_be_rounded(&node.op) && balanced[at] && !magnified[at];
         let bears_it = node.width >= LEAST_COLUMNS && (is_even || for_products[at] && node.op.is_row_wise());
         let pays = is_sum || is_stored[at] && (!read_as_floats[at] || bears_it && !residual[at]);
-        node.types.result = Type::int8_if(pays && learned[at] && node.layer != head && at != embedding.0);
+        let is_fetched_for = matches!(node.op, Op::MessagesGradient(_));
+        node.types.result =
+            Type::int8_if(pays && !is_fetched_for && learned[at] && node.layer != head && at != embedding.0);
     }
 }
 
@@ -93,7 +95,7 @@ pub(crate) fn choose_int8(nodes: &mut [Node], forward: usize, embedding: Value) 
 fn learned(nodes: &[Node]) -> Vec<bool> {
     let mut learned: Vec<bool> = Vec::with_capacity(nodes.len());
     for node in nodes {
-        learned.push(node.op.parameter().is_some() || node.inputs.iter().any(|input| learned[input.0]));
+        learned.push(node.parameters().next().is_some() || node.inputs.iter().any(|input| learned[input.0]));
     }
     learned
 }

@@ -6,7 +6,7 @@ use std::f32::consts::{FRAC_1_SQRT_2, FRAC_2_SQRT_PI};
 use std::ops::Range;
 
 use anyhow::Result;
-use stratum_graph::{Dataset, Meta, Vertex};
+use stratum_graph::{Dataset, Direction, Meta, TileEdges, Vertex};
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::random::Stream;
 use stratum_kernels::{dense, entries, int8, signs};
@@ -66,6 +66,22 @@ impl Rows<'_> {
         match &self.stored {
             Stored::Tile(ids) => self.dataset.read_features(ids.clone(), into)?,
             Stored::Memory { features, .. } => into.copy_from_slice(&features[..into.len()]),
+        }
+        Ok(())
+    }
+
+    /// Counts each vertex's incoming edges by type. A mirror's are not known, and count as none.
+    fn count_types(&self, out: &mut [f32]) -> Result<()> {
+        out.fill(0.0);
+        let Stored::Tile(ids) = &self.stored else { return Ok(()) };
+        let (meta, mut lists) = (self.dataset.meta(), TileEdges::default());
+        self.dataset.read_edges(meta.tile_of(ids.start), Direction::In, &mut lists)?;
+        for (id, out) in ids.clone().zip(out.chunks_exact_mut(out.len() / ids.len())) {
+            let counts: &mut [u32] = bytemuck::cast_slice_mut(out);
+            lists.types[lists.span(id as usize % meta.tile_rows)]
+                .iter()
+                .for_each(|&it| counts[usize::from(it)] += 1);
+            out.iter_mut().for_each(|count| *count = count.to_bits() as f32);
         }
         Ok(())
     }
@@ -142,21 +158,7 @@ pub fn compute(
                 out.copy_from_slice(&context.weights[table][vertex.original_id as usize * width..][..width]);
             }
         }
-        (&Op::MatMul { weight, transposed }, _) => {
-            let packed = context.packed.get((weight, transposed, node.types.operand));
-            match node.types.operand {
-                Type::Float32 => dense::product(out, x, packed, width),
-                Type::Int8 => int8::product(out, x, packed, width),
-            }
-        }
-        (&Op::Bias(row), _) => {
-            pairs(out, x, count)
-                .for_each(|(out, x)| entries::zip(out, x, &context.weights[row], |x, b| x + b));
-        }
-        (&Op::Gain(row), _) => {
-            pairs(out, x, count)
-                .for_each(|(out, x)| entries::zip(out, x, &context.weights[row], |x, g| x * g));
-        }
+        (Op::TypeCounts, _) => rows.count_types(out)?,
         (&Op::Dropout { chance, key }, Some(batch)) => {
             let stream = context.dropouts(batch, key);
             for ((out, x), vertex) in pairs(out, x, count).zip(rows.vertices) {
@@ -171,9 +173,36 @@ pub fn compute(
         }
         (Op::Peak, _) => entries::peaks(out, x),
         (Op::LossGradient, Some(batch)) => context.objective.gradient(out, x, rows, batch)?,
-        _ => compute_arithmetic(node, out, inputs),
+        _ => compute_with_weights(node, out, inputs, context.weights, context.packed),
     }
     Ok(())
+}
+
+/// Computes a `node` that needs no more than its inputs and the weights, so that its rows may be edges too.
+pub(crate) fn compute_with_weights(
+    node: &Node,
+    out: &mut [f32],
+    inputs: &[&[f32]],
+    weights: &Weights,
+    packed: &Packed,
+) {
+    let (x, count) = (inputs.first().copied().unwrap_or_default(), out.len() / node.width);
+    match node.op {
+        Op::MatMul { weight, transposed } => {
+            let packed = packed.get((weight, transposed, node.types.operand));
+            match node.types.operand {
+                Type::Float32 => dense::product(out, x, packed, node.width),
+                Type::Int8 => int8::product(out, x, packed, node.width),
+            }
+        }
+        Op::Bias(row) => {
+            pairs(out, x, count).for_each(|(out, x)| entries::zip(out, x, &weights[row], |x, b| x + b))
+        }
+        Op::Gain(row) => {
+            pairs(out, x, count).for_each(|(out, x)| entries::zip(out, x, &weights[row], |x, g| x * g))
+        }
+        _ => compute_arithmetic(node, out, inputs),
+    }
 }
 
 /// Computes a `node` that [`Op::is_arithmetic`].
@@ -203,6 +232,16 @@ pub(crate) fn compute_arithmetic(node: &Node, out: &mut [f32], inputs: &[&[f32]]
             pairs(out, x, count).for_each(|(out, x)| out[start..][..x_width].copy_from_slice(x));
         }
         Op::Concat => concat(out, inputs, count),
+        &Op::Fold(run) => {
+            for (out, group) in out.chunks_exact_mut(run).zip(x.chunks_exact(run * x_width / width)) {
+                out.iter_mut().zip(0..).for_each(|(out, at)| *out = group[at..].iter().step_by(run).sum());
+            }
+        }
+        &Op::Unfold(run) => {
+            for (group, x) in out.chunks_exact_mut(run * width / x_width).zip(x.chunks_exact(run)) {
+                group.iter_mut().zip(x.iter().cycle()).for_each(|(out, x)| *out = *x);
+            }
+        }
         Op::Positive => signs::positive(bytemuck::cast_slice_mut(out), x, x_width),
         &Op::Gate(slope) => signs::gate(out, x, bytemuck::cast_slice(inputs[1]), slope, width),
         Op::Detach => out.copy_from_slice(x),

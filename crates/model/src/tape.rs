@@ -6,6 +6,7 @@
 use stratum_job::Precision;
 
 use crate::balance;
+use crate::formula::{EdgeInput, Formula};
 use crate::graph::{Model, Parameter, Role};
 use crate::loss::Given;
 use crate::messages::Attention;
@@ -66,6 +67,17 @@ pub(crate) fn differentiate_loss(nodes: &[Node]) -> (Vec<Node>, Option<Value>) {
     (writer.nodes, gradient)
 }
 
+/// The operations that have no result, and all that they need.
+fn without_unused(nodes: Vec<Node>) -> Vec<Node> {
+    let mut is_used = Vec::from_iter(nodes.iter().map(|node| node.width == 0));
+    for (at, node) in nodes.iter().enumerate().rev() {
+        node.inputs.iter().for_each(|input| is_used[input.0] |= is_used[at]);
+    }
+    let renumbered = |input: &Value| Value(is_used[..input.0].iter().filter(|&&is| is).count());
+    let used = nodes.into_iter().zip(&is_used).filter(|(_, is)| **is);
+    used.map(|(node, _)| Node { inputs: node.inputs.iter().map(renumbered).collect(), ..node }).collect()
+}
+
 struct Writer<'a> {
     parameters: &'a [Parameter],
     nodes: Vec<Node>,
@@ -86,13 +98,15 @@ impl<'a> Writer<'a> {
                 Op::Positive | Op::Peak | Op::GroupMax | Op::Less | Op::Equal | Op::Detach
             );
             let inherits = passes && node.inputs.iter().any(|input| writer.learned[input.0]);
-            writer.learned.push(inherits || writer.learns(node) || node.op == Op::Given(Given::Output));
+            let is_given = matches!(node.op, Op::Given(Given::Output) | Op::Edge(EdgeInput::Source(_)));
+            let is_shift = node.op.formula().is_some_and(|formula| formula.greatest);
+            writer.learned.push((inherits || writer.learns(node) || is_given) && !is_shift);
         }
         writer
     }
 
     fn learns(&self, node: &Node) -> bool {
-        node.op.parameter().is_some_and(|param| self.parameters[param.0].role == Role::Learned)
+        node.parameters().any(|param| self.parameters[param.0].role == Role::Learned)
     }
 
     /// Passes `seed`, the gradient of the last of `nodes`, back through them all. Returns that of the first.
@@ -162,8 +176,10 @@ impl<'a> Writer<'a> {
 
     /// Passes `dy`, the gradient of `y`, on to the inputs and the parameter of `y`'s node.
     fn differentiate(&mut self, y: Value, node: &Node, dy: Value) {
-        if let Op::Embedding(table) = node.op {
-            self.push(Op::EmbeddingGradient(table), &[dy], 0);
+        match node.op {
+            Op::Embedding(table) => _ = self.push(Op::EmbeddingGradient(table), &[dy], 0),
+            Op::Edge(input) => _ = self.push(Op::EdgeGradient(input), &[dy], 0),
+            _ => {}
         }
         let Some(&x) = node.inputs.first() else { return };
         let (width, learns) = (self.width(x), self.learns(node));
@@ -203,6 +219,8 @@ impl<'a> Writer<'a> {
             Op::Map(function) => self.contribute(x, |w| w.chain(function, x, y, dy)),
             Op::GroupSum => self.contribute(x, |w| w.push(Op::Spread, &[dy], width)),
             Op::Spread => self.contribute(x, |w| w.push(Op::GroupSum, &[dy], width)),
+            Op::Fold(run) => self.contribute(x, |w| w.push(Op::Unfold(run), &[dy], width)),
+            Op::Unfold(run) => self.contribute(x, |w| w.push(Op::Fold(run), &[dy], width)),
             Op::Slice(start) => self.contribute(x, |w| w.push(Op::Pad(start), &[dy], width)),
             Op::Pad(start) => self.contribute(x, |w| w.push(Op::Slice(start), &[dy], width)),
             Op::Concat => {
@@ -241,6 +259,16 @@ impl<'a> Writer<'a> {
             Op::Maximum(edges) => {
                 self.settle();
                 self.contribute(x, |w| w.route(edges.back(), [x, node.inputs[1]], y, dy));
+            }
+            Op::Messages(ref formula) => {
+                self.settle();
+                let mut inner = Writer::new(&formula.nodes, self.parameters);
+                let seed = inner.push(Op::Edge(EdgeInput::Incoming), &[], node.width);
+                inner.go_back(&formula.nodes, seed);
+                let backward = Formula { nodes: without_unused(inner.nodes), ..**formula };
+                let inputs = Vec::from_iter([x, dy].into_iter().chain(node.inputs.get(1).copied()));
+                let dx = self.apply(Op::MessagesGradient(backward.into()), &inputs);
+                self.contribute(x, |_| dx);
             }
             Op::Attend(attention) => {
                 self.settle();

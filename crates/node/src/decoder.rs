@@ -169,13 +169,13 @@ impl Sweep<'_> {
         work: impl Fn(&mut Tile, Decoding, T) + Sync,
     ) -> Result<()> {
         let Pairing { peers, batch, z, .. } = self.pairing;
-        let wants = |id, want: &mut dyn FnMut(u32)| {
-            let tile = &mut *lock(&self.tiles[0]);
+        let wants = |block: usize, want: &mut dyn FnMut(u32)| {
+            let (id, tile) = (peers.part.tiles[block], &mut *lock(&self.tiles[0]));
             self.links
                 .read(&peers.part.dataset, id, batch, tile)
                 .map(|()| tile.partners(batch.is_some()).for_each(want))
         };
-        fetcher.in_rounds(peers, &[z, normalizers], wants, |round, fetched| {
+        fetcher.in_rounds(peers, &[z, normalizers], blocks.len(), wants, |round, fetched| {
             self.each_tile(blocks.by_ref().take(round.len()), fetched, &work)
         })
     }

@@ -18,6 +18,7 @@ use stratum_model::{Edges, Type, Types};
 use crate::all_to_all::{Due, Turns};
 use crate::collective::{Replicas, split};
 use crate::crew::{Bench, Post};
+use crate::formulas::Formulated;
 use crate::long_lists::LongSum;
 use crate::messages::Messages;
 use crate::part::Part;
@@ -103,6 +104,8 @@ pub(crate) struct Exchange<'a> {
     pub wanted: Option<&'a [u32]>,
     /// What makes the terms, unless they are rows of `x`.
     pub messages: Option<Messages<'a>>,
+    /// Likewise. Its sums always have a grid for each column.
+    pub formula: Option<Formulated<'a>>,
 }
 
 impl Exchange<'_> {

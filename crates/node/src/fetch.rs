@@ -1,13 +1,13 @@
 //! Fetches rows of other partitions' vertices, by id, for work that a tile's owner does alone.
 //!
-//! Tiles are taken in rounds, each of as many as the buffer has rows for. So its size depends on the dataset alone,
+//! Tasks are taken in rounds, each of as many as the buffer has rows for. So its size depends on the dataset alone,
 //! and a node holds no list of what it will want. All replicas go through the same number of rounds.
 
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use bytemuck::Pod;
-use stratum_base::{Partition, TileId};
+use stratum_base::Partition;
 use stratum_kernels::{Pages, checksum};
 
 use crate::collective::{Replicas, split};
@@ -144,38 +144,38 @@ impl Fetcher {
         Ok(Self { most_rows, room: Pages::new(words)? })
     }
 
-    /// Calls `work` with runs of owned blocks, once the rows of `matrices` that they need are at hand. `wants`
-    /// tells which vertices those are for a tile, in any order and as often as it likes.
+    /// Calls `work` with runs of the numbers below `tasks`, once the rows of `matrices` that they need are at hand.
+    /// `wants` tells which vertices those are for a task, in any order and as often as it likes.
     pub fn in_rounds(
         &mut self,
         peers @ Peers { replicas, part, .. }: Peers,
         matrices: &[Columns],
-        mut wants: impl FnMut(TileId, &mut dyn FnMut(u32)) -> Result<()>,
+        tasks: usize,
+        mut wants: impl FnMut(usize, &mut dyn FnMut(u32)) -> Result<()>,
         mut work: impl FnMut(Range<usize>, &Fetched) -> Result<()>,
     ) -> Result<()> {
         if replicas.partitions().len() == 1 {
-            return work(0..part.tiles.len(), &Fetched::owned(peers, matrices));
+            return work(0..tasks, &Fetched::owned(peers, matrices));
         }
-        let (mut marks, mut blocks) = (Marks::new(part.dataset.meta().vertices, self.most_rows), 0..0);
+        let most_rows =
+            self.most_rows.min(self.room.len() / matrices.iter().map(|matrix| matrix.1).sum::<usize>());
+        let (mut marks, mut run) = (Marks::new(part.dataset.meta().vertices, most_rows), 0..0);
         loop {
-            blocks.start = blocks.end;
-            for &tile in &part.tiles[blocks.start..] {
+            run.start = run.end;
+            for task in run.start..tasks {
                 let before = marks.keys.len();
-                wants(tile, &mut |vertex| marks.add(peers.owner(vertex), vertex, part.me))?;
-                if marks.keys.len() > self.most_rows {
-                    ensure!(
-                        !blocks.is_empty(),
-                        "tile {tile} needs more rows than the dataset says that any does"
-                    );
+                wants(task, &mut |vertex| marks.add(peers.owner(vertex), vertex, part.me))?;
+                if marks.keys.len() > most_rows {
+                    ensure!(!run.is_empty(), "a tile needs more rows than the dataset says that any does");
                     marks.truncate(before);
                     break;
                 }
-                blocks.end += 1;
+                run.end += 1;
             }
             marks.keys.sort_unstable();
-            self.round(peers, &marks.keys, matrices, |fetched| work(blocks.clone(), fetched))?;
+            self.round(peers, &marks.keys, matrices, |fetched| work(run.clone(), fetched))?;
             marks.truncate(0);
-            let left = (part.tiles.len() - blocks.end) as u32;
+            let left = u32::from(run.end < tasks);
             if peers.swap(&vec![left; replicas.partitions().len()])?.iter().all(|&theirs| theirs == 0)
                 && left == 0
             {

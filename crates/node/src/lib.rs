@@ -13,6 +13,7 @@ mod exchange;
 mod fetch;
 #[cfg(test)]
 mod flipped_bits;
+mod formulas;
 mod generation;
 mod handoff;
 mod long_lists;

@@ -22,6 +22,11 @@ impl Exchange<'_> {
         let [mut owned, mirrors] = out.sides();
         let find = |keys: &mut [u64], lists: &Lists, terms: Range<usize>| {
             keys.fill(0);
+            if let Some(formula) = self.formula {
+                return self.each_message(formula, lists, terms, |rows| {
+                    rows.chunks_exact(columns).for_each(|row| maximum::raise(keys, row, 1.0, 1))
+                });
+            }
             let mut ahead = self
                 .weighted(lists, terms.start..lists.sources.len().min(terms.end + LOOK_AHEAD))
                 .skip(LOOK_AHEAD);

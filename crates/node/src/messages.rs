@@ -10,6 +10,7 @@ use stratum_kernels::columns::ColumnTerms;
 use stratum_kernels::neighbours::Grid;
 use stratum_kernels::scaled::{self, Terms};
 use stratum_kernels::{int8, maximum};
+use stratum_model::formula::STRIP_EDGES;
 use stratum_model::{Attention, Loops, Op, Type};
 
 use crate::exchange::{Exchange, Grids};
@@ -66,6 +67,18 @@ impl Exchange<'_> {
 
     /// Visits a list's terms, for sums with a grid for each column.
     pub fn column_terms(&self, lists: &Lists, terms: Range<usize>, mut visit: impl FnMut(ColumnTerms)) {
+        if let Some(formula) = self.formula {
+            let (sources, factors): ([u32; STRIP_EDGES], _) =
+                (std::array::from_fn(|at| at as u32), [1.0; STRIP_EDGES]);
+            return self.each_message(formula, lists, terms, |rows| {
+                let count = rows.len() / self.width;
+                visit(ColumnTerms {
+                    terms: Terms { sources: &sources[..count], factors: &factors[..count] },
+                    rows,
+                    winners: None,
+                });
+            });
+        }
         let fetch = |source| scaled::fetch(self.x, source, self.width);
         self.each_batch(lists, terms, fetch, |terms, own| {
             let winners = self.winners().map(|names| (names, own[0].to_bits()));

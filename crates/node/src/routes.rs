@@ -30,6 +30,8 @@ pub(crate) struct Lists {
     /// Beside `sources`, if the dataset has them.
     pub weights: Option<Vec<f32>>,
     pub types: Option<Vec<u16>>,
+    /// A row of the dataset's `edge_attr` for each. Only the lists along the edges are read for it.
+    pub attrs: Vec<f32>,
 }
 
 /// One entry of a list.
@@ -53,7 +55,13 @@ impl Lists {
         offsets.push(0);
         let weights = meta.weighted.then(|| Vec::with_capacity(terms));
         let types = (meta.edge_types > 0).then(|| Vec::with_capacity(terms));
-        Self { offsets, sources: Vec::with_capacity(terms), weights, types }
+        Self {
+            offsets,
+            sources: Vec::with_capacity(terms),
+            weights,
+            types,
+            attrs: Vec::with_capacity(terms * meta.edge_features),
+        }
     }
 
     fn push(&mut self, term: Term) {
@@ -164,7 +172,8 @@ impl Routes {
 
 impl Hash for Routes {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        for Lists { offsets, sources, weights, types } in [&self.local, &self.remote] {
+        for Lists { offsets, sources, weights, types, attrs } in [&self.local, &self.remote] {
+            hasher.write(bytemuck::cast_slice(attrs));
             (offsets, sources, types, weights.as_deref().map(bytemuck::cast_slice::<_, u32>)).hash(hasher);
         }
         (&self.longest, &self.first_lists).hash(hasher);
@@ -200,6 +209,7 @@ fn gathered(
             let site = sites.site(source, vertex);
             if site == part.me {
                 local.push(Term::of(edges, edge, part.local_row(sites, source)));
+                local.attrs.extend_from_slice(edges.attr(edge));
                 continue;
             }
             let (sums, terms) = (&mut awaited[site.index()], &mut terms_from[site.index()]);
@@ -207,6 +217,7 @@ fn gathered(
             sums.push(Awaited(row << 1 | u32::from(*terms > NARROW_TERMS)));
         }
         local.push(Term { source: row, weight: 1.0, edge_type: EVERY_TYPE });
+        local.attrs.resize(local.sources.len() * part.dataset.meta().edge_features, 0.0);
         local.end_list();
     })?;
     awaited.iter_mut().for_each(Vec::shrink_to_fit);
@@ -221,15 +232,10 @@ fn scattered(
     planned: &Flow,
 ) -> Result<(Lists, Vec<usize>)> {
     let mut terms = Vec::with_capacity(planned.remote_edges as usize);
-    part.each_list(direction, |vertex, edges, span| {
-        for edge in span {
-            let destination = edges.neighbours[edge];
-            if sites.owner(destination) != part.me && sites.site(vertex, destination) == part.me {
-                terms.push((destination, Term::of(edges, edge, sites.row(vertex))));
-            }
-        }
-    })?;
-    terms.sort_unstable_by_key(|&(to, term)| (sites.rank(to), to, term.source));
+    each_scattered(part, sites, direction, |term, _, _| terms.push(term))?;
+    let key =
+        |&(to, term): &(u32, Term)| (sites.rank(to), to, term.source, term.edge_type, term.weight.to_bits());
+    terms.sort_unstable_by_key(key);
 
     let meta = part.dataset.meta();
     let mut remote = Lists::with_capacity(meta, planned.rows_out as usize, terms.len());
@@ -240,5 +246,33 @@ fn scattered(
         remote.end_list();
     }
     first_lists.resize(meta.tiles() as usize + 1, remote.len());
+    if meta.edge_features > 0 {
+        // Features are too large to sort, so they are read again. Equal terms come one after another.
+        remote.attrs.resize(terms.len() * meta.edge_features, 0.0);
+        let mut last = None;
+        each_scattered(part, sites, direction, |term, edges, edge| {
+            let next = last.filter(|&at: &usize| key(&terms[at]) == key(&term)).map(|at| at + 1);
+            let at =
+                *last.insert(next.unwrap_or_else(|| terms.partition_point(|other| key(other) < key(&term))));
+            remote.attrs[at * meta.edge_features..][..meta.edge_features].copy_from_slice(edges.attr(edge));
+        })?;
+    }
     Ok((remote, first_lists))
+}
+
+/// Visits each edge that is summed here for another partition: its destination and term, and its place in a tile.
+fn each_scattered(
+    part: &Part,
+    sites: &Sites,
+    direction: Direction,
+    mut visit: impl FnMut((u32, Term), &TileEdges, usize),
+) -> Result<()> {
+    part.each_list(direction, |vertex, edges, span| {
+        for edge in span {
+            let destination = edges.neighbours[edge];
+            if sites.owner(destination) != part.me && sites.site(vertex, destination) == part.me {
+                visit((destination, Term::of(edges, edge, sites.row(vertex))), edges, edge);
+            }
+        }
+    })
 }

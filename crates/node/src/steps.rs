@@ -7,6 +7,7 @@
 use std::sync::Mutex;
 
 use anyhow::{Result, ensure};
+use stratum_model::formula::Bound;
 use stratum_model::links::Decoder;
 use stratum_model::rows::Context;
 use stratum_model::{Node, Op, State, Weights, diverged};
@@ -18,6 +19,7 @@ use crate::collective::Replicas;
 use crate::decoder::Pairing;
 use crate::exchange::{Exchange, Grids};
 use crate::fetch::Peers;
+use crate::formulas::return_messages;
 use crate::messages::Columns;
 use crate::mirrors::HubSums;
 use crate::pass::{Pass, Prediction};
@@ -67,6 +69,9 @@ impl<'a> Steps<'a> {
                 (Some(pass), _) => self.pass(Some(step), pass, slots, memory),
                 (None, Some(node)) => self.exchange_alone(node, step, slots, memory),
                 (None, None) if step.is_pass() => self.pass(None, step, slots, memory),
+                (None, None) if run.routine.fetched_words(step).is_some() => {
+                    self.return_messages(step, slots, memory)
+                }
                 (None, None) => self.decode(step, slots, memory),
             };
             for slot in step.read().filter(|_| !step.is_pass()) {
@@ -140,6 +145,7 @@ impl<'a> Steps<'a> {
                 _ => None,
             },
             messages: None,
+            formula: None,
         }
     }
 
@@ -150,7 +156,7 @@ impl<'a> Steps<'a> {
     }
 
     fn exchange_alone(&self, node: &Node, step: &Step, slots: &mut Slots, memory: &mut Memory) -> Result<()> {
-        let Memory { grids, told, .. } = memory;
+        let Memory { grids, told, state, packed, .. } = memory;
         let output = step.written().next().expect("an exchange has a result");
         let mut out = slots[output].take().expect("it was acquired");
         let inputs =
@@ -158,17 +164,49 @@ impl<'a> Steps<'a> {
         let exchange = self.exchange(node, &Vec::from_iter(inputs.iter().map(|input| input.0)));
         match (&node.op, &inputs[1..]) {
             (Op::Aggregate(_), _) => exchange.run(&mut out, grids, told)?,
+            (Op::Messages(formula), _) => {
+                let weights = self.run.weights(state)?;
+                packed.fill(&self.cell.setup.model, weights, [node]);
+                exchange.send_messages(
+                    &mut out,
+                    Bound { formula, weights, packed },
+                    &inputs[..node.inputs.len()],
+                    told,
+                    grids,
+                )?;
+                packed.verify()?;
+            }
             (Op::Maximum(_), &[Columns(names, _)]) => exchange.maximum(&mut out, names)?,
             (op, &[beside, own, _]) => exchange.sum_messages(&mut out, op, [beside, own], told, grids)?,
             (other, _) => unreachable!("{other:?} is no exchange"),
         }
         slots[output] = Some(out);
         // A maximum makes no grids, and those left here may be from a generation that failed.
-        if matches!(node.op, Op::Maximum(_)) { Ok(()) } else { self.check_finite(node, grids) }
+        if node.op.is_maximum() { Ok(()) } else { self.check_finite(node, grids) }
     }
 
     fn peers(&self) -> Peers<'_> {
         Peers { replicas: self.replicas, part: &self.cell.part, owners: &self.cell.setup.plan.owners }
+    }
+
+    fn return_messages(&self, step: &Step, slots: &mut Slots, memory: &mut Memory) -> Result<()> {
+        let Memory { state, sums, fetcher, packed, .. } = memory;
+        let (weights, formula) =
+            (self.run.weights(state)?, step.nodes().find_map(|node| node.op.formula()).expect("it has one"));
+        packed.fill(&self.cell.setup.model, weights, step.nodes());
+        let output = step.written().next().expect("it has a result");
+        let mut out = slots[output].take().expect("it was acquired");
+        let inputs =
+            Vec::from_iter(step.read().flat_map(|slot| &slots[slot]).map(|m| Columns(&m.rows, m.width)));
+        return_messages(
+            self.peers(),
+            Bound { formula, weights, packed },
+            &inputs,
+            (fetcher, sums),
+            &mut out,
+        )?;
+        slots[output] = Some(out);
+        packed.verify()
     }
 
     /// Takes the gradient of a batch's pairs, or scores an evaluation's.

@@ -151,6 +151,8 @@ enum Case {
     LongLists,
     /// Pairs in the place of labels, and embeddings.
     Links,
+    /// Messages that read their edges' features and types, some of them on long lists.
+    Formulas,
 }
 
 /// Several hubs have many thousands of repeated edges, and the greatest has little but loops.
@@ -202,6 +204,14 @@ fn check(seed: u64, case: Case, precision: Precision, folder: &Path) -> Result<(
     let mut graph = match case {
         Case::Strips | Case::CustomStrips => graph_of_full_tiles(dice, seed),
         Case::LongLists => graph_of_long_lists(seed),
+        Case::Formulas => {
+            let mut graph =
+                if seed % 4 == 3 { graph_of_long_lists(seed) } else { InMemoryGraph::awkward(seed) };
+            graph.edges.extend_from_within(..300);
+            // Repeated edges that differ only in their features must not be mixed up.
+            graph.edge_weights = graph.edges.iter().map(|edge| 0.5 + (edge.0 % 3) as f32).collect();
+            graph.typed(3).with_edge_features(dice.pick(&[1, 5]), seed)
+        }
         Case::BuiltIn | Case::Custom => InMemoryGraph::awkward(seed),
         Case::Links => InMemoryGraph::awkward(seed).linked(dice.pick(&[1, 3]), dice.pick(&[1, 3]), seed),
     };
@@ -227,6 +237,7 @@ fn check(seed: u64, case: Case, precision: Precision, folder: &Path) -> Result<(
     }
     let model = match case {
         Case::CustomStrips => custom::wide_model(dice, dataset.meta()),
+        Case::Formulas => custom::formulas::random_model(dice, dataset.meta()),
         _ if is_custom => custom::random_model(dice, dataset.meta()),
         _ => Model::for_job(&job, dataset.meta())?,
     };
@@ -335,6 +346,11 @@ fn so_it_does_for_maxima_and_attention_on_tiles_of_several_strips() {
 #[test]
 fn so_it_does_for_pairs_and_embeddings() {
     check_many(Case::Links, 16);
+}
+
+#[test]
+fn so_it_does_for_messages_by_formula() {
+    check_many(Case::Formulas, 12);
 }
 
 #[test]

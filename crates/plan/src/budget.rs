@@ -265,6 +265,7 @@ impl Demand<'_> {
             ("neighbours' requests", 4 * layout.told_words as u64),
             ("fetched rows", self.fetching_bytes()),
             ("decoder", self.decoder_bytes()),
+            ("messages", self.formula_bytes()),
             ("weights and optimizer", self.parameter_bytes(&layout)),
             ("threads' buffers", self.threads as u64 * self.thread_bytes(&layout) + long_sums),
         ];

@@ -313,7 +313,7 @@ impl<'a> Lister<'a> {
         let inputs = node.inputs.iter().enumerate();
         let mut inputs = Vec::from_iter(inputs.map(|(at, &input)| self.get_as(input, node.types.input(at))));
         let types = Types { result: Type::Float32, ..node.types };
-        if node.op.crosses_edges() && !matches!(node.op, Op::Maximum(_)) {
+        if node.op.crosses_edges() && !node.op.is_maximum() {
             let width = |at| node.inputs.get(at).map_or(0, |&input| self.cut.node(input).width);
             inputs.push(self.helper(
                 Op::Peak,

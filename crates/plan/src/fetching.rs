@@ -1,13 +1,15 @@
-//! The room for rows that a tile's owner fetches from other partitions, and for the decoder that reads them.
+//! The room for rows that a tile's owner fetches from other partitions, and for the decoder and formulas that read them.
 
 use stratum_graph::Meta;
 use stratum_kernels::Pages;
 use stratum_kernels::binned::Block;
+use stratum_model::formula::PIECE_EDGES;
 use stratum_model::links::Links;
 
 use crate::budget::Demand;
+use crate::program::Step;
 
-/// A round fetches up to this many words, so that it has tiles for all threads, unless one tile needs more.
+/// A round fetches up to this many words, so that it has tiles for all threads, unless one task needs more.
 const ROUND_WORDS: u64 = 4 << 20;
 
 /// The size of a node's buffer for fetched rows.
@@ -24,6 +26,10 @@ impl Fetching {
     fn of(meta: &Meta, tile_rows: u64, width: usize) -> Self {
         let rows = (ROUND_WORDS / width as u64).min(meta.vertices / 8).max(tile_rows) as usize;
         Self { rows, words: rows * width }
+    }
+
+    fn or_more(self, other: Self) -> Self {
+        Self { rows: self.rows.max(other.rows), words: self.words.max(other.words) }
     }
 
     /// What the decoder needs.
@@ -43,8 +49,25 @@ impl Demand<'_> {
     }
 
     pub(crate) fn fetching(&self) -> Fetching {
-        let links = self.links().filter(|_| self.partitions > 1);
-        links.map_or_else(Fetching::default, |links| Fetching::for_pairs(self.meta, &links))
+        let (routine, piece) = (&self.program.backward, self.meta.vertices.min(PIECE_EDGES as u64));
+        let for_messages = routine
+            .steps
+            .iter()
+            .filter_map(|step| Some(Fetching::of(self.meta, piece, routine.fetched_words(step)?)));
+        let all = for_messages.chain(self.links().map(|links| Fetching::for_pairs(self.meta, &links)));
+        all.filter(|_| self.partitions > 1).fold(Fetching::default(), Fetching::or_more)
+    }
+
+    /// Each thread's scratch for formulas and its tile's edges, one more tile's, and the list of their pieces.
+    pub(crate) fn formula_bytes(&self) -> u64 {
+        let nodes =
+            self.program.routines().into_iter().flat_map(|routine| &routine.steps).flat_map(Step::nodes);
+        let Some(scratch) = nodes.filter_map(|node| Some(node.op.formula()?.scratch_words())).max() else {
+            return 0;
+        };
+        let tile = self.largest_tile_edges * self.meta.edge_bytes() + (64 << 10);
+        let pieces = self.counts.tiles + self.meta.edges / PIECE_EDGES as u64;
+        self.threads as u64 * (4 * scratch as u64 + tile) + tile + 96 * pieces
     }
 
     /// The rows, this node's marks and lists of what it wants, and the others' lists.

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use stratum_model::{Node, Value};
+use stratum_model::{Node, Op, Value};
 
 /// Where a value lives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,7 +83,7 @@ impl Instruction {
     }
 }
 
-/// A pass, an exchange, or the decoder's work.
+/// A pass, an exchange, or work on rows that are fetched.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Step {
     /// Slots that take a matrix before the step.
@@ -182,6 +182,12 @@ impl Routine {
     /// Every aggregation, recomputed ones included.
     pub fn exchanges(&self) -> impl Iterator<Item = &Node> {
         self.steps.iter().filter_map(Step::exchange)
+    }
+
+    /// If a step takes messages' gradient, the words that it fetches of each target.
+    pub fn fetched_words(&self, step: &Step) -> Option<usize> {
+        step.nodes().next().filter(|node| matches!(node.op, Op::MessagesGradient(_)))?;
+        Some(step.instructions[0].inputs[1..].iter().map(|&place| self.width(step, place)).sum())
     }
 
     /// The width of every mean that it makes.

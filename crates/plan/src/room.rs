@@ -33,7 +33,11 @@ impl Room {
         let widest = step.instructions.iter().flat_map(Instruction::places).map(width).max().unwrap_or(1);
         let strip_rows = (STRIP_WORDS / widest.next_power_of_two()).max(LEAST_STRIP_ROWS).min(tile_rows);
         let tray = |instruction: &Instruction| match &instruction.work {
-            Work::Compute(node) => node.op.gradient_of().map_or(0, |p| model.parameters[p.0].entries()),
+            Work::Compute(node) => node
+                .with_inner()
+                .filter_map(|it| it.op.gradient_of())
+                .map(|p| model.parameters[p.0].entries())
+                .sum(),
             Work::Emit { .. } | Work::Mean(_) => 0,
             _ => tile_rows * instruction.places().map(width).sum::<usize>(),
         };

@@ -48,6 +48,13 @@ fn operation(node: &Node, inputs: &[f64]) -> Bill {
     }])
 }
 
+/// What an edge costs in an operation's formula, if it has one.
+pub(crate) fn formula(node: &Node) -> Bill {
+    let nodes = node.op.formula().map_or(&[][..], |formula| &formula.nodes);
+    let widths = |node: &Node| Vec::from_iter(node.inputs.iter().map(|input| nodes[input.0].width as f64));
+    nodes.iter().map(|node| operation(node, &widths(node))).fold(Bill::default(), Bill::add)
+}
+
 /// What an edge costs in an exchange, if its row is in cache. `told` is how many scalars a destination has.
 pub(crate) fn edge(node: &Node, told: usize) -> Bill {
     let (width, edges) = (node.width as f64, node.op.edges().unwrap_or_default());
@@ -61,11 +68,13 @@ pub(crate) fn edge(node: &Node, told: usize) -> Bill {
             },
         ),
     };
-    Bill::of([
-        (Unit::Edge, 1.0),
-        (Unit::WeightedEdge, factors.min(1) as f64),
-        (Unit::EdgeFactor, factors as f64),
-        (column, width),
-        (Unit::ScaledEdgeColumn, if edges.column_scales { width } else { 0.0 }),
-    ])
+    // A message is made once for its grids, and again to be summed.
+    formula(node) * 2.0
+        + Bill::of([
+            (Unit::Edge, 1.0),
+            (Unit::WeightedEdge, factors.min(1) as f64),
+            (Unit::EdgeFactor, factors as f64),
+            (column, width),
+            (Unit::ScaledEdgeColumn, if edges.column_scales { width } else { 0.0 }),
+        ])
 }

@@ -65,6 +65,7 @@ impl Description {
             has_missing_labels: false,
             preparation: Default::default(),
             pairs: None,
+            edge_features: 0,
             fingerprint: String::new(),
         }
     }

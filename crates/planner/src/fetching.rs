@@ -3,10 +3,13 @@
 
 use stratum_graph::Meta;
 use stratum_kernels::binned::Block;
+use stratum_model::Node;
+use stratum_model::formula::PIECE_EDGES;
 use stratum_model::links::Links;
 use stratum_plan::Counts;
 use stratum_wire::FRAME_OVERHEAD_BYTES;
 
+use crate::bills;
 use crate::prices::{Bill, Unit};
 
 /// The frames that two nodes trade in a round, if it is a short one.
@@ -24,11 +27,26 @@ pub(crate) struct Fetches {
     finished_words: f64,
     /// How often the tiles are gone through.
     sweeps: f64,
+    /// The rounds that they may take beyond one for each tile.
+    more_rounds: f64,
     /// What the replicas add up.
     pub summed_bytes: f64,
 }
 
 impl Fetches {
+    /// Adds what one edge takes in the gradient of a formula, which fetches `words` of its target.
+    pub fn add_messages(&mut self, node: &Node, words: usize, times: f64) {
+        self.bill = self.bill + bills::formula(node) * times;
+        self.bytes += times * 4.0 * (words + 1) as f64;
+        self.finished_words += times * node.width as f64;
+        self.sweeps += times;
+    }
+
+    /// Turns that into what all edges take.
+    pub fn count_edges(&mut self, edges: u64) {
+        (self.bill, self.bytes) = (self.bill * edges as f64, self.bytes * edges as f64);
+        self.more_rounds = self.sweeps * (edges / PIECE_EDGES as u64) as f64;
+    }
     /// Adds the decoder's work for one of an epoch's `batches`, and so many `evaluations`.
     pub fn add_pairs(&mut self, links: &Links, meta: &Meta, batches: u64, evaluations: f64) {
         let Some(pairs) = &meta.pairs else { return };
@@ -60,8 +78,8 @@ impl Fetches {
     /// A node's share of the most that is sent, and of the most that is received.
     pub fn bytes(&self, counts: &Counts, partitions: u32, most_tiles: u64) -> [f64; 2] {
         let (peers, partitions) = (u64::from(partitions - 1), f64::from(partitions));
-        let frames =
-            self.sweeps * (peers * (most_tiles + 1) * ROUND_FRAMES * (FRAME_OVERHEAD_BYTES + 8)) as f64;
+        let frames = (self.sweeps * (most_tiles + 1) as f64 + self.more_rounds)
+            * (peers * ROUND_FRAMES * (FRAME_OVERHEAD_BYTES + 8)) as f64;
         let rows = (self.bytes * f64::from(peers > 0) + self.pooled_bytes * peers as f64) / partitions;
         // Long rounds take more frames, each of at least 100 KB.
         [counts.mirrored, counts.mirrors]

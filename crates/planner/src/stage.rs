@@ -81,9 +81,14 @@ impl Work {
         self.handed_matrices[1] += times * routine.inbound.len() as f64;
         self.summed_bytes += times * (routine.mean_widths().sum::<usize>() * size_of::<Block>()) as f64;
         self.steps += times * routine.steps.len() as f64;
+        for step in &routine.steps {
+            if let Some((node, words)) = step.nodes().next().zip(routine.fetched_words(step)) {
+                self.fetches.add_messages(node, words, times);
+            }
+        }
         for (node, told) in routine.exchanges().zip(routine.told_words()) {
             let way = usize::from(node.op.edges().is_some_and(|edges| edges.reversed));
-            if matches!(node.op, Op::Maximum(_)) {
+            if node.op.is_maximum() {
                 self.maximum_words[way] += times * node.width as f64;
             } else {
                 let has_short_terms = node.types.operand == Type::Int8 && matches!(node.op, Op::Aggregate(_));
@@ -207,6 +212,7 @@ impl Programs {
         work.add(&program.forward, 1.0);
         work.add(&program.backward, 1.0);
         work.add(&program.evaluate, epoch.evaluations);
+        work.fetches.count_edges(self.meta.edges);
         if let Some(links) = self.links.as_ref().filter(|_| layers.end == self.model.layers()) {
             work.fetches.add_pairs(links, &self.meta, self.batches, epoch.evaluations);
             work.summed_bytes += work.fetches.summed_bytes;

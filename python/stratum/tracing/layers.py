@@ -4,9 +4,10 @@ A layer is one round of sums over neighbours. It ends where the fewest columns w
 handed on. All uses of a parameter fall in one layer, since only one stage holds it.
 """
 
+import functools
 import itertools
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -24,6 +25,40 @@ def needed(roots: Iterable[Value]) -> list[Value]:
     return sorted(found, key=lambda value: value.first_column)
 
 
+def reached(output: Value) -> set[Value]:
+    """The values that get a gradient from `output`."""
+    found = {output}
+    for value in reversed(needed([output])):
+        if value in found and value.learned:
+            found.update(value.inputs)
+    return {value for value in found if value.learned}
+
+
+def written(value: Value, inputs: list[int], push: Callable[[Any, list[int], int], int]) -> int:
+    """Gives `push` the engine's operations for a value, and returns the last one's number."""
+    if value.kind == "parameter":
+        return push(
+            {"bias": value.argument}, [push({"constant": 0.0}, [], value.width)], value.width
+        )
+    op = {"edge": value.op()} if value.kind == "table" else value.op()
+    return push(op, inputs, value.width)
+
+
+def _placed(node: dict[str, Any], layer: int, params: Mapping[str, int]) -> dict[str, Any]:
+    """A node in its layer, with its tensors by number."""
+    match op := node["op"]:
+        case {"bias": name} | {"gain": name} | {"embedding": name}:
+            op = dict.fromkeys(op, params[name])
+        case {"edge": {"table": name}}:
+            op = {"edge": {"table": params[name]}}
+        case {"mat_mul": product}:
+            op = {"mat_mul": product | {"weight": params[product["weight"]]}}
+        case {"messages": {"edges": edges, "greatest": greatest, "nodes": inner}}:
+            inner = [_placed(it, layer, params) for it in inner]
+            op = {"messages": {"edges": edges, "greatest": greatest, "nodes": inner}}
+    return node | {"op": op, "layer": layer}
+
+
 class Line:
     """Operations in the order in which they run. The output comes last, or a copy of it."""
 
@@ -38,11 +73,11 @@ class Line:
         self.values, self.output = list(self.position), output
         self.spans: dict[str, tuple[int, int]] = {}
         for at, value in enumerate(self.values):
-            for name in filter(None, [value.parameter, *means.get(value, [])]):
+            for name in [*value.parameters, *means.get(value, [])]:
                 self.spans[name] = self.spans.get(name, (at, at))[0], at
         self.from_data_alone: set[Value] = set()
         for value in self.values:
-            is_cheap = value.kind not in (*EXCHANGES, "mean") and not value.parameter
+            is_cheap = value.kind not in (*EXCHANGES, "mean") and not value.parameters
             if is_cheap and self.from_data_alone.issuperset(value.inputs):
                 self.from_data_alone.add(value)
         self.rounds = self._rounds()
@@ -140,20 +175,14 @@ class Line:
         nodes: list[dict[str, Any]] = []
         numbers: dict[Value, int] = {}
 
-        def push(op: Any, inputs: list[int], width: int, at: int) -> int:
+        def push(at: int, op: Any, inputs: list[int], width: int) -> int:
             layer = int(np.searchsorted(cuts, at, "right"))
-            nodes.append({"op": op, "inputs": inputs, "width": width, "layer": layer})
+            nodes.append(_placed({"op": op, "inputs": inputs, "width": width}, layer, params))
             return len(nodes) - 1
 
         for at, value in enumerate(self.values):
-            op, inputs, name = value.op(), [numbers[it] for it in value.inputs], value.parameter
-            if name and value.kind == "parameter":
-                op, inputs = {"bias": params[name]}, [push({"constant": 0.0}, [], value.width, at)]
-            elif name and value.kind == "mat_mul":
-                op = {"mat_mul": value.argument | {"weight": params[name]}}
-            elif name:
-                op = {value.kind: params[name]}
-            numbers[value] = push(op, inputs, value.width, at)
+            inputs = [numbers[it] for it in value.inputs]
+            numbers[value] = written(value, inputs, functools.partial(push, at))
         if len(self.values) in cuts or self.output is not self.values[-1]:
-            push({"combine": [1.0]}, [numbers[self.output]], self.output.width, len(self.values))
+            push(len(self.values), {"combine": [1.0]}, [numbers[self.output]], self.output.width)
         return nodes, numbers

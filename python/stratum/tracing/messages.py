@@ -6,7 +6,8 @@ sums between machines, so it keeps an edge's row as a formula of its two ends:
     Σ  f(u) · g(v) · [edge_weight] · [exp(leaky_relu(a(u) + b(v)) - m(v))]
 
 `f` and `g` are computed once a vertex. Scattered to `v`, each term is `g(v)` times one of the
-engine's aggregations of `f`. A step that leaves this form is refused.
+engine's aggregations of `f`. A step that leaves this form is refused. `f` may also read the edge's
+own features and type, and is then computed for each edge: see `edge_formulas.py`.
 """
 
 import functools
@@ -16,6 +17,7 @@ from typing import Any, Literal, NamedTuple
 
 import numpy as np
 
+from stratum.tracing import edge_formulas
 from stratum.tracing.operations import Columns, Flattening, Operations, Value, compact, repeats
 from stratum.tracing.refusal import Unsupported
 
@@ -27,9 +29,9 @@ Pair = tuple[Columns, Columns]
 
 NEEDS_BOTH_ENDS = (
     "a message depends on both ends of its edge, or on the edge's weight, in a way that no sum "
-    "over neighbours can give. It may be any function of `x_j`, times `edge_weight`, times any "
-    "function of `x_i`, times attention as in `GATConv`, or a sum of such terms. Import a "
-    "function of the weight as the dataset's `edge_weight`"
+    "over neighbours can give. It may be any function of `x_j` and `edge_attr`, times "
+    "`edge_weight`, times any function of `x_i`, times attention as in `GATConv`, or a sum of such "
+    "terms. Import a function of the weight as the dataset's `edge_weight`, or as `edge_attr`"
 )
 
 
@@ -163,6 +165,10 @@ class Messages:
         """The row of `x` at one end of each edge."""
         one = self._filled(1, x)
         return Sum((Term((one, one), weighted).with_end(end, x),))
+
+    def of_edge(self, what: str, width: int = 1) -> Columns:
+        """An edge's own `attr`, `weight` or `type`."""
+        return self.ops.record("edge", what, [], width).columns
 
     def at_end(self, content: Content, end: int) -> Columns | None:
         """The content as a function of one end alone, if it is one."""
@@ -332,6 +338,8 @@ class Messages:
 
     def _sum_of(self, term: Term, edges: EdgeSet, end: int, looped: bool) -> Columns:
         ops, far, near = self.ops, term.ends[1 - end], term.ends[end]
+        if ops.by_edge(*term.ends, *(term.score.ends if term.score else ())):
+            return self._send(term, _argument(edges, end, False, looped))
         if edges.loops in ("only", "added") or not ops.by_vertex(far):
             far, near = self._filled(1, far), ops.multiply(far, near)
         argument = _argument(edges, end, term.weighted, looped)
@@ -351,9 +359,26 @@ class Messages:
             total = ops.each(lambda x: ops.record("aggregate", argument, [x]), far)
         return ops.multiply(total, near)
 
+    def _send(self, term: Term, edges: dict[str, Any]) -> Columns:
+        """The sum of a term that reads its edge."""
+        ops, (message, near) = self.ops, term.ends
+        if term.dropout or ops.by_edge(near):
+            raise Unsupported(edge_formulas.NEEDS_THE_TARGET)
+        if term.weighted:
+            message = ops.multiply(message, self.of_edge("weight"))
+        if score := term.score:
+            ends, shifts = (
+                (a, edge_formulas.at_target(ops, b)) for a, b in (score.ends, score.shifts)
+            )
+            exponent = self._on_loops(Score(ends, score.slope, shifts))
+            message = ops.multiply(message, ops.map("exp", exponent))
+        return ops.multiply(ops.each(lambda x: edge_formulas.send(ops, x, edges), message), near)
+
     def _on_loops(self, score: Score) -> Columns:
         ops = self.ops
-        bent = ops.leaky_relu(ops.add(*score.ends), score.slope)
+        total = ops.add(*score.ends)
+        is_straight = score.slope == 1 and ops.by_edge(total)
+        bent = total if is_straight else ops.leaky_relu(total, score.slope)
         return ops.add(bent, ops.scale(ops.add(*score.shifts), -1))
 
     def _attend(self, term: Term, score: Score, x: Columns, end: int, edges: Any) -> Columns:
@@ -409,6 +434,10 @@ class Messages:
                 and_winners = ops.record("maximum", argument, [x, names], 2 * x.width)
                 return ops.record("slice", 0, [and_winners], x.width)
 
+            if ops.by_edge(x):
+                x = ops.multiply(x, self.of_edge("weight")) if weighted else x
+                argument = _argument(edges, end, False, looped)
+                return ops.each(lambda x: edge_formulas.send(ops, x, argument, greatest=True), x)
             return x if on_loops else ops.each(maximum, x)
 
         if not isinstance(content, Score):

@@ -12,7 +12,7 @@ from torch.nn import Module
 from stratum._command import warn
 from stratum.errors import BadInputError
 from stratum.models import TracedModel
-from stratum.tracing.layers import Line, needed
+from stratum.tracing.layers import Line, needed, reached
 from stratum.tracing.loss import Loss
 from stratum.tracing.loss import trace as trace_loss
 from stratum.tracing.module import Call, GraphShape, caches, materialize, record, state_of
@@ -144,11 +144,15 @@ def _written(
     nodes, numbers = line.nodes(cuts, params)
     second_nodes, second_numbers = second.nodes(second_cuts[1:], params)
 
-    layers = {it.parameter: second_nodes[at]["layer"] for it, at in second_numbers.items()}
-    layers |= {it.parameter: nodes[at]["layer"] for it, at in numbers.items()}
+    layers = {
+        name: listed[at]["layer"]
+        for listed, places in ((second_nodes, second_numbers), (nodes, numbers))
+        for value, at in places.items()
+        for name in value.parameters
+    }
     roles: dict[str, Any] = dict.fromkeys(_reached(training.output, learned), "learned")
     for name in {statistic.buffer for statistic in training.statistics}:
-        if any(value.parameter == name for value in line.values):
+        if any(name in value.parameters for value in line.values):
             raise Unsupported(f"it reads `{name}` while it trains. Use the batch's own statistics")
         updates = [it for it in training.statistics if it.buffer == name]
         layers[name] = nodes[numbers[updates[0].mean]]["layer"]
@@ -169,12 +173,10 @@ def _written(
 
 def _reached(output: Value, learned: set[str]) -> set[str]:
     """The parameters that get a gradient. torch steps no others, not even for their decay."""
-    reached, names = {output}, set()
-    for value in reversed(needed([output])):
-        if value in reached and value.learned:
-            reached.update(value.inputs)
-            names.add(value.parameter)
-    return learned & names
+    each = (
+        it.argument["learns"] if it.kind == "messages" else it.parameters for it in reached(output)
+    )
+    return learned & {name for names in each for name in names}
 
 
 def _running(updates: list[Statistic], numbers: dict[Value, int], vertices: int) -> dict[str, Any]:

@@ -20,6 +20,7 @@ from torch.nn import Module
 from torch.nn.parameter import is_lazy
 
 from stratum.errors import BadInputError
+from stratum.tracing import relational
 from stratum.tracing.layers import needed
 from stratum.tracing.messages import EdgeSet, Ends, Types
 from stratum.tracing.operations import Operations, Value
@@ -46,6 +47,7 @@ class GraphShape:
     has_missing_labels: bool
     # The rows of a table of vertices' embeddings, which `larger` leaves alone.
     table_rows: int
+    edge_features: int
 
     @classmethod
     def of(cls, meta: Mapping[str, Any]) -> "GraphShape":
@@ -63,6 +65,7 @@ class GraphShape:
             task,
             "has_missing_labels" in meta,
             meta["vertices"],
+            meta.get("edge_features", 0),
         )
 
     def larger(self) -> "GraphShape":
@@ -129,6 +132,7 @@ def materialize(module: Module, graph: GraphShape) -> None:
         del inputs["x"]
     inputs |= {"edge_weight": torch.ones(2)} if graph.weighted else {}
     inputs |= {"edge_type": torch.zeros(2, dtype=torch.int64)} if graph.typed else {}
+    inputs |= {"edge_attr": torch.ones(2, graph.edge_features)} if graph.edge_features else {}
     modes = {part: part.training for part in module.modules()}
     with torch.no_grad():
         call_with(module.eval(), inputs)
@@ -174,7 +178,7 @@ def call_with(module: Module, inputs: dict[str, Any]) -> Any:
                 f"its `forward` needs `{name}`, and the dataset gives {', '.join(inputs)}. "
                 + (
                     "Import it with one"
-                    if name == "edge_type"
+                    if name in ("edge_type", "edge_attr")
                     else "Use those, or give it a default"
                 )
             )
@@ -233,6 +237,11 @@ def _inputs(t: Tensors, graph: GraphShape) -> dict[str, Traced]:
     if graph.weighted:
         weights = t.messages.gathered(ones, weighted=True)
         inputs["edge_weight"] = t.of_edges(((EdgeSet(), weights),), (1,), 0, torch.float32)
+    if graph.edge_features:
+        attr = t.messages.gathered(t.messages.of_edge("attr", graph.edge_features)[None])
+        inputs["edge_attr"] = t.of_edges(
+            ((EdgeSet(), attr),), (1, graph.edge_features), 0, torch.float32
+        )
     if graph.typed:
         inputs["edge_type"] = t.of_edges(((EdgeSet(), Types()),), (1,), 0, torch.int64)
     return inputs
@@ -299,6 +308,7 @@ def _lent(module: Module, recorder: Recorder) -> Iterator[None]:
                 if type(hook).__module__ != "stratum.pyg"
             )
             if hasattr(part, "propagate"):
+                relational.rewrite(part)
                 label = name or type(part).__name__
                 hooks.append(part.register_forward_pre_hook(lambda *_, it=label: enter(it)))
                 hooks.append(part.register_forward_hook(leave))

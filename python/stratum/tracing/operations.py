@@ -24,8 +24,10 @@ Columns = NDArray[np.int64]
 MOST_COLUMNS = 1 << 20
 MOST_PIECES = 1024
 
-_BY_VERTEX = ("features", "embedding", "given", "degree", "name", "draw", "dropout")
-EXCHANGES = ("aggregate", "maximum", "attend")
+_BY_VERTEX = ("features", "type_counts", "embedding", "given", "degree", "name", "draw", "dropout")
+# These have a row for each edge, and so has all that is made from them: see `edge_formulas.py`.
+_BY_EDGE = ("edge", "table", "target", "target_by_type")
+EXCHANGES = ("aggregate", "maximum", "attend", "messages")
 _WITHOUT_GRADIENT = ("detach", "positive", "less", "equal", "group_max")
 
 
@@ -49,25 +51,26 @@ class Value:
     # Whether it can differ between batches, and between vertices.
     by_batch: bool
     by_vertex: bool
+    by_edge: bool
 
     @property
     def columns(self) -> Columns:
         return np.arange(self.first_column, self.first_column + self.width)
 
     @property
-    def parameter(self) -> str | None:
-        """The name of the tensor that it reads."""
-        return _parameter(self.kind, self.argument)
+    def parameters(self) -> list[str]:
+        """The names of the tensors that it reads."""
+        return _parameters(self.kind, self.argument)
 
     def op(self) -> Any:
-        """The engine's `Op`, if it reads no tensor."""
+        """The engine's `Op`, with any tensor by name."""
         return self.kind if self.argument is None else {self.kind: self.argument}
 
 
-def _parameter(kind: str, argument: Any) -> str | None:
-    if kind == "mat_mul":
-        return str(argument["weight"])
-    return argument if kind in ("parameter", "embedding", "bias", "gain") else None
+def _parameters(kind: str, argument: Any) -> list[str]:
+    if kind in ("mat_mul", "messages"):
+        return [argument["weight"]] if kind == "mat_mul" else list(argument["reads"])
+    return [argument] if kind in ("parameter", "embedding", "table", "bias", "gain") else []
 
 
 def compact(columns: Columns) -> Columns:
@@ -128,18 +131,22 @@ class Operations:
                 "it uses a result that it kept from an earlier call, and that weights or dropout "
                 "went into. Compute it in every call (in PyG, `cached=False`)"
             )
-        weight, width = _parameter(kind, argument), width or inputs[0].width
+        weights, width = _parameters(kind, argument), width or inputs[0].width
         key = (kind, json.dumps(argument), *inputs, width, self.call)
         if key not in self._known:
-            is_learned = weight in self.learned or (kind, argument) == ("given", "output")
+            reads_learned = not self.learned.isdisjoint(weights)
+            is_learned = reads_learned or (kind, argument) == ("given", "output")
             inherits = kind not in _WITHOUT_GRADIENT and any(it.learned for it in inputs)
+            if kind == "messages":
+                is_learned = inherits = argument["passes_gradient"]
             random = kind in ("dropout", "draw")
-            crosses = kind in _BY_VERTEX or kind in EXCHANGES
+            crosses = kind in (*_BY_VERTEX, *_BY_EDGE, *EXCHANGES)
             self._known[key] = Value(
                 *(kind, argument, tuple(inputs), width, self._starts[-1], self.module, self.call),
                 learned=inherits or is_learned,
-                by_batch=random or weight in self.learned or any(it.by_batch for it in inputs),
+                by_batch=random or reads_learned or any(it.by_batch for it in inputs),
                 by_vertex=crosses or (kind != "mean" and any(it.by_vertex for it in inputs)),
+                by_edge=kind in _BY_EDGE or any(it.by_edge for it in inputs),
             )
             self.values.append(self._known[key])
             self._starts.append(self._starts[-1] + width)
@@ -165,6 +172,9 @@ class Operations:
 
     def by_vertex(self, columns: Columns) -> bool:
         return any(value.by_vertex for value in self.owners(columns))
+
+    def by_edge(self, *tensors: Columns) -> bool:
+        return any(value.by_edge for columns in tensors for value in self.owners(columns))
 
     def is_learned(self, columns: Columns) -> bool:
         return any(value.learned for value in self.owners(columns))

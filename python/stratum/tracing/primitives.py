@@ -14,7 +14,7 @@ import numpy as np
 import torch
 
 from stratum.tracing.messages import Content, EdgeSet, Ends, Mask, Types
-from stratum.tracing.operations import MOST_COLUMNS, Columns
+from stratum.tracing.operations import MOST_COLUMNS, Columns, Value
 from stratum.tracing.refusal import Unsupported
 from stratum.tracing.tensors import MIXES_ROWS, Tensors, Traced, row_shape
 
@@ -275,7 +275,9 @@ def _where(t: Tensors, condition: Any, a: Any, b: Any) -> Traced:
 
 @primitive("lt")
 def _less(t: Tensors, a: Any, b: Any) -> Traced:
-    return t.each(functools.partial(t.ops.binary, "less"), [a, b], torch.bool)
+    return t.each(
+        functools.partial(t.ops.binary, "less"), [t.numbered(a), t.numbered(b)], torch.bool
+    )
 
 
 @primitive("eq")
@@ -361,6 +363,53 @@ def _vertex_count(t: Tensors, x: Traced) -> Traced:
 @primitive("shared_matmul")
 def _matmul(t: Tensors, x: Any, matrices: Any) -> Traced:
     return t.matmul(t.lift(x), t.lift(matrices))
+
+
+# The parts of R-GCN's messages, for `relational.py`.
+
+
+@primitive("type_count")
+def _type_count(t: Tensors, types: Traced, target: Traced, count: int) -> Traced:
+    """How many edges of each edge's type its target has."""
+    if target.parts[0][1].end() != 1 or [it for it, _ in types.parts] != [EdgeSet()]:  # type: ignore[union-attr]
+        raise Unsupported("R-GCN's mean is over all of a vertex's edges. Pass them, or use sums")
+    counts = t.ops.record("type_counts", None, [], count)
+    content = t.messages.gathered(t.ops.record("target_by_type", None, [counts], 1).columns)
+    return replace(types, dtype=_FLOAT, content=((EdgeSet(), content),))
+
+
+@primitive("block_product")
+def _block_product(t: Tensors, x: Traced, blocks: Traced) -> Traced:
+    """Each edge's row of `x`, times its own block-diagonal matrix of `[blocks, rows, columns]`."""
+    _, count, rows, columns = blocks.shape
+
+    def product(row: Value, matrix: Value) -> Value:
+        products = t.ops.record("multiply", None, [matrix, row])
+        return t.ops.record("fold", columns, [products], count * columns)
+
+    if x.shape[1] != count * rows:
+        raise RuntimeError(f"rows of {x.shape[1]} columns do not suit blocks of {count * rows}")
+    return _of_whole_rows(t, product, x, blocks)
+
+
+@primitive("outer")
+def _outer(t: Tensors, factors: Traced, x: Traced) -> Traced:
+    """Each edge's row of `x` times each of its `factors`, side by side."""
+
+    def product(factors: Value, row: Value) -> Value:
+        copies = t.ops.record("unfold", row.width, [row], factors.width * row.width)
+        return t.ops.record("multiply", None, [copies, factors])
+
+    return _of_whole_rows(t, product, factors, x)
+
+
+def _of_whole_rows(t: Tensors, function: Callable[..., Value], *tensors: Traced) -> Traced:
+    parts = []
+    for same_edges in zip(*(x.parts for x in tensors), strict=True):
+        rows: list[Any] = [t.messages.at_end(content, 0) for _, content in same_edges]
+        result = function(*(t.ops.side_by_side(row.ravel()) for row in rows))
+        parts.append((same_edges[0][0], t.messages.gathered(result.columns[None])))
+    return t.of_edges(tuple(parts), (1, result.width), 0, _FLOAT)
 
 
 # Sums and maxima over neighbours.

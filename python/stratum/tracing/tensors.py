@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 import torch
 
-from stratum.tracing.messages import Arrangement, Content, EdgeSet, Ends, Mask, Messages
+from stratum.tracing.messages import Arrangement, Content, EdgeSet, Ends, Mask, Messages, Types
 from stratum.tracing.operations import MOST_COLUMNS, MOST_PIECES, Columns, Operations, compact
 from stratum.tracing.refusal import Unsupported
 
@@ -173,7 +173,7 @@ class Tensors:
         def tame(edges: EdgeSet, content: Content) -> Content:
             for end in (0, 1):
                 row = self.messages.at_end(content, end)
-                if row is not None and self.ops.by_vertex(row):
+                if row is not None and self.ops.by_vertex(row) and not self.ops.by_edge(row):
                     row = self.ops.where(self.messages.count(edges, end), row, self.ops.constant(1))
                     return self.messages.gathered(row, end)
             return content
@@ -263,13 +263,14 @@ class Tensors:
         ends = [(at, it.end()) for at, it in index.parts if isinstance(it, Ends)]
         if len(ends) < len(index.parts):
             raise Unsupported(
-                "it indexes by something other than an end of `edge_index`. For a weight by type "
-                "of edge, follow `edge_index[:, edge_type == r]` for each type, as `RGCNConv` does"
+                "it indexes by something other than an end of `edge_index`, or `edge_type` itself"
             )
         return ends
 
     def gather(self, x: Traced, dim: int, index: Traced) -> Traced:
-        """`x.index_select(dim, index)`, for one end of some edges."""
+        """`x.index_select(dim, index)`, for one end of some edges, or for their types."""
+        if index.parts and all(isinstance(it, Types) for _, it in index.parts):
+            return self._look_up(x, dim, index)
         ends = self._ends(index)
         if x.axis not in (dim, None) or x.shape[dim] != self.vertices or len(index.shape) > 1:
             raise Unsupported(MIXES_ROWS)
@@ -277,6 +278,31 @@ class Tensors:
         parts = tuple((edges, self.messages.gathered(row, end)) for edges, end in ends)
         gathered = self.of_edges(parts, x.shape, dim, x.dtype)
         return self.tamed(gathered) if compact(row).size == 1 else gathered
+
+    def _look_up(self, x: Traced, dim: int, index: Traced) -> Traced:
+        table, *others = self.ops.owners(x.columns)
+        rows, first = x.shape[dim], x.columns.take([0], dim)
+        width = table.width // rows
+        steps = width * np.arange(rows).reshape([-1] + [1] * (len(x.shape) - dim - 1))
+        is_table = table.kind == "parameter" and not others and not table.width % rows
+        if not (is_table and np.array_equal(x.columns, first + steps)):
+            raise Unsupported(
+                "it looks `edge_type` up in something other than a parameter or a buffer with a "
+                "row for each type. Look it up first and compute afterwards, as in "
+                "`self.relations[edge_type] @ weight`"
+            )
+        row = self.ops.record("table", table.argument, [], width).columns
+        content = self.messages.gathered(row[first - table.first_column])
+        return self.of_edges(tuple((at, content) for at, _ in index.parts), x.shape, dim, x.dtype)
+
+    def numbered(self, x: Any) -> Any:
+        """`edge_type` as a number to compute with. Anything else is left as it is."""
+        if not (isinstance(x, Traced) and x.on_edges):
+            return x
+        shape = row_shape(x.shape, x.axis)
+        number = self.messages.gathered(np.broadcast_to(self.messages.of_edge("type"), shape))
+        parts = tuple((at, number if isinstance(it, Types) else it) for at, it in x.parts)
+        return replace(x, content=parts)
 
     def choose(self, x: Traced, dim: int, mask: Traced) -> Traced:
         """The edges of `x` on which `mask` is true."""

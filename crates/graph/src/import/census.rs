@@ -34,7 +34,7 @@ struct Tally {
 impl Tally {
     fn of(source: &Source, range: &Range<u64>) -> Result<Self> {
         let mut tally = Self::default();
-        source.read_edges(range)?.for_each(|Edge { from, to, kind, weight_bits }| {
+        source.read_edges(range)?.for_each(|Edge { from, to, kind, weight_bits, .. }| {
             let hash = |a: u32, b: u32| xxh3_128(bytemuck::bytes_of(&[a, b, kind, weight_bits]));
             tally.imbalance = tally.imbalance.wrapping_add(hash(from, to)).wrapping_sub(hash(to, from));
             tally.last_kind = tally.last_kind.max(kind);

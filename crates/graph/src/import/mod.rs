@@ -110,7 +110,10 @@ fn convert(workspace: &Workspace, mut source: Source) -> Result<Meta> {
             "some of `edge_weight` is negative; gcn and gcnii diverge if a vertex's weights add up to less than 0",
         );
     }
-    scales::check_features(workspace, &source.x)?;
+    [&source.x]
+        .into_iter()
+        .chain(&source.edge_attr)
+        .try_for_each(|it| scales::check_features(workspace, it))?;
 
     let count = |flag: u8| splits.iter().filter(|&&split| split & flag != 0).count() as u64;
     let [train, val, test] =
@@ -121,7 +124,8 @@ fn convert(workspace: &Workspace, mut source: Source) -> Result<Meta> {
         features: if source.featureless { 0 } else { source.x.width() as usize },
         labels,
         tile_rows: Meta::tile_rows_for(source.vertices()),
-        symmetric: census.symmetric,
+        symmetric: census.symmetric && source.edge_attr.is_none(),
+        edge_features: source.edge_attr.as_ref().map_or(0, |attr| attr.width() as usize),
         weighted: source.edge_weight.is_some(),
         edge_types: census.edge_types,
         train,

@@ -19,7 +19,7 @@ use crate::meta::{MANIFEST_FILE, Manifest};
 use crate::order::inverse;
 use crate::sorter::{SOURCE_CHANGED, Sorted, Sorter};
 use crate::source::{Array, Edge, Source};
-use crate::table::{Checksum, Table, checksum, salted};
+use crate::table::{Checksum, STACK_ROWS, Table, checksum, salted};
 use crate::workspace::{Workspace, ranges};
 use crate::{Direction, Meta};
 
@@ -60,7 +60,9 @@ impl Writer<'_> {
         let content = Sha256::new_with_prefix(serde_json::to_vec(&outcome)?);
         let mut written = Written { content, index: Vec::new(), self_loops: vec![0; self.order.len()] };
         for &direction in Direction::stored(self.meta) {
-            if self.meta.weighted || self.meta.edge_types > 0 {
+            if self.meta.edge_features > 0 {
+                self.write_edges(direction, self.sort_edges::<6>(direction)?, &mut written)?;
+            } else if self.meta.weighted || self.meta.edge_types > 0 {
                 self.write_edges(direction, self.sort_edges::<4>(direction)?, &mut written)?;
             } else {
                 self.write_edges(direction, self.sort_edges::<2>(direction)?, &mut written)?;
@@ -89,15 +91,22 @@ impl Writer<'_> {
         Ok(manifest.meta)
     }
 
-    /// Sorts records of the first `N` of: row, neighbour, type, weight.
+    /// Sorts records of the first `N` of: row, neighbour, type, weight, and the two halves of the edge's position.
     fn sort_edges<const N: usize>(&self, direction: Direction) -> Result<Sorter<N>> {
         let degree = |row: u32| self.census.degrees(self.order[row as usize])[direction as usize].into();
         let sorter =
             Sorter::new(self.workspace, self.meta.vertices as u32, self.meta.tile_rows as u32, degree)?;
         let new_id = inverse(self.order);
-        let record = |Edge { from, to, kind, weight_bits }| {
+        let record = |Edge { from, to, kind, weight_bits, position }| {
             let (row, neighbour) = if direction == Direction::In { (to, from) } else { (from, to) };
-            let words = [new_id[row as usize], new_id[neighbour as usize], kind, weight_bits];
+            let words = [
+                new_id[row as usize],
+                new_id[neighbour as usize],
+                kind,
+                weight_bits,
+                (position >> 32) as u32,
+                position as u32,
+            ];
             std::array::from_fn(|word| words[word])
         };
         let push = |range: &Range<u64>| sorter.push(self.source.read_edges(range)?.map(record));
@@ -118,7 +127,14 @@ impl Writer<'_> {
                 let degree = |row: u32| self.census.degrees(self.order[row as usize])[direction as usize];
                 let span = start..start + self.meta.tile_range(tile).map(degree).map(u64::from).sum::<u64>();
                 start = span.end;
-                blocks.push(Block::write(self.meta, tile, &sorted, span, &mut bytes)?);
+                blocks.push(Block::write(
+                    self.meta,
+                    self.source.edge_attr.as_ref(),
+                    tile,
+                    &sorted,
+                    span,
+                    &mut bytes,
+                )?);
             }
             bytes.rewind()?;
             Ok((bytes, blocks))
@@ -233,6 +249,7 @@ impl Block {
     /// Writes the records in `span`, with a pass over them for each part of the block, so that none is held whole.
     fn write<const N: usize>(
         meta: &Meta,
+        attr: Option<&Array>,
         tile: TileId,
         sorted: &Sorted<N>,
         span: Range<u64>,
@@ -258,15 +275,25 @@ impl Block {
             Ok(out.write_all(bytes)?)
         };
         put(cast_slice(&offsets))?;
-        for word in [1].into_iter().chain(meta.weighted.then_some(N - 1)) {
+        for word in [1].into_iter().chain(meta.weighted.then_some(3)) {
             sorted.scan(span.clone(), |records| {
                 put(cast_slice(&Vec::from_iter(records.iter().map(|it| it[word]))))
             })?;
         }
         if meta.edge_types > 0 {
             let types =
-                |records: &[[u32; N]]| Vec::from_iter(records.iter().map(|record| record[N - 2] as u16));
-            sorted.scan(span, |records| put(cast_slice(&types(records))))?;
+                |records: &[[u32; N]]| Vec::from_iter(records.iter().map(|record| record[..][2] as u16));
+            sorted.scan(span.clone(), |records| put(cast_slice(&types(records))))?;
+        }
+        if let Some(attr) = attr {
+            let row = |record: &[u32; N]| u64::from(record[N - 2]) << 32 | u64::from(record[N - 1]);
+            sorted.scan(span, |records| {
+                records.chunks(STACK_ROWS).try_for_each(|records| {
+                    put(cast_slice(
+                        &attr.floats(&Vec::from_iter(records.iter().map(row).map(|row| row..row + 1)))?,
+                    ))
+                })
+            })?;
         }
         Ok(Self {
             edges: offsets[rows.len()],

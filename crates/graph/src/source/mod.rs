@@ -20,7 +20,7 @@ pub(crate) use array::{Array, ArrayWriter};
 pub(crate) use pairs::{PAIR_ARRAYS, PairList};
 pub use tables::Tables;
 
-use crate::meta::{MAX_VERTICES, MAX_WIDTH};
+use crate::meta::{MAX_EDGE_FEATURES, MAX_VERTICES, MAX_WIDTH};
 use crate::workspace::Workspace;
 
 /// The masks' names, in the order of their flags in [`crate::Vertex::split`].
@@ -32,6 +32,7 @@ pub(crate) struct Source {
     pub ends: [Array; 2],
     pub edge_weight: Option<Array>,
     pub edge_type: Option<Array>,
+    pub edge_attr: Option<Array>,
     pub node_type: Option<Array>,
     /// A column of zeros if the source is `featureless`.
     pub x: Array,
@@ -57,6 +58,8 @@ pub(crate) struct Edge {
     pub to: u32,
     pub kind: u32,
     pub weight_bits: u32,
+    /// Its place in the source's arrays.
+    pub position: u64,
 }
 
 impl Edge {
@@ -73,6 +76,7 @@ impl Source {
             ends,
             edge_weight: None,
             edge_type: None,
+            edge_attr: None,
             node_type: None,
             featureless: false,
             pairs: [None, None, None],
@@ -98,7 +102,8 @@ impl Source {
         let has_pairs = pairs.iter().any(Option::is_some);
         let own = if has_pairs { [PAIR_ARRAYS.as_flattened(), &["node_type"]] } else { [&["y"][..], &MASKS] };
         arrays.warn_of_others(
-            &[&["edge_index", "x", "num_nodes", "edge_weight", "edge_type"][..], own[0], own[1]].concat(),
+            &[&["edge_index", "x", "num_nodes", "edge_weight", "edge_type", "edge_attr"][..], own[0], own[1]]
+                .concat(),
         );
         let ends = split_edge_index(&arrays.get(workspace, "edge_index")?)?;
         let (x, featureless) = find_features(workspace, &mut arrays)?;
@@ -120,6 +125,7 @@ impl Source {
         };
         source.edge_weight = arrays.find(workspace, "edge_weight")?;
         source.edge_type = arrays.find(workspace, "edge_type")?;
+        source.edge_attr = arrays.find(workspace, "edge_attr")?;
         Ok(Self { featureless, ..source })
     }
 
@@ -152,6 +158,9 @@ impl Source {
             require_rows(mask, vertices, 1, "row of x")?;
             require_integers(mask, "bool")?;
         }
+        self.edge_attr
+            .iter()
+            .try_for_each(|attr| require_rows(attr, edges, MAX_EDGE_FEATURES as u64, "edge"))?;
         if let Some(kinds) = &self.node_type {
             require_rows(kinds, vertices, 1, "vertex")?;
             require_integers(kinds, "int64")?;
@@ -172,7 +181,9 @@ impl Source {
         let kinds =
             self.edge_type.as_ref().map(|array| read_ids(array, range, 1 << 16, "edge types")).transpose()?;
         let weights = self.edge_weight.as_ref().map(|array| read_finite(array, range)).transpose()?;
+        let first = range.start;
         let listed = (0..from.len()).map(move |at| Edge {
+            position: first + at as u64,
             from: from[at],
             to: to[at],
             kind: kinds.as_ref().map_or(0, |kinds| kinds[at]),

@@ -55,7 +55,13 @@ impl PairList {
         let types = self.types.as_ref().map(|it| read_ids(it, range, 1 << 16, "types")).transpose()?;
         let kind = |at: usize| types.as_ref().map_or(0, |types| types[at]);
         Ok((0..from.len())
-            .map(|at| Edge { from: from[at], to: to[at], kind: kind(at), weight_bits: 0 })
+            .map(|at| Edge {
+                from: from[at],
+                to: to[at],
+                kind: kind(at),
+                weight_bits: 0,
+                position: range.start + at as u64,
+            })
             .collect())
     }
 }

@@ -73,6 +73,7 @@ impl Model {
             bad_input!("a loss of your own takes labels: for pairs, choose [training] loss");
         }
         model.check_loss(meta)?;
+        model.check_formulas(meta)?;
         if model.loss.is_some() && job.training.class_weights.is_some() {
             bad_input!("[training] class_weights are for the usual loss: weigh the classes in your own");
         }
@@ -192,6 +193,7 @@ mod tests {
             has_missing_labels: false,
             preparation: Default::default(),
             pairs: None,
+            edge_features: 0,
             fingerprint: String::new(),
         }
     }

@@ -3,9 +3,10 @@
 use stratum_graph::Meta;
 use stratum_job::{Job, ModelSpec, OptimizerKind};
 
+use crate::formula::EdgeInput;
 use crate::graph::Model;
 use crate::muon;
-use crate::ops::Edges;
+use crate::ops::{Edges, Node, Op};
 
 /// A line for each thing that `model` leaves unused.
 pub(super) fn complaints(job: &Job, model: &Model, meta: &Meta) -> Vec<String> {
@@ -15,13 +16,30 @@ pub(super) fn complaints(job: &Job, model: &Model, meta: &Meta) -> Vec<String> {
     };
     let by_layer = Vec::from_iter((0..model.layers()).map(followed));
     let (mut lines, spec, default) = (Vec::new(), &job.model, ModelSpec::default());
-    if meta.weighted && !by_layer.iter().flatten().any(|edges| edges.weighted) {
+    let read = Vec::from_iter(
+        model
+            .nodes
+            .iter()
+            .flat_map(Node::with_inner)
+            .filter_map(|node| if let Op::Edge(input) = node.op { Some(input) } else { None }),
+    );
+    if meta.edge_features > 0 && !read.contains(&EdgeInput::Attr) {
+        lines.push(
+            "the dataset has `edge_attr`, and this model ignores it; a layer such as GINEConv uses it".into(),
+        );
+    }
+    let reads_types = read.iter().any(|input| matches!(input, EdgeInput::Type | EdgeInput::Table(_)));
+    if meta.weighted
+        && !read.contains(&EdgeInput::Weight)
+        && !by_layer.iter().flatten().any(|edges| edges.weighted)
+    {
         lines.push(
             "the dataset has `edge_weight`, and this model ignores it; gcn and gcnii use it, and so may a torch module"
                 .into(),
         );
     }
-    if meta.edge_types > 1 && by_layer.iter().flatten().all(|edges| edges.edge_type.is_none()) {
+    if meta.edge_types > 1 && !reads_types && by_layer.iter().flatten().all(|edges| edges.edge_type.is_none())
+    {
         lines.push(format!(
             "the dataset has {} values of `edge_type`, and this model treats them all alike; \
              a layer such as RGCNConv tells them apart",

@@ -2,6 +2,7 @@
 //!
 //! This defines the bits that every plan must produce. It has no partitions, mirrors, stages or exchanges.
 
+mod formulas;
 mod links;
 
 use std::borrow::Cow;
@@ -16,6 +17,7 @@ use stratum_kernels::binned::{self, Block};
 use stratum_kernels::neighbours::{Grid, round};
 use stratum_kernels::{entries, int8, maximum};
 
+use crate::formula::Bound;
 use crate::links::{Decoder, Links};
 use crate::means::{self, Means};
 use crate::ops::{Edges, Loops, Node, Op, Value};
@@ -145,6 +147,16 @@ impl<'a> Reference<'a> {
                     Ok(())
                 })?;
                 binned::merge(&mut sums[param.0], &more);
+            } else if let Some(formula) = node.op.formula() {
+                packed.fill(model, weights, [node]);
+                let (bound, whole) = (
+                    Bound { formula, weights, packed: &packed },
+                    Vec::from_iter(operands.iter().map(|it| &it[..])),
+                );
+                match node.op {
+                    Op::Messages(_) => self.send_messages(&mut out, bound, &whole)?,
+                    _ => self.return_messages(&mut out, bound, &whole, &mut sums)?,
+                }
             } else if let Some(edges) = node.op.edges() {
                 let whole = Vec::from_iter(operands.iter().map(|operand| &operand[..]));
                 match node.op {
@@ -242,11 +254,7 @@ impl<'a> Reference<'a> {
     fn sum_columns(&self, out: &mut [f32], op: &Op, inputs: &[&[f32]], edges: Edges) -> Result<()> {
         self.fill_from_neighbours(out, edges, |destination, terms, out| {
             let (messages, _) = self.messages(op, inputs, destination, terms);
-            for (column, out) in out.iter_mut().enumerate() {
-                let terms = || messages.iter().map(|message| message[column]);
-                let grid = terms().map(Grid::holding).max().unwrap_or_default();
-                *out = terms().map(|x| i64::from(round(x * grid.scale()))).sum::<i64>() as f32 * grid.unit();
-            }
+            sum_by_column(out, &messages);
         })
     }
 
@@ -416,6 +424,14 @@ fn last_uses(nodes: &[Node]) -> Vec<usize> {
         node.inputs.iter().for_each(|input| last_use[input.0] = at);
     }
     last_use
+}
+
+fn sum_by_column(out: &mut [f32], messages: &[impl AsRef<[f32]>]) {
+    for (column, out) in out.iter_mut().enumerate() {
+        let terms = || messages.iter().map(|message| message.as_ref()[column]);
+        let grid = terms().map(Grid::holding).max().unwrap_or_default();
+        *out = terms().map(|x| i64::from(round(x * grid.scale()))).sum::<i64>() as f32 * grid.unit();
+    }
 }
 
 fn add_rounded(sums: &mut [i64], row: &[f32], weight: f32, grid: Grid) {

@@ -1,5 +1,7 @@
 //! Random custom models: every operation on every kind of edges, with values that skip layers or go unused.
 
+pub mod formulas;
+
 use stratum_graph::Meta;
 use stratum_job::Precision;
 use stratum_model::{

@@ -1,0 +1,131 @@
+//! Messages by formula: an ordinary exchange asks here for each list's terms, and their gradient goes back by
+//! fetching the gradients of the sums.
+
+use std::ops::Range;
+use std::sync::Mutex;
+
+use anyhow::Result;
+use stratum_base::lock;
+use stratum_graph::{Direction, TileEdges};
+use stratum_kernels::{binned, checksum};
+use stratum_model::formula::{Bound, Edge, pieces};
+
+use crate::collective::split;
+use crate::exchange::{Exchange, Grids};
+use crate::fetch::{Fetcher, Peers};
+use crate::messages::Columns;
+use crate::pool::Matrix;
+use crate::routes::Lists;
+use crate::seals::{Checksum, ensure_intact};
+use crate::sums::Sums;
+
+/// What makes an exchange's terms.
+#[derive(Clone, Copy)]
+pub(crate) struct Formulated<'a> {
+    bound: Bound<'a>,
+    sources: Columns<'a>,
+    /// The second input for the targets of the local lists, and of the remote ones. It may have no columns.
+    targets: [Columns<'a>; 2],
+}
+
+impl Exchange<'_> {
+    /// Fills `out` with the sums or the maxima of a formula's messages. `told` is room for others' targets' rows.
+    pub fn send_messages(
+        self,
+        out: &mut Matrix,
+        bound: Bound,
+        inputs: &[Columns],
+        told: &mut [f32],
+        grids: &mut Grids,
+    ) -> Result<()> {
+        let own = inputs.get(1).copied().unwrap_or(Columns(&[], 0));
+        let told = inputs.get(1).map(|own| self.tell(own.0, own.1, told)).transpose()?;
+        let targets = [own, Columns(told.as_ref().map_or(&[], |told| told.values), own.1)];
+        let exchange = Exchange { formula: Some(Formulated { bound, sources: inputs[0], targets }), ..self };
+        if bound.formula.greatest { exchange.maximum(out, &[]) } else { exchange.run(out, grids, &mut []) }?;
+        told.iter().try_for_each(|told| told.verify("neighbours' statistics"))
+    }
+
+    /// Gives `visit` the messages of all or part of a list, a few rows at a time.
+    pub fn each_message(
+        &self,
+        Formulated { bound, sources, targets }: Formulated,
+        lists: &Lists,
+        terms: Range<usize>,
+        visit: impl FnMut(&[f32]),
+    ) {
+        if terms.is_empty() {
+            return;
+        }
+        let is_remote = !std::ptr::eq(lists, &self.routes().local);
+        let target = targets[usize::from(is_remote)].row(lists.holding(terms.start));
+        let attrs = Columns(&lists.attrs, self.part.dataset.meta().edge_features);
+        let edges = terms.map(|term| Edge {
+            source: sources.row(lists.sources[term] as usize),
+            target,
+            incoming: &[],
+            attr: attrs.row(term),
+            weight: lists.weights.as_ref().map_or(1.0, |weights| weights[term]),
+            edge_type: lists.types.as_ref().map_or(0, |types| types[term]),
+        });
+        // The loops that are dropped are not among the terms.
+        bound.each_message(edges.filter(|edge| bound.formula.follows(edge, false)), visit);
+    }
+}
+
+/// Fills `out` with the gradient of the sources' rows, and adds to the parameters' `sums`. The inputs are the
+/// sources' rows, the gradient of the messages' sums, and perhaps the targets' rows.
+pub(crate) fn return_messages(
+    peers @ Peers { replicas, part, .. }: Peers,
+    bound: Bound,
+    inputs: &[Columns],
+    (fetcher, sums): (&mut Fetcher, &mut Sums),
+    out: &mut Matrix,
+) -> Result<()> {
+    let edges_of = |block: usize| part.dataset.tile_edge_count(part.tiles[block], Direction::Out) as usize;
+    let all = Vec::from_iter(
+        (0..part.tiles.len()).flat_map(|block| pieces(edges_of(block)).map(move |piece| (block, piece))),
+    );
+    let (mut lists, mut listed) = (TileEdges::default(), None);
+    let wants = |at: usize, want: &mut dyn FnMut(u32)| {
+        let (block, piece) = all[at].clone();
+        if listed.replace(block) != Some(block) {
+            part.dataset.read_edges(part.tiles[block], Direction::Out, &mut lists)?;
+        }
+        lists.neighbours[piece].iter().copied().for_each(want);
+        Ok(())
+    };
+
+    out.sides().iter_mut().try_for_each(|side| side.unseal())?;
+    let ([owned, _], sums, written) = (out.sides(), Mutex::new(sums), Checksum::default());
+    owned.rows.fill(0.0);
+    let blocks = Vec::from_iter(owned.rows.chunks_mut(owned.block_words).map(Mutex::new));
+    let matrices = [inputs[1], inputs.get(2).copied().unwrap_or(Columns(&[], 0))];
+    fetcher.in_rounds(peers, &matrices, all.len(), wants, |round, fetched| {
+        // A tile's pieces go in order, on one thread.
+        let by_tile = Vec::from_iter(all[round].chunk_by(|a, b| a.0 == b.0));
+        replicas.crew.share(replicas.generation, by_tile.into_iter(), |bench, pieces| {
+            let (block, mut lists) = (pieces[0].0, TileEdges::default());
+            part.dataset.read_edges(part.tiles[block], Direction::Out, &mut lists)?;
+            let (out, first) =
+                (&mut **lock(&blocks[block]), part.dataset.meta().tile_range(part.tiles[block]).start);
+            let (sources, before) =
+                (&inputs[0].0[block * owned.block_words..][..out.len()], checksum::words(out));
+            let mut own =
+                split(&mut bench.trays, bound.formula.gradients().map(|param| bound.weights[param].len()));
+            for (_, piece) in pieces {
+                let at = |vertex| [0, 1].map(fetched.rows(vertex));
+                bound.differentiate((first, &lists, piece.clone()), (sources, out), at, &mut own);
+                bound
+                    .formula
+                    .gradients()
+                    .zip(&own)
+                    .for_each(|(param, own)| binned::add(lock(&sums).gradient(param), own));
+            }
+            written.add(checksum::words(out).wrapping_sub(before));
+            Ok(())
+        })
+    })?;
+    peers.finish(out)?;
+    ensure_intact(checksum::words(out.sides()[0].rows) == written.total(), "the gradient of messages")
+}

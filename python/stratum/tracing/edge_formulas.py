@@ -1,0 +1,86 @@
+"""Messages that read an edge's own features or type, as the engine's `Formula`.
+
+Such a row is traced as if it were a function of the source alone, with values that are `by_edge`.
+When it is scattered, those values are cut out of the recording and become the formula. All else
+that it reads is computed once a vertex, and given to the formula as its inputs.
+"""
+
+from typing import Any
+
+import numpy as np
+
+from stratum.tracing.layers import needed, reached, written
+from stratum.tracing.operations import Columns, Operations, Value
+from stratum.tracing.refusal import Unsupported
+
+_SHARED = ("constant", "constants", "parameter")
+_AT_TARGET = ("target", "target_by_type")
+
+NEEDS_THE_TARGET = (
+    "a message mixes an edge's features or type with the row of its target, or goes to the edge's "
+    "source or along an added self loop. It may be any function of `x_j` and of the edge, times any "
+    "function of `x_i`, and may be summed, averaged or weighed by a softmax"
+)
+
+
+def at_target(ops: Operations, x: Columns) -> Columns:
+    """The shift of a softmax, as each edge's target has it. No other row of a target may travel."""
+    if not ops.by_vertex(x):
+        return x
+    is_maximum = (it.kind == "messages" and it.argument["greatest"] for it in needed(ops.owners(x)))
+    if ops.is_learned(x) or ops.by_edge(x) or not any(is_maximum):
+        raise Unsupported(NEEDS_THE_TARGET)
+    return ops.each(lambda x: ops.record("target", None, [x]), x)
+
+
+def send(ops: Operations, message: Value, edges: dict[str, Any], greatest: bool = False) -> Value:
+    """Each vertex's sum of `message` over its edges, or with no gradient their maximum."""
+    if edges["reversed"] or edges["loops"] not in ("keep", "drop"):
+        raise Unsupported(NEEDS_THE_TARGET)
+    if greatest and message.learned:
+        raise Unsupported(
+            "it learns through a maximum of messages that read an edge's features or type. "
+            "Use a sum, a mean or a softmax"
+        )
+    inputs: dict[str, list[Value]] = {"source": [], "target": []}
+    nodes: list[dict[str, Any]] = []
+    numbers: dict[Value, int] = {}
+
+    def push(op: Any, inputs: list[int], width: int) -> int:
+        nodes.append({"op": op, "inputs": inputs, "width": width})
+        return len(nodes) - 1
+
+    def read(kind: str, value: Value, width: int) -> int:
+        values = inputs[kind.removesuffix("_by_type")]
+        values += [value] * (value not in values)
+        start = sum(it.width for it in values[: values.index(value)])
+        return push({"edge": {kind: start}}, [], width)
+
+    def number(value: Value) -> int:
+        if value not in numbers:
+            if value.kind in _AT_TARGET:
+                numbers[value] = read(value.kind, value.inputs[0], value.width)
+            elif value.by_edge or value.kind in _SHARED:
+                numbers[value] = written(value, list(map(number, value.inputs)), push)
+            else:
+                numbers[value] = read("source", value, value.width)
+        return numbers[value]
+
+    number(message)
+    inputs["source"] = inputs["source"] or [ops.record("constant", 0.0, [], 1)]
+    joined = [
+        ops.side_by_side(np.concatenate([it.columns for it in values]))
+        for values in inputs.values()
+        if values
+    ]
+    inner = [it for it in numbers if it.by_edge or it.kind in _SHARED]
+    formula = {
+        "edges": edges | {"weighted": False},
+        "greatest": greatest,
+        "nodes": nodes,
+        "passes_gradient": message.learned,
+        "reads": sorted({name for it in inner for name in it.parameters}),
+        "learns": sorted({n for it in reached(message) if it in inner for n in it.parameters}),
+    }
+    result = ops.record("messages", formula, joined, message.width * (1 + greatest))
+    return ops.record("slice", 0, [result], message.width) if greatest else result

@@ -1,0 +1,54 @@
+"""PyG's R-GCN, written as one sum of messages.
+
+PyG follows each type of edge in turn, which here would take an exchange for each, and it builds
+every type's matrix from the bases first. This computes the same from the same parameters.
+"""
+
+import types
+from typing import Any
+
+import torch
+from torch import Tensor
+
+from stratum.tracing.refusal import Unsupported
+
+# With more types than this, a full matrix for each is looked up by the edge too.
+FEW_TYPES = 16
+
+
+def rewrite(part: Any) -> None:
+    """Gives an R-GCN layer the `forward` below, until its attributes are put back."""
+    own = type(part).forward.__qualname__
+    if own == "RGCNConv.forward":
+        is_factored = part.num_bases is not None or part.num_blocks is not None
+        is_plain = type(part).message.__qualname__ == "RGCNConv.message"
+        is_sum = part.aggr in ("add", "sum", "mean") and part.flow == "source_to_target"
+        if not (is_plain and is_sum and (is_factored or part.num_relations > FEW_TYPES)):
+            return
+    elif type(part).__name__ != "FastRGCNConv" or part.flow != "source_to_target":
+        return
+    part.forward = types.MethodType(_forward, part)
+
+
+def _forward(conv: Any, x: Any, edge_index: Any, edge_type: Any = None) -> Tensor:
+    x, own = x if isinstance(x, tuple) else (x, x)
+    if x is None or edge_type is None:
+        raise Unsupported("R-GCN needs rows and `edge_type`. Give it an `Embedding`'s `weight`")
+    (source, target), recorder = edge_index, edge_index.recorder
+    rows = x[source]
+    if conv.aggr == "mean":
+        counts = recorder.primitive("type_count", edge_type, target, conv.num_relations)
+        rows = rows / counts.unsqueeze(1)
+    if conv.num_bases is not None:
+        messages = recorder.primitive("outer", conv.comp[edge_type], rows)
+    else:
+        blocks = conv.weight.view(
+            conv.num_relations, conv.num_blocks or 1, -1, conv.weight.size(-1)
+        )
+        messages = recorder.primitive("block_product", rows, blocks[edge_type])
+    out = torch.zeros(x.size(0), messages.size(1)).index_add(0, target, messages)
+    if conv.num_bases is not None:
+        out = out @ conv.weight.view(-1, conv.out_channels)
+    if conv.root is not None:
+        out = out + own @ conv.root
+    return out if conv.bias is None else out + conv.bias

@@ -103,7 +103,7 @@ class Job:
     clip_grad_norm: float | None = None
     cluster: Mapping[str, Any] | None = None
     pin: Mapping[str, Any] | None = None
-    decoder: Literal["dot", "distmult"] | None = None
+    decoder: Literal["dot", "distmult", "distmult_reciprocal"] | None = None
 
     def save(self, path: PathLike) -> Path:
         """Writes the job file, for `stratum train` or a scheduler's script."""

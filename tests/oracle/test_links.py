@@ -18,6 +18,9 @@ from oracle.checks import ERROR_FACTOR, GRADIENT_PROBE, LEAST_ERROR
 from stratum.tracing.module import call_with
 
 
+TYPES = 3
+
+
 class Embedded(torch.nn.Module):
     """The usual model of a graph that has no features."""
 
@@ -59,8 +62,9 @@ class Twin:
     def ends(self, split):
         """For each side, its scores, its answers, and the vertices of their kinds."""
         head, tail, types = self.pairs(split)
-        for own, answer in ((head, tail), (tail, head)):
-            yield self.scores(own, types), answer[:, None], self.kinds == self.kinds[answer, None]
+        reciprocal = len(self.parameters.get("decoder.weight", ())) // (2 * TYPES) * TYPES
+        for own, answer, asked in ((head, tail, types), (tail, head, types + reciprocal)):
+            yield self.scores(own, asked), answer[:, None], self.kinds == self.kinds[answer, None]
 
     def loss(self, split, kind):
         terms = []
@@ -86,16 +90,15 @@ class Twin:
         return torch.cat(ranks)
 
 
-def reference(folder, graph, model, optimizer, **training):
+def reference(folder, graph, model, optimizer, decoder=None, **training):
     dataset = stratum.Dataset.from_arrays(folder / "data", **graph)
     training = stratum.Training(**{"epochs": 1, "eval_every": 0, "negatives": 1000} | training)
-    return stratum.Job(dataset, folder / "run", model, optimizer, training).reference(
-        folder / "run"
-    )
+    job = stratum.Job(dataset, folder / "run", model, optimizer, training, decoder=decoder)
+    return job.reference(job.run)
 
 
-def assert_gradients_as_good_as_float32(folder, graph, model, loss):
-    run = reference(folder, graph, model, GRADIENT_PROBE, loss=loss)
+def assert_gradients_as_good_as_float32(folder, graph, model, loss, decoder):
+    run = reference(folder, graph, model, GRADIENT_PROBE, decoder, loss=loss)
     exact, single = (Twin(run, graph, 0, dtype) for dtype in (torch.float64, torch.float32))
     assert run.history[0].loss == pytest.approx(exact.loss("train", loss).item(), rel=1e-5)
     for twin in (exact, single):
@@ -111,7 +114,7 @@ def assert_gradients_as_good_as_float32(folder, graph, model, loss):
 
 
 @pytest.mark.parametrize("loss", ["cross_entropy", "binary_cross_entropy"])
-@pytest.mark.parametrize("case", ["dot", "distmult", "embedded", "table", "lookup"])
+@pytest.mark.parametrize("case", ["dot", "distmult", "reciprocal", "embedded", "table", "lookup"])
 def test_gradients(tmp_path, case, loss):
     torch.manual_seed(0)
     graph = graphs.linked(types=0, kinds=1) if case == "dot" else graphs.linked()
@@ -120,7 +123,8 @@ def test_gradients(tmp_path, case, loss):
         model = Embedded(len(graph["x"]), by_index=case == "lookup")
     if case not in ("dot", "distmult"):
         graph = graphs.without_features(graph)
-    assert_gradients_as_good_as_float32(tmp_path, graph, model, loss)
+    decoder = "distmult_reciprocal" if case == "reciprocal" else None
+    assert_gradients_as_good_as_float32(tmp_path, graph, model, loss, decoder)
 
 
 def test_drawn_negatives_and_batches_estimate_the_whole_loss(tmp_path):
@@ -138,9 +142,10 @@ def test_metrics(tmp_path, metric):
     if not (of_ranks := metric in ("mrr", "hits@10")):
         # Pairs that were learned, so that they stand out from random ones.
         graph |= {f"val_edge_{it}": graph[f"train_edge_{it}"] for it in ("index", "type")}
+    decoder = "distmult_reciprocal" if metric == "hits@10" else None
     options = {"epochs": 15, "eval_every": 15, "metric": metric}
     with contextlib.nullcontext() if of_ranks else pytest.warns(match="leak"):
-        run = reference(tmp_path, graph, model, stratum.Adam(lr=0.02), **options)
+        run = reference(tmp_path, graph, model, stratum.Adam(lr=0.02), decoder, **options)
     twin, last = Twin(run, graph, 15), run.history[-1]
     loss = twin.loss("val", "cross_entropy" if of_ranks else "binary_cross_entropy")
     assert last.val_loss == pytest.approx(loss.item(), rel=1e-5)

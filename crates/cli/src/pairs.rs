@@ -136,7 +136,8 @@ impl<'a> Questions<'a> {
     }
 
     /// Writes each vertex's `top` partners with their scores, best first. They are of the kinds that the dataset
-    /// pairs with the vertex's by that type, and it has none of these pairs, in either order.
+    /// pairs with the vertex's by that type, and it has none of these pairs, in either order. A decoder
+    /// with reciprocal types lists only tails.
     pub fn list_partners(&self, scorer: &Scorer, top: usize, out: &mut impl Write) -> Result<()> {
         let (dataset, meta) = (self.dataset, self.dataset.meta());
         let each_tile = |visit: &mut dyn FnMut(TileId, &[Vertex]) -> Result<()>| {
@@ -147,6 +148,8 @@ impl<'a> Questions<'a> {
                     .and_then(|()| visit(tile, &vertices))
             })
         };
+        let is_directed =
+            meta.pairs.iter().any(|it| scorer.relations.len() > it.types.max(1) as usize * scorer.width);
         let mut kind_of = HashMap::<u32, u32>::from_iter(self.all.iter().map(|it| (it.vertices[0], 0)));
         let (mut known, mut paired_kinds, mut ends) = (HashSet::new(), HashSet::new(), Vec::new());
         each_tile(&mut |tile, vertices| {
@@ -156,7 +159,10 @@ impl<'a> Questions<'a> {
                 .zip(&candidates)
                 .for_each(|(it, own)| _ = kind_of.entry(it.original_id).and_modify(|kind| *kind = own.kind));
             dataset.read_pairs(tile, &mut ends)?;
-            for ends in ends.chunk_by(|a, b| a.has_query_of(b)) {
+            for ends in ends.chunk_by(|a, b| a.has_query_of(b) && a.is_tail() == b.is_tail()) {
+                if is_directed && ends[0].is_tail() {
+                    continue;
+                }
                 let (row, pair_type) = ((ends[0].vertex - first) as usize, ends[0].pair_type());
                 paired_kinds.insert((candidates[row].kind, pair_type, ends[0].answer().kind));
                 let id = vertices[row].original_id;

@@ -37,13 +37,13 @@ pub struct Candidate {
     pub rank: u32,
 }
 
-/// One end of a pair. A tile's are sorted by vertex, type and the partner's kind.
+/// One end of a pair. A tile's are sorted by vertex, type, the partner's kind, and heads before tails.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
 pub struct PairEnd {
     /// The vertex at this end.
     pub vertex: u32,
-    /// From the highest bits down: 16 of type, 8 of the partner's kind, 7 of split, and whether this is the tail.
+    /// From the highest bits down: 16 of type, 8 of the partner's kind, whether this is the tail, and 7 of split.
     key: u32,
     /// The vertex at the other end.
     pub partner: u32,
@@ -58,7 +58,7 @@ impl PairEnd {
         split: u8,
         is_tail: bool,
     ) -> Self {
-        let key = pair_type << 16 | kind << 8 | u32::from(split) << 1 | u32::from(is_tail);
+        let key = pair_type << 16 | kind << 8 | u32::from(is_tail) << 7 | u32::from(split);
         Self { vertex, key, partner, partner_rank: rank }
     }
 
@@ -75,12 +75,12 @@ impl PairEnd {
     /// One of the flags of [`Vertex::split`](crate::Vertex::split). A training pair that is left to the
     /// messages has none.
     pub fn split(&self) -> u8 {
-        self.key as u8 >> 1
+        self.key as u8 & 0x7f
     }
 
     /// Whether this end is in row 1 of its index.
     pub fn is_tail(&self) -> bool {
-        self.key & 1 == 1
+        self.key >> 7 & 1 == 1
     }
 
     /// Whether both ask the same: which vertices of one kind are paired with this one, by this type.

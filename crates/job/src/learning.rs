@@ -72,6 +72,9 @@ pub enum DecoderKind {
     Dot,
     /// The same, with a learned weight for each column and type of pair.
     DistMult,
+    /// DistMult with other weights for finding a pair's head than for finding its tail (Lacroix et al., 2018).
+    #[serde(rename = "distmult_reciprocal")]
+    Reciprocal,
 }
 
 /// How a true pair is set against the negatives.

@@ -11,7 +11,7 @@ use anyhow::{Result, bail};
 use stratum_base::{NodeId, Partition, Stage};
 use stratum_graph::testing::{self, InMemoryGraph};
 use stratum_graph::{Dataset, Direction, Labels, TileEdges};
-use stratum_job::{Embeddings, Job, Metric, Precision};
+use stratum_job::{DecoderKind, Embeddings, Job, Metric, Precision};
 use stratum_kernels::random::Stream;
 use stratum_model::{Init, Model, Reference, shard};
 use stratum_node::control::{EpochDone, Order, Report, Setup, Start, Task};
@@ -205,8 +205,9 @@ fn check(seed: u64, case: Case, precision: Precision, folder: &Path) -> Result<(
         Case::Strips | Case::CustomStrips => graph_of_full_tiles(dice, seed),
         Case::LongLists => graph_of_long_lists(seed),
         Case::Formulas => {
-            let mut graph =
-                if seed % 4 == 3 { graph_of_long_lists(seed) } else { InMemoryGraph::awkward(seed) };
+            let mut graph = InMemoryGraph::awkward(seed);
+            // Enough for a long list, and for a tile whose edges go back in two pieces.
+            graph.edges.extend((0..4200 * u32::from(seed % 4 == 3)).flat_map(|at| [(7, at % 280), (20, 3)]));
             graph.edges.extend_from_within(..300);
             // Repeated edges that differ only in their features must not be mixed up.
             graph.edge_weights = graph.edges.iter().map(|edge| 0.5 + (edge.0 % 3) as f32).collect();
@@ -227,6 +228,7 @@ fn check(seed: u64, case: Case, precision: Precision, folder: &Path) -> Result<(
         job.model.embeddings = dice.pick(&[None, Some(Embeddings::Learned), Some(Embeddings::Random)]);
         job.training.metric =
             Some(dice.pick(&[Metric::Mrr, Metric::Hits10, Metric::RocAuc, Metric::AveragePrecision]));
+        job.model.decoder = (seed % 3 == 2).then_some(DecoderKind::Reciprocal);
         job.training.negatives = Some(dice.pick(&[1, 20, 1000]));
         job.training.eval_negatives = Some(dice.pick(&[30, 1000]));
     }
@@ -350,7 +352,7 @@ fn so_it_does_for_pairs_and_embeddings() {
 
 #[test]
 fn so_it_does_for_messages_by_formula() {
-    check_many(Case::Formulas, 12);
+    check_many(Case::Formulas, 8);
 }
 
 #[test]

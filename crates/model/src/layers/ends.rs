@@ -11,7 +11,7 @@ use crate::graph::{Init, Model, Parameter, Role};
 use crate::links::Decoder;
 use crate::ops::{Op, Param, Value};
 
-/// The name of DistMult's parameter, which has a row for each type of pair.
+/// The name of DistMult's parameter, which has a row for each type of pair, and then for each reciprocal type.
 pub const RELATIONS: &str = "decoder.weight";
 
 /// `relu(linear(x))` of the features and any random embeddings, plus any learned ones.
@@ -72,10 +72,11 @@ pub(super) fn add_decoder(model: &mut Model, spec: &ModelSpec, meta: &Meta) -> R
     };
     model.embedding = Value(model.evaluated().len() - 1);
     model.decoder = Some(Decoder::Dot);
-    if spec.decoder.map_or(pairs.types > 0, |kind| kind == DecoderKind::DistMult) {
+    if spec.decoder.map_or(pairs.types > 0, |kind| kind != DecoderKind::Dot) {
         model.decoder = Some(Decoder::DistMult(Param(model.parameters.len())));
+        let sides = 1 + usize::from(spec.decoder == Some(DecoderKind::Reciprocal));
         let (shape, layer) =
-            (vec![pairs.types.max(1) as usize, model.predicted(true).width], model.layers() - 1);
+            (vec![sides * pairs.types.max(1) as usize, model.predicted(true).width], model.layers() - 1);
         model.parameters.push(Parameter {
             name: RELATIONS.into(),
             shape,

@@ -12,7 +12,7 @@
 use std::sync::Mutex;
 
 use stratum_base::lock;
-use stratum_graph::PairEnd;
+use stratum_graph::{Candidate, PairEnd};
 use stratum_job::LinkLoss;
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::{dense, entries, scoring};
@@ -39,8 +39,8 @@ impl Links {
         if self.loss == LinkLoss::CrossEntropy { self.column(self.kinds.len(), 0) } else { 0 }
     }
 
-    fn column(&self, kind: usize, pair_type: usize) -> usize {
-        self.kinds[..kind].iter().filter(|&&size| size > 0).count() * self.types + pair_type
+    fn column(&self, kind: usize, relation: usize) -> usize {
+        self.kinds[..kind].iter().filter(|&&size| size > 0).count() * self.relations + relation
     }
 
     /// Fills in the normalizers of a tile's queries. It needs no partner's row.
@@ -54,7 +54,8 @@ impl Links {
             |Product { kind, negatives, ends, scores, .. }| {
                 for (ends, scores) in ends.iter().zip(scores.chunks_exact_mut(negatives)) {
                     let row = (ends[0].vertex - *first_vertex) as usize;
-                    out[row * width + self.column(kind, ends[0].pair_type())] = scoring::softmax(scores);
+                    out[row * width + self.column(kind, self.relations_of(&ends[0])[0])] =
+                        scoring::softmax(scores);
                 }
             },
         );
@@ -81,55 +82,32 @@ impl Links {
         if tile.ends.is_empty() {
             return;
         }
-        let Tile {
-            ends,
-            queries,
-            scores,
-            query_gradients,
-            pool_gradient,
-            relation_gradient,
+        let Tile { ends, queries, scores, query_gradients, pool_gradient, relation_gradient, .. } = tile;
+        let (Decoding { pool, .. }, width, mut loss) = (decoding, self.width, 0.0);
+        let (scratch, query_gradients) = query_gradients.split_at_mut(3 * width);
+        [&mut *pool_gradient, &mut *relation_gradient].into_iter().for_each(|sums| sums.fill(0.0));
+        let (first_vertex, candidates) = (tile.first_vertex, &tile.candidates[..]);
+        let mut gradient = Gradient {
+            links: self,
+            decoding,
             first_vertex,
             candidates,
-        } = tile;
-        let (Decoding { weights, pool, rows }, width, mut loss) = (decoding, self.width, 0.0);
-        let (answers, query_gradients) = query_gradients.split_at_mut(width);
-        [&mut *pool_gradient, &mut *relation_gradient].into_iter().for_each(|sums| sums.fill(0.0));
+            rows: out,
+            relations: relation_gradient,
+        };
         self.each_product(
             (ends, queries, scores),
             decoding,
             |_| true,
-            |Product { kind, negatives, ends, queries, scores }| {
-                let row_of = |end: &PairEnd| (end.vertex - *first_vertex) as usize;
-                let mut add = |end: &PairEnd, gradient: &[f32], relation_share: f32| {
-                    let out = &mut out[row_of(end) * width..][..width];
-                    let Some(relation) = self.relation(end, weights) else {
-                        return entries::update(out, gradient, |sum, x| sum + x);
-                    };
-                    entries::add_product(out, gradient, relation, 1.0);
-                    let sums = &mut relation_gradient[end.pair_type() * width..][..width];
-                    entries::add_product(sums, gradient, rows(end.vertex)[0], relation_share);
-                };
+            |product| {
+                let Product { kind, negatives, ends, queries, scores } = product;
                 for ((ends, query), scores) in
                     ends.iter().zip(queries.chunks_exact(width)).zip(scores.chunks_exact_mut(negatives))
                 {
-                    let ([bar, negative_loss], mut weight) = (self.weigh_negatives(scores), 0.0);
-                    let their_column =
-                        self.column(candidates[row_of(&ends[0])].kind as usize, ends[0].pair_type());
-                    answers.fill(0.0);
-                    for end in *ends {
-                        let [row, their_bars] = rows(end.partner);
-                        let score = f64::from(scoring::dot(query, row));
-                        let shortfall = |bar: f32| f64::from(bar) - score;
-                        let ours = sigmoid(shortfall(bar));
-                        let theirs =
-                            their_bars.get(their_column).map_or(ours, |&bar| sigmoid(shortfall(bar)));
-                        loss += softplus(shortfall(bar)) + f64::from(negative_loss);
-                        weight += if self.loss == LinkLoss::CrossEntropy { ours } else { 1.0 };
-                        let slope = (-self.scale * (ours + theirs)) as f32;
-                        entries::update(answers, row, move |sum, x| sum + slope * x);
-                    }
-                    // The other end counts this pair toward the relation too.
-                    add(&ends[0], answers, 0.5);
+                    let [bar, negative_loss] = self.weigh_negatives(scores);
+                    let [answers_loss, slope] = gradient.add_answers(ends, query, bar, scratch);
+                    loss += answers_loss + f64::from(negative_loss) * ends.len() as f64;
+                    let weight = if self.loss == LinkLoss::CrossEntropy { slope } else { ends.len() as f64 };
                     let weight = (self.scale * weight) as f32;
                     scores.iter_mut().for_each(|slope| *slope *= weight);
                 }
@@ -141,9 +119,9 @@ impl Links {
                     width,
                 );
                 dense::product(gradients, scores, pool.by_row(kind), width);
-                ends.iter()
-                    .zip(gradients.chunks_exact(width))
-                    .for_each(|(ends, gradient)| add(&ends[0], gradient, 1.0));
+                for (ends, of_query) in ends.iter().zip(gradients.chunks_exact(width)) {
+                    gradient.add(ends[0].vertex, self.relations_of(&ends[0])[0], of_query, 1.0);
+                }
             },
         );
         let LinkSums { tally, relations } = &mut *lock(sums);
@@ -163,6 +141,70 @@ impl Links {
     /// The batch's loss, from the same.
     pub fn mean_loss(&self, tally: &[Block]) -> f64 {
         binned::value(tally, 0) * self.scale
+    }
+}
+
+/// A tile's gradient, as it is added up.
+struct Gradient<'a, 'd> {
+    links: &'a Links,
+    decoding: Decoding<'d>,
+    first_vertex: u32,
+    candidates: &'a [Candidate],
+    rows: &'a mut [f32],
+    relations: &'a mut [f32],
+}
+
+impl Gradient<'_, '_> {
+    /// Passes the gradient of a query on to its vertex, and a `share` of it to its relation.
+    fn add(&mut self, vertex: u32, relation: usize, of_query: &[f32], share: f32) {
+        let (Decoding { weights, rows, .. }, width) = (self.decoding, self.links.width);
+        let out = &mut self.rows[(vertex - self.first_vertex) as usize * width..][..width];
+        let Some(factors) = self.links.factors(relation, weights) else {
+            return entries::update(out, of_query, |sum, x| sum + x);
+        };
+        entries::add_product(out, of_query, factors, 1.0);
+        entries::add_product(
+            &mut self.relations[relation * width..][..width],
+            of_query,
+            rows(vertex)[0],
+            share,
+        );
+    }
+
+    /// Adds what a query's true pairs give its vertex, by its own terms and by its partners'. Returns the sum of its
+    /// own terms, and their derivative in the `bar` that they have to beat. `scratch` has room for three rows.
+    fn add_answers(&mut self, ends: &[PairEnd], query: &[f32], bar: f32, scratch: &mut [f32]) -> [f64; 2] {
+        let (Self { links, decoding: Decoding { weights, rows, .. }, .. }, vertex) = (&*self, ends[0].vertex);
+        let (relations, kind) =
+            (links.relations_of(&ends[0]), self.candidates[(vertex - self.first_vertex) as usize].kind);
+        let (their_query, answers) = scratch.split_at_mut(links.width);
+        let (is_shared, their_column) =
+            (relations[0] == relations[1], links.column(kind as usize, relations[1]));
+        links.query(their_query, rows(vertex)[0], relations[1], weights);
+        answers.fill(0.0);
+        let (mut loss, mut slope) = (0.0, 0.0);
+        for end in ends {
+            let [row, their_bars] = rows(end.partner);
+            let score = scoring::dot(query, row);
+            let their_score = if is_shared { score } else { scoring::dot(their_query, row) };
+            let their_bar = their_bars.get(their_column).copied().unwrap_or(bar);
+            let shortfalls = [(bar, score), (their_bar, their_score)]
+                .map(|(bar, score)| f64::from(bar) - f64::from(score));
+            let [ours, theirs] = shortfalls.map(sigmoid);
+            (loss, slope) = (loss + softplus(shortfalls[0]), slope + ours);
+            let slopes: &[f64] = if is_shared { &[ours + theirs] } else { &[ours, theirs] };
+            for (answers, slope) in answers.chunks_exact_mut(links.width).zip(slopes) {
+                let factor = (-links.scale * slope) as f32;
+                entries::update(answers, row, move |sum, x| sum + factor * x);
+            }
+        }
+        for (answers, relation) in
+            answers.chunks_exact(query.len()).zip(relations).take(if is_shared { 1 } else { 2 })
+        {
+            // The other end counts each term toward the relation too.
+            self.add(vertex, relation, answers, 0.5);
+        }
+        [loss, slope]
     }
 }
 

@@ -36,7 +36,8 @@ const QUERY_ROWS: usize = 48;
 pub enum Decoder {
     /// The dot product.
     Dot,
-    /// DistMult, with a row of this parameter for each type of pair.
+    /// DistMult, with a row of this parameter for each type of pair. If it has twice as many, a tail asks for its
+    /// head by a row of the second half.
     DistMult(Param),
 }
 
@@ -51,6 +52,8 @@ pub struct Links {
     metric: Metric,
     /// At least 1.
     types: usize,
+    /// The ways to ask a query: each type, and each reciprocal type if the decoder has them.
+    relations: usize,
     /// [`Pairs::kinds`](stratum_graph::Pairs::kinds).
     kinds: Vec<u32>,
     /// The most negatives of each kind in training, and in evaluation.
@@ -128,6 +131,10 @@ impl Links {
             loss: training.loss.unwrap_or(usual_loss),
             metric,
             types: pairs.types.max(1) as usize,
+            relations: match decoder {
+                Decoder::Dot => pairs.types.max(1) as usize,
+                Decoder::DistMult(param) => model.parameters[param.0].shape[0],
+            },
             kinds: pairs.kinds.clone(),
             negatives: [training.negatives.unwrap_or(256), training.eval_negatives.unwrap_or(20_000)]
                 .map(|it| it as usize),
@@ -143,12 +150,12 @@ impl Links {
     fn tile_words(&self) -> [usize; 5] {
         let widest =
             self.kinds.iter().map(|&size| self.negatives[0].max(self.negatives[1]).min(size as usize)).max();
-        let relations = if self.decoder == Decoder::Dot { 0 } else { self.types };
+        let relations = if self.decoder == Decoder::Dot { 0 } else { self.relations };
         let queries = QUERY_ROWS * self.width;
         [
             queries,
             QUERY_ROWS * widest.unwrap_or(0),
-            queries + self.width,
+            queries + 3 * self.width,
             self.pool_rows(true) * self.width,
             relations * self.width,
         ]
@@ -195,16 +202,22 @@ impl Links {
     }
 
     /// Sets `query` to what the other end's embedding is multiplied by.
-    fn query(&self, query: &mut [f32], row: &[f32], end: &PairEnd, weights: &Weights) {
-        match self.relation(end, weights) {
+    fn query(&self, query: &mut [f32], row: &[f32], relation: usize, weights: &Weights) {
+        match self.factors(relation, weights) {
             None => query.copy_from_slice(row),
             Some(relation) => entries::zip(query, row, relation, |z, r| z * r),
         }
     }
 
-    fn relation<'w>(&self, end: &PairEnd, weights: &'w Weights) -> Option<&'w [f32]> {
+    /// The relations by which an end asks, and by which its partner does.
+    fn relations_of(&self, end: &PairEnd) -> [usize; 2] {
+        [end.is_tail(), !end.is_tail()]
+            .map(|is_tail| end.pair_type() + usize::from(is_tail) * (self.relations - self.types))
+    }
+
+    fn factors<'w>(&self, relation: usize, weights: &'w Weights) -> Option<&'w [f32]> {
         let Decoder::DistMult(param) = self.decoder else { return None };
-        Some(&weights[param][end.pair_type() * self.width..][..self.width])
+        Some(&weights[param][relation * self.width..][..self.width])
     }
 
     /// Scores the queries that have a `wanted` end against the pool, a few at a time and one kind after another.
@@ -216,7 +229,7 @@ impl Links {
         mut visit: impl FnMut(Product),
     ) {
         for kind in (0..self.kinds.len()).filter(|&kind| self.kinds[kind] > 0) {
-            let all = ends.chunk_by(PairEnd::has_query_of);
+            let all = ends.chunk_by(|a, b| a.has_query_of(b) && self.relations_of(a) == self.relations_of(b));
             let mut all =
                 all.filter(|ends| ends[0].answer().kind as usize == kind && ends.iter().any(wanted));
             loop {
@@ -226,7 +239,7 @@ impl Links {
                 }
                 let (negatives, queries) = (pool.slots(kind).len(), &mut queries[..ends.len() * self.width]);
                 for (query, ends) in queries.chunks_exact_mut(self.width).zip(&ends) {
-                    self.query(query, rows(ends[0].vertex)[0], &ends[0], weights);
+                    self.query(query, rows(ends[0].vertex)[0], self.relations_of(&ends[0])[0], weights);
                 }
                 let scores = &mut scores[..ends.len() * negatives];
                 dense::product(scores, queries, pool.by_column(kind), negatives);

@@ -111,7 +111,7 @@ impl Links {
             for ([head, tail], is_true) in
                 [([end.vertex, end.partner].map(|it| rows(it)[0]), true), (strangers, false)]
             {
-                self.query(&mut query, head, end, weights);
+                self.query(&mut query, head, end.pair_type(), weights);
                 let score = scoring::dot(&query, tail).into();
                 roc::add(&mut lock(tally)[first..][..self.curve_blocks()], score, is_true);
             }

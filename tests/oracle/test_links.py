@@ -17,7 +17,6 @@ import stratum
 from oracle.checks import ERROR_FACTOR, GRADIENT_PROBE, LEAST_ERROR
 from stratum.tracing.module import call_with
 
-
 TYPES = 3
 
 

@@ -18,8 +18,8 @@ _AT_TARGET = ("target", "target_by_type")
 
 NEEDS_THE_TARGET = (
     "a message mixes an edge's features or type with the row of its target, or goes to the edge's "
-    "source or along an added self loop. It may be any function of `x_j` and of the edge, times any "
-    "function of `x_i`, and may be summed, averaged or weighed by a softmax"
+    "source or along an added self loop. It may be any function of `x_j` and of the edge, times "
+    "any function of `x_i`, and may be summed, averaged or weighed by a softmax"
 )
 
 

@@ -79,17 +79,22 @@ pub struct Replanner {
     reviews: Reviews,
     review: Review,
     watch: Watch,
+    /// When the last stall ended.
+    resumed: Option<Instant>,
     /// Machines that were given up while they could be heard: how often, and until when.
     quarantined: BTreeMap<Machine, (u32, Instant)>,
 }
 
 impl Replanner {
     pub fn new(dataset: Arc<Dataset>, client: Arc<Client>) -> Self {
-        let (reviews, review, watch, quarantined) = Default::default();
-        Self { dataset, client, reviews, review, watch, quarantined }
+        let (reviews, review, watch, resumed, quarantined) = Default::default();
+        Self { dataset, client, reviews, review, watch, resumed, quarantined }
     }
 
     pub fn hear(&mut self, event: &Event) {
+        if matches!(event, Event::Resumed(_)) {
+            self.resumed = Some(Instant::now());
+        }
         match (event, &mut self.watch) {
             (Event::Saved(record), Watch::Training(training)) => {
                 training.saved = (record.epoch, Instant::now())
@@ -166,7 +171,7 @@ impl Replanner {
             Watch::Training(training) if matches!(self.review, Review::None) => {
                 let (assignment, saved) = (session.assignment(), training.saved.0);
                 let epochs_left = assignment.subject.job.training.epochs.saturating_sub(saved);
-                let due = training.observe(session, &mut self.reviews).filter(|due| {
+                let due = training.observe(session, &mut self.reviews, self.resumed).filter(|due| {
                     assignment.subject.job.plan.replan != Some(false)
                         && due.measured.seconds * epochs_left as f64 > LEAST_SECONDS_LEFT
                 });
@@ -206,7 +211,7 @@ impl Replanner {
 
 impl Training {
     /// Heartbeats may skip short epochs, so the latest stands for those before it.
-    fn observe(&mut self, session: &Session, reviews: &mut Reviews) -> Option<Due> {
+    fn observe(&mut self, session: &Session, reviews: &mut Reviews, resumed: Option<Instant>) -> Option<Due> {
         let (assignment, usage) =
             (session.assignment(), Vec::from_iter(session.usage().into_iter().map(|it| it.1)));
         let latest =
@@ -214,6 +219,11 @@ impl Training {
         let (epochs, training) = (latest.saturating_sub(self.measured), &assignment.subject.job.training);
         self.measured += epochs;
         if epochs == 0 || training.eval_every != 1 && usage.iter().any(|it| training.evaluates(it.epoch)) {
+            return None;
+        }
+        // An epoch that was under way during a pause took that long for no fault of the plan.
+        let longest = usage.iter().map(|it| it.seconds.values().sum()).fold(0.0, f64::max);
+        if resumed.is_some_and(|resumed| resumed.elapsed().as_secs_f64() < longest) {
             return None;
         }
         let epoch = measured(&assignment, &usage);

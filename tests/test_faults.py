@@ -64,6 +64,15 @@ def test_a_killed_node_is_named_and_only_it_starts_again(underway):
     underway.conclude()
 
 
+def test_a_killed_node_and_a_frozen_one_change_no_bit_in_int8(lab, job):
+    job.update(model={"hidden_channels": 48}, training={"precision": "int8"})
+    underway = Underway(lab, job)
+    underway.save_more()
+    assert underway.stall_after(underway.pids(node=4))
+    assert underway.stall_after(underway.pids(node=1), signal.SIGSTOP)
+    underway.conclude()
+
+
 def test_a_traced_models_running_statistics_survive_a_killed_machine(lab, job):
     from torch_geometric.nn import GAT
 

@@ -35,14 +35,18 @@ def test_each_layers_gradient_is_as_close_to_float64_as_pygs(twins, name, graph)
     )
 
 
-@pytest.mark.parametrize("name", CASES)
-def test_a_cluster_gives_the_references_bits(imported, tmp_path, name):
+@pytest.mark.parametrize(
+    ("name", "precision"),
+    [(name, "float32") for name in CASES]
+    + [(name, "int8") for name in ("gat_dropout", "deeper_gcn_mean", "rgcn", "everything", "tied")],
+)
+def test_a_cluster_gives_the_references_bits(imported, tmp_path, name, precision):
     job = stratum.Job(
         imported("attributed" if name in FORMULAS else "weighted")[1],
         tmp_path / "run",
         CASES[name].model(),
         stratum.Adam(lr=0.01),
-        stratum.Training(epochs=4, eval_every=2, staleness=1),
+        stratum.Training(epochs=4, eval_every=2, staleness=1, precision=precision),
         cluster={"nodes": 6, "machines": 2},
         pin={"partitions": 3, "stages": 2, "hub_degree": 30},
     )

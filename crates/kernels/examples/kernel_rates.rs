@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use stratum_kernels::neighbours::Grid;
+use stratum_kernels::neighbours::{Grid, Sources};
 use stratum_kernels::packing::{self, Packer, Unpacker};
 use stratum_kernels::random::Stream;
 use stratum_kernels::{Isa, Pages, binned, dense, entries, int8, signs};
@@ -77,11 +77,11 @@ fn main() -> std::io::Result<()> {
     time("int8 product", 2 * tile * WIDTH, || int8::product(&mut out, &rows, &packed, WIDTH));
     time("int8 gradient", 2 * tile * WIDTH, || int8::add_gradient(&mut out, &rows, &w, WIDTH, false));
     let list = Vec::from_iter((0..WIDTH as u32).map(|i| i * 77 % WIDTH as u32));
-    let (sources, mut sum) = (int8::Sources { rows: &rows, list: &list }, [0; WIDTH]);
+    let (sources, mut sum) = (Sources { rows: &rows, list: &list }, [0; WIDTH]);
     for (name, degree) in [("int8 gather", 16), ("int8 gather for hubs", 1 << 20)] {
         let grid = Grid::holding(1.0).for_bytes(degree);
         time(name, tile, || {
-            (0..WIDTH).step_by(16).for_each(|at| _ = sources.sum(&mut sum, at..at + 16, grid, None))
+            (0..WIDTH).step_by(16).for_each(|at| _ = sources.sum_bytes(&mut sum, at..at + 16, grid, None))
         });
     }
     Ok(())

@@ -57,7 +57,7 @@ fn bytes(weights: &[f32]) -> u32 {
     int8::pack(&mut packed, weights, WIDTH, false);
     int8::product(&mut product, &rows, &packed, WIDTH);
     int8::add_gradient(&mut gradient, &rows, &product, WIDTH, false);
-    int8::Sources { rows: &rows, list: &[3, 1, 4, 0, 5, 9] }.sum(
+    Sources { rows: &rows, list: &[3, 1, 4, 0, 5, 9] }.sum_bytes(
         &mut sum,
         0..6,
         Grid::holding(1.0).for_bytes(6),

@@ -317,7 +317,7 @@ impl Exchange<'_> {
                 self.column_terms(lists, terms, |terms| terms.add_to(sum, request.grids));
             }
             (true, Type::Float32) => return Sources { rows, list }.sum(sum, terms, grid, request.wanted),
-            (true, Type::Int8) => return int8::Sources { rows, list }.sum(sum, terms, grid, request.wanted),
+            (true, Type::Int8) => return Sources { rows, list }.sum_bytes(sum, terms, grid, request.wanted),
             (false, _) => self.scaled_sum(sum, lists, terms, grid),
         }
         sums::keep(sum, request.wanted)

@@ -7,9 +7,9 @@ use std::ops::Range;
 
 use anyhow::Result;
 use stratum_kernels::columns::ColumnTerms;
+use stratum_kernels::maximum;
 use stratum_kernels::neighbours::Grid;
 use stratum_kernels::scaled::{self, Terms};
-use stratum_kernels::{int8, maximum};
 use stratum_model::formula::STRIP_EDGES;
 use stratum_model::{Attention, Loops, Op, Type};
 
@@ -101,7 +101,7 @@ impl Exchange<'_> {
         sum.fill(0);
         self.each_batch(lists, terms, fetch, |terms, own| match winners {
             Some(winners) => maximum::add_won(sum, terms, [self.x, winners], own[0].to_bits(), grid),
-            None if self.types.operand == Type::Int8 => int8::Terms(terms).add_to(sum, self.x, grid),
+            None if self.types.operand == Type::Int8 => terms.add_bytes_to(sum, self.x, grid),
             None => terms.add_to(sum, self.x, grid),
         });
     }

@@ -8,8 +8,9 @@ use std::ops::Range;
 use super::lanes::{IntegerKernel, Integers};
 use super::{parts, row_words};
 use crate::isa::{Isa, prefetch, vectorized};
-use crate::neighbours::{Grid, keep, round};
+use crate::neighbours::{Grid, Sources, keep, round};
 use crate::packing::Wanted;
+use crate::scaled::Terms;
 
 /// How many edges ahead a row is asked for. An edge takes so little time that many must be under way.
 const LOOK_AHEAD: usize = 32;
@@ -58,24 +59,21 @@ pub fn add_term(sums: &mut [i64], entries: &[i8], worth: f32, grid: Grid) {
     }
 }
 
-/// A matrix of 8-bit rows to sum, and lists of which rows.
-#[derive(Clone, Copy)]
-pub struct Sources<'a> {
-    /// The matrix.
-    pub rows: &'a [f32],
-    /// Row numbers. Sums take consecutive ranges of this, so rows past a range's end are prefetched.
-    pub list: &'a [u32],
-}
-
 impl Sources<'_> {
-    /// Sets `sum` to that of the rows that `terms` lists, which are at most
-    /// [`NARROW_TERMS`](crate::neighbours::NARROW_TERMS), and to zero where it is not `wanted`. Returns its checksum.
-    pub fn sum(self, sum: &mut [i32], terms: Range<usize>, grid: Grid, wanted: Wanted) -> i64 {
-        self.sum_with(Isa::chosen(), sum, terms, grid, wanted)
+    /// [`Sources::sum`], if the rows are 8-bit.
+    pub fn sum_bytes(self, sum: &mut [i32], terms: Range<usize>, grid: Grid, wanted: Wanted) -> i64 {
+        self.sum_bytes_with(Isa::chosen(), sum, terms, grid, wanted)
     }
 
     #[inline(always)]
-    fn sum_with(self, isa: Isa, sum: &mut [i32], terms: Range<usize>, grid: Grid, wanted: Wanted) -> i64 {
+    fn sum_bytes_with(
+        self,
+        isa: Isa,
+        sum: &mut [i32],
+        terms: Range<usize>,
+        grid: Grid,
+        wanted: Wanted,
+    ) -> i64 {
         let finished = &mut Finished { wanted, ..Finished::default() };
         isa.run_integers(Gather::<false> { sources: self, sum, terms, factors: &[], grid, finished });
         if finished.columns == sum.len() {
@@ -85,14 +83,10 @@ impl Sources<'_> {
     }
 }
 
-/// A few of one destination's terms, each with factors of its own.
-#[derive(Clone, Copy)]
-pub struct Terms<'a>(pub crate::scaled::Terms<'a>);
-
 impl Terms<'_> {
-    /// Adds these terms of the matrix `rows` to `sum`.
-    pub fn add_to(self, sum: &mut [i32], rows: &[f32], grid: Grid) {
-        let (sources, factors) = (Sources { rows, list: self.0.sources }, self.0.factors);
+    /// [`Terms::add_to`], if the rows are 8-bit.
+    pub fn add_bytes_to(self, sum: &mut [i32], rows: &[f32], grid: Grid) {
+        let (sources, factors) = (Sources { rows, list: self.sources }, self.factors);
         let (terms, finished) = (0..sources.list.len(), &mut Finished::default());
         Isa::chosen().run_integers(Gather::<true> { sources, sum, terms, factors, grid, finished });
     }
@@ -303,7 +297,7 @@ mod tests {
                     let counts = |t, c: usize| {
                         t < count && wanted.is_none_or(|bits| bits[c / 32] >> (c % 32) & 1 == 1)
                     };
-                    let check = sources.sum_with(isa, sum, 0..count, grid, wanted);
+                    let check = sources.sum_bytes_with(isa, sum, 0..count, grid, wanted);
                     assert_eq!(*sum, plain(&|t, c| f32::from(counts(t, c))), "{isa:?} {grid:?}");
                     assert_eq!(check, crate::checksum::narrow(sum));
                 }
@@ -330,7 +324,7 @@ mod tests {
             let (mut row, mut sum) = ([0.0; row_words(32)], [0; 32]);
             quantize(&mut row, &[peak; 32], 32);
             let grid = Grid::holding(bound(parts(&row).1)).for_bytes(1 << bits);
-            Sources { rows: &row, list: &[0; 63] }.sum(&mut sum, 0..63, grid, None);
+            Sources { rows: &row, list: &[0; 63] }.sum_bytes(&mut sum, 0..63, grid, None);
             assert!((sum[0] as f32 * grid.unit() / peak - 63.0).abs() < 0.5, "{peak} {bits}");
         }
     }

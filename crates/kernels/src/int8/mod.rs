@@ -7,7 +7,7 @@ mod gather;
 mod lanes;
 mod product;
 
-pub use gather::{Sources, Terms, add_term};
+pub use gather::add_term;
 pub use product::{GROUP_ROWS, MOST_INNER, add_gradient, pack, packed_words, product};
 
 use crate::isa::vectorized;

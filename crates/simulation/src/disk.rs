@@ -25,6 +25,8 @@ pub struct State {
     /// The root is the first.
     inodes: Vec<Inode>,
     pub full: bool,
+    /// The power fails after this many more changes, and all later ones fail.
+    pub fuse: Option<u32>,
     pub skips_shard_syncs: bool,
     /// Whether reads see only what is synced.
     reads_platter: bool,
@@ -37,12 +39,13 @@ impl SimulatedDisk {
     pub fn new(skips_shard_syncs: bool) -> Self {
         let root = Content::Folder(BTreeMap::new());
         let inodes = vec![Inode { cached: root.clone(), synced: root }];
-        Self(RefCell::new(State { inodes, full: false, skips_shard_syncs, reads_platter: false }))
+        Self(RefCell::new(State { inodes, full: false, fuse: None, skips_shard_syncs, reads_platter: false }))
     }
 
     /// Each file and folder keeps all of its unsynced changes or none, and a file may be torn instead.
     pub fn lose_power(&self, rng: &mut Rng) {
         let state = &mut *self.0.borrow_mut();
+        state.fuse = None;
         for inode in &mut state.inodes {
             inode.cached = match (&inode.cached, &inode.synced, rng.u8(..4)) {
                 (cached, _, 0) => cached.clone(),
@@ -80,6 +83,14 @@ impl SimulatedDisk {
                 Rc::make_mut(bytes)[index] ^= 1;
             }
         }
+    }
+
+    fn change(&self) -> io::Result<std::cell::RefMut<'_, State>> {
+        let mut state = self.0.borrow_mut();
+        if let Some(fuse) = &mut state.fuse {
+            *fuse = fuse.checked_sub(1).ok_or(ErrorKind::BrokenPipe)?;
+        }
+        Ok(state)
     }
 }
 
@@ -146,19 +157,19 @@ impl Disk for SimulatedDisk {
     }
 
     fn write(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
-        let mut state = self.0.borrow_mut();
+        let mut state = self.change()?;
         let at = state.find_or_create(path, Content::File(Rc::default()))?;
         state.fill(at, Vec::new(), bytes)
     }
 
     fn append(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
-        let mut state = self.0.borrow_mut();
+        let mut state = self.change()?;
         let (at, kept) = (state.find(path)?, state.read(path)?);
         state.fill(at, kept, bytes)
     }
 
     fn sync(&self, path: &str) -> io::Result<()> {
-        let mut state = self.0.borrow_mut();
+        let mut state = self.change()?;
         let at = state.find(path)?;
         if !(state.skips_shard_syncs && path.ends_with(".safetensors")) {
             state.inodes[at].synced = state.inodes[at].cached.clone();
@@ -167,18 +178,18 @@ impl Disk for SimulatedDisk {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        let mut state = self.0.borrow_mut();
+        let mut state = self.change()?;
         let at = state.find(from)?;
         state.link(to, Some(at))?;
         state.link(from, None)
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {
-        self.0.borrow_mut().link(path, None).or(Ok(()))
+        self.change()?.link(path, None).or(Ok(()))
     }
 
     fn create_folder(&self, path: &str) -> io::Result<()> {
-        self.0.borrow_mut().find_or_create(path, Content::Folder(BTreeMap::new())).map(drop)
+        self.change()?.find_or_create(path, Content::Folder(BTreeMap::new())).map(drop)
     }
 
     fn list(&self, path: &str) -> io::Result<Vec<String>> {

@@ -13,6 +13,10 @@ use crate::{Bug, Setup, World};
 pub enum Fault {
     /// A host hears nobody.
     Unplug(usize),
+    /// Nothing reaches a host, though it is heard.
+    Deafen(usize),
+    /// Nothing leaves a host, though it hears.
+    Mute(usize),
     /// Two hosts do not hear each other.
     Cut(usize, usize),
     /// The hosts below this index do not hear the others, nor the submitter.
@@ -37,6 +41,8 @@ pub enum Fault {
     Rot(usize),
     /// A host loses power, and with it what was not synced.
     PowerLoss(usize),
+    /// A host loses power after a few more writes and syncs, in the midst of whatever it is storing.
+    PowerLossMidWrite(usize),
     /// A host loses power, and comes back with an empty disk.
     EmptyDisk(usize),
     /// A host loses power, and comes back with the disk that it had at its last such fault, or an empty one.
@@ -62,11 +68,13 @@ impl World {
     pub fn strike(&mut self, fault: Fault) {
         self.trace(format_args!("strike {fault:?}"));
         self.checker.is_troubled = true;
+        self.checker.lacks_a_copy |= matches!(fault, Fault::Rot(_) | Fault::EmptyDisk(_) | Fault::OldDisk(_));
         self.checker.note_victims(&self.held_away(fault), Some(self.now));
         self.cuts.extend(self.cuts_of(fault));
         self.set(fault, true);
         match fault {
             Fault::KillNode(host) => {
+                self.note_deaths(host, 1);
                 let Some(up) = &mut self.hosts[host].up else { return };
                 let Some((id, _)) = up.nodes.pop_first() else { return };
                 let exit = NodeEvent::Exited { killed: true, how: "was killed".into() };
@@ -81,6 +89,9 @@ impl World {
             }
             Fault::Rot(host) => self.hosts[host].store.0.rot(&mut self.rng),
             Fault::PowerLoss(host) | Fault::EmptyDisk(host) | Fault::OldDisk(host) => self.power_off(host),
+            Fault::PowerLossMidWrite(host) => {
+                self.hosts[host].store.0.0.borrow_mut().fuse = Some(self.rng.u32(1..30))
+            }
             Fault::Blackout => (0..self.hosts.len()).for_each(|host| self.power_off(host)),
             Fault::OldEtcd => std::mem::swap(&mut self.etcd.data, &mut self.etcd.backup),
             _ => {}
@@ -107,6 +118,8 @@ impl World {
         }
         match fault {
             Fault::PowerLoss(host) | Fault::EmptyDisk(host) | Fault::OldDisk(host) => self.boot(host),
+            Fault::PowerLossMidWrite(host) if self.hosts[host].up.is_none() => self.boot(host),
+            Fault::PowerLossMidWrite(host) => self.hosts[host].store.0.0.borrow_mut().fuse = None,
             Fault::Blackout => (0..self.hosts.len()).for_each(|host| self.boot(host)),
             _ => {}
         }
@@ -132,17 +145,21 @@ impl World {
         }
     }
 
-    fn power_off(&mut self, host: usize) {
+    pub(crate) fn power_off(&mut self, host: usize) {
+        self.note_deaths(host, usize::MAX);
         self.hosts[host].up = None;
         self.hosts[host].store.0.lose_power(&mut self.rng);
     }
 
     fn cuts_of(&self, fault: Fault) -> Vec<(usize, usize)> {
-        let pairs = (0..=self.desk()).flat_map(|other| (0..other).map(move |one| (one, other)));
+        let pairs =
+            (0..=self.desk()).flat_map(|other| (0..other).flat_map(move |one| [(one, other), (other, one)]));
         let is_cut = |&(one, other): &(usize, usize)| match fault {
             Fault::Unplug(host) => one == host || other == host,
-            Fault::Cut(a, b) => (one, other) == (a.min(b), a.max(b)),
-            Fault::Split(first) => one < first && other >= first,
+            Fault::Deafen(host) => other == host,
+            Fault::Mute(host) => one == host,
+            Fault::Cut(a, b) => [(a, b), (b, a)].contains(&(one, other)),
+            Fault::Split(first) => (one < first) != (other < first),
             _ => false,
         };
         pairs.filter(is_cut).collect()
@@ -155,6 +172,7 @@ impl World {
         match fault {
             Fault::Unplug(host) | Fault::Freeze(host) | Fault::HungDisk(host) => nodes_on(host),
             Fault::PowerLoss(host) | Fault::EmptyDisk(host) | Fault::OldDisk(host) => nodes_on(host),
+            Fault::Mute(host) => nodes_on(host),
             Fault::FreezeNode(host) => {
                 nodes_on(host).into_iter().take(1).filter(|&id| self.hosts[host].node(id).is_some()).collect()
             }
@@ -175,6 +193,8 @@ impl World {
             FullDisk(host),
             PowerLoss(host),
             EtcdDown,
+            Mute(host),
+            PowerLossMidWrite(host),
         ]);
         if may_destroy {
             faults.extend([FlipWeights(host), Rot(host), EmptyDisk(host), OldDisk(host), Blackout, OldEtcd]);
@@ -229,8 +249,8 @@ pub fn simulate_saving_every(
             dealt += 1;
         }
         held.into_iter().for_each(|fault| world.heal(fault));
-        // Long enough for rot to be found, and for every copy to be restored.
         world.run_to_epoch(world.saved() + 40 * save_every)?;
+        world.run_until_repaired()?;
         world.checker.is_troubled = false;
         world.run_to_epoch(world.saved() + 2 * save_every)?;
     }

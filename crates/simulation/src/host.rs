@@ -72,15 +72,16 @@ impl World {
         let (nodes, outbox, disk_work, leader, coordinator) = Default::default();
         let (clock, renew_at) = (Clock::new(self.now), self.now);
         host.up = Some(Up { id, agent, clock, nodes, outbox, disk_work, leader, coordinator, renew_at });
+        self.look_at_disk(index);
     }
 
-    pub(crate) fn step_host(&mut self, index: usize) {
+    pub(crate) fn step_host(&mut self, index: usize) -> Result<(), String> {
         let ids: Vec<_> = self.hosts[index].nodes().map(|(id, _)| id).collect();
         let said: Vec<_> = ids.into_iter().map(|id| (id, self.step_node(index, id))).collect();
         let done = self.do_disk_work(index);
         let (now, reaches_etcd, Host { name, store, up, .. }) =
             (self.now, self.reaches_etcd(index), &mut self.hosts[index]);
-        let Some(up) = up else { return };
+        let Some(up) = up else { return Ok(()) };
         let time = up.clock.read(now);
         for (id, events) in said {
             events.into_iter().for_each(|event| up.agent.on_node(time, id, event));
@@ -95,6 +96,7 @@ impl World {
                 Work::Spawn(id) => drop(up.nodes.insert(id, Node::default())),
                 Work::Kill(id) => drop(up.nodes.remove(&id)),
                 Work::Start { generation, base, peers, .. } => {
+                    self.checker.check_start(generation, base)?;
                     let shard = store.0.read(&shard_path(base, 0)).unwrap_or_default();
                     let weights = shard.try_into().map_or(0, u64::from_le_bytes);
                     let heard = || (0..peers.len() as u32).map(|peer| (NodeId(peer), now)).collect();
@@ -127,6 +129,7 @@ impl World {
             self.send(index, host, Message::Heartbeat(heartbeat));
         }
         self.step_coordinator(index);
+        Ok(())
     }
 
     /// Pieces of work end in any order, and none while the disk hangs.
@@ -136,10 +139,10 @@ impl World {
         let due: Vec<_> = up.disk_work.extract_if(.., |_| self.rng.u8(..4) > 0).collect();
         let supply = Neighbours { world: self, index };
         let done: Vec<_> = due.into_iter().map(|task| task.run(&self.hosts[index].store, &supply)).collect();
-        for event in &done {
-            if let &DiskEvent::Fetched(epoch, _) = event {
-                self.checker.note_copy(epoch, index, &self.hosts[index].store);
-            }
+        if self.hosts[index].store.0.0.borrow().fuse == Some(0) {
+            self.power_off(index);
+        } else if done.iter().any(|event| *event != DiskEvent::Done(DiskWork::Pulse)) {
+            self.look_at_disk(index);
         }
         done
     }

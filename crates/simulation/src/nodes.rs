@@ -94,6 +94,7 @@ impl World {
             let facts = Facts { seconds: epoch_length.as_secs_f64() / save_every as f64, ..Facts::default() };
             let shard = shard.map(|bytes| Checksum::of(&bytes));
             let ack = EpochAck { node: id, epoch: run.epoch, digest: run.weights, shard, facts };
+            self.checker.note_finished(generation, run.epoch, id);
             events.push(NodeEvent::Acked(generation, ack));
         }
         events

@@ -75,7 +75,7 @@ pub struct World {
     pub(crate) now: Time,
     pub(crate) rng: Rng,
     pub(crate) hosts: Vec<Host>,
-    /// Pairs of hosts, or of a host and the desk, between which nothing passes. Each cut adds its own.
+    /// Pairs of hosts, or of a host and the desk, from the first of which nothing reaches the second. Each cut adds its own.
     pub(crate) cuts: Vec<(usize, usize)>,
     pub(crate) etcd: Etcd,
     pub(crate) monitor: Monitor,
@@ -167,6 +167,19 @@ impl World {
         Ok(self.now)
     }
 
+    /// Lets time pass until, unasked, copies are back to their number and old epochs are gone.
+    pub fn run_until_repaired(&mut self) -> Result<(), String> {
+        let deadline = self.now + 240 * HEARTBEAT;
+        while !self.copies_are_whole() {
+            self.run(HEARTBEAT)?;
+            if self.now > deadline {
+                return Err(format!("at {:.1?}, the disks are still not as they should be", self.now));
+            }
+        }
+        self.checker.lacks_a_copy = false;
+        Ok(())
+    }
+
     /// The last epoch that the user has been told of.
     pub fn saved(&self) -> Epoch {
         self.monitor.told().epoch
@@ -198,10 +211,11 @@ impl World {
         let has_quorum = (0..self.hosts.len()).any(|host| self.reaches_etcd(host));
         self.etcd.tick(self.now, has_quorum);
         self.deliver();
+        self.watch_generation();
         self.carry_out_requests(has_quorum)?;
         for index in 0..self.hosts.len() {
             if self.hosts[index].is_running() {
-                self.step_host(index);
+                self.step_host(index)?;
             }
         }
         let dawdles = self.setup.bug == Some(Bug::LateStall)
@@ -212,6 +226,8 @@ impl World {
             self.checker.check_event(self.now, &event, self.setup.save_every)?;
             self.events.push((self.now, event));
         }
+        self.check_nothing_saved_is_lost()?;
+        self.check_stalls_are_told()?;
         self.checker.check_time(self.now, self.setup.epoch)
     }
 
@@ -260,9 +276,13 @@ impl World {
             let answer = self.etcd.carry_out(leader, &request);
             match (&request, &answer) {
                 (Request::Commit(generation, records), Answer::Done) => {
-                    self.checker.check_commit(generation, current.as_ref(), records)?;
+                    let generations = (generation, current.as_ref());
+                    self.checker.check_commit(self.now, generations, records, self.spec.node_count())?;
                 }
-                (Request::Swap { to, .. }, Answer::Done) => self.trace(format_args!("{to:?}")),
+                (Request::Swap { to, .. }, Answer::Done) => {
+                    self.trace(format_args!("{to:?}"));
+                    self.checker.note_claim(to.id);
+                }
                 _ => {}
             }
             let host = &mut self.hosts[leader.0];
@@ -288,10 +308,11 @@ impl World {
     pub(crate) fn connects(&self, one: usize, other: usize) -> bool {
         [one, other].iter().all(|&end| self.hosts.get(end).is_none_or(Host::is_running))
             && !self.is_cut(one, other)
+            && !self.is_cut(other, one)
     }
 
-    fn is_cut(&self, one: usize, other: usize) -> bool {
-        self.cuts.contains(&(one.min(other), one.max(other)))
+    pub(crate) fn is_cut(&self, from: usize, to: usize) -> bool {
+        self.cuts.contains(&(from, to))
     }
 
     /// etcd's members are the first three hosts, with the desk for a third.

@@ -220,3 +220,27 @@ fn a_late_coordinator_learns_how_far_the_nodes_were_released() -> Outcome {
     world.run_to_epoch(20)?;
     told_of(&mut world, &[(KillCoordinator, 2.0), (KillCoordinator, 0.0)]).map(drop)
 }
+
+/// Its heartbeats still arrive, and it may hold an epoch whose record it will never get.
+#[test]
+fn a_machine_that_hears_nothing_is_not_counted_on_once_it_is_replaced() -> Outcome {
+    for (host, tenths) in (0..3).flat_map(|host| (0..15).map(move |tenths| (host, tenths))) {
+        let mut world = with_a_spare()?;
+        world.run(seconds(f64::from(tenths) / 10.0))?;
+        world.strike(Deafen(host));
+        world.run_to_epoch(world.saved() + 30)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_disk_that_hangs_as_a_node_thaws_is_told_within_ten_seconds_of_the_freeze() -> Outcome {
+    for tenths in 40..50 {
+        for phase in 0..5 {
+            let mut world = training(Setup { machines: 5, ..Setup::default() })?;
+            world.run(seconds(f64::from(phase) / 10.0))?;
+            told_of(&mut world, &[(FreezeNode(1), f64::from(tenths) / 10.0), (HungDisk(3), 12.0)])?;
+        }
+    }
+    Ok(())
+}

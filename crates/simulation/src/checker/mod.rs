@@ -1,5 +1,8 @@
 //! The promises, held against what etcd commits, what the disks hold and what the user is told.
 
+mod copies;
+mod stalls;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -7,22 +10,37 @@ use stratum_base::NodeId;
 use stratum_base::timeouts::STALL_DEADLINE;
 use stratum_protocol::coordinator::Generation;
 use stratum_protocol::monitor::Event;
-use stratum_protocol::store::Store;
-use stratum_protocol::{Epoch, Record, Time};
+use stratum_protocol::{Epoch, GenerationId, Record, Time};
 
-use crate::disk::SimulatedDisk;
 use crate::nodes::weights_at;
+
+const COPIES: usize = 2;
 
 #[derive(Debug, Default)]
 pub struct Checker {
     /// The hosts on which each epoch would have outlived a loss of power, just after they said that they had it.
     durable: BTreeMap<Epoch, BTreeSet<usize>>,
+    /// The latest record that has at some time been durable on each host.
+    last_records: BTreeMap<usize, Option<Epoch>>,
+    /// Whether a disk was harmed, and has not been seen repaired.
+    pub lacks_a_copy: bool,
+    /// The nodes that have finished each epoch, in each generation.
+    finished: BTreeMap<Epoch, BTreeMap<GenerationId, BTreeSet<NodeId>>>,
+    /// The latest saved epoch when each generation was claimed.
+    floors: BTreeMap<GenerationId, Epoch>,
+    committed: Epoch,
     saved: Epoch,
+    /// Since when the run has been held up with no stall told.
+    untold_since: Option<Time>,
+    /// Since when each pair of hosts in etcd's generation has been unable to work together.
+    broken: BTreeMap<(GenerationId, (usize, usize)), Time>,
     /// The nodes that the present stall last named, if there is one.
     stall: Option<Vec<NodeId>>,
     last_word_at: Option<Time>,
     /// Nodes that are held away and have yet to be named, and since when.
     victims: BTreeMap<NodeId, Time>,
+    /// The same for nodes that died at work, which no healing undoes.
+    dead: BTreeMap<NodeId, Time>,
     /// Whether a fault has been dealt since the run was last plainly well.
     pub is_troubled: bool,
 }
@@ -32,10 +50,12 @@ fn ensure(holds: bool, broken: impl FnOnce() -> String) -> Result<(), String> {
 }
 
 impl Checker {
-    pub fn note_copy(&mut self, epoch: Epoch, host: usize, store: &Store<SimulatedDisk>) {
-        if store.0.at_worst(|| store.check(epoch)).is_ok() {
-            self.durable.entry(epoch).or_default().insert(host);
-        }
+    pub fn note_finished(&mut self, generation: GenerationId, epoch: Epoch, node: NodeId) {
+        self.finished.entry(epoch).or_default().entry(generation).or_default().insert(node);
+    }
+
+    pub fn note_claim(&mut self, generation: GenerationId) {
+        self.floors.insert(generation, self.saved);
     }
 
     /// These nodes are held away from now on, or with `None` no longer.
@@ -46,19 +66,39 @@ impl Checker {
         self.victims.extend(unnamed.filter_map(|&node| Some((node, since?))));
     }
 
+    pub fn check_start(&self, generation: GenerationId, base: Epoch) -> Result<(), String> {
+        let floor = self.floors[&generation];
+        ensure(base >= floor, || format!("training resumed from epoch {base}, though {floor} was saved"))
+    }
+
     pub fn check_commit(
-        &self,
-        from: &Generation,
-        current: Option<&Generation>,
+        &mut self,
+        now: Time,
+        (from, current): (&Generation, Option<&Generation>),
         records: &[Record],
+        node_count: usize,
     ) -> Result<(), String> {
         ensure(Some(from) == current, || "a generation committed after the next had begun".into())?;
-        records.iter().try_for_each(|record| {
-            let copies = self.durable.get(&record.epoch).map_or(0, BTreeSet::len);
-            ensure(copies >= 2, || {
-                format!("epoch {} was committed when synced on {copies} machines", record.epoch)
-            })
-        })
+        for &Record { epoch, ref weights_sha256, .. } in records {
+            let copies = self.durable.get(&epoch).map_or(0, BTreeSet::len);
+            ensure(copies >= COPIES, || {
+                format!("epoch {epoch} was committed when synced on {copies} machines")
+            })?;
+            ensure(*weights_sha256 == weights_at(epoch).to_string(), || {
+                format!("epoch {epoch} was committed with wrong weights")
+            })?;
+            if epoch > self.committed {
+                let finishers = self.finished.get(&epoch).and_then(|by| by.get(&from.id));
+                ensure(finishers.is_some_and(|nodes| nodes.len() == node_count), || {
+                    format!("epoch {epoch} was committed before every node had finished it")
+                })?;
+                ensure(self.broken.values().all(|&since| now < since + STALL_DEADLINE), || {
+                    format!("epoch {epoch} was committed when a node had been unreachable for 10 s")
+                })?;
+                self.committed = epoch;
+            }
+        }
+        Ok(())
     }
 
     pub fn check_event(&mut self, now: Time, event: &Event, save_every: u64) -> Result<(), String> {
@@ -70,15 +110,21 @@ impl Checker {
                 })?;
                 let is_right = *weights_sha256 == weights_at(*epoch).to_string();
                 ensure(is_right, || format!("epoch {epoch} has wrong weights"))?;
+                ensure(*epoch <= self.committed, || format!("epoch {epoch} was saved without a commit"))?;
+                let records = self.last_records.values().filter(|last| **last >= Some(*epoch)).count();
+                ensure(records >= COPIES, || {
+                    format!("epoch {epoch} was saved with its record synced on {records} machines")
+                })?;
                 self.saved = *epoch;
             }
             Event::Stalled(stall) => {
                 ensure(self.is_troubled, || format!("with no fault, {}", stall.reason))?;
                 self.victims.retain(|node, _| !stall.unreachable.contains(node));
+                self.dead.retain(|node, _| !stall.unreachable.contains(node));
                 self.stall = Some(stall.unreachable.clone());
             }
             Event::Resumed(epoch) => {
-                ensure(*epoch >= self.saved, || {
+                ensure(*epoch == self.saved, || {
                     format!("it resumed from {epoch} after {} was saved", self.saved)
                 })?;
                 self.stall = None;
@@ -95,9 +141,9 @@ impl Checker {
         let is_silent =
             self.stall.is_none() && self.last_word_at.is_some_and(|at| now > at + epoch + STALL_DEADLINE);
         ensure(!is_silent, || "ten seconds have passed with no stall told".into())?;
-        let unnamed = self.victims.iter().find(|(_, since)| now > **since + STALL_DEADLINE);
+        let unnamed = self.victims.iter().chain(&self.dead).find(|(_, since)| now > **since + STALL_DEADLINE);
         unnamed.map_or(Ok(()), |(node, _)| {
-            Err(format!("node {node} is held away with no stall told that names it"))
+            Err(format!("node {node} is held away or dead, with no stall told that names it"))
         })
     }
 }

@@ -1,0 +1,69 @@
+//! Promise 1 as the disks show it: what is saved has its copies, and gets them back after harm.
+
+use std::collections::BTreeSet;
+
+use stratum_protocol::Epoch;
+use stratum_protocol::store::Disk;
+
+use super::{COPIES, ensure};
+use crate::host::Host;
+use crate::nodes::weights_at;
+use crate::world::World;
+
+/// Beyond these, a machine holds only epoch 0. They cover the kept epochs and those on their way.
+const RECENT_SAVES: u64 = 12;
+
+impl Host {
+    /// Whether a right copy would outlive a loss of power now.
+    fn holds(&self, epoch: Epoch) -> bool {
+        let manifest = self.store.0.at_worst(|| self.store.check(epoch));
+        manifest.is_ok_and(|it| it.weights_sha256 == weights_at(epoch).to_string())
+    }
+
+    /// The last record that would.
+    fn last_record(&self) -> Option<Epoch> {
+        let file = self.store.0.at_worst(|| self.store.0.read("ledger")).ok()?;
+        let line = file.rsplit(|&byte| byte == b'\n').nth(1)?;
+        String::from_utf8_lossy(line).split_once("{\"epoch\":")?.1.split(',').next()?.parse().ok()
+    }
+}
+
+impl World {
+    /// Notes what is durable on `host` just now.
+    pub(crate) fn look_at_disk(&mut self, index: usize) {
+        let host = &self.hosts[index];
+        for epoch in host.store.epochs() {
+            let holders = self.checker.durable.entry(epoch).or_default();
+            if !holders.contains(&index) && host.holds(epoch) {
+                holders.insert(index);
+            }
+        }
+        let last = self.checker.last_records.entry(index).or_default();
+        *last = host.last_record().max(*last);
+    }
+
+    /// The latest saved epoch or a later one has all its copies, whenever the power fails. One may be missing
+    /// until harm to a disk has been repaired.
+    pub(crate) fn check_nothing_saved_is_lost(&self) -> Result<(), String> {
+        let saved = self.checker.saved;
+        let epochs = BTreeSet::from_iter(self.hosts.iter().flat_map(|host| host.store.epochs()));
+        let needed = COPIES - usize::from(self.checker.lacks_a_copy);
+        ensure(saved == 0 || epochs.range(saved..).any(|&epoch| self.copies(epoch) >= needed), || {
+            format!("saved epoch {saved} is left on {} machines", self.copies(saved))
+        })
+    }
+
+    /// Whether epoch 0 and the whole commit log have their copies, no copy is bad, and old epochs are gone.
+    pub(crate) fn copies_are_whole(&self) -> bool {
+        let disks = Vec::from_iter(self.hosts.iter().map(|host| host.store.survey(usize::MAX)));
+        let oldest = self.checker.saved.saturating_sub(RECENT_SAVES * self.setup.save_every);
+        let logs = disks.iter().filter(|it| it.commit_log_intact && it.commit_log.next_epoch() > oldest);
+        self.copies(0) >= COPIES
+            && logs.count() >= COPIES
+            && disks.iter().all(|it| it.damaged.is_empty() && it.copies.range(1..oldest.max(1)).count() == 0)
+    }
+
+    fn copies(&self, epoch: Epoch) -> usize {
+        self.hosts.iter().filter(|host| host.holds(epoch)).count()
+    }
+}

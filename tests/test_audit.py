@@ -190,6 +190,31 @@ def test_a_pause_must_cost_only_its_length(tmp_path, later, is_a_pause):
     assert ("a pause costs only its length" not in found) == is_a_pause
 
 
+MOVE, RESTART = {"event": "replanned", "epoch": 2}, {"time": 24, "event": "node_started"}
+
+
+@pytest.mark.parametrize(
+    ("later", "is_a_pause"),
+    [
+        pytest.param([MOVE | {"time": 23, "reason": "m2 is available"}], True, id="by choice"),
+        pytest.param([MOVE | {"time": 23, "reason": "m1's cores run at 5%"}], False, id="blamed"),
+        pytest.param([stalled(22.5, 2), MOVE | {"time": 23, "reason": ""}], False, id="forced"),
+    ],
+)
+def test_only_a_change_of_plan_by_choice_excuses_a_restart(tmp_path, later, is_a_pause):
+    history = [STALL, RESUME, saved(2, 22, seconds=19), *later, RESTART]
+    assert (
+        "a pause costs only its length" not in breaches_of(tmp_path, history, FREEZE)
+    ) == is_a_pause
+
+
+@pytest.mark.parametrize(("seconds", "is_redone"), [(19, False), (1, True)])
+def test_time_that_belongs_to_no_epoch_is_work_redone(tmp_path, seconds, is_redone):
+    epochs = [saved(2, 1.5, seconds=0.5), STALL, resumed(2, 21), saved(3, 22, seconds=seconds)]
+    found = breaches_of(tmp_path, [*epochs, saved(4, 23, seconds=1)], FREEZE)
+    assert ("a pause redoes no work" in found) == is_redone
+
+
 def committed(epoch: int, time: float, *machines: str) -> list[dict]:
     line = [epoch, hash(time), machines[:2]]
     return [{"time": time, "note": "ledger", "machine": name, "lines": [line]} for name in machines]

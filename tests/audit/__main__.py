@@ -6,11 +6,11 @@ import shutil
 import sys
 from pathlib import Path
 
-from . import checker, flips
+from . import checker, flips, pauses
 from .faults import KINDS
 from .machines import sh
 from .scenarios import SCENARIOS
-from .schedule import HARSH, USUAL, Audit
+from .schedule import HARSH, PAUSING, USUAL, Audit
 from .testbed import Testbed
 
 #: Ways to break the system from outside, each of which the checker must notice.
@@ -25,6 +25,7 @@ def parse() -> argparse.Namespace:
     run.add_argument("--rounds", type=int, help="stop after this many rounds of faults")
     run.add_argument("--faults", nargs="+", choices=KINDS, metavar="KIND")
     run.add_argument("--harsh", action="store_true", help="more kinds, and most faults in pairs")
+    run.add_argument("--pauses", action="store_true", help="only faults that must redo no work")
     run.add_argument("--patience", type=float, default=120, help="seconds to wait for a recovery")
     run.add_argument("--sabotage", choices=SABOTAGES)
     run.set_defaults(action=run_faults)
@@ -72,8 +73,9 @@ def run_faults(options: argparse.Namespace) -> int:
     bed = Testbed(options.binary, folder, SCENARIOS[options.scenario], environment)
     cluster = {"copies": 1} if options.sabotage == "one-copy" else {}
     deck = [k for k in KINDS if not KINDS[k].aimed and (options.harsh or not KINDS[k].harsh)]
-    kinds = options.faults or deck
-    audit = Audit(bed, options.seed, kinds, HARSH if options.harsh else USUAL, options.patience)
+    kinds = options.faults or (list(pauses.PAUSES) if options.pauses else deck)
+    temper = PAUSING if options.pauses else HARSH if options.harsh else USUAL
+    audit = Audit(bed, options.seed, kinds, temper, options.patience)
     audit.run(60 * options.minutes, options.rounds, **cluster)
     code = checker.report([folder])
     if code == 0:
@@ -95,4 +97,6 @@ def run_flips(options: argparse.Namespace) -> int:
 
 if __name__ == "__main__":
     arguments = parse()
+    if binary := getattr(arguments, "binary", None):
+        os.environ["STRATUM_BIN"] = str(binary)
     sys.exit(arguments.action(arguments))

@@ -21,6 +21,7 @@ PROMISES: dict[str, Callable[[Record], Iterator[str]]] = {
     "memory caps": results.within_caps,
     "TensorBoard has each epoch once": results.charted_once,
     "commands answer rightly": results.commands_answer,
+    "catches up before it answers": results.caught_up_before_answering,
     "a killed node costs no others": results.others_keep_running,
     "carries on by itself": results.carries_on,
     "nothing saved in a stall": stalls.nothing_saved,
@@ -28,10 +29,12 @@ PROMISES: dict[str, Callable[[Record], Iterator[str]]] = {
     "stalls reported in 10 s": stalls.reported,
     "a second victim is named": stalls.later_victims_named,
     "a stall's cause is true": stalls.causes_true,
+    "a stall's advice is true": stalls.advice_true,
     "no healthy node blamed": stalls.blames_rightly,
     "no silent stall": stalls.never_silent,
     "no false stall": stalls.never_false,
     "a pause costs only its length": pauses.cost_only_their_length,
+    "a pause redoes no work": pauses.redo_nothing,
     "no growth": growth.none,
 }
 
@@ -54,6 +57,7 @@ def report(folders: list[Path]) -> int:
         failed |= bool(found)
         minutes = (record.log[-1]["time"] - record.log[0]["time"]) / 60 if record.log else 0
         counts = f"{len(record.faults)} faults, {len(record.events('epoch_saved'))} epochs"
+        counts += f", {len(record.events('replanned'))} changes of plan"
         print(f"\n{folder}: {minutes:.1f} minutes, {counts}: {'BROKEN' if found else 'all held'}")
         for line in growth.summary(record):
             print(f"  {line}")

@@ -79,15 +79,14 @@ def none_saved_twice(record: Record) -> Iterator[str]:
     """
     announced = {event["epoch"]: event["time"] for event in record.seen("epoch_saved")[::-1]}
     commits: dict[int, list[Commit]] = defaultdict(list)
+    in_hand = EPOCHS_THAT_PROVE_RECOVERY * record.save_every
     for new in _commits(record):
         for old in commits[new.epoch][-1:]:
             known = {machine for machine, time in old.seen.items() if time < new.time}
             saved = (
                 announced.get(new.epoch, new.time) < new.time - REPORT_SECONDS
                 or (old.holders <= known and 2 * len(known) > record.setup["machines"])
-                or any(
-                    far.time >= old.time for far in commits[new.epoch + EPOCHS_THAT_PROVE_RECOVERY]
-                )
+                or any(far.time >= old.time for far in commits[new.epoch + in_hand])
             )
             if saved and not record.had_leave(new.epoch - 1, old.time, new.time):
                 yield f"epoch {new.epoch} was committed at {old.time:.1f}, and at {new.time:.1f}"

@@ -1,7 +1,7 @@
 """The promise that a fault which ends within `replace_after_seconds` costs only its own length."""
 
 from collections.abc import Iterator
-from statistics import median
+from itertools import pairwise
 
 from .record import Fault, Record
 
@@ -22,20 +22,57 @@ def cost_only_their_length(record: Record) -> Iterator[str]:
     """An epoch's `seconds` count afresh when its nodes start again, so they show a restart."""
     saves = [event for event in record.seen("epoch_saved") if "seconds" in event]
     for fault in _pauses(record) if saves else []:
-        if any(fault.began < e["time"] < fault.over for e in record.seen("node_started")):
+        until = record.until_moved(fault)
+        if any(fault.began < e["time"] < until for e in record.seen("node_started")):
             yield f"{fault}: a node was started again"
-        usual = median(event["seconds"] for event in saves)
-        # A fault is noted as healed just before that is done, which for one that pulses takes long.
-        ends = (note["time"] for note in record.notes["lifted"] if note["id"] == fault.id)
-        ended = next(ends, fault.healed)
+        for move in record.seen("replanned") if not fault.slows else []:
+            is_blamed = any(f"{machine}'s" in move["reason"] for machine in fault.machines)
+            if fault.began < move["time"] < fault.over and is_blamed:
+                yield f"{fault}: it was taken for slowness: {move['reason']}"
+        usual = record.usual_seconds()
+        ended = _lifted(record, fault)
         after = next((event["time"] for event in saves if event["time"] > ended), None)
         if after and after - ended > usual + EXTRA_SECONDS:
             yield f"{fault}: the next epoch came {after - ended:.1f} s after it was healed"
         longest = max(
-            (e["seconds"] for e in saves if fault.began < e["time"] <= fault.over), default=0
+            (
+                e["seconds"] * record.save_every
+                for e in saves
+                if fault.began < e["time"] <= fault.over
+            ),
+            default=0,
         )
         if fault.kind in HOLDING and longest < fault.healed - fault.began - EXTRA_SECONDS:
             yield f"{fault}: no epoch lasted through it, so one was begun again"
+
+
+def redo_nothing(record: Record) -> Iterator[str]:
+    """Epochs' `seconds` add up to the time that has passed, unless work was thrown away.
+
+    That is the run's own word. With long epochs the clock alone shows it, wherever the fault fell.
+    """
+    saves = [event for event in record.seen("epoch_saved") if "seconds" in event]
+    for fault in _pauses(record):
+        spell = [event for event in saves if event["time"] <= fault.began][-1:]
+        until = record.until_moved(fault)
+        spell += [event for event in saves if fault.began < event["time"] <= until]
+        if len(spell) < 3:
+            continue
+        passed = spell[-1]["time"] - spell[0]["time"]
+        lost = passed - record.save_every * sum(event["seconds"] for event in spell[1:])
+        if lost > EXTRA_SECONDS:
+            yield f"{fault}: {lost:.1f} s belong to no epoch"
+        if record.setup.get("has_long_epochs") and fault.kind in HOLDING:
+            *others, longest = sorted(b["time"] - a["time"] for a, b in pairwise(spell))
+            extra = longest - max(others) - (_lifted(record, fault) - fault.began)
+            if extra > EXTRA_SECONDS:
+                yield f"{fault}: its epoch took {extra:.1f} s more than the fault and any other"
+
+
+def _lifted(record: Record, fault: Fault) -> float:
+    """A fault is noted as healed just before that is done, which for one that pulses takes long."""
+    ends = (note["time"] for note in record.notes["lifted"] if note["id"] == fault.id)
+    return next(ends, fault.healed)
 
 
 def _pauses(record: Record) -> Iterator[Fault]:

@@ -10,6 +10,7 @@ run on real machines.
 | note | fields |
 |---|---|
 | `setup` | `seed`, `staleness`, `cap_bytes`, `spill_bytes`, and how many `machines` |
+| | and perhaps `save_every` and `has_long_epochs` |
 | `fault` | `id`, `kind`, `machines`, `nodes`, `stall` (must, may, never), `slows` |
 | `healed` | `id` |
 | `lifted` | `id`: the healing, which began at `healed`, is done |
@@ -23,6 +24,7 @@ run on real machines.
 | `seen` | `event`: a line of the log, when it first could be read |
 | `terminal` | `line` that `stratum train` printed |
 | `status` | `asked`, and the `reply` |
+| `answer` | the `reply` of a `machine` that came back after epoch `saved` was announced |
 | `processes` | `all`: `pid`, `role`, `machine`, perhaps `born`, and the kernel's figures |
 | `disks` | `used_bytes` by machine, and `etcd_bytes` of them |
 | `copies` | `epoch` last announced; `hashes`: by machine, what its disk held after power loss |
@@ -39,7 +41,9 @@ import threading
 import time
 from collections import defaultdict
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
+from statistics import median
 
 
 def read_lines(path: Path) -> list[dict]:
@@ -94,6 +98,7 @@ class Record:
         for note in read_lines(folder / "notes.jsonl"):
             self.notes[note["note"]].append(note)
         self.setup = (self.notes["setup"] or [{}])[0]
+        self.save_every = self.setup.get("save_every", 1)
         self.faults = [self._fault(note) for note in self.notes["fault"]]
 
     def epoch_of(self, weights_sha256: str) -> int | None:
@@ -110,6 +115,22 @@ class Record:
             return self.events(*kinds)
         told = (note["event"] | {"time": note["time"]} for note in self.notes["seen"])
         return [event for event in told if event["event"] in kinds]
+
+    def usual_seconds(self) -> float:
+        """From one saved epoch to the next, in the median."""
+        seconds = [event["seconds"] for event in self.events("epoch_saved") if "seconds" in event]
+        return self.save_every * median(seconds or [0])
+
+    def until_moved(self, fault: Fault) -> float:
+        """The fault's `over`, or an earlier time at which a saving run chose to change its plan.
+
+        That starts nodes again whatever the fault. A move that follows a stall is not by choice.
+        """
+        news = self.seen("epoch_saved", "stalled", "resumed", "replanned")
+        for before, event in pairwise(e for e in news if fault.began < e["time"] < fault.over):
+            if (before["event"], event["event"]) == ("epoch_saved", "replanned"):
+                return event["time"]
+        return fault.over
 
     def had_leave(self, epoch: int, since: float, until: float) -> bool:
         """Whether, between those times, the user let the run go back as far as that epoch."""

@@ -16,7 +16,7 @@ def once_and_in_order(record: Record) -> Iterator[str]:
     if not epochs:
         yield "no epoch was saved"
     for before, after in zip([0, *epochs], epochs, strict=False):
-        if after != before + 1:
+        if after != before + record.save_every:
             yield f"epoch {after} follows epoch {before}"
 
 
@@ -71,11 +71,11 @@ def copies_restored(record: Record) -> Iterator[str]:
 
 def nothing_lost(record: Record) -> Iterator[str]:
     saved, when = 0, 0.0
-    for event in record.seen("epoch_saved", "resumed"):
+    for event in record.seen("epoch_saved", "resumed", "replanned"):
         if event["event"] == "epoch_saved":
             saved, when = max(saved, event["epoch"]), event["time"]
         elif event["epoch"] < saved and not record.had_leave(event["epoch"], when, event["time"]):
-            yield f"resumed from epoch {event['epoch']} after epoch {saved} was saved"
+            yield f"{event['event']} from epoch {event['epoch']} after epoch {saved} was saved"
     final = max((event["epoch"] for event in record.events("epoch_saved")), default=0)
     if final < saved:
         yield f"the log ends at epoch {final}, but epoch {saved} was announced"
@@ -118,6 +118,14 @@ def commands_answer(record: Record) -> Iterator[str]:
             yield f"status at {note['asked']:.1f}: epoch {epoch}, after {highest[told - 1]}"
 
 
+def caught_up_before_answering(record: Record) -> Iterator[str]:
+    if any("asked" in fault.kind for fault in record.faults) and not record.notes["answer"]:
+        yield "the audit found no machine to ask"
+    for note in record.notes["answer"]:
+        if (epoch := note["reply"].get("epoch")) is not None and epoch < note["saved"]:
+            yield f"at {note['time']:.1f}, {note['machine']} said {epoch}, after {note['saved']}"
+
+
 def charted_once(record: Record) -> Iterator[str]:
     epochs = [event["epoch"] for event in record.events("epoch_saved")]
     for note in record.notes["charted"]:
@@ -130,8 +138,9 @@ def others_keep_running(record: Record) -> Iterator[str]:
     for fault in record.faults:
         alone = sum(other.over == fault.over for other in record.faults) == 1
         if fault.kind == "kill_node" and alone:
+            until = record.until_moved(fault)
             for event in record.seen("node_started"):
-                if fault.began < event["time"] < fault.over and event["node"] not in fault.nodes:
+                if fault.began < event["time"] < until and event["node"] not in fault.nodes:
                     yield f"{fault}: node {event['node']} was started again"
             resumes = (e["time"] for e in record.seen("resumed") if e["time"] > fault.began)
             if next(resumes, float("inf")) > fault.began + KILLED_NODE_SECONDS:

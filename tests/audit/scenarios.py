@@ -18,6 +18,15 @@ class Scenario:
     vertices: int = 8_000
     layers: int = 8
     tls: bool = False
+    precision: str = "float32"
+    save_every: int = 1
+    #: Whether the dataset has pairs and no features, so that each vertex learns an embedding.
+    predicts_links: bool = False
+    is_traced: bool = False
+    #: In place of a built-in model.
+    model: dict = field(default_factory=dict)
+    #: Whether an epoch lasts for seconds, so that work which is redone shows on the clock.
+    has_long_epochs: bool = False
     plan: dict = field(default_factory=dict)
     optimizer: dict = field(default_factory=dict)
     cap_bytes: int = CAP_BYTES
@@ -28,19 +37,18 @@ class Scenario:
 
     def tables(self, epochs: int) -> dict:
         """The job file, but for its places."""
+        model = {"kind": self.kind, "num_layers": self.layers, "hidden_channels": 64}
+        model |= {"dropout": 0.2} | ({"embeddings": "learned"} if self.predicts_links else {})
         return {
-            "model": {
-                "kind": self.kind,
-                "num_layers": self.layers,
-                "hidden_channels": 64,
-                "dropout": 0.2,
-            },
+            "model": self.model or model,
             "optimizer": {"kind": "adam", "lr": 0.002, "weight_decay": 1e-4} | self.optimizer,
             "training": {
                 "epochs": epochs,
                 "staleness": self.staleness,
                 "batches_per_epoch": self.batches_per_epoch,
                 "eval_every": 5,
+                "precision": self.precision,
+                "save_every": self.save_every,
             },
             "cluster": {
                 "nodes": self.partitions * self.stages,
@@ -76,5 +84,11 @@ SCENARIOS = {
     "relay": Scenario(1, 4, machines=4, staleness=3, tls=True),
     "sealed": Scenario(2, 3, machines=3, spares=1, staleness=2, tls=True),
     "soak": Scenario(3, 2, machines=3, spares=1, keeps_elders=True),
+    "int8": Scenario(3, 2, machines=3, spares=1, staleness=1, precision="int8", tls=True),
+    "sparing": Scenario(3, 2, machines=3, spares=1, vertices=2_000, save_every=3),
+    "traced": Scenario(3, 2, machines=3, spares=1, layers=4, is_traced=True),
+    "links": Scenario(3, 2, machines=3, spares=1, layers=4, vertices=3_000, predicts_links=True),
+    "long": Scenario(3, 2, machines=3, spares=1, batches_per_epoch=16, has_long_epochs=True),
+    "shifting": Scenario(3, 1, machines=3, precision="int8"),
     "small": Scenario(3, 2, machines=3, vertices=2_000),
 }

@@ -15,29 +15,35 @@ from .observer import Observer, Reference
 from .scenarios import SPILL_BYTES
 from .stalls import EPOCHS_THAT_PROVE_RECOVERY
 from .strike import NoTarget, Strike
-from .testbed import ENDLESS_EPOCHS, Testbed, generate, wait_for
+from .subjects import prepare
+from .testbed import ENDLESS_EPOCHS, Testbed, wait_for
 
 #: Blips, outages that outlast the ten seconds, and those long enough to lose a machine its place.
 HOLD_SECONDS = [(0.1, 4)] * 4 + [(11, 14)] * 5 + [(25, 35)]
 
 
 @dataclasses.dataclass(frozen=True)
-class Overlap:
-    """How often a fault is given a second, and how long that is held at most."""
+class Temper:
+    """How faults are dealt."""
 
-    chance: float
-    hold_seconds: float
+    #: How often a fault is given a second, and how long that is held at most.
+    mate_chance: float
+    mate_hold_seconds: float
+    #: The ranges from which a fault's length is drawn.
+    hold_seconds: list[tuple[float, float]]
 
 
-USUAL, HARSH = Overlap(0.3, 8), Overlap(1, 20)
+USUAL, HARSH = Temper(0.3, 8, HOLD_SECONDS), Temper(1, 20, HOLD_SECONDS)
+#: One fault at a time, and none so long that it costs a machine its place.
+PAUSING = Temper(0, 8, [(3, 19)])
 
 
 class Audit:
     def __init__(
-        self, bed: Testbed, seed: int, kinds: list[str], overlap: Overlap, patience_seconds: float
+        self, bed: Testbed, seed: int, kinds: list[str], temper: Temper, patience_seconds: float
     ):
         self.bed, self.seed, self.note = bed, seed, bed.notebook.write
-        self.overlap, self.patience_seconds = overlap, patience_seconds
+        self.temper, self.patience_seconds = temper, patience_seconds
         spared = bed.scenario.keeps_elders
         self.kinds = [kind for kind in kinds if not (spared and KINDS[kind].kills_elders)]
         self._ids = itertools.count(1)
@@ -45,14 +51,16 @@ class Audit:
     def run(self, seconds: float, rounds: int | None, **cluster) -> None:
         """Deals faults for that long, or for that many rounds."""
         bed = self.bed
-        generate(bed.binary, bed.folder / "dataset", bed.scenario.vertices, self.seed)
+        bed.scenario = prepare(bed.binary, bed.folder / "dataset", bed.scenario, self.seed)
         bed.write_job(ENDLESS_EPOCHS, **cluster)
         if bed.scenario.tight:
             bed.scenario = dataclasses.replace(bed.scenario, cap_bytes=bed.planned_peak_bytes())
             bed.write_job(ENDLESS_EPOCHS, **cluster)
         limits = {"cap_bytes": bed.scenario.cap_bytes, "spill_bytes": SPILL_BYTES}
         limits["machines"] = bed.scenario.machines + bed.scenario.spares
-        self.note("setup", seed=self.seed, staleness=bed.scenario.staleness, **limits)
+        traits = ("staleness", "save_every", "has_long_epochs")
+        limits |= {name: getattr(bed.scenario, name) for name in traits}
+        self.note("setup", seed=self.seed, **limits)
         observer, reference = (
             Observer(bed),
             Reference(bed.binary, bed.job, bed.folder / "reference"),
@@ -87,13 +95,16 @@ class Audit:
 
     def _round(self, kind: str, chance: random.Random) -> None:
         """One fault, and at times a second: during it, or during the recovery from it."""
-        pause, hold = chance.uniform(0, 1), chance.uniform(*chance.choice(HOLD_SECONDS))
+        pause, hold = chance.uniform(0, 1), chance.uniform(*chance.choice(self.temper.hold_seconds))
         mates = [k for k in self.kinds if not KINDS[k].alone and not KINDS[k].destroys]
-        paired = mates and not KINDS[kind].alone and chance.random() < self.overlap.chance
+        paired = mates and not KINDS[kind].alone and chance.random() < self.temper.mate_chance
         mate = chance.choice(mates) if paired else None
-        mate_hold, at_once = chance.uniform(0.1, self.overlap.hold_seconds), chance.random() < 0.5
+        mate_hold, at_once = (
+            chance.uniform(0.1, self.temper.mate_hold_seconds),
+            chance.random() < 0.5,
+        )
         taken: list = []
-        time.sleep(pause)
+        time.sleep(pause * max(1, self.bed.latest("epoch_saved")["seconds"]))
         with self._strike(kind, chance, taken):
             time.sleep(hold)
             if mate and at_once:
@@ -150,7 +161,7 @@ class Audit:
         stages = min(grid.partitions, grid.layers)
         partitions = grid.partitions * grid.stages // stages
         bed.scenario = dataclasses.replace(grid, partitions=partitions, stages=stages)
-        bed.write_job(bed.saved_epoch() + 20, **cluster)
+        bed.write_job(bed.saved_epoch() + 20 * grid.save_every, **cluster)
         bed.start(bed.desk)
         for machine in bed.machines:
             if machine.main.poll() is not None:

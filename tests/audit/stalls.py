@@ -113,6 +113,7 @@ def never_silent(record: Record) -> Iterator[str]:
     """Except while a machine is slowed, ten seconds never pass without a saved epoch or a stall."""
     marks = record.seen("epoch_saved", "stalled", "resumed") + record.notes["train"]
     marks.sort(key=lambda mark: mark["time"])
+    allowed = REPORT_SECONDS + record.usual_seconds() * record.setup.get("has_long_epochs", 0)
     for before, after in pairwise(marks) if record.faults else []:
         if before.get("event") not in ("epoch_saved", "resumed"):
             continue
@@ -120,7 +121,7 @@ def never_silent(record: Record) -> Iterator[str]:
         slowed_until = (fault.healed for fault in faults if fault.slows)
         first_began = [fault.began for fault in faults[:1]]
         seconds = after["time"] - max([before["time"], *first_began, *slowed_until])
-        if seconds > REPORT_SECONDS:
+        if seconds > allowed:
             yield f"{seconds:.1f} s with no epoch and no stall, until {after['time']:.1f}"
 
 
@@ -131,6 +132,14 @@ def causes_true(record: Record) -> Iterator[str]:
             dealt = (f.kind for f in record.faults if f.began <= stall["time"] <= f.over)
             if not any(sort in kind for kind in dealt for sort in sorts):
                 yield f"at {stall['time']:.1f}, `{stall['cause']}`: {stall['reason']}"
+
+
+def advice_true(record: Record) -> Iterator[str]:
+    """Giving up saved epochs is offered only when a fault may have taken all their copies."""
+    for stall in record.events("stalled") if record.faults else []:
+        dealt = (f.kind for f in record.faults if f.began <= stall["time"] <= f.over)
+        if "--redo-lost-epochs" in stall["reason"] and not any("lose_most" in it for it in dealt):
+            yield f"at {stall['time']:.1f}: {stall['reason']}"
 
 
 def never_false(record: Record) -> Iterator[str]:

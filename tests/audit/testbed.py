@@ -39,11 +39,6 @@ def weights_sha256(tensors: dict) -> str:
     return hashlib.sha256(b"".join(in_order)).hexdigest()
 
 
-def generate(binary: Path, dataset: Path, vertices: int, seed: int) -> None:
-    sizes = ("--vertices", vertices, "--edges", 12 * vertices, "--features", 32, "--classes", 8)
-    sh(binary, "generate", dataset, *sizes, "--seed", seed)
-
-
 class Testbed:
     def __init__(self, binary: Path, folder: Path, scenario: Scenario, environment: dict):
         self.binary, self.folder, self.scenario = binary, folder, scenario

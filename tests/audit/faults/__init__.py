@@ -4,7 +4,17 @@ A fault announces itself just before it strikes, with what the promises then dem
 `must` be reported, `may` be, or must `never` be.
 """
 
-from . import disks, lasting, network, nuisances, processes, splits
+from . import disks, lasting, network, nuisances, processes, replanning, returns, splits
 from .kinds import KINDS
 
-__all__ = ["KINDS", "disks", "lasting", "network", "nuisances", "processes", "splits"]
+__all__ = [
+    "KINDS",
+    "disks",
+    "lasting",
+    "network",
+    "nuisances",
+    "processes",
+    "replanning",
+    "returns",
+    "splits",
+]

@@ -9,31 +9,31 @@ from .kinds import fault
 PATIENCE_SECONDS = 120
 
 
-def _await_epochs(strike: Strike) -> None:
-    goal = strike.bed.saved_epoch() + EPOCHS_THAT_PROVE_RECOVERY
+def await_epochs(strike: Strike) -> None:
+    goal = strike.bed.saved_epoch() + EPOCHS_THAT_PROVE_RECOVERY * strike.bed.scenario.save_every
     if not wait_for(lambda: strike.bed.saved_epoch() >= goal, PATIENCE_SECONDS):
         what = f"{strike.kind} was not got round in {PATIENCE_SECONDS} s"
         strike.bed.notebook.write("breach", promise="carries on by itself", what=what)
 
 
-def _has_a_spare(strike: Strike) -> bool:
+def has_a_spare(strike: Strike) -> bool:
     return not all(map(strike.bed.nodes, strike.bed.machines))
 
 
 def _need_a_spare(strike: Strike) -> None:
-    if not _has_a_spare(strike):
+    if not has_a_spare(strike):
         raise NoTarget
 
 
 @fault(alone=True, harsh=True)
 def cut_machine_for_good(strike):
     """A spare takes over, or else the survivors share the work, if two are left for the copies."""
-    machine, keeps_its_plan = strike.worker(), _has_a_spare(strike)
+    machine, keeps_its_plan = strike.worker(), has_a_spare(strike)
     if len(strike.bed.machines) < 3:
         raise NoTarget
     strike.announce("must", machine)
     with machine.unplugged(strike.table):
-        _await_epochs(strike)
+        await_epochs(strike)
         if not keeps_its_plan:
             strike.bed.notebook.write("replanned")
         yield
@@ -45,7 +45,7 @@ def cut_link_for_good(strike):
     one, other = strike.two_workers()
     strike.announce("may", one, other)
     with one.cut_from(other, strike.table):
-        _await_epochs(strike)
+        await_epochs(strike)
         yield
 
 
@@ -54,7 +54,7 @@ def _bad_disk_for_good(strike: Strike, spoil):
     machine = strike.worker()
     strike.announce("may", machine)
     with spoil(machine.disk):
-        _await_epochs(strike)
+        await_epochs(strike)
         yield
 
 

@@ -5,6 +5,7 @@ import signal
 import time
 
 from ..machines import Machine, send
+from ..stalls import REPORT_SECONDS
 from ..strike import Strike
 from ..testbed import wait_for
 from .kinds import fault
@@ -72,6 +73,17 @@ def firewall_at_start(strike):
     strike.announce("may", machine)
     with _nodes_firewalled(strike, machine):
         send([victim], signal.SIGKILL)
+        yield
+
+
+@fault(alone=True, aimed=True)
+def firewall_that_trickles(strike):
+    """Small packets reach a machine's nodes, but of large ones only one in four seconds."""
+    machine = strike.worker()
+    strike.announce("may", machine)
+    drop = "meta length > 500 limit rate over 15/minute burst 2 packets drop"
+    with machine.firewall(strike.table, _rules_for_nodes(strike, "iifname", drop)):
+        time.sleep(REPORT_SECONDS)
         yield
 
 

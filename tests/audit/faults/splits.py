@@ -110,7 +110,9 @@ def _give_leave_if_needed(strike: Strike) -> None:
             return
         word = advice.last_word(bed)
         if flag == advice.REDO or flag in word.get("reason", ""):
-            bed.notebook.write("leave", last_word=word, floor=floor, flag=flag)
+            # A new etcd gives up only what the user was never told of.
+            lowest = floor if flag == advice.REDO else before
+            bed.notebook.write("leave", last_word=word, floor=lowest, flag=flag)
             advice.train_again(bed, flag)
 
 

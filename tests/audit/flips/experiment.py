@@ -19,7 +19,7 @@ from harness import Background, Lab, Run, wait_until
 
 from ..scenarios import Scenario
 from ..strike import frozen
-from ..testbed import generate
+from ..subjects import prepare
 from .targets import Memory, Missed, Word, spilled_word
 
 NAMED, HARMLESS = "caught, its machine named", "harmless"
@@ -37,8 +37,8 @@ ATTEMPTS = 10
 class Experiment:
     def __init__(self, binary: Path, folder: Path, scenario: Scenario, seed: int, trials: int):
         self.binary, self.folder, self.seed, self.trials = binary, folder, seed, trials
+        scenario = prepare(binary, folder / "dataset", scenario, seed)
         self.tables = scenario.tables(EPOCHS_PER_FLIP * (min(trials, FLIPS_PER_SERIES) + 1))
-        generate(binary, folder / "dataset", scenario.vertices, seed)
         lab = Lab(binary, folder)
         job = lab.job(folder / "dataset", **self.tables).update(training={"keep_epochs": "all"})
         reference = lab.reference(job)

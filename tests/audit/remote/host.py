@@ -10,7 +10,8 @@ import psutil
 from ..machines import Disk, Machine, role_of
 from ..record import Notebook, read_lines
 from ..scenarios import Scenario
-from ..testbed import ENDLESS_EPOCHS, Testbed, generate
+from ..subjects import generate
+from ..testbed import ENDLESS_EPOCHS, Testbed
 
 
 class Directory(Disk):

@@ -1,0 +1,55 @@
+"""Faults that make a run change its plan, and faults that strike it as it does."""
+
+import signal
+import time
+
+from ..machines import send
+from ..strike import NoTarget, Strike, frozen, powered_off, pulsing
+from ..testbed import wait_for
+from .kinds import fault
+from .lasting import PATIENCE_SECONDS, await_epochs, has_a_spare
+
+SLOWED_SECONDS = 45
+
+
+def _await_new_plan(strike: Strike, before: dict, seconds: float) -> bool:
+    return wait_for(lambda: strike.bed.latest("replanned") != before, seconds)
+
+
+def _expect_new_plan(strike: Strike, before: dict, what: str) -> None:
+    if not _await_new_plan(strike, before, PATIENCE_SECONDS):
+        strike.bed.notebook.write("breach", promise="the plan follows the machines", what=what)
+
+
+@fault(alone=True, aimed=True)
+def slow_nodes_for_long(strike):
+    """One machine's nodes run a tenth of the time, until the run moves work away from them."""
+    machine, before = strike.worker(), strike.bed.latest("replanned")
+    strike.announce("never", machine, slows=True)
+    with pulsing(lambda: frozen(machine.processes("node")), 0.18, 0.02):
+        _await_new_plan(strike, before, SLOWED_SECONDS)
+        yield
+
+
+@fault(alone=True, aimed=True, kills_elders=True)
+def crash_while_replanning(strike):
+    """A machine is away until the run has shrunk. As it grows back, something crashes."""
+    bed, machine = strike.bed, strike.worker()
+    if has_a_spare(strike) or len(bed.machines) < 3:
+        raise NoTarget
+    before = bed.latest("replanned")
+    strike.announce("must", machine)
+    with machine.unplugged(strike.table):
+        _expect_new_plan(strike, before, f"the run did not shrink without {machine.name}")
+        await_epochs(strike)
+        bed.notebook.write("replanned")
+        before = bed.latest("replanned")
+        yield
+    _expect_new_plan(strike, before, f"the run did not grow back with {machine.name}")
+    time.sleep(strike.random.uniform(0, 0.5))
+    other = strike.choose(bed.machines)
+    victims = strike.choose([[], [other], [bed.desk], [bed.desk, *bed.machines]])
+    if not victims:
+        send(other.processes("node")[:1], signal.SIGKILL)
+    with powered_off(strike, *victims):
+        pass

@@ -144,3 +144,19 @@ def hung_disk_after_cut(strike):
         time.sleep(strike.random.uniform(*SHORT_CUT_SECONDS))
     with last.disk.blocked():
         yield
+
+
+@fault(alone=True, aimed=True)
+def deaf_spare_after_hung_disk(strike):
+    """A spare takes copies in the place of a hung disk, and then hears nothing but is heard."""
+    worker, spare = (
+        strike.worker(),
+        strike.choose([m for m in strike.free() if not strike.bed.nodes(m)]),
+    )
+    strike.announce("may", worker, spare)
+    with contextlib.ExitStack() as cut:
+        with worker.disk.blocked():
+            time.sleep(REPORT_SECONDS)
+            cut.enter_context(spare.firewall(strike.table, incoming='iifname "eth0" drop'))
+        time.sleep(REPORT_SECONDS)
+        yield

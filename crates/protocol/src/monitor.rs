@@ -391,7 +391,7 @@ impl Monitor {
             let (lost, base) = (rollback.lost, rollback.base);
             let reason =
                 format!("no good copy of epoch {lost} is left, so the run goes back to epoch {base}");
-            events.push(Event::Stalled(Stall::new(Cause::Corrupt, reason)));
+            events.push(Event::Stalled(Stall::new(Cause::Machine, reason)));
             (epoch, self.told.stalled, self.has_rolled_back) = (base, true, true);
         }
         let generation = Some(generation.unwrap_or(0));

@@ -15,7 +15,7 @@ pub enum Cause {
     Corrupt,
     /// The loss or a gradient is not finite.
     Diverged,
-    /// A machine is silent, or has restarted.
+    /// A machine is silent, has restarted, or has lost checkpoints that it held.
     Machine,
     /// A disk hangs, or refuses writes.
     Disk,

@@ -130,6 +130,16 @@ impl Mesh {
             previous: beside(stage.0.checked_sub(1)),
             next: beside(Some(stage.0 + 1)),
         };
+        // Heartbeats on one link between two machines show a cut. On all, they would crowd out the data of a large grid.
+        let stays = |partition| {
+            let machine = |stage| plan.cells[plan.node(partition, Stage(stage)).index()].machine;
+            stage.0 > 0 && machine(stage.0 - 1) == machine(stage.0)
+        };
+        for (other, replica) in (0..).map(Partition).zip(&mesh.replicas) {
+            if let Some(replica) = replica.as_ref().filter(|_| stays(partition) && stays(other)) {
+                replica.link.rest_when_idle();
+            }
+        }
         let channels = Vec::from_iter(mesh.peers().map(|peer| peer.link.clone()));
         generation.adopt(&channels)?;
         let (listener, generation) = (listener.clone(), generation.clone());

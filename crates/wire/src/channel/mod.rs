@@ -58,6 +58,12 @@ impl Channel {
         Self { peer, address, tls, sender, receiver: Mutex::default(), closed: AtomicBool::new(false) }
     }
 
+    /// Does without heartbeats while it has nothing to deliver, so a cut shows only once it has. Both ends must agree.
+    pub fn rest_when_idle(&self) {
+        lock(&self.sender).rests = true;
+        lock(&self.receiver).rests = true;
+    }
+
     /// The node at the other end.
     pub fn peer(&self) -> NodeId {
         self.peer

@@ -21,6 +21,8 @@ pub(crate) struct Receiver {
     delivered: u64,
     /// Which of the sender's dials made the newest source.
     newest_dial: u64,
+    /// Whether a heartbeat that would say nothing new is left out.
+    pub rests: bool,
 }
 
 struct Source {
@@ -29,6 +31,8 @@ struct Source {
     offset: u64,
     /// One that the socket has not taken whole.
     heartbeat: Option<Outgoing>,
+    /// The tag of the last heartbeat.
+    said: u64,
 }
 
 impl Receiver {
@@ -41,16 +45,19 @@ impl Receiver {
         if dial > self.newest_dial {
             self.newest_dial = dial;
             self.sources.retain(|source| source.offset < offset);
-            self.sources.push_back(Source { connection, offset, heartbeat: None });
+            self.sources.push_back(Source { connection, offset, heartbeat: None, said: BUSY });
             self.send_heartbeat();
         }
     }
 
     pub fn send_heartbeat(&mut self) {
         let is_busy = self.sources.iter().any(|source| source.connection.has_unread());
-        let Some(Source { connection, offset, heartbeat }) = self.sources.back_mut() else { return };
-        let unsent =
-            heartbeat.take().or_else(|| Outgoing::new(if is_busy { BUSY } else { *offset }, &[]).ok());
+        let Some(Source { connection, offset, heartbeat, said }) = self.sources.back_mut() else { return };
+        if heartbeat.is_none() && (is_busy || !self.rests || said != offset) {
+            *said = if is_busy { BUSY } else { *offset };
+            *heartbeat = Outgoing::new(*said, &[]).ok();
+        }
+        let unsent = heartbeat.take();
         *heartbeat = unsent.and_then(|mut frame| frame.write(connection, &[]).is_err().then_some(frame));
     }
 

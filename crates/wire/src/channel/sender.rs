@@ -31,6 +31,8 @@ pub(crate) struct Sender {
     /// When a heartbeat last showed that the stream is sound.
     heard: Instant,
     peer: Peer,
+    /// Whether no heartbeat is due while all that was sent has been read.
+    pub rests: bool,
 }
 
 /// What is known of the other process.
@@ -75,6 +77,7 @@ impl Sender {
             window_bytes,
             heard: Instant::now(),
             peer: Peer::Present,
+            rests: false,
         }
     }
 
@@ -146,6 +149,14 @@ impl Sender {
             (current.heartbeat, current.due) = (Incoming::default(), self.taken);
             self.peer = Peer::Present;
         }
+        self.rest();
+    }
+
+    /// A resting stream's silence counts only from when it next has something to deliver.
+    fn rest(&mut self) {
+        if self.rests && self.current.as_ref().is_some_and(|it| it.is_accepted && it.read == self.taken) {
+            self.heard = Instant::now();
+        }
     }
 
     /// What the thread that keeps it connected should wake for. Heartbeats that bring no news can wait for its next round.
@@ -159,6 +170,7 @@ impl Sender {
 
     /// Sends the start of `pieces`, and copies only those bytes that are still unacknowledged afterwards.
     pub fn write(&mut self, pieces: &[IoSlice]) -> io::Result<usize> {
+        self.rest();
         self.flush()?;
         let mut room = self.room().ok_or(ErrorKind::WouldBlock)?;
         let mut fitting = [IoSlice::new(&[]); 2];

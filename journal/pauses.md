@@ -35,6 +35,7 @@ The old build fails the check that a fault costs only its length four times in 3
 | on the same machines | what happened |
 |---|---|
 | All lose power, and one worker's disk is wiped. | etcd came back from its disks. The run resumed from its last saved epoch 6.3 s after `stratum train` was started again. |
+| Two of etcd's three members come back with empty disks. | The stall came after 4.6 s, and named `--new-etcd` after 48 s. With that, the run resumed from its last saved epoch in 6.1 s. |
 
 The old design founded a new etcd by itself, and so needed a second vote to keep both sides of a split from doing it
 ([quorum.md](quorum.md)). That vote had its own holes, such as a wiped machine that forgot how it had voted. Now the run asks the user,
@@ -43,6 +44,33 @@ who can know what no machine can: whether the others are gone or only out of rea
 **A disk that was rolled back cannot be told from a good one.** That was our reason for a disposable etcd ([saving.md](saving.md)).
 It still holds, so a member that returns to a living quorum is always removed and added anew. Only after a blackout does a member
 read its disk, and then the machines' commit logs supply whatever etcd forgot.
+
+## 1,000 nodes
+
+A 25-layer GCNII of width 64 on 50,000 vertices, as 50 x 20 on 50 machines of **one core**, with a spare. Each fault was dealt once, and the
+three epochs that were saved have the reference's bits.
+
+| fault | `stalled` after | `resumed` after it ended |
+|---|---|---|
+| a machine is frozen for 12 s | 4.6 s | 0.4 s |
+| so is the coordinator's | 4.7 s | 0.6 s |
+| a node is frozen for 12 s | 5.0 s | 0.2 s |
+| a node is killed | at once | 13.9 s |
+
+It took three tries to get there. These machines' network passes through a tunnel that carried about 4,000 packets a second each way, whatever we sent.
+
+| build | nodes joined | an epoch |
+|---|---|---|
+| the old control plane and links | in about 5 s, with no stall | 17 to 19 s |
+| heartbeats on every link, and P-384 certificates | not in three minutes | |
+| with P-256, and fewer redials | in about 30 s | none in 3 minutes, 36 s of them paused |
+| and idle links rest | in about 17 s | 34 to 40 s, less pauses |
+
+A machine there has 980 links, and their heartbeats alone filled the tunnel. Now only one link between two machines has them all the time.
+A mesh that needed over 25 s to join was also given up and begun again for ever, so each try now gets longer than the last.
+
+**Two things are still worse than before.** An epoch of this job takes twice as long, and we have not found out how much of that is heartbeats. And each
+start is reported as a stall of the network, for 6 to 12 s, while the links are made.
 
 ## Size
 
@@ -75,7 +103,7 @@ There are 16 timeouts, in one file, and 8 causes of a stall.
 
 ## What the simulation found
 
-None of 3,000 schedules, with 23,567 faults, breaks a promise, and all four planted bugs are caught. These came up on the way, and
+When the rewrite landed, none of 3,000 schedules, with 23,567 faults, broke a promise, and all four planted bugs were caught. These came up on the way, and
 each is now a scripted scenario:
 
 - A coordinator that took over running nodes forgot which epochs had been released.

@@ -4,6 +4,9 @@ use crate::isa::vectorized;
 use crate::neighbours::{Grid, round};
 use crate::scaled::Terms;
 
+/// The most columns of a term that are made at once.
+const RUN_COLUMNS: usize = 256;
+
 /// Some terms of a matrix's rows.
 #[derive(Clone, Copy)]
 pub struct ColumnTerms<'a> {
@@ -18,28 +21,50 @@ pub struct ColumnTerms<'a> {
 impl ColumnTerms<'_> {
     /// Raises each column's grid until it holds these terms.
     pub fn raise(self, grids: &mut [Grid]) {
-        vectorized! { self.fold(grids, |grid, _, x| grid.max(Grid::holding(x))) }
+        vectorized! {
+            self.each_run(grids.len(), #[inline(always)] |first, terms| {
+                grids[first..].iter_mut().zip(terms).for_each(|(grid, &x)| *grid = Grid::holding(x).max(*grid));
+            })
+        }
     }
 
     /// Adds them to `sum`, each entry rounded to its column's grid.
     pub fn add_to(self, sum: &mut [i32], grids: &[Grid]) {
-        let grids = &grids[..sum.len()];
-        vectorized! { self.fold(sum, |sum, column, x| sum.wrapping_add(round(x * grids[column].scale()))) }
+        vectorized! {
+            self.each_run(sum.len(), #[inline(always)] |first, terms| {
+                for ((sum, grid), x) in sum[first..].iter_mut().zip(&grids[first..]).zip(terms) {
+                    *sum = sum.wrapping_add(round(x * grid.scale()));
+                }
+            })
+        }
     }
 
+    /// Visits each term in runs of columns, with the number of the first. The loops have no branch, and vectorise.
     #[inline(always)]
-    fn fold<T: Copy>(self, totals: &mut [T], join: impl Fn(T, usize, f32) -> T) {
-        let (Terms { sources, factors }, width) = (self.terms, totals.len());
+    fn each_run(self, width: usize, mut visit: impl FnMut(usize, &[f32])) {
+        let (Terms { sources, factors }, mut run) = (self.terms, [0.0; RUN_COLUMNS]);
         let groups = factors.len() / sources.len();
+        let channels = width / groups;
         for (&source, factors) in sources.iter().zip(factors.chunks_exact(groups)) {
-            let row = &self.rows[source as usize * width..][..width];
-            let winners =
-                self.winners.map(|(names, name)| (&names[source as usize * width..][..width], name));
-            for (group, factor) in factors.iter().enumerate() {
-                for column in width / groups * group..width.min(width / groups * (group + 1)) {
-                    let counts = winners.is_none_or(|(names, name)| names[column].to_bits() == name);
-                    totals[column] =
-                        join(totals[column], column, if counts { row[column] * factor } else { 0.0 });
+            let start = source as usize * width;
+            // A run has one factor, unless each column has its own.
+            let stretch = if channels == 1 { width } else { channels };
+            for (group, end) in (stretch..=width).step_by(stretch).enumerate() {
+                for first in (end - stretch..end).step_by(RUN_COLUMNS) {
+                    let run = &mut run[..RUN_COLUMNS.min(end - first)];
+                    let pairs = run.iter_mut().zip(&self.rows[start + first..]);
+                    if channels == 1 {
+                        pairs.zip(&factors[first..]).for_each(|((term, x), factor)| *term = x * factor);
+                    } else {
+                        let factor = factors[group];
+                        pairs.for_each(|(term, x)| *term = x * factor);
+                    }
+                    if let Some((names, name)) = self.winners {
+                        for (term, winner) in run.iter_mut().zip(&names[start + first..]) {
+                            *term = if winner.to_bits() == name { *term } else { 0.0 };
+                        }
+                    }
+                    visit(first, run);
                 }
             }
         }

@@ -80,6 +80,15 @@ impl Kernel for Gather<'_> {
     fn run<V: Vector>(mut self) {
         let (width, groups) = (self.sum.len(), self.terms.groups());
         let channels = width / groups;
+        if channels == 1 {
+            for (&source, factors) in self.terms.sources.iter().zip(self.terms.factors.chunks_exact(width)) {
+                let (row, scale) = (&self.rows[source as usize * width..], self.scale);
+                for ((sum, x), factor) in self.sum.iter_mut().zip(row).zip(factors) {
+                    *sum = sum.wrapping_add(round(x * factor * scale));
+                }
+            }
+            return;
+        }
         for group in 0..groups {
             let (mut column, end) = (group * channels, (group + 1) * channels);
             while column + V::LANES <= end {
@@ -97,6 +106,15 @@ impl Kernel for Gather<'_> {
                 }
             }
         }
+    }
+}
+
+/// Attention's scores: `leaky_relu(a + b, slope) - shift`.
+#[inline]
+pub fn scores(out: &mut [f32], [a, b, shift]: [&[f32]; 3], slope: f32) {
+    for (((out, a), b), shift) in out.iter_mut().zip(a).zip(b).zip(shift) {
+        let [above, below] = [a + b, (a + b) * slope];
+        *out = if above > 0.0 { above } else { below } - shift;
     }
 }
 

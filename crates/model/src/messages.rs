@@ -50,12 +50,11 @@ impl Attention {
         let slope_at = |score: f32| if score > 0.0 { 1.0 } else { self.slope };
         for (weights, &source) in weights.chunks_exact_mut(heads).zip(sources) {
             let (a, target) = scalars(source);
-            for (((weight, a), b), m) in weights.iter_mut().zip(a).zip(target).zip(&target[heads..]) {
-                *weight = (a + b) * slope_at(a + b) - m;
-            }
+            scaled::scores(weights, [a, target, &target[heads..]], self.slope);
         }
         scaled::exp(weights);
-        for (weights, &source) in weights.chunks_exact_mut(heads).zip(sources).filter(|_| self.derivative) {
+        let bends = self.derivative && self.slope != 1.0;
+        for (weights, &source) in weights.chunks_exact_mut(heads).zip(sources).filter(|_| bends) {
             let (a, target) = scalars(source);
             weights.iter_mut().zip(a).zip(target).for_each(|((weight, a), b)| *weight *= slope_at(a + b));
         }

@@ -138,6 +138,10 @@ impl Exchange<'_> {
         let (own, terms) = self.destination(messages, lists, terms);
         let Messages { op, beside: Columns(beside, beside_width), .. } = *messages;
         let groups = op.groups(beside_width, own.len());
+        let fetch = |source| {
+            fetch(source);
+            scaled::fetch(beside, source, beside_width);
+        };
         in_batches(op.counted(self.weighted(lists, terms)), groups, fetch, |sources, factors| {
             if let Op::Attend(attention) = op {
                 attention.weigh(factors, sources, beside, own);

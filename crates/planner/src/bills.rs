@@ -7,6 +7,9 @@ use stratum_plan::{Instruction, Place, Routine, Step, Work};
 
 use crate::prices::{Bill, Unit};
 
+/// An edge's factors are made side by side, so their cost grows only with this power of their number.
+const MANY_FACTORS: f64 = 0.88;
+
 /// What a row costs in a pass.
 pub(crate) fn pass_row(routine: &Routine, step: &Step) -> Bill {
     let words = |place: Place| routine.width(step, place) as f64;
@@ -73,7 +76,7 @@ pub(crate) fn edge(node: &Node, told: usize) -> Bill {
         + Bill::of([
             (Unit::Edge, 1.0),
             (Unit::WeightedEdge, factors.min(1) as f64),
-            (Unit::EdgeFactor, factors as f64),
+            (Unit::EdgeFactor, (factors as f64).powf(MANY_FACTORS)),
             (column, width),
             (Unit::ScaledEdgeColumn, if edges.column_scales { width } else { 0.0 }),
         ])

@@ -51,7 +51,7 @@ prices! {
     /// What it adds if it has factors of its own.
     WeightedEdge = 3000.0,
     /// One of an edge's own factors: its weight, or a head's attention.
-    EdgeFactor = 1900.0,
+    EdgeFactor = 2700.0,
     /// A float32 column added along an edge.
     EdgeColumn = 7.3,
     /// The same for an 8-bit column.

@@ -47,8 +47,12 @@ impl Candidate<'_> {
             ));
         }
         if self.batch_bytes() > 1.03 * winner.batch_bytes() {
-            let bytes = self.batch_bytes() * self.layout.job.training.batches_per_epoch as f64;
-            reasons.push(format!("moves {}", ByteSize(bytes as u64)));
+            reasons.push(match winner.batch_bytes() > 0.0 {
+                true => {
+                    format!("moves {:.0}% more", 100.0 * (self.batch_bytes() / winner.batch_bytes() - 1.0))
+                }
+                false => "moves rows between nodes".into(),
+            });
         }
         if self.cut.time.link_seconds > winner.cut.time.link_seconds + 0.02 * winner.cut.time.seconds {
             reasons.push("waits longer for links".into());

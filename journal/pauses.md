@@ -111,4 +111,7 @@ each is now a scripted scenario:
 - A machine that was the last to renew its lease after etcd's outage was replaced.
 - A machine with no slot was chosen to hold a copy while its disk hung.
 
+A review added a fault that makes a machine deaf, and found two more. A spare that heard nothing was still counted on for a copy, which stopped
+the run with no stall. And one lost machine hid the broken links of every other, not only its own.
+
 The simulation does not model changes to etcd's members. The second and third wrong guesses above were there, and only tests of real processes found them.

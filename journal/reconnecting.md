@@ -54,6 +54,11 @@ stands still, the sender dials again, and the last record is sent anew.
   another, which starved the peer further. A connection that is not yet accepted is now timed by the kernel, which can tell a busy peer
   from a cut, and heartbeats go out between handshakes (3cf8af1). The handshakes were also far too dear ([tls.md](tls.md)).
 
+## Idle links rest
+
+With 980 links to a machine, [their heartbeats left no room for data](pauses.md#1000-nodes). So only one link between two machines has them all
+the time. A firewall on one of the others shows once that link has something to deliver.
+
 ## The brake is gone
 
 [crowded-links.md](crowded-links.md) describes a brake that slowed links below TCP's own minimum, and a change from BBR to Reno in

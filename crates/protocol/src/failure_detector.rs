@@ -24,8 +24,8 @@ pub struct FailureDetector {
     heartbeats: BTreeMap<Machine, (Time, Heartbeat)>,
     /// The spans in which something was silent for long enough to be late. They are in order, and do not overlap.
     spans: Vec<(Time, Time)>,
-    /// When a machine or a node was last late.
-    process_late_at: Time,
+    /// When each machine, or a node on it, was last late.
+    process_late_at: BTreeMap<Machine, Time>,
     /// When etcd or the coordinator was last late for most of the machines that were heard.
     outage_at: Time,
 }
@@ -45,7 +45,7 @@ impl FailureDetector {
             now,
             heartbeats: BTreeMap::new(),
             spans: Vec::new(),
-            process_late_at: Time::ZERO,
+            process_late_at: BTreeMap::new(),
             outage_at: Time::ZERO,
         }
     }
@@ -60,9 +60,10 @@ impl FailureDetector {
     pub fn observe(&mut self, now: Time, placement: &[Machine]) {
         self.now = now;
         let is_of_process = |silence: &Silence| matches!(silence.part, None | Some(Part::Node(_)));
-        if self.silences(placement).any(|silence| silence.length >= LATE && is_of_process(&silence)) {
-            self.process_late_at = now;
-        }
+        let late =
+            self.silences(placement).filter(|silence| silence.length >= LATE && is_of_process(silence));
+        let late = Vec::from_iter(late.map(|silence| (silence.machine.clone(), now)));
+        self.process_late_at.extend(late);
         let is_led =
             |it: &&Heartbeat| it.silence_of(&Part::Etcd).max(it.silence_of(&Part::Coordinator)) < LATE;
         let heard = || placement.iter().filter_map(|machine| self.get(machine));
@@ -149,7 +150,7 @@ impl FailureDetector {
     /// Whom to blame for the silences that have lasted for `at_least`, with the likeliest root first.
     ///
     /// A machine or node that is silent also silences its connections, and may take etcd or the coordinator with it.
-    /// So those are blamed only for the time since all machines and nodes have been heard again.
+    /// So those are blamed only for the time since it has been heard again.
     pub fn diagnose(&self, spec: &RunSpec, placement: &[Machine], at_least: Duration) -> Vec<Stall> {
         let with_nodes = |stall: Stall, machines: &[&Machine]| {
             let nodes = machines.iter().flat_map(|machine| spec.nodes_on(placement, machine));
@@ -157,10 +158,18 @@ impl FailureDetector {
         };
         let (mut stalls, mut cuts) = (Vec::new(), BTreeMap::new());
         let (mut silent, mut without_etcd, mut without_coordinator) = (Vec::new(), Vec::new(), Vec::new());
+        let recently = self.process_late_at.iter().filter(|&(_, &at)| self.now < at + at_least);
+        let were_late = BTreeSet::from_iter(recently.map(|(machine, _)| machine));
         for Silence { machine, part, length } in self.silences(placement) {
-            let is_echo =
-                matches!(part, Some(Part::Link(..) | Part::Peer(_) | Part::Etcd | Part::Coordinator))
-                    && self.now < self.process_late_at + at_least;
+            let is_echo = match part {
+                Some(Part::Link(node, _)) => spec
+                    .host_of(placement, *node)
+                    .into_iter()
+                    .chain([machine])
+                    .any(|end| were_late.contains(end)),
+                Some(Part::Peer(_) | Part::Etcd | Part::Coordinator) => !were_late.is_empty(),
+                _ => false,
+            };
             let is_hearsay = part.is_some() && self.unheard_for(machine) >= LATE;
             match part {
                 _ if length < at_least || is_echo || is_hearsay => {}

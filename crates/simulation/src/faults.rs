@@ -193,6 +193,7 @@ impl World {
             FullDisk(host),
             PowerLoss(host),
             EtcdDown,
+            Deafen(host),
             Mute(host),
             PowerLossMidWrite(host),
         ]);

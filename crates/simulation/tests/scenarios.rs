@@ -244,3 +244,23 @@ fn a_disk_that_hangs_as_a_node_thaws_is_told_within_ten_seconds_of_the_freeze() 
     }
     Ok(())
 }
+
+#[test]
+fn a_machine_that_goes_deaf_during_a_stall_is_named_beside_the_first_victim() -> Outcome {
+    let mut world = training(Setup { machines: 5, ..Setup::default() })?;
+    world.strike(Unplug(3));
+    world.run(seconds(8.0))?;
+    world.suffer(Deafen(4), seconds(10.0))?;
+    assert!(world.transcript().iter().any(|line| line.contains("m4")), "{:?}", world.transcript());
+    Ok(())
+}
+
+#[test]
+fn nor_is_a_spare_that_goes_deaf_while_it_stands_in_for_a_hung_disk() -> Outcome {
+    for (host, tenths) in (0..2).flat_map(|host| (0..10).map(move |tenths| (host, tenths))) {
+        let mut world = training(Setup { machines: 2, spares: 1, ..Setup::default() })?;
+        world.run(seconds(f64::from(tenths) / 10.0))?;
+        told_of(&mut world, &[(HungDisk(host), 9.0), (Deafen(2), 30.0)])?;
+    }
+    Ok(())
+}

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use stratum_base::timeouts::{FIRST_ELECTION, HEARTBEAT, LATE, REPLACE_AFTER, SILENCE};
+use stratum_base::timeouts::{FIRST_ELECTION, HEARTBEAT, REPLACE_AFTER, SILENCE};
 
 use super::{Coordinator, Generation, Request, Start};
 use crate::{
@@ -188,9 +188,7 @@ impl Coordinator {
     /// A machine with no slot, of which nothing is late.
     fn spare(&self) -> Option<&Machine> {
         let is_fit = |(machine, heartbeat): &(&Machine, &Heartbeat)| {
-            !self.run.placement.contains(machine)
-                && heartbeat.has_sound_disk()
-                && self.detector.longest_silence(std::slice::from_ref(machine)) < LATE
+            !self.run.placement.contains(machine) && self.is_dependable(machine, heartbeat)
         };
         let spares: Vec<_> = self.detector.present().filter(is_fit).collect();
         // They take turns, since one may only just have been replaced itself.

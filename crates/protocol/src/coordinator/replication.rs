@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use stratum_base::timeouts::LATE;
+
 use super::Coordinator;
 use crate::{Epoch, Goal, Heartbeat, Machine, Phase, Record, Source};
 
@@ -50,10 +52,17 @@ impl Coordinator {
         self.commit_log.get(saved).filter(|_| self.holders(saved).count() >= self.spec.copies)
     }
 
-    /// A copy does not count if its disk will not take the record that must lie beside it.
+    /// Whether a machine can be given work. The silences of one with no slot raise no stall, so it must have none.
+    pub(super) fn is_dependable(&self, machine: &Machine, heartbeat: &Heartbeat) -> bool {
+        heartbeat.has_sound_disk()
+            && (self.run.placement.contains(machine)
+                || self.detector.longest_silence(std::slice::from_ref(machine)) < LATE)
+    }
+
+    /// A copy does not count if its machine will not take the record that must lie beside it.
     fn copies_lacking(&self, epoch: Epoch) -> usize {
         let counts =
-            |(_, heartbeat): &(_, &Heartbeat)| heartbeat.has_sound_disk() || heartbeat.stored.synced > epoch;
+            |&(machine, it): &(_, &Heartbeat)| self.is_dependable(machine, it) || it.stored.synced > epoch;
         self.spec.copies.saturating_sub(self.holders(epoch).filter(counts).count())
     }
 
@@ -63,7 +72,7 @@ impl Coordinator {
         let sound = self
             .detector
             .present()
-            .filter(|(_, heartbeat)| heartbeat.has_sound_disk() && !heartbeat.stored.copies.contains(&epoch));
+            .filter(|(machine, it)| self.is_dependable(machine, it) && !it.stored.copies.contains(&epoch));
         for machine in self.ranked(epoch, sound.map(|(machine, _)| machine)).iter().take(lacking) {
             let queued = self.tasks.get(machine).map_or(0, |tasks| tasks.fetch.len());
             if queued < MOST_FETCHES || matches!(source, Source::Outboxes(_)) {

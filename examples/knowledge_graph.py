@@ -50,7 +50,7 @@ def job(dataset: stratum.Dataset, run: str, layers: int) -> stratum.Job:
     return stratum.Job(
         dataset,
         run,
-        Network(dataset.num_nodes, dataset.num_edge_types, layers),
+        Network(dataset.num_nodes, dataset.meta["edge_types"], layers),
         stratum.AdamW(lr=0.03, weight_decay=0.5, schedule=stratum.CosineAnnealingLR(EPOCHS)),
         stratum.Training(
             epochs=EPOCHS, batches_per_epoch=8, negatives=768, eval_every=5, best_by="val_score"

@@ -107,15 +107,23 @@ def test_whatever_is_doubtful_or_unused_in_a_source_is_told(lab):
     assert "255 in a mask" in refused(lab, lab.source(graph | {"y": unsigned}))
 
 
-def test_unused_columns_and_files_of_edges_are_told(lab):
+def test_unused_columns_of_edges_are_told(lab):
     graph = graphs.weighted()
     vertices, edges = tables_of(graph)
     tables = table_arguments(lab, vertices, edges | {"score": graph["edge_weight"]}, ".csv")
     assert "ignores score" in warned(lab, *tables)[1]
     assert warned(lab, *tables, "--weight-column", "score")[1] == ""
+
+
+def test_ogbs_protein_layout_has_features_on_its_edges_only(lab):
+    graph = graphs.messy()
+    attr = np.arange(2 * graph["edge_index"].shape[1], dtype=np.float32).reshape(-1, 2)
     folder = graphs.write_ogb(graph, lab.fresh("ogbn"))
-    (folder / "raw/edge-feat.csv.gz").touch()
-    assert "ignores raw/edge-feat" in warned(lab, folder)[1]
+    (folder / "raw/node-feat.csv.gz").unlink()
+    np.savetxt(folder / "raw/edge-feat.csv.gz", attr, delimiter=",")
+    arrays = lab.source(graphs.without_features(graph) | {"edge_attr": attr})
+    printed = [lab.stratum("import", source, "data").stdout for source in (folder, arrays)]
+    assert printed[0] == printed[1]
 
 
 def test_options_do_what_numpy_would(lab):

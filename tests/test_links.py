@@ -1,11 +1,13 @@
 """Link prediction from outside: import, clusters, crashes, and questions about pairs."""
 
 import json
+from dataclasses import replace
 
 import numpy as np
 import pytest
 import torch
 from torch_geometric.data import HeteroData
+from torch_geometric.nn import RGCNConv
 
 import graphs
 import stratum
@@ -93,7 +95,8 @@ def test_options_for_the_other_task_are_refused(lab):
         lab.stratum("plan", lab.job(dataset, **tables), code=2)
 
 
-def test_tables_to_ranked_partners_by_the_users_ids(tmp_path):
+@pytest.mark.parametrize("decoder", ["distmult", "distmult_reciprocal"])
+def test_tables_to_ranked_partners_by_the_users_ids(tmp_path, decoder):
     drugs, proteins = [f"drug {n}" for n in range(40)], [f"P{n}" for n in range(60)]
     vertices = [f"{it},protein,{n / 60}" for n, it in enumerate(proteins)]
     pairs = [(drugs[n % 40], drugs[(n * n + 1) % 39], ["rash", "nausea"][n % 2]) for n in range(70)]
@@ -109,17 +112,77 @@ def test_tables_to_ranked_partners_by_the_users_ids(tmp_path):
     dataset = stratum.Dataset.from_tables(path=tmp_path / "data", **files, **options)
     assert (dataset.node_types(), dataset.pair_types()) == (["protein", "drug"], ["rash", "nausea"])
     model = stratum.GCN(1, 8, embeddings="learned")
-    run = stratum.Job(dataset, tmp_path / "run", model, training=stratum.Training(epochs=3)).train()
+    training = stratum.Training(epochs=3)
+    run = stratum.Job(dataset, tmp_path / "run", model, training=training, decoder=decoder).train()
 
     z, relations = run.predict(embeddings=True), run.weights()["decoder.weight"]
     scores = {other: z["drug 1"] * relations[1] @ z[other] for other in drugs}
     found = run.score_pairs([("drug 1", other, "nausea") for other in drugs])
     np.testing.assert_allclose(found, list(scores.values()), atol=1e-6)
+    pairs = [it for it in pairs if decoder == "distmult" or it[0] == "drug 1"]
     known = {it for pair in pairs if {"drug 1", "nausea"} < set(pair) for it in pair}
     best = sorted(set(drugs) - known, key=lambda other: -scores[other])
     assert [link.target for link in run.partners([("drug 1", "nausea")], top=50)] == best
     with pytest.raises(stratum.BadInputError, match='line 1 .* unknown type "fever"'):
         run.score_pairs([("drug 1", "drug 2", "fever")])
+
+
+def test_ogbs_knowledge_graph_layout_is_its_flat_arrays(lab):
+    folder = lab.fresh("ogbl")
+    for part in ("raw", "split/random"):
+        (folder / part).mkdir(parents=True)
+    np.savetxt(folder / "raw/num-node-dict.csv.gz", [["disease", "drug"], ["2", "3"]], "%s", ",")
+    np.savetxt(folder / "raw/edge.csv.gz", [[0, 0]], "%d", ",")
+    for name, heads in (("train", [0, 1]), ("valid", [2, 2]), ("test", [1, 0])):
+        pairs = {"head": np.array(heads), "relation": np.array([0, 1]), "tail": np.array([1, 0])}
+        kinds = {"head_type": ["drug"] * 2, "tail_type": ["disease"] * 2}
+        torch.save(pairs | kinds, folder / f"split/random/{name}.pt")
+    flat = stratum.Dataset.from_arrays(
+        lab.fresh("flat"),
+        num_nodes=5,
+        node_type=[0, 0, 1, 1, 1],
+        edge_index=[[2, 3, 1, 0], [1, 0, 2, 3]],
+        edge_type=[0, 1, 2, 3],
+        train_edge_index=[[2, 3], [1, 0]],
+        val_edge_index=[[4, 4], [1, 0]],
+        test_edge_index=[[3, 2], [1, 0]],
+        **{f"{split}_edge_type": [0, 1] for split in ("train", "val", "test")},
+    )
+    assert stratum.Dataset.from_ogb(folder, lab.fresh("data")).fingerprint == flat.fingerprint
+    assert "from_ogb" in lab.stratum("import", folder, "data", code=2).stderr
+
+
+def test_a_run_is_recomputed_and_embeds_a_new_graph(lab):
+    run = lab.train(lab.job(lab.dataset(GRAPH), training={"metric": "mrr"}, **grid(2, 1)))
+    lab.stratum("verify", run, "--recompute", 6)
+    lab.stratum("predict", run, "own.npy", "--embeddings")
+    bare = lab.dataset({name: GRAPH[name] for name in ("x", "edge_index")})
+    lab.stratum("predict", run, "new.npy", "--new-graph", bare)
+    own, new = (np.load(lab.folder / name) for name in ("own.npy", "new.npy"))
+    np.testing.assert_array_equal(own, new)
+
+
+def test_a_thousand_types_cost_the_bytes_of_two_and_an_unknown_one_is_refused(tmp_path):
+    graph, moved = graphs.messy(), []
+    for count in (2, 1000):
+        types = np.arange(graph["edge_index"].shape[1]) % count
+        dataset = stratum.Dataset.from_arrays(tmp_path / f"{count}", **graph, edge_type=types)
+        model = RGCNConv(graphs.FEATURES, graphs.CLASSES, 1000, num_bases=2, aggr="sum")
+        job = stratum.Job(
+            dataset,
+            tmp_path / f"run-{count}",
+            model,
+            training=stratum.Training(epochs=2, eval_every=0),
+            cluster={"nodes": 3, "machines": 2},
+            pin={"partitions": 3, "stages": 1, "hub_degree": 30},
+        )
+        plan, epoch = job.plan(), job.train(progress=False).history[-1]
+        assert epoch.bytes_between_nodes <= plan.bytes_between_nodes
+        assert epoch.peak_node_bytes <= plan.peak_node_bytes
+        moved.append(epoch.bytes_between_nodes)
+    assert moved[1] < 1.1 * moved[0]
+    with pytest.raises(stratum.BadInputError, match="type 999 is unknown"):
+        replace(job, model=RGCNConv(graphs.FEATURES, graphs.CLASSES, 20, num_bases=2)).plan()
 
 
 def test_hetero_data_is_its_flat_arrays(tmp_path):
@@ -141,6 +204,10 @@ def test_hetero_data_is_its_flat_arrays(tmp_path):
     assert dataset.fingerprint == flat.fingerprint
     assert list(dataset.ids()[[0, 4, 6]]) == ["gene:0", "paper:1", "gout"]
     assert dataset.edge_types() == ["paper__names__gene", "gene__causes__disease"]
+    del data["gene", "causes", "disease"].train_edge_index
+    data["paper"].y, data["paper"].train_mask = torch.tensor([0, 1]), torch.tensor([True, True])
+    labelled = stratum.Dataset.from_pyg(data, tmp_path / "hetero")
+    assert (labelled.task, labelled.meta["train"], labelled.pair_types()) == ("classes", 2, [])
     data["paper", "names", "gene"].edge_index += 1
     with pytest.raises(stratum.BadInputError, match="out of range"):
         stratum.Dataset.from_pyg(data, tmp_path / "bad")

@@ -11,7 +11,7 @@ from typing import Any, Literal, Self, TypedDict, Unpack, cast
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from stratum import _hetero
+from stratum import _hetero, _ogb_links
 from stratum._command import PathLike, execute, flags, warn
 from stratum.errors import BadInputError
 
@@ -139,7 +139,9 @@ class Dataset:
         split: str | None = None,
         **options: Unpack[ImportOptions],
     ) -> Self:
-        """Imports a downloaded `ogbn-*` folder, streaming it."""
+        """Imports a downloaded `ogbn-*` folder, streaming it, or an `ogbl-*` one in memory."""
+        if _ogb_links.splits_of(Path(folder)):
+            return cls.from_arrays(path, **_ogb_links.read(Path(folder), split), **options)
         return cls._import(folder, path, {"split": split, **options})
 
     @classmethod

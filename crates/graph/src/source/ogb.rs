@@ -10,7 +10,7 @@ use stratum_base::bad_input;
 
 use super::npy::Arrays;
 use super::rows::{Cell, Rows, Width};
-use super::{Array, ArrayWriter, Source, require_matrix, split_edge_index, warn_of_unused};
+use super::{Array, ArrayWriter, Source, require_matrix, split_edge_index};
 use crate::workspace::Workspace;
 
 const EDGES: &str = "raw/edge.csv.gz";
@@ -22,23 +22,36 @@ pub(super) fn is_in(folder: &Path) -> bool {
 
 pub(super) fn open(workspace: &Workspace, folder: &Path, split: Option<&str>) -> Result<Source> {
     let split = find_split(folder, split)?;
+    if split.join("train.pt").exists() {
+        bad_input!(
+            "{} keeps its pairs in torch's files; import it in Python, with `Dataset.from_ogb`",
+            folder.display()
+        );
+    }
+    let optional = |name: &str| {
+        Some(folder.join(name))
+            .filter(|path| path.exists())
+            .map(|path| read_matrix(workspace, &path))
+            .transpose()
+    };
     let (ends, x, y) = if folder.join(ARCHIVE).exists() {
         let (graph, labels) = (folder.join(ARCHIVE), folder.join("raw/node-label.npz"));
         let mut graph = Arrays::open(&graph)?;
         graph.warn_of_others(&["edge_index", "node_feat", "num_nodes_list", "num_edges_list"]);
         let ends = split_edge_index(&graph.get(workspace, "edge_index")?)?;
-        let x = require_matrix(graph.get(workspace, "node_feat")?)?;
+        let x = Some(require_matrix(graph.get(workspace, "node_feat")?)?);
         (ends, x, Arrays::open(&labels)?.get(workspace, "node_label")?)
     } else {
-        let edge_features = ["raw/edge-feat.csv.gz"].into_iter().filter(|name| folder.join(name).exists());
-        warn_of_unused(folder, edge_features, "edges have no features here, only a weight and a type");
-        let x = read_matrix(workspace, &folder.join("raw/node-feat.csv.gz"))?;
+        let x = optional("raw/node-feat.csv.gz")?;
         let y = read_matrix(workspace, &folder.join("raw/node-label.csv.gz"))?;
         (read_edges(workspace, &folder.join(EDGES))?, x, y)
     };
+    // The vertices of ogbn-proteins have no features, and its edges do.
+    let (featureless, edge_attr) = (x.is_none(), optional("raw/edge-feat.csv.gz")?);
+    let x = x.map_or_else(|| Array::zeros(workspace, "the vertices", y.shape[0]), Ok)?;
     let mask = |name| read_mask(workspace, &split.join(format!("{name}.csv.gz")), x.shape[0]).map(Some);
     let masks = [mask("train")?, mask("valid")?, mask("test")?];
-    Ok(Source { untyped_labels: true, ..Source::new(ends, x, y, masks) })
+    Ok(Source { untyped_labels: true, featureless, edge_attr, ..Source::new(ends, x, y, masks) })
 }
 
 /// The folder of the split that is named, or of the only one.

@@ -1,0 +1,44 @@
+# A message is a formula that runs where its edge is summed
+
+A message that reads its edge's features or type is a small graph of the usual row-wise operations, run on 32 edges at a
+time inside an ordinary exchange. Its gradient is taken by the source's owner, which fetches the gradients of the sums.
+[docs/models.md](../docs/models.md) has the result.
+
+The choice was made by counting, and only the last row was built.
+
+| way | exchanges in a layer with T types | what crosses | what it covers |
+|---|---|---|---|
+| follow each type in turn, as PyG's `RGCNConv` does | T | sums | types only |
+| a kernel for each layer | 1 | sums | the layers that we thought of |
+| the target's owner fetches its neighbours' rows | 1 | raw rows, which the design forbids | anything |
+| **a formula, summed as integers like any other term** | **1** | **sums, and their gradients** | **any function of the source and the edge** |
+
+One measurement stands behind it. On FB15k-237 a CompGCN layer of width 192 with its decoder took 20.5 processor seconds
+an epoch on two nodes, and 35.3 in PyG on one thread (`benchmarks/links.py pyg`, one run each on a crowded host). A test
+holds an R-GCN with 1,000 types to within a tenth of the bytes that it moves with two.
+
+## Why the gradient is not an exchange
+
+A parameter's gradient is a sum over edges. Where an edge is summed depends on the plan, so float32 sums over the edges of
+one site would too, and an order-free sum for each edge costs far more than the formula. A tile's outgoing edges are the
+same on every plan. So its owner goes through them in the dataset's order, in pieces of 4,096, and adds each piece to the
+binned sums. The decoder of [links](links.md) already fetched rows in this way.
+
+The price is that a hub's gradient is fetched once a round and not mirrored, and that the planner has no count of the rows.
+It takes every edge for a fetched row. For the CompGCN above that bound was 5.8 GB an epoch, and 1.1 GB were sent.
+
+## The tracer needed no new kind of term
+
+A term was already any function of the source, times a function of the target. An edge's features are recorded as if they
+were the source's, with a flag. When such a term is scattered, the flagged operations are cut out as the formula. `GINEConv`,
+`GENConv` and CompGCN then trace as they are written. `RGCNConv` does not, as it builds every type's matrix and loops over
+them, so the tracer gives it another `forward` with the same parameters.
+
+## What is known to be weak
+
+- A softmax takes three exchanges: the maximum, the denominator and the numerator. The last two go back separately and then
+  nearly cancel. With `GENConv(t=60)` the first layer's gradient was 4.2 times as far from float64 as PyG's float32 was. The
+  tests allow 4, and their case has `t=40`, which passes. One formula for both sums would cancel edge by edge.
+- R-GCN's mean needs the target's count of the edge's type. All T counts travel with each partial sum, which for 1,000 types
+  is more than the sum. Storing the count with the edge at import would end that.
+- Every formula has a grid for each column, so each message is computed twice, and none is ever in 8 bits.

@@ -161,7 +161,8 @@ class Audit:
         stages = min(grid.partitions, grid.layers)
         partitions = grid.partitions * grid.stages // stages
         bed.scenario = dataclasses.replace(grid, partitions=partitions, stages=stages)
-        bed.write_job(bed.saved_epoch() + 20 * grid.save_every, **cluster)
+        saves = 5 if grid.has_long_epochs else 20
+        bed.write_job(bed.saved_epoch() + saves * grid.save_every, **cluster)
         bed.start(bed.desk)
         for machine in bed.machines:
             if machine.main.poll() is not None:

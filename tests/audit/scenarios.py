@@ -17,6 +17,7 @@ class Scenario:
     batches_per_epoch: int = 1
     vertices: int = 8_000
     layers: int = 8
+    width: int = 64
     tls: bool = False
     precision: str = "float32"
     save_every: int = 1
@@ -37,7 +38,7 @@ class Scenario:
 
     def tables(self, epochs: int) -> dict:
         """The job file, but for its places."""
-        model = {"kind": self.kind, "num_layers": self.layers, "hidden_channels": 64}
+        model = {"kind": self.kind, "num_layers": self.layers, "hidden_channels": self.width}
         model |= {"dropout": 0.2} | ({"embeddings": "learned"} if self.predicts_links else {})
         return {
             "model": self.model or model,
@@ -89,6 +90,6 @@ SCENARIOS = {
     "traced": Scenario(3, 2, machines=3, spares=1, layers=4, is_traced=True),
     "links": Scenario(3, 2, machines=3, spares=1, layers=4, vertices=3_000, predicts_links=True),
     "long": Scenario(3, 2, machines=3, spares=1, batches_per_epoch=16, has_long_epochs=True),
-    "shifting": Scenario(3, 1, machines=3, precision="int8"),
+    "shifting": Scenario(3, 1, machines=3, vertices=4_000, layers=4, width=384, precision="int8"),
     "small": Scenario(3, 2, machines=3, vertices=2_000),
 }

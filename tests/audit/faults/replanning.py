@@ -26,7 +26,8 @@ def slow_nodes_for_long(strike):
     """One machine's nodes run a tenth of the time, until the run moves work away from them."""
     machine, before = strike.worker(), strike.bed.latest("replanned")
     strike.announce("never", machine, slows=True)
-    with pulsing(lambda: frozen(machine.processes("node")), 0.18, 0.02):
+    nodes = machine.processes("node")
+    with pulsing(lambda: frozen(nodes), 0.18, 0.02):
         _await_new_plan(strike, before, SLOWED_SECONDS)
         yield
 

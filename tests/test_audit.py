@@ -190,22 +190,20 @@ def test_a_pause_must_cost_only_its_length(tmp_path, later, is_a_pause):
     assert ("a pause costs only its length" not in found) == is_a_pause
 
 
-MOVE, RESTART = {"event": "replanned", "epoch": 2}, {"time": 24, "event": "node_started"}
-
-
 @pytest.mark.parametrize(
-    ("later", "is_a_pause"),
+    ("before", "reason", "is_a_pause"),
     [
-        pytest.param([MOVE | {"time": 23, "reason": "m2 is available"}], True, id="by choice"),
-        pytest.param([MOVE | {"time": 23, "reason": "m1's cores run at 5%"}], False, id="blamed"),
-        pytest.param([stalled(22.5, 2), MOVE | {"time": 23, "reason": ""}], False, id="forced"),
+        pytest.param([], "m2 is available; an epoch takes 900 ms", True, id="by choice"),
+        pytest.param([], "an epoch takes 5.2 s", False, id="misled by the pause"),
+        pytest.param([], "m1's cores run at 5%; an epoch takes 900 ms", False, id="blamed"),
+        pytest.param([stalled(22.5, 2)], "an epoch takes 900 ms", False, id="forced"),
     ],
 )
-def test_only_a_change_of_plan_by_choice_excuses_a_restart(tmp_path, later, is_a_pause):
-    history = [STALL, RESUME, saved(2, 22, seconds=19), *later, RESTART]
-    assert (
-        "a pause costs only its length" not in breaches_of(tmp_path, history, FREEZE)
-    ) == is_a_pause
+def test_only_a_change_of_plan_by_choice_excuses_a_restart(tmp_path, before, reason, is_a_pause):
+    paused = [saved(2, 1.5, seconds=1), STALL, resumed(2, 21), saved(3, 22, seconds=19), *before]
+    move = {"time": 23, "event": "replanned", "epoch": 3, "reason": reason}
+    found = breaches_of(tmp_path, [*paused, move, {"time": 24, "event": "node_started"}], FREEZE)
+    assert ("a pause costs only its length" not in found) == is_a_pause
 
 
 @pytest.mark.parametrize(("seconds", "is_redone"), [(19, False), (1, True)])

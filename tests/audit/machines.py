@@ -158,6 +158,12 @@ class Machine:
                     found.append(process)
         return found
 
+    def agent_ports(self) -> set[int]:
+        owners = [f"pid={agent.pid}," for agent in self.processes("agent")]
+        lines = sh(*self.inside("ss", "-Hltnp")).splitlines()
+        ours = (line for line in lines if any(owner in line for owner in owners))
+        return {int(line.split()[3].rpartition(":")[2]) for line in ours}
+
     def etcd_files(self) -> list[Path]:
         """Those of its live member, which may be on a file system that only the member sees."""
         folders = (Path(f"/proc/{member.pid}/cwd/data") for member in self.processes("etcd"))

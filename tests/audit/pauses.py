@@ -1,9 +1,11 @@
 """The promise that a fault which ends within `replace_after_seconds` costs only its own length."""
 
+import re
 from collections.abc import Iterator
 from itertools import pairwise
 
 from .record import Fault, Record
+from .stalls import EPOCHS_THAT_PROVE_RECOVERY
 
 #: The least default, which no audited job changes.
 REPLACE_AFTER_SECONDS = 20
@@ -26,8 +28,7 @@ def cost_only_their_length(record: Record) -> Iterator[str]:
         if any(fault.began < e["time"] < until for e in record.seen("node_started")):
             yield f"{fault}: a node was started again"
         for move in record.seen("replanned") if not fault.slows else []:
-            is_blamed = any(f"{machine}'s" in move["reason"] for machine in fault.machines)
-            if fault.began < move["time"] < fault.over and is_blamed:
+            if fault.began < move["time"] < fault.over and _is_laid_to(fault, move, saves):
                 yield f"{fault}: it was taken for slowness: {move['reason']}"
         usual = record.usual_seconds()
         ended = _lifted(record, fault)
@@ -67,6 +68,14 @@ def redo_nothing(record: Record) -> Iterator[str]:
             extra = longest - max(others) - (_lifted(record, fault) - fault.began)
             if extra > EXTRA_SECONDS:
                 yield f"{fault}: its epoch took {extra:.1f} s more than the fault and any other"
+
+
+def _is_laid_to(fault: Fault, move: dict, saves: list[dict]) -> bool:
+    """Whether a move's reason names the paused machine, or a pace that no epoch had just before."""
+    before = [e["seconds"] for e in saves if e["time"] <= fault.began][-EPOCHS_THAT_PROVE_RECOVERY:]
+    pace = re.search(r"an epoch takes ([\d.]+) (ms|s)\b", move["reason"])
+    is_new = not pace or float(pace[1]) / {"ms": 1000, "s": 1}[pace[2]] > max(before, default=0)
+    return is_new or any(f"{machine}'s" in move["reason"] for machine in fault.machines)
 
 
 def _lifted(record: Record, fault: Fault) -> float:

@@ -146,17 +146,30 @@ def hung_disk_after_cut(strike):
         yield
 
 
+def _agent_firewalled(strike: Strike, machine: Machine) -> contextlib.AbstractContextManager:
+    """Nobody can call its agent, whose own calls go through. A one-way cut would stop both."""
+    ports = (f'iifname "eth0" tcp dport {port} drop' for port in machine.agent_ports())
+    return machine.firewall(strike.table, "\n".join(ports))
+
+
 @fault(alone=True, aimed=True)
-def deaf_spare_after_hung_disk(strike):
-    """A spare takes copies in the place of a hung disk, and then hears nothing but is heard."""
-    worker, spare = (
-        strike.worker(),
-        strike.choose([m for m in strike.free() if not strike.bed.nodes(m)]),
-    )
-    strike.announce("may", worker, spare)
-    with contextlib.ExitStack() as cut:
+def firewall_agent(strike):
+    machine = strike.worker()
+    strike.announce("may", machine)
+    with _agent_firewalled(strike, machine):
+        time.sleep(REPORT_SECONDS)
+        yield
+
+
+@fault(alone=True, aimed=True)
+def firewall_spares_after_hung_disk(strike):
+    """A spare takes copies in the place of a hung disk, and is then heard but cannot be called."""
+    worker, spares = strike.worker(), [m for m in strike.free() if not strike.bed.nodes(m)]
+    strike.announce("may", worker, *spares)
+    with contextlib.ExitStack() as firewalls:
         with worker.disk.blocked():
             time.sleep(REPORT_SECONDS)
-            cut.enter_context(spare.firewall(strike.table, incoming='iifname "eth0" drop'))
+            for spare in spares:
+                firewalls.enter_context(_agent_firewalled(strike, spare))
         time.sleep(REPORT_SECONDS)
         yield

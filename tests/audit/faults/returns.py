@@ -6,7 +6,7 @@ import time
 
 from safetensors.numpy import load_file
 
-from ..machines import Machine, sh
+from ..machines import Machine
 from ..strike import Strike, powered_off
 from ..testbed import weights_sha256
 from .kinds import fault
@@ -20,17 +20,10 @@ def _forget(strike: Strike, machine: Machine) -> None:
     strike.choose([machine.disk.format, machine.disk.swap_with_backup])()
 
 
-def _ports(machine: Machine) -> set[int]:
-    owners = [f"pid={agent.pid}," for agent in machine.processes("agent")]
-    lines = sh(*machine.inside("ss", "-Hltnp")).splitlines()
-    ours = (line for line in lines if any(owner in line for owner in owners))
-    return {int(line.split()[3].rpartition(":")[2]) for line in ours}
-
-
 def _ask(strike: Strike, machine: Machine, saved: int) -> None:
     """It may refuse, but what it gives as the latest epoch must not be below `saved`."""
     bed, path = strike.bed, strike.bed.folder / "export.safetensors"
-    for port in _ports(machine):
+    for port in machine.agent_ports():
         run = (bed.credentials, "--join", f"{machine.address}:{port}")
         if bed.stratum("export", *run, path, at=machine).returncode == 0:
             found = weights_sha256(load_file(path))

@@ -10,6 +10,8 @@ from .stalls import EPOCHS_THAT_PROVE_RECOVERY
 #: The least default, which no audited job changes.
 REPLACE_AFTER_SECONDS = 20
 EXTRA_SECONDS = 3
+#: How far nodes may run ahead of the saving, beyond their staleness.
+UNSAVED_EPOCHS = 4
 #: Faults that hold the nodes up for as long as they last.
 HOLDING = ("cut_machine", "cut_one_way", "freeze_node", "freeze_machine")
 #: Faults that lose no state.
@@ -57,7 +59,9 @@ def redo_nothing(record: Record) -> Iterator[str]:
         spell = [event for event in saves if event["time"] <= fault.began][-1:]
         until = record.until_moved(fault)
         spell += [event for event in saves if fault.began < event["time"] <= until]
-        if len(spell) < 3:
+        # Epochs that the nodes had in hand were timed before they began to wait.
+        in_hand = 0 if fault.kind in HOLDING else UNSAVED_EPOCHS + record.setup.get("staleness", 0)
+        if sum(event["time"] > fault.healed for event in spell) <= max(1, in_hand):
             continue
         passed = spell[-1]["time"] - spell[0]["time"]
         lost = passed - record.save_every * sum(event["seconds"] for event in spell[1:])

@@ -40,6 +40,20 @@ def test_the_run_goes_on_without_its_submitter_and_through_a_loss_of_power(lab):
     assert status(lab, *elsewhere)["state"] == "finished"
 
 
+def test_a_lone_machine_that_has_heard_nobody_does_not_say_how_far_the_run_is(lab):
+    site = Site(lab)
+    site.underway.train.kill()
+    for agent in site.agents.values():
+        agent.kill()
+    wait_until("the power to be off", lambda: not lab.processes())
+    agent = site.join("b", site.address)
+    wait_until("the agent", lambda: "listens at" in agent.log.read_text())
+    alone = ["--join", site.agent_address("b")]
+    assert "not caught up" in lab.stratum("status", site.credentials, *alone, code=1).stderr
+    export = lab.stratum("export", site.credentials, lab.fresh("weights"), *alone, code=1)
+    assert "not caught up" in export.stderr
+
+
 def test_a_newcomer_takes_the_place_of_a_lost_machine(lab):
     site = Site(lab, replace_after_seconds=5)
     before = len(site.run.events())

@@ -71,6 +71,9 @@ pub fn status(place: &Place) -> Result<Status> {
         return Ok(logged);
     }
     let archive = Archive::open(place)?;
+    if place.join.is_some() {
+        archive.require_caught_up()?;
+    }
     let told_by_agents = archive.is_remote().then(|| from_agents(&archive, &logged)).flatten();
     Ok(told_by_agents.unwrap_or(logged))
 }

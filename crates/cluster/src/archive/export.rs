@@ -33,6 +33,9 @@ pub fn export(place: &Place, out: &Path, epoch: Option<Epoch>) -> Result<Epoch> 
         bad_input!("cannot write {}: its folder is missing or read-only", out.display());
     };
     let store = store_at(scratch.path());
+    if place.join.is_some() && epoch.is_none() {
+        archive.require_caught_up()?;
+    }
     let (record, holders) = choose(&archive, epoch)?;
     let manifest = download(&archive.holders, &record, &holders, &store).or_else(|error| {
         // Machines answer at different moments, and the log lags. So the copy may be gone, or have come since.

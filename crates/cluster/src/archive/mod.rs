@@ -14,7 +14,7 @@ use anyhow::Result;
 use serde::de::{DeserializeOwned, IgnoredAny};
 pub(crate) use stratum_base::timeouts::PROMPT;
 use stratum_base::{BadInput, bad_input};
-use stratum_protocol::Machine;
+use stratum_protocol::{Heartbeat, Machine};
 use stratum_wire::Credentials;
 
 pub use self::export::export;
@@ -109,6 +109,26 @@ impl Archive {
         patience: Duration,
     ) -> BTreeMap<Machine, T> {
         ask_at_once(self.holders.clone(), query, patience).collect()
+    }
+
+    /// With no log at hand, fails unless the agents can know the latest epoch. One may be back with an old disk.
+    pub fn require_caught_up(&self) -> Result<()> {
+        if self.folder.path(EVENTS).exists() {
+            return Ok(());
+        }
+        let heartbeats = self.ask_all::<Heartbeat>(Query::Heartbeat, PROMPT);
+        // What is saved is never read from a disk. It is heard from the coordinator or the submitter.
+        let has_heard = heartbeats.values().any(|heartbeat| heartbeat.saved.is_some());
+        let are_most = || {
+            let newest = heartbeats.iter().max_by_key(|(_, heartbeat)| heartbeat.assignment);
+            let assignment = newest.and_then(|(machine, _)| self.assignment_of(machine));
+            assignment.is_some_and(|it| 2 * heartbeats.len() > it.spec.machines.len())
+        };
+        anyhow::ensure!(
+            has_heard || are_most(),
+            "the machines that answer have not caught up with the run; try again, or join another"
+        );
+        Ok(())
     }
 
     /// The assignment that a machine follows.

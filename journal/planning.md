@@ -101,6 +101,8 @@ count as free space, though nothing removes them.
 
 ## Prices, and the one speed that scales them
 
+The prices have since been fitted anew: see [prices.md](prices.md). This section and the next are about the earlier ones.
+
 Time is a sum of counted work times prices (`prices.rs`), fitted to `benchmarks/calibration.py` by least squares on the
 logarithm of the error, with a product's price held at 1. Left free, that price fell to 0.5, which no product can
 cost; widths up to 256 cannot tell it from the price of a word.

@@ -78,7 +78,7 @@ other machines, it took 16.02, 15.74 and 14.43 s, and the median is **74%** of t
 in how stalls are told, so we blame the machines. At `d70ffac`, which brakes crowded links, it took 13.66, 13.70, 13.39 and 13.46 s
 for 1.37 GB a link, which is **85%** of 119 MB/s (`real_machines.py --layers 8` as 8 x 1, on the stand-in at a quarter of its size).
 
-Uncapped, [the curves](../docs/scaling.md#the-present-exchange) gained nothing from the present exchange. To see whether
+Uncapped, [the curves](../docs/scaling.md#the-second-exchange) gained nothing from the present exchange. To see whether
 the work on [crowded links](crowded-links.md) had cost speed, two points were also run with the build before it, on the same
 machines. That took 31.6 s against 29.1 on 16, and 34.2 s against 40.6 on 32, where the planner had left one machine out. Single
 runs that differ both ways settle nothing.
@@ -105,13 +105,12 @@ What was done about it is in [crowded-links.md](crowded-links.md).
 
 ## Still open
 
-- **Mirrors' features are scattered.** With 974M edges each machine has 220,000 mirrors, whose rows are fetched and
-  read one by one. They take 1.6 GB of sparse pages for a share of 140 MB, a newcomer needs a minute to get them,
-  and with the page cache squeezed the first stage took 50 s an epoch longer than the others. The planner prices
-  none of it. They should be stored side by side.
-- **The first epoch of a generation on 1,000 nodes is slow:** 94, 95, 94 and 108 s, against 68 and 71 for a later
-  one, and 100 and 102 s with the present exchange. On 250 nodes the difference is 3 s. We suspect that each of its 25,000 connections has to warm up, and have
-  not shown it.
+- **Mirrors' features are scattered on disk.** A node now reads them once and keeps them in memory, but still fetches
+  them row by row. With 1.2B edges they take 1.6 GB of sparse pages a machine. A spare needed 104 s to take over, about
+  40 s of it for one thread to touch 13 GB of fresh memory.
+- **The first epoch of a generation on 1,000 nodes is slow:** 73 s against 57.5 s, and earlier 94 to 108 s against 68 and 71.
+  It moves 11% more bytes, since untrained weights leave fewer zeros. For the rest we suspect that each of its 25,000 connections
+  has to warm up, and have not shown it.
 - **The disk probe is far too hopeful.** It writes 4 MB and finds 1 to 4 GB/s. One machine that spills every layer
   was predicted at 43 s and took 85, so the planner's best one-stage plan was not the best. State `disk_rate`.
 - **Traffic between few pairs is slower than predicted.** On a graph with almost no edges between communities, most

@@ -19,6 +19,9 @@ use crate::output::print;
 /// Without a terminal there is no bar, but a line at most this often.
 const LINE_EVERY: Duration = Duration::from_secs(1);
 
+/// The time between two saves says more than the jitter of their news only if it is this long.
+const LONG_EPOCH_SECONDS: f64 = 5.0;
+
 /// A stall of 1,000 nodes need not list them all.
 const MOST_NODES_NAMED: usize = 16;
 
@@ -31,6 +34,7 @@ pub struct Progress {
 
 struct Recent {
     forecast: Forecast,
+    saved: Option<Instant>,
     val_score: Option<f64>,
     printed: Option<Instant>,
 }
@@ -39,7 +43,8 @@ impl Progress {
     /// For a job with this `[training]` table. Nothing shows until there is news.
     pub fn new(training: &TrainingSpec) -> Result<Self> {
         let (style, epochs) = (ProgressStyle::with_template("{bar:30} {wide_msg}")?, training.epochs);
-        let recent = Recent { forecast: Forecast::new(training), val_score: None, printed: None };
+        let recent =
+            Recent { forecast: Forecast::new(training), saved: None, val_score: None, printed: None };
         Ok(Self { bar: ProgressBar::new(epochs).with_style(style), epochs, recent: recent.into() })
     }
 
@@ -83,7 +88,12 @@ impl Progress {
     /// Moves the bar to an epoch that has been saved.
     pub fn saved(&self, Record { epoch, facts, .. }: &Record) {
         let recent = &mut *lock(&self.recent);
-        let left = duration(recent.forecast.saved(*epoch, facts.seconds));
+        // An epoch's own seconds are its slowest node's, which in a late stage include some of the epoch before.
+        let since_last = recent.saved.replace(Instant::now()).map(|saved| saved.elapsed().as_secs_f64());
+        let since_last = since_last.filter(|&it| it > LONG_EPOCH_SECONDS && it > facts.seconds / 2.0);
+        let left = duration(
+            recent.forecast.saved(*epoch, since_last.map_or(facts.seconds, |it| it.min(facts.seconds))),
+        );
         recent.val_score = facts.scores.val_score.or(recent.val_score);
         let val = recent.val_score.map_or(String::new(), |score| format!("  val {score:.4}"));
         let line = format!(

@@ -25,7 +25,14 @@ impl Forecast {
     /// For a job of which no epoch has been seen.
     pub fn new(training: &TrainingSpec) -> Self {
         let evaluation_share = EVALUATION_SHARE / training.batches_per_epoch as f64;
-        Self { training: training.clone(), seen: 0, plain_seconds: 0.0, evaluation_share }
+        // If only some epochs are saved, their seconds are means that have the evaluations in them.
+        let eval_every = if training.save_every > 1 { 0 } else { training.eval_every };
+        Self {
+            training: TrainingSpec { eval_every, ..training.clone() },
+            seen: 0,
+            plain_seconds: 0.0,
+            evaluation_share,
+        }
     }
 
     /// Takes note that the nodes have started again, perhaps on another plan.

@@ -91,16 +91,13 @@ impl Progress {
         // An epoch's own seconds are its slowest node's, which in a late stage include some of the epoch before.
         let since_last = recent.saved.replace(Instant::now()).map(|saved| saved.elapsed().as_secs_f64());
         let since_last = since_last.filter(|&it| it > LONG_EPOCH_SECONDS && it > facts.seconds / 2.0);
-        let left = duration(
-            recent.forecast.saved(*epoch, since_last.map_or(facts.seconds, |it| it.min(facts.seconds))),
-        );
+        let seconds = since_last.map_or(facts.seconds, |it| it.min(facts.seconds));
+        let left = recent.forecast.saved(*epoch, seconds);
+        let left = if *epoch < self.epochs { format!("  {} left", duration(left)) } else { String::new() };
         recent.val_score = facts.scores.val_score.or(recent.val_score);
         let val = recent.val_score.map_or(String::new(), |score| format!("  val {score:.4}"));
-        let line = format!(
-            "epoch {epoch}/{}  loss {:.4}{val}  {left} left",
-            self.epochs,
-            facts.loss.unwrap_or(f64::NAN)
-        );
+        let line =
+            format!("epoch {epoch}/{}  loss {:.4}{val}{left}", self.epochs, facts.loss.unwrap_or(f64::NAN));
         if !self.bar.is_hidden() {
             self.bar.set_message(line);
             self.bar.set_position(*epoch);

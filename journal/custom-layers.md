@@ -1,5 +1,7 @@
 # Layers written in Python, maxima and attention
 
+`stratum.nn` has since given way to [tracing torch modules](tracing.md). The maximum and attention are still as told here.
+
 A researcher's own layer must get the same bits, the same memory guarantee and the same planner as a built-in one.
 
 ## Recording, not running

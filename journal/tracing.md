@@ -97,7 +97,8 @@ keep or spill their activations together.
 ## PyG's examples on Cora
 
 Test accuracy at the best validation accuracy in 200 epochs, over 3 seeds, from the same first weights. Dropout's masks differ.
-The two networks without dropout, `sgc` and `ppi`, agree to the digit.
+The two networks without dropout, `sgc` and `ppi`, agree to the digit. Of the other 14, Stratum is lower on 10, by 0.3 points
+on average over all 14. All share the same three seeds of masks, and no more seeds were run to tell whether that is chance.
 
 | example | Stratum | PyG |
 |---|---|---|

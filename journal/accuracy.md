@@ -63,7 +63,7 @@ directed edges under other features). Anyone comparing longer runs with float64 
 | Pubmed, 16 x 256 | 78.5, 79.8, 80.2, 79.5, 79.6 | 79.5 | 80.2 |
 
 These are the paper's settings and the first five seeds; nothing was tuned. `examples/proteins.py` reaches a test
-ROC-AUC of 0.686 with the first settings tried; there is no published figure for that split.
+ROC-AUC of 0.676 with the first settings tried (0.686 before it was a torch module, from other first weights); there is no published figure for that split.
 
 ## ROC-AUC without sorting
 

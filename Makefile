@@ -7,7 +7,7 @@ export PATH := $(BIN):$(PATH)
 
 SOURCES := $(shell find crates etcd -type f -not -name '*.pyc') Cargo.toml Cargo.lock pyproject.toml
 
-.PHONY: all demo test audit lint clean
+.PHONY: all demo test audit lint wheel docs clean
 .NOTPARALLEL:
 
 all: $(BIN)/stratum
@@ -25,6 +25,20 @@ audit: $(VENV)/test.installed $(BIN)/stratum
 	STRATUM_BIN=$(BIN)/stratum PYTHONPATH=tests $(BIN)/python -m audit run build/audit \
 		--seed $(or $(SEED),1) --scenario $(or $(SCENARIO),grid) --minutes $(or $(MINUTES),10)
 
+# Runs on any Linux with glibc 2.17 or later. The trial installs it and trains with nothing on PATH.
+wheel: $(VENV)/wheel.installed
+	rm -rf dist build/wheels
+	$(BIN)/pip wheel --quiet --no-build-isolation --no-deps --wheel-dir dist . \
+		--config-settings build-args="--locked --zig --compatibility manylinux2014"
+	$(BIN)/pip download --quiet --dest build/wheels dist/*.whl
+	PYTHON=$(BIN)/python tests/try_wheel.sh build/wheels
+
+# Fails on a broken link. To read the site with its search: python3 -m http.server -d site
+docs: $(VENV)/docs.installed
+	rm -rf build/docs site
+	$(BIN)/python docs/gather.py build/docs
+	$(BIN)/zensical build --clean --strict
+
 lint: $(VENV)/test.installed
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --quiet -- -D warnings
@@ -33,7 +47,7 @@ lint: $(VENV)/test.installed
 	$(BIN)/mypy
 
 clean:
-	rm -rf $(VENV) build target
+	rm -rf $(VENV) build dist site target
 
 $(BIN)/stratum: $(VENV)/build.installed $(SOURCES)
 	@echo "Building stratum and etcd. The first time takes a few minutes."

@@ -14,6 +14,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 
 import graphs
+import stratum
 from harness import PATIENCE_SECONDS, Lab, grid
 from sites import Site
 
@@ -91,6 +92,8 @@ def test_the_page_shows_the_run_and_fetches_nothing(lab, finished, page):
     expect(page.locator("#saved tbody tr").first).to_contain_text(last["weights_sha256"][:16])
     expect(page.locator("#grid .cell")).to_have_count(6)
     expect(page.locator("#traffic .pair")).to_have_count(4)
+    expect(figure(page, "Validation accuracy")).to_be_visible()
+    expect(page.locator("#shares")).to_contain_text("waiting for links")
     expect(page.locator("#pipeline-note")).to_contain_text("zoom")
     expect(page.locator("canvas")).to_have_count(6)
     assert all(canvas.evaluate(SHADES) > 10 for canvas in page.locator("canvas").all())
@@ -100,6 +103,26 @@ def test_the_page_shows_the_run_and_fetches_nothing(lab, finished, page):
     page.set_viewport_size({"width": 400, "height": 800})
     page.wait_for_function("() => document.documentElement.scrollWidth <= innerWidth")
     assert requests == [alone.as_uri()]
+
+
+def test_a_notebook_shows_one_nodes_run_by_name_and_without_empty_panels(lab, page, monkeypatch):
+    from torch_geometric.nn import GraphSAGE
+
+    monkeypatch.setenv("STRATUM_BIN", str(lab.binary))
+    lab.stratum(
+        "generate", dataset := lab.fresh("data"), "--vertices=500", "--features=8", "--classes=4"
+    )
+    training = stratum.Training(epochs=2, eval_every=1, metric="roc_auc")
+    job = stratum.Job(
+        dataset, lab.fresh("run"), GraphSAGE(8, 8, 2, 4), training=training, cluster={"nodes": 1}
+    )
+    page.set_content(job.train()._repr_html_())
+
+    shown = page.frame_locator("iframe")
+    expect(shown.locator("#job")).to_contain_text("GraphSAGE")
+    expect(shown.locator("#learning h2")).to_contain_text(["Loss", "ROC-AUC"])
+    expect(shown.locator("#cluster")).to_be_hidden()
+    expect(shown.locator("#figures")).not_to_contain_text("Traffic")
 
 
 def test_the_live_page_follows_a_stall_to_its_end(lab, page):

@@ -1,5 +1,6 @@
 """A run's folder: its history, its saved weights, and its predictions."""
 
+import html
 import json
 import os
 import tempfile
@@ -193,9 +194,18 @@ class Run:
         return tempfile.TemporaryDirectory(prefix=".predict-", dir=place)
 
     def report(self) -> Path:
-        """Writes a self-contained page about the run, and returns where."""
+        """Writes a self-contained page about the run, and returns where.
+
+        In a notebook, a cell that ends with the run itself shows the same page.
+        """
         execute("report", self.path)
         return self.path / "report.html"
+
+    def _repr_html_(self) -> str:
+        """The page is embedded, because a notebook's server need not reach the run's folder."""
+        page = html.escape(self.report().read_text(encoding="utf-8"))
+        style = "width: 100%; height: 900px; border: 0"
+        return f'<iframe sandbox="allow-scripts" style="{style}" srcdoc="{page}"></iframe>'
 
     def _own_module(self) -> Any:
         """The job's module, which `Job.open` takes on trust, once it is seen to be the run's."""

@@ -31,6 +31,7 @@ impl Builder {
             loss: None,
             decoder: None,
             signature: String::new(),
+            name: serde::de::IgnoredAny,
         }
     }
 

@@ -98,6 +98,9 @@ pub struct Model {
     /// What the tracer knows the module by, so that a run's weights are not put into another.
     #[serde(default)]
     pub signature: String,
+    /// The module's class, which only the run's page reads. It is not kept, so a run outlasts a renaming.
+    #[serde(default, skip_serializing)]
+    pub name: serde::de::IgnoredAny,
     /// What scores pairs from the output, on a dataset that has them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub decoder: Option<Decoder>,

@@ -33,15 +33,20 @@ pub struct Objective {
 }
 
 impl Objective {
-    /// Refuses a metric or class weights that do not suit the labels.
-    pub fn new(labels: Labels, training: &TrainingSpec) -> Result<Self> {
-        let regression = matches!(labels, Labels::Regression(_));
-        let metric = training.metric.unwrap_or(match labels {
+    /// The job's metric, or else the usual one for such labels.
+    pub fn metric_for(labels: Labels, training: &TrainingSpec) -> Metric {
+        training.metric.unwrap_or(match labels {
             Labels::Classes(_) => Metric::Accuracy,
             Labels::MultiLabel(_) => Metric::F1,
             Labels::Regression(_) => Metric::R2,
             Labels::Links => Metric::Mrr,
-        });
+        })
+    }
+
+    /// Refuses a metric or class weights that do not suit the labels.
+    pub fn new(labels: Labels, training: &TrainingSpec) -> Result<Self> {
+        let regression = matches!(labels, Labels::Regression(_));
+        let metric = Self::metric_for(labels, training);
         let suits_pairs_too = matches!(metric, Metric::RocAuc | Metric::AveragePrecision);
         if regression != (metric == Metric::R2)
             || !suits_pairs_too && metric.ranks() != (labels == Labels::Links)

@@ -47,17 +47,18 @@ function drawGrid(data) {
     element("div", { class: "cells" }, ...cells(row)),
   ]);
   const lines = rows.length * Math.ceil(size(across) / CELLS_IN_A_LINE);
-  byId("grid").style.setProperty("--cell-height", `${Math.max(12, 245 / lines - 3)}px`);
+  byId("grid").style.setProperty("--cell-height", `${Math.max(12, Math.min(90, 180 / lines - 3))}px`);
   byId("grid").replaceChildren(...rows.flat());
   byId("memory-note").textContent = `each node's peak so far, with ${across}s from left to right`;
 }
 
 function drawTraffic({ traffic }) {
   const machines = Object.keys(traffic).sort((a, b) => a.localeCompare(b, "en", { numeric: true }));
+  byId("between").hidden = machines.length < 2;
   const sent = (from, to) => traffic[from][to] ?? 0;
   const most = greatest(machines.flatMap((from) => Object.values(traffic[from]))) || 1;
   const named = machines.length <= MOST_NAMED_MACHINES;
-  const label = (machine) => element("span", {}, named ? machine : "");
+  const label = (machine) => element("span", { title: machine }, named ? machine : "");
   const pair = (from, to) => {
     const style = `--share: ${85 * Math.sqrt(sent(from, to) / most)}%`;
     const tip = `${from === to ? `within ${from}` : `${from} → ${to}`}: ${bytes(sent(from, to))}`;
@@ -67,7 +68,7 @@ function drawTraffic({ traffic }) {
   const rows = machines.flatMap((from) => [label(from), ...machines.map((to) => pair(from, to))]);
   const matrix = byId("traffic");
   matrix.className = named ? "" : "dense";
-  matrix.style.gridTemplateRows = matrix.style.gridTemplateColumns = `auto repeat(${machines.length}, 1fr)`;
+  matrix.style.gridTemplateRows = matrix.style.gridTemplateColumns = `auto repeat(${machines.length}, minmax(0, 1fr))`;
   matrix.replaceChildren(label(""), ...machines.map(label), ...rows);
 
   const moved = machines.map((one) =>

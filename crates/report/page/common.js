@@ -49,6 +49,13 @@ const duration = inUnits([
   [3600, "h"],
 ]);
 
+/** Fills `grid`'s rows evenly, so that no card is left alone in the last. */
+function balance(grid, leastPixels) {
+  const cards = [...grid.children].filter((card) => !card.hidden).length;
+  const rows = Math.ceil(cards / Math.max(1, Math.floor(grid.clientWidth / leastPixels)));
+  grid.style.setProperty("--columns", Math.ceil(cards / rows));
+}
+
 /** Shows `text` by the pointer, or hides the tooltip if there is none. */
 function showTip(event, text) {
   const tip = byId("tip");

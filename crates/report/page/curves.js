@@ -1,9 +1,16 @@
 // The charts, drawn by uPlot. Dragging zooms in, and a double click zooms out.
 
-/** A line is a label, a colour and its values. A single number is a limit or a prediction, and is dashed. */
+/** The heights of the learning curves, and of the other charts. */
+const [TALL_PIXELS, SHORT_PIXELS] = [340, 150];
+
+/**
+ * A line is a label, a colour and its values. A single number is a limit or a prediction, and is dashed.
+ * A chart is shown once its first line has a value.
+ */
 const CURVES = [
   {
-    title: "Loss",
+    title: () => "Loss",
+    row: "learning",
     format: number,
     lines: ({ curves }) => [
       ["training", "blue", curves.loss],
@@ -11,8 +18,8 @@ const CURVES = [
     ],
   },
   {
-    title: "Score",
-    needsEvaluation: true,
+    title: (data) => capitalised(metricName(data)),
+    row: "learning",
     format: number,
     lines: ({ curves }) => [
       ["validation", "amber", curves.val_score],
@@ -20,7 +27,8 @@ const CURVES = [
     ],
   },
   {
-    title: "Time of an epoch",
+    title: () => "Time of an epoch",
+    row: "costs",
     format: duration,
     fromZero: true,
     lines: ({ curves, plan }) => [
@@ -29,7 +37,8 @@ const CURVES = [
     ],
   },
   {
-    title: "Fullest node's memory",
+    title: () => "Fullest node's memory",
+    row: "costs",
     format: bytes,
     fromZero: true,
     lines: ({ curves, plan }) => [
@@ -40,10 +49,13 @@ const CURVES = [
   },
 ];
 
+/** Between ticks of an axis of epochs. */
+const WHOLE_STEPS = Array.from({ length: 27 }, (_, at) => [1, 2, 5][at % 3] * 10 ** Math.floor(at / 3));
+
 /** By the element that holds them. */
 const charts = new Map();
 
-function newChart(holder, { format, fromZero, options }, lines) {
+function newChart(holder, { row, format, fromZero, options }, lines) {
   const faint = { stroke: colour("line"), width: 1 };
   const axis = { stroke: colour("faint"), font: canvasFont(11), grid: faint, ticks: { show: false }, gap: 4 };
   const series = lines.map(([label, tone, values]) => ({
@@ -59,14 +71,14 @@ function newChart(holder, { format, fromZero, options }, lines) {
   const y = fromZero ? { range: (_chart, _least, most) => [0, 1.08 * most || 1] } : {};
   const settings = {
     width: holder.clientWidth,
-    height: 170,
+    height: row === "learning" ? TALL_PIXELS : SHORT_PIXELS,
     series: [{}, ...series],
     scales: { x: { time: false }, y },
     axes: [
-      { ...axis, size: options ? 42 : 26 },
-      { ...axis, size: 56, values: (_chart, ticks) => ticks.map(format) },
+      options ? { ...axis, size: 42, space: 90 } : { ...axis, size: 26, space: 60, incrs: WHOLE_STEPS },
+      { ...axis, size: 60, values: (_chart, ticks) => ticks.map(format) },
     ],
-    padding: [8, 12, 0, 0],
+    padding: [8, 20, 0, 0],
     cursor: { y: false },
   };
   return new uPlot(uPlot.assign(settings, options ?? {}), [[]], holder);
@@ -87,13 +99,14 @@ function drawChart(holder, spec, x, lines) {
 }
 
 function drawCurves(data) {
-  const card = ({ title }) =>
-    element("section", {}, element("h2", {}, title, element("small", {}, "by epoch")), element("div", {}));
-  if (!byId("curves").firstChild) byId("curves").append(...CURVES.map(card));
-  const cards = byId("curves").children;
-  const evaluates = data.job.training?.eval_every !== 0;
-  CURVES.forEach((spec, at) => (cards[at].hidden = Boolean(spec.needsEvaluation) && !evaluates));
-  CURVES.forEach((spec, at) => drawChart(cards[at].lastChild, spec, data.curves.epoch, spec.lines(data)));
+  for (const spec of CURVES) {
+    spec.card ??= byId(spec.row).appendChild(element("section", {}, element("h2", {}), element("div", {})));
+    spec.card.firstChild.replaceChildren(spec.title(data), element("small", {}, "by epoch"));
+    spec.card.hidden = !spec.lines(data)[0][2].some((value) => value != null);
+  }
+  for (const spec of CURVES.filter(({ card }) => !card.hidden)) {
+    drawChart(spec.card.lastChild, spec, data.curves.epoch, spec.lines(data));
+  }
 }
 
 /** Saved epochs by the clock, over a red band for each stall. */
@@ -102,7 +115,6 @@ function drawProgress({ curves, status, time }) {
   const times = running ? [...curves.time, time] : curves.time;
   const epochs = running ? [...curves.epoch, status.epoch] : curves.epoch;
   const options = {
-    height: 160,
     scales: { x: { time: true } },
     legend: { show: false },
     hooks: { drawClear: [shadeStalls] },

@@ -7,7 +7,9 @@ let shown = JSON.parse(byId("data").textContent);
 
 function draw() {
   [drawHeading, drawFigures, drawCurves, drawProgress, drawStalls, drawSaved].forEach((part) => part(shown));
-  byId("cluster").hidden = byId("pipeline").hidden = shown.nodes.length === 0;
+  byId("pipeline").hidden = shown.nodes.length === 0;
+  // A lone node's memory is already a curve, and it sends nothing.
+  byId("cluster").hidden = shown.nodes.length === 0 || shown.plan?.partitions * shown.plan?.stages === 1;
   if (shown.nodes.length) [drawGrid, drawTraffic, drawPipeline].forEach((part) => part(shown));
 }
 

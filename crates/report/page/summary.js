@@ -1,14 +1,34 @@
 // The words and the tables: the heading, the key figures, the stalls and the latest saved epochs.
 
-function drawHeading({ name, status, job, plan, live, time }) {
+const METRICS = {
+  f1: "F1",
+  macro_f1: "macro-F1",
+  roc_auc: "ROC-AUC",
+  average_precision: "average precision",
+  r2: "R²",
+  mrr: "MRR",
+};
+const MODELS = { gcn: "GCN", gcnii: "GCNII", sage: "GraphSAGE" };
+const OPTIMIZERS = { adam: "Adam", adamw: "AdamW", muon: "Muon", sgd: "SGD" };
+
+const metricName = ({ metric }) => METRICS[metric] ?? metric?.replace("hits", "Hits") ?? "score";
+const capitalised = (text) => text[0].toUpperCase() + text.slice(1);
+
+function modelName({ job: { model }, module }) {
+  if (model.kind === "custom") return module ?? "a custom model";
+  return `${MODELS[model.kind] ?? model.kind}, ${counted(model.num_layers, "layer")} of ${model.hidden_channels}`;
+}
+
+function drawHeading(data) {
+  const { name, status, job, plan, live, time } = data;
   document.title = `${name}: ${status.state} · Stratum`;
   byId("name").textContent = name;
   Object.assign(byId("state"), { textContent: status.state, className: status.state });
   const { model, optimizer, training } = job;
-  const shape = model?.kind === "custom" ? "" : ` ${model?.num_layers} × ${model?.hidden_channels}`;
   const facts = [
-    model && `${model.kind}${shape}`,
-    optimizer && `${optimizer.kind} at ${optimizer.lr}`,
+    model && modelName(data),
+    optimizer && `${OPTIMIZERS[optimizer.kind] ?? optimizer.kind} at ${optimizer.lr}`,
+    training?.precision,
     training && `staleness ${training.staleness}`,
     plan && `${counted(plan.partitions, "partition")} × ${counted(plan.stages, "stage")}`,
     plan && counted(plan.machines, status.emulated ? "emulated machine" : "machine"),
@@ -39,8 +59,9 @@ function bestPosition({ val_loss, val_score }, job) {
   );
 }
 
-/** For each, a label, a value and a note. */
-function keyFigures({ status, curves, plan, job, outages, stalled_seconds }) {
+/** For each that the run has, a label, a value and a note. */
+function keyFigures(data) {
+  const { status, curves, plan, job, outages, stalled_seconds } = data;
   const [rate, best] = [epochsPerHour(curves), bestPosition(curves, job)];
   const [peak, traffic] = [curves.peak_node_bytes.at(-1), curves.traffic_bytes.at(-1)];
   const left = status.state === "training" && rate && (3600 * (status.epochs - status.epoch)) / rate;
@@ -55,28 +76,28 @@ function keyFigures({ status, curves, plan, job, outages, stalled_seconds }) {
       orDash((value) => digits(value, 3))(rate),
       plan && `planned: ${digits(3600 / plan.epoch_seconds, 3)}`,
     ],
-    [
-      "Best epoch's validation",
+    best >= 0 && [
+      `Validation ${metricName(data)}`,
       number(curves.val_score[best]),
-      best >= 0 && `epoch ${curves.epoch[best]}; test ${number(curves.test_score[best])}`,
+      `epoch ${curves.epoch[best]}; test ${number(curves.test_score[best])}`,
     ],
-    [
+    peak && [
       "Fullest node",
       bytes(peak),
-      plan && peak && `${percent(peak / plan.cap_bytes)} of its ${bytes(plan.cap_bytes)} cap`,
+      plan && `${percent(peak / plan.cap_bytes)} of ${bytes(plan.cap_bytes)} cap`,
     ],
-    [
+    traffic && [
       "Traffic an epoch",
       bytes(traffic),
-      traffic && plan?.naive_bytes && `${percent(traffic / plan.naive_bytes)} of the naive split's`,
+      plan?.naive_bytes && `${percent(traffic / plan.naive_bytes)} of a naive split`,
     ],
-    [
+    job.training?.staleness > 0 && [
       "Oldest weights used",
-      plan ? counted(greatest(curves.staleness_seen), "step") : "–",
-      `the job allows ${job.training?.staleness ?? "?"}`,
+      counted(greatest(curves.staleness_seen), "step"),
+      `the job allows ${job.training.staleness}`,
     ],
     ["Stalls", `${outages.length}`, stalled_seconds && `${duration(stalled_seconds)} in all`],
-  ];
+  ].filter(Boolean);
 }
 
 function drawFigures(data) {
@@ -89,6 +110,7 @@ function drawFigures(data) {
       element("small", {}, note || ""),
     );
   byId("figures").replaceChildren(...keyFigures(data).map(card));
+  balance(byId("figures"), 165);
 }
 
 /** From the save before a stall to the one after: noticing it and redoing work take time too. */
@@ -113,7 +135,8 @@ function drawStalls({ outages, curves }) {
   );
 }
 
-function drawSaved({ latest, status, plan }) {
+function drawSaved(data) {
+  const { latest, status, plan } = data;
   const rows = latest
     .toReversed()
     .map((saved) => [
@@ -125,7 +148,7 @@ function drawSaved({ latest, status, plan }) {
       element("code", { title: saved.weights_sha256 }, saved.weights_sha256.slice(0, 16)),
     ]);
   byId("saved").replaceChildren(
-    table(["Epoch", "Loss", "Validation", "Took", "Held by", "Weights' SHA-256"], rows),
+    table(["Epoch", "Loss", `Validation ${metricName(data)}`, "Took", "Held by", "Weights' SHA-256"], rows),
   );
   byId("emulated").hidden = !(plan && status.emulated);
 }

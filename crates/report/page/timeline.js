@@ -8,10 +8,11 @@ const ACTIVITIES = {
   "hand-off": "violet",
   evaluate: "faint",
   step: "ink",
-  save: "red",
+  disk: "red",
   wait: "line",
 };
-const toneOf = (name) => ACTIVITIES[{ reduce: "step", send: "hand-off", disk: "save" }[name] ?? name] ?? "grey";
+const toneOf = (name) => ACTIVITIES[{ reduce: "step", send: "hand-off", save: "disk" }[name] ?? name] ?? "grey";
+const LEGENDS = { link: "waiting for links", disk: "waiting for a disk", wait: "waiting for a stage" };
 const PREPOSITIONS = { wait: "for", send: "to", "hand-off": "from" };
 
 const MOST_LANES = 32;
@@ -69,6 +70,18 @@ function openingView(spans, inFlight) {
   return first === undefined ? [0, timeline.length] : [first, starts.get(last)];
 }
 
+/** How the latest epoch divides, over all nodes. */
+function describeShares(data) {
+  const spans = totalSpans(data);
+  const seconds = (tone) => sum(spans.filter(({ name }) => toneOf(name) === tone).map(({ length }) => length));
+  const all = sum(spans.map(({ length }) => length));
+  const waits = Object.entries(LEGENDS).map(([name, words]) => [words, seconds(ACTIVITIES[name])]);
+  const computing = sum(["forward", "backward", "evaluate", "step"].map((name) => seconds(ACTIVITIES[name])));
+  const parts = [["computing", computing], ["handing rows on", seconds(ACTIVITIES["hand-off"])], ...waits];
+  const said = parts.filter(([, part]) => part > 0).map(([words, part]) => `${percent(part / all)} ${words}`);
+  return all ? `In the latest epoch the nodes spent ${said.join(", ")}.` : "";
+}
+
 function drawPipeline(data) {
   const traced = data.spans.length > 0;
   const spans = traced ? tracedSpans(data) : totalSpans(data);
@@ -91,9 +104,12 @@ function drawPipeline(data) {
 
   byId("pipeline-note").textContent = traced
     ? "drag to move, Ctrl and scroll to zoom, double-click for all"
-    : "each node's latest epoch; with trace = true in the job, the timeline appears here when the run ends";
-  const key = ([name, tone]) => element("small", { style: `--tone: var(--${tone})` }, name);
-  byId("activities").replaceChildren(...Object.entries(ACTIVITIES).map(key));
+    : "in each node's latest epoch; trace = true in the job gives a timeline";
+  const drawn = new Set(spans.map((span) => toneOf(span.name)));
+  const keys = Object.entries(ACTIVITIES).filter(([, tone]) => drawn.has(tone));
+  const key = ([name, tone]) => element("small", { style: `--tone: var(--${tone})` }, LEGENDS[name] ?? name);
+  byId("activities").replaceChildren(...keys.map(key));
+  byId("shares").textContent = describeShares(data);
   paintTimeline();
 }
 
@@ -130,7 +146,7 @@ function paintSpans(pen) {
     const y = laneOf(span) * lanePixels;
     const width = span.length * scale;
     // A wait for links lies within its pass, which must stay visible.
-    const thickness = traced && span.name === "link" ? 3 : lanePixels - 3;
+    const thickness = traced && span.name === "link" ? 5 : lanePixels - 3;
     pen.fillStyle = tones.get(toneOf(span.name));
     pen.fillRect(x, y + lanePixels - 2 - thickness, width, thickness);
     const isNumbered = traced && ["forward", "backward"].includes(span.name);

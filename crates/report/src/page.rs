@@ -4,8 +4,12 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use serde::Deserialize;
 use serde_json::{Value, json};
-use stratum_cluster::run_folder::{JOB, PLAN};
+use stratum_cluster::run_folder::{DATASET, JOB, PLAN};
+use stratum_graph::Meta;
+use stratum_job::{Job, Metric};
+use stratum_model::Objective;
 
 use crate::history::{SCALARS, Saved};
 use crate::snapshot::Snapshot;
@@ -61,6 +65,8 @@ impl Snapshot<'_> {
             "time": self.time,
             "status": self.status,
             "job": { "model": job["model"], "optimizer": job["optimizer"], "training": job["training"] },
+            "metric": self.metric(),
+            "module": self.module(),
             "plan": self.run.read::<Value>(PLAN),
             "curves": curves,
             "latest": epochs[epochs.len().saturating_sub(LISTED_EPOCHS)..],
@@ -70,5 +76,24 @@ impl Snapshot<'_> {
             "traffic": self.traffic(),
             "spans": latest_spans(self.run),
         })
+    }
+
+    /// What the scores measure.
+    fn metric(&self) -> Option<Metric> {
+        Some(Objective::metric_for(
+            self.run.read::<Meta>(DATASET)?.labels,
+            &self.run.read::<Job>(JOB)?.training,
+        ))
+    }
+
+    /// The class of the torch module that the model was traced from.
+    fn module(&self) -> Option<String> {
+        #[derive(Deserialize)]
+        struct Traced {
+            name: String,
+        }
+        let graph = self.run.read::<Job>(JOB)?.model.graph?;
+        let text = std::fs::read(self.run.path("job/job.model.json")).or_else(|_| std::fs::read(graph));
+        Some(serde_json::from_slice::<Traced>(&text.ok()?).ok()?.name)
     }
 }

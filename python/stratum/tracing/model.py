@@ -51,6 +51,7 @@ def trace(
             "a `loss` of your own takes labels: for pairs, choose `Training(loss=)`"
         )
     written["loss"] = None if loss is None else trace_loss(loss, graph, training.is_flat)
+    written["name"] = type(module).__name__
     return TracedModel(written | {"signature": signature(module, graph)}, weights)
 
 

@@ -19,6 +19,7 @@ things were when they were written. For how they are now, read the [architecture
 - [python](python.md): why the package drives the binary instead of binding it.
 - [tracing](tracing.md): tracing the user's own torch module.
 - [custom-layers](custom-layers.md): recording a user's layers as operations; maxima and attention.
+- [edge-messages](edge-messages.md): messages that read their edge's features or type.
 - [programs](programs.md): compiling a stage, so that its memory can be counted.
 - [int8](int8.md): training in 8 bits, with the same bits on every plan.
 

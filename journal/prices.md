@@ -17,6 +17,9 @@ Four layers of width 128 on a directed R-MAT graph that no fit used, as 4 x 1 on
 The softmax is attention with a head for each column, and no fit had more than 8 heads. After seeing this table we made an
 edge's factors grow with the power 0.88 of their number. So the last two rows' second figures are no longer unseen.
 
+**Those two rows are now out of date.** Sums with a factor or a scale for each column were vectorised afterwards. A softmax model then took
+less than half the CPU time, and GAT three quarters, so both are now predicted too long. The prices have not been fitted again.
+
 ## The problem
 
 Custom layers were predicted 1.4 to 1.8 times off. Every entry-by-entry operation had one price, be it an addition or a call of

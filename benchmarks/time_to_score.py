@@ -1,6 +1,6 @@
 """Times the way to a fixed validation accuracy, for Stratum and for PyG on the same cores.
 
-    .venv/bin/python benchmarks/time_to_score.py GRAPH --model residual --target 0.9 \\
+    .venv/bin/python benchmarks/time_to_score.py GRAPH --model residual --target 0.8 \\
         float32:adam:0.001,0.003 int8:muon:0.003 pyg:adam:0.003 clusters/40:muon:0.001
 
 A contestant is TRAINER:OPTIMIZER:RATES, and is run once for each rate. The trainers are Stratum in
@@ -206,7 +206,7 @@ if __name__ == "__main__":
     parser.add_argument("graph", type=Path)
     parser.add_argument("contestants", nargs="+")
     parser.add_argument("--model", choices=MODELS, default="residual")
-    parser.add_argument("--target", type=float, default=0.9, help="the validation accuracy")
+    parser.add_argument("--target", type=float, default=0.8, help="the validation accuracy")
     parser.add_argument("--epochs", type=int, default=100, help="give up after this many")
     parser.add_argument("--seed", type=int, default=0)
     main(**vars(parser.parse_intermixed_args()))

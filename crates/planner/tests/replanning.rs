@@ -178,7 +178,8 @@ fn a_spare_takes_a_slow_machines_place() {
     let mut run = Run::new(ELEVEN, HARDWARE, |_| ());
     let joined = vec![("spare".to_owned(), HARDWARE)];
     assert!(run.stays(&Findings { joined: joined.clone(), ..run.epoch(|_| 10.0) }));
-    run.follow(&Findings { joined, ..run.epoch(slow_m3) });
+    let reason = run.follow(&Findings { joined, ..run.epoch(slow_m3) });
+    assert!(reason.contains("machine spare is available; machine m3 is the slowest"), "{reason}");
     assert!(run.tiles_on("spare") > 0 && run.resources.machines.iter().all(|it| it.name != "m3"));
 }
 

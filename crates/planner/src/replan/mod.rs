@@ -283,6 +283,10 @@ impl Choice<'_> {
         };
         let mut causes = Vec::from_iter(self.changes().iter().take(MOST_NAMED).map(told));
         causes.extend((!added.is_empty()).then(|| format!("{} available", named(&added, "is", "are"))));
+        let is_replaced = |known: &&Machine| self.offered.machines.iter().all(|it| it.name != known.name);
+        let replaced = Vec::from_iter(resources.machines.iter().filter(is_replaced));
+        causes
+            .extend((!replaced.is_empty()).then(|| format!("{} the slowest", named(&replaced, "is", "are"))));
         match broken.cmp(&broken_pins(&job.plan, plan, resources)) {
             std::cmp::Ordering::Greater => return None,
             std::cmp::Ordering::Less => {

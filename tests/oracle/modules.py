@@ -276,6 +276,17 @@ class EdgeMLP(pyg.MessagePassing):
         return self.mlp(torch.cat([x_j, e], 1)) * w[:, None]
 
 
+class SquashedRGCN(pyg.RGCNConv):
+    def update(self, inputs):
+        return inputs.tanh()
+
+
+def hooked_rgcn():
+    conv = pyg.RGCNConv(WIDTH, WIDTH, EDGE_TYPES, num_blocks=3)
+    conv.register_message_forward_hook(lambda conv, inputs, messages: messages.tanh())
+    return conv
+
+
 def gine():
     return pyg.GINEConv(nn.Linear(WIDTH, WIDTH), train_eps=True, edge_dim=EDGE_FEATURES)
 
@@ -291,11 +302,16 @@ FORMULAS = {
     "gen_edges_mean": square(
         pyg.GENConv, aggr="mean", norm=None, edge_dim=EDGE_FEATURES, **BY_ATTR
     ),
+    "gen_edges_semi_grad": square(
+        pyg.GENConv, aggr="softmax_sg", norm=None, edge_dim=EDGE_FEATURES, **BY_ATTR
+    ),
     "edge_mlp": stack(EdgeMLP, **BY_ATTR | {"call": "x edge_index edge_weight edge_attr"}),
     "rgcn_bases": square(pyg.RGCNConv, num_relations=EDGE_TYPES, num_bases=2, **BY_TYPE),
     "rgcn_blocks": square(pyg.RGCNConv, num_relations=EDGE_TYPES, num_blocks=7, **BY_TYPE),
     "rgcn_many": square(pyg.RGCNConv, num_relations=40, aggr="sum", lr=0.01, **BY_TYPE),
     "rgcn_fast": square(pyg.FastRGCNConv, num_relations=EDGE_TYPES, num_blocks=3, **BY_TYPE),
+    "rgcn_own_update": square(SquashedRGCN, num_relations=EDGE_TYPES, num_bases=2, **BY_TYPE),
+    "rgcn_hooked": stack(hooked_rgcn, **BY_TYPE),
     "compgcn_mult": stack(CompGCN, torch.mul, **BY_TYPE),
     "compgcn_sub": stack(CompGCN, torch.sub, **BY_TYPE),
 }

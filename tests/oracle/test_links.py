@@ -170,3 +170,30 @@ def test_metrics(tmp_path, metric):
         by_type.append((wins / len(true) if metric == "roc_auc" else precision).mean().item())
     assert last.val_score > 0.7
     assert last.val_score == pytest.approx(np.mean(by_type), abs=0.03)
+
+
+class Rescaled(torch.nn.Module):
+    """Its scores are `factor ** 2` times those of the features, plus `offset ** 2`."""
+
+    def __init__(self, factor: float, offset: float):
+        super().__init__()
+        self.factor, self.offset = torch.nn.Parameter(torch.tensor(factor)), offset
+
+    def forward(self, x, edge_index):
+        return functional.pad(self.factor * x, (0, 1), value=self.offset)
+
+
+@pytest.mark.parametrize(
+    ("metric", "loss"),
+    [("roc_auc", "binary_cross_entropy"), ("average_precision", "cross_entropy")],
+)
+def test_a_curve_is_the_same_at_any_level_and_scale_of_scores(tmp_path, metric, loss):
+    graph = graphs.linked(types=0, kinds=1)
+    for head, tail in graph["val_edge_index"].T:
+        graph["x"][tail] = graph["x"][head]
+    options, scores = {"eval_every": 1, "metric": metric, "loss": loss}, []
+    for at, scale in enumerate([(1.0, 0.0), (100.0, 0.0), (0.001, 0.0), (1.0, 20.0)]):
+        run = reference(tmp_path / str(at), graph, Rescaled(*scale), stratum.SGD(lr=0), **options)
+        scores.append(run.history[-1].val_score)
+    assert scores[0] > 0.7
+    assert scores == pytest.approx([scores[0]] * 4, abs=1e-3)

@@ -36,7 +36,7 @@ class Around(nn.Module):
             nn.LazyLinear(CLASSES),
         )
         self.row, self.cube = nn.Parameter(torch.rand(WIDTH)), nn.Parameter(torch.rand(3, 4, 4))
-        self.calls = 0
+        self.calls, self.progress = 0, {"calls": 0}
 
     def forward(self, x, edge_index):
         if isinstance(self.function, nn.Module):
@@ -117,6 +117,7 @@ FUNCTIONS = {
     "small_matrices": lambda x, m: x[:, :4] @ (m.cube[0] - m.cube[1]) + (x @ m.row)[:, None] / 4,
     "within_a_row": lambda x: x.view(-1, 3, 4) @ x.view(-1, 4, 3).softmax(1),
     "constants": lambda x: x * torch.arange(WIDTH) / 9 + x.new_ones(len(x), 1) * torch.tensor(0.5),
+    "whole_constants": lambda x: x * torch.full_like(x, 1.7, dtype=torch.int64),
     "in_place": in_place,
     "checkpoint": lambda x: checkpoint(torch.tanh, x, use_reentrant=False) * x.data,
     "min_and_std": lambda x, e: (
@@ -162,6 +163,11 @@ def overwrites(x):
 def counts(x, m):
     m.calls += 1
     return x if m.calls < 100 else -x
+
+
+def counts_in_a_dict(x, m):
+    m.progress["calls"] += 1
+    return x if m.progress["calls"] < 100 else -x
 
 
 def remembers(x, m):
@@ -217,6 +223,7 @@ AT_A_LINE = {
     "a parameter or a buffer in place": lambda x, m: x * m.row.data.mul_(2),
     "Reversal has a `backward`": lambda x: Reversal.apply(x),
     "earlier call": remembers,
+    "scale_grad_by_freq": lambda x, e: F.embedding(e[0], x, scale_grad_by_freq=True),
     "matrix that is computed": lambda x, m: x.repeat(1, 8) @ (2 * m.first.weight.repeat(8, 1)),
 }  # fmt: skip
 
@@ -224,6 +231,7 @@ AT_A_LINE = {
 AS_A_WHOLE = {
     "writing to a view": overwrites,
     "`calls` changes": counts,
+    "`progress` changes": counts_in_a_dict,
     "depends on earlier calls": centres,
     "`function.average` changes": OwnAverage(),
     "`random` or numpy": lambda x: x if random.random() < 1 else -x,
@@ -273,6 +281,14 @@ def test_mistakes_are_told_in_pythons_terms(imported, tmp_path):
     for message, model in mistakes.items():
         with pytest.raises(stratum.BadInputError, match=message):
             plan(imported, tmp_path, model)
+
+
+def test_probabilities_are_not_taken_for_logits(imported, tmp_path):
+    model = sized(lambda x: x)
+    model.last = nn.Sequential(model.last, nn.Sigmoid())
+    job = stratum.Job(imported("multi_label")[1], tmp_path / "run", model, loss=nn.BCELoss())
+    with pytest.raises(stratum.UnsupportedOperationError, match="ends in a sigmoid"):
+        job.plan()
 
 
 def test_a_part_that_was_set_to_evaluate_trains_with_a_warning(imported, tmp_path):

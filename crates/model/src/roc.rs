@@ -21,6 +21,11 @@ pub(crate) fn add(histograms: &mut [Block], log_odds: f64, positive: bool) {
     binned::add_one(histograms, usize::from(positive) * bins + bin.min(bins - 1), 1.0);
 }
 
+/// Whether log-odds that lie so far around a `centre` are well within reach, and fall in many bins.
+pub(crate) fn suits(centre: f64, spread: f64) -> bool {
+    centre.abs() + spread < libm::sinh(REACH) / 2.0 && spread > 0.1 * libm::hypot(1.0, centre)
+}
+
 /// Each bin's negatives and positives, from the lowest score up.
 fn bins(histograms: &[Block]) -> impl DoubleEndedIterator<Item = [f64; 2]> {
     let bins = histograms.len() * BLOCK_SUMS / 2;

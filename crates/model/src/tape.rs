@@ -266,6 +266,10 @@ impl<'a> Writer<'a> {
                 let seed = inner.push(Op::Edge(EdgeInput::Incoming), &[], node.width);
                 inner.go_back(&formula.nodes, seed);
                 let backward = Formula { nodes: without_unused(inner.nodes), ..**formula };
+                // A message may detach all that it reads.
+                if backward.nodes.is_empty() {
+                    return;
+                }
                 let inputs = Vec::from_iter([x, dy].into_iter().chain(node.inputs.get(1).copied()));
                 let dx = self.apply(Op::MessagesGradient(backward.into()), &inputs);
                 self.contribute(x, |_| dx);

@@ -43,6 +43,11 @@ def trace(
             )
         if evaluation.statistics:
             raise Unsupported("it updates running statistics while it is evaluated. Call `eval()`")
+        if graph.task == "multi_label" and _is_sigmoid(evaluation.output):
+            raise Unsupported(
+                "it ends in a sigmoid, and the metrics take its output for logits. Return the "
+                "logits, and use `binary_cross_entropy_with_logits` in a `loss` of your own"
+            )
         state = state_of(module)
         weights = {name: it.detach().float().cpu().numpy().copy() for name, it in state.items()}
         written = _written(state, learned, training, evaluation, graph.vertices)
@@ -105,6 +110,12 @@ def _check(module: Module) -> None:
     for name, tensor in module.named_parameters():
         if tensor._backward_hooks or getattr(tensor, "_post_accumulate_grad_hooks", None):
             raise Unsupported(f"the parameter `{name}` has a hook on its gradient. Remove it")
+
+
+def _is_sigmoid(value: Value) -> bool:
+    if value.kind in ("slice", "concat"):
+        return all(map(_is_sigmoid, value.inputs))
+    return (value.kind, value.argument) == ("map", "sigmoid")
 
 
 def _steady(module: Module, graph: GraphShape, learned: set[str]) -> tuple[Call, Call]:

@@ -12,12 +12,14 @@ import types
 from collections import OrderedDict
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, replace
+from numbers import Number
 from typing import Any
 
 import numpy as np
 import torch
 from torch.nn import Module
 from torch.nn.parameter import is_lazy
+from torch.utils._pytree import tree_leaves
 
 from stratum.errors import BadInputError
 from stratum.tracing import relational
@@ -272,8 +274,9 @@ def _settings(module: Module) -> dict[str, Any]:
                 value = value.item()
             if isinstance(value, random.Random | np.random.Generator | np.random.RandomState):
                 value = hash(pickle.dumps(value))
-            if isinstance(value, int | float):
-                settings[f"{prefix}.{name}".lstrip(".")] = repr(value)
+            if isinstance(value, Number | list | dict):
+                numbers = [it for it in tree_leaves(value) if isinstance(it, Number)]
+                settings[f"{prefix}.{name}".lstrip(".")] = repr(numbers)
     return settings
 
 

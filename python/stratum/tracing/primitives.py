@@ -187,10 +187,12 @@ def _index_select(t: Tensors, x: Any, dim: int, index: Any) -> Traced:
 
 
 @primitive("embedding")
-def _embedding(t: Tensors, table: Any, index: Any, padding_idx: int = -1, *_: Any) -> Traced:
+def _embedding(
+    t: Tensors, table: Any, index: Any, padding_idx: int = -1, by_frequency: bool = False, *_: Any
+) -> Traced:
     table = t.lift(table)
-    if padding_idx != -1:
-        raise Unsupported("an embedding has a `padding_idx`. Leave it out")
+    if padding_idx != -1 or by_frequency:
+        raise Unsupported("an embedding has a `padding_idx` or `scale_grad_by_freq`. Leave it out")
     if table.axis is None:
         return _index_select(t, table, 0, index)
     if isinstance(index, Traced):

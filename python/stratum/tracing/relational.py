@@ -18,16 +18,27 @@ FEW_TYPES = 16
 
 def rewrite(part: Any) -> None:
     """Gives an R-GCN layer the `forward` below, until its attributes are put back."""
+    if _is_altered(part):
+        return
     own = type(part).forward.__qualname__
     if own == "RGCNConv.forward":
         is_factored = part.num_bases is not None or part.num_blocks is not None
-        is_plain = type(part).message.__qualname__ == "RGCNConv.message"
         is_sum = part.aggr in ("add", "sum", "mean") and part.flow == "source_to_target"
-        if not (is_plain and is_sum and (is_factored or part.num_relations > FEW_TYPES)):
+        if not (is_sum and (is_factored or part.num_relations > FEW_TYPES)):
             return
     elif type(part).__name__ != "FastRGCNConv" or part.flow != "source_to_target":
         return
     part.forward = types.MethodType(_forward, part)
+
+
+def _is_altered(part: Any) -> bool:
+    """Whether a hook or a method of the user's takes part in passing messages."""
+    steps = ("propagate", "message", "aggregate")
+    hooks = (f"_{step}_forward{when}_hooks" for step in steps for when in ("", "_pre"))
+    methods = (getattr(part, name, None) for name in ("forward", *steps[1:], "update"))
+    return any(getattr(part, name, None) for name in hooks) or not all(
+        str(getattr(it, "__module__", "")).startswith("torch_geometric.") for it in methods
+    )
 
 
 def _forward(conv: Any, x: Any, edge_index: Any, edge_type: Any = None) -> Tensor:

@@ -98,6 +98,8 @@ class Tensors:
         return Traced((*shape[:axis], length, *shape[axis + 1 :]), dtype, axis, parts)
 
     def filled(self, shape: Sequence[int], number: float, dtype: torch.dtype) -> Traced:
+        if not dtype.is_floating_point:
+            number = bool(number) if dtype == torch.bool else int(number)
         return Traced(tuple(shape), dtype, None, np.broadcast_to(self.ops.constant(number), shape))
 
     def lift(self, x: Any) -> Traced:

@@ -4,7 +4,7 @@
 //! counts as half a place. For ROC-AUC and average precision each pair is set against one random pair of the same
 //! type and kinds, and the result is the mean over types.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 
 use anyhow::{Result, ensure};
@@ -24,6 +24,9 @@ const SUMS: usize = 3;
 
 /// With more types than this, each one's histograms are coarser.
 const FEW_TYPES: usize = 64;
+
+/// How many random pairs show where a type's scores lie.
+const SAMPLED_PAIRS: u32 = 64;
 
 fn split_of(end: &PairEnd) -> usize {
     usize::from(end.split() == Vertex::TEST)
@@ -93,14 +96,34 @@ impl Links {
         }
     }
 
-    fn add_to_curves(
-        &self,
-        tile: &Tile,
-        Decoding { weights, pool, rows }: Decoding,
-        tally: &Mutex<&mut [Block]>,
-    ) {
-        let mut query = vec![0.0; self.width];
+    /// The score that goes to the middle of a type's histograms, and the unit of their bins.
+    ///
+    /// They are taken from pairs of the pool, which are the same for every tile. Binary cross-entropy learns log-odds,
+    /// which the bins are made for, so it keeps those unless the pairs show that they do not suit. Among several
+    /// kinds the pairs cannot show that, as they may not be of the type's own.
+    fn centre_and_unit(&self, pair_type: usize, Decoding { weights, pool, .. }: Decoding) -> [f64; 2] {
+        let (stream, mut query) = (self.stream.split(4), vec![0.0; self.width]);
+        let drawn = |draw| pool.row(stream.bits(draw) as usize % pool.slots(self.kinds.len() - 1).end);
+        let mut scores = Vec::from_iter((0..SAMPLED_PAIRS).map(|pair| {
+            self.query(&mut query, drawn(2 * pair), pair_type, weights);
+            f64::from(scoring::dot(&query, drawn(2 * pair + 1)))
+        }));
+        scores.sort_by(f64::total_cmp);
+        let median = scores[scores.len() / 2];
+        let spread = scores.iter().map(|score| (score - median).abs()).sum::<f64>() / scores.len() as f64;
+        let has_kinds = self.kinds.iter().filter(|&&size| size > 0).count() > 1;
+        let are_log_odds =
+            self.loss == LinkLoss::BinaryCrossEntropy && (has_kinds || roc::suits(median, spread));
+        if are_log_odds || spread == 0.0 { [0.0, 1.0] } else { [median, spread] }
+    }
+
+    fn add_to_curves(&self, tile: &Tile, decoding: Decoding, tally: &Mutex<&mut [Block]>) {
+        let Decoding { weights, pool, rows } = decoding;
+        let (mut query, mut scales) = (vec![0.0; self.width], BTreeMap::new());
         for end in tile.ends.iter().filter(|end| is_held_out(end) && !end.is_tail()) {
+            let [centre, unit] = *scales
+                .entry(end.pair_type())
+                .or_insert_with(|| self.centre_and_unit(end.pair_type(), decoding));
             let stream = pair_stream(self.stream.split(3), tile.own(end), end);
             let strangers = [(0, tile.own(end).kind), (1, end.answer().kind)].map(|(draw, kind)| {
                 let slots = pool.slots(kind as usize);
@@ -112,7 +135,7 @@ impl Links {
                 [([end.vertex, end.partner].map(|it| rows(it)[0]), true), (strangers, false)]
             {
                 self.query(&mut query, head, end.pair_type(), weights);
-                let score = scoring::dot(&query, tail).into();
+                let score = (f64::from(scoring::dot(&query, tail)) - centre) / unit;
                 roc::add(&mut lock(tally)[first..][..self.curve_blocks()], score, is_true);
             }
         }

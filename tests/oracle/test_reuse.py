@@ -48,6 +48,20 @@ def test_a_run_predicts_on_a_graph_without_labels(imported, tmp_path, model):
             run.predict(new_graph=stratum.Dataset.from_arrays(tmp_path / "misfit", **misfit))
 
 
+def test_a_new_graph_must_have_its_columns_in_the_same_order(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    Path("vertices.csv").write_text("id,label,split,mass,length\na,0,train,1,5\nb,1,train,2,7\n")
+    Path("edges.csv").write_text("source,target\na,b\n")
+    first, same, swapped = (
+        stratum.Dataset.from_tables("vertices.csv", "edges.csv", f"d{at}", feature_column=columns)
+        for at, columns in enumerate([(), ("mass", "length"), ("length", "mass")])
+    )
+    run = stratum.Job(first, "run", stratum.GCN(1, 8), training=SHORT).train(progress=False)
+    np.testing.assert_equal(run.predict(new_graph=same).values, run.predict().values)
+    with pytest.raises(stratum.BadInputError, match="in that order"):
+        run.predict(new_graph=swapped)
+
+
 def test_tables_without_labels_are_imported(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     Path("vertices.csv").write_text("id,mass\na,1\nb,2\n")

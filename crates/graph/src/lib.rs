@@ -24,7 +24,7 @@ pub use adjacency::{Direction, TileEdges};
 pub use dataset::{Dataset, Vertex};
 pub use generate::{Recipe, generate};
 pub use import::{Observer, Options, Task, import, import_tables};
-pub use meta::{IDS_FILE, Labels, Meta, PAIR_TYPES_FILE, Preparation};
+pub use meta::{FEATURE_COLUMNS_FILE, IDS_FILE, Labels, Meta, PAIR_TYPES_FILE, Preparation};
 pub use pairs::{Candidate, PairEnd, Pairs};
 pub use source::Tables;
 pub use workspace::Progress;

@@ -17,6 +17,8 @@ pub(crate) const MANIFEST_FILE: &str = "meta.json";
 // The files that give a dataset's numbers their names, one name a line.
 /// The vertices' ids.
 pub const IDS_FILE: &str = "ids.txt";
+/// A table's columns of features. One that holds lists is named once.
+pub const FEATURE_COLUMNS_FILE: &str = "feature_columns.txt";
 /// The types of pair.
 pub const PAIR_TYPES_FILE: &str = "pair_types.txt";
 pub(crate) const NODE_TYPES_FILE: &str = "node_types.txt";

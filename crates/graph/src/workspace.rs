@@ -14,7 +14,10 @@ use stratum_base::{BadInput, ByteSize, bad_input};
 
 use crate::Options;
 use crate::adjacency::{Direction, INDEX_FILE};
-use crate::meta::{CLASSES_FILE, EDGE_TYPES_FILE, IDS_FILE, MANIFEST_FILE, NODE_TYPES_FILE, PAIR_TYPES_FILE};
+use crate::meta::{
+    CLASSES_FILE, EDGE_TYPES_FILE, FEATURE_COLUMNS_FILE, IDS_FILE, MANIFEST_FILE, NODE_TYPES_FILE,
+    PAIR_TYPES_FILE,
+};
 use crate::pairs::PAIRS_FILE;
 use crate::table::Table;
 
@@ -225,6 +228,7 @@ fn is_part_of_a_dataset(name: &OsStr) -> bool {
         MANIFEST_FILE,
         INDEX_FILE,
         IDS_FILE,
+        FEATURE_COLUMNS_FILE,
         CLASSES_FILE,
         EDGE_TYPES_FILE,
         NODE_TYPES_FILE,

@@ -8,7 +8,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use stratum_base::bad_input;
-use stratum_graph::Meta;
+use stratum_graph::{FEATURE_COLUMNS_FILE, Meta};
 use stratum_job::{ClusterSpec, Job, Launcher, ModelSpec, TrainingSpec};
 use stratum_model::Model;
 use stratum_protocol::Epoch;
@@ -66,8 +66,18 @@ fn check_alike(location: &str, new: &Meta, Subject { dataset: old, job, .. }: &S
     if old.preparation.undirected && !new.symmetric {
         bad_input!("the run's dataset was imported with --undirected; import {location} so too");
     }
-    let names = |dataset: &str| fs::read_to_string(Path::new(dataset).join("edge_types.txt")).ok();
-    if names(location).is_some_and(|new| names(&job.dataset).is_none_or(|old| !old.starts_with(&new))) {
+    let names = |file| [location, &job.dataset].map(|it| fs::read_to_string(Path::new(it).join(file)).ok());
+    if let [Some(new), Some(old)] = names(FEATURE_COLUMNS_FILE)
+        && new != old
+    {
+        bad_input!(
+            "{location} does not have the columns that {FEATURE_COLUMNS_FILE} in {} lists; import it with those, \
+             in that order",
+            job.dataset
+        );
+    }
+    let [new_types, old_types] = names("edge_types.txt");
+    if new_types.is_some_and(|new| old_types.is_none_or(|old| !old.starts_with(&new))) {
         bad_input!(
             "{location} does not number its types of edge as edge_types.txt in {} does; give it those numbers",
             job.dataset

@@ -2,6 +2,7 @@
 //!
 //! The ids are written to the dataset as they are read. Memory holds only a hash of each.
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -10,7 +11,9 @@ use stratum_base::{bad_input, warn};
 use super::names::{Coding, Names};
 use super::rows::{Cell, Rows, Width};
 use super::{Array, ArrayWriter, PairList, Source, no_labels, warn_of_unused};
-use crate::meta::{CLASSES_FILE, EDGE_TYPES_FILE, IDS_FILE, NODE_TYPES_FILE, PAIR_TYPES_FILE};
+use crate::meta::{
+    CLASSES_FILE, EDGE_TYPES_FILE, FEATURE_COLUMNS_FILE, IDS_FILE, NODE_TYPES_FILE, PAIR_TYPES_FILE,
+};
 use crate::workspace::Workspace;
 
 /// Two CSV or Parquet files, and which of their columns mean what.
@@ -285,7 +288,10 @@ struct Features {
 
 impl Features {
     fn new(workspace: &Workspace, rows: &Rows, columns: Vec<usize>) -> Result<Self> {
-        let columns = columns.into_iter().map(|at| (at, rows.columns[at].clone())).collect();
+        let columns = Vec::from_iter(columns.into_iter().map(|at| (at, rows.columns[at].clone())));
+        let mut names = workspace.create(FEATURE_COLUMNS_FILE)?;
+        names.write_all(String::from_iter(columns.iter().map(|(_, name)| format!("{name}\n"))).as_bytes())?;
+        names.sync_all()?;
         Ok(Self { columns, values: ArrayWriter::new(workspace)?, width: Width::default() })
     }
 

@@ -22,7 +22,7 @@ import stratum
 sys.path.append(str(Path(__file__).parents[1] / "examples"))
 import knowledge_graph
 
-EPOCHS = 2
+EPOCHS, CHANNELS = 2, 192
 
 
 def seconds_an_epoch(job: stratum.Job) -> float:
@@ -38,14 +38,16 @@ def seconds_an_epoch(job: stratum.Job) -> float:
 
 def against_pyg(source: Path, folder: Path) -> None:
     dataset = stratum.Dataset.from_files(source, folder / "data")
-    job = knowledge_graph.job(dataset, str(folder / "run"), layers=1)
+    job = knowledge_graph.job(dataset, str(folder / "run"), layers=1, channels=CHANNELS)
+    training = replace(job.training, negatives=768)
+    job = replace(job, training=training, decoder="distmult_reciprocal")
     print(f"Stratum {seconds_an_epoch(job):.1f}")
 
     torch.set_num_threads(1)
     data = {name: torch.tensor(array).long() for name, array in np.load(source).items()}
     (heads, tails), types = data["train_edge_index"], data["train_edge_type"]
     count = int(types.max()) + 1
-    relations = torch.nn.Embedding(2 * count, knowledge_graph.CHANNELS)
+    relations = torch.nn.Embedding(2 * count, CHANNELS)
     optimizer = torch.optim.AdamW([*job.model.parameters(), relations.weight])
     started = time.process_time()
     for batch in torch.randperm(len(types)).chunk(job.training.batches_per_epoch):

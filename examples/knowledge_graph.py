@@ -2,7 +2,8 @@
 
     python examples/knowledge_graph.py fb15k237.npz [--layers 1]
 
-Each layer is CompGCN's (Vashishth et al., 2020): a neighbour's row times its relation's.
+By default it has no graph layers. Each that is asked for is CompGCN's (Vashishth et al., 2020): a
+neighbour's row times its relation's.
 """
 
 import argparse
@@ -14,14 +15,14 @@ from torch_geometric.utils import degree
 
 import stratum
 
-CHANNELS, DROPOUT, EPOCHS = 192, 0.5, 40
+DROPOUT, EPOCHS = 0.5, 75
 
 
 class CompGCNConv(MessagePassing):
-    def __init__(self, relations: int) -> None:
+    def __init__(self, relations: int, channels: int) -> None:
         super().__init__("sum")
-        self.relations = nn.Embedding(relations, CHANNELS)
-        self.lin = nn.Linear(CHANNELS, CHANNELS)
+        self.relations = nn.Embedding(relations, channels)
+        self.lin = nn.Linear(channels, channels)
 
     def forward(self, x, edge_index, edge_type):
         scale = degree(edge_index[1], len(x)).clamp(min=1).rsqrt()[:, None]
@@ -32,11 +33,11 @@ class CompGCNConv(MessagePassing):
 
 
 class Network(nn.Module):
-    def __init__(self, entities: int, relations: int, layers: int) -> None:
+    def __init__(self, entities: int, relations: int, layers: int, channels: int) -> None:
         super().__init__()
-        self.entities, self.dropout = nn.Embedding(entities, CHANNELS), nn.Dropout(DROPOUT)
+        self.entities, self.dropout = nn.Embedding(entities, channels), nn.Dropout(DROPOUT)
         nn.init.uniform_(self.entities.weight, -0.1, 0.1)
-        self.convs = nn.ModuleList(CompGCNConv(relations) for _ in range(layers))
+        self.convs = nn.ModuleList(CompGCNConv(relations, channels) for _ in range(layers))
 
     def forward(self, edge_index, edge_type):
         x = self.entities.weight
@@ -45,18 +46,17 @@ class Network(nn.Module):
         return self.dropout(x)
 
 
-def job(dataset: stratum.Dataset, run: str, layers: int) -> stratum.Job:
+def job(dataset: stratum.Dataset, run: str, layers: int, channels: int = 256) -> stratum.Job:
     torch.manual_seed(0)
     return stratum.Job(
         dataset,
         run,
-        Network(dataset.num_nodes, dataset.meta["edge_types"], layers),
-        stratum.AdamW(lr=0.03, weight_decay=0.5, schedule=stratum.CosineAnnealingLR(EPOCHS)),
+        Network(dataset.num_nodes, dataset.meta["edge_types"], layers, channels),
+        stratum.AdamW(lr=0.03, weight_decay=0.3, schedule=stratum.CosineAnnealingLR(EPOCHS)),
         stratum.Training(
-            epochs=EPOCHS, batches_per_epoch=8, negatives=768, eval_every=5, best_by="val_score"
+            epochs=EPOCHS, batches_per_epoch=8, negatives=1024, eval_every=5, best_by="val_score"
         ),
         cluster={"nodes": 2, "machines": 2, "cores": 2},
-        decoder="distmult_reciprocal",
     )
 
 

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use stratum_kernels::neighbours::{Grid, Sources};
+use stratum_kernels::neighbours::{Scale, Sources};
 use stratum_kernels::packing::{self, Packer, Unpacker};
 use stratum_kernels::random::Stream;
 use stratum_kernels::{Isa, Pages, binned, dense, entries, int8, signs};
@@ -79,9 +79,9 @@ fn main() -> std::io::Result<()> {
     let list = Vec::from_iter((0..WIDTH as u32).map(|i| i * 77 % WIDTH as u32));
     let (sources, mut sum) = (Sources { rows: &rows, list: &list }, [0; WIDTH]);
     for (name, degree) in [("int8 gather", 16), ("int8 gather for hubs", 1 << 20)] {
-        let grid = Grid::holding(1.0).for_bytes(degree);
+        let scale = Scale::holding(1.0).for_bytes(degree);
         time(name, tile, || {
-            (0..WIDTH).step_by(16).for_each(|at| _ = sources.sum_bytes(&mut sum, at..at + 16, grid, None))
+            (0..WIDTH).step_by(16).for_each(|at| _ = sources.sum_bytes(&mut sum, at..at + 16, scale, None))
         });
     }
     Ok(())

@@ -1,7 +1,7 @@
-//! Sums over neighbours in which each column has a grid of its own, so that a small one keeps its digits.
+//! Sums over neighbours in which each column has a scale of its own, so that a small one keeps its digits.
 
 use crate::isa::vectorized;
-use crate::neighbours::{Grid, round};
+use crate::neighbours::{Scale, round};
 use crate::scaled::Terms;
 
 /// The most columns of a term that are made at once.
@@ -19,21 +19,21 @@ pub struct ColumnTerms<'a> {
 }
 
 impl ColumnTerms<'_> {
-    /// Raises each column's grid until it holds these terms.
-    pub fn raise(self, grids: &mut [Grid]) {
+    /// Raises each column's scale until it holds these terms.
+    pub fn raise(self, scales: &mut [Scale]) {
         vectorized! {
-            self.each_run(grids.len(), #[inline(always)] |first, terms| {
-                grids[first..].iter_mut().zip(terms).for_each(|(grid, &x)| *grid = Grid::holding(x).max(*grid));
+            self.each_run(scales.len(), #[inline(always)] |first, terms| {
+                scales[first..].iter_mut().zip(terms).for_each(|(scale, &x)| *scale = Scale::holding(x).max(*scale));
             })
         }
     }
 
-    /// Adds them to `sum`, each entry rounded to its column's grid.
-    pub fn add_to(self, sum: &mut [i32], grids: &[Grid]) {
+    /// Adds them to `sum`, each entry rounded to its column's scale.
+    pub fn add_to(self, sum: &mut [i32], scales: &[Scale]) {
         vectorized! {
             self.each_run(sum.len(), #[inline(always)] |first, terms| {
-                for ((sum, grid), x) in sum[first..].iter_mut().zip(&grids[first..]).zip(terms) {
-                    *sum = sum.wrapping_add(round(x * grid.scale()));
+                for ((sum, scale), x) in sum[first..].iter_mut().zip(&scales[first..]).zip(terms) {
+                    *sum = sum.wrapping_add(round(x * scale.factor()));
                 }
             })
         }
@@ -76,9 +76,9 @@ fn a_column_keeps_its_digits_beside_a_huge_one() {
     let rows = [1e20, 1.234_567_8e-12, -3e19, 2e-12];
     let terms =
         ColumnTerms { terms: Terms { sources: &[0, 1], factors: &[1.0, 0.5] }, rows: &rows, winners: None };
-    let (mut grids, mut sum) = ([Grid::default(); 2], [0.0f32; 2]);
-    terms.raise(&mut grids);
-    terms.add_to(bytemuck::cast_slice_mut(&mut sum), &grids);
-    crate::neighbours::finish_narrow(&mut sum, &grids);
+    let (mut scales, mut sum) = ([Scale::default(); 2], [0.0f32; 2]);
+    terms.raise(&mut scales);
+    terms.add_to(bytemuck::cast_slice_mut(&mut sum), &scales);
+    crate::neighbours::finish_narrow(&mut sum, &scales);
     assert!((sum[0] / 8.5e19 - 1.0).abs() < 2e-7 && (sum[1] / 2.234_567_8e-12 - 1.0).abs() < 2e-7, "{sum:?}");
 }

@@ -4,7 +4,7 @@
 //! values, the lowest name. Zero is below every key, and stands for no neighbour.
 
 use crate::isa::vectorized;
-use crate::neighbours::{Grid, round};
+use crate::neighbours::{Scale, round};
 use crate::scaled::Terms;
 
 const SIGN: u32 = 1 << 31;
@@ -55,13 +55,13 @@ pub fn finish(row: &mut [f32], keys: &[u64]) {
 }
 
 /// A maximum's gradient: adds `terms` of `rows` to `sum`, in the columns where `winners` holds `name`.
-pub fn add_won(sum: &mut [i32], terms: Terms, [rows, winners]: [&[f32]; 2], name: u32, grid: Grid) {
-    let (width, scale) = (sum.len(), grid.scale());
+pub fn add_won(sum: &mut [i32], terms: Terms, [rows, winners]: [&[f32]; 2], name: u32, scale: Scale) {
+    let (width, multiplier) = (sum.len(), scale.factor());
     vectorized! {
         for (&source, weight) in terms.sources.iter().zip(terms.factors) {
             let [row, winners] = [rows, winners].map(|matrix| &matrix[source as usize * width..][..width]);
             for ((sum, x), winner) in sum.iter_mut().zip(row).zip(winners) {
-                *sum = sum.wrapping_add(if winner.to_bits() == name { round(x * weight * scale) } else { 0 });
+                *sum = sum.wrapping_add(if winner.to_bits() == name { round(x * weight * multiplier) } else { 0 });
             }
         }
     }
@@ -79,9 +79,9 @@ mod tests {
             order.iter().for_each(|&i| raise(&mut keys, &rows[i].1, 1.0, rows[i].0));
             finish(&mut result, &keys);
             assert!(result[..2] == [-1e-40, 2.0] && result[2].is_nan());
-            let (terms, grid) = (Terms { sources: &[0], factors: &[2.0] }, Grid::holding(6.0));
-            add_won(&mut won, terms, [&[1.0, 2.0, 3.0], &result[3..]], 1, grid);
-            assert_eq!(won.map(|sum| sum as f32 * grid.unit()), [2.0, 4.0, 0.0]);
+            let (terms, scale) = (Terms { sources: &[0], factors: &[2.0] }, Scale::holding(6.0));
+            add_won(&mut won, terms, [&[1.0, 2.0, 3.0], &result[3..]], 1, scale);
+            assert_eq!(won.map(|sum| sum as f32 * scale.unit()), [2.0, 4.0, 0.0]);
         }
     }
 

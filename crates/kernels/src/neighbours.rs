@@ -1,7 +1,7 @@
 //! Sums over neighbours as integers, which add in any order.
 //!
-//! Each destination has its own [`Grid`], set by the largest entry among its terms. Every term is rounded
-//! to that grid once, so partial sums made on different machines add up to the same integer.
+//! Each destination has its own [`Scale`], set by the largest entry among its terms. Every term is rounded
+//! to that scale once, so partial sums made on different machines add up to the same integer.
 
 use std::ops::Range;
 
@@ -10,7 +10,7 @@ use crate::isa::{Isa, Kernel, Vector, prefetch, vectorized};
 use crate::lanes::{LANES, Lanes};
 use crate::packing::Wanted;
 
-/// A term's magnitude is under 2 to this power, in units of its grid.
+/// A term's magnitude is under 2 to this power, in units of its scale.
 pub(crate) const TERM_BITS: u32 = 25;
 
 /// The most terms whose sum is sure to fit 32 bits. Longer sums are *wide*, and take 64.
@@ -22,13 +22,13 @@ const BYTE_TERMS: u32 = 32;
 /// How many edges ahead a row is asked for.
 const LOOK_AHEAD: usize = 6;
 
-/// The spacing of one destination's integers. Grids order by coarseness, so they combine by `max`.
+/// The spacing of one destination's integers. Scales order by coarseness, so they combine by `max`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(transparent)]
-pub struct Grid(u8);
+pub struct Scale(u8);
 
-impl Grid {
-    /// The grid for terms whose greatest magnitude is `peak`: its float32 exponent.
+impl Scale {
+    /// The scale for terms whose greatest magnitude is `peak`: its float32 exponent.
     #[inline]
     pub fn holding(peak: f32) -> Self {
         Self((peak.to_bits() >> 23) as u8)
@@ -41,7 +41,7 @@ impl Grid {
         (self.0 - before.0).into()
     }
 
-    /// The coarser grid on which a vertex of this degree sums 8-bit rows.
+    /// The coarser scale on which a vertex of this degree sums 8-bit rows.
     ///
     /// A term takes 8 bits with its sign, and one more each time the degree doubles beyond 32. Otherwise
     /// one large term would round a hub's many small ones to nothing.
@@ -57,7 +57,7 @@ impl Grid {
 
     /// What a term is multiplied by before it is rounded.
     #[inline]
-    pub fn scale(self) -> f32 {
+    pub fn factor(self) -> f32 {
         f32::from_bits((253 + TERM_BITS - self.exponent()) << 23)
     }
 
@@ -87,9 +87,9 @@ pub struct Sources<'a> {
 impl Sources<'_> {
     /// Sets `sum` to that of the rows that `terms` lists, which are at most [`NARROW_TERMS`], and to zero where it is
     /// not `wanted`. Returns its checksum.
-    pub fn sum(self, sum: &mut [i32], terms: Range<usize>, grid: Grid, wanted: Wanted) -> i64 {
+    pub fn sum(self, sum: &mut [i32], terms: Range<usize>, scale: Scale, wanted: Wanted) -> i64 {
         let mut checksum = 0;
-        let gather = Gather { sources: self, sum, terms, scale: grid.scale() };
+        let gather = Gather { sources: self, sum, terms, multiplier: scale.factor() };
         Isa::chosen().run(GatherAndKeep { gather, wanted, checksum: &mut checksum });
         checksum
     }
@@ -161,7 +161,7 @@ struct Gather<'a> {
     sources: Sources<'a>,
     sum: &'a mut [i32],
     terms: Range<usize>,
-    scale: f32,
+    multiplier: f32,
 }
 
 impl Gather<'_> {
@@ -171,7 +171,7 @@ impl Gather<'_> {
         let (Sources { rows, list }, width) = (self.sources, self.sum.len());
         // SAFETY: every pointer that is read or written comes from a slice of `N` registers.
         unsafe {
-            let (mut sums, scale) = ([V::splat(0.0); N], V::splat(self.scale));
+            let (mut sums, multiplier) = ([V::splat(0.0); N], V::splat(self.multiplier));
             for term in self.terms.clone() {
                 let row = rows[list[term] as usize * width + column..][..N * V::LANES].as_ptr();
                 let later = list[(term + LOOK_AHEAD).min(list.len() - 1)] as usize * width + column;
@@ -179,7 +179,7 @@ impl Gather<'_> {
                     if (i * V::LANES).is_multiple_of(16) {
                         prefetch(rows.as_ptr().wrapping_add(later + i * V::LANES));
                     }
-                    *sum = sum.add_rounded(V::load(row.add(i * V::LANES)), scale);
+                    *sum = sum.add_rounded(V::load(row.add(i * V::LANES)), multiplier);
                 }
             }
             let out = self.sum[column..][..N * V::LANES].as_mut_ptr();
@@ -210,7 +210,7 @@ impl Kernel for Gather<'_> {
             for &source in &list[self.terms] {
                 let row = &rows[source as usize * width..][column..width];
                 for (sum, x) in self.sum[column..].iter_mut().zip(row) {
-                    *sum = sum.wrapping_add(round(x * self.scale));
+                    *sum = sum.wrapping_add(round(x * self.multiplier));
                 }
             }
         }
@@ -244,26 +244,26 @@ fn byte_term_bits(degree: u32) -> u32 {
 }
 
 /// Turns a complete narrow sum, held as the bits of `row`, into floats. Returns the sum's checksum.
-/// There is one grid, or one for each column.
-pub fn finish_narrow(row: &mut [f32], grids: &[Grid]) -> i64 {
+/// There is one scale, or one for each column.
+pub fn finish_narrow(row: &mut [f32], scales: &[Scale]) -> i64 {
     let check = checksum::narrow(bytemuck::cast_slice(row));
     vectorized! {
         let finish = |x: &mut f32, unit: f32| *x = x.to_bits() as i32 as f32 * unit;
-        match *grids {
-            [grid] => row.iter_mut().for_each(|x| finish(x, grid.unit())),
-            _ => row.iter_mut().zip(grids).for_each(|(x, grid)| finish(x, grid.unit())),
+        match *scales {
+            [scale] => row.iter_mut().for_each(|x| finish(x, scale.unit())),
+            _ => row.iter_mut().zip(scales).for_each(|(x, scale)| finish(x, scale.unit())),
         }
     }
     check
 }
 
 /// Turns a complete wide sum into floats, likewise.
-pub fn finish_wide(row: &mut [f32], sum: &[i64], grids: &[Grid]) -> i64 {
+pub fn finish_wide(row: &mut [f32], sum: &[i64], scales: &[Scale]) -> i64 {
     vectorized! {
         let entries = row.iter_mut().zip(sum);
-        match *grids {
-            [grid] => entries.for_each(|(x, &sum)| *x = sum as f32 * grid.unit()),
-            _ => entries.zip(grids).for_each(|((x, &sum), grid)| *x = sum as f32 * grid.unit()),
+        match *scales {
+            [scale] => entries.for_each(|(x, &sum)| *x = sum as f32 * scale.unit()),
+            _ => entries.zip(scales).for_each(|((x, &sum), scale)| *x = sum as f32 * scale.unit()),
         }
     }
     checksum::wide(sum)
@@ -277,11 +277,11 @@ mod tests {
     #[test]
     fn every_instruction_set_gives_the_plain_sum() {
         let list: Vec<u32> = (0..70).map(|i| i * 7 % 20).collect();
-        let scale = Grid::holding(1.0).scale();
+        let multiplier = Scale::holding(1.0).factor();
         for width in [1, 7, 16, 50, 256, 509] {
             let rows = test_numbers(3, 20 * width);
             let term = |&source: &u32, c: usize| {
-                (rows[source as usize * width + c] * scale).round_ties_even() as i32
+                (rows[source as usize * width + c] * multiplier).round_ties_even() as i32
             };
             let plain: Vec<i32> = (0..width).map(|c| list[5..68].iter().map(|s| term(s, c)).sum()).collect();
             for isa in Isa::all() {
@@ -290,7 +290,7 @@ mod tests {
                     sources: Sources { rows: &rows, list: &list },
                     sum: &mut sum,
                     terms: 5..68,
-                    scale,
+                    multiplier,
                 });
                 assert_eq!(sum, plain, "{isa:?}");
             }
@@ -311,16 +311,16 @@ mod tests {
     #[test]
     fn the_longest_narrow_sum_of_the_largest_terms_fits() {
         for peak in [0.0, 1e-44, 1e-30, 1.0f32.next_down(), 3e30] {
-            let (grid, mut sum) = (Grid::holding(peak), [0.0]);
+            let (scale, mut sum) = (Scale::holding(peak), [0.0]);
             let sources = Sources { rows: &[peak], list: &[0; NARROW_TERMS] };
-            sources.sum(bytemuck::cast_slice_mut(&mut sum), 0..NARROW_TERMS, grid, None);
-            finish_narrow(&mut sum, &[grid]);
+            sources.sum(bytemuck::cast_slice_mut(&mut sum), 0..NARROW_TERMS, scale, None);
+            finish_narrow(&mut sum, &[scale]);
             assert!((sum[0] - 63.0 * peak).abs() <= 1e-5 * peak + 1e-36, "{peak} gave {sum:?}");
         }
     }
 
     #[test]
     fn a_term_that_is_not_finite_spoils_the_sum() {
-        assert!(Grid::holding(f32::INFINITY).unit().is_nan() && Grid::holding(f32::NAN).unit().is_nan());
+        assert!(Scale::holding(f32::INFINITY).unit().is_nan() && Scale::holding(f32::NAN).unit().is_nan());
     }
 }

@@ -1,7 +1,7 @@
 //! Sums over neighbours in which each term has factors of its own: an edge's weight, or attention.
 
 use crate::isa::{Isa, Kernel, Vector, prefetch, vectorized};
-use crate::neighbours::{Grid, round};
+use crate::neighbours::{Scale, round};
 
 /// A few of one destination's terms.
 #[derive(Clone, Copy)]
@@ -17,20 +17,20 @@ impl Terms<'_> {
         self.factors.len() / self.sources.len()
     }
 
-    /// The grid that holds these terms, given the greatest magnitude in each group of each row.
-    pub fn grid(self, peaks: &[f32]) -> Grid {
-        let (groups, mut coarsest) = (self.groups(), Grid::default());
+    /// The scale that holds these terms, given the greatest magnitude in each group of each row.
+    pub fn scale(self, peaks: &[f32]) -> Scale {
+        let (groups, mut coarsest) = (self.groups(), Scale::default());
         for (&source, factors) in self.sources.iter().zip(self.factors.chunks_exact(groups)) {
             for (peak, factor) in peaks[source as usize * groups..].iter().zip(factors) {
-                coarsest = coarsest.max(Grid::holding(peak * factor));
+                coarsest = coarsest.max(Scale::holding(peak * factor));
             }
         }
         coarsest
     }
 
-    /// Adds these terms of the matrix `rows` to `sum`, each rounded to `grid`.
-    pub fn add_to(self, sum: &mut [i32], rows: &[f32], grid: Grid) {
-        Isa::chosen().run(Gather { terms: self, sum, rows, scale: grid.scale() });
+    /// Adds these terms of the matrix `rows` to `sum`, each rounded to `scale`.
+    pub fn add_to(self, sum: &mut [i32], rows: &[f32], scale: Scale) {
+        Isa::chosen().run(Gather { terms: self, sum, rows, multiplier: scale.factor() });
     }
 }
 
@@ -44,7 +44,7 @@ struct Gather<'a> {
     terms: Terms<'a>,
     sum: &'a mut [i32],
     rows: &'a [f32],
-    scale: f32,
+    multiplier: f32,
 }
 
 impl Gather<'_> {
@@ -55,7 +55,7 @@ impl Gather<'_> {
         let out: *mut f32 = self.sum[column..][..N * V::LANES].as_mut_ptr().cast();
         // SAFETY: every pointer that is read or written comes from a slice of `N` registers.
         unsafe {
-            let (zero, scale) = (V::splat(0.0), V::splat(self.scale));
+            let (zero, multiplier) = (V::splat(0.0), V::splat(self.multiplier));
             let mut sums = [zero; N];
             for (i, sum) in sums.iter_mut().enumerate() {
                 *sum = V::load(out.add(i * V::LANES));
@@ -64,7 +64,8 @@ impl Gather<'_> {
                 let row = self.rows[source as usize * width + column..][..N * V::LANES].as_ptr();
                 let factor = V::splat(self.terms.factors[term * groups + group]);
                 for (i, sum) in sums.iter_mut().enumerate() {
-                    *sum = sum.add_rounded(zero.add_product(V::load(row.add(i * V::LANES)), factor), scale);
+                    *sum =
+                        sum.add_rounded(zero.add_product(V::load(row.add(i * V::LANES)), factor), multiplier);
                 }
             }
             for (i, sum) in sums.iter().enumerate() {
@@ -82,9 +83,9 @@ impl Kernel for Gather<'_> {
         let channels = width / groups;
         if channels == 1 {
             for (&source, factors) in self.terms.sources.iter().zip(self.terms.factors.chunks_exact(width)) {
-                let (row, scale) = (&self.rows[source as usize * width..], self.scale);
+                let (row, multiplier) = (&self.rows[source as usize * width..], self.multiplier);
                 for ((sum, x), factor) in self.sum.iter_mut().zip(row).zip(factors) {
-                    *sum = sum.wrapping_add(round(x * factor * scale));
+                    *sum = sum.wrapping_add(round(x * factor * multiplier));
                 }
             }
             return;
@@ -101,8 +102,8 @@ impl Kernel for Gather<'_> {
             for (sum, column) in self.sum[column..end].iter_mut().zip(column..) {
                 for (term, &source) in self.terms.sources.iter().enumerate() {
                     let x = self.rows[source as usize * width + column];
-                    *sum =
-                        sum.wrapping_add(round(x * self.terms.factors[term * groups + group] * self.scale));
+                    *sum = sum
+                        .wrapping_add(round(x * self.terms.factors[term * groups + group] * self.multiplier));
                 }
             }
         }
@@ -144,16 +145,16 @@ mod tests {
 
     #[test]
     fn every_instruction_set_gives_the_plain_sum() {
-        let (sources, scale) = ([3, 0, 3, 9, 4], Grid::holding(1.0).scale());
+        let (sources, multiplier) = ([3, 0, 3, 9, 4], Scale::holding(1.0).factor());
         for (groups, channels) in [(1, 1), (4, 1), (3, 7), (2, 50), (1, 300)] {
             let width = groups * channels;
             let (rows, factors) = (test_numbers(1, 10 * width), test_numbers(2, 5 * groups));
             let term =
                 |t: usize, c| rows[sources[t] as usize * width + c] * factors[t * groups + c / channels];
-            let plain = (0..width).map(|c| 1 + (0..5).map(|t| round(term(t, c) * scale)).sum::<i32>());
+            let plain = (0..width).map(|c| 1 + (0..5).map(|t| round(term(t, c) * multiplier)).sum::<i32>());
             for isa in Isa::all() {
                 let (mut sum, terms) = (vec![1; width], Terms { sources: &sources, factors: &factors });
-                isa.run(Gather { terms, sum: &mut sum, rows: &rows, scale });
+                isa.run(Gather { terms, sum: &mut sum, rows: &rows, multiplier });
                 assert_eq!(sum, Vec::from_iter(plain.clone()), "{isa:?}");
             }
         }

@@ -1,10 +1,10 @@
-//! A node proves that its processor computes known bits before it joins a run, and before it vouches for an epoch.
+//! A node proves that its processor computes known bits before it joins a run, and before it acknowledges an epoch.
 
 use std::sync::LazyLock;
 
 use bytemuck::Zeroable;
 
-use crate::neighbours::{Grid, Sources};
+use crate::neighbours::{Scale, Sources};
 use crate::random::{Stream, test_numbers};
 use crate::{binned, checksum, dense, entries, int8};
 
@@ -29,7 +29,7 @@ fn fingerprint() -> [u32; 5] {
     dense::product(&mut product, x, &packed, WIDTH);
 
     let mut sum = [0; WIDTH];
-    Sources { rows: &product, list: &[3, 1, 4, 1, 5, 9] }.sum(&mut sum, 0..6, Grid::holding(8.0), None);
+    Sources { rows: &product, list: &[3, 1, 4, 1, 5, 9] }.sum(&mut sum, 0..6, Scale::holding(8.0), None);
 
     let mut blocks = [binned::Block::zeroed(); 2];
     product.chunks(WIDTH).for_each(|row| binned::add(&mut blocks, row));
@@ -60,7 +60,7 @@ fn bytes(weights: &[f32]) -> u32 {
     Sources { rows: &rows, list: &[3, 1, 4, 0, 5, 9] }.sum_bytes(
         &mut sum,
         0..6,
-        Grid::holding(1.0).for_bytes(6),
+        Scale::holding(1.0).for_bytes(6),
         None,
     );
     checksum::words(&gradient).wrapping_add(checksum::words(&sum))

@@ -7,10 +7,10 @@
 //!
 //! An operation that is not named here is taken to need them, which is slower but never wrong.
 
-use crate::ops::{Node, Op, Unary, Value};
+use crate::ops::{Op, OpNode, Unary, Value};
 
 /// Sets [`Edges::column_scales`](crate::Edges::column_scales) on the sums that need it.
-pub(crate) fn choose_scales(nodes: &mut [Node]) {
+pub(crate) fn choose_scales(nodes: &mut [OpNode]) {
     let (balanced, magnified) = (balanced(nodes), magnified(nodes));
     for at in 0..nodes.len() {
         let needs = nodes[at].width > 1 && (!balanced[at] || magnified[at]);
@@ -25,7 +25,7 @@ pub(crate) fn choose_scales(nodes: &mut [Node]) {
 }
 
 /// For each value, whether no column of a row is known more exactly than the row's largest.
-pub(crate) fn balanced(nodes: &[Node]) -> Vec<bool> {
+pub(crate) fn balanced(nodes: &[OpNode]) -> Vec<bool> {
     let mut balanced: Vec<bool> = Vec::with_capacity(nodes.len());
     for node in nodes {
         let input = |at: usize| balanced[node.inputs[at].0];
@@ -48,7 +48,7 @@ pub(crate) fn balanced(nodes: &[Node]) -> Vec<bool> {
 
 /// Whether multiplying by a value leaves a row balanced: it is one number, a gate as in SiLU, or BatchNorm's
 /// `1 / sqrt(variance + ε)`, which brings every column to the same size.
-fn is_even_factor(nodes: &[Node], factor: Value) -> bool {
+fn is_even_factor(nodes: &[OpNode], factor: Value) -> bool {
     let mut back = std::iter::successors(Some(&nodes[factor.0]), |node| Some(&nodes[node.inputs.first()?.0]));
     let ops = [(); 4].map(|()| back.next().map(|node| &node.op));
     let is_variance = matches!(ops[2..], [Some(Op::Mean), _] | [Some(Op::Bias(_)), Some(Op::Constant(_))]);
@@ -57,7 +57,7 @@ fn is_even_factor(nodes: &[Node], factor: Value) -> bool {
 }
 
 /// For each value, whether the error of a small column may grow before a product mixes the columns.
-pub(crate) fn magnified(nodes: &[Node]) -> Vec<bool> {
+pub(crate) fn magnified(nodes: &[OpNode]) -> Vec<bool> {
     let mut magnified = vec![false; nodes.len()];
     for (at, node) in nodes.iter().enumerate().rev() {
         let magnifies = match node.op {

@@ -1,13 +1,13 @@
 //! Writes a model's graph the way one writes its `forward` method.
 
 use crate::graph::{Init, Model, Parameter, Role};
-use crate::ops::{Degree, Edges, Node, Op, Param, Unary, Value};
+use crate::ops::{Degree, Edges, Op, OpNode, Param, Unary, Value};
 
 /// A model under construction. Operations and parameters go to the current layer.
 #[derive(Default)]
 pub struct Builder {
     parameters: Vec<Parameter>,
-    nodes: Vec<Node>,
+    nodes: Vec<OpNode>,
     layer: usize,
     layer_names: Vec<String>,
 }
@@ -42,7 +42,7 @@ impl Builder {
 
     /// Adds any operation.
     pub fn push(&mut self, op: Op, inputs: &[Value], width: usize) -> Value {
-        self.nodes.push(Node::new(op, inputs, width, self.layer));
+        self.nodes.push(OpNode::new(op, inputs, width, self.layer));
         Value(self.nodes.len() - 1)
     }
 

@@ -17,7 +17,7 @@ use stratum_graph::{Meta, TileEdges};
 use stratum_kernels::entries;
 
 use crate::rows;
-use crate::{Edges, Loops, Model, Node, Op, Packed, Param, Weights};
+use crate::{Edges, Loops, Model, Op, OpNode, Packed, Param, Weights};
 
 /// The most edges that a formula runs on at once.
 pub const STRIP_EDGES: usize = 32;
@@ -64,7 +64,7 @@ pub struct Formula {
     /// Whether each column's greatest message is taken, and not their sum. No gradient flows back from that.
     pub greatest: bool,
     /// The last is the message. In a gradient, the operations that go back follow it.
-    pub nodes: Vec<Node>,
+    pub nodes: Vec<OpNode>,
 }
 
 /// One edge, and the rows at its ends.
@@ -128,7 +128,7 @@ impl Formula {
     /// Whether it is well formed for inputs of these widths and a result of `width`, apart from its operations' shapes.
     pub(crate) fn suits(&self, inputs: &[usize], width: usize) -> bool {
         let Edges { reversed, loops, weighted, .. } = self.edges;
-        let fits = |node: &Node| match node.op {
+        let fits = |node: &OpNode| match node.op {
             Op::Edge(EdgeInput::Source(start)) => start.saturating_add(node.width) <= inputs[0],
             Op::Edge(EdgeInput::Target(start)) => {
                 inputs.get(1).is_some_and(|&it| start.saturating_add(node.width) <= it)
@@ -218,7 +218,7 @@ impl Bound<'_> {
         });
         in_strips(edges, |strip, rows| {
             let mut sums = sums.iter_mut();
-            let add = |node: &Node, inputs: &[&[f32]]| {
+            let add = |node: &OpNode, inputs: &[&[f32]]| {
                 let columns = inputs[0].len() / strip.len();
                 let (into, starts): (&mut [f32], Vec<usize>) = match node.op {
                     Op::EdgeGradient(EdgeInput::Source(start)) => {
@@ -246,7 +246,7 @@ impl Bound<'_> {
     }
 
     /// Runs every operation on a strip. Those that have no result go to `consume`, and the last result to `finish`.
-    fn run(self, strip: &[Edge], mut consume: impl FnMut(&Node, &[&[f32]]), finish: impl FnOnce(&[f32])) {
+    fn run(self, strip: &[Edge], mut consume: impl FnMut(&OpNode, &[&[f32]]), finish: impl FnOnce(&[f32])) {
         SCRATCH.with_borrow_mut(|scratch| {
             if scratch.len() < self.formula.scratch_words() {
                 *scratch = Vec::new();

@@ -12,7 +12,7 @@ use crate::formula::EdgeInput;
 use crate::links::Decoder;
 use crate::loss::{Given, Loss};
 use crate::messages::Attention;
-use crate::ops::{Loops, Node, Op, Param, Value};
+use crate::ops::{Loops, Op, OpNode, Param, Value};
 
 /// How a parameter's first values are drawn.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -84,10 +84,10 @@ pub struct Model {
     /// Everything that is saved.
     pub parameters: Vec<Parameter>,
     /// The operations, layer by layer. The last is the output.
-    pub nodes: Vec<Node>,
+    pub nodes: Vec<OpNode>,
     /// The operations that evaluate, if they differ from `nodes` by more than dropout. A layer may have none.
     #[serde(default)]
-    pub evaluation: Vec<Node>,
+    pub evaluation: Vec<OpNode>,
     /// What the head is given, among [`Model::evaluated`].
     pub embedding: Value,
     /// Each layer's name in messages.
@@ -113,12 +113,12 @@ impl Model {
     }
 
     /// The operations that scores and predictions come from.
-    pub fn evaluated(&self) -> &[Node] {
+    pub fn evaluated(&self) -> &[OpNode] {
         if self.evaluation.is_empty() { &self.nodes } else { &self.evaluation }
     }
 
     /// The operation whose result a prediction holds.
-    pub fn predicted(&self, embedding: bool) -> &Node {
+    pub fn predicted(&self, embedding: bool) -> &OpNode {
         let nodes = self.evaluated();
         &nodes[if embedding { self.embedding.0 } else { nodes.len() - 1 }]
     }
@@ -176,7 +176,7 @@ impl Model {
     /// Refuses a loss that is not well formed, or does not suit a dataset's labels.
     pub fn check_loss(&self, meta: &Meta) -> Result<()> {
         let Some(Loss { nodes, mass }) = &self.loss else { return Ok(()) };
-        let suits = |(at, node): (usize, &Node)| match node.op {
+        let suits = |(at, node): (usize, &OpNode)| match node.op {
             _ if node.width == 0 || node.inputs.iter().any(|input| input.0 >= at) => false,
             Op::Given(Given::Output) => at == 0 && node.width == meta.labels.outputs(),
             Op::Given(_) => at > 0 && node.width == meta.labels.width(),
@@ -193,7 +193,7 @@ impl Model {
         Ok(())
     }
 
-    fn check_nodes(&self, nodes: &[Node], features: usize) -> Result<()> {
+    fn check_nodes(&self, nodes: &[OpNode], features: usize) -> Result<()> {
         let mut layer = 0;
         for (index, node) in nodes.iter().enumerate() {
             let place = format!("operation {index} ({:?}) of layer {}", node.op, node.layer);
@@ -227,7 +227,7 @@ impl Model {
             bad_input!("parameter {name} belongs to a layer that does not exist");
         }
         let suits =
-            |node: &Node| (&node.op, node.layer, node.width) == (&Op::Mean, *layer, parameter.entries());
+            |node: &OpNode| (&node.op, node.layer, node.width) == (&Op::Mean, *layer, parameter.entries());
         if let Role::Running { means, .. } = role
             && !means.iter().all(|(mean, _)| self.nodes.get(mean.0).is_some_and(suits))
         {
@@ -236,7 +236,7 @@ impl Model {
         Ok(())
     }
 
-    fn shapes_agree(&self, node: &Node, nodes: &[Node], features: usize) -> bool {
+    fn shapes_agree(&self, node: &OpNode, nodes: &[OpNode], features: usize) -> bool {
         let widths: Vec<usize> = node.inputs.iter().map(|input| nodes[input.0].width).collect();
         let width = node.width;
         if let Some(edges) = node.op.edges().filter(|edges| edges.loops == Loops::Only) {

@@ -35,7 +35,7 @@ pub use layers::RELATIONS;
 pub use loss::{Given, Loss};
 pub use messages::Attention;
 pub use objective::Objective;
-pub use ops::{Degree, Edges, Loops, Node, Op, Param, Unary, Value};
+pub use ops::{Degree, Edges, Loops, Op, OpNode, Param, Unary, Value};
 pub use optimizer::Optimizer;
 pub use packed::Packed;
 pub use precision::{Type, Types};

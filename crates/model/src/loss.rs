@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::ops::{Node, Op, Value};
+use crate::ops::{Op, OpNode, Value};
 use crate::rows;
 use crate::tape;
 
@@ -26,7 +26,7 @@ pub enum Given {
 #[serde(deny_unknown_fields)]
 pub struct Loss {
     /// The first is the output. The last is the terms, of which there is one for each label if any is missing.
-    pub nodes: Vec<Node>,
+    pub nodes: Vec<OpNode>,
     /// One column that follows from the label alone. Left out, it is the number of terms.
     pub mass: Option<Value>,
 }
@@ -42,7 +42,7 @@ impl Loss {
 /// A loss with its gradient.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Differentiated {
-    nodes: Vec<Node>,
+    nodes: Vec<OpNode>,
     terms: Value,
     mass: Option<Value>,
     gradient: Option<Value>,

@@ -13,7 +13,7 @@ use stratum_job::{AdjustLr, OptimizerKind, OptimizerSpec};
 use stratum_kernels::dense;
 
 use crate::graph::{Model, Parameter};
-use crate::ops::{Node, Op, Param};
+use crate::ops::{Op, OpNode, Param};
 
 /// By [`Param`], whether Muon steps it.
 pub(crate) fn matrices(spec: &OptimizerSpec, model: &Model) -> Vec<bool> {
@@ -30,7 +30,7 @@ pub(crate) fn matrices(spec: &OptimizerSpec, model: &Model) -> Vec<bool> {
 
 /// A matrix is hidden if each product with it has another product before it, and another after.
 fn hidden_matrices(model: &Model) -> Vec<bool> {
-    let is_product = |node: &Node| matches!(node.op, Op::MatMul { .. });
+    let is_product = |node: &OpNode| matches!(node.op, Op::MatMul { .. });
     let (mut follows, mut precedes) = (vec![false; model.nodes.len()], vec![false; model.nodes.len()]);
     for (at, node) in model.nodes.iter().enumerate() {
         follows[at] = node.inputs.iter().any(|input| follows[input.0] || is_product(&model.nodes[input.0]));

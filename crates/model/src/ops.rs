@@ -117,7 +117,7 @@ impl Edges {
     }
 }
 
-/// An operation. Its inputs and its width are in its [`Node`].
+/// An operation. Its inputs and its width are in its [`OpNode`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Op {
@@ -325,7 +325,7 @@ impl Op {
 /// An operation in its place in a graph.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Node {
+pub struct OpNode {
     /// What it computes.
     pub op: Op,
     /// Results of earlier nodes.
@@ -340,14 +340,14 @@ pub struct Node {
     pub types: Types,
 }
 
-impl Node {
+impl OpNode {
     /// An operation on float32.
     pub fn new(op: Op, inputs: &[Value], width: usize, layer: usize) -> Self {
         Self { op, inputs: inputs.to_vec(), width, layer, types: Types::default() }
     }
 
     /// This operation, and those of its formula.
-    pub fn with_inner(&self) -> impl Iterator<Item = &Node> {
+    pub fn with_inner(&self) -> impl Iterator<Item = &OpNode> {
         std::iter::once(self).chain(self.op.formula().into_iter().flat_map(|formula| &formula.nodes))
     }
 
@@ -356,8 +356,8 @@ impl Node {
         self.with_inner().filter_map(|node| node.op.parameter())
     }
 
-    /// For a sum over neighbours, how many grids each vertex has.
-    pub fn grids_a_row(&self) -> usize {
+    /// For a sum over neighbours, how many scales each vertex has.
+    pub fn scales_a_row(&self) -> usize {
         if self.op.edges().is_some_and(|edges| edges.column_scales) { self.width } else { 1 }
     }
 

@@ -8,7 +8,7 @@ use stratum_base::Corrupt;
 use stratum_kernels::{Pages, checksum, dense, int8};
 
 use crate::graph::Model;
-use crate::ops::{Node, Op, Param};
+use crate::ops::{Op, OpNode, Param};
 use crate::precision::Type;
 use crate::weights::Weights;
 
@@ -29,7 +29,7 @@ struct Place {
 }
 
 /// The matrix that a node multiplies by, if any, with its packed size in words.
-fn matrix_of(model: &Model, node: &Node) -> Option<(Key, usize)> {
+fn matrix_of(model: &Model, node: &OpNode) -> Option<(Key, usize)> {
     let Op::MatMul { weight, transposed } = node.op else { return None };
     let inner = model.parameters[weight.0].entries() / node.width;
     let words = match node.types.operand {
@@ -41,8 +41,12 @@ fn matrix_of(model: &Model, node: &Node) -> Option<(Key, usize)> {
 
 impl Packed {
     /// The room that `nodes` need together.
-    pub fn words_for<'n>(model: &Model, nodes: impl IntoIterator<Item = &'n Node>) -> usize {
-        nodes.into_iter().flat_map(Node::with_inner).filter_map(|node| Some(matrix_of(model, node)?.1)).sum()
+    pub fn words_for<'n>(model: &Model, nodes: impl IntoIterator<Item = &'n OpNode>) -> usize {
+        nodes
+            .into_iter()
+            .flat_map(OpNode::with_inner)
+            .filter_map(|node| Some(matrix_of(model, node)?.1))
+            .sum()
     }
 
     /// Empty room.
@@ -51,9 +55,14 @@ impl Packed {
     }
 
     /// Takes from `weights` what `nodes` multiply by, in place of what was held.
-    pub fn fill<'n>(&mut self, model: &Model, weights: &Weights, nodes: impl IntoIterator<Item = &'n Node>) {
+    pub fn fill<'n>(
+        &mut self,
+        model: &Model,
+        weights: &Weights,
+        nodes: impl IntoIterator<Item = &'n OpNode>,
+    ) {
         self.places.clear();
-        for node in nodes.into_iter().flat_map(Node::with_inner) {
+        for node in nodes.into_iter().flat_map(OpNode::with_inner) {
             let Some((key @ (weight, transposed, operand), words)) = matrix_of(model, node) else { continue };
             let start = self.places.last().map_or(0, |place| place.words.end);
             let (packed, matrix) = (&mut self.words[start..][..words], &weights[weight]);

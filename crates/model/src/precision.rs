@@ -8,7 +8,7 @@ use stratum_kernels::int8;
 
 use crate::balance::{balanced, magnified};
 use crate::messages::Attention;
-use crate::ops::{Node, Op, Unary, Value};
+use crate::ops::{Op, OpNode, Unary, Value};
 
 /// Narrower values are degrees, scores and statistics. They cost little, and many are divided by.
 const LEAST_COLUMNS: usize = 16;
@@ -54,10 +54,10 @@ impl Types {
 }
 
 /// Gives 8-bit types to a tape whose first `forward` nodes are the model's.
-pub(crate) fn choose_int8(nodes: &mut [Node], forward: usize, embedding: Value) {
+pub(crate) fn choose_int8(nodes: &mut [OpNode], forward: usize, embedding: Value) {
     let (head, learned) = (nodes[forward - 1].layer, learned(nodes));
     // A dataset's own columns may be in any units, and the head's results are what users get.
-    let may_round = |node: &Node| node.layer != head && node.inputs.first().is_some_and(|x| learned[x.0]);
+    let may_round = |node: &OpNode| node.layer != head && node.inputs.first().is_some_and(|x| learned[x.0]);
     for at in 0..nodes.len() {
         nodes[at].types.operand = Type::int8_if(may_round(&nodes[at]) && is_wide_product(&nodes[at], nodes));
     }
@@ -92,7 +92,7 @@ pub(crate) fn choose_int8(nodes: &mut [Node], forward: usize, embedding: Value) 
 }
 
 /// For each value, whether it depends on a parameter.
-fn learned(nodes: &[Node]) -> Vec<bool> {
+fn learned(nodes: &[OpNode]) -> Vec<bool> {
     let mut learned: Vec<bool> = Vec::with_capacity(nodes.len());
     for node in nodes {
         learned.push(node.parameters().next().is_some() || node.inputs.iter().any(|input| learned[input.0]));
@@ -100,7 +100,7 @@ fn learned(nodes: &[Node]) -> Vec<bool> {
     learned
 }
 
-fn is_wide_product(node: &Node, nodes: &[Node]) -> bool {
+fn is_wide_product(node: &OpNode, nodes: &[OpNode]) -> bool {
     let width = |position: usize| nodes[node.inputs[position].0].width;
     let suits = |width| (LEAST_COLUMNS..=int8::MOST_INNER).contains(&width);
     match node.op {
@@ -112,7 +112,7 @@ fn is_wide_product(node: &Node, nodes: &[Node]) -> bool {
 
 /// For each value, whether it only goes on to 8-bit products, with all of a row's columns treated alike on the way.
 /// Its small columns will then be rounded anyway, however far apart they are.
-fn only_for_products(nodes: &[Node]) -> Vec<bool> {
+fn only_for_products(nodes: &[OpNode]) -> Vec<bool> {
     let mut only = vec![true; nodes.len()];
     for (at, node) in nodes.iter().enumerate().rev() {
         for (position, input) in node.inputs.iter().enumerate() {
@@ -141,11 +141,11 @@ fn carries(op: &Op) -> bool {
 
 /// For each value, whether it is part of a sum that runs through many layers, such as a residual stream or the
 /// gradient of GCNII's initial residual. A deep layer adds little to such a sum, and rounding would lose it.
-fn residual(nodes: &[Node], forward: usize, learned: &[bool]) -> Vec<bool> {
+fn residual(nodes: &[OpNode], forward: usize, learned: &[bool]) -> Vec<bool> {
     // Layers in the order in which they run: up the model, and then down its gradient.
     let turn = |at: usize| if at < forward { nodes[at].layer } else { 4 * nodes.len() - nodes[at].layer };
     // A row that is weighed by the graph, as for a self loop, is one term of a sum over neighbours.
-    let is_weighed = |node: &Node| node.op == Op::Multiply && !learned[node.inputs[1].0];
+    let is_weighed = |node: &OpNode| node.op == Op::Multiply && !learned[node.inputs[1].0];
     let links = || {
         let users = nodes.iter().enumerate().filter(|(_, node)| carries(&node.op) && !is_weighed(node));
         let all = users.flat_map(|(user, node)| node.inputs.iter().map(move |input| (input.0, user)));
@@ -218,7 +218,7 @@ mod tests {
             net.linear(sum, "", 32)
         });
         let mut sums = tape.nodes[..tape.forward].iter().filter(|node| node.op.crosses_edges());
-        assert!(sums.all(|sum| sum.types.operand == Type::Int8 && sum.grids_a_row() == 1));
+        assert!(sums.all(|sum| sum.types.operand == Type::Int8 && sum.scales_a_row() == 1));
     }
 
     #[test]

@@ -13,7 +13,7 @@ use stratum_kernels::{dense, entries, int8, signs};
 
 use crate::Purpose;
 use crate::objective::Objective;
-use crate::ops::{Degree, Node, Op, Unary};
+use crate::ops::{Degree, Op, OpNode, Unary};
 use crate::packed::Packed;
 use crate::precision::Type;
 use crate::weights::Weights;
@@ -121,7 +121,7 @@ impl Context<'_> {
 
 /// Computes a row-wise `node` for `rows`, from inputs of the types that it takes. All but [`Op::Quantize`] give float32.
 pub fn compute(
-    node: &Node,
+    node: &OpNode,
     out: &mut [f32],
     inputs: &[&[f32]],
     rows: &Rows,
@@ -180,7 +180,7 @@ pub fn compute(
 
 /// Computes a `node` that needs no more than its inputs and the weights, so that its rows may be edges too.
 pub(crate) fn compute_with_weights(
-    node: &Node,
+    node: &OpNode,
     out: &mut [f32],
     inputs: &[&[f32]],
     weights: &Weights,
@@ -206,7 +206,7 @@ pub(crate) fn compute_with_weights(
 }
 
 /// Computes a `node` that [`Op::is_arithmetic`].
-pub(crate) fn compute_arithmetic(node: &Node, out: &mut [f32], inputs: &[&[f32]]) {
+pub(crate) fn compute_arithmetic(node: &OpNode, out: &mut [f32], inputs: &[&[f32]]) {
     let (width, count) = (node.width, out.len() / node.width);
     let x = inputs.first().copied().unwrap_or_default();
     let x_width = x.len() / count;
@@ -329,7 +329,7 @@ pub fn add_to_table(table: &mut [Block], dy: &[f32], vertices: &[Vertex]) {
 
 /// Adds a tile's next `count` vertices to `tile_sum`, its share of a parameter's gradient, which starts at zero.
 /// All but the last call's vertices are a multiple of [`int8::GROUP_ROWS`].
-pub fn add_gradient(node: &Node, tile_sum: &mut [f32], inputs: &[&[f32]], count: usize) {
+pub fn add_gradient(node: &OpNode, tile_sum: &mut [f32], inputs: &[&[f32]], count: usize) {
     match (&node.op, inputs) {
         (&Op::MatrixGradient { transposed, .. }, &[x, dy]) if node.types.operand == Type::Int8 => {
             int8::add_gradient(tile_sum, x, dy, dy.len() / count, transposed);

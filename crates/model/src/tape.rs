@@ -10,14 +10,14 @@ use crate::formula::{EdgeInput, Formula};
 use crate::graph::{Model, Parameter, Role};
 use crate::loss::Given;
 use crate::messages::Attention;
-use crate::ops::{Edges, Node, Op, Unary, Value};
+use crate::ops::{Edges, Op, OpNode, Unary, Value};
 use crate::precision;
 
 /// One batch as a straight line of operations: the model's, then its gradient's.
 #[derive(Clone, Debug)]
 pub struct Tape {
     /// The model's nodes, and then the backward ones, from the last layer to the first.
-    pub nodes: Vec<Node>,
+    pub nodes: Vec<OpNode>,
     /// How many of them are the model's.
     pub forward: usize,
     /// [`Model::evaluation`], if there is one.
@@ -45,7 +45,7 @@ impl Tape {
         }
     }
 
-    fn typed(mut nodes: Vec<Node>, forward: usize, precision: Precision, embedding: Value) -> Self {
+    fn typed(mut nodes: Vec<OpNode>, forward: usize, precision: Precision, embedding: Value) -> Self {
         balance::choose_scales(&mut nodes);
         if precision == Precision::Int8 {
             precision::choose_int8(&mut nodes, forward, embedding);
@@ -60,7 +60,7 @@ impl Tape {
 }
 
 /// A loss's nodes and then its gradient's, with the gradient of its first node, unless that is zero.
-pub(crate) fn differentiate_loss(nodes: &[Node]) -> (Vec<Node>, Option<Value>) {
+pub(crate) fn differentiate_loss(nodes: &[OpNode]) -> (Vec<OpNode>, Option<Value>) {
     let mut writer = Writer::new(nodes, &[]);
     let seed = writer.push(Op::Given(Given::Counted), &[], nodes[nodes.len() - 1].width);
     let gradient = writer.go_back(nodes, seed);
@@ -68,19 +68,19 @@ pub(crate) fn differentiate_loss(nodes: &[Node]) -> (Vec<Node>, Option<Value>) {
 }
 
 /// The operations that have no result, and all that they need.
-fn without_unused(nodes: Vec<Node>) -> Vec<Node> {
+fn without_unused(nodes: Vec<OpNode>) -> Vec<OpNode> {
     let mut is_used = Vec::from_iter(nodes.iter().map(|node| node.width == 0));
     for (at, node) in nodes.iter().enumerate().rev() {
         node.inputs.iter().for_each(|input| is_used[input.0] |= is_used[at]);
     }
     let renumbered = |input: &Value| Value(is_used[..input.0].iter().filter(|&&is| is).count());
     let used = nodes.into_iter().zip(&is_used).filter(|(_, is)| **is);
-    used.map(|(node, _)| Node { inputs: node.inputs.iter().map(renumbered).collect(), ..node }).collect()
+    used.map(|(node, _)| OpNode { inputs: node.inputs.iter().map(renumbered).collect(), ..node }).collect()
 }
 
 struct Writer<'a> {
     parameters: &'a [Parameter],
-    nodes: Vec<Node>,
+    nodes: Vec<OpNode>,
     /// Whether each forward value depends on a learned parameter.
     learned: Vec<bool>,
     /// Each forward value's gradient so far, as a weighted sum that is not yet computed.
@@ -89,7 +89,7 @@ struct Writer<'a> {
 }
 
 impl<'a> Writer<'a> {
-    fn new(nodes: &[Node], parameters: &'a [Parameter]) -> Self {
+    fn new(nodes: &[OpNode], parameters: &'a [Parameter]) -> Self {
         let (terms, layer) = (vec![Vec::new(); nodes.len()], nodes[nodes.len() - 1].layer);
         let mut writer = Self { parameters, nodes: nodes.to_vec(), learned: Vec::new(), terms, layer };
         for node in nodes {
@@ -105,12 +105,12 @@ impl<'a> Writer<'a> {
         writer
     }
 
-    fn learns(&self, node: &Node) -> bool {
+    fn learns(&self, node: &OpNode) -> bool {
         node.parameters().any(|param| self.parameters[param.0].role == Role::Learned)
     }
 
     /// Passes `seed`, the gradient of the last of `nodes`, back through them all. Returns that of the first.
-    fn go_back(&mut self, nodes: &[Node], seed: Value) -> Option<Value> {
+    fn go_back(&mut self, nodes: &[OpNode], seed: Value) -> Option<Value> {
         self.contribute(Value(nodes.len() - 1), |_| seed);
         let mut gradient = None;
         for (index, node) in nodes.iter().enumerate().rev() {
@@ -127,7 +127,7 @@ impl<'a> Writer<'a> {
     }
 
     fn push(&mut self, op: Op, inputs: &[Value], width: usize) -> Value {
-        self.nodes.push(Node::new(op, inputs, width, self.layer));
+        self.nodes.push(OpNode::new(op, inputs, width, self.layer));
         Value(self.nodes.len() - 1)
     }
 
@@ -175,7 +175,7 @@ impl<'a> Writer<'a> {
     }
 
     /// Passes `dy`, the gradient of `y`, on to the inputs and the parameter of `y`'s node.
-    fn differentiate(&mut self, y: Value, node: &Node, dy: Value) {
+    fn differentiate(&mut self, y: Value, node: &OpNode, dy: Value) {
         match node.op {
             Op::Embedding(table) => _ = self.push(Op::EmbeddingGradient(table), &[dy], 0),
             Op::Edge(input) => _ = self.push(Op::EdgeGradient(input), &[dy], 0),

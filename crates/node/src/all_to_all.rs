@@ -21,7 +21,7 @@ use stratum_kernels::packing::Unpacker;
 use stratum_wire::{Incoming, Outgoing};
 
 use crate::collective::Replicas;
-use crate::crew::{Bench, Desk, Post, Queue};
+use crate::workers::{FrameBuffers, Queue, Worker, Workspace};
 
 use crate::mesh::Peer;
 
@@ -30,7 +30,7 @@ const LEAD_ROUNDS: usize = 4;
 
 /// One frame's place: the partition at the other end, and the round.
 #[derive(Clone, Copy)]
-pub(crate) struct Due {
+pub(crate) struct FrameId {
     pub partition: Partition,
     pub round: usize,
 }
@@ -42,10 +42,10 @@ enum Way {
 }
 
 /// Makes a frame at the start of a buffer, and returns its length in bytes. An empty one is not sent.
-type Make<'a> = &'a (dyn Fn(&mut Post, Due) -> usize + Sync);
+type Make<'a> = &'a (dyn Fn(&mut FrameBuffers, FrameId) -> usize + Sync);
 
 /// What the threads of one all-to-all share.
-struct Board<'a> {
+struct Progress<'a> {
     replicas: Replicas<'a>,
     make: Make<'a>,
     /// How many rounds each partition is sent.
@@ -77,13 +77,13 @@ impl Waiting {
     }
 }
 
-impl<'a> Board<'a> {
-    fn peer(&self, due: Due) -> &'a Peer {
+impl<'a> Progress<'a> {
+    fn peer(&self, due: FrameId) -> &'a Peer {
         self.replicas.mesh.replicas[due.partition.index()].as_ref().expect("a node sends itself nothing")
     }
 
     /// Claims the earliest frame whose link is not busy, if it is of a round before `end`.
-    fn claim(&self, end: usize) -> Option<Due> {
+    fn claim(&self, end: usize) -> Option<FrameId> {
         let (count, me, mut begun) = (self.rounds_to.len(), self.replicas.mesh.me.index(), lock(&self.begun));
         let is_open = |&to: &usize| {
             let busy_from = self.turns[to][Way::Out as usize].load(SeqCst) + self.busy_frames;
@@ -91,74 +91,76 @@ impl<'a> Board<'a> {
         };
         let to = (me + 1..count).chain(0..me).filter(is_open).min_by_key(|&to| begun[to])?;
         begun[to] += 1;
-        Some(Due { partition: Partition(to as u32), round: begun[to] - 1 })
+        Some(FrameId { partition: Partition(to as u32), round: begun[to] - 1 })
     }
 
-    fn ticket(&self, due: Due) -> usize {
+    fn ticket(&self, due: FrameId) -> usize {
         1 + due.round * self.turns.len() + due.partition.index()
     }
 
-    fn has_turn(&self, way: Way, due: Due) -> bool {
+    fn has_turn(&self, way: Way, due: FrameId) -> bool {
         self.turns[due.partition.index()][way as usize].load(SeqCst) == due.round
     }
 
     /// Gives the link to the next round's frame.
-    fn pass_turn(&self, way: Way, due: Due) {
-        let next = Due { round: due.round + 1, ..due };
+    fn pass_turn(&self, way: Way, due: FrameId) {
+        let next = FrameId { round: due.round + 1, ..due };
         self.turns[due.partition.index()][way as usize].store(next.round, SeqCst);
         let sleeper = self.sleepers.iter().position(|it| it[way as usize].load(SeqCst) == self.ticket(next));
-        sleeper.inspect(|&thread| self.replicas.crew.wakers[thread].wake());
+        sleeper.inspect(|&thread| self.replicas.workers.wakers[thread].wake());
     }
 }
 
 /// One thread's sending, which it goes on with whenever it would otherwise wait.
-struct Porter<'a> {
-    board: &'a Board<'a>,
+struct Sending<'a> {
+    progress: &'a Progress<'a>,
     thread: usize,
-    outbox: &'a mut Post,
+    outbox: &'a mut FrameBuffers,
     /// The frame in the outbox, with its length.
-    held: Option<(Due, usize, Outgoing)>,
+    held: Option<(FrameId, usize, Outgoing)>,
 }
 
-impl Porter<'_> {
+impl Sending<'_> {
     /// Sends what it can of the held frame. Returns whether the outbox is free.
     fn push(&mut self) -> Result<bool> {
         let Some((due, bytes, frame)) = &mut self.held else { return Ok(true) };
-        let (board, due, payload) = (self.board, *due, self.outbox.frame_of(*bytes));
-        if !board.has_turn(Way::Out, due) || (*bytes > 0 && !board.peer(due).try_send(frame, payload)?) {
+        let (progress, due, payload) = (self.progress, *due, self.outbox.frame_of(*bytes));
+        if !progress.has_turn(Way::Out, due)
+            || (*bytes > 0 && !progress.peer(due).try_send(frame, payload)?)
+        {
             return Ok(false);
         }
-        board.pass_turn(Way::Out, due);
+        progress.pass_turn(Way::Out, due);
         self.held = None;
         Ok(true)
     }
 
     /// Makes and sends one more frame of a round before `end`, if it can. Returns whether it made one.
     fn advance(&mut self, end: usize) -> Result<bool> {
-        self.board.replicas.generation.check()?;
+        self.progress.replicas.generation.check()?;
         if !self.push()? {
             return Ok(false);
         }
-        let Some(due) = self.board.claim(end) else { return Ok(false) };
-        let bytes = (self.board.make)(self.outbox, due);
+        let Some(due) = self.progress.claim(end) else { return Ok(false) };
+        let bytes = (self.progress.make)(self.outbox, due);
         self.held = Some((due, bytes, Outgoing::new(due.round as u64, self.outbox.frame_of(bytes))?));
         self.push().map(|_| true)
     }
 
     /// Sleeps until the held frame may be able to move, or the `awaited` one, which has so many bytes.
-    fn sleep(&self, awaited: Option<(Due, usize)>) -> Result<()> {
-        let (board, tickets) = (self.board, &self.board.sleepers[self.thread]);
+    fn sleep(&self, awaited: Option<(FrameId, usize)>) -> Result<()> {
+        let (progress, tickets) = (self.progress, &self.progress.sleepers[self.thread]);
         let held = self.held.as_ref().map(|&(due, bytes, _)| (due, bytes));
         // A turn that is passed after its ticket shows wakes the thread, and one passed before is seen here.
         let moving = [(Way::In, awaited), (Way::Out, held)].map(|(way, frame)| {
-            tickets[way as usize].store(frame.map_or(0, |(due, _)| board.ticket(due)), SeqCst);
-            frame.filter(|&(due, _)| board.has_turn(way, due))
+            tickets[way as usize].store(frame.map_or(0, |(due, _)| progress.ticket(due)), SeqCst);
+            frame.filter(|&(due, _)| progress.has_turn(way, due))
         });
         if moving.iter().flatten().all(|&(_, bytes)| bytes > 0) {
-            let [readable, writable] = moving.map(|frame| Some(&*board.peer(frame?.0).link));
-            lock(&board.waiting).change(1, 0);
-            let woken = board.replicas.crew.wakers[self.thread].wait(readable, writable, POLL);
-            lock(&board.waiting).change(-1, 0);
+            let [readable, writable] = moving.map(|frame| Some(&*progress.peer(frame?.0).link));
+            lock(&progress.waiting).change(1, 0);
+            let woken = progress.replicas.workers.wakers[self.thread].wait(readable, writable, POLL);
+            lock(&progress.waiting).change(-1, 0);
             woken?;
         }
         tickets.iter().for_each(|ticket| ticket.store(0, SeqCst));
@@ -170,7 +172,7 @@ impl Porter<'_> {
 pub(crate) struct Turn<'t, 'a> {
     pub partition: Partition,
     round: usize,
-    porter: &'t RefCell<Porter<'a>>,
+    sending: &'t RefCell<Sending<'a>>,
 }
 
 impl Turn<'_, '_> {
@@ -185,22 +187,24 @@ impl Turn<'_, '_> {
     /// Receives a frame into the start of `room`, and returns it. Both ends must know whether it is empty, and
     /// then so must `room` be.
     pub fn receive_up_to<T: Pod>(self, room: &mut [T]) -> Result<&mut [T]> {
-        let (porter, due) =
-            (&mut *self.porter.borrow_mut(), Due { partition: self.partition, round: self.round });
-        let (board, bytes, mut incoming) =
-            (porter.board, bytemuck::cast_slice_mut(room), Incoming::default());
+        let (sending, due) =
+            (&mut *self.sending.borrow_mut(), FrameId { partition: self.partition, round: self.round });
+        let (progress, bytes, mut incoming) =
+            (sending.progress, bytemuck::cast_slice_mut(room), Incoming::default());
         loop {
-            let found = match (board.has_turn(Way::In, due), bytes.is_empty()) {
+            let found = match (progress.has_turn(Way::In, due), bytes.is_empty()) {
                 (false, _) => None,
                 (true, true) => Some(0),
-                (true, false) => board.peer(due).try_receive_up_to(&mut incoming, due.round as u64, bytes)?,
+                (true, false) => {
+                    progress.peer(due).try_receive_up_to(&mut incoming, due.round as u64, bytes)?
+                }
             };
             if let Some(found) = found {
-                board.pass_turn(Way::In, due);
+                progress.pass_turn(Way::In, due);
                 return Ok(&mut room[..found / size_of::<T>()]);
             }
-            if !porter.advance(usize::MAX)? {
-                porter.sleep(Some((due, bytes.len())))?;
+            if !sending.advance(usize::MAX)? {
+                sending.sleep(Some((due, bytes.len())))?;
             }
         }
     }
@@ -222,52 +226,52 @@ impl Replicas<'_> {
     pub fn all_to_all<R>(
         self,
         rounds_to: impl Fn(Partition) -> usize,
-        make: impl Fn(&mut Post, Due) -> usize + Sync,
+        make: impl Fn(&mut FrameBuffers, FrameId) -> usize + Sync,
         rounds: impl ExactSizeIterator<Item = R> + Send,
-        receive: impl Fn(&mut Bench, R, Turns) -> Result<()> + Sync,
+        receive: impl Fn(&mut Workspace, R, Turns) -> Result<()> + Sync,
     ) -> Result<()> {
         let (count, me) = (self.partitions().len() as u32, self.mesh.me);
         let rounds_to = Vec::from_iter(self.partitions().map(|to| if to == me { 0 } else { rounds_to(to) }));
         let threads = rounds.len().max(rounds_to.iter().sum());
-        let board = &Board {
+        let progress = &Progress {
             replicas: self,
             make: &make,
             begun: Mutex::new(vec![0; rounds_to.len()]),
-            busy_frames: self.crew.wakers.len().div_ceil((rounds_to.len() - 1).max(1)),
+            busy_frames: self.workers.wakers.len().div_ceil((rounds_to.len() - 1).max(1)),
             rounds_to,
             turns: self.partitions().map(|_| Default::default()).collect(),
-            sleepers: self.crew.wakers.iter().map(|_| Default::default()).collect(),
+            sleepers: self.workers.wakers.iter().map(|_| Default::default()).collect(),
             waiting: Mutex::new(Waiting {
                 asleep: 0,
-                idle: self.crew.wakers.len() as i32,
+                idle: self.workers.wakers.len() as i32,
                 since: Instant::now(),
                 total: Duration::ZERO,
             }),
         };
         let rounds = Queue::new(rounds.enumerate());
-        let outcome = self.crew.run(self.generation, threads, |Desk { number, bench, outbox }| {
-            lock(&board.waiting).change(0, -1);
-            let porter = RefCell::new(Porter { board, thread: *number, outbox, held: None });
+        let outcome = self.workers.run(self.generation, threads, |Worker { number, workspace, outbox }| {
+            lock(&progress.waiting).change(0, -1);
+            let sending = RefCell::new(Sending { progress, thread: *number, outbox, held: None });
             rounds.drain(self.generation, |(round, task)| {
-                while porter.borrow_mut().advance(round + LEAD_ROUNDS)? {}
+                while sending.borrow_mut().advance(round + LEAD_ROUNDS)? {}
                 let turn = |shift| Turn {
                     partition: Partition((me.0 + count - shift) % count),
                     round,
-                    porter: &porter,
+                    sending: &sending,
                 };
-                receive(bench, task, &mut (1..count).map(turn))
+                receive(workspace, task, &mut (1..count).map(turn))
             })?;
-            let mut porter = porter.into_inner();
+            let mut sending = sending.into_inner();
             loop {
-                while porter.advance(usize::MAX)? {}
-                if porter.held.is_none() {
-                    lock(&board.waiting).change(0, 1);
+                while sending.advance(usize::MAX)? {}
+                if sending.held.is_none() {
+                    lock(&progress.waiting).change(0, 1);
                     return Ok(());
                 }
-                porter.sleep(None)?;
+                sending.sleep(None)?;
             }
         });
-        self.crew.count_link_wait(lock(&board.waiting).total);
+        self.workers.count_link_wait(lock(&progress.waiting).total);
         outcome
     }
 }

@@ -7,7 +7,7 @@ use stratum_kernels::checksum::{self, Seal};
 use stratum_plan::{Place, Step};
 
 use crate::pool::Matrix;
-use crate::seals::{Inspection, seal_of};
+use crate::seals::{Verifier, seal_of};
 
 /// One block of one matrix.
 pub(crate) enum Held<'a> {
@@ -37,19 +37,19 @@ impl<'a> Held<'a> {
 }
 
 /// A block of a matrix in a pass's hands.
-pub(crate) struct Loan<'a> {
+pub(crate) struct BlockRef<'a> {
     slot: usize,
     width: usize,
     held: Held<'a>,
     /// Its strips so far, as they were found.
-    inspection: Inspection,
+    verifier: Verifier,
     /// Their checksum, as they were left.
     left: u32,
 }
 
-impl<'a> Loan<'a> {
+impl<'a> BlockRef<'a> {
     pub fn new(slot: usize, width: usize, held: Held<'a>) -> Self {
-        Self { slot, width, inspection: Inspection::new(held.rows().1), held, left: 0 }
+        Self { slot, width, verifier: Verifier::new(held.rows().1), held, left: 0 }
     }
 
     fn words(&self, strip: &Range<usize>) -> Range<usize> {
@@ -66,28 +66,28 @@ pub(crate) struct Block<'a> {
     pub index: usize,
     /// The rows in hand.
     pub strip: Range<usize>,
-    pub loans: Vec<Loan<'a>>,
+    pub refs: Vec<BlockRef<'a>>,
     pub scratch: Vec<&'a mut [f32]>,
     pub step: &'a Step,
 }
 
 impl<'a> Block<'a> {
     fn position(&self, slot: usize) -> usize {
-        self.loans.iter().position(|loan| loan.slot == slot).expect("a pass holds the slots that it uses")
+        self.refs.iter().position(|block| block.slot == slot).expect("a pass holds the slots that it uses")
     }
 
     /// Where the strip is in a place.
     fn words(&self, place: Place) -> Range<usize> {
         match place {
             Place::Scratch(at) => 0..self.strip.len() * self.step.scratch[at],
-            Place::Slot(slot) => self.loans[self.position(slot)].words(&self.strip),
+            Place::Slot(slot) => self.refs[self.position(slot)].words(&self.strip),
         }
     }
 
     pub fn read(&self, place: Place) -> &[f32] {
         match place {
             Place::Scratch(at) => &self.scratch[at][self.words(place)],
-            Place::Slot(slot) => self.loans[self.position(slot)].rows(&self.strip),
+            Place::Slot(slot) => self.refs[self.position(slot)].rows(&self.strip),
         }
     }
 
@@ -104,7 +104,7 @@ impl<'a> Block<'a> {
             Place::Scratch(at) => return &mut self.scratch[at],
             Place::Slot(slot) => self.position(slot),
         };
-        match &mut self.loans[position].held {
+        match &mut self.refs[position].held {
             Held::Exclusive(rows, _) => rows,
             Held::Shared(..) => unreachable!("a pass has the slots that it writes to itself"),
         }
@@ -112,23 +112,23 @@ impl<'a> Block<'a> {
 
     /// Takes a strip in hand. Its checksums are also what brings it into the cache.
     pub fn open_strip(&mut self, strip: Range<usize>) {
-        for loan in &mut self.loans {
-            let words = loan.words(&strip);
-            loan.inspection.read(&loan.held.rows().0[words]);
+        for block in &mut self.refs {
+            let words = block.words(&strip);
+            block.verifier.read(&block.held.rows().0[words]);
         }
         self.strip = strip;
     }
 
     pub fn close_strip(&mut self) {
-        for loan in self.loans.iter_mut().filter(|loan| matches!(loan.held, Held::Exclusive(..))) {
-            loan.left = loan.left.wrapping_add(checksum::words(loan.rows(&self.strip)));
+        for block in self.refs.iter_mut().filter(|block| matches!(block.held, Held::Exclusive(..))) {
+            block.left = block.left.wrapping_add(checksum::words(block.rows(&self.strip)));
         }
     }
 
     /// Checks all that earlier steps had left here, and notes the checksums of what was written.
     pub fn close(self) -> Result<()> {
-        for Loan { held, inspection, left, .. } in self.loans {
-            inspection.finish()?;
+        for BlockRef { held, verifier, left, .. } in self.refs {
+            verifier.finish()?;
             if let Held::Exclusive(_, noted) = held {
                 *noted = seal_of(left);
             }

@@ -12,9 +12,8 @@ use stratum_model::{Objective, Optimizer, Packed, State, Tape, Weights};
 use stratum_plan::{Demand, Layout, MirrorWidths, Program};
 
 use crate::control::Setup;
-use crate::crew::Crew;
 use crate::decoder::Decoder;
-use crate::exchange::Grids;
+use crate::exchange::Scales;
 use crate::fetch::Fetcher;
 use crate::generation::Generation;
 use crate::part::Part;
@@ -22,6 +21,7 @@ use crate::pool::Pool;
 use crate::seals::{Guarded, ensure_intact};
 use crate::spill::Spill;
 use crate::sums::Sums;
+use crate::workers::Workers;
 
 const WRONG_ARITHMETIC: &str = "this processor does not compute the known bits";
 
@@ -33,7 +33,7 @@ pub(crate) struct Cell {
     pub layout: Layout,
     pub optimizer: Optimizer,
     pub part: Part,
-    pub crew: Crew,
+    pub workers: Workers,
     pub pool: Pool,
     pub spill: Spill,
     /// Second copies of what every epoch obeys. A bit that flipped in it would spoil all the rest of a run.
@@ -50,7 +50,7 @@ pub(crate) struct Memory {
     /// The means of the routine that ran last, and of its batch's forward pass.
     pub means: Guarded<Means>,
     pub packed: Packed,
-    pub grids: Grids,
+    pub scales: Scales,
     /// The finished sums of the rows that other partitions mirror.
     pub hub_sums: Vec<f32>,
     /// What other partitions' vertices have told: their wanted columns, or scalars for attention and maxima.
@@ -100,7 +100,7 @@ impl Cell {
             gradients: (0..layout.gradients).map(|_| zeros()).collect(),
             means: Guarded::new(Means::new()),
             packed: Packed::new(layout.packed_words)?,
-            grids: Grids::new(&part, layout.grids_a_row),
+            scales: Scales::new(&part, layout.scales_a_row),
             hub_sums: vec![0.0; layout.hub_words],
             told: vec![0.0; layout.told_words],
             fetcher: Fetcher::new(layout.fetching.rows, layout.fetching.words)?,
@@ -108,12 +108,12 @@ impl Cell {
         };
         let optimizer = Optimizer::new(&setup.optimizer, model, training.batches_per_epoch)?;
         let spill = Spill::new(&layout, part.blocks(), &setup.outbox.join(format!("spill-{}", setup.node)))?;
-        let (crew, pool) = (Crew::new(&layout, threads)?, Pool::new(&layout, &part)?);
+        let (workers, pool) = (Workers::new(&layout, threads)?, Pool::new(&layout, &part)?);
         let twins = (program.clone(), optimizer.clone(), training.clone());
-        Ok((Self { setup, stage, program, layout, optimizer, part, crew, pool, spill, twins }, memory))
+        Ok((Self { setup, stage, program, layout, optimizer, part, workers, pool, spill, twins }, memory))
     }
 
-    /// Checks what is only ever read. An epoch is vouched for only after this.
+    /// Checks what is only ever read. An epoch is acknowledged only after this.
     pub fn verify_constants(&self, memory: &Memory) -> Result<()> {
         let (program, optimizer, training) = &self.twins;
         let agree = (program, optimizer, training) == (&self.program, &self.optimizer, &self.setup.training);
@@ -128,7 +128,7 @@ impl Cell {
 
     /// Has every thread compute known bits again, as a processor can go bad in the middle of a run.
     pub fn verify_arithmetic(&self, generation: &Generation) -> Result<()> {
-        self.crew.run(generation, usize::MAX, |_| {
+        self.workers.run(generation, usize::MAX, |_| {
             ensure!(stratum_kernels::computes_known_bits(), Corrupt(WRONG_ARITHMETIC.into()));
             Ok(())
         })
@@ -138,7 +138,7 @@ impl Cell {
     ///
     /// A flipped bit can make a number overflow on another node first. Without this, the learning rate would
     /// get the blame, and the bad machine none.
-    pub fn inquest(&self, memory: &Memory) -> Result<()> {
+    pub fn verify_after_failure(&self, memory: &Memory) -> Result<()> {
         memory.state.verify(&self.setup.model)?;
         memory.packed.verify()?;
         self.verify_constants(memory)?;

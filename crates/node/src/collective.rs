@@ -5,17 +5,17 @@ use bytemuck::Pod;
 use stratum_base::Partition;
 use stratum_kernels::binned::{self, Block};
 
-use crate::all_to_all::Due;
-use crate::crew::{Bench, Crew};
+use crate::all_to_all::FrameId;
 use crate::generation::Generation;
 use crate::mesh::Mesh;
 use crate::seals::ensure_intact;
+use crate::workers::{Workers, Workspace};
 
 /// A stage's replicas, as one of them sees them.
 #[derive(Clone, Copy)]
 pub(crate) struct Replicas<'a> {
     pub mesh: &'a Mesh,
-    pub crew: &'a Crew,
+    pub workers: &'a Workers,
     pub generation: &'a Generation,
 }
 
@@ -36,12 +36,12 @@ impl Replicas<'_> {
         from: Vec<&mut [T]>,
         arrived: impl Fn(&[T]) + Sync,
     ) -> Result<()> {
-        let frame_rows = self.crew.frame_bytes / (width * size_of::<T>());
+        let frame_rows = self.workers.frame_bytes / (width * size_of::<T>());
         self.all_to_all(
             |to| count_for(to).div_ceil(frame_rows),
-            |post, Due { partition, round }| {
+            |buffers, FrameId { partition, round }| {
                 let first = round * frame_rows;
-                let frame = post.frame_of(width * frame_rows.min(count_for(partition) - first));
+                let frame = buffers.frame_of(width * frame_rows.min(count_for(partition) - first));
                 for (index, row) in (first..).zip(frame.chunks_exact_mut(width)) {
                     row.copy_from_slice(row_for(partition, index));
                 }
@@ -65,18 +65,18 @@ impl Replicas<'_> {
         let (count, total) = (self.mesh.replicas.len(), blocks.len());
         let mut shares = split(blocks, (0..count).map(|p| total * (p + 1) / count - total * p / count));
         let own = std::mem::take(&mut shares[self.mesh.me.index()]);
-        let frame_blocks = self.crew.frame_bytes / size_of::<Block>();
+        let frame_blocks = self.workers.frame_bytes / size_of::<Block>();
         self.all_to_all(
             |to| shares[to.index()].len().div_ceil(frame_blocks),
-            |post, Due { partition, round }| {
+            |buffers, FrameId { partition, round }| {
                 let theirs = shares[partition.index()].chunks(frame_blocks).nth(round).unwrap_or_default();
-                post.frame_of(theirs.len()).copy_from_slice(theirs);
+                buffers.frame_of(theirs.len()).copy_from_slice(theirs);
                 size_of_val(theirs)
             },
             own.chunks_mut(frame_blocks),
-            |Bench { post, .. }, own, turns| {
+            |Workspace { buffers, .. }, own, turns| {
                 for turn in turns {
-                    let theirs = post.frame_of(own.len());
+                    let theirs = buffers.frame_of(own.len());
                     turn.receive(theirs)?;
                     binned::merge(own, theirs);
                 }

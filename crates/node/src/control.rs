@@ -56,7 +56,7 @@ pub enum Task {
         /// Whether to stop before the head.
         embeddings: bool,
     },
-    /// Trains likewise, but offers the last epoch's shards as a prediction, and vouches for none.
+    /// Trains likewise, but offers the last epoch's shards as a prediction, and acknowledges none.
     Recompute,
 }
 
@@ -101,7 +101,7 @@ pub struct Span {
     pub duration_us: u64,
 }
 
-/// A node vouches for its part of an epoch. Each node sends these in order.
+/// A node acknowledges its part of an epoch. Each node sends these in order.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct EpochDone {
     /// The generation that computed it.

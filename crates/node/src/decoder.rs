@@ -11,12 +11,12 @@ use stratum_kernels::checksum;
 use stratum_model::Weights;
 use stratum_model::links::{Decoding, LinkSums, Links, Pool, Tile};
 
-use crate::crew::Queue;
 use crate::fetch::{Fetched, Fetcher, Peers};
 use crate::messages::Columns;
 use crate::part::Part;
 use crate::pool::Matrix;
 use crate::seals::{Checksum, ensure_intact};
+use crate::workers::Queue;
 
 /// All that the decoder works in.
 pub(crate) struct Decoder {
@@ -190,8 +190,8 @@ impl Sweep<'_> {
         let decoding =
             Decoding { weights, pool: self.pool, rows: &|vertex| [0, 1].map(fetched.rows(vertex)) };
         let (threads, blocks) = (blocks.len(), Queue::new(blocks));
-        replicas.crew.run(replicas.generation, threads, |desk| {
-            let tile = &mut *lock(&self.tiles[desk.number]);
+        replicas.workers.run(replicas.generation, threads, |worker| {
+            let tile = &mut *lock(&self.tiles[worker.number]);
             blocks.drain(replicas.generation, |(block, out)| {
                 self.links
                     .read(&part.dataset, part.tiles[block], batch, tile)

@@ -1,7 +1,7 @@
 //! A layer's exchange: one exact sum over neighbours, across all of a stage's partitions.
 //!
-//! 1. Owners learn how large their vertices' terms are, wherever those are summed, and choose the grids.
-//! 2. They send their *requests* to the partitions that sum for them: the grid, and the columns that they want.
+//! 1. Owners learn how large their vertices' terms are, wherever those are summed, and choose the scales.
+//! 2. They send their *requests* to the partitions that sum for them: the scale, and the columns that they want.
 //! 3. Those send integer partial sums, packed, and the owners add them up.
 //! 4. Owners send their hubs' totals to the mirrors.
 
@@ -10,41 +10,41 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 use bytemuck::Pod;
 use stratum_base::Corrupt;
-use stratum_kernels::neighbours::{self as sums, Grid, NARROW_TERMS, Sources};
+use stratum_kernels::neighbours::{self as sums, NARROW_TERMS, Scale, Sources};
 use stratum_kernels::packing::{Packer, Wanted};
 use stratum_kernels::{checksum, int8, scaled};
 use stratum_model::{Edges, Type, Types};
 
-use crate::all_to_all::{Due, Turns};
+use crate::all_to_all::{FrameId, Turns};
 use crate::collective::{Replicas, split};
-use crate::crew::{Bench, Post};
 use crate::formulas::Formulated;
 use crate::long_lists::LongSum;
 use crate::messages::Messages;
 use crate::part::Part;
 use crate::pool::Matrix;
 use crate::routes::{List, Lists, Routes};
-use crate::seals::{Blocks, Checksum, Noted};
+use crate::seals::{Blocks, Checksum, Checksummed};
+use crate::workers::{FrameBuffers, Workspace};
 
-/// The rows in a round of grids. They take a byte each, and for fewer it does not pay to wake a thread.
-const GRID_ROUND_ROWS: usize = 8192;
+/// The rows in a round of scales. They take a byte each, and for fewer it does not pay to wake a thread.
+const SCALE_ROUND_ROWS: usize = 8192;
 
 /// How many partial sums ahead the total that one is added to is asked for.
 const ROWS_AHEAD: usize = 3;
 
-/// Room for the grids of every sum that is made here.
-pub(crate) struct Grids {
-    owned: Vec<Grid>,
-    remote: Vec<Grid>,
+/// Room for the scales of every sum that is made here.
+pub(crate) struct Scales {
+    owned: Vec<Scale>,
+    remote: Vec<Scale>,
     /// How many of `owned` the last exchange used.
     used: usize,
 }
 
-impl Grids {
-    pub fn new(part: &Part, grids_a_row: usize) -> Self {
+impl Scales {
+    pub fn new(part: &Part, scales_a_row: usize) -> Self {
         let remote = part.routes(false).remote.len().max(part.routes(true).remote.len());
         let [owned, remote] =
-            [part.owned_rows(), remote].map(|rows| vec![Grid::default(); rows * grids_a_row]);
+            [part.owned_rows(), remote].map(|rows| vec![Scale::default(); rows * scales_a_row]);
         Self { owned, remote, used: 0 }
     }
 
@@ -58,14 +58,14 @@ impl Grids {
 #[derive(Clone, Copy)]
 pub(crate) struct Request<'a> {
     /// One for the whole row, or one for each column.
-    grids: &'a [Grid],
+    scales: &'a [Scale],
     wanted: Wanted<'a>,
 }
 
 /// Every list's request. Each pair is for the local lists and for the remote ones.
 pub(crate) struct Requests<'a> {
-    grids: [&'a [Grid]; 2],
-    grids_a_row: usize,
+    scales: [&'a [Scale]; 2],
+    scales_a_row: usize,
     wanted: Option<[&'a [u32]; 2]>,
     wanted_words: usize,
 }
@@ -78,14 +78,14 @@ impl Requests<'_> {
             List::Remote(list) => (1, list),
         };
         Request {
-            grids: &self.grids[side][at * self.grids_a_row..][..self.grids_a_row],
+            scales: &self.scales[side][at * self.scales_a_row..][..self.scales_a_row],
             wanted: self.wanted.map(|bits| &bits[side][at * self.wanted_words..][..self.wanted_words]),
         }
     }
 }
 
-fn are_finite(grids: &[Grid]) -> bool {
-    grids.iter().max().is_none_or(|coarsest| !coarsest.unit().is_nan())
+fn are_finite(scales: &[Scale]) -> bool {
+    scales.iter().max().is_none_or(|coarsest| !coarsest.unit().is_nan())
 }
 
 /// One aggregation of `x`.
@@ -104,15 +104,15 @@ pub(crate) struct Exchange<'a> {
     pub wanted: Option<&'a [u32]>,
     /// What makes the terms, unless they are rows of `x`.
     pub messages: Option<Messages<'a>>,
-    /// Likewise. Its sums always have a grid for each column.
+    /// Likewise. Its sums always have a scale for each column.
     pub formula: Option<Formulated<'a>>,
 }
 
 impl Exchange<'_> {
     /// Fills `out`, mirrors' rows included. No row of `x` leaves this node. `told` is room for others' wanted columns.
-    pub fn run(&self, out: &mut Matrix, grids: &mut Grids, told: &mut [f32]) -> Result<()> {
+    pub fn run(&self, out: &mut Matrix, scales: &mut Scales, told: &mut [f32]) -> Result<()> {
         let [mut owned, mirrors] = out.sides();
-        self.sum_owned(owned.reborrow(), grids, told, |_, _, _| Ok(()))?;
+        self.sum_owned(owned.reborrow(), scales, told, |_, _, _| Ok(()))?;
         self.fill_mirrors(owned.rows, mirrors)
     }
 
@@ -120,19 +120,19 @@ impl Exchange<'_> {
     pub fn sum_owned<'o>(
         &self,
         owned: Blocks<'o>,
-        grids: &mut Grids,
+        scales: &mut Scales,
         told: &mut [f32],
-        then: impl Fn(&mut Bench, usize, Blocks<'o>) -> Result<()> + Sync,
+        then: impl Fn(&mut Workspace, usize, Blocks<'o>) -> Result<()> + Sync,
     ) -> Result<()> {
-        let (grids_a_row, wanted_words) = (self.grids_a_row(), self.width.div_ceil(32));
-        grids.used = self.part.owned_rows() * grids_a_row;
-        let own_grids = self.find_grids(&mut grids.owned[..grids.used])?;
-        let told_grids = self.tell(own_grids.values, grids_a_row, &mut grids.remote)?;
+        let (scales_a_row, wanted_words) = (self.scales_a_row(), self.width.div_ceil(32));
+        scales.used = self.part.owned_rows() * scales_a_row;
+        let own_scales = self.find_scales(&mut scales.owned[..scales.used])?;
+        let told_scales = self.tell(own_scales.values, scales_a_row, &mut scales.remote)?;
         let told = bytemuck::cast_slice_mut(told);
         let told_wanted = self.wanted.map(|own| self.tell(own, wanted_words, told)).transpose()?;
         let requests = &Requests {
-            grids: [own_grids.values, told_grids.values],
-            grids_a_row,
+            scales: [own_scales.values, told_scales.values],
+            scales_a_row,
             wanted: self.wanted.zip(told_wanted.as_ref()).map(|(own, told)| [own, told.values]),
             wanted_words,
         };
@@ -141,65 +141,67 @@ impl Exchange<'_> {
         let round_rows = self.round_tiles * self.part.tile_rows;
         self.replicas.all_to_all(
             |to| self.part.ranks_of(to).len().div_ceil(self.round_tiles),
-            |post, due| self.make_frame(post, due, requests, long),
+            |buffers, due| self.make_frame(buffers, due, requests, long),
             owned.runs(self.round_tiles).zip((0..self.part.owned_rows()).step_by(round_rows)),
-            |bench, (mut out, first), turns| {
-                self.finish_round(bench, first, &mut out, requests, long, turns)?;
-                then(bench, first, out)
+            |workspace, (mut out, first), turns| {
+                self.finish_round(workspace, first, &mut out, requests, long, turns)?;
+                then(workspace, first, out)
             },
         )?;
         told_wanted.iter().try_for_each(|wanted| wanted.verify("the columns that neighbours want"))?;
-        [own_grids, told_grids].iter().try_for_each(|grids| grids.verify("the grids of sums over neighbours"))
+        [own_scales, told_scales]
+            .iter()
+            .try_for_each(|scales| scales.verify("the scales of sums over neighbours"))
     }
 
-    fn grids_a_row(&self) -> usize {
+    fn scales_a_row(&self) -> usize {
         if self.edges.column_scales { self.width } else { 1 }
     }
 
-    /// Each owner learns the coarsest grid that any partition needs for each of its vertices.
-    fn find_grids<'g>(&self, grids: &'g mut [Grid]) -> Result<Noted<'g, Grid>> {
-        let (routes, each) = (self.routes(), self.grids_a_row());
-        let tiles = if each == 1 { GRID_ROUND_ROWS.div_ceil(self.part.tile_rows) } else { self.round_tiles };
+    /// Each owner learns the coarsest scale that any partition needs for each of its vertices.
+    fn find_scales<'g>(&self, scales: &'g mut [Scale]) -> Result<Checksummed<'g, Scale>> {
+        let (routes, each) = (self.routes(), self.scales_a_row());
+        let tiles = if each == 1 { SCALE_ROUND_ROWS.div_ceil(self.part.tile_rows) } else { self.round_tiles };
         let (round_rows, checksum) = (tiles * self.part.tile_rows, Checksum::default());
         self.replicas.all_to_all(
             |to| self.part.ranks_of(to).len().div_ceil(tiles),
-            |post, due| {
+            |buffers, due| {
                 let lists = self.lists_for(due, tiles);
-                let frame = post.frame_of(lists.len() * each);
-                for (grids, list) in frame.chunks_exact_mut(each).zip(lists) {
-                    self.fit_grids(grids, &routes.remote, routes.remote.terms(list));
+                let frame = buffers.frame_of(lists.len() * each);
+                for (scales, list) in frame.chunks_exact_mut(each).zip(lists) {
+                    self.fit_scales(scales, &routes.remote, routes.remote.terms(list));
                 }
                 size_of_val(frame)
             },
-            grids.chunks_mut(round_rows * each).enumerate(),
-            |Bench { post, .. }, (round, grids), turns| {
-                let rows = round * round_rows..round * round_rows + grids.len() / each;
-                for (row, grids) in rows.clone().zip(grids.chunks_exact_mut(each)) {
-                    self.fit_grids(grids, &routes.local, self.local_terms(row));
+            scales.chunks_mut(round_rows * each).enumerate(),
+            |Workspace { buffers, .. }, (round, scales), turns| {
+                let rows = round * round_rows..round * round_rows + scales.len() / each;
+                for (row, scales) in rows.clone().zip(scales.chunks_exact_mut(each)) {
+                    self.fit_scales(scales, &routes.local, self.local_terms(row));
                 }
-                let mut check = checksum::bytes(grids);
+                let mut check = checksum::bytes(scales);
                 for turn in turns {
                     let awaited = routes.awaited(turn.partition, rows.clone());
-                    let theirs = post.frame_of(awaited.len() * each);
+                    let theirs = buffers.frame_of(awaited.len() * each);
                     turn.receive(theirs)?;
                     for (sum, theirs) in awaited.iter().zip(theirs.chunks_exact(each)) {
-                        let own = grids[(sum.row() - rows.start) * each..].iter_mut().zip(theirs);
+                        let own = scales[(sum.row() - rows.start) * each..].iter_mut().zip(theirs);
                         check =
                             own.fold(check, |check, (own, &theirs)| check.wrapping_add(own.raise(theirs)));
                     }
                 }
                 if self.types.operand == Type::Int8 {
-                    for (grid, vertex) in grids.iter_mut().zip(&self.part.vertices[rows]) {
+                    for (scale, vertex) in scales.iter_mut().zip(&self.part.vertices[rows]) {
                         let degree = self.edges.degree(vertex);
                         let degree = self.messages.map_or(degree, |it| it.op.rounding_degree(degree));
-                        check += grid.raise(grid.for_bytes(degree));
+                        check += scale.raise(scale.for_bytes(degree));
                     }
                 }
                 checksum.add(check);
                 Ok(())
             },
         )?;
-        Ok(Noted { values: grids, checksum: checksum.total() })
+        Ok(Checksummed { values: scales, checksum: checksum.total() })
     }
 
     /// Each owner tells `width` numbers of each vertex's to the partitions that sum for the vertex.
@@ -208,7 +210,7 @@ impl Exchange<'_> {
         owned: &[T],
         width: usize,
         room: &'t mut [T],
-    ) -> Result<Noted<'t, T>> {
+    ) -> Result<Checksummed<'t, T>> {
         let (routes, partitions, rows) = (self.routes(), self.replicas.partitions(), self.part.owned_rows());
         let awaited: Vec<_> = partitions.clone().map(|from| routes.awaited(from, 0..rows)).collect();
         let lists = partitions.map(|owner| routes.lists_for(self.part.ranks_of(owner)).len());
@@ -220,13 +222,13 @@ impl Exchange<'_> {
             split(told, lists.map(|lists| lists * width)),
             |rows| checksum.add(checksum::bytes(rows)),
         )?;
-        Ok(Noted { values: told, checksum: checksum.total() })
+        Ok(Checksummed { values: told, checksum: checksum.total() })
     }
 
     fn make_frame(
         &self,
-        Post { frame, narrow, wide }: &mut Post,
-        due: Due,
+        FrameBuffers { frame, narrow, wide }: &mut FrameBuffers,
+        due: FrameId,
         requests: &Requests,
         long: &[LongSum],
     ) -> usize {
@@ -253,7 +255,7 @@ impl Exchange<'_> {
     /// the totals' checksum must be the sum of their parts', or a bit has flipped on the way.
     fn finish_round(
         &self,
-        Bench { post: Post { frame, wide, .. }, totals, .. }: &mut Bench,
+        Workspace { buffers: FrameBuffers { frame, wide, .. }, totals, .. }: &mut Workspace,
         first: usize,
         out: &mut Blocks,
         requests: &Requests,
@@ -293,8 +295,8 @@ impl Exchange<'_> {
         out.fill_and_seal(words, |at, row| {
             let floats = if in_place { &mut *row } else { &mut totals[at * width..][..width] };
             check = check.wrapping_sub(match &wide[at] {
-                Some(wide) => sums::finish_wide(floats, wide, request(at).grids),
-                None => sums::finish_narrow(floats, request(at).grids),
+                Some(wide) => sums::finish_wide(floats, wide, request(at).scales),
+                None => sums::finish_narrow(floats, request(at).scales),
             });
             if !in_place {
                 int8::quantize(row, &totals[at * width..][..width], width);
@@ -302,7 +304,7 @@ impl Exchange<'_> {
         });
         // A term that is not finite overflows its bits. It is reported as what it is, after the exchange.
         ensure!(
-            check == 0 || !(0..rows.len()).all(|at| are_finite(request(at).grids)),
+            check == 0 || !(0..rows.len()).all(|at| are_finite(request(at).scales)),
             Corrupt("a sum over neighbours disagrees with the checksums of its parts".into())
         );
         Ok(())
@@ -310,15 +312,15 @@ impl Exchange<'_> {
 
     /// Sets `sum`, and returns its checksum.
     fn narrow_sum(&self, sum: &mut [i32], lists: &Lists, terms: Range<usize>, request: Request) -> i64 {
-        let (rows, list, grid) = (self.x, &lists.sources[..], request.grids[0]);
+        let (rows, list, scale) = (self.x, &lists.sources[..], request.scales[0]);
         match (self.is_plain(), self.types.operand) {
             _ if self.edges.column_scales => {
                 sum.fill(0);
-                self.column_terms(lists, terms, |terms| terms.add_to(sum, request.grids));
+                self.column_terms(lists, terms, |terms| terms.add_to(sum, request.scales));
             }
-            (true, Type::Float32) => return Sources { rows, list }.sum(sum, terms, grid, request.wanted),
-            (true, Type::Int8) => return Sources { rows, list }.sum_bytes(sum, terms, grid, request.wanted),
-            (false, _) => self.scaled_sum(sum, lists, terms, grid),
+            (true, Type::Float32) => return Sources { rows, list }.sum(sum, terms, scale, request.wanted),
+            (true, Type::Int8) => return Sources { rows, list }.sum_bytes(sum, terms, scale, request.wanted),
+            (false, _) => self.scaled_sum(sum, lists, terms, scale),
         }
         sums::keep(sum, request.wanted)
     }
@@ -357,17 +359,17 @@ impl Exchange<'_> {
         })
     }
 
-    /// Sets a list's grids to the finest that hold its terms.
+    /// Sets a list's scales to the finest that hold its terms.
     #[inline]
-    fn fit_grids(&self, grids: &mut [Grid], lists: &Lists, terms: Range<usize>) {
+    fn fit_scales(&self, scales: &mut [Scale], lists: &Lists, terms: Range<usize>) {
         if self.edges.column_scales {
-            grids.fill(Grid::default());
-            self.column_terms(lists, terms, |terms| terms.raise(grids));
+            scales.fill(Scale::default());
+            self.column_terms(lists, terms, |terms| terms.raise(scales));
         } else if self.is_plain() {
-            let each = lists.sources[terms].iter().map(|&source| Grid::holding(self.peaks[source as usize]));
-            grids[0] = each.max().unwrap_or_default();
+            let each = lists.sources[terms].iter().map(|&source| Scale::holding(self.peaks[source as usize]));
+            scales[0] = each.max().unwrap_or_default();
         } else {
-            grids[0] = self.scaled_grid(lists, terms);
+            scales[0] = self.scale_of_messages(lists, terms);
         }
     }
 
@@ -399,7 +401,7 @@ impl Exchange<'_> {
     }
 
     /// The remote lists of a frame, when each round covers `tiles` tiles.
-    pub fn lists_for(&self, due: Due, tiles: usize) -> Range<usize> {
+    pub fn lists_for(&self, due: FrameId, tiles: usize) -> Range<usize> {
         let ranks = self.part.ranks_of(due.partition);
         let first = ranks.start + due.round * tiles;
         self.routes().lists_for(first..ranks.end.min(first + tiles))

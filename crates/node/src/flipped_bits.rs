@@ -14,7 +14,7 @@ use crate::cell::{Cell, Memory};
 use crate::collective::Replicas;
 use crate::control::{FaultKind, Report, Setup};
 use crate::generation::{Generation, Reporter};
-use crate::handoff::Parcel;
+use crate::handoff::OutgoingMatrix;
 use crate::mesh::Mesh;
 use crate::pool::Matrix;
 use crate::steps::{Run, Steps};
@@ -71,7 +71,7 @@ fn run_flipping(
     bits: impl Fn(u32) -> u32,
 ) -> Result<()> {
     let mesh = &Mesh { me: Partition(0), replicas: vec![None], previous: None, next: None };
-    let (replicas, mut stash) = (Replicas { mesh, crew: &cell.crew, generation }, Vec::new());
+    let (replicas, mut stash) = (Replicas { mesh, workers: &cell.workers, generation }, Vec::new());
     let mut numbers = 0..;
     for whole in [&cell.program.forward, &cell.program.backward] {
         let mut slots: Vec<Option<Matrix>> = whole.slots.iter().map(|_| None).collect();
@@ -134,8 +134,8 @@ fn an_overflow_that_a_flipped_bit_caused_is_traced_to_it() -> Result<()> {
     // The second input of an exchange is its rows' peaks.
     let error = run_flipping(&cell, &mut memory, &generation, 1, |_| f32::INFINITY.to_bits()).unwrap_err();
     assert!(error.is::<Diverged>(), "{error}");
-    assert!(cell.inquest(&memory).unwrap_err().is::<Corrupt>());
-    cell.inquest(&memory)
+    assert!(cell.verify_after_failure(&memory).unwrap_err().is::<Corrupt>());
+    cell.verify_after_failure(&memory)
 }
 
 #[test]
@@ -145,11 +145,11 @@ fn a_sender_finds_its_own_flipped_rows_and_withholds_their_seals() -> Result<()>
     let width = *cell.layout.matrices.keys().next().expect("there are matrices");
     let mut matrix = cell.pool.take(width).expect("it is free");
     matrix.sides().iter_mut().for_each(|side| side.fill_and_seal(width, |_, row| row.fill(1.0)));
-    let (seals, mut parcel) = (matrix.seals.clone(), Parcel::plain(matrix));
-    parcel.carry(|_| Ok(()))?;
+    let (seals, mut leaving) = (matrix.seals.clone(), OutgoingMatrix::plain(matrix));
+    leaving.carry(|_| Ok(()))?;
 
-    parcel.matrix.rows[0] = 1.0f32.next_up();
-    let error = parcel.carry(|frame| {
+    leaving.matrix.rows[0] = 1.0f32.next_up();
+    let error = leaving.carry(|frame| {
         assert_ne!(frame, bytemuck::cast_slice::<_, u8>(&seals));
         Ok(())
     });
@@ -158,7 +158,7 @@ fn a_sender_finds_its_own_flipped_rows_and_withholds_their_seals() -> Result<()>
 }
 
 #[test]
-fn a_flipped_seed_is_caught_before_its_epoch_is_vouched_for() -> Result<()> {
+fn a_flipped_seed_is_caught_before_its_epoch_is_acknowledged() -> Result<()> {
     let folder = tempfile::tempdir()?;
     let (mut cell, memory) = lone_cell(folder.path(), "gcnii", Stash::Keep)?;
     cell.verify_constants(&memory)?;
@@ -169,7 +169,7 @@ fn a_flipped_seed_is_caught_before_its_epoch_is_vouched_for() -> Result<()> {
 
 #[test]
 #[cfg(target_arch = "x86_64")]
-fn a_thread_that_begins_to_round_wrongly_is_caught_before_its_epoch_is_vouched_for() -> Result<()> {
+fn a_thread_that_begins_to_round_wrongly_is_caught_before_its_epoch_is_acknowledged() -> Result<()> {
     const ROUND_DOWN: u32 = 0x3f80;
     let folder = tempfile::tempdir()?;
     let (cell, _) = lone_cell(folder.path(), "gcnii", Stash::Keep)?;

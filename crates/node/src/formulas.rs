@@ -11,7 +11,7 @@ use stratum_kernels::{binned, checksum};
 use stratum_model::formula::{Bound, Edge, pieces};
 
 use crate::collective::split;
-use crate::exchange::{Exchange, Grids};
+use crate::exchange::{Exchange, Scales};
 use crate::fetch::{Fetcher, Peers};
 use crate::messages::Columns;
 use crate::pool::Matrix;
@@ -36,13 +36,13 @@ impl Exchange<'_> {
         bound: Bound,
         inputs: &[Columns],
         told: &mut [f32],
-        grids: &mut Grids,
+        scales: &mut Scales,
     ) -> Result<()> {
         let own = inputs.get(1).copied().unwrap_or(Columns(&[], 0));
         let told = inputs.get(1).map(|own| self.tell(own.0, own.1, told)).transpose()?;
         let targets = [own, Columns(told.as_ref().map_or(&[], |told| told.values), own.1)];
         let exchange = Exchange { formula: Some(Formulated { bound, sources: inputs[0], targets }), ..self };
-        if bound.formula.greatest { exchange.maximum(out, &[]) } else { exchange.run(out, grids, &mut []) }?;
+        if bound.formula.greatest { exchange.maximum(out, &[]) } else { exchange.run(out, scales, &mut []) }?;
         told.iter().try_for_each(|told| told.verify("neighbours' statistics"))
     }
 
@@ -104,15 +104,17 @@ pub(crate) fn return_messages(
     fetcher.in_rounds(peers, &matrices, all.len(), wants, |round, fetched| {
         // A tile's pieces go in order, on one thread.
         let by_tile = Vec::from_iter(all[round].chunk_by(|a, b| a.0 == b.0));
-        replicas.crew.share(replicas.generation, by_tile.into_iter(), |bench, pieces| {
+        replicas.workers.share(replicas.generation, by_tile.into_iter(), |workspace, pieces| {
             let (block, mut lists) = (pieces[0].0, TileEdges::default());
             part.dataset.read_edges(part.tiles[block], Direction::Out, &mut lists)?;
             let (out, first) =
                 (&mut **lock(&blocks[block]), part.dataset.meta().tile_range(part.tiles[block]).start);
             let (sources, before) =
                 (&inputs[0].0[block * owned.block_words..][..out.len()], checksum::words(out));
-            let mut own =
-                split(&mut bench.trays, bound.formula.gradients().map(|param| bound.weights[param].len()));
+            let mut own = split(
+                &mut workspace.tile_buffers,
+                bound.formula.gradients().map(|param| bound.weights[param].len()),
+            );
             for (_, piece) in pieces {
                 let at = |vertex| [0, 1].map(fetched.rows(vertex));
                 bound.differentiate((first, &lists, piece.clone()), (sources, out), at, &mut own);

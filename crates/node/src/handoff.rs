@@ -46,34 +46,34 @@ impl Flow {
 }
 
 /// A stage's two neighbours. A hand-off is a note of a few numbers, and then some matrices' used rows and seals.
-pub(crate) struct Courier {
+pub(crate) struct StageLinks {
     mesh: Arc<Mesh>,
     generation: Arc<Generation>,
     under_way: Option<(Flow, JoinHandle<()>)>,
 }
 
 /// A matrix that is ready to leave.
-pub(crate) struct Parcel {
+pub(crate) struct OutgoingMatrix {
     pub matrix: Matrix,
     /// If it is packed, the words that each frame now has, and their checksum.
     packed: Option<Vec<(usize, u32)>>,
 }
 
-impl Parcel {
+impl OutgoingMatrix {
     pub fn plain(matrix: Matrix) -> Self {
         Self { matrix, packed: None }
     }
 
     /// A frame that packing would not shorten stays as it is, which its length shows.
-    fn packed(mut matrix: Matrix, Replicas { crew, generation, .. }: Replicas) -> Result<Self> {
-        crew.share(generation, matrix.pieces(HANDOFF_WORDS), |_, words| matrix.verify(words))?;
+    fn packed(mut matrix: Matrix, Replicas { workers, generation, .. }: Replicas) -> Result<Self> {
+        workers.share(generation, matrix.pieces(HANDOFF_WORDS), |_, words| matrix.verify(words))?;
         matrix.unchecked = false;
         let (used, mut packed) = (matrix.used_words(), vec![(0, 0); matrix.pieces(HANDOFF_WORDS).len()]);
-        crew.share(
+        workers.share(
             generation,
             matrix.rows[..used].chunks_mut(HANDOFF_WORDS).zip(&mut packed),
-            |bench, (rows, noted)| {
-                let mut packer = Packer::new(&mut bench.post.frame);
+            |workspace, (rows, noted)| {
+                let mut packer = Packer::new(&mut workspace.buffers.frame);
                 packer.put_floats(rows);
                 let words = packer.finish(0);
                 let length = words.len().min(rows.len());
@@ -110,7 +110,7 @@ impl Parcel {
     }
 }
 
-impl Courier {
+impl StageLinks {
     pub fn new(mesh: Arc<Mesh>, generation: Arc<Generation>) -> Self {
         Self { mesh, generation, under_way: None }
     }
@@ -127,21 +127,25 @@ impl Courier {
         let Some(peer) = flow.receiver(&self.mesh) else { return Ok(()) };
         peer.count(cast_slice(&note));
         let wrap = |matrix| {
-            if peer.is_remote { Parcel::packed(matrix, replicas) } else { Ok(Parcel::plain(matrix)) }
+            if peer.is_remote {
+                OutgoingMatrix::packed(matrix, replicas)
+            } else {
+                Ok(OutgoingMatrix::plain(matrix))
+            }
         };
-        let parcels = matrices.into_iter().map(wrap).collect::<Result<Vec<_>>>()?;
-        for parcel in &parcels {
-            parcel.frames().for_each(|words| peer.count(cast_slice(&parcel.matrix.rows[words])));
-            peer.count(cast_slice(&parcel.matrix.seals));
+        let outgoing = matrices.into_iter().map(wrap).collect::<Result<Vec<_>>>()?;
+        for leaving in &outgoing {
+            leaving.frames().for_each(|words| peer.count(cast_slice(&leaving.matrix.rows[words])));
+            peer.count(cast_slice(&leaving.matrix.seals));
         }
         self.finish()?;
         let (mesh, generation) = (self.mesh.clone(), self.generation.clone());
         let thread =
-            std::thread::Builder::new().name("courier".into()).stack_size(STACK_BYTES).spawn(move || {
+            std::thread::Builder::new().name("hand-off".into()).stack_size(STACK_BYTES).spawn(move || {
                 let peer = flow.receiver(&mesh).expect("it was there above");
                 let send = |frame: &[u8]| peer.send_counted(tag, frame);
                 let sent =
-                    send(cast_slice(&note)).and_then(|()| parcels.iter().try_for_each(|it| it.carry(send)));
+                    send(cast_slice(&note)).and_then(|()| outgoing.iter().try_for_each(|it| it.carry(send)));
                 sent.unwrap_or_else(|error| generation.fail(&error));
             });
         self.under_way = Some((flow, thread?));
@@ -170,8 +174,8 @@ impl Courier {
             packed.extend((length < rows.len()).then_some((rows, length)));
         }
         peer.receive(tag, cast_slice_mut(&mut matrix.seals))?;
-        replicas.crew.share(replicas.generation, packed.into_iter(), |bench, (rows, length)| {
-            let words = bench.post.frame_of(length);
+        replicas.workers.share(replicas.generation, packed.into_iter(), |workspace, (rows, length)| {
+            let words = workspace.buffers.frame_of(length);
             words.copy_from_slice(cast_slice(&rows[..length]));
             Unpacker::new(words).context("a packed hand-off lacks its end")?.0.take_floats(rows);
             Ok(())

@@ -7,7 +7,6 @@ mod block;
 mod cell;
 mod collective;
 pub mod control;
-mod crew;
 mod decoder;
 mod exchange;
 mod fetch;
@@ -33,5 +32,6 @@ mod stage;
 mod steps;
 mod sums;
 mod timeline;
+mod workers;
 
 pub use serve::{main, serve};

@@ -10,9 +10,9 @@ use stratum_base::lock;
 use stratum_kernels::neighbours::NARROW_TERMS;
 
 use crate::collective::Replicas;
-use crate::crew::{Bench, Post};
 use crate::exchange::{Exchange, Requests};
 use crate::routes::List;
+use crate::workers::{FrameBuffers, Workspace};
 
 /// The terms of the longest list that are taken before the others catch up. Their rows stay in cache.
 const SLICE_TERMS: usize = 4 * NARROW_TERMS;
@@ -37,27 +37,35 @@ impl Exchange<'_> {
         let empty = |&list| LongSum { list, sum: vec![0; width], checksum: 0 };
         let totals = Mutex::new(Vec::from_iter(longest.iter().map(empty)));
 
-        let Replicas { crew, generation, .. } = self.replicas;
-        crew.share(generation, (0..slices).step_by(SLICES_A_TASK), |Bench { post, .. }, first| {
-            let Post { narrow, wide, .. } = post;
-            let (sums, mut checksums) = (&mut wide[..longest.len() * width], vec![0i64; longest.len()]);
-            sums.fill(0);
-            for slice in first..slices.min(first + SLICES_A_TASK) {
-                for ((&list, sum), checksum) in longest.iter().zip(sums.chunks_mut(width)).zip(&mut checksums)
-                {
-                    let (lists, terms) = self.terms(list);
-                    let [start, end] = [slice, slice + 1].map(|cut| terms.start + terms.len() * cut / slices);
-                    let more =
-                        self.add_terms(sum, &mut narrow[..width], lists, start..end, requests.of(list));
-                    *checksum = checksum.wrapping_add(more);
+        let Replicas { workers, generation, .. } = self.replicas;
+        workers.share(
+            generation,
+            (0..slices).step_by(SLICES_A_TASK),
+            |Workspace { buffers, .. }, first| {
+                let FrameBuffers { narrow, wide, .. } = buffers;
+                let (sums, mut checksums) = (&mut wide[..longest.len() * width], vec![0i64; longest.len()]);
+                sums.fill(0);
+                for slice in first..slices.min(first + SLICES_A_TASK) {
+                    for ((&list, sum), checksum) in
+                        longest.iter().zip(sums.chunks_mut(width)).zip(&mut checksums)
+                    {
+                        let (lists, terms) = self.terms(list);
+                        let [start, end] =
+                            [slice, slice + 1].map(|cut| terms.start + terms.len() * cut / slices);
+                        let more =
+                            self.add_terms(sum, &mut narrow[..width], lists, start..end, requests.of(list));
+                        *checksum = checksum.wrapping_add(more);
+                    }
                 }
-            }
-            for ((total, sum), checksum) in lock(&totals).iter_mut().zip(sums.chunks(width)).zip(checksums) {
-                total.sum.iter_mut().zip(sum).for_each(|(total, &x)| *total = total.wrapping_add(x));
-                total.checksum = total.checksum.wrapping_add(checksum);
-            }
-            Ok(())
-        })?;
+                for ((total, sum), checksum) in
+                    lock(&totals).iter_mut().zip(sums.chunks(width)).zip(checksums)
+                {
+                    total.sum.iter_mut().zip(sum).for_each(|(total, &x)| *total = total.wrapping_add(x));
+                    total.checksum = total.checksum.wrapping_add(checksum);
+                }
+                Ok(())
+            },
+        )?;
         Ok(std::mem::take(&mut lock(&totals)))
     }
 }

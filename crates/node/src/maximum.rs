@@ -5,11 +5,11 @@ use std::ops::Range;
 use anyhow::Result;
 use stratum_kernels::{checksum, maximum, scaled};
 
-use crate::crew::{Bench, Post};
 use crate::exchange::Exchange;
 use crate::pool::Matrix;
 use crate::routes::Lists;
 use crate::seals::ensure_intact;
+use crate::workers::{FrameBuffers, Workspace};
 
 /// How many edges ahead a row is asked for.
 const LOOK_AHEAD: usize = 4;
@@ -37,16 +37,16 @@ impl Exchange<'_> {
         };
         self.replicas.all_to_all(
             |to| self.part.ranks_of(to).len().div_ceil(self.round_tiles),
-            |post, due| {
+            |buffers, due| {
                 let lists = self.lists_for(due, self.round_tiles);
-                let frame = post.frame_of(lists.len() * columns);
+                let frame = buffers.frame_of(lists.len() * columns);
                 for (keys, list) in frame.chunks_exact_mut(columns).zip(lists) {
                     find(keys, &routes.remote, routes.remote.terms(list));
                 }
                 size_of_val(frame)
             },
             owned.reborrow().runs(self.round_tiles).enumerate(),
-            |Bench { post: Post { frame, wide, .. }, .. }, (round, mut out), turns| {
+            |Workspace { buffers: FrameBuffers { frame, wide, .. }, .. }, (round, mut out), turns| {
                 out.unseal()?;
                 let rows = round * round_rows..round * round_rows + out.rows.len() / self.width;
                 let keys: &mut [u64] = bytemuck::cast_slice_mut(&mut wide[..rows.len() * columns]);

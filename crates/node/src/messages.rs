@@ -1,19 +1,19 @@
 //! Sums whose terms are not simply rows: weighted or typed edges, attention, and a maximum's gradient.
 //!
 //! The last two depend on both ends of an edge, so first each vertex's few scalars go to the partitions that
-//! sum for it. The rest is an ordinary exchange, which asks here for each list's grid and sum.
+//! sum for it. The rest is an ordinary exchange, which asks here for each list's scale and sum.
 
 use std::ops::Range;
 
 use anyhow::Result;
 use stratum_kernels::columns::ColumnTerms;
 use stratum_kernels::maximum;
-use stratum_kernels::neighbours::Grid;
+use stratum_kernels::neighbours::Scale;
 use stratum_kernels::scaled::{self, Terms};
 use stratum_model::formula::STRIP_EDGES;
 use stratum_model::{Attention, Loops, Op, Type};
 
-use crate::exchange::{Exchange, Grids};
+use crate::exchange::{Exchange, Scales};
 use crate::pool::Matrix;
 use crate::routes::{EVERY_TYPE, Lists};
 
@@ -50,22 +50,22 @@ impl Exchange<'_> {
         op: &Op,
         [beside, own]: [Columns; 2],
         told: &mut [f32],
-        grids: &mut Grids,
+        scales: &mut Scales,
     ) -> Result<()> {
         let told = self.tell(own.0, own.1, told)?;
         let messages = Messages { op, beside, own, told: Columns(told.values, own.1) };
-        Exchange { messages: Some(messages), ..self }.run(out, grids, &mut [])?;
+        Exchange { messages: Some(messages), ..self }.run(out, scales, &mut [])?;
         told.verify("neighbours' scalars")
     }
 
-    /// The grid that holds a list's terms.
-    pub fn scaled_grid(&self, lists: &Lists, terms: Range<usize>) -> Grid {
-        let mut grid = Grid::default();
-        self.each_batch(lists, terms, |_| (), |terms, _| grid = grid.max(terms.grid(self.peaks)));
-        grid
+    /// The scale that holds a list's terms.
+    pub fn scale_of_messages(&self, lists: &Lists, terms: Range<usize>) -> Scale {
+        let mut scale = Scale::default();
+        self.each_batch(lists, terms, |_| (), |terms, _| scale = scale.max(terms.scale(self.peaks)));
+        scale
     }
 
-    /// Visits a list's terms, for sums with a grid for each column.
+    /// Visits a list's terms, for sums with a scale for each column.
     pub fn column_terms(&self, lists: &Lists, terms: Range<usize>, mut visit: impl FnMut(ColumnTerms)) {
         if let Some(formula) = self.formula {
             let (sources, factors): ([u32; STRIP_EDGES], _) =
@@ -92,7 +92,7 @@ impl Exchange<'_> {
     }
 
     /// Sets `sum` to that of all or part of a list.
-    pub fn scaled_sum(&self, sum: &mut [i32], lists: &Lists, terms: Range<usize>, grid: Grid) {
+    pub fn scaled_sum(&self, sum: &mut [i32], lists: &Lists, terms: Range<usize>, scale: Scale) {
         let winners = self.winners();
         let words = self.types.operand.words(self.width);
         let fetch = |source| {
@@ -100,9 +100,9 @@ impl Exchange<'_> {
         };
         sum.fill(0);
         self.each_batch(lists, terms, fetch, |terms, own| match winners {
-            Some(winners) => maximum::add_won(sum, terms, [self.x, winners], own[0].to_bits(), grid),
-            None if self.types.operand == Type::Int8 => terms.add_bytes_to(sum, self.x, grid),
-            None => terms.add_to(sum, self.x, grid),
+            Some(winners) => maximum::add_won(sum, terms, [self.x, winners], own[0].to_bits(), scale),
+            None if self.types.operand == Type::Int8 => terms.add_bytes_to(sum, self.x, scale),
+            None => terms.add_to(sum, self.x, scale),
         });
     }
 

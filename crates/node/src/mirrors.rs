@@ -7,12 +7,12 @@ use stratum_base::lock;
 use stratum_kernels::checksum;
 use stratum_kernels::packing::Packer;
 
-use crate::all_to_all::Due;
+use crate::all_to_all::FrameId;
 use crate::collective::{Replicas, by_round, split};
-use crate::crew::Bench;
 use crate::exchange::Exchange;
 use crate::part::Part;
 use crate::seals::{Blocks, Checksum, ensure_intact, seal_of};
+use crate::workers::Workspace;
 
 impl Exchange<'_> {
     /// Fills `mirrors` from their owners' `owned` rows, and seals them.
@@ -26,9 +26,9 @@ impl Exchange<'_> {
         owned_row: impl Fn(usize) -> &'s [f32] + Sync,
         mut mirrors: Blocks,
     ) -> Result<()> {
-        let (Replicas { crew, generation, .. }, Part { mirrored, first_mirrors, tile_rows, .. }) =
+        let (Replicas { workers, generation, .. }, Part { mirrored, first_mirrors, tile_rows, .. }) =
             (self.replicas, self.part);
-        crew.share(generation, mirrors.reborrow().runs(self.round_tiles), |_, mut run| run.unseal())?;
+        workers.share(generation, mirrors.reborrow().runs(self.round_tiles), |_, mut run| run.unseal())?;
         let Blocks { rows, seals, block_words } = mirrors;
         let (width, frame_rows) = (block_words / tile_rows, self.round_tiles * tile_rows);
         let checksums = Vec::from_iter(seals.iter().map(|_| Checksum::default()));
@@ -36,8 +36,8 @@ impl Exchange<'_> {
         let rounds = by_round(split(rows, counts), frame_rows * width);
         self.replicas.all_to_all(
             |to| mirrored[to.index()].len().div_ceil(frame_rows),
-            |post, Due { partition, round }| {
-                let (mut packer, mut check) = (Packer::new(&mut post.frame), 0u32);
+            |buffers, FrameId { partition, round }| {
+                let (mut packer, mut check) = (Packer::new(&mut buffers.frame), 0u32);
                 for &hub in mirrored[partition.index()].iter().skip(round * frame_rows).take(frame_rows) {
                     check = check.wrapping_add(checksum::words(owned_row(hub as usize)));
                     packer.put_floats(owned_row(hub as usize));
@@ -45,11 +45,12 @@ impl Exchange<'_> {
                 size_of_val(packer.finish(check.into()))
             },
             rounds.enumerate(),
-            |Bench { post, .. }, (round, mut from), turns| {
+            |Workspace { buffers, .. }, (round, mut from), turns| {
                 for turn in turns {
                     let first = first_mirrors[turn.partition.index()] + round * frame_rows;
                     let rows = from[turn.partition.index()].chunks_exact_mut(width);
-                    let Some((mut frame, theirs)) = turn.receive_packed(&mut post.frame, rows.len())? else {
+                    let Some((mut frame, theirs)) = turn.receive_packed(&mut buffers.frame, rows.len())?
+                    else {
                         continue;
                     };
                     // Rows are sealed as they come, since the last partition's may be long in coming.

@@ -11,15 +11,15 @@ use stratum_base::lock;
 use stratum_kernels::binned;
 use stratum_model::means::{self, Means};
 use stratum_model::rows::{self, Context, Rows};
-use stratum_model::{Node, Op};
+use stratum_model::{Op, OpNode};
 use stratum_plan::{Instruction, Room, Step, Work};
 
-use crate::block::{Block, Held, Loan};
+use crate::block::{Block, BlockRef, Held};
 use crate::collective::{Replicas, split};
-use crate::crew::{Bench, Crew};
 use crate::part::Part;
 use crate::spill::{Spill, SpilledTile};
 use crate::sums::Sums;
+use crate::workers::{Workers, Workspace};
 
 /// A file of predictions being written.
 pub(crate) struct Prediction {
@@ -42,11 +42,11 @@ impl Prediction {
 }
 
 /// What one instruction keeps while a block's strips go by.
-struct Keeping<'a> {
+struct TileState<'a> {
     instruction: &'a Instruction,
-    tray: &'a mut [f32],
+    tile_buffer: &'a mut [f32],
     sums: &'a mut [binned::Block],
-    /// How much of the tray is filled.
+    /// How much of the tile buffer is filled.
     words: usize,
 }
 
@@ -64,7 +64,7 @@ pub(crate) struct Pass<'a> {
     /// The stage's. A table is too large for each thread to sum its gradient apart.
     pub sums: Mutex<&'a mut Sums>,
     /// What each block holds.
-    pub lent: Vec<Mutex<Vec<Loan<'a>>>>,
+    pub lent: Vec<Mutex<Vec<BlockRef<'a>>>>,
 }
 
 impl<'a> Pass<'a> {
@@ -79,57 +79,57 @@ impl<'a> Pass<'a> {
         self.lent[first_block..]
             .iter()
             .zip(blocks)
-            .for_each(|(lent, held)| lock(lent).push(Loan::new(slot, width, held)));
+            .for_each(|(lent, held)| lock(lent).push(BlockRef::new(slot, width, held)));
     }
 
     /// Runs some blocks on all threads.
-    pub fn run(&self, Replicas { crew, generation, .. }: Replicas, blocks: Range<usize>) -> Result<()> {
-        crew.share(generation, blocks, |bench, block| self.run_block(bench, block))
+    pub fn run(&self, Replicas { workers, generation, .. }: Replicas, blocks: Range<usize>) -> Result<()> {
+        workers.share(generation, blocks, |workspace, block| self.run_block(workspace, block))
     }
 
-    /// Runs one block. Its sums stay on the bench until [`Pass::collect`].
-    pub fn run_block(&self, bench: &mut Bench, index: usize) -> Result<()> {
-        let Bench { scratch, trays, blocks, has_sums, .. } = bench;
+    /// Runs one block. Its sums stay in the workspace until [`Pass::collect`].
+    pub fn run_block(&self, workspace: &mut Workspace, index: usize) -> Result<()> {
+        let Workspace { scratch, tile_buffers, blocks, has_sums, .. } = workspace;
         let mut sums = split(blocks, self.sum_blocks.iter().copied());
         if !std::mem::replace(has_sums, true) {
             sums.iter_mut().for_each(|sums| binned::clear(sums));
         }
         let (step, room, rows) = (self.step, &self.room, self.part.rows(index));
-        let mut keepings: Vec<_> = (step.instructions.iter())
-            .zip(split(trays, room.trays.iter().copied()))
+        let mut states: Vec<_> = (step.instructions.iter())
+            .zip(split(tile_buffers, room.tile_buffers.iter().copied()))
             .zip(sums)
-            .map(|((instruction, tray), sums)| Keeping { instruction, tray, sums, words: 0 })
+            .map(|((instruction, tile_buffer), sums)| TileState { instruction, tile_buffer, sums, words: 0 })
             // Only a vertex's owner counts it.
             .filter(|it| index < self.part.tiles.len() || !it.instruction.counts_vertices())
             .collect();
-        let (loans, scratch) =
+        let (refs, scratch) =
             (std::mem::take(&mut *lock(&self.lent[index])), split(scratch, room.scratch.iter().copied()));
-        let mut block = Block { index, strip: 0..0, loans, scratch, step };
+        let mut block = Block { index, strip: 0..0, refs, scratch, step };
 
-        keepings.iter_mut().try_for_each(|keeping| self.open(keeping, index))?;
+        states.iter_mut().try_for_each(|state| self.open(state, index))?;
         for first in (0..rows.vertices.len()).step_by(room.strip_rows) {
             let strip = first..rows.vertices.len().min(first + room.strip_rows);
             let rows = rows.strip(strip.clone());
             block.open_strip(strip);
-            for keeping in &mut keepings {
-                match keeping.instruction.output {
-                    Some(place) => block.write(place, |it, out| self.produce(keeping, it, &rows, out))?,
-                    None => self.consume(keeping, &block, &rows)?,
+            for state in &mut states {
+                match state.instruction.output {
+                    Some(place) => block.write(place, |it, out| self.produce(state, it, &rows, out))?,
+                    None => self.consume(state, &block, &rows)?,
                 }
             }
             block.close_strip();
         }
         block.close()?;
-        keepings.into_iter().try_for_each(|keeping| self.close(keeping, index, &rows))
+        states.into_iter().try_for_each(|state| self.close(state, index, &rows))
     }
 
     /// Adds every thread's sums to the stage's.
-    pub fn collect(&self, crew: &Crew) -> Result<()> {
+    pub fn collect(&self, workers: &Workers) -> Result<()> {
         let sums = &mut *lock(&self.sums);
-        for mut desk in crew.desks() {
-            let bench = &mut desk.bench;
-            if std::mem::take(&mut bench.has_sums) {
-                let own = split(&mut bench.blocks, self.sum_blocks.iter().copied());
+        for mut worker in workers.each() {
+            let workspace = &mut worker.workspace;
+            if std::mem::take(&mut workspace.has_sums) {
+                let own = split(&mut workspace.blocks, self.sum_blocks.iter().copied());
                 let mut added = self.step.instructions.iter().zip(own).filter(|(_, own)| !own.is_empty());
                 added.try_for_each(|(instruction, own)| sums.merge(&instruction.work, own))?;
             }
@@ -141,13 +141,13 @@ impl<'a> Pass<'a> {
         SpilledTile { batch: self.context.batch.unwrap_or(0), value, block }
     }
 
-    /// Readies a tray for a block's first strip.
-    fn open(&self, keeping: &mut Keeping, block: usize) -> Result<()> {
-        match &keeping.instruction.work {
-            &Work::Unspill(value) => self.spill.read(self.spilled(value, block), keeping.tray)?,
+    /// Readies a tile buffer for a block's first strip.
+    fn open(&self, state: &mut TileState, block: usize) -> Result<()> {
+        match &state.instruction.work {
+            &Work::Unspill(value) => self.spill.read(self.spilled(value, block), state.tile_buffer)?,
             Work::Compute(node) => {
-                keeping.words = node.op.gradient_of().map_or(0, |param| self.context.weights[param].len());
-                keeping.tray[..keeping.words].fill(0.0);
+                state.words = node.op.gradient_of().map_or(0, |param| self.context.weights[param].len());
+                state.tile_buffer[..state.words].fill(0.0);
             }
             _ => {}
         }
@@ -156,7 +156,7 @@ impl<'a> Pass<'a> {
 
     fn produce(
         &self,
-        Keeping { instruction, tray, words, .. }: &mut Keeping,
+        TileState { instruction, tile_buffer, words, .. }: &mut TileState,
         block: &Block,
         rows: &Rows,
         out: &mut [f32],
@@ -170,20 +170,20 @@ impl<'a> Pass<'a> {
             out.chunks_exact_mut(mean.len()).for_each(|row| row.copy_from_slice(mean));
             return Ok(());
         }
-        out.copy_from_slice(&tray[*words..][..out.len()]);
+        out.copy_from_slice(&tile_buffer[*words..][..out.len()]);
         *words += out.len();
         Ok(())
     }
 
-    fn consume(&self, keeping: &mut Keeping, block: &Block, rows: &Rows) -> Result<()> {
-        let Keeping { instruction, tray, words, .. } = keeping;
+    fn consume(&self, state: &mut TileState, block: &Block, rows: &Rows) -> Result<()> {
+        let TileState { instruction, tile_buffer, words, .. } = state;
         let inputs = Vec::from_iter(instruction.inputs.iter().map(|&place| block.read(place)));
         match &instruction.work {
-            &Work::Compute(Node { op: Op::EmbeddingGradient(table), .. }) => {
+            &Work::Compute(OpNode { op: Op::EmbeddingGradient(table), .. }) => {
                 rows::add_to_table(lock(&self.sums).gradient(table), inputs[0], rows.vertices);
             }
             Work::Compute(node) => {
-                rows::add_gradient(node, &mut tray[..*words], &inputs, block.strip.len());
+                rows::add_gradient(node, &mut tile_buffer[..*words], &inputs, block.strip.len());
             }
             &Work::Emit { embedding } => {
                 if let Some(wanted) = self.prediction.filter(|wanted| wanted.embedding == embedding) {
@@ -191,7 +191,7 @@ impl<'a> Pass<'a> {
                 }
             }
             _ => {
-                tray[*words..][..inputs[0].len()].copy_from_slice(inputs[0]);
+                tile_buffer[*words..][..inputs[0].len()].copy_from_slice(inputs[0]);
                 *words += inputs[0].len();
             }
         }
@@ -201,19 +201,19 @@ impl<'a> Pass<'a> {
     /// Does what needs a whole block.
     fn close(
         &self,
-        Keeping { instruction, tray, sums, words }: Keeping,
+        TileState { instruction, tile_buffer, sums, words }: TileState,
         block: usize,
         rows: &Rows,
     ) -> Result<()> {
         let Context { objective, batch, .. } = self.context;
         match instruction.work {
-            Work::Compute(_) => binned::add(sums, &tray[..words]),
-            Work::Spill(value) => self.spill.write(self.spilled(value, block), tray)?,
-            Work::Loss => objective.add_loss(&tray[..words], rows, batch.unwrap_or(0), sums)?,
+            Work::Compute(_) => binned::add(sums, &tile_buffer[..words]),
+            Work::Spill(value) => self.spill.write(self.spilled(value, block), tile_buffer)?,
+            Work::Loss => objective.add_loss(&tile_buffer[..words], rows, batch.unwrap_or(0), sums)?,
             // A graph that is only predicted on may have labels of another kind than the model's.
             Work::Score if self.prediction.is_some() => {}
-            Work::Score => objective.add_scores(&tray[..words], rows, sums)?,
-            Work::Sum(_) => means::add_tile(sums, &tray[..words]),
+            Work::Score => objective.add_scores(&tile_buffer[..words], rows, sums)?,
+            Work::Sum(_) => means::add_tile(sums, &tile_buffer[..words]),
             Work::Emit { .. } | Work::Unspill(_) | Work::Mean(_) | Work::ScorePairs => {}
         }
         Ok(())

@@ -12,12 +12,12 @@ use stratum_kernels::checksum::Seal;
 use stratum_plan::Layout;
 
 use crate::part::Part;
-use crate::seals::{Blocks, Inspection};
+use crate::seals::{Blocks, Verifier};
 
-type Free = Arc<Mutex<Vec<Spare>>>;
+type Free = Arc<Mutex<Vec<FreeMatrix>>>;
 
 /// A matrix that is not in use. It keeps its seals only if they are still to be checked.
-struct Spare {
+struct FreeMatrix {
     width: usize,
     rows: Pages<f32>,
     seals: Option<Vec<Seal>>,
@@ -53,8 +53,8 @@ pub(crate) struct Matrix {
 impl Pool {
     pub fn new(layout: &Layout, part: &Part) -> io::Result<Self> {
         let widths = layout.matrices.iter().flat_map(|(&width, &count)| std::iter::repeat_n(width, count));
-        let spares =
-            widths.map(|width| Ok(Spare { width, rows: Pages::resident(layout.rows * width)?, seals: None }));
+        let spares = widths
+            .map(|width| Ok(FreeMatrix { width, rows: Pages::resident(layout.rows * width)?, seals: None }));
         let extent = Extent {
             tile_rows: part.tile_rows,
             owned_rows: part.owned_rows(),
@@ -82,10 +82,10 @@ impl Pool {
         std::iter::from_fn(|| self.take_last(|spare| spare.seals.is_some()))
     }
 
-    fn take_last(&self, suits: impl Fn(&Spare) -> bool) -> Option<Matrix> {
+    fn take_last(&self, suits: impl Fn(&FreeMatrix) -> bool) -> Option<Matrix> {
         let mut free = lock(&self.free);
         let position = free.iter().rposition(suits)?;
-        let Spare { width, rows, seals } = free.remove(position);
+        let FreeMatrix { width, rows, seals } = free.remove(position);
         let extent = self.extent;
         let seals = seals.unwrap_or_else(|| vec![0; extent.used_rows.div_ceil(extent.tile_rows)]);
         Some(Matrix { width, rows, seals, unchecked: false, extent, home: self.free.clone() })
@@ -124,7 +124,7 @@ impl Matrix {
             let first = block * tile_rows;
             let end = (first + tile_rows).min(if first < first_mirror_row { owned_rows } else { used_rows });
             if words.contains(&(end * self.width - 1)) {
-                Inspection::new(self.seals[block])
+                Verifier::new(self.seals[block])
                     .read(&self.rows[first * self.width..end * self.width])
                     .finish()?;
             }
@@ -136,13 +136,13 @@ impl Matrix {
 impl Drop for Matrix {
     fn drop(&mut self) {
         let (rows, seals) = (take(&mut self.rows), self.unchecked.then(|| take(&mut self.seals)));
-        lock(&self.home).push(Spare { width: self.width, rows, seals });
+        lock(&self.home).push(FreeMatrix { width: self.width, rows, seals });
     }
 }
 
 #[test]
 fn asking_for_more_than_there_is_loses_no_seals() -> io::Result<()> {
-    let spare = Spare { width: 1, rows: Pages::new(1)?, seals: Some(vec![7]) };
+    let spare = FreeMatrix { width: 1, rows: Pages::new(1)?, seals: Some(vec![7]) };
     let extent = Extent { tile_rows: 1, owned_rows: 1, first_mirror_row: 1, used_rows: 1 };
     let pool = Pool { free: Arc::new(Mutex::new(vec![spare])), extent };
     assert!(pool.take_all(&[1, 1]).is_none() && pool.take_all(&[1, 2]).is_none());
@@ -152,7 +152,7 @@ fn asking_for_more_than_there_is_loses_no_seals() -> io::Result<()> {
 
 #[test]
 fn every_used_word_is_checked_once_however_a_matrix_is_cut() -> io::Result<()> {
-    let spare = Spare { width: 3, rows: Pages::new(3 * 16)?, seals: None };
+    let spare = FreeMatrix { width: 3, rows: Pages::new(3 * 16)?, seals: None };
     let extent = Extent { tile_rows: 4, owned_rows: 5, first_mirror_row: 8, used_rows: 14 };
     let pool = Pool { free: Arc::new(Mutex::new(vec![spare])), extent };
     let mut matrix = pool.take(3).expect("there is one");

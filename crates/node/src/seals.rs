@@ -28,12 +28,12 @@ pub(crate) fn ensure_intact(intact: bool, what: &str) -> Result<()> {
 }
 
 /// The checking of one block against its seal, as its rows are read piece by piece.
-pub(crate) struct Inspection {
+pub(crate) struct Verifier {
     noted: Seal,
     found: u32,
 }
 
-impl Inspection {
+impl Verifier {
     pub fn new(noted: Seal) -> Self {
         Self { noted, found: 0 }
     }
@@ -65,12 +65,12 @@ impl Checksum {
 }
 
 /// Values that are only read from now on, with their checksum from when they were made.
-pub(crate) struct Noted<'a, T> {
+pub(crate) struct Checksummed<'a, T> {
     pub values: &'a [T],
     pub checksum: u32,
 }
 
-impl<T: Pod> Noted<'_, T> {
+impl<T: Pod> Checksummed<'_, T> {
     pub fn verify(&self, what: &str) -> Result<()> {
         ensure_intact(checksum::bytes(self.values) == self.checksum, what)
     }
@@ -120,7 +120,7 @@ impl<'a> Blocks<'a> {
     /// Checks what they hold, which is then free to be written over.
     pub fn unseal(&mut self) -> Result<()> {
         let mut blocks = self.rows.chunks(self.block_words).zip(&mut *self.seals);
-        blocks.try_for_each(|(rows, seal)| Inspection::new(std::mem::take(seal)).read(rows).finish())
+        blocks.try_for_each(|(rows, seal)| Verifier::new(std::mem::take(seal)).read(rows).finish())
     }
 
     /// Does the same a row at a time, giving each to `write` with its number. A row is fetched a few rows early,
@@ -128,13 +128,13 @@ impl<'a> Blocks<'a> {
     pub fn overwrite(&mut self, width: usize, mut write: impl FnMut(usize, &mut [f32])) -> Result<()> {
         let blocks = self.rows.chunks_mut(self.block_words).zip(&mut *self.seals);
         for ((rows, seal), first) in blocks.zip((0..).step_by(self.block_words / width)) {
-            let mut inspection = Inspection::new(std::mem::take(seal));
+            let mut verifier = Verifier::new(std::mem::take(seal));
             for (at, row) in (first..).zip(rows.chunks_exact_mut(width)) {
                 scaled::fetch(row, ROWS_AHEAD, width);
-                inspection.read(row);
+                verifier.read(row);
                 write(at, row);
             }
-            inspection.finish()?;
+            verifier.finish()?;
         }
         Ok(())
     }

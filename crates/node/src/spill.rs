@@ -72,18 +72,18 @@ impl Spill {
         (self.file.as_ref().expect("there is a tile to spill"), offset as u64, self.tile_bytes[tile.value])
     }
 
-    /// Writes a tile from the start of `tray`, which is aligned and padded for direct I/O.
-    pub fn write(&self, tile: SpilledTile, tray: &[f32]) -> Result<()> {
+    /// Writes a tile from the start of `tile buffer`, which is aligned and padded for direct I/O.
+    pub fn write(&self, tile: SpilledTile, tile_buffer: &[f32]) -> Result<()> {
         let (file, offset, bytes) = self.place(tile);
-        let words = &tray[..bytes / 4];
+        let words = &tile_buffer[..bytes / 4];
         self.checksum(tile).store(checksum::words(words), Ordering::Relaxed);
         self.timed(|| file.write_all_at(bytemuck::cast_slice(words), offset))
             .context("cannot spill activations")
     }
 
-    pub fn read(&self, tile: SpilledTile, tray: &mut [f32]) -> Result<()> {
+    pub fn read(&self, tile: SpilledTile, tile_buffer: &mut [f32]) -> Result<()> {
         let (file, offset, bytes) = self.place(tile);
-        let words = &mut tray[..bytes / 4];
+        let words = &mut tile_buffer[..bytes / 4];
         self.timed(|| file.read_exact_at(bytemuck::cast_slice_mut(words), offset))
             .context("cannot read spilled activations")?;
         let intact = self.checksum(tile).load(Ordering::Relaxed) == checksum::words(words);

@@ -1,4 +1,4 @@
-//! A node's part in one generation: it follows its stage's schedule, and vouches for each epoch.
+//! A node's part in one generation: it follows its stage's schedule, and acknowledges each epoch.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use crate::cell::{Cell, Memory};
 use crate::collective::Replicas;
 use crate::control::{EpochDone, Report, Setup, Start, Task, UNSAVED_EPOCHS};
 use crate::generation::Generation;
-use crate::handoff::{Courier, Flow};
+use crate::handoff::{Flow, StageLinks};
 use crate::mesh::Mesh;
 use crate::pass::Prediction;
 use crate::pool::Matrix;
@@ -28,7 +28,7 @@ pub(crate) struct Trainer<'a> {
     memory: &'a mut Memory,
     replicas: Replicas<'a>,
     timeline: &'a Timeline,
-    courier: Courier,
+    stage_links: StageLinks,
     /// The stashes of the batches in flight, with their means, oldest first.
     stashes: VecDeque<(Vec<Matrix>, Guarded<Means>)>,
     /// With clipping, each unstepped batch's sums of squares for the layers from here on.
@@ -52,14 +52,14 @@ pub(crate) fn work(
     let version = start.epoch * cell.setup.training.batches_per_epoch;
     shard::load(&start.shards, &cell.setup.model, version, &mut memory.state)?;
     memory.sums.clear_gradients();
-    cell.crew.desks().for_each(|mut desk| desk.bench.has_sums = false);
+    cell.workers.each().for_each(|mut worker| worker.workspace.has_sums = false);
     generation.reporter.send(&Report::Running { generation: generation.number });
     let mut trainer = Trainer {
         cell,
         memory,
-        replicas: Replicas { mesh, crew: &cell.crew, generation },
+        replicas: Replicas { mesh, workers: &cell.workers, generation },
         timeline: &Timeline::new(cell.setup.training.trace),
-        courier: Courier::new(mesh.clone(), generation.clone()),
+        stage_links: StageLinks::new(mesh.clone(), generation.clone()),
         stashes: VecDeque::new(),
         squares: VecDeque::new(),
         gradient_checksums: VecDeque::new(),
@@ -71,10 +71,10 @@ pub(crate) fn work(
         Task::Recompute => trainer.train(version, Trainer::offer),
         Task::Predict { embeddings } => trainer.predict(start.epoch, embeddings),
     };
-    // The next generation needs the matrices that the courier holds.
-    let outcome = outcome.inspect_err(|error| generation.fail(error)).and(trainer.courier.finish());
+    // The next generation needs the matrices that the sending thread holds.
+    let outcome = outcome.inspect_err(|error| generation.fail(error)).and(trainer.stage_links.finish());
     drop(trainer);
-    if let Some(Err(finding)) = outcome.is_err().then(|| cell.inquest(memory)) {
+    if let Some(Err(finding)) = outcome.is_err().then(|| cell.verify_after_failure(memory)) {
         generation.reporter.fault(None, &finding);
     }
     outcome
@@ -89,7 +89,7 @@ fn all_reduce(
 ) -> Result<()> {
     let _timer = timeline.time("reduce", batch);
     replicas.all_reduce(blocks)?;
-    timeline.add_wait("link", replicas.crew.take_link_wait(), batch);
+    timeline.add_wait("link", replicas.workers.take_link_wait(), batch);
     Ok(())
 }
 
@@ -195,12 +195,12 @@ impl<'a> Trainer<'a> {
         }
         let [sender, _] = self.neighbours(flow);
         let waiting = self.timeline.time_with("wait", tag, sender);
-        self.courier.receive_note(flow, tag, note)?;
+        self.stage_links.receive_note(flow, tag, note)?;
         drop(waiting);
         let receiving = self.timeline.time_with("hand-off", tag, sender);
         for &slot in &routine.inbound {
             let matrix = self.cell.pool.take(routine.slots[slot]).context("the budget lacks a matrix")?;
-            self.courier.receive(self.replicas, flow, tag, slots[slot].insert(matrix))?;
+            self.stage_links.receive(self.replicas, flow, tag, slots[slot].insert(matrix))?;
         }
         drop(receiving);
         self.finish_sending(tag)?;
@@ -221,14 +221,14 @@ impl<'a> Trainer<'a> {
     fn send(&mut self, flow: Flow, tag: u64, note: Vec<f64>, matrices: Vec<Matrix>) -> Result<()> {
         let [_, receiver] = self.neighbours(flow);
         let _timer = self.timeline.time_with("send", tag, receiver);
-        self.courier.send(self.replicas, flow, tag, note, matrices)
+        self.stage_links.send(self.replicas, flow, tag, note, matrices)
     }
 
     /// Waits for a neighbour to take the last hand-off.
     fn finish_sending(&mut self, tag: u64) -> Result<()> {
-        let receiver = self.courier.under_way().and_then(|flow| self.neighbours(flow)[1]);
+        let receiver = self.stage_links.under_way().and_then(|flow| self.neighbours(flow)[1]);
         let _timer = self.timeline.time_with("wait", tag, receiver);
-        self.courier.finish()
+        self.stage_links.finish()
     }
 
     /// A batch's run of a routine. Its passes look their version up, and fail if it is not the one held.
@@ -292,7 +292,7 @@ impl<'a> Trainer<'a> {
         let summed = sums.finish_gradient(self.replicas, &mut gradients[lane])?;
         let tracked = means::track(&mut gradients[lane], &setup.model, means.read()?);
         self.gradient_checksums.push_back(summed.wrapping_add(tracked));
-        self.timeline.add_wait("link", self.cell.crew.take_link_wait(), batch);
+        self.timeline.add_wait("link", self.cell.workers.take_link_wait(), batch);
         gradients[lane].check_finite(&setup.model, "gradient", self.cell.optimizer.epoch_of(batch))?;
         Ok(lane)
     }
@@ -305,8 +305,8 @@ impl<'a> Trainer<'a> {
             Some(squares) => {
                 let mut clip = [f64::from(optimizer.clip_factor(&squares.take()?))];
                 let _timer = self.timeline.time_with("wait", batch, self.neighbours(Flow::Forward)[0]);
-                self.courier.receive_note(Flow::Forward, batch, &mut clip)?;
-                self.courier.send_note(batch, &clip)?;
+                self.stage_links.receive_note(Flow::Forward, batch, &mut clip)?;
+                self.stage_links.send_note(batch, &clip)?;
                 ((batch % self.memory.gradients.len() as u64) as usize, clip[0] as f32)
             }
         };
@@ -366,7 +366,7 @@ impl<'a> Trainer<'a> {
         generation.reporter.send(&Report::Epoch(done));
         if mesh.previous.is_none() {
             let _timer = self.timeline.time("save", self.memory.state.version());
-            // Later stages vouch for an epoch only once the batches now in flight have reached them.
+            // Later stages acknowledge an epoch only once the batches now in flight have reached them.
             let Setup { plan, training, .. } = &self.cell.setup;
             let behind = in_flight(Stage(0), plan.stages(), training.staleness) as u64 - 1;
             let vouched = epoch.saturating_sub(behind / training.batches_per_epoch);
@@ -375,7 +375,7 @@ impl<'a> Trainer<'a> {
         Ok(())
     }
 
-    /// Hands a recomputed epoch to the submitter. Nothing is vouched for, so nothing can be saved.
+    /// Hands a recomputed epoch to the submitter. Nothing is acknowledged, so nothing can be saved.
     fn offer(&mut self, epoch: u64) -> Result<()> {
         let generation = self.replicas.generation;
         let done = self.epochs.remove(&epoch).context("an epoch was offered before its step")?.take()?;

@@ -10,14 +10,14 @@ use anyhow::{Result, ensure};
 use stratum_model::formula::Bound;
 use stratum_model::links::Decoder;
 use stratum_model::rows::Context;
-use stratum_model::{Node, Op, State, Weights, diverged};
+use stratum_model::{Op, OpNode, State, Weights, diverged};
 use stratum_plan::{Instruction, Room, Routine, Step, Work};
 
 use crate::block::Held;
 use crate::cell::{Cell, Memory};
 use crate::collective::Replicas;
 use crate::decoder::Pairing;
-use crate::exchange::{Exchange, Grids};
+use crate::exchange::{Exchange, Scales};
 use crate::fetch::Peers;
 use crate::formulas::return_messages;
 use crate::messages::Columns;
@@ -79,8 +79,12 @@ impl<'a> Steps<'a> {
             }
             outcome?;
             self.finish_mean(fused.unwrap_or(step), memory)?;
-            timeline.add_wait("link", self.cell.crew.take_link_wait(), tag);
-            timeline.add_wait("disk", self.cell.spill.take_wait() / self.cell.crew.wakers.len() as u32, tag);
+            timeline.add_wait("link", self.cell.workers.take_link_wait(), tag);
+            timeline.add_wait(
+                "disk",
+                self.cell.spill.take_wait() / self.cell.workers.wakers.len() as u32,
+                tag,
+            );
             [step]
                 .into_iter()
                 .chain(fused)
@@ -102,10 +106,11 @@ impl<'a> Steps<'a> {
 
     /// Checks the inputs of exchanges that nothing has written over since.
     fn check_pool(&self) -> Result<()> {
-        let (Replicas { crew, generation, .. }, Cell { pool, layout, part, .. }) = (self.replicas, self.cell);
+        let (Replicas { workers, generation, .. }, Cell { pool, layout, part, .. }) =
+            (self.replicas, self.cell);
         pool.unchecked().try_for_each(|matrix| {
             let rounds = matrix.pieces(layout.round_tiles * part.tile_rows * matrix.width);
-            crew.share(generation, rounds, |_, words| matrix.verify(words))
+            workers.share(generation, rounds, |_, words| matrix.verify(words))
         })
     }
 
@@ -121,14 +126,14 @@ impl<'a> Steps<'a> {
     }
 
     fn can_fuse(&self, exchange: &Step, pass: &Step, memory: &Memory) -> bool {
-        let Some(node @ Node { op: Op::Aggregate(_), .. }) = exchange.exchange() else { return false };
+        let Some(node @ OpNode { op: Op::Aggregate(_), .. }) = exchange.exchange() else { return false };
         pass.is_pass()
             && !pass.written().any(|slot| exchange.read().any(|read| read == slot))
             && self.cell.part.mirrored_rows.len() * node.words() <= memory.hub_sums.len()
     }
 
     /// `inputs` are the instruction's.
-    fn exchange<'x>(&'x self, node: &Node, inputs: &[&'x [f32]]) -> Exchange<'x> {
+    fn exchange<'x>(&'x self, node: &OpNode, inputs: &[&'x [f32]]) -> Exchange<'x> {
         let (replicas, Cell { part, layout, .. }) = (self.replicas, self.cell);
         let edges = node.op.edges().expect("an exchange follows edges");
         Exchange {
@@ -149,21 +154,27 @@ impl<'a> Steps<'a> {
         }
     }
 
-    fn check_finite(&self, node: &Node, grids: &Grids) -> Result<()> {
+    fn check_finite(&self, node: &OpNode, scales: &Scales) -> Result<()> {
         let what = if self.run.name == "backward" { "a gradient" } else { "an activation" };
-        ensure!(grids.are_finite(), diverged(&self.cell.setup.model, what, node.layer, self.run.epoch));
+        ensure!(scales.are_finite(), diverged(&self.cell.setup.model, what, node.layer, self.run.epoch));
         Ok(())
     }
 
-    fn exchange_alone(&self, node: &Node, step: &Step, slots: &mut Slots, memory: &mut Memory) -> Result<()> {
-        let Memory { grids, told, state, packed, .. } = memory;
+    fn exchange_alone(
+        &self,
+        node: &OpNode,
+        step: &Step,
+        slots: &mut Slots,
+        memory: &mut Memory,
+    ) -> Result<()> {
+        let Memory { scales, told, state, packed, .. } = memory;
         let output = step.written().next().expect("an exchange has a result");
         let mut out = slots[output].take().expect("it was acquired");
         let inputs =
             Vec::from_iter(step.read().flat_map(|slot| &slots[slot]).map(|m| Columns(&m.rows, m.width)));
         let exchange = self.exchange(node, &Vec::from_iter(inputs.iter().map(|input| input.0)));
         match (&node.op, &inputs[1..]) {
-            (Op::Aggregate(_), _) => exchange.run(&mut out, grids, told)?,
+            (Op::Aggregate(_), _) => exchange.run(&mut out, scales, told)?,
             (Op::Messages(formula), _) => {
                 let weights = self.run.weights(state)?;
                 packed.fill(&self.cell.setup.model, weights, [node]);
@@ -172,17 +183,17 @@ impl<'a> Steps<'a> {
                     Bound { formula, weights, packed },
                     &inputs[..node.inputs.len()],
                     told,
-                    grids,
+                    scales,
                 )?;
                 packed.verify()?;
             }
             (Op::Maximum(_), &[Columns(names, _)]) => exchange.maximum(&mut out, names)?,
-            (op, &[beside, own, _]) => exchange.sum_messages(&mut out, op, [beside, own], told, grids)?,
+            (op, &[beside, own, _]) => exchange.sum_messages(&mut out, op, [beside, own], told, scales)?,
             (other, _) => unreachable!("{other:?} is no exchange"),
         }
         slots[output] = Some(out);
-        // A maximum makes no grids, and those left here may be from a generation that failed.
-        if node.op.is_maximum() { Ok(()) } else { self.check_finite(node, grids) }
+        // A maximum makes no scales, and those left here may be from a generation that failed.
+        if node.op.is_maximum() { Ok(()) } else { self.check_finite(node, scales) }
     }
 
     fn peers(&self) -> Peers<'_> {
@@ -239,7 +250,7 @@ impl<'a> Steps<'a> {
         memory: &mut Memory,
     ) -> Result<()> {
         let (Cell { setup, part, spill, .. }, run) = (self.cell, self.run);
-        let Memory { state, objective, sums, means, packed, grids, hub_sums, told, .. } = memory;
+        let Memory { state, objective, sums, means, packed, scales, hub_sums, told, .. } = memory;
         let weights = run.weights(state)?;
         packed.fill(&setup.model, weights, step.nodes());
         let blocks_for = |instruction: &Instruction| match instruction.work {
@@ -276,12 +287,12 @@ impl<'a> Steps<'a> {
         if let Some((exchange, node)) = exchange.and_then(|step| Some((step, step.exchange()?))) {
             let inputs = Vec::from_iter(exchange.read().map(|slot| read[slot]));
             let (slot, out) = sum.expect("it was acquired");
-            self.fuse(&self.exchange(node, &inputs), &pass, slot, out, grids, [told, hub_sums])?;
-            self.check_finite(node, grids)?;
+            self.fuse(&self.exchange(node, &inputs), &pass, slot, out, scales, [told, hub_sums])?;
+            self.check_finite(node, scales)?;
         } else {
             pass.run(self.replicas, 0..part.blocks())?;
         }
-        pass.collect(self.replicas.crew)?;
+        pass.collect(self.replicas.workers)?;
         means.read()?;
         packed.verify()
     }
@@ -292,7 +303,7 @@ impl<'a> Steps<'a> {
         pass: &Pass<'p>,
         slot: usize,
         out: &'p mut Matrix,
-        grids: &mut Grids,
+        scales: &mut Scales,
         [told, hub_sums]: [&mut [f32]; 2],
     ) -> Result<()> {
         let (part, width) = (&self.cell.part, out.width);
@@ -301,11 +312,11 @@ impl<'a> Steps<'a> {
             let each = blocks.runs(1).map(|block| Held::Exclusive(block.rows, &mut block.seals[0]));
             pass.lend(slot, width, each, first);
         };
-        exchange.sum_owned(owned, grids, told, |bench, first_row, sums| {
+        exchange.sum_owned(owned, scales, told, |workspace, first_row, sums| {
             hub_sums.keep(first_row, sums.rows);
             let (first, count) = (first_row / part.tile_rows, sums.seals.len());
             lend(sums, first);
-            (first..first + count).try_for_each(|block| pass.run_block(bench, block))
+            (first..first + count).try_for_each(|block| pass.run_block(workspace, block))
         })?;
         hub_sums.deliver(mirrors.reborrow())?;
         lend(mirrors, part.tiles.len());

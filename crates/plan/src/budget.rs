@@ -9,7 +9,7 @@ use stratum_graph::{Meta, Vertex};
 use stratum_job::{OptimizerSpec, TrainingSpec};
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::{Pages, packing};
-use stratum_model::{Model, Node, Objective, Op, Optimizer, Packed, State, Type};
+use stratum_model::{Model, Objective, Op, OpNode, Optimizer, Packed, State, Type};
 
 use crate::fetching::Fetching;
 use crate::grid::Counts;
@@ -102,8 +102,8 @@ pub struct Layout {
     /// The most that each link may have sent and not had acknowledged. It keeps a copy, to go on from after a cut.
     /// Together the links get half of a matrix, as a node with few rows has little to send.
     pub window_bytes: usize,
-    /// The most grids that any sum has for one vertex.
-    pub grids_a_row: usize,
+    /// The most scales that any sum has for one vertex.
+    pub scales_a_row: usize,
     /// The width of the widest exchange. A frame is made one row of sums at a time.
     pub widest_exchange: usize,
     /// Each thread's 64-bit sums, for a whole round.
@@ -116,8 +116,8 @@ pub struct Layout {
     pub fetching: Fetching,
     /// Words of each thread's scratch.
     pub scratch_words: usize,
-    /// Words of each thread's trays.
-    pub tray_words: usize,
+    /// Words of each thread's tile buffers.
+    pub tile_buffer_words: usize,
     /// Words for the matrices of weights that one pass multiplies by.
     pub packed_words: usize,
     /// Each thread's blocks, for the sums of one pass.
@@ -199,12 +199,15 @@ impl Demand<'_> {
             Objective::new(self.meta.labels, training).ok().filter(|_| self.layers.end == model.layers());
         let means = program.routines().into_iter().flat_map(Routine::mean_widths);
         let tally_blocks = means.fold(objective.map_or(0, |it| it.score_blocks().max(masses)), usize::max);
-        let entries = |node: &Node| node.op.gradient_of().map_or(0, |p| model.parameters[p.0].entries());
+        let entries = |node: &OpNode| node.op.gradient_of().map_or(0, |p| model.parameters[p.0].entries());
         let rooms = program.routines().into_iter().flat_map(|routine| {
             routine.steps.iter().map(move |step| Room::for_step(routine, step, model, tile_rows))
         });
-        let (scratch_words, tray_words) = rooms.fold((0, 0), |(scratch, trays), room| {
-            (room.scratch.iter().sum::<usize>().max(scratch), room.trays.iter().sum::<usize>().max(trays))
+        let (scratch_words, tile_buffer_words) = rooms.fold((0, 0), |(scratch, tile_buffers), room| {
+            (
+                room.scratch.iter().sum::<usize>().max(scratch),
+                room.tile_buffers.iter().sum::<usize>().max(tile_buffers),
+            )
         });
         let blocks = steps().map(|step| step.nodes().map(entries).map(binned::blocks_for).sum()).max();
         let clipped = self.optimizer.clip_grad_norm.is_some();
@@ -226,7 +229,7 @@ impl Demand<'_> {
                     as usize,
             round_tiles,
             frame_words: packing::room_for(2 * round_rows, width).max(packing::room_for(1, HANDOFF_WORDS)),
-            grids_a_row: exchanges().map(Node::grids_a_row).max().unwrap_or(1),
+            scales_a_row: exchanges().map(OpNode::scales_a_row).max().unwrap_or(1),
             window_bytes: window_bytes.clamp(LEAST_WINDOW_BYTES, MOST_WINDOW_BYTES),
             widest_exchange: width,
             wide_sums: round_rows * width,
@@ -239,7 +242,7 @@ impl Demand<'_> {
             told_words: told * counts.forward.rows_out.max(counts.backward.rows_out) as usize,
             fetching: self.fetching(),
             scratch_words,
-            tray_words,
+            tile_buffer_words,
             packed_words: steps().map(|step| Packed::words_for(model, step.nodes())).max().unwrap_or(0),
             pass_blocks: tally_blocks + blocks.unwrap_or(0),
             tally_blocks,
@@ -319,7 +322,7 @@ impl Demand<'_> {
             layout.frame_words,
             layout.narrow_sums,
             layout.scratch_words,
-            layout.tray_words,
+            layout.tile_buffer_words,
         ];
         let loss = self.model.loss.as_ref().map_or(0, |loss| loss.scratch_bytes());
         let labels = 4 * self.meta.tile_rows * self.meta.labels.outputs()
@@ -339,10 +342,10 @@ impl Demand<'_> {
         let flows =
             [counts.forward, counts.backward].into_iter().take(if self.meta.symmetric { 1 } else { 2 });
         let lists = flows.map(|flow| {
-            // An offset and grids for each sum made here, and a row number for each received.
+            // An offset and scales for each sum made here, and a row number for each received.
             let sums = own_rows + flow.rows_out;
             (own_rows + flow.local_edges + flow.remote_edges) * self.meta.edge_bytes()
-                + (8 + layout.grids_a_row as u64) * sums
+                + (8 + layout.scales_a_row as u64) * sums
                 + 4 * flow.rows_in
         });
         let rounds = 2 * 8 * (tiles + u64::from(self.partitions) * (counts.tiles + 64));

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
-use stratum_model::{Model, Node, Op, Tape, Type, Types, Value};
+use stratum_model::{Model, Op, OpNode, Tape, Type, Types, Value};
 
 use crate::Stash;
 use crate::program::{Program, Routine, Work};
@@ -59,7 +59,7 @@ impl<'a> Cut<'a> {
         self.ambient[value.0] || self.is_own_mean(value)
     }
 
-    fn node(&self, value: Value) -> &Node {
+    fn node(&self, value: Value) -> &OpNode {
         &self.tape.nodes[value.0]
     }
 
@@ -234,7 +234,7 @@ impl<'a> Lister<'a> {
 
     /// Lists an operation on `value` that is not on the tape.
     fn helper(&mut self, op: Op, value: Value, register: Register, width: usize, types: Types) -> Register {
-        let node = Node { types, ..Node::new(op, &[value], width, self.cut.node(value).layer) };
+        let node = OpNode { types, ..OpNode::new(op, &[value], width, self.cut.node(value).layer) };
         let words = node.words();
         self.listing.push(Work::Compute(node), vec![register], words)
     }
@@ -328,7 +328,7 @@ impl<'a> Lister<'a> {
             // An exchange rounds its own totals.
             return self.listing.push(Work::Compute(node.clone()), inputs, node.words());
         }
-        let floats = self.listing.push(Work::Compute(Node { types, ..node.clone() }), inputs, node.width);
+        let floats = self.listing.push(Work::Compute(OpNode { types, ..node.clone() }), inputs, node.width);
         if types == node.types { floats } else { self.convert(value, floats, node.types.result) }
     }
 }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use stratum_model::{Node, Op, Value};
+use stratum_model::{Op, OpNode, Value};
 
 /// Where a value lives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,7 +31,7 @@ impl Place {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Work {
     /// Runs a node of the tape.
-    Compute(Node),
+    Compute(OpNode),
     /// Writes a value to disk.
     Spill(usize),
     /// Reads it back.
@@ -98,7 +98,7 @@ pub struct Step {
 
 impl Step {
     /// The tape's nodes that this step runs.
-    pub fn nodes(&self) -> impl Iterator<Item = &Node> {
+    pub fn nodes(&self) -> impl Iterator<Item = &OpNode> {
         self.instructions.iter().filter_map(|instruction| match &instruction.work {
             Work::Compute(node) => Some(node),
             _ => None,
@@ -127,7 +127,7 @@ impl Step {
     }
 
     /// The aggregation, if this step is an exchange.
-    pub fn exchange(&self) -> Option<&Node> {
+    pub fn exchange(&self) -> Option<&OpNode> {
         self.nodes().next().filter(|node| node.op.crosses_edges())
     }
 }
@@ -180,7 +180,7 @@ impl Routine {
     }
 
     /// Every aggregation, recomputed ones included.
-    pub fn exchanges(&self) -> impl Iterator<Item = &Node> {
+    pub fn exchanges(&self) -> impl Iterator<Item = &OpNode> {
         self.steps.iter().filter_map(Step::exchange)
     }
 

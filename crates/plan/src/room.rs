@@ -1,7 +1,7 @@
 //! What a thread needs to take a tile through a pass.
 //!
 //! It runs all of the instructions on one *strip* of the tile's rows before the next, so that its scratch
-//! stays in cache. The few instructions that concern the whole tile keep their work in a *tray* meanwhile.
+//! stays in cache. The few instructions that concern the whole tile keep their work in a *tile buffer* meanwhile.
 
 use stratum_kernels::int8;
 use stratum_model::Model;
@@ -22,8 +22,8 @@ pub struct Room {
     pub strip_rows: usize,
     /// Words for each of [`Step::scratch`], so that the next starts on a cache line.
     pub scratch: Vec<usize>,
-    /// Words of each instruction's tray, so that the next starts where direct I/O needs it to.
-    pub trays: Vec<usize>,
+    /// Words of each instruction's tile buffer, so that the next starts where direct I/O needs it to.
+    pub tile_buffers: Vec<usize>,
 }
 
 impl Room {
@@ -32,7 +32,7 @@ impl Room {
         let width = |place| routine.width(step, place);
         let widest = step.instructions.iter().flat_map(Instruction::places).map(width).max().unwrap_or(1);
         let strip_rows = (STRIP_WORDS / widest.next_power_of_two()).max(LEAST_STRIP_ROWS).min(tile_rows);
-        let tray = |instruction: &Instruction| match &instruction.work {
+        let tile_buffer = |instruction: &Instruction| match &instruction.work {
             Work::Compute(node) => node
                 .with_inner()
                 .filter_map(|it| it.op.gradient_of())
@@ -44,10 +44,10 @@ impl Room {
         Self {
             strip_rows,
             scratch: step.scratch.iter().map(|width| (strip_rows * width).next_multiple_of(16)).collect(),
-            trays: step
+            tile_buffers: step
                 .instructions
                 .iter()
-                .map(|it| tray(it).next_multiple_of(DISK_BLOCK_BYTES / 4))
+                .map(|it| tile_buffer(it).next_multiple_of(DISK_BLOCK_BYTES / 4))
                 .collect(),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::ops::Add;
 
-use stratum_model::{Node, Op, Type, Unary};
+use stratum_model::{Op, OpNode, Type, Unary};
 use stratum_plan::{Instruction, Place, Routine, Step, Work};
 
 use crate::prices::{Bill, Unit};
@@ -31,7 +31,7 @@ pub(crate) fn pass_row(routine: &Routine, step: &Step) -> Bill {
 }
 
 /// `inputs` has the words in a row of each. An operation that is not named here is taken to work entry by entry.
-fn operation(node: &Node, inputs: &[f64]) -> Bill {
+fn operation(node: &OpNode, inputs: &[f64]) -> Bill {
     let (flop, columns_a_word) = match node.types.operand {
         Type::Float32 => (Unit::ProductFlop, 1.0),
         Type::Int8 => (Unit::IntegerFlop, 4.0),
@@ -52,14 +52,14 @@ fn operation(node: &Node, inputs: &[f64]) -> Bill {
 }
 
 /// What an edge costs in an operation's formula, if it has one.
-pub(crate) fn formula(node: &Node) -> Bill {
+pub(crate) fn formula(node: &OpNode) -> Bill {
     let nodes = node.op.formula().map_or(&[][..], |formula| &formula.nodes);
-    let widths = |node: &Node| Vec::from_iter(node.inputs.iter().map(|input| nodes[input.0].width as f64));
+    let widths = |node: &OpNode| Vec::from_iter(node.inputs.iter().map(|input| nodes[input.0].width as f64));
     nodes.iter().map(|node| operation(node, &widths(node))).fold(Bill::default(), Bill::add)
 }
 
 /// What an edge costs in an exchange, if its row is in cache. `told` is how many scalars a destination has.
-pub(crate) fn edge(node: &Node, told: usize) -> Bill {
+pub(crate) fn edge(node: &OpNode, told: usize) -> Bill {
     let (width, edges) = (node.width as f64, node.op.edges().unwrap_or_default());
     let (column, factors) = match (&node.op, node.types.operand) {
         (Op::Maximum(_) | Op::Route { .. }, _) => (Unit::ComparedEdgeColumn, 0),

@@ -3,7 +3,7 @@
 
 use stratum_graph::Meta;
 use stratum_kernels::binned::Block;
-use stratum_model::Node;
+use stratum_model::OpNode;
 use stratum_model::formula::PIECE_EDGES;
 use stratum_model::links::Links;
 use stratum_plan::Counts;
@@ -35,7 +35,7 @@ pub(crate) struct Fetches {
 
 impl Fetches {
     /// Adds what one edge takes in the gradient of a formula, which fetches `words` of its target.
-    pub fn add_messages(&mut self, node: &Node, words: usize, times: f64) {
+    pub fn add_messages(&mut self, node: &OpNode, words: usize, times: f64) {
         self.bill = self.bill + bills::formula(node) * times;
         self.bytes += times * 4.0 * (words + 1) as f64;
         self.finished_words += times * node.width as f64;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use stratum_base::Stage;
 use stratum_job::Job;
-use stratum_model::Node;
+use stratum_model::OpNode;
 use stratum_plan::{Budget, Counts, Demand, Stash, in_flight};
 
 use crate::cache::Disks;
@@ -123,7 +123,7 @@ impl<'a> Layout<'a> {
     /// The bytes that a batch would move if the vertices were hashed over as many nodes.
     pub fn naive_batch_bytes(&self) -> f64 {
         let exchanges = self.programs.model.nodes.iter().filter(|node| node.op.crosses_edges());
-        let widest = |layer: &[&Node]| {
+        let widest = |layer: &[&OpNode]| {
             layer.iter().map(|node| self.programs.model.nodes[node.inputs[0].0].width).max()
         };
         let row_words: usize =

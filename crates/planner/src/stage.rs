@@ -56,8 +56,8 @@ pub(crate) struct Work {
     pub summed_int8: [f64; 2],
     /// The pieces that their rows are packed in, each with a header.
     pub packed_pieces: [f64; 2],
-    /// What goes ahead of a partial sum, and what its owner answers: the grid, and any scalars or wanted columns.
-    pub grid_bytes: [f64; 2],
+    /// What goes ahead of a partial sum, and what its owner answers: the scale, and any scalars or wanted columns.
+    pub scale_bytes: [f64; 2],
     pub answered_bytes: [f64; 2],
     /// Entries of the parameters' gradients, and the bytes of their exact sums. These are not for each row.
     pub parameters: f64,
@@ -94,8 +94,8 @@ impl Work {
                 let has_short_terms = node.types.operand == Type::Int8 && matches!(node.op, Op::Aggregate(_));
                 self.summed_int8[way] += times * node.width as f64 * f64::from(has_short_terms);
                 self.summed_words[way] += times * node.width as f64;
-                self.answered_bytes[way] += times * (node.grids_a_row() + 4 * told) as f64;
-                self.grid_bytes[way] += times * node.grids_a_row() as f64;
+                self.answered_bytes[way] += times * (node.scales_a_row() + 4 * told) as f64;
+                self.scale_bytes[way] += times * node.scales_a_row() as f64;
             }
             self.exchanges[way] += times;
             self.packed_pieces[way] += times * node.width.div_ceil(PIECE) as f64;

@@ -1,14 +1,14 @@
 //! Sums over neighbours of 8-bit rows.
 //!
-//! As in [`neighbours`](crate::neighbours), every term is rounded to its destination's [`Grid`] and added as an
-//! integer. Here the grid is coarse, so most sums are made in 16-bit lanes, and all travel in few bits.
+//! As in [`neighbours`](crate::neighbours), every term is rounded to its destination's [`Scale`] and added as an
+//! integer. Here the scale is coarse, so most sums are made in 16-bit lanes, and all travel in few bits.
 
 use std::ops::Range;
 
 use super::lanes::{IntegerKernel, Integers};
 use super::{parts, row_words};
 use crate::isa::{Isa, prefetch, vectorized};
-use crate::neighbours::{Grid, Sources, keep, round};
+use crate::neighbours::{Scale, Sources, keep, round};
 use crate::packing::Wanted;
 use crate::scaled::Terms;
 
@@ -21,7 +21,7 @@ const SHORT_ROOM: f32 = 256.0;
 /// With multipliers from this on, 16-bit sums would fill up too often to pay.
 const LARGE_MULTIPLIER: f32 = 64.0;
 
-/// What takes a row's entries to a destination's grid: `fraction * 2^(shift - 15)`.
+/// What takes a row's entries to a destination's scale: `fraction * 2^(shift - 15)`.
 ///
 /// The fraction is odd. No product with a multiplier under 128 then lies halfway between two integers, so integer
 /// and float instructions, which break ties differently, agree.
@@ -45,24 +45,24 @@ impl Multiplier {
     }
 }
 
-/// What one entry adds to a sum on `grid`, if a step of its row is `worth` so much in that sum.
+/// What one entry adds to a sum on `scale`, if a step of its row is `worth` so much in that sum.
 #[inline(always)]
-fn term(entry: i8, worth: f32, grid: Grid) -> i32 {
-    round(f32::from(entry) * Multiplier::near(worth * grid.scale()).value())
+fn term(entry: i8, worth: f32, scale: Scale) -> i32 {
+    round(f32::from(entry) * Multiplier::near(worth * scale.factor()).value())
 }
 
 /// Adds one row's entries to `sums`, by the definition.
-pub fn add_term(sums: &mut [i64], entries: &[i8], worth: f32, grid: Grid) {
+pub fn add_term(sums: &mut [i64], entries: &[i8], worth: f32, scale: Scale) {
     vectorized! {
-        let (worth, grid) = (worth, grid);
-        sums.iter_mut().zip(entries).for_each(|(sum, &entry)| *sum += i64::from(term(entry, worth, grid)));
+        let (worth, scale) = (worth, scale);
+        sums.iter_mut().zip(entries).for_each(|(sum, &entry)| *sum += i64::from(term(entry, worth, scale)));
     }
 }
 
 impl Sources<'_> {
     /// [`Sources::sum`], if the rows are 8-bit.
-    pub fn sum_bytes(self, sum: &mut [i32], terms: Range<usize>, grid: Grid, wanted: Wanted) -> i64 {
-        self.sum_bytes_with(Isa::chosen(), sum, terms, grid, wanted)
+    pub fn sum_bytes(self, sum: &mut [i32], terms: Range<usize>, scale: Scale, wanted: Wanted) -> i64 {
+        self.sum_bytes_with(Isa::chosen(), sum, terms, scale, wanted)
     }
 
     #[inline(always)]
@@ -71,11 +71,11 @@ impl Sources<'_> {
         isa: Isa,
         sum: &mut [i32],
         terms: Range<usize>,
-        grid: Grid,
+        scale: Scale,
         wanted: Wanted,
     ) -> i64 {
         let finished = &mut Finished { wanted, ..Finished::default() };
-        isa.run_integers(Gather::<false> { sources: self, sum, terms, factors: &[], grid, finished });
+        isa.run_integers(Gather::<false> { sources: self, sum, terms, factors: &[], scale, finished });
         if finished.columns == sum.len() {
             return finished.checksum;
         }
@@ -85,10 +85,10 @@ impl Sources<'_> {
 
 impl Terms<'_> {
     /// [`Terms::add_to`], if the rows are 8-bit.
-    pub fn add_bytes_to(self, sum: &mut [i32], rows: &[f32], grid: Grid) {
+    pub fn add_bytes_to(self, sum: &mut [i32], rows: &[f32], scale: Scale) {
         let (sources, factors) = (Sources { rows, list: self.sources }, self.factors);
         let (terms, finished) = (0..sources.list.len(), &mut Finished::default());
-        Isa::chosen().run_integers(Gather::<true> { sources, sum, terms, factors, grid, finished });
+        Isa::chosen().run_integers(Gather::<true> { sources, sum, terms, factors, scale, finished });
     }
 }
 
@@ -98,7 +98,7 @@ struct Gather<'a, 'w, const SCALED: bool> {
     sum: &'a mut [i32],
     terms: Range<usize>,
     factors: &'a [f32],
-    grid: Grid,
+    scale: Scale,
     finished: &'a mut Finished<'w>,
 }
 
@@ -123,10 +123,11 @@ impl<'a, const SCALED: bool> Gather<'a, '_, SCALED> {
     #[inline(always)]
     fn term(&self, term: usize, span: Span) -> (&'a [i8], f32) {
         let words = row_words(self.sum.len());
-        let (entries, scale) = parts(&self.sources.rows[self.sources.list[term] as usize * words..][..words]);
+        let (entries, multiplier) =
+            parts(&self.sources.rows[self.sources.list[term] as usize * words..][..words]);
         (
             &entries[span.column..],
-            if SCALED { scale * self.factors[term * span.groups + span.group] } else { scale },
+            if SCALED { multiplier * self.factors[term * span.groups + span.group] } else { multiplier },
         )
     }
 
@@ -145,7 +146,7 @@ impl<'a, const SCALED: bool> Gather<'a, '_, SCALED> {
     /// Sums `N` registers' worth of 16-bit lanes, or `WIDE` of 32, which is the same. Returns the next column.
     #[inline(always)]
     fn columns<V: Integers, const N: usize, const WIDE: usize>(&mut self, span: Span) -> usize {
-        let (columns, scale, mut next) = (WIDE * V::LANES, self.grid.scale(), self.terms.start);
+        let (columns, multiplier, mut next) = (WIDE * V::LANES, self.scale.factor(), self.terms.start);
         let out = self.sum[span.column..][..columns].as_mut_ptr();
         // SAFETY: every pointer that is read or written comes from a slice of `columns` entries.
         unsafe {
@@ -153,14 +154,14 @@ impl<'a, const SCALED: bool> Gather<'a, '_, SCALED> {
                 let (mut sums, mut room, first) = ([V::splat(0.0); N], SHORT_ROOM, next);
                 while next < self.terms.end {
                     let (entries, worth) = self.term(next, span);
-                    let size = (worth * scale).abs();
+                    let size = (worth * multiplier).abs();
                     room -= size + 1.0 / 128.0;
                     if !(size < LARGE_MULTIPLIER && room > 0.0) {
                         break;
                     }
                     self.look_ahead(next, span, columns);
                     let (Multiplier { fraction, shift }, row) =
-                        (Multiplier::near(worth * scale), entries[..columns].as_ptr());
+                        (Multiplier::near(worth * multiplier), entries[..columns].as_ptr());
                     for (i, sum) in sums.iter_mut().enumerate() {
                         *sum = sum.add_short_terms(row.add(2 * i * V::LANES), shift, fraction);
                     }
@@ -208,7 +209,7 @@ impl<'a, const SCALED: bool> Gather<'a, '_, SCALED> {
     /// Adds the terms from `first` on, in `N` registers of 32-bit lanes.
     #[inline(always)]
     fn add_wide<V: Integers, const N: usize>(&mut self, first: usize, span: Span) {
-        let (columns, scale) = (N * V::LANES, self.grid.scale());
+        let (columns, multiplier) = (N * V::LANES, self.scale.factor());
         let out: *mut f32 = self.sum[span.column..][..columns].as_mut_ptr().cast();
         // SAFETY: every pointer that is read or written comes from a slice of `columns` entries.
         unsafe {
@@ -220,7 +221,7 @@ impl<'a, const SCALED: bool> Gather<'a, '_, SCALED> {
                 self.look_ahead(term, span, columns);
                 let (entries, worth) = self.term(term, span);
                 let (multiplier, row) =
-                    (V::splat(Multiplier::near(worth * scale).value()), &entries[..columns]);
+                    (V::splat(Multiplier::near(worth * multiplier).value()), &entries[..columns]);
                 for (i, sum) in sums.iter_mut().enumerate() {
                     *sum = sum
                         .add_rounded(V::load_bytes(row.as_ptr().add(i * V::LANES)).to_floats(), multiplier);
@@ -258,7 +259,7 @@ impl<const SCALED: bool> IntegerKernel for Gather<'_, '_, SCALED> {
             for at in self.terms.clone().take_while(|_| span.column < end) {
                 let (entries, worth) = self.term(at, span);
                 for (sum, &entry) in self.sum[span.column..end].iter_mut().zip(entries) {
-                    *sum = sum.wrapping_add(term(entry, worth, self.grid));
+                    *sum = sum.wrapping_add(term(entry, worth, self.scale));
                 }
             }
         }
@@ -271,9 +272,9 @@ mod tests {
     use crate::int8::{bound, quantize, test_rows};
     use crate::random::test_numbers;
 
-    /// The grids of vertices of every size, whose greatest term is under one.
-    fn grids() -> impl Iterator<Item = Grid> {
-        (0..24).map(|bits| Grid::holding(0.9).for_bytes(1 << bits))
+    /// The scales of vertices of every size, whose greatest term is under one.
+    fn scales() -> impl Iterator<Item = Scale> {
+        (0..24).map(|bits| Scale::holding(0.9).for_bytes(1 << bits))
     }
 
     #[test]
@@ -282,12 +283,12 @@ mod tests {
         for (groups, channels) in [(1, 1), (4, 1), (3, 7), (2, 50), (1, 256), (1, 509)] {
             let (width, factors) = (groups * channels, test_numbers(2, 63 * groups));
             let rows = test_rows(3, 20, width);
-            for (isa, grid) in Isa::all().flat_map(|isa| grids().map(move |grid| (isa, grid))) {
+            for (isa, scale) in Isa::all().flat_map(|isa| scales().map(move |scale| (isa, scale))) {
                 let plain = |factor: &dyn Fn(usize, usize) -> f32| {
                     let term = |t: usize, c: usize| {
-                        let (entries, scale) =
+                        let (entries, multiplier) =
                             parts(rows.chunks(row_words(width)).nth(list[t] as usize).unwrap());
-                        term(entries[c], scale * factor(t, c), grid)
+                        term(entries[c], multiplier * factor(t, c), scale)
                     };
                     Vec::from_iter((0..width).map(|c| (0..63).map(|t| term(t, c)).sum::<i32>()))
                 };
@@ -297,8 +298,8 @@ mod tests {
                     let counts = |t, c: usize| {
                         t < count && wanted.is_none_or(|bits| bits[c / 32] >> (c % 32) & 1 == 1)
                     };
-                    let check = sources.sum_bytes_with(isa, sum, 0..count, grid, wanted);
-                    assert_eq!(*sum, plain(&|t, c| f32::from(counts(t, c))), "{isa:?} {grid:?}");
+                    let check = sources.sum_bytes_with(isa, sum, 0..count, scale, wanted);
+                    assert_eq!(*sum, plain(&|t, c| f32::from(counts(t, c))), "{isa:?} {scale:?}");
                     assert_eq!(check, crate::checksum::narrow(sum));
                 }
                 let finished = &mut Finished::default();
@@ -308,10 +309,10 @@ mod tests {
                     sum,
                     terms: 0..63,
                     factors: &factors,
-                    grid,
+                    scale,
                     finished,
                 });
-                assert_eq!(*sum, plain(&|t, c| factors[t * groups + c / channels]), "{isa:?} {grid:?}");
+                assert_eq!(*sum, plain(&|t, c| factors[t * groups + c / channels]), "{isa:?} {scale:?}");
             }
         }
     }
@@ -323,9 +324,9 @@ mod tests {
         {
             let (mut row, mut sum) = ([0.0; row_words(32)], [0; 32]);
             quantize(&mut row, &[peak; 32], 32);
-            let grid = Grid::holding(bound(parts(&row).1)).for_bytes(1 << bits);
-            Sources { rows: &row, list: &[0; 63] }.sum_bytes(&mut sum, 0..63, grid, None);
-            assert!((sum[0] as f32 * grid.unit() / peak - 63.0).abs() < 0.5, "{peak} {bits}");
+            let scale = Scale::holding(bound(parts(&row).1)).for_bytes(1 << bits);
+            Sources { rows: &row, list: &[0; 63] }.sum_bytes(&mut sum, 0..63, scale, None);
+            assert!((sum[0] as f32 * scale.unit() / peak - 63.0).abs() < 0.5, "{peak} {bits}");
         }
     }
 }

@@ -6,7 +6,7 @@ use stratum_job::{Job, ModelSpec, OptimizerKind};
 use crate::formula::EdgeInput;
 use crate::graph::Model;
 use crate::muon;
-use crate::ops::{Edges, Node, Op};
+use crate::ops::{Edges, Op, OpNode};
 
 /// A line for each thing that `model` leaves unused.
 pub(super) fn complaints(job: &Job, model: &Model, meta: &Meta) -> Vec<String> {
@@ -20,7 +20,7 @@ pub(super) fn complaints(job: &Job, model: &Model, meta: &Meta) -> Vec<String> {
         model
             .nodes
             .iter()
-            .flat_map(Node::with_inner)
+            .flat_map(OpNode::with_inner)
             .filter_map(|node| if let Op::Edge(input) = node.op { Some(input) } else { None }),
     );
     if meta.edge_features > 0 && !read.contains(&EdgeInput::Attr) {

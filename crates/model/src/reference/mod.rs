@@ -14,13 +14,13 @@ use stratum_base::TileId;
 use stratum_graph::{Dataset, Direction, TileEdges, Vertex};
 use stratum_job::{Job, Precision, TrainingSpec};
 use stratum_kernels::binned::{self, Block};
-use stratum_kernels::neighbours::{Grid, round};
+use stratum_kernels::neighbours::{Scale, round};
 use stratum_kernels::{entries, int8, maximum};
 
 use crate::formula::Bound;
 use crate::links::{Decoder, Links};
 use crate::means::{self, Means};
-use crate::ops::{Edges, Loops, Node, Op, Value};
+use crate::ops::{Edges, Loops, Op, OpNode, Value};
 use crate::precision::Type;
 use crate::rows::{self, Context, Rows, Stored};
 use crate::{Model, Objective, Optimizer, Packed, Scores, State, Tape, Weights, diverged, shard};
@@ -122,7 +122,7 @@ impl<'a> Reference<'a> {
         self.objective.scores(&tally, self.model, epoch)
     }
 
-    fn run(&self, nodes: &[Node], weights: &Weights, batch: Option<u64>) -> Result<Outcome> {
+    fn run(&self, nodes: &[OpNode], weights: &Weights, batch: Option<u64>) -> Result<Outcome> {
         let (model, output) = (self.model, batch.map_or(nodes.len() - 1, |_| self.model.output().0));
         let (last_use, mut means) = (last_uses(nodes), Means::new());
         let empty = |entries| vec![Block::zeroed(); binned::blocks_for(entries)];
@@ -225,7 +225,7 @@ impl<'a> Reference<'a> {
         Ok(Outcome { outputs: values.swap_remove(output), gradient, pairs_loss })
     }
 
-    /// Each vertex rounds its terms to a grid set by the largest, and adds them as integers.
+    /// Each vertex rounds its terms to a scale set by the largest, and adds them as integers.
     fn aggregate(&self, out: &mut [f32], x: &[f32], edges: Edges) -> Result<()> {
         let mut peaks = vec![0.0; self.vertices.len()];
         self.fill_tiles(&mut peaks, |tile, peaks| {
@@ -233,24 +233,24 @@ impl<'a> Reference<'a> {
             Ok(())
         })?;
         self.fill_from_neighbours(out, edges, |_, terms, out| {
-            let grids = terms.iter().map(|&(u, weight)| Grid::holding(peaks[u as usize] * weight));
-            let (grid, mut sums) = (grids.max().unwrap_or_default(), vec![0; out.len()]);
-            terms.iter().for_each(|&(u, weight)| add_rounded(&mut sums, self.row(x, u), weight, grid));
-            out.iter_mut().zip(sums).for_each(|(out, sum)| *out = sum as f32 * grid.unit());
+            let scales = terms.iter().map(|&(u, weight)| Scale::holding(peaks[u as usize] * weight));
+            let (scale, mut sums) = (scales.max().unwrap_or_default(), vec![0; out.len()]);
+            terms.iter().for_each(|&(u, weight)| add_rounded(&mut sums, self.row(x, u), weight, scale));
+            out.iter_mut().zip(sums).for_each(|(out, sum)| *out = sum as f32 * scale.unit());
         })
     }
 
     /// The same, for terms that depend on both ends of their edge.
     fn sum_messages(&self, out: &mut [f32], op: &Op, inputs: &[&[f32]], edges: Edges) -> Result<()> {
         self.fill_from_neighbours(out, edges, |destination, terms, out| {
-            let (messages, grid) = self.messages(op, inputs, destination, terms);
+            let (messages, scale) = self.messages(op, inputs, destination, terms);
             let mut sums = vec![0; out.len()];
-            messages.iter().for_each(|message| add_rounded(&mut sums, message, 1.0, grid));
-            out.iter_mut().zip(sums).for_each(|(out, sum)| *out = sum as f32 * grid.unit());
+            messages.iter().for_each(|message| add_rounded(&mut sums, message, 1.0, scale));
+            out.iter_mut().zip(sums).for_each(|(out, sum)| *out = sum as f32 * scale.unit());
         })
     }
 
-    /// Either, with a grid for each column.
+    /// Either, with a scale for each column.
     fn sum_columns(&self, out: &mut [f32], op: &Op, inputs: &[&[f32]], edges: Edges) -> Result<()> {
         self.fill_from_neighbours(out, edges, |destination, terms, out| {
             let (messages, _) = self.messages(op, inputs, destination, terms);
@@ -258,9 +258,9 @@ impl<'a> Reference<'a> {
         })
     }
 
-    /// What each of a destination's edges adds to its sum, and the grid that holds every entry that might have.
-    fn messages(&self, op: &Op, inputs: &[&[f32]], to: u32, terms: &[(u32, f32)]) -> (Vec<Vec<f32>>, Grid) {
-        let mut grid = Grid::default();
+    /// What each of a destination's edges adds to its sum, and the scale that holds every entry that might have.
+    fn messages(&self, op: &Op, inputs: &[&[f32]], to: u32, terms: &[(u32, f32)]) -> (Vec<Vec<f32>>, Scale) {
+        let mut scale = Scale::default();
         let message = |(u, weight)| {
             let (mut message, mut factors) = (self.row(inputs[0], u).to_vec(), vec![weight]);
             if let Op::Attend(attention) = op {
@@ -269,7 +269,7 @@ impl<'a> Reference<'a> {
                 attention.weigh(&mut factors, &[u], inputs[1], self.row(inputs[2], to));
             }
             entries::scale_groups(&mut message, self.row(inputs[0], u), &factors);
-            grid = message.iter().map(|&x| Grid::holding(x)).fold(grid, Grid::max);
+            scale = message.iter().map(|&x| Scale::holding(x)).fold(scale, Scale::max);
             if let Op::Route { .. } = op {
                 let (winners, name) = (self.row(inputs[1], u), self.row(inputs[2], to)[0].to_bits());
                 message
@@ -280,10 +280,10 @@ impl<'a> Reference<'a> {
             }
             message
         };
-        (op.counted(terms.iter().copied()).map(message).collect(), grid)
+        (op.counted(terms.iter().copied()).map(message).collect(), scale)
     }
 
-    /// The same two for 8-bit rows, on a grid that is coarser the fewer neighbours a vertex has.
+    /// The same two for 8-bit rows, on a scale that is coarser the fewer neighbours a vertex has.
     fn sum_bytes(&self, out: &mut [f32], op: &Op, inputs: &[&[f32]], edges: Edges) -> Result<()> {
         self.fill_from_neighbours(out, edges, |destination, terms, out| {
             let each_group = |&(u, weight): &(u32, f32)| {
@@ -298,19 +298,19 @@ impl<'a> Reference<'a> {
             let terms = Vec::from_iter(terms.iter().map(each_group));
             let bounds = terms
                 .iter()
-                .flat_map(|((_, scale), factors)| factors.iter().map(|f| int8::bound(*scale) * f));
+                .flat_map(|((_, multiplier), factors)| factors.iter().map(|f| int8::bound(*multiplier) * f));
             let degree = op.rounding_degree(edges.degree(&self.vertices[destination as usize]));
-            let (grid, mut sums) =
-                (bounds.map(Grid::holding).max().unwrap_or_default().for_bytes(degree), vec![0; out.len()]);
-            for ((entries, scale), factors) in &terms {
+            let (scale, mut sums) =
+                (bounds.map(Scale::holding).max().unwrap_or_default().for_bytes(degree), vec![0; out.len()]);
+            for ((entries, multiplier), factors) in &terms {
                 let channels = out.len() / factors.len();
                 for ((sums, entries), factor) in
                     sums.chunks_mut(channels).zip(entries.chunks(channels)).zip(factors)
                 {
-                    int8::add_term(sums, entries, scale * factor, grid);
+                    int8::add_term(sums, entries, multiplier * factor, scale);
                 }
             }
-            out.iter_mut().zip(sums).for_each(|(out, sum)| *out = sum as f32 * grid.unit());
+            out.iter_mut().zip(sums).for_each(|(out, sum)| *out = sum as f32 * scale.unit());
         })
     }
 
@@ -418,7 +418,7 @@ fn convert(matrix: &[f32], columns: usize, from: Type, to: Type) -> Cow<'_, [f32
 }
 
 /// For each value, the last of `nodes` that reads it.
-fn last_uses(nodes: &[Node]) -> Vec<usize> {
+fn last_uses(nodes: &[OpNode]) -> Vec<usize> {
     let mut last_use = vec![0; nodes.len()];
     for (at, node) in nodes.iter().enumerate() {
         node.inputs.iter().for_each(|input| last_use[input.0] = at);
@@ -429,11 +429,11 @@ fn last_uses(nodes: &[Node]) -> Vec<usize> {
 fn sum_by_column(out: &mut [f32], messages: &[impl AsRef<[f32]>]) {
     for (column, out) in out.iter_mut().enumerate() {
         let terms = || messages.iter().map(|message| message.as_ref()[column]);
-        let grid = terms().map(Grid::holding).max().unwrap_or_default();
-        *out = terms().map(|x| i64::from(round(x * grid.scale()))).sum::<i64>() as f32 * grid.unit();
+        let scale = terms().map(Scale::holding).max().unwrap_or_default();
+        *out = terms().map(|x| i64::from(round(x * scale.factor()))).sum::<i64>() as f32 * scale.unit();
     }
 }
 
-fn add_rounded(sums: &mut [i64], row: &[f32], weight: f32, grid: Grid) {
-    sums.iter_mut().zip(row).for_each(|(sum, x)| *sum += i64::from(round(x * weight * grid.scale())));
+fn add_rounded(sums: &mut [i64], row: &[f32], weight: f32, scale: Scale) {
+    sums.iter_mut().zip(row).for_each(|(sum, x)| *sum += i64::from(round(x * weight * scale.factor())));
 }

@@ -2,7 +2,7 @@
 
 use stratum_graph::Meta;
 use stratum_model::formula::{EdgeInput, Formula};
-use stratum_model::{Builder, Edges, Init, Loops, Model, Node, Op, Unary, Value};
+use stratum_model::{Builder, Edges, Init, Loops, Model, Op, OpNode, Unary, Value};
 
 use crate::Dice;
 
@@ -22,7 +22,7 @@ pub fn random_model(dice: &mut Dice, meta: &Meta) -> Model {
         let table = net.parameter("blocks", &[types, 2 * width], Init::Uniform(1.0));
         let mut nodes = Vec::new();
         let mut push = |op, inputs: &[usize], width| {
-            nodes.push(Node::new(op, &Vec::from_iter(inputs.iter().copied().map(Value)), width, layer))
+            nodes.push(OpNode::new(op, &Vec::from_iter(inputs.iter().copied().map(Value)), width, layer))
         };
         push(Op::Edge(EdgeInput::Source(0)), &[], width);
         push(Op::Edge(EdgeInput::Attr), &[], meta.edge_features);
@@ -34,7 +34,7 @@ pub fn random_model(dice: &mut Dice, meta: &Meta) -> Model {
         push(Op::Fold(2), &[6], width);
         let message = nodes.clone();
         let mut push = |op, inputs: &[usize], width| {
-            nodes.push(Node::new(op, &Vec::from_iter(inputs.iter().copied().map(Value)), width, layer))
+            nodes.push(OpNode::new(op, &Vec::from_iter(inputs.iter().copied().map(Value)), width, layer))
         };
         let target = match dice.below(3) {
             0 => {

@@ -5,7 +5,7 @@ pub mod formulas;
 use stratum_graph::Meta;
 use stratum_job::Precision;
 use stratum_model::{
-    Attention, Builder, Edges, Init, Loops, Model, Node, Op, Parameter, Role, Tape, Unary, Value,
+    Attention, Builder, Edges, Init, Loops, Model, Op, OpNode, Parameter, Role, Tape, Unary, Value,
 };
 
 use crate::Dice;
@@ -54,8 +54,8 @@ fn with_head_widths(dice: &mut Dice, meta: &Meta, head_widths: &[usize]) -> Mode
     vary_roles(dice, &mut model);
     // Evaluation weighs every edge, where training drops some.
     if model.nodes.iter().any(|node| matches!(node.op, Op::Draw(_))) {
-        let undrawn = |node: &Node| match node.op {
-            Op::Draw(_) => Node { op: Op::Constant(0.5), ..node.clone() },
+        let undrawn = |node: &OpNode| match node.op {
+            Op::Draw(_) => OpNode { op: Op::Constant(0.5), ..node.clone() },
             _ => node.clone(),
         };
         model.evaluation = model.nodes.iter().map(undrawn).collect();

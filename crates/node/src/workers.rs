@@ -19,14 +19,14 @@ use crate::generation::Generation;
 const WAKEFUL: Duration = Duration::from_micros(200);
 
 /// What a thread needs to make frames, or to take them.
-pub(crate) struct Post {
+pub(crate) struct FrameBuffers {
     pub frame: Pages<u32>,
     /// One row of 32-bit sums.
     pub narrow: Pages<i32>,
     pub wide: Pages<i64>,
 }
 
-impl Post {
+impl FrameBuffers {
     fn new(layout: &Layout, wide_sums: usize) -> Result<Self> {
         let (frame, narrow) = (Pages::new(layout.frame_words)?, Pages::new(layout.widest_exchange)?);
         Ok(Self { frame, narrow, wide: Pages::new(wide_sums)? })
@@ -40,30 +40,30 @@ impl Post {
 }
 
 /// What a thread needs for passes, and for receiving.
-pub(crate) struct Bench {
-    pub post: Post,
+pub(crate) struct Workspace {
+    pub buffers: FrameBuffers,
     /// A round's sums, before they are rounded to 8 bits.
     pub totals: Pages<f32>,
     pub scratch: Pages<f32>,
-    pub trays: Pages<f32>,
+    pub tile_buffers: Pages<f32>,
     pub blocks: Pages<Block>,
     /// Whether `blocks` holds sums of the pass under way.
     pub has_sums: bool,
 }
 
 /// All that is one thread's own.
-pub(crate) struct Desk {
-    /// The thread's position in the crew.
+pub(crate) struct Worker {
+    /// The thread's position in the workers.
     pub number: usize,
-    pub bench: Bench,
+    pub workspace: Workspace,
     /// Where it makes the frames that it sends.
-    pub outbox: Post,
+    pub outbox: FrameBuffers,
 }
 
-/// All of a node's threads. The one that calls [`Crew::run`] is among them.
-pub(crate) struct Crew {
+/// All of a node's threads. The one that calls [`Workers::run`] is among them.
+pub(crate) struct Workers {
     pool: ThreadPool,
-    desks: Vec<Mutex<Desk>>,
+    all: Vec<Mutex<Worker>>,
     /// What wakes each thread from waiting on its links.
     pub wakers: Vec<Waker>,
     pub frame_bytes: usize,
@@ -71,23 +71,27 @@ pub(crate) struct Crew {
     link_wait: Mutex<Duration>,
 }
 
-impl Crew {
+impl Workers {
     pub fn new(layout: &Layout, threads: usize) -> Result<Self> {
-        let desk = |number| {
-            let bench = Bench {
-                post: Post::new(layout, layout.wide_sums)?,
+        let worker = |number| {
+            let workspace = Workspace {
+                buffers: FrameBuffers::new(layout, layout.wide_sums)?,
                 totals: Pages::new(layout.narrow_sums)?,
                 scratch: Pages::new(layout.scratch_words)?,
-                trays: Pages::new(layout.tray_words)?,
+                tile_buffers: Pages::new(layout.tile_buffer_words)?,
                 blocks: Pages::new(layout.pass_blocks)?,
                 has_sums: false,
             };
-            Ok(Mutex::new(Desk { number, bench, outbox: Post::new(layout, layout.widest_exchange)? }))
+            Ok(Mutex::new(Worker {
+                number,
+                workspace,
+                outbox: FrameBuffers::new(layout, layout.widest_exchange)?,
+            }))
         };
         let builder = ThreadPoolBuilder::new().num_threads((threads - 1).max(1)).stack_size(STACK_BYTES);
         Ok(Self {
             pool: builder.thread_name(|index| format!("worker-{index}")).build()?,
-            desks: (0..threads).map(desk).collect::<Result<_>>()?,
+            all: (0..threads).map(worker).collect::<Result<_>>()?,
             wakers: (0..threads).map(|_| Waker::new()).collect::<Result<_, _>>()?,
             frame_bytes: 4 * layout.frame_words,
             link_wait: Mutex::default(),
@@ -96,7 +100,7 @@ impl Crew {
 
     /// Notes that the threads have waited this long for links, all together.
     pub fn count_link_wait(&self, total: Duration) {
-        *lock(&self.link_wait) += total / self.desks.len() as u32;
+        *lock(&self.link_wait) += total / self.all.len() as u32;
     }
 
     /// How long the mean thread has waited for links since the last call.
@@ -104,9 +108,9 @@ impl Crew {
         std::mem::take(&mut lock(&self.link_wait))
     }
 
-    /// Each thread's desk, between runs.
-    pub fn desks(&self) -> impl Iterator<Item = MutexGuard<'_, Desk>> {
-        self.desks.iter().map(lock)
+    /// Each thread's worker, between runs.
+    pub fn each(&self) -> impl Iterator<Item = MutexGuard<'_, Worker>> {
+        self.all.iter().map(lock)
     }
 
     /// Runs `work` on `threads` threads at once, if there are that many.
@@ -115,18 +119,18 @@ impl Crew {
         &self,
         generation: &Generation,
         threads: usize,
-        work: impl Fn(&mut Desk) -> Result<()> + Sync,
+        work: impl Fn(&mut Worker) -> Result<()> + Sync,
     ) -> Result<()> {
-        let work = |desk| _ = work(&mut lock(desk)).inspect_err(|error| generation.fail(error));
-        let (others, finished) = (&self.desks[1..threads.clamp(1, self.desks.len())], &AtomicUsize::new(0));
+        let work = |worker| _ = work(&mut lock(worker)).inspect_err(|error| generation.fail(error));
+        let (others, finished) = (&self.all[1..threads.clamp(1, self.all.len())], &AtomicUsize::new(0));
         self.pool.in_place_scope(|scope| {
-            for desk in others {
+            for worker in others {
                 scope.spawn(move |_| {
-                    work(desk);
+                    work(worker);
                     finished.fetch_add(1, Ordering::Relaxed);
                 });
             }
-            work(&self.desks[0]);
+            work(&self.all[0]);
             let began = Instant::now();
             while finished.load(Ordering::Relaxed) < others.len() && began.elapsed() < WAKEFUL {
                 std::thread::yield_now();
@@ -140,10 +144,12 @@ impl Crew {
         &self,
         generation: &Generation,
         tasks: impl ExactSizeIterator<Item = T> + Send,
-        work: impl Fn(&mut Bench, T) -> Result<()> + Sync,
+        work: impl Fn(&mut Workspace, T) -> Result<()> + Sync,
     ) -> Result<()> {
         let (threads, tasks) = (tasks.len(), Queue::new(tasks));
-        self.run(generation, threads, |desk| tasks.drain(generation, |task| work(&mut desk.bench, task)))
+        self.run(generation, threads, |worker| {
+            tasks.drain(generation, |task| work(&mut worker.workspace, task))
+        })
     }
 }
 

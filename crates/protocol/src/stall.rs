@@ -102,3 +102,23 @@ pub fn listed<T: Display>(names: impl IntoIterator<Item = T>) -> String {
         Some(last) => format!("{} and {last}", names.join(", ")),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_overflow_beside_a_flipped_bit_is_its_echo() {
+        let flipped = Stall::new(Cause::Corrupt, "a weight changed").naming([NodeId(3)]);
+        let overflow = Stall::new(Cause::Diverged, "the loss is not finite");
+        let told = Stall::merge(vec![overflow, flipped]).expect("there are stalls");
+        assert_eq!((told.cause, told.unreachable), (Cause::Corrupt, vec![NodeId(3)]));
+    }
+
+    #[test]
+    fn every_machine_that_found_a_flipped_bit_is_named() {
+        let found_on = |name: &str| Stall::new(Cause::Corrupt, "a sum").blaming([&name.into()]);
+        let told = Stall::merge(["m1", "m0", "m1"].map(found_on).into()).expect("there are stalls");
+        assert_eq!(told.machines, ["m0", "m1"].map(Machine::from));
+    }
+}

@@ -1,7 +1,8 @@
 # The independent audit
 
-[docs/promises.md](../docs/promises.md) gives the verdict. This is how it was reached: the method, what was found in the
-system, the runs, and what was wrong with the audit itself. There were five rounds, each by a new checker.
+[docs/promises.md](../docs/promises.md) says what is promised and checked. This page has the method, and for the first five rounds,
+what was found in the system, the runs, and what was wrong with the audit itself. Each round had a new checker. The control plane was
+then rebuilt, and [audit-of-pauses.md](audit-of-pauses.md) has the round that followed.
 
 ## The method, and why
 
@@ -73,10 +74,68 @@ came first, on 275209a and the builds that followed it.
 | 52 | **10.3 s with no epoch and no stall** (relay 4027). A firewall fell on the nodes' ports 0.1 s after `resumed`, and went after 5.5 s. The first epoch, which takes about 2.5 s there, came 4.7 s later. | **open** |
 | 8, 33 | Two flips saved a wrong epoch, both in the job that spills: bit 0 of what looks like an activation, and bit 16 of a gradient. One flip overflowed, and no machine was named. | **open** |
 
+### Its verdict
+
+This is about **d70ffac**. The audit began on 35e8be3, and found a leak on disk there.
+d70ffac mends that, and lets a run that has shrunk grow again. The two differ in nothing else.
+
+| on one host | d70ffac | 35e8be3 |
+|---|---|---|
+| runs, and those that failed a check | 39 and 1 | 48 and 1 |
+| faults | 2,080 | 2,482 |
+| saved epochs | 43,783 | 57,871 |
+| splits of two minutes, and those in which both sides saved | 16 and 0 | 26 and 0 |
+| slowest report of a fault that stopped a healthy run | 8.8 s | 9.6 s |
+| flipped bits, and those that saved a wrong epoch | 1,550 and 0 | 3,100 and 2 |
+
+**On neither did a fault of a process, network or disk give a wrong hash, lose an epoch, save one in a stall or break a
+cap.** Every flipped weight that mattered was caught before it was saved, and its machine named.
+
+**Three unbroken runs of over 90 minutes on d70ffac** held every promise, ended on the reference's bits, and grew no more than the check
+allows. So did three on 35e8be3. `pipeline` is at staleness 7.
+The check of growth was [corrected](#where-the-audit-was-wrong) while they ran, and they pass the old and the new.
+
+| commit | job, seed | minutes | faults | epochs | slowest report | breaches |
+|---|---|---|---|---|---|---|
+| d70ffac | pipeline, 292 | 90.6 | 293 | 4,493 | 8.1 s | none |
+| d70ffac | soak, 291 | 90.7 | 356 | 9,589 | 8.0 s | none |
+| d70ffac | soak, 290 | 90.9 | 345 | 7,303 | 7.9 s | none |
+| 35e8be3 | pipeline, 192 | 91.7 | 303 | 4,590 | 7.9 s | none |
+| 35e8be3 | soak, 191 | 91.9 | 352 | 7,881 | 8.1 s | none |
+| 35e8be3 | soak, 190 | 92.0 | 351 | 6,979 | 8.1 s | none |
+
+What failed, or is still wrong:
+
+- **One run on d70ffac was silent for 10.3 s.** A firewall stood on one machine's nodes for 5.5 s of a generation's first epoch, too short
+  to be found. That epoch was saved 4.7 s after it went, and no stall was told.
+- **2 of 1,800 bits flipped in activations and sums saved a wrong epoch, unnoticed.** Both fell on 35e8be3, but d70ffac has the same
+  nodes. One more was redone rightly, but no machine was named.
+- **On real machines a job stalled falsely,** in 1 of 12 spells with links capped at 25 Mbit/s. It went on by itself. Another job
+  failed the check of growth there, since the recorder took old members of etcd for new ones. It passes with their true ages.
+- **When a split heals, a run that is training can stall for a moment,** and may name a healthy machine. The checker excuses that
+  while a run recovers. Once, on 35e8be3, it came later and failed the check. Nothing was lost.
+- After a split, an epoch that was computed again can be logged with the holders of the commit that was given up. The run that showed
+  this, on 35e8be3, at first failed a check that took that commit for saved. The check was wrong, and the run is not counted as failed.
+
+This table adds up both commits, whose nodes are the same.
+
+| flipped in | flips | harmless | caught, its machine named | caught, but none or another too named | wrong epoch saved | share caught |
+|---|---|---|---|---|---|---|
+| weights, in any layout and version | 900 | 68 | 832 | 0 | 0 | 100% |
+| the optimizer's moments | 900 | 1 | 899 | 0 | 0 | 100% |
+| stash and other activations | 900 | 465 | 431 | 3 | **1** | 99.8% |
+| partial sums, and what else changes | 900 | 600 | 295 | 4 | **1** | 99.7% |
+| edges and their scales | 900 | 187 | 713 | 0 | 0 | 100% |
+| spill files | 150 | 81 | 69 | 0 | 0 | 100% |
+
+Harmless means that the bits came out right with no stall, as when the word was not read again. The share is of the
+others. Memory is told apart by its content, so the third to fifth kinds are approximate. Many flips in edges are caught by a
+check of bounds, which ends the node.
+
 ### The runs
 
 The code was frozen at 35e8be3, and again at **d70ffac** for finding 49. No run was repeated, and none is left out. All were judged
-at the end by the newest checker. The long ones are in [docs/promises.md](../docs/promises.md#the-verdict). Most others took 6 to 12
+at the end by the newest checker. The long ones are [above](#its-verdict). Most others took 6 to 12
 minutes. A seed with `h` was harsh, and one with `a` was dealt only a few kinds of fault, by name.
 
 | job, on d70ffac | seeds | faults | epochs | slowest report, s |

@@ -1,6 +1,7 @@
 """The audit's command line. `make audit SEED=7` runs it."""
 
 import argparse
+import dataclasses
 import os
 import shutil
 import sys
@@ -26,6 +27,7 @@ def parse() -> argparse.Namespace:
     run.add_argument("--faults", nargs="+", choices=KINDS, metavar="KIND")
     run.add_argument("--harsh", action="store_true", help="more kinds, and most faults in pairs")
     run.add_argument("--pauses", action="store_true", help="only faults that must redo no work")
+    run.add_argument("--hold", type=float, nargs=2, metavar="SECONDS", help="least and most")
     run.add_argument("--patience", type=float, default=120, help="seconds to wait for a recovery")
     run.add_argument("--sabotage", choices=SABOTAGES)
     run.set_defaults(action=run_faults)
@@ -75,6 +77,8 @@ def run_faults(options: argparse.Namespace) -> int:
     deck = [k for k in KINDS if not KINDS[k].aimed and (options.harsh or not KINDS[k].harsh)]
     kinds = options.faults or (list(pauses.PAUSES) if options.pauses else deck)
     temper = PAUSING if options.pauses else HARSH if options.harsh else USUAL
+    if options.hold:
+        temper = dataclasses.replace(temper, hold_seconds=[tuple(options.hold)])
     audit = Audit(bed, options.seed, kinds, temper, options.patience)
     audit.run(60 * options.minutes, options.rounds, **cluster)
     code = checker.report([folder])

@@ -74,3 +74,4 @@ things were when they were written. For how they are now, read the [architecture
 - [launchers](launchers.md): Ray and Slurm, which only start agents.
 - [real-machines](real-machines.md): power losses and partitions on separate machines.
 - [audit](audit.md): the independent audit's method and findings.
+- [audit-of-pauses](audit-of-pauses.md): the audit of the rebuilt control plane, and the review of its tests.

@@ -78,6 +78,9 @@ class Audit:
     def _survives(self, deadline: float, rounds: int | None) -> bool:
         for machine in self.bed.machines:
             machine.disk.back_up()
+        # That synced the disks, which would hide a missing sync of any epoch that was on them.
+        if not self._recovers():
+            return False
         for number, kind in enumerate(itertools.islice(self._deck(), rounds)):
             if time.time() > deadline:
                 break

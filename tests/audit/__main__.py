@@ -3,6 +3,7 @@
 import argparse
 import dataclasses
 import os
+import shlex
 import shutil
 import sys
 from pathlib import Path
@@ -60,18 +61,25 @@ def enter_sandbox() -> None:
         os.execvp("unshare", [*unshare, *reaper, sys.executable, "-m", "audit", *sys.argv[1:]])
 
 
-def without_fsync(folder: Path) -> dict:
-    """An environment in which libc's calls to sync a file do nothing."""
+def without_fsync(binary: Path, folder: Path) -> dict:
+    """An environment in which libc's calls to sync a file do nothing, and etcd makes none.
+
+    etcd's would commit the file system's journal, and so all that a busy host has written back.
+    """
     source = "int fsync() { return 0; } int fdatasync() { return 0; }"
     sh("cc", "-shared", "-fPIC", "-xc", "-o", folder / "no_fsync.so", "-", stdin=source)
-    return {"LD_PRELOAD": str(folder / "no_fsync.so")}
+    etcd = os.environ.get("STRATUM_ETCD") or binary.resolve().with_name("stratum-etcd")
+    wrapper = folder / "unsynced-etcd"
+    wrapper.write_text(f'#!/bin/sh\nexec {shlex.quote(str(etcd))} "$@" --unsafe-no-fsync\n')
+    wrapper.chmod(0o755)
+    return {"LD_PRELOAD": str(folder / "no_fsync.so"), "STRATUM_ETCD": str(wrapper)}
 
 
 def run_faults(options: argparse.Namespace) -> int:
     enter_sandbox()
     folder = options.folder
     folder.mkdir(parents=True)
-    environment = without_fsync(folder) if options.sabotage == "skip-fsync" else {}
+    environment = without_fsync(options.binary, folder) if options.sabotage == "skip-fsync" else {}
     bed = Testbed(options.binary, folder, SCENARIOS[options.scenario], environment)
     cluster = {"copies": 1} if options.sabotage == "one-copy" else {}
     deck = [k for k in KINDS if not KINDS[k].aimed and (options.harsh or not KINDS[k].harsh)]

@@ -83,11 +83,9 @@ impl Header {
     /// By class, its least value and how many bits say the rest. The last holds anything.
     #[inline(always)]
     fn tables(self) -> [Words; 2] {
-        let (low, mut tables) = (self.low(), [[0; LANES], [self.bits; LANES]]);
-        if self.classes {
-            tables[0][1..3].copy_from_slice(&[1 << low, 2 << low]);
-            tables[1][..3].copy_from_slice(&[low, low, low + 1]);
-        }
+        let (low, mut tables) = (self.low(), [[0; LANES]; 2]);
+        tables[0][1..3].copy_from_slice(&[1 << low, 2 << low]);
+        tables[1][..4].copy_from_slice(&[low, low, low + 1, self.bits]);
         tables
     }
 
@@ -193,12 +191,31 @@ impl<L: Lanes> Stack<'_, L> {
         let Some((header, nonzero)) = Header::choose::<L>(piece, wanted) else {
             return self.push_one(Header::EMPTY, HEADER_BITS);
         };
+        let masks = if header.sparse { &nonzero } else { wanted };
+        unsafe {
+            if header.classes {
+                self.push_with_classes(piece, masks, header);
+            } else {
+                for (words, &mask) in piece.iter().zip(masks) {
+                    let bits = L::select(L::mask(mask as u16), L::splat(header.bits), L::splat(0));
+                    self.push(zigzag(L::load(words), header.signed), bits);
+                }
+            }
+            if header.sparse {
+                self.push(L::load(&nonzero), mask_bits(piece.len()));
+            }
+        }
+        self.push_one(header.code(), HEADER_BITS);
+    }
+
+    #[inline(always)]
+    fn push_with_classes(&mut self, piece: &[Words], masks: &Masks, header: Header) {
         unsafe {
             let (zero, one, two) = (L::splat(0), L::splat(1), L::splat(2));
             let ([least, lengths], low) = (header.tables(), header.low());
             let (least, lengths) = (L::load(&least), L::load(&lengths));
             let (mut classes, mut class_bits) = (zero, zero);
-            for (words, &mask) in piece.iter().zip(if header.sparse { &nonzero } else { wanted }) {
+            for (words, &mask) in piece.iter().zip(masks) {
                 let (x, there) = (zigzag(L::load(words), header.signed), L::mask(mask as u16));
                 let class = L::select(x.at_least(L::splat(1 << low)), one, zero);
                 let class = L::select(x.at_least(L::splat(2 << low)), two, class);
@@ -207,14 +224,8 @@ impl<L: Lanes> Stack<'_, L> {
                 classes = L::select(there, classes.shl(two).or(class), classes);
                 class_bits = L::select(there, class_bits.add(two), class_bits);
             }
-            if header.classes {
-                self.push(classes, class_bits);
-            }
-            if header.sparse {
-                self.push(L::load(&nonzero), mask_bits(piece.len()));
-            }
+            self.push(classes, class_bits);
         }
-        self.push_one(header.code(), HEADER_BITS);
     }
 
     /// Pops a piece, and adds it to `sums`.
@@ -225,24 +236,33 @@ impl<L: Lanes> Stack<'_, L> {
             return;
         }
         unsafe {
-            let (header, zero, two) = (Header::from_code(code), L::splat(0), L::splat(2));
+            let header = Header::from_code(code);
             let masks = if header.sparse { self.pop(mask_bits(sums.len())).words() } else { *wanted };
-            let mut classes = zero;
             if header.classes {
-                let mut class_bits = zero;
-                for &mask in &masks[..sums.len()] {
-                    class_bits = L::select(L::mask(mask as u16), class_bits.add(two), class_bits);
-                }
-                classes = self.pop(class_bits);
+                return self.pop_with_classes(sums, &masks, header);
             }
-            let ([least, lengths], sign) = (header.tables(), L::splat(header.signed.into()));
-            let (least, lengths) = (L::load(&least), L::load(&lengths));
             for (sums, &mask) in sums.iter_mut().zip(&masks).rev() {
+                let x = self.pop(L::select(L::mask(mask as u16), L::splat(header.bits), L::splat(0)));
+                *sums = L::load(sums).add(unzigzag(x, header.signed)).words();
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn pop_with_classes(&mut self, sums: &mut [Words], masks: &Masks, header: Header) {
+        unsafe {
+            let (zero, two, mut class_bits) = (L::splat(0), L::splat(2), L::splat(0));
+            for &mask in &masks[..sums.len()] {
+                class_bits = L::select(L::mask(mask as u16), class_bits.add(two), class_bits);
+            }
+            let (mut classes, [least, lengths]) = (self.pop(class_bits), header.tables());
+            let (least, lengths) = (L::load(&least), L::load(&lengths));
+            for (sums, &mask) in sums.iter_mut().zip(masks).rev() {
                 let there = L::mask(mask as u16);
                 let class = L::select(there, classes.and(L::splat(3)), zero);
                 classes = L::select(there, classes.shr(two), classes);
                 let x = self.pop(L::select(there, class.look_up(lengths), zero)).add(class.look_up(least));
-                *sums = L::load(sums).add(x.shr(sign).xor(zero.sub(x.and(sign)))).words();
+                *sums = L::load(sums).add(unzigzag(x, header.signed)).words();
             }
         }
     }
@@ -252,6 +272,11 @@ impl<L: Lanes> Stack<'_, L> {
 #[inline(always)]
 unsafe fn zigzag<L: Lanes>(x: L, signed: bool) -> L {
     unsafe { x.shl(L::splat(signed.into())).xor(x.signs()) }
+}
+
+#[inline(always)]
+unsafe fn unzigzag<L: Lanes>(x: L, signed: bool) -> L {
+    unsafe { x.shr(L::splat(signed.into())).xor(L::splat(0).sub(x.and(L::splat(signed.into())))) }
 }
 
 /// A piece's mask takes sixteen bits in one lane for each of its `vectors`.

@@ -11,7 +11,7 @@ checked, and [audit.md](audit.md) has the method and the earlier rounds.
 | 53 | A spare that is heard but hears nothing was counted on for copies. Nothing was saved and no stall was told. | simulation; 8 tries on real processes did not show it | fixed in 603b57c |
 | 54 | A second victim that hears nothing was never named while another machine was unreachable. | simulation | fixed in 603b57c, but for one limit that protocol.md gives |
 | 55 | A machine that was back with an empty disk, and cut off, answered `status --join` with "stopped, epoch 0" while the run was at epoch 8. | `old_disk_asked_alone`, 44 answers in one run | fixed in 26eaa68 |
-| 56 | **With two machines, a cut of 0.7 to 1.6 s held commits back for 3.8 to 8.7 s more, with no stall told.** Once that made 10.1 s of silence. | job `pair`, with `--pauses --hold 0.8 2.2 --faults cut_machine` | **open** |
+| 56 | **With two machines, a cut of 0.7 to 1.6 s held commits back for 3.8 to 8.7 s more, with no stall told.** Once that made 10.1 s of silence. | job `pair`, with `--pauses --hold 0.8 2.2 --faults cut_machine` | [fixed](pauses.md#a-fetch-that-trickles) |
 
 ## The review of the tests
 

@@ -88,6 +88,24 @@ Lines of Rust, tests included, when the rewrite landed.
 tiles and the run's folder, which gained streamed checkpoints and private folders at the same time, and `wire` gained links that outlast a cut.
 There are 16 timeouts, in one file, and 8 causes of a stall.
 
+## A fetch that trickles
+
+The audit found that unplugging one of two machines for about a second sometimes held all commits for many seconds more, with no stall told.
+These are cuts of 0.8 to 1.7 s in the audit's job `pair`, with the same seven seeds, on a busy host:
+
+| a control connection times out without | cuts | that cost over their length and 3 s | longest time with no epoch |
+|---|---|---|---|
+| a packet | 186 | 9 | 11.1 s |
+| **a whole TLS record, at most 16 kB** | 198 | 0 | 4.2 s |
+
+We blamed etcd, but in the gap that we traced the coordinator had not even tried a commit. `ss` showed the cause in all six gaps that it watched. The
+connection on which a shard was being fetched sent one packet a second, with 59 to 274 kB to go. That looks like [BBR's pacing after a cut](telling.md),
+which only the retransmission timer overrides. Each packet put off the fetch's timeout of 2 s. No stall was told, because a machine's
+silence was forgotten whenever any other query to it ended. It is now counted for as long as one is under way.
+
+Reno on these connections might also have done, but it would yield to the nodes' traffic on a crowded link, so we did not try it. Packets of 16 kB or more
+would still put off the timeout, though a shard's piece then needs fewer of them.
+
 ## Wrong guesses
 
 - **That 20 s is long enough to wait for a machine.** Giving up costs an epoch, which may be half an hour. The default is now the length of the last epoch. In the

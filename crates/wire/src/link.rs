@@ -63,7 +63,7 @@ impl Link {
         Ok((tag, payload))
     }
 
-    /// Makes sending and receiving fail with `TimedOut` after this long without progress.
+    /// Makes sending and receiving fail with `TimedOut` after this long without a TLS record's worth of progress.
     pub fn set_timeout(&self, timeout: Duration) {
         lock(&self.0).timeout = timeout;
     }
@@ -98,16 +98,19 @@ struct Blocking {
 }
 
 impl Blocking {
+    /// The timeout is for one read or write, and so for a whole TLS record. A packet is no proof of progress: after a
+    /// short cut, BBR may pace a connection at one packet a second for many seconds, when a new one would run at once.
     fn retry<T>(
         &mut self,
         events: PollFlags,
         mut attempt: impl FnMut(&mut Connection) -> io::Result<T>,
     ) -> io::Result<T> {
+        let began = Instant::now();
         loop {
             if let Some(outcome) = unless_blocked(attempt(&mut self.connection))? {
                 return Ok(outcome);
             }
-            wait_within(self.connection.interest(events), Instant::now(), self.timeout)?;
+            wait_within(self.connection.interest(events), began, self.timeout)?;
         }
     }
 }

@@ -88,6 +88,23 @@ fn damage_to_any_byte_of_the_last_frame_is_found_without_waiting_for_more() {
     }
 }
 
+#[test]
+fn a_trickle_of_packets_does_not_put_off_the_timeout() {
+    let (credentials, payload) = (credentials(), [7; 200]);
+    let (listener, meddler) = (listen(&credentials), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (sender, receiver, mut near, mut far) = join_through(&meddler, &listener, &credentials);
+    sender.send(0, &payload).unwrap();
+    let mut bytes = [0; 1000];
+    let length = near.read(&mut bytes).unwrap();
+    receiver.set_timeout(Duration::from_millis(300));
+    let receiving = thread::spawn(move || receiver.recv(payload.len()));
+    for byte in bytes[..length].iter().take_while(|_| !receiving.is_finished()) {
+        let _ = far.write_all(&[*byte]);
+        thread::sleep(Duration::from_millis(50));
+    }
+    assert_eq!(receiving.join().unwrap().unwrap_err().kind(), ErrorKind::TimedOut);
+}
+
 /// A caller's link and the listener's, and the meddler's connection to each, on which it has stopped passing bytes.
 fn join_through(
     meddler: &TcpListener,

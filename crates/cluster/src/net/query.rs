@@ -105,6 +105,8 @@ pub struct Client {
     timeout: Duration,
     /// Since when each address that owes an answer has sent nothing.
     awaited: Mutex<HashMap<SocketAddr, Instant>>,
+    /// How many queries to each address are under way. It is locked before `awaited`.
+    under_way: Mutex<HashMap<SocketAddr, usize>>,
     idle: Mutex<HashMap<SocketAddr, Vec<(Instant, Link)>>>,
 }
 
@@ -116,7 +118,8 @@ impl Client {
 
     /// A client that gives up on a server that has been silent for `timeout`.
     pub fn with_timeout(credentials: Credentials, timeout: Duration) -> Self {
-        Self { credentials, timeout, awaited: Mutex::default(), idle: Mutex::default() }
+        let (awaited, under_way, idle) = Default::default();
+        Self { credentials, timeout, awaited, under_way, idle }
     }
 
     /// How long queries to `address` have gone without a sign of life, failed ones included.
@@ -131,6 +134,27 @@ impl Client {
 
     /// Writes the answer into `sink`.
     pub fn stream(&self, address: SocketAddr, query: &Query, sink: &mut impl Write) -> io::Result<()> {
+        *lock(&self.under_way).entry(address).or_default() += 1;
+        let outcome = self.ask(address, query, sink);
+        let mut under_way = lock(&self.under_way);
+        let others = under_way.entry(address).or_default();
+        *others -= 1;
+        if *others > 0 {
+            // The end of this query must not hide one that is stuck.
+            lock(&self.awaited).entry(address).or_insert_with(Instant::now);
+        } else if outcome.is_ok() {
+            lock(&self.awaited).remove(&address);
+        }
+        outcome?.map_err(io::Error::other)
+    }
+
+    /// The inner error is the server's refusal, which is a sign of life like any answer.
+    fn ask(
+        &self,
+        address: SocketAddr,
+        query: &Query,
+        sink: &mut impl Write,
+    ) -> io::Result<Result<(), String>> {
         let query = serde_json::to_vec(query)?;
         lock(&self.awaited).entry(address).or_insert_with(Instant::now);
         let begin = |link: Link| {
@@ -143,7 +167,7 @@ impl Client {
         while frame.0 != END {
             lock(&self.awaited).remove(&address);
             match frame {
-                (FAILED, why) => return Err(io::Error::other(String::from_utf8_lossy(&why))),
+                (FAILED, why) => return Ok(Err(String::from_utf8_lossy(&why).into())),
                 (_, bytes) => sink.write_all(&bytes)?,
             }
             lock(&self.awaited).insert(address, Instant::now());
@@ -151,7 +175,7 @@ impl Client {
         }
         lock(&self.awaited).remove(&address);
         lock(&self.idle).entry(address).or_default().push((Instant::now(), link));
-        Ok(())
+        Ok(Ok(()))
     }
 
     /// The whole answer.
@@ -178,5 +202,38 @@ impl Client {
             !links.is_empty()
         });
         Some(idle.get_mut(&address)?.pop()?.1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+    use std::thread;
+
+    use stratum_wire::Listener;
+
+    use super::*;
+
+    #[test]
+    fn a_query_that_ends_does_not_hide_one_that_is_stuck() -> anyhow::Result<()> {
+        let folder = tempfile::tempdir()?;
+        let credentials = Credentials::create(&folder.path().join("credentials"))?;
+        let listener = Listener::bind((Ipv4Addr::LOCALHOST, 0).into(), credentials.clone())?;
+        let (address, client) = (listener.local_addr(), Client::new(credentials));
+        thread::scope(|scope| {
+            let ask = || -> anyhow::Result<_> {
+                let asker = scope.spawn(|| client.bytes(address, &Query::Roster));
+                let (link, _) = listener.accept(STALL_DEADLINE)?.expect("a caller");
+                link.recv(CHUNK_BYTES)?;
+                Ok((asker, link))
+            };
+            for ((asker, link), is_owed) in [(ask()?, true), (ask()?, false)] {
+                link.send(END, &[])?;
+                asker.join().expect("no panic")?;
+                thread::sleep(Duration::from_millis(1));
+                assert_eq!(client.silence_of(address) > Duration::ZERO, is_owed);
+            }
+            Ok(())
+        })
     }
 }

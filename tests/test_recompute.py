@@ -58,13 +58,16 @@ def test_a_wrong_epoch_is_found_even_if_only_the_optimizers_state_is(lab):
 
 
 def test_a_run_checks_itself_and_survives_a_crash_in_the_check(lab):
-    training = {"epochs": 9, "recompute_every": 3, "keep_epochs": "all"}
+    # With one batch an epoch, the check would be over before its nodes could be found and killed.
+    training = {"epochs": 9, "batches_per_epoch": 300, "recompute_every": 3, "keep_epochs": "all"}
     job = lab.job(lab.dataset(graphs.messy()), training=training, **grid(3, 1))
     running = lab.start("train", job)
     running.wait_for("a check", lambda: "again, on" in running.log.read_text())
     others = running.wait_for("its nodes", lambda: job.run.events("node_started")[3:])
     os.kill(others[0]["pid"], signal.SIGKILL)
     running.finish()
+    kinds = [event["event"] for event in job.run.events()]
+    assert kinds.index("stalled") < kinds.index("recomputed"), "the crash missed the check"
     checks = job.run.events("recomputed")
     assert all(check["same"] and check["epoch"] % 3 == 0 for check in checks)
     assert checks[-1]["epoch"] == 9 and job.run.events("finished") == job.run.events()[-1:]

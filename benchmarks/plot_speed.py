@@ -23,7 +23,7 @@ def main() -> None:
     axes.legend(["Stratum: 2 GB a node, saving", "PyG: no cap, not saving"], frameon=False)
     axes.spines[["top", "right"]].set_visible(False)
     axes.margins(x=0.12)
-    figure.savefig(ROOT / "docs/speed.png", dpi=130)
+    figure.savefig(ROOT / "journal/speed.png", dpi=130)
 
 
 if __name__ == "__main__":

@@ -30,7 +30,8 @@ float32 plan, which is part of that gain. We gave the set up during a third turn
 One machine of 8 cores took 96 s at 7221172. It now takes 118 s in float32, since the planner chooses a worse grid there, and 29 s in int8.
 
 On one host of 32 cores, where links are fast, packing costs a little more than it saves in the first epochs. GCNII 16 x 256 on half
-the stand-in took 13.2, 13.0 and 12.6 s against 12.6, 12.9 and 11.9, in turns, with AVX2 alone.
+the stand-in took 13.2, 13.0 and 12.6 s against 12.6, 12.9 and 11.9, in turns, with AVX2 alone. That is 3% slower. Masking and checksumming in
+the gather's own call did not close the gap. Nor did a shorter loop for rows without classes: 13.0, 13.2, 12.9 and 12.2 s against 12.3, 12.7, 12.8 and 12.5.
 
 ## The problem
 
@@ -104,5 +105,5 @@ phase on 11 machines, for 8 layers as 11 x 1. Seconds of an epoch:
 | **share of bare TCP** | **84%** | **64%** | |
 
 So the rounds themselves leave nothing to gain. What is idle comes between one layer's last sum and the next one's first, when there is
-nothing yet to send, and it is the same few seconds in either precision. Half of it is machines that differ, which is the planner's to even out.
+nothing yet to send, and it is the same few seconds in either precision. Much of it seems to be machines that differ, which is the planner's to even out.
 We changed nothing here.

@@ -142,3 +142,5 @@ The profile shows no large item left, only these estimates, none built:
 - Six threads a node and rounds twice the size measured 3% and 2%. Each needs memory that the fullest node lacks.
 - Hand-offs between stages take 3% of the main job, on one thread each way.
 - The last layer needs only the training vertices' rows: about 6% at 8 layers, and 2% at 32.
+
+![Seconds a layer, beside PyTorch Geometric](speed.png)

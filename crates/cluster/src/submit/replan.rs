@@ -2,7 +2,7 @@
 //!
 //! Planning takes minutes on a large graph, so it has a thread of its own, and the run goes on meanwhile.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -214,8 +214,10 @@ impl Training {
     fn observe(&mut self, session: &Session, reviews: &mut Reviews, resumed: Option<Instant>) -> Option<Due> {
         let (assignment, usage) =
             (session.assignment(), Vec::from_iter(session.usage().into_iter().map(|it| it.1)));
-        let latest =
-            usage.iter().map(|it| it.epoch).min().filter(|_| usage.len() == assignment.plan.cells.len())?;
+        // Just after a move, some machines still tell of the nodes that they had before.
+        let nodes = BTreeSet::from_iter(usage.iter().map(|it| it.node.index()));
+        let is_whole = nodes.len() == usage.len() && nodes.into_iter().eq(0..assignment.plan.cells.len());
+        let latest = usage.iter().map(|it| it.epoch).min().filter(|_| is_whole)?;
         let (epochs, training) = (latest.saturating_sub(self.measured), &assignment.subject.job.training);
         self.measured += epochs;
         if epochs == 0 || training.eval_every != 1 && usage.iter().any(|it| training.evaluates(it.epoch)) {

@@ -22,10 +22,16 @@ before and after them, in MB/s, by its slowest host.
 |---|---|---|---|
 | first set of machines, turn 1 | 139, 115 (174, 187) | 80, 76 (135, 202) | 47, 51 (235, 108) |
 | turn 2 | 148, 244 (100, 110) | 82, 88 (122, 107) | 78, 71 (86, 87) |
-| GB between machines | 210 | 127 | 45 |
+| **second set, one turn** | **72, 61** (332, 384) | **52, 52** (360, 326) | **27, 25** (363, 411) |
+| GB between machines | 210 | 127 to 131 | 45 |
 
 The first set's network had carried 300 MB/s two hours earlier, and was failing. The planner left one of its machines out of the
 float32 plan, which is part of that gain. We gave the set up during a third turn.
+
+**On the second set, whose links were healthy, float32 is only 1.3 times as fast, and int8 2.6 times.** The aims were 1.5 and 3. The first two
+epochs from new weights took 65 and 62 s. **Wrong guess: time would follow bytes.** It does on slow links. Here the epoch used 67% of bare TCP,
+where 7221172 used 80%, and int8 40%. The threads computed for 28 of the 52 s, on cores that also carry the link: bare TCP alone takes half of
+them. So the next gain must come from processor time and overlap as much as from bytes.
 
 One machine of 8 cores took 96 s at 7221172. It now takes 118 s in float32, since the planner chooses a worse grid there, and 29 s in int8.
 
@@ -93,7 +99,7 @@ change, and no weight does.
 ## Keeping the link full
 
 Bare TCP must be judged by its slowest host, as an exchange waits for that one ([link speed](link-speed.md)). A trial build timed each
-phase on 11 machines, for 8 layers as 11 x 1. Seconds of an epoch:
+phase on 11 machines whose links carried about 200 MB/s, for 8 layers as 11 x 1. Seconds of an epoch:
 
 | | float32 | int8 | the link is |
 |---|---|---|---|
@@ -104,6 +110,6 @@ phase on 11 machines, for 8 layers as 11 x 1. Seconds of an epoch:
 | the longest lists, mirrors' passes, the encoder, the head and the step | 0.57 | 0.61 | idle |
 | **share of bare TCP** | **84%** | **64%** | |
 
-So the rounds themselves leave nothing to gain. What is idle comes between one layer's last sum and the next one's first, when there is
+At that rate the rounds themselves leave nothing to gain. They were not timed on faster links. What is idle comes between one layer's last sum and the next one's first, when there is
 nothing yet to send, and it is the same few seconds in either precision. Much of it seems to be machines that differ, which is the planner's to even out.
 We changed nothing here.

@@ -32,6 +32,7 @@ float32 plan, which is part of that gain. We gave the set up during a third turn
 epochs from new weights took 65 and 62 s. **Wrong guess: time would follow bytes.** It does on slow links. Here the epoch used 67% of bare TCP,
 where 7221172 used 80%, and int8 40%. The threads computed for 28 of the 52 s, on cores that also carry the link: bare TCP alone takes half of
 them. So the next gain must come from processor time and overlap as much as from bytes.
+Without TLS, which is on by default, the threads computed for 24 s, but the two epochs took 50 and 60 s, so that settled nothing.
 
 One machine of 8 cores took 96 s at 7221172. It now takes 118 s in float32, since the planner chooses a worse grid there, and 29 s in int8.
 

@@ -241,3 +241,17 @@ class Lab:
 
 def _text(argument) -> str:
     return os.fspath(argument) if isinstance(argument, os.PathLike) else str(argument)
+
+
+def peaks_until_done(lab: Lab, command) -> dict[str, int]:
+    """The largest resident size of each kind of Stratum's processes while `command` runs."""
+    peaks = {}
+    while command.poll() is None:
+        for process in lab.processes():
+            with contextlib.suppress(Exception):  # It has just ended.
+                status = Path(f"/proc/{process.pid}/status").read_text()
+                kind, peak = process.cmdline()[1], 1024 * int(status.split("VmHWM:")[1].split()[0])
+                peaks[kind] = max(peaks.get(kind, 0), peak)
+        time.sleep(0.05)
+    command.finish()
+    return peaks

@@ -12,8 +12,9 @@ MANUAL = {"launcher": "manual", "listen": "127.0.0.1:0", "replace_after_seconds"
 class Site:
     """A job under way on three machines, each with its own folder and copy of the credentials."""
 
-    def __init__(self, lab: Lab, **cluster):
-        job = lab.job(lab.dataset(graphs.messy()), **grid(3, 2, machines=3, **MANUAL | cluster))
+    def __init__(self, lab: Lab, model: dict | None = None, **cluster):
+        tables = grid(3, 2, machines=3, **MANUAL | cluster)
+        job = lab.job(lab.dataset(graphs.messy()), model=model or {}, **tables)
         self.lab, self.underway, self.run = lab, Underway(lab, job), job.run
         self.address = self.underway.train.join_address()
         self.credentials = shutil.copytree(job.run.folder / "credentials", lab.fresh("credentials"))

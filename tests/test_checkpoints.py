@@ -1,31 +1,14 @@
 """Checkpoints that are larger than the processes that handle them, or have very many tensors."""
 
-import contextlib
 import shutil
 import signal
-import time
-from pathlib import Path
 
 import pytest
 
 import graphs
 from faults import Underway
-from harness import Lab, grid
+from harness import grid, peaks_until_done
 from sites import MANUAL
-
-
-def peaks_until_done(lab: Lab, command) -> dict[str, int]:
-    """The largest resident size of each kind of Stratum's processes while `command` runs."""
-    peaks = {}
-    while command.poll() is None:
-        for process in lab.processes():
-            with contextlib.suppress(Exception):  # It has just ended.
-                status = Path(f"/proc/{process.pid}/status").read_text()
-                kind, peak = process.cmdline()[1], 1024 * int(status.split("VmHWM:")[1].split()[0])
-                peaks[kind] = max(peaks.get(kind, 0), peak)
-        time.sleep(0.05)
-    command.finish()
-    return peaks
 
 
 def test_no_process_holds_a_checkpoint_or_a_shard_and_new_machines_resume_from_it(lab):

@@ -93,7 +93,7 @@ fn train_epochs(reference: &mut Reference, training: &TrainingSpec, base: u64, e
 
 fn store_epoch(store: &Store<Folder>, epoch: u64, model: &Model, reference: &Reference) -> Result<String> {
     let path = store.receive(epoch, 0, &[])?;
-    shard::write(&store.0.path(&path), model, &reference.state)?;
+    shard::write(&store.0.path(&path), model, &reference.state, true)?;
     let shards = vec![Checksum::of_stream(File::open(store.0.path(&path))?)?];
     let manifest = Manifest { epoch, weights_sha256: store.0.weights_sha256(&[path])?, shards };
     store.keep(&manifest)?;

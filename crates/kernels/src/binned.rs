@@ -113,15 +113,6 @@ pub fn add_one(blocks: &mut [Block], sum: usize, term: f32) {
     blocks[sum / BLOCK_SUMS].add(sum % BLOCK_SUMS, &[term]);
 }
 
-/// Adds one term to each sum from number `first` on.
-pub fn add_from(blocks: &mut [Block], first: usize, terms: &[f32]) {
-    let (head, rest) = terms.split_at(terms.len().min(first.next_multiple_of(BLOCK_SUMS) - first));
-    if !head.is_empty() {
-        blocks[first / BLOCK_SUMS].add(first % BLOCK_SUMS, head);
-    }
-    add(&mut blocks[blocks_for(first)..], rest);
-}
-
 /// Adds every term of `others` to `blocks`.
 pub fn merge(blocks: &mut [Block], others: &[Block]) {
     vectorized! {

@@ -25,6 +25,7 @@ pub mod rows;
 mod scores;
 pub mod shard;
 mod state;
+mod tables;
 mod tape;
 mod tensor_file;
 mod weights;
@@ -41,7 +42,8 @@ pub use packed::Packed;
 pub use precision::{Type, Types};
 pub use reference::Reference;
 pub use scores::Scores;
-pub use state::State;
+pub use state::{Digests, State};
+pub use tables::HeldRows;
 pub use tape::Tape;
 pub use weights::{Weights, diverged};
 

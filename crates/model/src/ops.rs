@@ -141,7 +141,7 @@ pub enum Op {
     Draw(u64),
     /// Random numbers of variance 1 that depend only on the seed and the vertex's original id.
     Random,
-    /// The vertex's row of a table, by its original id.
+    /// The vertex's row of a [table](crate::Model::tables).
     Embedding(Param),
     /// `x W`, or `x Wᵀ` if `transposed`, which is how `torch.nn.Linear` stores it.
     MatMul {
@@ -318,7 +318,14 @@ impl Op {
 
     /// Whether it reads and writes whole matrices, and so shares no pass.
     pub fn stands_alone(&self) -> bool {
-        self.crosses_edges() || matches!(self, Op::PairGradient | Op::MessagesGradient(_))
+        self.crosses_edges()
+            || self.is_on_table()
+            || matches!(self, Op::PairGradient | Op::MessagesGradient(_))
+    }
+
+    /// Whether it reads a table or adds to its gradient, which only a vertex's owner can.
+    pub fn is_on_table(&self) -> bool {
+        matches!(self, Op::Embedding(_) | Op::EmbeddingGradient(_))
     }
 }
 

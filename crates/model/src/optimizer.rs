@@ -56,6 +56,13 @@ impl Optimizer {
         let beside = spec.adamw_beside_muon();
         let first_plain = if beside.is_some() { groups.len() } else { 0 };
         groups.extend(beside.iter().flat_map(OptimizerSpec::each_group));
+        let takes_muon = muon::matrices(spec, model);
+        if let Some(table) =
+            model.tables().into_iter().find(|&table| takes_muon[table.0] && model.learns(table))
+        {
+            let name = &model.parameters[table.0].name;
+            bad_input!("Muon needs a whole matrix, and {name} is split by vertex: add it to `adamw.params`");
+        }
         let rule = |(parameter, takes_muon): (&Parameter, bool)| {
             let holds = |&group: &usize| spec.groups[group].params.iter().any(|start| parameter.is_in(start));
             let mut holders = (0..spec.groups.len()).filter(holds);
@@ -77,12 +84,7 @@ impl Optimizer {
             })
         };
         Ok(Self {
-            rules: model
-                .parameters
-                .iter()
-                .zip(muon::matrices(spec, model))
-                .map(rule)
-                .collect::<Result<_>>()?,
+            rules: model.parameters.iter().zip(takes_muon).map(rule).collect::<Result<_>>()?,
             groups,
             batches_per_epoch,
         })
@@ -99,7 +101,8 @@ impl Optimizer {
     /// The shapes of the matrices in `layers` that Muon steps.
     fn muon_shapes(spec: &OptimizerSpec, model: &Model, layers: Range<usize>) -> Vec<[usize; 2]> {
         let chosen = model.parameters.iter().zip(muon::matrices(spec, model));
-        let chosen = chosen.filter(|&(it, takes_muon)| takes_muon && layers.contains(&it.layer));
+        let chosen = chosen
+            .filter(|&(it, takes_muon)| takes_muon && it.role == Role::Learned && layers.contains(&it.layer));
         chosen.map(|(parameter, _)| parameter.as_matrix()).collect()
     }
 

@@ -7,7 +7,6 @@ use std::ops::Range;
 
 use anyhow::Result;
 use stratum_graph::{Dataset, Direction, Meta, TileEdges, Vertex};
-use stratum_kernels::binned::{self, Block};
 use stratum_kernels::random::Stream;
 use stratum_kernels::{dense, entries, int8, signs};
 
@@ -151,11 +150,6 @@ pub fn compute(
                 out.iter_mut()
                     .zip(0..)
                     .for_each(|(out, column)| *out = 3f32.sqrt() * stream.signed_unit(column));
-            }
-        }
-        (&Op::Embedding(table), _) => {
-            for (out, vertex) in out.chunks_exact_mut(width).zip(rows.vertices) {
-                out.copy_from_slice(&context.weights[table][vertex.original_id as usize * width..][..width]);
             }
         }
         (Op::TypeCounts, _) => rows.count_types(out)?,
@@ -318,13 +312,6 @@ fn normal_share(x: f32) -> f32 {
 
 fn normal_density(x: f32) -> f32 {
     0.5 * FRAC_2_SQRT_PI * FRAC_1_SQRT_2 * libm::expf(-0.5 * x * x)
-}
-
-/// Adds each vertex's row of `dy` to its row of a table's gradient.
-pub fn add_to_table(table: &mut [Block], dy: &[f32], vertices: &[Vertex]) {
-    for (row, vertex) in dy.chunks_exact(dy.len() / vertices.len()).zip(vertices) {
-        binned::add_from(table, vertex.original_id as usize * row.len(), row);
-    }
 }
 
 /// Adds a tile's next `count` vertices to `tile_sum`, its share of a parameter's gradient, which starts at zero.

@@ -11,9 +11,10 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_64_with_seed};
 use crate::graph::Model;
 use crate::ops::Param;
 use crate::optimizer::Optimizer;
+use crate::tables::HeldRows;
 use crate::weights::Weights;
 
-/// The weights and optimizer state of a stage, or of the whole model.
+/// The weights and optimizer state of a stage with a partition's rows of its tables, or of the whole model.
 ///
 /// It carries a digest of itself, checked before every step, and a checksum takes it through the step to the
 /// next digest. So a bit that flips in memory is never saved.
@@ -25,8 +26,22 @@ pub struct State {
     /// With weight prediction, where each of `versions` is expected to be `staleness` steps later.
     forecasts: VecDeque<Weights>,
     moments: Vec<Weights>,
-    digest: u64,
+    tables: Vec<Param>,
+    held: HeldRows,
+    digests: Digests,
 }
+
+/// A digest in two terms. Those of all stages' replicated parameters and of all rows add up to the whole model's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Digests {
+    /// Of what all of a stage's replicas hold.
+    pub replicated: u64,
+    /// Of the rows of tables.
+    pub rows: u64,
+}
+
+/// The start of the names of tensors that are some rows of a table.
+pub(crate) const ROWS: &str = "rows.";
 
 /// The start of the names of the newest version's tensors.
 pub(crate) const NEWEST: &str = "weights.0.";
@@ -34,14 +49,28 @@ pub(crate) const NEWEST: &str = "weights.0.";
 /// The start of the names of the optimizer's tensors.
 pub(crate) const MOMENT: &str = "moment.";
 
+/// A tensor's name in a shard, given one of [`State::prefixes`].
+pub(crate) fn tensor_name(prefix: &str, model: &Model, param: Param, tables: &[Param]) -> String {
+    format!("{}{prefix}{}", if tables.contains(&param) { ROWS } else { "" }, model.parameters[param.0].name)
+}
+
 /// One tensor's term in a digest. Terms add, so stages' digests add up to the whole model's.
 fn tensor_digest(name: &str, tensor: &[f32]) -> u64 {
-    xxh3_64_with_seed(bytemuck::cast_slice(tensor), xxh3_64(name.as_bytes()))
+    xxh3_64_with_seed(bytemuck::cast_slice(tensor), seed_of(name))
 }
 
 /// Gives the same as [`tensor_digest`] from a tensor's pieces.
 pub(crate) fn tensor_hasher(name: &str) -> Xxh3 {
-    Xxh3::with_seed(xxh3_64(name.as_bytes()))
+    Xxh3::with_seed(seed_of(name))
+}
+
+pub(crate) fn seed_of(name: &str) -> u64 {
+    xxh3_64(name.as_bytes())
+}
+
+/// A table has a term for each row, so that its digest does not depend on how it is split.
+pub(crate) fn row_digest(seed: u64, id: u32, row: &[f32]) -> u64 {
+    xxh3_64_with_seed(bytemuck::cast_slice(&[xxh3_64(bytemuck::cast_slice(row)), id.into()]), seed)
 }
 
 fn checksum_of<'a>(sets: impl Iterator<Item = &'a Weights>) -> u32 {
@@ -49,22 +78,37 @@ fn checksum_of<'a>(sets: impl Iterator<Item = &'a Weights>) -> u32 {
 }
 
 impl State {
-    /// Room for the state of `layers`, to be loaded from shards.
-    pub fn empty(model: &Model, layers: Range<usize>, optimizer: &OptimizerSpec, staleness: u64) -> Self {
-        Self::initial(model, Weights::zeros(model, layers.clone()), layers, optimizer, staleness)
-    }
-
-    pub(crate) fn initial(
+    /// Room for the state of `layers`, with the `held` rows of any tables, to be loaded from shards.
+    pub fn empty(
         model: &Model,
-        weights: Weights,
         layers: Range<usize>,
+        held: HeldRows,
         optimizer: &OptimizerSpec,
         staleness: u64,
     ) -> Self {
-        let forecasts = vec![weights.clone(); Self::forecasts(optimizer, staleness)].into();
-        let versions = vec![weights; staleness as usize + 1].into();
-        let moments = (0..Optimizer::moments(optimizer)).map(|_| Weights::zeros(model, layers.clone()));
-        let mut state = Self { version: 0, versions, forecasts, moments: moments.collect(), digest: 0 };
+        let zeros = |count: usize| (0..count).map(|_| Weights::zeros(model, layers.clone(), &held));
+        let mut state = Self {
+            version: 0,
+            versions: zeros(staleness as usize + 1).collect(),
+            forecasts: zeros(Self::forecasts(optimizer, staleness)).collect(),
+            moments: zeros(Optimizer::moments(optimizer)).collect(),
+            tables: model.tables_of(layers.clone()),
+            held,
+            digests: Digests::default(),
+        };
+        state.seal(model, 0);
+        state
+    }
+
+    /// The whole model's state at version 0.
+    pub(crate) fn initial(
+        model: &Model,
+        weights: &Weights,
+        optimizer: &OptimizerSpec,
+        staleness: u64,
+    ) -> Self {
+        let mut state = Self::empty(model, 0..model.layers(), HeldRows::all(model), optimizer, staleness);
+        state.versions.iter_mut().chain(&mut state.forecasts).for_each(|set| set.clone_from(weights));
         state.seal(model, 0);
         state
     }
@@ -81,7 +125,22 @@ impl State {
 
     /// Covers every tensor.
     pub fn digest(&self) -> u64 {
-        self.digest
+        self.digests.replicated.wrapping_add(self.digests.rows)
+    }
+
+    /// The same in two terms.
+    pub fn digests(&self) -> Digests {
+        self.digests
+    }
+
+    /// Its tables.
+    pub fn tables(&self) -> &[Param] {
+        &self.tables
+    }
+
+    /// Which of their rows it holds.
+    pub fn held(&self) -> &HeldRows {
+        &self.held
     }
 
     /// One version of the weights. Asking for one that is too old, or not yet made, is a bug in the
@@ -155,16 +214,27 @@ impl State {
     /// Fails with [`Corrupt`] if any bit has changed since the last step.
     pub fn verify(&self, model: &Model) -> Result<()> {
         let changed = || Corrupt(format!("the weights of version {} changed in memory", self.version));
-        ensure!(self.measure(model) == self.digest, changed());
+        ensure!(self.measure(model) == self.digests, changed());
         Ok(())
     }
 
     pub(crate) fn seal(&mut self, model: &Model, version: u64) {
-        (self.version, self.digest) = (version, self.measure(model));
+        (self.version, self.digests) = (version, self.measure(model));
     }
 
-    fn measure(&self, model: &Model) -> u64 {
-        self.tensors(model).fold(0, |sum, (name, _, tensor)| sum.wrapping_add(tensor_digest(&name, tensor)))
+    fn measure(&self, model: &Model) -> Digests {
+        let mut digests = Digests::default();
+        for (name, param, tensor) in self.tensors(model) {
+            if self.tables.contains(&param) {
+                let (rows, seed) =
+                    (tensor.chunks(model.table_width(param)).zip(self.held.ids()), seed_of(&name));
+                digests.rows =
+                    rows.map(|(row, &id)| row_digest(seed, id, row)).fold(digests.rows, u64::wrapping_add);
+            } else {
+                digests.replicated = digests.replicated.wrapping_add(tensor_digest(&name, tensor));
+            }
+        }
+        digests
     }
 
     /// What comes before a parameter's name in a shard, for each set of tensors.
@@ -186,8 +256,9 @@ impl State {
             .into_iter()
             .zip(self.versions.iter().chain(&self.forecasts).chain(&self.moments))
             .flat_map(move |(prefix, tensors)| {
-                let name = move |param: Param| format!("{prefix}{}", model.parameters[param.0].name);
-                tensors.iter().map(move |(param, tensor)| (name(param), param, tensor))
+                tensors
+                    .iter()
+                    .map(move |(param, it)| (tensor_name(&prefix, model, param, &self.tables), param, it))
             })
     }
 
@@ -195,14 +266,14 @@ impl State {
     pub(crate) fn fill(
         &mut self,
         model: &Model,
-        mut fill: impl FnMut(&str, &mut [f32]) -> Result<()>,
+        mut fill: impl FnMut(&str, &HeldRows, &mut [f32]) -> Result<()>,
     ) -> Result<()> {
-        let held: Vec<Param> = self.versions[0].iter().map(|(param, _)| param).collect();
+        let params: Vec<Param> = self.versions[0].iter().map(|(param, _)| param).collect();
         let prefixes = self.prefixes();
         let all = self.versions.iter_mut().chain(&mut self.forecasts).chain(&mut self.moments);
         for (prefix, tensors) in prefixes.iter().zip(all) {
-            for &param in &held {
-                fill(&format!("{prefix}{}", model.parameters[param.0].name), &mut tensors[param])?;
+            for &param in &params {
+                fill(&tensor_name(prefix, model, param, &self.tables), &self.held, &mut tensors[param])?;
             }
         }
         Ok(())
@@ -219,7 +290,7 @@ mod tests {
     fn a_flipped_bit_stops_the_next_step_and_old_versions_expire() -> Result<()> {
         let (model, spec) = (Model::new(&ModelSpec::default(), 3, 2)?, OptimizerSpec::default());
         let (optimizer, gradient) = (Optimizer::new(&spec, &model, 1)?, Weights::random(&model, 1));
-        let mut state = State::empty(&model, 0..model.layers(), &spec, 1);
+        let mut state = State::empty(&model, 0..model.layers(), HeldRows::default(), &spec, 1);
         (0..3).try_for_each(|batch| state.step(&model, &optimizer, batch, &gradient, 1.0))?;
         assert_eq!([1, 2, 3, 4].map(|version| state.weights(version).is_ok()), [false, true, true, false]);
 
@@ -241,7 +312,8 @@ mod tests {
         };
         for (staleness, sets) in [(0, 3), (2, 8)] {
             for (set, is_early) in (0..sets).flat_map(|set| [(set, true), (set, false)]) {
-                let mut state = State::empty(&model, 0..model.layers(), &spec, staleness);
+                let mut state =
+                    State::empty(&model, 0..model.layers(), HeldRows::default(), &spec, staleness);
                 (0..3).try_for_each(|batch| state.step(&model, &optimizer, batch, &gradient, 1.0))?;
                 let carried = state.checksum_of_what_stays();
                 is_early.then(|| flip(&mut state, set));

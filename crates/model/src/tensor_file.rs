@@ -16,7 +16,14 @@ use safetensors::tensor::TensorInfo;
 use serde::de::{Deserializer, MapAccess, Visitor};
 
 /// The most numbers in a piece.
-const PIECE_ENTRIES: usize = 16 << 10;
+pub(crate) const PIECE_ENTRIES: usize = 16 << 10;
+
+/// The name of the one tensor that holds `u32`s. They are passed around as the bits of floats.
+pub(crate) const IDS: &str = "__ids__";
+
+fn dtype_of(name: &str) -> Dtype {
+    if name == IDS { Dtype::U32 } else { Dtype::F32 }
+}
 
 const METADATA: &str = "__metadata__";
 
@@ -98,9 +105,10 @@ impl TensorFile {
         )
     }
 
-    fn read_from(&self, index: usize, first: usize, into: &mut [f32]) -> Result<()> {
-        let Tensor { dtype, span, .. } = &self.tensors[index];
-        ensure!(*dtype == Dtype::F32, "a tensor has the wrong type");
+    /// Reads the entries of a tensor from number `first` on.
+    pub fn read_from(&self, index: usize, first: usize, into: &mut [f32]) -> Result<()> {
+        let Tensor { name, dtype, span, .. } = &self.tensors[index];
+        ensure!(*dtype == dtype_of(name), "a tensor has the wrong type");
         let offset = self.data_start + (span.start + 4 * first) as u64;
         Ok(self.file.read_exact_at(bytemuck::cast_slice_mut(into), offset)?)
     }
@@ -136,7 +144,7 @@ impl<'de> Visitor<'de> for Header {
 pub(crate) fn write<T>(
     file: &File,
     note: Option<&str>,
-    tensors: &[(String, &[usize], T)],
+    tensors: &[(String, Vec<usize>, T)],
     stream: impl Fn(&T, Sink) -> Result<()>,
 ) -> Result<()> {
     let (mut out, mut end) = (BufWriter::with_capacity(4 * PIECE_ENTRIES, file), 0);
@@ -145,7 +153,7 @@ pub(crate) fn write<T>(
     write!(out, "{{\"{METADATA}\":{}", serde_json::to_string(&metadata)?)?;
     for (name, shape, _) in tensors {
         let data_offsets = (end, end + 4 * shape.iter().product::<usize>());
-        let info = TensorInfo { dtype: Dtype::F32, shape: shape.to_vec(), data_offsets };
+        let info = TensorInfo { dtype: dtype_of(name), shape: shape.clone(), data_offsets };
         write!(out, ",{}:{}", serde_json::to_string(name)?, serde_json::to_string(&info)?)?;
         end = data_offsets.1;
     }

@@ -11,17 +11,23 @@ use stratum_kernels::random::Stream;
 use crate::Purpose;
 use crate::graph::{Init, Model};
 use crate::ops::Param;
+use crate::tables::HeldRows;
 
 /// Tensors by [`Param`]. Those of other stages' layers are empty.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Weights(Vec<Vec<f32>>);
 
 impl Weights {
-    /// Zeros for the parameters of `layers`.
-    pub fn zeros(model: &Model, layers: Range<usize>) -> Self {
-        let entries =
-            model.parameters.iter().map(|p| if layers.contains(&p.layer) { p.entries() } else { 0 });
-        Self(entries.map(|entries| vec![0.0; entries]).collect())
+    /// Zeros for the parameters of `layers`, with the `held` rows of their tables.
+    pub fn zeros(model: &Model, layers: Range<usize>, held: &HeldRows) -> Self {
+        let mut tensors = vec![Vec::new(); model.parameters.len()];
+        for (param, parameter) in model.replicated_of(layers.clone()) {
+            tensors[param.0] = vec![0.0; parameter.entries()];
+        }
+        for table in model.tables_of(layers) {
+            tensors[table.0] = vec![0.0; held.ids().len() * model.table_width(table)];
+        }
+        Self(tensors)
     }
 
     /// The whole model's random first weights.
@@ -66,12 +72,17 @@ impl Weights {
         written
     }
 
-    /// Each layer's sum of squares of what is learned, which is zero for the layers that are not held.
-    pub fn squares_by_layer(&self, model: &Model) -> Vec<f64> {
+    /// The sum of squares of what is learned in each of the model's layers, which is zero outside `layers`. The
+    /// sums of those layers' tables are given, since they take every partition's rows.
+    pub fn squares_by_layer(&self, model: &Model, layers: Range<usize>, of_tables: &[Block]) -> Vec<f64> {
         let mut squares = vec![0.0; model.layers()];
-        for (param, tensor) in self.iter().filter(|&(param, _)| model.learns(param)) {
-            squares[model.parameters[param.0].layer] +=
-                tensor.iter().map(|&x| f64::from(x) * f64::from(x)).sum::<f64>();
+        for (param, parameter) in
+            model.replicated_of(layers.clone()).filter(|&(param, _)| model.learns(param))
+        {
+            squares[parameter.layer] += self[param].iter().map(|&x| f64::from(x) * f64::from(x)).sum::<f64>();
+        }
+        for (table, sum) in model.tables_of(layers).into_iter().zip(of_tables.chunks(1)) {
+            squares[model.parameters[table.0].layer] += binned::value(sum, 0);
         }
         squares
     }
@@ -93,6 +104,10 @@ impl Weights {
 pub(crate) fn random_entry(model: &Model, seed: u64, param: Param) -> impl Fn(usize) -> f32 {
     let stream = Stream::new(seed).split(Purpose::Weights as u64).split(param.0 as u64);
     move |index| match model.parameters[param.0].init {
+        // A table may have more entries than a stream has numbers.
+        Init::Uniform(bound) if index >> 32 > 0 => {
+            bound * stream.split(index as u64 >> 32).signed_unit(index as u32)
+        }
         Init::Uniform(bound) => bound * stream.signed_unit(index as u32),
         Init::Constant(value) => value,
     }

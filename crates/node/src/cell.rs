@@ -8,13 +8,14 @@ use stratum_graph::Dataset;
 use stratum_job::TrainingSpec;
 use stratum_model::links::Links;
 use stratum_model::means::Means;
-use stratum_model::{Objective, Optimizer, Packed, State, Tape, Weights};
+use stratum_model::{HeldRows, Objective, Optimizer, Packed, State, Tape, Weights};
 use stratum_plan::{Demand, Layout, MirrorWidths, Program};
 
+use crate::collective::Replicas;
 use crate::control::Setup;
 use crate::decoder::Decoder;
 use crate::exchange::Scales;
-use crate::fetch::Fetcher;
+use crate::fetch::{Fetcher, Peers};
 use crate::generation::Generation;
 use crate::part::Part;
 use crate::pool::Pool;
@@ -47,6 +48,8 @@ pub(crate) struct Memory {
     pub sums: Sums,
     /// Batches take these in turn.
     pub gradients: Vec<Weights>,
+    /// The checksum of the tables' gradients, which a backward pass adds to directly.
+    pub table_checksum: u32,
     /// The means of the routine that ran last, and of its batch's forward pass.
     pub means: Guarded<Means>,
     pub packed: Packed,
@@ -92,12 +95,14 @@ impl Cell {
         };
         let layout = demand.layout();
 
-        let zeros = || Weights::zeros(model, layers.clone());
+        let has_tables = !model.tables_of(layers.clone()).is_empty();
+        let held = HeldRows::of(if has_tables { part.owned_vertices() } else { &[] });
         let memory = Memory {
-            state: State::empty(model, layers.clone(), &setup.optimizer, training.staleness),
+            gradients: (0..layout.gradients).map(|_| Weights::zeros(model, layers.clone(), &held)).collect(),
+            table_checksum: 0,
+            state: State::empty(model, layers.clone(), held, &setup.optimizer, training.staleness),
             objective: Objective::new(meta.labels, training)?.for_model(model),
             sums: Sums::new(model, layers.clone(), &layout)?,
-            gradients: (0..layout.gradients).map(|_| zeros()).collect(),
             means: Guarded::new(Means::new()),
             packed: Packed::new(layout.packed_words)?,
             scales: Scales::new(&part, layout.scales_a_row),
@@ -111,6 +116,10 @@ impl Cell {
         let (workers, pool) = (Workers::new(&layout, threads)?, Pool::new(&layout, &part)?);
         let twins = (program.clone(), optimizer.clone(), training.clone());
         Ok((Self { setup, stage, program, layout, optimizer, part, workers, pool, spill, twins }, memory))
+    }
+
+    pub fn peers<'a>(&'a self, replicas: Replicas<'a>) -> Peers<'a> {
+        Peers { replicas, part: &self.part, owners: &self.setup.plan.owners }
     }
 
     /// Checks what is only ever read. An epoch is acknowledged only after this.

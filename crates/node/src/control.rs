@@ -101,6 +101,15 @@ pub struct Span {
     pub duration_us: u64,
 }
 
+/// A shard that is written but not synced.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Shard {
+    /// Where it is.
+    pub path: PathBuf,
+    /// The digest of the state that went into it.
+    pub digest: u64,
+}
+
 /// A node acknowledges its part of an epoch. Each node sends these in order.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct EpochDone {
@@ -110,10 +119,10 @@ pub struct EpochDone {
     pub epoch: u64,
     /// How many epochs since the last report were not reported, as the job does not save them.
     pub skipped: u64,
-    /// Of the stage's weights and optimizer state: equal in all replicas, and to the shard's digest.
+    /// Of the stage's weights and optimizer state, without its tables: equal in all replicas.
     pub digest: u64,
-    /// The stage's shard, written but not synced, if this node is its writer.
-    pub shard: Option<PathBuf>,
+    /// What this node saves, if anything: its rows of tables, and the rest of the stage if it is the stage's writer.
+    pub shard: Option<Shard>,
     /// The epoch's training loss, from the last stage.
     pub loss: Option<f64>,
     /// From the last stage, if the epoch was evaluated.
@@ -171,7 +180,7 @@ pub enum Report {
         /// The generation.
         generation: u64,
         /// From the stage that computes them: for each owned vertex, its original id as a `u32` and then
-        /// its row as `f32`s, all little-endian. After [`Task::Recompute`], from each stage's writer: its shard.
+        /// its row as `f32`s, all little-endian. After [`Task::Recompute`], the node's shard, if any.
         rows: Option<PathBuf>,
     },
     /// The node has left the generation and awaits orders. With no generation, it could not load and exits.

@@ -31,6 +31,7 @@ mod spill;
 mod stage;
 mod steps;
 mod sums;
+mod tables;
 mod timeline;
 mod workers;
 

@@ -11,7 +11,6 @@ use stratum_base::lock;
 use stratum_kernels::binned;
 use stratum_model::means::{self, Means};
 use stratum_model::rows::{self, Context, Rows};
-use stratum_model::{Op, OpNode};
 use stratum_plan::{Instruction, Room, Step, Work};
 
 use crate::block::{Block, BlockRef, Held};
@@ -61,8 +60,6 @@ pub(crate) struct Pass<'a> {
     pub prediction: Option<&'a Prediction>,
     /// How many blocks of sums each instruction adds to.
     pub sum_blocks: Vec<usize>,
-    /// The stage's. A table is too large for each thread to sum its gradient apart.
-    pub sums: Mutex<&'a mut Sums>,
     /// What each block holds.
     pub lent: Vec<Mutex<Vec<BlockRef<'a>>>>,
 }
@@ -124,8 +121,7 @@ impl<'a> Pass<'a> {
     }
 
     /// Adds every thread's sums to the stage's.
-    pub fn collect(&self, workers: &Workers) -> Result<()> {
-        let sums = &mut *lock(&self.sums);
+    pub fn collect(&self, workers: &Workers, sums: &mut Sums) -> Result<()> {
         for mut worker in workers.each() {
             let workspace = &mut worker.workspace;
             if std::mem::take(&mut workspace.has_sums) {
@@ -179,9 +175,6 @@ impl<'a> Pass<'a> {
         let TileState { instruction, tile_buffer, words, .. } = state;
         let inputs = Vec::from_iter(instruction.inputs.iter().map(|&place| block.read(place)));
         match &instruction.work {
-            &Work::Compute(OpNode { op: Op::EmbeddingGradient(table), .. }) => {
-                rows::add_to_table(lock(&self.sums).gradient(table), inputs[0], rows.vertices);
-            }
             Work::Compute(node) => {
                 rows::add_gradient(node, &mut tile_buffer[..*words], &inputs, block.strip.len());
             }

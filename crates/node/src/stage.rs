@@ -1,6 +1,7 @@
 //! A node's part in one generation: it follows its stage's schedule, and acknowledges each epoch.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -12,7 +13,7 @@ use stratum_plan::{Action, in_flight, schedule};
 
 use crate::cell::{Cell, Memory};
 use crate::collective::Replicas;
-use crate::control::{EpochDone, Report, Setup, Start, Task, UNSAVED_EPOCHS};
+use crate::control::{EpochDone, Report, Setup, Shard, Start, Task, UNSAVED_EPOCHS};
 use crate::generation::Generation;
 use crate::handoff::{Flow, StageLinks};
 use crate::mesh::Mesh;
@@ -268,7 +269,10 @@ impl<'a> Trainer<'a> {
         let model = &self.cell.setup.model;
         let run = self.batch_run(&self.cell.program.backward, "backward", batch)?;
         let (stash, means) = self.stashes.pop_front().context("a backward pass has no stash")?;
-        self.memory.means = means;
+        let Memory { state, gradients, table_checksum, .. } = &mut *self.memory;
+        let lane = batch as usize % gradients.len();
+        state.tables().iter().for_each(|&table| gradients[lane][table].fill(0.0));
+        (*table_checksum, self.memory.means) = (0, means);
         let mut squares = vec![0.0; if self.clips() { model.layers() } else { 0 }];
         let [outbound, _] = self.perform(run, Flow::Backward, &mut squares, stash)?;
         // The loss of pairs is found along with its gradient.
@@ -276,8 +280,15 @@ impl<'a> Trainer<'a> {
             self.record_loss(run.epoch, decoder.links.mean_loss(&decoder.tally))?;
         }
         if self.clips() {
-            let gradient = self.finish_gradient(batch)?;
-            let own = self.memory.gradients[gradient].squares_by_layer(model);
+            self.finish_gradient(batch)?;
+            let (state, gradient) = (&self.memory.state, &self.memory.gradients[lane]);
+            let of_tables =
+                self.cell.peers(self.replicas).table_squares(state.held(), gradient, state.tables())?;
+            let own = gradient.squares_by_layer(
+                model,
+                self.cell.setup.plan.layers[self.cell.stage.index()].clone(),
+                &of_tables,
+            );
             squares.iter_mut().zip(own).for_each(|(square, own)| *square += own);
             self.squares.push_back(Guarded::new(squares.clone()));
         }
@@ -287,11 +298,12 @@ impl<'a> Trainer<'a> {
     /// Adds up the replicas' sums, and returns which of the memory's gradients holds the result.
     fn finish_gradient(&mut self, batch: u64) -> Result<usize> {
         let _timer = self.timeline.time("reduce", batch);
-        let (setup, Memory { sums, gradients, means, .. }) = (&self.cell.setup, &mut *self.memory);
+        let (setup, Memory { sums, gradients, table_checksum, means, .. }) =
+            (&self.cell.setup, &mut *self.memory);
         let lane = (batch % gradients.len() as u64) as usize;
         let summed = sums.finish_gradient(self.replicas, &mut gradients[lane])?;
         let tracked = means::track(&mut gradients[lane], &setup.model, means.read()?);
-        self.gradient_checksums.push_back(summed.wrapping_add(tracked));
+        self.gradient_checksums.push_back(summed.wrapping_add(tracked).wrapping_add(*table_checksum));
         self.timeline.add_wait("link", self.cell.workers.take_link_wait(), batch);
         gradients[lane].check_finite(&setup.model, "gradient", self.cell.optimizer.epoch_of(batch))?;
         Ok(lane)
@@ -316,11 +328,16 @@ impl<'a> Trainer<'a> {
         ensure_intact(self.gradient_checksums.pop_front() == Some(gradients[lane].checksum()), "a gradient")?;
         stepped?;
 
-        let (epoch, digest) = (optimizer.epoch_of(batch), state.digest());
+        let (epoch, digest) = (optimizer.epoch_of(batch), state.digests().replicated);
         if optimizer.epoch_of(batch + 1) > epoch && setup.training.cadence().saves(epoch) {
-            let name = format!("shard-{}-{epoch}-{stage}", self.replicas.generation.number);
-            let shard = (setup.plan.shard_writer(*stage) == setup.node).then(|| setup.outbox.join(name));
-            shard.iter().try_for_each(|path| shard::write(path, &setup.model, state))?;
+            let name = format!("shard-{}-{epoch}-{}", self.replicas.generation.number, setup.node);
+            let is_writer = setup.plan.shard_writer(*stage) == setup.node;
+            let write = |path: PathBuf| {
+                shard::write(&path, &setup.model, state, is_writer).map(|digest| Shard { path, digest })
+            };
+            let shard = (is_writer || !state.held().ids().is_empty())
+                .then(|| write(setup.outbox.join(name)))
+                .transpose()?;
             self.record(epoch, |done| (done.digest, done.shard) = (digest, shard))?;
         }
         Ok(())
@@ -380,7 +397,10 @@ impl<'a> Trainer<'a> {
         let generation = self.replicas.generation;
         let done = self.epochs.remove(&epoch).context("an epoch was offered before its step")?.take()?;
         if epoch == self.cell.setup.training.epochs {
-            generation.reporter.send(&Report::Predicted { generation: generation.number, rows: done.shard });
+            generation.reporter.send(&Report::Predicted {
+                generation: generation.number,
+                rows: done.shard.map(|shard| shard.path),
+            });
         }
         Ok(())
     }

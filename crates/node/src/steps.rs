@@ -18,7 +18,6 @@ use crate::cell::{Cell, Memory};
 use crate::collective::Replicas;
 use crate::decoder::Pairing;
 use crate::exchange::{Exchange, Scales};
-use crate::fetch::Peers;
 use crate::formulas::return_messages;
 use crate::messages::Columns;
 use crate::mirrors::HubSums;
@@ -71,6 +70,9 @@ impl<'a> Steps<'a> {
                 (None, None) if step.is_pass() => self.pass(None, step, slots, memory),
                 (None, None) if run.routine.fetched_words(step).is_some() => {
                     self.return_messages(step, slots, memory)
+                }
+                (None, None) if step.nodes().any(|node| node.op.is_on_table()) => {
+                    self.use_table(step, slots, memory)
                 }
                 (None, None) => self.decode(step, slots, memory),
             };
@@ -196,10 +198,6 @@ impl<'a> Steps<'a> {
         if node.op.is_maximum() { Ok(()) } else { self.check_finite(node, scales) }
     }
 
-    fn peers(&self) -> Peers<'_> {
-        Peers { replicas: self.replicas, part: &self.cell.part, owners: &self.cell.setup.plan.owners }
-    }
-
     fn return_messages(&self, step: &Step, slots: &mut Slots, memory: &mut Memory) -> Result<()> {
         let Memory { state, sums, fetcher, packed, .. } = memory;
         let (weights, formula) =
@@ -210,7 +208,7 @@ impl<'a> Steps<'a> {
         let inputs =
             Vec::from_iter(step.read().flat_map(|slot| &slots[slot]).map(|m| Columns(&m.rows, m.width)));
         return_messages(
-            self.peers(),
+            self.cell.peers(self.replicas),
             Bound { formula, weights, packed },
             &inputs,
             (fetcher, sums),
@@ -220,6 +218,30 @@ impl<'a> Steps<'a> {
         packed.verify()
     }
 
+    /// Reads a table, or adds to its gradient.
+    fn use_table(&self, step: &Step, slots: &mut Slots, memory: &mut Memory) -> Result<()> {
+        let (Memory { state, gradients, table_checksum, .. }, peers) =
+            (memory, self.cell.peers(self.replicas));
+        let slot = step.read().chain(step.written()).next().expect("it has an input or a result");
+        let matrix = slots[slot].as_mut().expect("it was acquired");
+        match (step.nodes().next().map(|node| &node.op), self.run.batch) {
+            (Some(&Op::Embedding(table)), _) => {
+                peers.look_up(matrix, state.held(), &self.run.weights(state)?[table])?
+            }
+            (Some(&Op::EmbeddingGradient(table)), Some(batch)) => {
+                let lane = batch as usize % gradients.len();
+                let added = state.held().add_gradient(
+                    &mut gradients[lane][table],
+                    &matrix.rows,
+                    peers.part.owned_vertices(),
+                );
+                *table_checksum = table_checksum.wrapping_add(added);
+            }
+            (other, _) => unreachable!("{other:?} uses no table"),
+        }
+        Ok(())
+    }
+
     /// Takes the gradient of a batch's pairs, or scores an evaluation's.
     fn decode(&self, step: &Step, slots: &mut Slots, memory: &mut Memory) -> Result<()> {
         let Memory { state, sums, fetcher, decoder: Some(decoder), .. } = memory else {
@@ -227,7 +249,8 @@ impl<'a> Steps<'a> {
         };
         let mut out = step.written().next().and_then(|slot| Some((slot, slots[slot].take()?)));
         let z = step.read().find_map(|slot| slots[slot].as_ref()).expect("it reads the embeddings");
-        let (peers, weights, z) = (self.peers(), self.run.weights(state)?, Columns(&z.rows, z.width));
+        let (peers, weights, z) =
+            (self.cell.peers(self.replicas), self.run.weights(state)?, Columns(&z.rows, z.width));
         let pairing = Pairing { peers, weights, batch: self.run.batch, z };
         match (&mut out, decoder.links.decoder) {
             (Some((_, out)), Decoder::DistMult(param)) => {
@@ -266,7 +289,6 @@ impl<'a> Steps<'a> {
             spill,
             prediction: run.prediction,
             sum_blocks: step.instructions.iter().map(blocks_for).collect(),
-            sums: Mutex::new(sums),
             lent: (0..part.blocks()).map(|_| Mutex::default()).collect(),
         };
         let (mut read, mut sum) = (vec![&[][..]; slots.len()], None);
@@ -292,7 +314,7 @@ impl<'a> Steps<'a> {
         } else {
             pass.run(self.replicas, 0..part.blocks())?;
         }
-        pass.collect(self.replicas.workers)?;
+        pass.collect(self.replicas.workers, sums)?;
         means.read()?;
         packed.verify()
     }

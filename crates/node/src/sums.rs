@@ -15,16 +15,16 @@ use crate::collective::{Replicas, check_sums};
 pub(crate) struct Sums {
     /// The loss, the scores, the batches' masses, or a mean.
     pub tally: Pages<Block>,
-    /// Every parameter's gradient, end to end.
+    /// Every replicated parameter's gradient, end to end.
     gradients: Pages<Block>,
-    /// Where each of the stage's parameters is in `gradients`.
+    /// Where each of those is in `gradients`.
     ranges: Vec<(Param, Range<usize>)>,
 }
 
 impl Sums {
     pub fn new(model: &Model, layers: Range<usize>, layout: &Layout) -> io::Result<Self> {
         let (mut ranges, mut end) = (Vec::new(), 0);
-        for (param, parameter) in model.parameters_of(layers) {
+        for (param, parameter) in model.replicated_of(layers) {
             let start = end;
             end += binned::blocks_for(parameter.entries());
             ranges.push((param, start..end));
@@ -73,7 +73,7 @@ impl Sums {
     }
 
     /// Adds up all replicas' gradients, rounds them into `gradient`, and starts again from nothing.
-    /// Returns the checksum of `gradient`.
+    /// Returns the checksum of what it wrote.
     pub fn finish_gradient(&mut self, replicas: Replicas, gradient: &mut Weights) -> Result<u32> {
         replicas.all_reduce(&mut self.gradients)?;
         let rounded = self

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
-use stratum_base::{NodeId, Partition, Stage};
+use stratum_base::{NodeId, Partition};
 use stratum_graph::testing::{self, InMemoryGraph};
 use stratum_graph::{Dataset, Direction, Labels, TileEdges};
 use stratum_job::{DecoderKind, Embeddings, Job, Metric, Precision};
@@ -151,6 +151,8 @@ enum Case {
     LongLists,
     /// Pairs in the place of labels, and embeddings.
     Links,
+    /// Learned embeddings beside labels.
+    Tables,
     /// Messages that read their edges' features and types, some of them on long lists.
     Formulas,
 }
@@ -213,7 +215,7 @@ fn check(seed: u64, case: Case, precision: Precision, folder: &Path) -> Result<(
             graph.edge_weights = graph.edges.iter().map(|edge| 0.5 + (edge.0 % 3) as f32).collect();
             graph.typed(3).with_edge_features(dice.pick(&[1, 5]), seed)
         }
-        Case::BuiltIn | Case::Custom => InMemoryGraph::awkward(seed),
+        Case::BuiltIn | Case::Custom | Case::Tables => InMemoryGraph::awkward(seed),
         Case::Links => InMemoryGraph::awkward(seed).linked(dice.pick(&[1, 3]), dice.pick(&[1, 3]), seed),
     };
     if is_custom {
@@ -231,6 +233,9 @@ fn check(seed: u64, case: Case, precision: Precision, folder: &Path) -> Result<(
         job.model.decoder = (seed % 3 == 2).then_some(DecoderKind::Reciprocal);
         job.training.negatives = Some(dice.pick(&[1, 20, 1000]));
         job.training.eval_negatives = Some(dice.pick(&[30, 1000]));
+    }
+    if case == Case::Tables {
+        job.model.embeddings = Some(Embeddings::Learned);
     }
     if has_strips {
         job.model.hidden_channels = [256, 200, 300, 100][seed as usize % 4];
@@ -296,12 +301,13 @@ fn check(seed: u64, case: Case, precision: Precision, folder: &Path) -> Result<(
         let loss = reference.train_epoch()?;
         let scores = job.training.evaluates(epoch).then(|| reference.evaluate()).transpose()?;
         for replicas in done.chunks(plan.layers.len()) {
-            let (last, digest) = (&replicas[replicas.len() - 1], replicas.iter().map(|done| done.digest));
+            let last = &replicas[replicas.len() - 1];
             assert_eq!((last.epoch, last.loss, last.scores), (epoch, Some(loss), scores), "seed {seed}");
-            assert_eq!(digest.fold(0, u64::wrapping_add), reference.state.digest(), "seed {seed}");
+            let digest = replicas.iter().map(|done| done.digest).fold(0, u64::wrapping_add);
+            assert_eq!(digest, reference.state.digests().replicated, "seed {seed}");
         }
-        let writers = (0..plan.stages()).map(|stage| plan.shard_writer(Stage(stage)));
-        shards = writers.filter_map(|writer| done[writer.index()].shard.clone()).collect();
+        shards = done.into_iter().filter_map(|done| Some(done.shard?.path)).collect();
+        assert_eq!(shard::Snapshot::open(&shards)?.digest(), reference.state.digest(), "seed {seed}");
     }
     if has_strips {
         let (epoch, task) = (job.training.epochs, Task::Predict { embeddings: false });
@@ -348,6 +354,11 @@ fn so_it_does_for_maxima_and_attention_on_tiles_of_several_strips() {
 #[test]
 fn so_it_does_for_pairs_and_embeddings() {
     check_many(Case::Links, 16);
+}
+
+#[test]
+fn so_it_does_for_tables_that_are_split_by_vertex() {
+    check_many(Case::Tables, 16);
 }
 
 #[test]

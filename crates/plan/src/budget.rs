@@ -270,6 +270,7 @@ impl Demand<'_> {
             ("decoder", self.decoder_bytes()),
             ("messages", self.formula_bytes()),
             ("weights and optimizer", self.parameter_bytes(&layout)),
+            ("learned embeddings", self.table_bytes(&layout)),
             ("threads' buffers", self.threads as u64 * self.thread_bytes(&layout) + long_sums),
         ];
         // What loading needs is freed before the rest is allocated.
@@ -289,18 +290,33 @@ impl Demand<'_> {
         Budget { items, disk_bytes: layout.in_flight as u64 * tiles * spilled }
     }
 
+    /// How many numbers there are for each entry of a parameter: versions, forecasts, moments and gradients.
+    fn copies(&self, layout: &Layout) -> u64 {
+        let (optimizer, staleness) = (self.optimizer, self.training.staleness);
+        staleness
+            + 1
+            + (State::forecasts(optimizer, staleness) + Optimizer::moments(optimizer) + layout.gradients)
+                as u64
+    }
+
+    /// The partition's rows of the stage's tables, and their ids.
+    fn table_bytes(&self, layout: &Layout) -> u64 {
+        let (rows, tables) =
+            (self.counts.tiles * self.meta.tile_rows as u64, self.model.tables_of(self.layers.clone()));
+        let each = tables.iter().map(|&table| heap_bytes(4 * rows * self.model.table_width(table) as u64));
+        self.copies(layout) * each.sum::<u64>() + u64::from(!tables.is_empty()) * heap_bytes(4 * rows)
+    }
+
     /// Versions, moments, gradients, packed matrices and binned sums, a step's buffers, and one tensor read from a shard.
     fn parameter_bytes(&self, layout: &Layout) -> u64 {
-        let (optimizer, staleness) = (self.optimizer, self.training.staleness);
-        let others =
-            State::forecasts(optimizer, staleness) + Optimizer::moments(optimizer) + layout.gradients;
-        let copies = staleness + 1 + others as u64;
-        let each = self.model.parameters_of(self.layers.clone()).map(|(_, parameter)| {
+        let (optimizer, copies) = (self.optimizer, self.copies(layout));
+        let each = self.model.replicated_of(self.layers.clone()).map(|(_, parameter)| {
             let entries = parameter.entries();
             copies * heap_bytes(4 * entries as u64)
                 + (binned::blocks_for(entries) * size_of::<Block>()) as u64
         });
-        let largest = self.model.parameters.iter().map(|parameter| parameter.entries()).max().unwrap_or(0);
+        let largest =
+            self.model.replicated_of(0..self.model.layers()).map(|(_, it)| it.entries()).max().unwrap_or(0);
         // Each copy lists all of the model's tensors, and a shard's header names them.
         let names = 512 * copies * self.model.parameters.len() as u64;
         // A batch's means, and the text that their digest is taken of.

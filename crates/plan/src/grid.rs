@@ -92,7 +92,7 @@ impl Plan {
         (Partition(node.0 / self.stages()), Stage(node.0 % self.stages()))
     }
 
-    /// The replica of a stage that writes its shard of each epoch.
+    /// The replica of a stage that saves its replicated parameters.
     pub fn shard_writer(&self, stage: Stage) -> NodeId {
         self.node(Partition(stage.0 % self.partitions()), stage)
     }

@@ -149,14 +149,14 @@ impl Layout<'_> {
         });
         let [handed_bytes, _] = self.handed_bytes(work, counts);
         let beside = [
-            (Unit::TileParameter, (work.parameters - work.table_entries).max(0.0) * counts.tiles as f64),
+            (Unit::TileParameter, work.parameters * counts.tiles as f64),
             (Unit::SocketByte, sent + received),
         ];
         let fetching = work.fetches.bill * (counts.tiles as f64 / f64::from(self.graph.meta.tiles()));
         let parallel = summing.fold(work.row * rows + Bill::of(beside) + fetching, Add::add);
         let serial = Bill::of([
             (Unit::HandedByte, handed_bytes),
-            (Unit::Parameter, work.parameters),
+            (Unit::Parameter, work.parameters + work.table_words * rows),
             (Unit::ProductFlop, work.step_flops),
         ]);
         Effort {

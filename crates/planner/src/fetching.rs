@@ -27,6 +27,8 @@ pub(crate) struct Fetches {
     finished_words: f64,
     /// How often the tiles are gone through.
     sweeps: f64,
+    /// How often a table is read.
+    look_ups: f64,
     /// The rounds that they may take beyond one for each tile.
     more_rounds: f64,
     /// What the replicas add up.
@@ -40,6 +42,12 @@ impl Fetches {
         self.bytes += times * 4.0 * (words + 1) as f64;
         self.finished_words += times * node.width as f64;
         self.sweeps += times;
+    }
+
+    /// Adds the reading of a table, whose rows only mirrors are sent.
+    pub fn add_look_up(&mut self, node: &OpNode, times: f64) {
+        self.finished_words += times * node.width as f64;
+        self.look_ups += times;
     }
 
     /// Turns that into what all edges take.
@@ -78,7 +86,7 @@ impl Fetches {
     /// A node's share of the most that is sent, and of the most that is received.
     pub fn bytes(&self, counts: &Counts, partitions: u32, most_tiles: u64) -> [f64; 2] {
         let (peers, partitions) = (u64::from(partitions - 1), f64::from(partitions));
-        let frames = (self.sweeps * (most_tiles + 1) as f64 + self.more_rounds)
+        let frames = (self.sweeps * (most_tiles + 1) as f64 + self.more_rounds + self.look_ups)
             * (peers * ROUND_FRAMES * (FRAME_OVERHEAD_BYTES + 8)) as f64;
         let rows = (self.bytes * f64::from(peers > 0) + self.pooled_bytes * peers as f64) / partitions;
         // Long rounds take more frames, each of at least 100 KB.

@@ -65,8 +65,8 @@ pub(crate) struct Work {
     /// The optimizer's matrix products, which every replica takes on one thread.
     pub step_flops: f64,
     pub fetches: Fetches,
-    /// The entries of tables, whose gradient a tile adds only its own rows to.
-    pub table_entries: f64,
+    /// The columns of the stage's tables. A node steps its own vertices' rows.
+    pub table_words: f64,
 }
 
 impl Work {
@@ -84,6 +84,9 @@ impl Work {
         for step in &routine.steps {
             if let Some((node, words)) = step.nodes().next().zip(routine.fetched_words(step)) {
                 self.fetches.add_messages(node, words, times);
+            }
+            for node in step.nodes().filter(|node| matches!(node.op, Op::Embedding(_))) {
+                self.fetches.add_look_up(node, times);
             }
         }
         for (node, told) in routine.exchanges().zip(routine.told_words()) {
@@ -198,7 +201,7 @@ impl Programs {
     fn work_in(&self, epoch: Epoch, layers: &Range<usize>, stash: &[Stash]) -> Work {
         let program = self.program(layers, stash);
         let parameters: Vec<_> =
-            self.model.parameters_of(layers.clone()).map(|(_, it)| it.entries()).collect();
+            self.model.replicated_of(layers.clone()).map(|(_, it)| it.entries()).collect();
         let blocks: usize = parameters.iter().copied().map(binned::blocks_for).sum();
         let tally = if layers.end == self.model.layers() { epoch.tally_blocks } else { 0.0 };
         let spilled = program.spilled.iter().copied();
@@ -217,9 +220,9 @@ impl Programs {
             work.fetches.add_pairs(links, &self.meta, self.batches, epoch.evaluations);
             work.summed_bytes += work.fetches.summed_bytes;
         }
-        for node in self.model.nodes.iter().filter(|node| layers.contains(&node.layer)) {
-            work.table_entries += f64::from(matches!(node.op, Op::Embedding(_)))
-                * (self.meta.vertices as usize * node.width) as f64;
+        for table in self.model.tables_of(layers.clone()) {
+            work.table_words += self.model.table_width(table) as f64;
+            work.summed_bytes += size_of::<Block>() as f64;
         }
         work
     }

@@ -24,7 +24,7 @@ pub struct EpochAck {
     pub epoch: Epoch,
     /// Of its stage's weights and optimizer state, on which all the stage's replicas must agree.
     pub digest: u64,
-    /// Set by the one replica that wrote the stage's shard into its machine's outbox.
+    /// Set if the node wrote a shard into its machine's outbox.
     pub shard: Option<Checksum>,
     /// What it measured.
     pub facts: Facts,
@@ -232,8 +232,8 @@ pub enum Source {
     Submitter,
     /// From any one of these machines' copies.
     Copies(Vec<Machine>),
-    /// Stage by stage, from the outboxes of the generation that has just computed it.
-    Outboxes(Vec<(Machine, Checksum)>),
+    /// Shard by shard, from the nodes that have just computed it, by way of their machines' outboxes.
+    Outboxes(Vec<(Machine, NodeId, Checksum)>),
 }
 
 /// What a machine should do about copies and old records.

@@ -88,7 +88,7 @@ pub struct RunSpec {
     pub goal: Goal,
     /// How many machines must hold an epoch.
     pub copies: usize,
-    /// The plan's number of stages, and so of shards in an epoch.
+    /// The plan's number of stages. Each has at least one shard in an epoch.
     pub stages: u32,
     /// The nodes of each of the plan's machines. A slot keeps its nodes when its machine is replaced.
     pub slots: Vec<Vec<NodeId>>,

@@ -197,8 +197,8 @@ impl Supply for Neighbours<'_> {
                 let shard = weights_at(0).to_le_bytes();
                 wanted.read_initial(Checksum::of(&shard), |_| Ok(shard.to_vec()))
             }
-            (Some(host), Wanted::FreshShard(generation, epoch, stage, _)) => {
-                let shard = host.up.as_ref().and_then(|up| up.outbox.get(&(generation, epoch, stage)));
+            (Some(host), Wanted::FreshShard(generation, epoch, node, _)) => {
+                let shard = host.up.as_ref().and_then(|up| up.outbox.get(&(generation, epoch, node.index())));
                 Ok(shard.ok_or(ErrorKind::NotFound)?.to_vec())
             }
             (Some(host), _) => wanted.read(&host.store),

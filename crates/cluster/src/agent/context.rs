@@ -104,10 +104,10 @@ impl AgentContext {
 
 impl Supply for AgentContext {
     fn ask(&self, holder: Option<&Machine>, wanted: Wanted) -> io::Result<Vec<u8>> {
-        if let (Wanted::FreshShard(generation, epoch, stage, offset), true) =
+        if let (Wanted::FreshShard(generation, epoch, node, offset), true) =
             (wanted, holder == Some(&self.name))
         {
-            return self.outbox.piece_of_shard(generation, epoch, stage, offset);
+            return self.outbox.piece_of_shard(generation, epoch, node, offset);
         }
         let client = if matches!(wanted, Wanted::FreshShard(..)) { &self.fetcher } else { &self.client };
         let ask = || client.bytes(self.address_of(holder)?, &Query::Epoch(wanted));

@@ -278,11 +278,7 @@ fn ack(
 ) -> Result<NodeEvent> {
     // A timeline is not worth an epoch.
     let _ = context.outbox.trace(node, stages, &done.spans);
-    let shard = done
-        .shard
-        .as_ref()
-        .map(|path| context.outbox.take_shard(path, done, (node.0 % stages) as usize))
-        .transpose()?;
+    let shard = done.shard.as_ref().map(|shard| context.outbox.take_shard(shard, done, node)).transpose()?;
     let facts = Facts {
         loss: done.loss,
         seconds,

@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 use stratum_base::{Corrupt, NodeId, Stage, lock};
 use stratum_model::shard;
-use stratum_node::control::{EpochDone, Span};
+use stratum_node::control::{EpochDone, Shard, Span};
 use stratum_protocol::store::Checksum;
 use stratum_protocol::{Epoch, GenerationId};
 
@@ -55,14 +55,14 @@ impl Outbox {
         &self,
         generation: GenerationId,
         epoch: Epoch,
-        stage: usize,
+        node: NodeId,
         offset: u64,
     ) -> io::Result<Vec<u8>> {
-        disk::piece_at(&File::open(self.shard_path(generation, epoch, stage))?, offset)
+        disk::piece_at(&File::open(self.shard_path(generation, epoch, node))?, offset)
     }
 
-    fn shard_path(&self, generation: GenerationId, epoch: Epoch, stage: usize) -> PathBuf {
-        self.dir.join(format!("{}-{epoch}-{stage}.safetensors", generation))
+    fn shard_path(&self, generation: GenerationId, epoch: Epoch, node: NodeId) -> PathBuf {
+        self.dir.join(format!("{}-{epoch}-{node}.safetensors", generation))
     }
 
     pub fn predictions_path(&self, node: NodeId) -> PathBuf {
@@ -74,12 +74,12 @@ impl Outbox {
     }
 
     /// Takes a shard from its node, and checks that the file holds the state that the node has acked.
-    pub fn take_shard(&self, written: &Path, done: &EpochDone, stage: usize) -> Result<Checksum> {
-        let path = self.shard_path(done.generation, done.epoch, stage);
-        fs::rename(written, &path)?;
+    pub fn take_shard(&self, written: &Shard, done: &EpochDone, node: NodeId) -> Result<Checksum> {
+        let path = self.shard_path(done.generation, done.epoch, node);
+        fs::rename(&written.path, &path)?;
         let checksum = Checksum::of_stream(File::open(&path)?)?;
         ensure!(
-            shard::digest(&path)? == done.digest,
+            shard::digest(&path)? == written.digest,
             Corrupt(format!("its shard of epoch {} is not its state", done.epoch))
         );
         Ok(checksum)

@@ -32,8 +32,8 @@ pub fn answer(context: &AgentContext, query: Query) -> io::Result<Answer> {
             let etcd = context.etcd.state().endpoints();
             json_answer(&Directory { assignment, etcd, roster: lock(&context.roster).clone() })
         }
-        Query::Epoch(Wanted::FreshShard(generation, epoch, stage, offset)) => {
-            Ok(Box::new(Cursor::new(context.outbox.piece_of_shard(generation, epoch, stage, offset)?)))
+        Query::Epoch(Wanted::FreshShard(generation, epoch, node, offset)) => {
+            Ok(Box::new(Cursor::new(context.outbox.piece_of_shard(generation, epoch, node, offset)?)))
         }
         Query::Predictions(node) => file(&context.outbox.predictions_path(node)),
         Query::Tiles(request) => bytes_answer(super::tiles::answer(context, &request)),

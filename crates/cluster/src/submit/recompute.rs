@@ -10,7 +10,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
-use stratum_base::{BadInput, Corrupt, Refused, Stage, bad_input, warn};
+use stratum_base::{BadInput, Corrupt, Refused, bad_input, warn};
 use stratum_graph::Dataset;
 use stratum_job::{Job, Launcher, PlanSpec, Stash};
 use stratum_model::shard::Snapshot;
@@ -168,10 +168,13 @@ impl Session<'_> {
 
     /// The hash of the weights that the nodes have just made, and the digest of their whole state.
     fn identify_result(&self) -> Result<(String, u64)> {
-        let (plan, scratch) = (&self.assignment().plan, disk::scratch_in(&self.folder.0, ".weights-")?);
-        let paths = Vec::from_iter((0..plan.stages()).map(|stage| scratch.path().join(stage.to_string())));
-        for (stage, path) in (0..).map(Stage).zip(&paths) {
-            self.fetch_result(plan.shard_writer(stage), &mut File::create(path)?)?;
+        let (assignment, scratch) = (self.assignment(), disk::scratch_in(&self.folder.0, ".weights-")?);
+        let mut paths = Vec::new();
+        for &node in assignment.spec.slots.iter().flatten() {
+            let path = scratch.path().join(node.to_string());
+            self.fetch_result(node, &mut File::create(&path)?)?;
+            // The result of a node that has no shard is empty.
+            paths.extend((path.metadata()?.len() > 0).then_some(path));
         }
         let snapshot = Snapshot::open(&paths)?;
         Ok((snapshot.sha256()?, snapshot.digest()))

@@ -38,23 +38,6 @@ pub(super) fn encoder(net: &mut Builder, spec: &ModelSpec, Shape { vertices, fea
     }
 }
 
-/// Refuses a table that does not have a row for each vertex.
-pub(super) fn check_tables(model: &Model, meta: &Meta) -> Result<()> {
-    for node in model.nodes.iter().chain(&model.evaluation) {
-        if let Op::Embedding(table) = node.op
-            && let Parameter { name, shape, .. } = &model.parameters[table.0]
-            && shape[0] as u64 != meta.vertices
-        {
-            bad_input!(
-                "{name} has {} rows: give it one for each of the {} vertices",
-                shape[0],
-                meta.vertices
-            );
-        }
-    }
-    Ok(())
-}
-
 /// On a dataset with pairs, makes the model's output the embeddings that a decoder scores.
 pub(super) fn add_decoder(model: &mut Model, spec: &ModelSpec, meta: &Meta) -> Result<()> {
     if model.decoder.is_some()

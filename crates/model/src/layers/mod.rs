@@ -57,7 +57,7 @@ impl Model {
             0 if job.model.graph.is_some() => {
                 let mut model = custom(&job.model)?;
                 model.check(meta.features, model.nodes.last().map_or(0, |node| node.width))?;
-                ends::check_tables(&model, meta)?;
+                model.check_tables(meta)?;
                 // A trained model gives only embeddings on a new graph.
                 if model.decoder.take().is_none() && meta.pairs.is_some() {
                     ends::add_decoder(&mut model, &job.model, meta)?;
@@ -115,7 +115,7 @@ impl Model {
         let Meta { vertices, features, weighted, .. } = *meta;
         let mut model =
             Self::build(spec, Shape { vertices: vertices as usize, features, outputs, weighted })?;
-        ends::check_tables(&model, meta)?;
+        model.check_tables(meta)?;
         ends::add_decoder(&mut model, spec, meta)?;
         Ok(model)
     }

@@ -80,7 +80,8 @@ impl<'a> Reference<'a> {
             columns = columns + node.words() - freed;
         }
         let entries: usize = model.parameters.iter().map(|parameter| parameter.entries()).sum();
-        let parameter_bytes = entries * size_of::<f32>() + binned::blocks_for(entries) * size_of::<Block>();
+        let summed = model.replicated_of(0..model.layers()).map(|(_, parameter)| parameter.entries()).sum();
+        let parameter_bytes = entries * size_of::<f32>() + binned::blocks_for(summed) * size_of::<Block>();
         parameter_bytes as u64 + vertices * (most_columns * size_of::<f32>()) as u64
     }
 
@@ -99,7 +100,15 @@ impl<'a> Reference<'a> {
             total += pairs_loss.unwrap_or_else(|| self.objective.mean_loss(batch, &sums));
             anyhow::ensure!(total.is_finite(), diverged(model, "the loss", model.layers() - 1, epoch));
             gradient.check_finite(model, "gradient", epoch)?;
-            let clip = self.optimizer.clip_factor(&gradient.squares_by_layer(model));
+            let (held, tables) = (self.state.held(), self.state.tables());
+            let squares = self.sum_tiles(tables.len(), |tile, sums| {
+                for (sum, &table) in sums.iter_mut().zip(tables) {
+                    held.add_squares(sum, &gradient[table], self.rows(tile).vertices);
+                }
+                Ok(())
+            })?;
+            let clip =
+                self.optimizer.clip_factor(&gradient.squares_by_layer(model, 0..model.layers(), &squares));
             self.state.step(model, &self.optimizer, batch, &gradient, clip)?;
         }
         Ok(total / self.training.batches_per_epoch as f64)
@@ -125,8 +134,11 @@ impl<'a> Reference<'a> {
     fn run(&self, nodes: &[OpNode], weights: &Weights, batch: Option<u64>) -> Result<Outcome> {
         let (model, output) = (self.model, batch.map_or(nodes.len() - 1, |_| self.model.output().0));
         let (last_use, mut means) = (last_uses(nodes), Means::new());
-        let empty = |entries| vec![Block::zeroed(); binned::blocks_for(entries)];
-        let mut sums: Vec<_> = model.parameters.iter().map(|parameter| empty(parameter.entries())).collect();
+        let (held, mut sums) = (self.state.held(), vec![Vec::new(); model.parameters.len()]);
+        for (param, parameter) in model.replicated_of(0..model.layers()) {
+            sums[param.0] = vec![Block::zeroed(); binned::blocks_for(parameter.entries())];
+        }
+        let mut gradient = Weights::zeros(model, 0..model.layers(), held);
         let (mut values, mut pairs_loss) = (Vec::<Vec<f32>>::new(), None);
         let mut packed =
             Packed::new(nodes.iter().map(|node| Packed::words_for(model, [node])).max().unwrap_or(0))?;
@@ -176,8 +188,10 @@ impl<'a> Reference<'a> {
                         unwanted.for_each(|(_, x)| *x = 0.0);
                     });
                 }
+            } else if let Op::Embedding(table) = node.op {
+                held.look_up(&mut out, &weights[table], &self.vertices);
             } else if let Op::EmbeddingGradient(table) = node.op {
-                rows::add_to_table(&mut sums[table.0], &operands[0], &self.vertices);
+                held.add_gradient(&mut gradient[table], &operands[0], &self.vertices);
             } else if let (Op::PairGradient, Some(links)) = (&node.op, &self.links) {
                 let relations = if let Decoder::DistMult(param) = links.decoder {
                     &mut sums[param.0][..]
@@ -215,8 +229,7 @@ impl<'a> Reference<'a> {
                 values[input.0] = Vec::new();
             }
         }
-        let mut gradient = weights.clone();
-        for (param, _) in model.parameters_of(0..model.layers()) {
+        for (param, _) in model.replicated_of(0..model.layers()) {
             gradient.finish_gradient(param, &sums[param.0]);
         }
         if batch.is_some() {

@@ -3,6 +3,7 @@
 use std::io;
 
 use serde::{Deserialize, Serialize};
+use stratum_base::NodeId;
 
 use super::{DiskEvent, DiskWork};
 use crate::store::{Checksum, Disk, Manifest, Store};
@@ -13,10 +14,10 @@ use crate::{Epoch, GenerationId, Machine, Record, Source};
 pub enum Wanted {
     /// The [`Manifest`] of its copy, as JSON.
     Manifest(Epoch),
-    /// The piece at this offset of a stage's shard of its copy.
+    /// The piece at this offset of one of its copy's shards.
     StoredShard(Epoch, usize, u64),
-    /// The same of a stage's shard in its outbox, from this generation.
-    FreshShard(GenerationId, Epoch, usize, u64),
+    /// The same of a node's shard in its outbox, from this generation.
+    FreshShard(GenerationId, Epoch, NodeId, u64),
     /// Some of its commit log from this epoch on, as JSON.
     Records(Epoch),
 }
@@ -152,9 +153,10 @@ fn fetch<D: Disk>(
             outcome
         }
         Source::Outboxes(writers) => {
-            let shards = writers.iter().map(|&(_, checksum)| checksum).collect();
-            assemble(store, supply, epoch, shards, |stage, offset| {
-                supply.ask(Some(&writers[stage].0), Wanted::FreshShard(generation, epoch, stage, offset))
+            let shards = writers.iter().map(|&(.., checksum)| checksum).collect();
+            assemble(store, supply, epoch, shards, |shard, offset| {
+                let (machine, node, _) = &writers[shard];
+                supply.ask(Some(machine), Wanted::FreshShard(generation, epoch, *node, offset))
             })
         }
     }
@@ -172,7 +174,7 @@ fn assemble<D: Disk>(
     for (stage, checksum) in shards.iter().enumerate() {
         let (path, mut blame) =
             (store.receive(epoch, stage, &[]).map_err(Failure::Disk)?, Failure::Data as fn(_) -> _);
-        let copied = checksum.verify(&format!("the shard of stage {stage}"), |offset| {
+        let copied = checksum.verify(&format!("shard {stage}"), |offset| {
             let piece = get(stage, offset)?;
             store.0.append(&path, &piece).inspect_err(|_| blame = Failure::Disk).map(|()| piece)
         });

@@ -169,7 +169,7 @@ impl Agent {
             _ => &[],
         });
         let mut awaited: Vec<_> =
-            writers.map(|(machine, _)| (machine.clone(), now.saturating_sub(silence_of(machine)))).collect();
+            writers.map(|(machine, ..)| (machine.clone(), now.saturating_sub(silence_of(machine)))).collect();
         awaited.sort();
         awaited.dedup_by(|later, earlier| later.0 == earlier.0);
         if awaited.iter().any(|(_, since)| now >= *since + HEARTBEAT) {

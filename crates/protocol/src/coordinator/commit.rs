@@ -95,11 +95,12 @@ impl Coordinator {
     /// Where the shards of `epoch` are and what was measured, once every node has acked it.
     fn shards_of(&self, epoch: Epoch) -> Option<(Source, Facts)> {
         let acks = || self.acks().filter(|(_, ack)| ack.epoch == epoch);
-        let shard =
-            |(machine, ack): (&Machine, &EpochAck)| Some((self.stage_of(ack), (machine.clone(), ack.shard?)));
+        let shard = |(machine, ack): (&Machine, &EpochAck)| {
+            Some(((self.stage_of(ack), ack.node), (machine.clone(), ack.node, ack.shard?)))
+        };
         let shards: BTreeMap<_, _> = acks().filter_map(shard).collect();
         let facts = acks().map(|(_, ack)| ack.facts).reduce(Facts::merge)?;
-        (acks().count() == self.spec.node_count() && shards.len() == self.spec.stages as usize)
+        (acks().count() == self.spec.node_count() && shards.len() >= self.spec.stages as usize)
             .then(|| (Source::Outboxes(shards.into_values().collect()), facts))
     }
 

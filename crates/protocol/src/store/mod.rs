@@ -109,7 +109,7 @@ pub struct Manifest {
     pub epoch: Epoch,
     /// Ties the copy to the epoch's record.
     pub weights_sha256: String,
-    /// One for each stage of the grid that wrote it.
+    /// One for each stage of the grid that wrote it, or for each of its nodes if it has learned embeddings.
     pub shards: Vec<Checksum>,
 }
 

@@ -1,8 +1,10 @@
 //! Shards: a [`State`] as a safetensors file.
 //!
 //! Tensors are named `weights.<age>.<parameter>` and `moment.<order>.<parameter>`, with no trace of the
-//! grid that wrote them, so any grid can resume from any other's. Only a stage's own state is ever in memory:
-//! checking, hashing, exporting and making epoch 0 all go a piece at a time.
+//! grid that wrote them, so any grid can resume from any other's. Tables are split among shards by vertex.
+//! Only a node's own state is ever in memory: checking, hashing, exporting and making epoch 0 all go a piece at a time.
+
+mod rows;
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -14,10 +16,12 @@ use sha2::{Digest, Sha256};
 use stratum_base::{BadInput, Corrupt, bad_input};
 use stratum_job::Job;
 
+use self::rows::{Parts, RowReader, is_part};
 use crate::graph::{Model, Parameter};
 use crate::ops::Param;
-use crate::state::{MOMENT, NEWEST, State, tensor_hasher};
-use crate::tensor_file::{self, Sink, Tensor, TensorFile, in_pieces};
+use crate::state::{MOMENT, NEWEST, ROWS, State, row_digest, seed_of, tensor_hasher, tensor_name};
+use crate::tables::HeldRows;
+use crate::tensor_file::{self, IDS, Sink, Tensor, TensorFile, in_pieces};
 use crate::weights::{Weights, random_entry};
 
 /// The term in a digest of the tensor that `stream` gives.
@@ -53,7 +57,12 @@ impl Shard {
             file.note.as_ref().and_then(|note| note.split_once(' ')).context("it has no digest")?;
         let (version, digest) = (version.parse()?, digest.parse()?);
         let terms = file.tensors.iter().enumerate();
-        let terms = terms.map(|(index, tensor)| term(&tensor.name, |sink| file.stream(index, sink)));
+        let terms = terms.map(|(index, Tensor { name, .. })| match name {
+            // Each id is in its rows' terms.
+            _ if name == IDS => Ok(0),
+            _ if is_part(name) => RowReader::new(&file, index)?.finish(),
+            _ => term(name, |sink| file.stream(index, sink)),
+        });
         let terms = terms.collect::<Result<Vec<_>>>()?;
         let found = terms.iter().copied().fold(0, u64::wrapping_add);
         ensure!(found == digest, "its tensors do not match its digest");
@@ -64,26 +73,43 @@ impl Shard {
     fn stream(&self, index: usize, sink: Sink) -> Result<()> {
         let name = &self.file.tensors[index].name;
         let found = term(name, |hash| self.file.stream(index, &mut |piece| hash(piece).and(sink(piece))))?;
-        ensure!(found == self.terms[index], Corrupt(format!("{name} changed while it was read")));
+        self.ensure_unchanged(index, found)
+    }
+
+    fn ensure_unchanged(&self, index: usize, term: u64) -> Result<()> {
+        let name = &self.file.tensors[index].name;
+        ensure!(term == self.terms[index], Corrupt(format!("{name} changed while it was read")));
         Ok(())
     }
 }
 
-/// Writes `state` to `path`, without syncing it.
-pub fn write(path: &Path, model: &Model, state: &State) -> Result<()> {
-    let shape = |param: Param| &model.parameters[param.0].shape[..];
-    let tensors = Vec::from_iter(state.tensors(model).map(|(name, param, data)| (name, shape(param), data)));
-    let note = format!("{} {}", state.version(), state.digest());
+/// Writes the rows that `state` holds to `path`, and if it is asked to, the `replicated` parameters. It does not
+/// sync. Returns the shard's digest.
+pub fn write(path: &Path, model: &Model, state: &State, replicated: bool) -> Result<u64> {
+    let ids = state.held().ids();
+    let mut tensors = Vec::new();
+    for (name, param, data) in state.tensors(model) {
+        if is_part(&name) {
+            tensors.push((name, vec![ids.len(), model.table_width(param)], data));
+        } else if replicated {
+            tensors.push((name, model.parameters[param.0].shape.clone(), data));
+        }
+    }
+    tensors.extend((!ids.is_empty()).then(|| (IDS.into(), vec![ids.len()], bytemuck::cast_slice(ids))));
+    let digest = if replicated { state.digest() } else { state.digests().rows };
+    let note = format!("{} {digest}", state.version());
     let write = || tensor_file::write(&File::create(path)?, Some(&note), &tensors, |data, sink| sink(data));
-    write().with_context(|| format!("cannot write {}", path.display()))
+    write().with_context(|| format!("cannot write {}", path.display())).map(|()| digest)
 }
 
-/// Overwrites `state` with `version`. Only the shards that hold some of its layers are read through.
+/// Overwrites `state` with `version`. Only the shards that hold some of it are read through.
 pub fn load(paths: &[PathBuf], model: &Model, version: u64, state: &mut State) -> Result<()> {
     let mut shards = Vec::new();
     for path in paths {
         let file = TensorFile::open(path).map_err(|error| bad_shard(path, error))?;
-        if state.tensors(model).any(|(name, ..)| file.find(&name).is_some()) {
+        let has_rows = rows::has_any(&file, state.held().ids()).map_err(|error| bad_shard(path, error))?;
+        if state.tensors(model).any(|(name, ..)| file.find(&name).is_some() && (has_rows || !is_part(&name)))
+        {
             shards.push(Shard::check(file).map_err(|error| bad_shard(path, error))?);
         }
     }
@@ -99,10 +125,13 @@ pub fn load(paths: &[PathBuf], model: &Model, version: u64, state: &mut State) -
 /// that had flipped on the way.
 fn fill(shards: &[Shard], model: &Model, version: u64, state: &mut State) -> Result<()> {
     let mut expected = 0u64;
-    state.fill(model, |name, tensor| {
-        let found = shards.iter().find_map(|shard| Some((shard, shard.file.find(name)?)));
-        let (shard, index) =
-            found.ok_or_else(|| Corrupt(format!("no shard of version {version} holds {name}")))?;
+    state.fill(model, |name, held, tensor| {
+        if is_part(name) {
+            expected = expected.wrapping_add(Parts::of(shards, name).pick(held.ids(), tensor)?);
+            return Ok(());
+        }
+        let (shard, index) = holder(shards, name)
+            .ok_or_else(|| Corrupt(format!("no shard of version {version} holds {name}")))?;
         expected = expected.wrapping_add(shard.terms[index]);
         shard.file.read(index, tensor)
     })?;
@@ -112,7 +141,7 @@ fn fill(shards: &[Shard], model: &Model, version: u64, state: &mut State) -> Res
     Ok(())
 }
 
-/// Reads a shard through and returns its digest, which is [`State::digest`]. A bad shard is [`Corrupt`].
+/// Reads a shard through and returns its digest, which is what [`write`] returned. A bad shard is [`Corrupt`].
 pub fn digest(path: &Path) -> Result<u64> {
     Ok(Shard::open(path)?.digest)
 }
@@ -144,25 +173,40 @@ impl<'a> Initial<'a> {
 
     /// Writes epoch 0 to an empty file as one shard, without syncing it.
     pub fn write(&self, file: &File) -> Result<()> {
-        let Self { model, job, .. } = *self;
-        let mut tensors = Vec::new();
-        for prefix in State::empty(model, 0..0, &job.optimizer, job.training.staleness).prefixes() {
-            tensors.extend(model.parameters_of(0..model.layers()).map(|(param, parameter)| {
-                (
-                    format!("{prefix}{}", parameter.name),
-                    &parameter.shape[..],
-                    (param, prefix.starts_with(MOMENT)),
-                )
-            }));
+        let (Self { model, job, .. }, tables) = (self, self.model.tables());
+        let (mut tensors, mut digest) = (Vec::new(), 0u64);
+        let blank = State::empty(model, 0..0, HeldRows::default(), &job.optimizer, job.training.staleness);
+        for prefix in blank.prefixes() {
+            for (param, parameter) in model.parameters_of(0..model.layers()) {
+                let name = tensor_name(&prefix, model, param, &tables);
+                let source = if prefix.starts_with(MOMENT) {
+                    Source::Zeros(parameter.entries())
+                } else {
+                    Source::First(param)
+                };
+                let stream = |sink: Sink| self.stream_from(source, sink);
+                let width = parameter.as_matrix()[1];
+                digest = digest.wrapping_add(if is_part(&name) {
+                    table_term(&name, width, stream)
+                } else {
+                    term(&name, stream)
+                }?);
+                tensors.push((name, parameter.shape.clone(), source));
+            }
         }
-        let stream = |&(param, is_zero): &(Param, bool), sink: Sink| match is_zero {
-            true => in_pieces(model.parameters[param.0].entries(), |_, _| Ok(()), sink),
-            false => self.stream(param, sink),
-        };
-        let digest = tensors.iter().try_fold(0u64, |sum, (name, _, source)| {
-            term(name, |sink| stream(source, sink)).map(|term| sum.wrapping_add(term))
-        })?;
-        tensor_file::write(file, Some(&format!("0 {digest}")), &tensors, stream)
+        let rows = tables.first().map(|table| model.parameters[table.0].shape[0]);
+        tensors.extend(rows.map(|rows| (IDS.into(), vec![rows], Source::Ids(rows))));
+        tensor_file::write(file, Some(&format!("0 {digest}")), &tensors, |&source, sink| {
+            self.stream_from(source, sink)
+        })
+    }
+
+    fn stream_from(&self, source: Source, sink: Sink) -> Result<()> {
+        match source {
+            Source::First(param) => self.stream(param, sink),
+            Source::Zeros(entries) => in_pieces(entries, |_, _| Ok(()), sink),
+            Source::Ids(rows) => each_entry(rows, |id| f32::from_bits(id as u32), sink),
+        }
     }
 
     fn stream(&self, param: Param, sink: Sink) -> Result<()> {
@@ -175,18 +219,44 @@ impl<'a> Initial<'a> {
         {
             return file.stream(index, sink);
         }
-        let entry = random_entry(self.model, self.job.training.seed, param);
-        let draw = |first, piece: &mut [f32]| {
-            piece.iter_mut().zip(first..).for_each(|(value, index)| *value = entry(index));
-            Ok(())
-        };
-        in_pieces(parameter.entries(), draw, sink)
+        each_entry(parameter.entries(), random_entry(self.model, self.job.training.seed, param), sink)
     }
+}
+
+/// What a tensor of epoch 0 holds.
+#[derive(Clone, Copy)]
+enum Source {
+    First(Param),
+    Zeros(usize),
+    Ids(usize),
+}
+
+/// Streams a function of each entry's place.
+fn each_entry(entries: usize, entry: impl Fn(usize) -> f32, sink: Sink) -> Result<()> {
+    let fill = |first, piece: &mut [f32]| {
+        piece.iter_mut().zip(first..).for_each(|(value, index)| *value = entry(index));
+        Ok(())
+    };
+    in_pieces(entries, fill, sink)
+}
+
+/// The term in a digest of the whole table that `stream` gives, in pieces that may end within a row.
+fn table_term(name: &str, width: usize, stream: impl FnOnce(Sink) -> Result<()>) -> Result<u64> {
+    let (seed, mut ids, mut pending, mut term) = (seed_of(name), 0.., Vec::new(), 0u64);
+    stream(&mut |piece| {
+        pending.extend_from_slice(piece);
+        let rows = pending.chunks_exact(width).zip(&mut ids);
+        term = rows.map(|(row, id)| row_digest(seed, id, row)).fold(term, u64::wrapping_add);
+        pending.drain(..pending.len() / width * width);
+        Ok(())
+    })?;
+    Ok(term)
 }
 
 /// The whole model's state at epoch 0.
 pub fn initial_state(model: &Model, job: &Job) -> Result<State> {
-    let (initial, mut weights) = (Initial::open(model, job)?, Weights::zeros(model, 0..model.layers()));
+    let (initial, mut weights) =
+        (Initial::open(model, job)?, Weights::zeros(model, 0..model.layers(), &HeldRows::all(model)));
     for (param, _) in model.parameters_of(0..model.layers()) {
         let mut filled = 0;
         initial.stream(param, &mut |piece| {
@@ -195,7 +265,7 @@ pub fn initial_state(model: &Model, job: &Job) -> Result<State> {
             Ok(())
         })?;
     }
-    Ok(State::initial(model, weights, 0..model.layers(), &job.optimizer, job.training.staleness))
+    Ok(State::initial(model, &weights, &job.optimizer, job.training.staleness))
 }
 
 /// Writes epoch 0 as one shard, without syncing it.
@@ -248,20 +318,18 @@ fn open_given(path: &Path, model: &Model, job: &Job) -> Result<TensorFile> {
 /// An epoch's newest weights, under the names of the PyTorch module's `state_dict`. They stay on disk.
 pub struct Snapshot {
     shards: Vec<Shard>,
-    /// Each one's shard, and its place there.
-    newest: BTreeMap<String, (usize, usize)>,
+    /// The name of each in the shards.
+    newest: BTreeMap<String, String>,
 }
 
 impl Snapshot {
     /// Checks all of the epoch's shards.
     pub fn open(paths: &[PathBuf]) -> Result<Self> {
         let shards = paths.iter().map(|path| Shard::open(path)).collect::<Result<Vec<_>>>()?;
-        let mut newest = BTreeMap::new();
-        for (shard, Shard { file, .. }) in shards.iter().enumerate() {
-            for (index, tensor) in file.tensors.iter().enumerate() {
-                newest.extend(tensor.name.strip_prefix(NEWEST).map(|name| (name.to_owned(), (shard, index))));
-            }
-        }
+        let exported = |Tensor { name, .. }: &Tensor| {
+            Some((name.strip_prefix(ROWS).unwrap_or(name).strip_prefix(NEWEST)?.to_owned(), name.clone()))
+        };
+        let newest = shards.iter().flat_map(|shard| &shard.file.tensors).filter_map(exported).collect();
         Ok(Self { shards, newest })
     }
 
@@ -273,8 +341,8 @@ impl Snapshot {
     /// The hash of the tensors' little-endian bytes in name order, in hexadecimal.
     pub fn sha256(&self) -> Result<String> {
         let mut hash = Sha256::new();
-        for &(shard, index) in self.newest.values() {
-            self.shards[shard].stream(index, &mut |piece| {
+        for name in self.newest.values() {
+            self.stream(name, &mut |piece| {
                 hash.update(bytemuck::cast_slice(piece));
                 Ok(())
             })?;
@@ -284,12 +352,30 @@ impl Snapshot {
 
     /// Writes them to an empty file, as safetensors.
     pub fn export(&self, file: &File) -> Result<()> {
-        let tensors = Vec::from_iter(self.newest.iter().map(|(name, &(shard, index))| {
-            let shard = &self.shards[shard];
-            (name.clone(), &shard.file.tensors[index].shape[..], (shard, index))
-        }));
-        tensor_file::write(file, None, &tensors, |&(shard, index), sink| shard.stream(index, sink))
+        let tensors = self.newest.iter().map(|(exported, name)| (exported.clone(), self.shape(name), name));
+        tensor_file::write(file, None, &Vec::from_iter(tensors), |name, sink| self.stream(name, sink))
     }
+
+    fn shape(&self, name: &str) -> Vec<usize> {
+        if is_part(name) {
+            return Parts::of(&self.shards, name).shape();
+        }
+        let (shard, index) = holder(&self.shards, name).expect("the name is a shard's");
+        shard.file.tensors[index].shape.clone()
+    }
+
+    fn stream(&self, name: &str, sink: Sink) -> Result<()> {
+        if is_part(name) {
+            return Parts::of(&self.shards, name).merge(sink);
+        }
+        let (shard, index) = holder(&self.shards, name).expect("the name is a shard's");
+        shard.stream(index, sink)
+    }
+}
+
+/// The shard that holds a replicated tensor, and its place there.
+fn holder<'a>(shards: &'a [Shard], name: &str) -> Option<(&'a Shard, usize)> {
+    shards.iter().find_map(|shard| Some((shard, shard.file.find(name)?)))
 }
 
 #[cfg(test)]
@@ -301,8 +387,8 @@ mod tests {
 
     fn written(folder: &Path) -> Result<(Model, [PathBuf; 1])> {
         let model = Model::new(&ModelSpec { hidden_channels: 3, ..ModelSpec::default() }, 3, 2)?;
-        let state = State::initial(&model, Weights::random(&model, 7), 0..4, &OptimizerSpec::default(), 1);
-        write(&folder.join("whole"), &model, &state)?;
+        let state = State::initial(&model, &Weights::random(&model, 7), &OptimizerSpec::default(), 1);
+        write(&folder.join("whole"), &model, &state, true)?;
         Ok((model, [folder.join("whole")]))
     }
 
@@ -312,9 +398,9 @@ mod tests {
         let (model, whole) = written(folder.path())?;
         let parts = ["first", "second"].map(|name| folder.path().join(name));
         for (layers, path) in [0..1, 1..4].into_iter().zip(&parts) {
-            let mut state = State::empty(&model, layers, &OptimizerSpec::default(), 1);
+            let mut state = State::empty(&model, layers, HeldRows::default(), &OptimizerSpec::default(), 1);
             load(&whole, &model, 0, &mut state)?;
-            write(path, &model, &state)?;
+            write(path, &model, &state, true)?;
         }
         assert_eq!(digest(&parts[0])?.wrapping_add(digest(&parts[1])?), digest(&whole[0])?);
         assert_eq!(Snapshot::open(&parts)?.sha256()?, Snapshot::open(&whole)?.sha256()?);
@@ -341,7 +427,7 @@ mod tests {
         let (shards, mut bytes) = ([Shard::open(&path)?], std::fs::read(&path)?);
         *bytes.last_mut().expect("it has tensors") ^= 1;
         std::fs::write(&path, bytes)?;
-        let mut state = State::empty(&model, 0..4, &OptimizerSpec::default(), 1);
+        let mut state = State::empty(&model, 0..4, HeldRows::default(), &OptimizerSpec::default(), 1);
         assert!(fill(&shards, &model, 0, &mut state).unwrap_err().is::<Corrupt>());
         Ok(())
     }

@@ -1,0 +1,125 @@
+//! Tables: parameters with a row for each vertex, which [`Op::Embedding`] reads.
+//!
+//! All other parameters are replicated within their stage. A table is split with the graph: a vertex's row, its moments
+//! and its gradient are only where its tile is. That gradient is no sum over vertices, so it is plain float32 and
+//! never crosses the cut. Whoever holds some rows keeps them in the order of their vertices' original ids.
+
+use std::ops::Range;
+
+use anyhow::Result;
+use stratum_base::bad_input;
+use stratum_graph::{Meta, Vertex};
+use stratum_kernels::binned::{self, Block};
+use stratum_kernels::{checksum, entries};
+
+use crate::graph::{Model, Parameter};
+use crate::ops::{Op, OpNode, Param};
+
+impl Model {
+    /// The tables of some layers, in order.
+    pub fn tables_of(&self, layers: Range<usize>) -> Vec<Param> {
+        let nodes = self.nodes.iter().chain(&self.evaluation).filter(|node| layers.contains(&node.layer));
+        let table = |node: &OpNode| if let Op::Embedding(table) = node.op { Some(table) } else { None };
+        let mut tables = Vec::from_iter(nodes.filter_map(table));
+        tables.sort_unstable();
+        tables.dedup();
+        tables
+    }
+
+    /// All of its tables.
+    pub fn tables(&self) -> Vec<Param> {
+        self.tables_of(0..self.layers())
+    }
+
+    /// The other parameters of some layers.
+    pub fn replicated_of(&self, layers: Range<usize>) -> impl Iterator<Item = (Param, &Parameter)> {
+        let tables = self.tables_of(layers.clone());
+        self.parameters_of(layers).filter(move |(param, _)| !tables.contains(param))
+    }
+
+    /// The columns of a table.
+    pub fn table_width(&self, table: Param) -> usize {
+        self.parameters[table.0].as_matrix()[1]
+    }
+
+    /// Refuses a table that does not have a row for each vertex, or that something needs whole.
+    pub(crate) fn check_tables(&self, meta: &Meta) -> Result<()> {
+        for table in self.tables() {
+            let Parameter { name, shape, .. } = &self.parameters[table.0];
+            if shape.len() != 2 || shape[0] as u64 != meta.vertices {
+                let (rows, vertices) = (shape[0], meta.vertices);
+                bad_input!("{name} has {rows} rows: give it one for each of the {vertices} vertices");
+            }
+            let mut others =
+                self.nodes.iter().chain(&self.evaluation).filter(|it| it.op != Op::Embedding(table));
+            if others.any(|node| node.parameters().any(|param| param == table)) {
+                bad_input!(
+                    "{name} has a row for each vertex, and is also used whole: make two parameters of it"
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The original ids of the vertices whose rows are held, in ascending order.
+#[derive(Clone, Debug, Default)]
+pub struct HeldRows(Vec<u32>);
+
+impl HeldRows {
+    /// The rows of these vertices.
+    pub fn of(vertices: &[Vertex]) -> Self {
+        let mut ids = Vec::from_iter(vertices.iter().map(|vertex| vertex.original_id));
+        ids.sort_unstable();
+        Self(ids)
+    }
+
+    /// Every row of the model's tables.
+    pub fn all(model: &Model) -> Self {
+        Self(
+            (0..model.tables().first().map_or(0, |table| model.parameters[table.0].shape[0] as u32))
+                .collect(),
+        )
+    }
+
+    /// Their ids.
+    pub fn ids(&self) -> &[u32] {
+        &self.0
+    }
+
+    /// Where a vertex's row is in a table of `entries` numbers.
+    fn span(&self, vertex: &Vertex, entries: usize) -> Range<usize> {
+        let (row, width) = (self.0.partition_point(|&id| id < vertex.original_id), entries / self.0.len());
+        row * width..(row + 1) * width
+    }
+
+    /// Copies the rows of `vertices` to `out`, and returns their checksum.
+    pub fn look_up(&self, out: &mut [f32], table: &[f32], vertices: &[Vertex]) -> u32 {
+        let rows =
+            out.chunks_exact_mut(table.len() / self.0.len().max(1)).zip(vertices).map(|(out, vertex)| {
+                let row = &table[self.span(vertex, table.len())];
+                out.copy_from_slice(row);
+                checksum::words(row)
+            });
+        rows.fold(0, u32::wrapping_add)
+    }
+
+    /// Adds `dy` to the rows of `vertices` in a table's gradient, and returns what that added to its checksum.
+    pub fn add_gradient(&self, gradient: &mut [f32], dy: &[f32], vertices: &[Vertex]) -> u32 {
+        let rows = vertices.iter().enumerate().map(|(at, vertex)| {
+            let span = self.span(vertex, gradient.len());
+            let (dy, row) = (&dy[at * span.len()..][..span.len()], &mut gradient[span]);
+            let before = checksum::words(row);
+            entries::update(row, dy, |sum, x| sum + x);
+            checksum::words(row).wrapping_sub(before)
+        });
+        rows.fold(0, u32::wrapping_add)
+    }
+
+    /// Adds the squares in a tile's rows of a table's gradient to `sum`, which clipping needs.
+    pub fn add_squares(&self, sum: &mut Block, gradient: &[f32], tile: &[Vertex]) {
+        let entries = tile.iter().flat_map(|vertex| &gradient[self.span(vertex, gradient.len())]);
+        let squares: f64 = entries.map(|&x| f64::from(x) * f64::from(x)).sum();
+        binned::add_one(std::slice::from_mut(sum), 0, squares as f32);
+    }
+}

@@ -211,3 +211,78 @@ def test_hetero_data_is_its_flat_arrays(tmp_path):
     data["paper", "names", "gene"].edge_index += 1
     with pytest.raises(stratum.BadInputError, match="out of range"):
         stratum.Dataset.from_pyg(data, tmp_path / "bad")
+
+
+KINDS = {
+    "gene.csv": "id,length,mass\n1,3,0.5\n2,4,1.5\n3,5,2.5",
+    "paper.csv": "id,year\n2,7\n1,8",
+    "disease.csv": "id\nflu\ngout",
+    "names.csv": "source,target,score\n2,3,0.5\n1,1,0.25",
+    "causes.csv": "source,target\n2,gout",
+    "new.csv": "source,target,split\n2,gout,train\n3,flu,train\n1,flu,val",
+    "cites.csv": "source,target,split\n1,2,train",
+}
+KIND_TABLES = ["gene=gene.csv", "paper=paper.csv", "disease=disease.csv", "data"]
+EDGE_TABLES = ["--edges=paper:names:gene=names.csv", "--edges=gene:causes:disease=causes.csv"]
+
+
+def write_kinds(folder, **changes):
+    for name, text in (KINDS | {f"{name}.csv": it for name, it in changes.items()}).items():
+        (folder / name).write_text(text)
+
+
+def test_a_table_for_each_kind_is_the_same_hetero_data(lab):
+    write_kinds(lab.folder)
+    data = HeteroData()
+    data["gene"].x = torch.tensor([[3, 0.5], [4, 1.5], [5, 2.5]])
+    data["paper"].x, data["disease"].num_nodes = torch.tensor([[7.0], [8.0]]), 2
+    data["paper", "names", "gene"].edge_index = torch.tensor([[0, 1], [2, 0]])
+    data["paper", "names", "gene"].edge_attr = torch.tensor([[0.5], [0.25]])
+    causes = data["gene", "causes", "disease"]
+    causes.edge_index = torch.tensor([[1], [1]])
+    causes.train_edge_index = torch.tensor([[1, 2], [1, 0]])
+    causes.val_edge_index = torch.tensor([[0], [0]])
+    data["paper", "cites", "paper"].train_edge_index = torch.tensor([[1], [0]])
+    hetero = stratum.Dataset.from_pyg(data, lab.fresh("hetero"))
+
+    pairs = ["--pairs=gene:causes:disease=new.csv", "--pairs=paper:cites:paper=cites.csv"]
+    done = lab.stratum("import", *KIND_TABLES, *EDGE_TABLES, *pairs, "--edge-feature-column=score")
+    assert "warning" not in done.stderr
+    dataset = stratum.Dataset(lab.folder / "data")
+    assert dataset.fingerprint == hetero.fingerprint
+    for names in ("node_types", "edge_types", "pair_types"):
+        assert getattr(dataset, names)() == getattr(hetero, names)()
+    run = stratum.Job(
+        dataset, lab.fresh("run"), stratum.GCN(1, 8), training=stratum.Training(epochs=1)
+    ).train(progress=False)
+    found = run.partners([("gene:2", "gene__causes__disease")], top=5)
+    assert [link.target for link in found] == ["disease:flu"]
+
+
+def test_one_kind_of_table_may_have_the_labels(tmp_path):
+    write_kinds(tmp_path, paper="id,label,split\n2,review,train\n1,trial,train")
+    dataset = stratum.Dataset.from_tables(
+        {kind: tmp_path / f"{kind}.csv" for kind in ("gene", "paper", "disease")},
+        {("paper", "names", "gene"): tmp_path / "names.csv"},
+        tmp_path / "data",
+        weight_column="score",
+    )
+    assert (dataset.num_nodes, dataset.num_features, dataset.meta["train"]) == (7, 2, 2)
+    assert (dataset.classes(), dataset.ids()[3]) == (["review", "trial"], "paper:2")
+
+
+@pytest.mark.parametrize(
+    ("more", "words"),
+    [
+        (["--edges=paper:names:disease=names.csv"], 'row 1: "3" is not an id in disease.csv'),
+        (["--edges=paper:names:drug=names.csv"], 'unknown kind "drug"'),
+        (["--edges=names=names.csv"], "KIND:TYPE:KIND=FILE"),
+        (["--edges=names.csv"], "has no types, and other tables do"),
+        (["--edge-feature-column=evidence"], 'no column "evidence"'),
+        (["--feature-column=age"], 'no column "age"'),
+    ],
+)
+def test_tables_of_kinds_that_do_not_join_are_refused(lab, more, words):
+    write_kinds(lab.folder)
+    assert words in lab.stratum("import", *KIND_TABLES, *EDGE_TABLES, *more, code=2).stderr
+    assert {path.name for path in lab.folder.iterdir()} == set(KINDS)

@@ -23,6 +23,7 @@ _NAMES = ("ids", "classes", "edge_types", "node_types", "pair_types")
 _PIECE_ENTRIES = 1 << 24
 
 Task = Literal["classes", "multi-label", "regression"]
+Tables = PathLike | Mapping[str, PathLike] | Mapping[tuple[str, str, str], PathLike]
 
 
 class ImportOptions(TypedDict, total=False):
@@ -64,15 +65,17 @@ class Dataset:
         }
 
     @classmethod
-    def _import(cls, source: PathLike, path: PathLike, options: Mapping[str, object]) -> Self:
+    def _import(
+        cls, sources: Sequence[PathLike], path: PathLike, options: Mapping[str, object]
+    ) -> Self:
         """Runs the import, and shows what it decided."""
-        print(execute("import", source, path, *flags(options)), end="", file=sys.stderr)
+        print(execute("import", *sources, path, *flags(options)), end="", file=sys.stderr)
         return cls(path)
 
     @classmethod
     def from_files(cls, source: PathLike, path: PathLike, **options: Unpack[ImportOptions]) -> Self:
         """Imports a folder of `.npy` files or one `.npz`, streaming it."""
-        return cls._import(source, path, options)
+        return cls._import([source], path, options)
 
     @classmethod
     def from_arrays(
@@ -142,13 +145,13 @@ class Dataset:
         """Imports a downloaded `ogbn-*` folder, streaming it, or an `ogbl-*` one in memory."""
         if _ogb_links.splits_of(Path(folder)):
             return cls.from_arrays(path, **_ogb_links.read(Path(folder), split), **options)
-        return cls._import(folder, path, {"split": split, **options})
+        return cls._import([folder], path, {"split": split, **options})
 
     @classmethod
     def from_tables(
         cls,
-        vertices: PathLike,
-        edges: PathLike,
+        vertices: Tables,
+        edges: Tables,
         path: PathLike,
         *,
         id_column: str = "id",
@@ -159,21 +162,26 @@ class Dataset:
         target_column: str = "target",
         weight_column: str | None = None,
         type_column: str | None = None,
-        pairs: PathLike | None = None,
+        edge_feature_column: str | Sequence[str] = (),
+        pairs: Tables | None = None,
         kind_column: str | None = None,
         **options: Unpack[ImportOptions],
     ) -> Self:
-        """Imports two Parquet or CSV tables, streaming them. Ids may be strings.
+        """Imports Parquet or CSV tables, streaming them. Ids may be strings.
 
         The split column says `train`, `val`, `test` or nothing. Several label columns are
         multi-label. The features are all the vertices' other columns, unless some are named.
 
         For link prediction, `pairs` is a third table with a source, a target, a split and perhaps
         a type. The vertices then need no labels or features, and `kind_column` gives their kinds.
+
+        `vertices` may instead have a table for each kind, as `{"drug": path}`, whose vertices are
+        then called `drug:id`. The keys of `edges` and `pairs` are then as in a `HeteroData`, such
+        as `("drug", "targets", "protein")`.
         """
         columns = {name: value for name, value in locals().items() if name.endswith("_column")}
-        tables = {"edges": os.fspath(edges), "pairs": pairs and os.fspath(pairs)}
-        return cls._import(vertices, path, {**tables, **columns, **options})
+        tables = {"edges": _named(edges), "pairs": pairs and _named(pairs)}
+        return cls._import(_named(vertices), path, {**tables, **columns, **options})
 
     @property
     def num_nodes(self) -> int:
@@ -243,6 +251,14 @@ class Dataset:
             f"Dataset('{self.path}', {self.num_nodes:,} vertices, {self.num_edges:,} edges, "
             f"{self.num_features} features, {self.num_outputs} outputs, task={self.task!r})"
         )
+
+
+def _named(tables: Tables) -> list[str]:
+    """Tables as the command line names them."""
+    if not isinstance(tables, Mapping):
+        return [os.fspath(tables)]
+    names = (key if isinstance(key, str) else ":".join(key) for key in tables)
+    return [f"{name}={os.fspath(it)}" for name, it in zip(names, tables.values(), strict=True)]
 
 
 def _save(path: Path, array: Any) -> None:

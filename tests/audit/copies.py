@@ -5,6 +5,7 @@ import time
 from collections import defaultdict
 from pathlib import Path
 
+import numpy as np
 from safetensors import SafetensorError
 from safetensors.numpy import load_file
 
@@ -13,6 +14,8 @@ from .testbed import Testbed, wait_for, weights_sha256
 
 #: What a shard calls the newest version of a parameter.
 NEWEST = "weights.0."
+#: The same for its rows of learned embeddings, and the list of their vertices.
+NEWEST_ROWS, IDS = "rows.weights.0.", "__ids__"
 REPAIR_SECONDS = 60
 
 
@@ -49,10 +52,18 @@ def await_repair(bed: Testbed, damaged: dict[Path, bytes | None], since: float) 
 
 def hashes(machine: Machine) -> list[str]:
     """The hash of the weights in each epoch's folder."""
-    epochs = defaultdict(dict)
+    epochs, parts = defaultdict(dict), defaultdict(list)
     for path in shards(machine):
         with contextlib.suppress(SafetensorError):
-            for name, tensor in load_file(path).items():
+            shard = load_file(path)
+            for name, tensor in shard.items():
                 if name.startswith(NEWEST):
                     epochs[path.parent][name.removeprefix(NEWEST)] = tensor
+                elif name.startswith(NEWEST_ROWS) and IDS in shard:
+                    parts[path.parent, name.removeprefix(NEWEST_ROWS)].append((shard[IDS], tensor))
+    for (epoch, name), table in parts.items():
+        with contextlib.suppress(ValueError, IndexError):  # A damaged header may give any shapes.
+            ids, rows = map(np.concatenate, zip(*table, strict=True))
+            if np.array_equal(np.sort(ids), np.arange(len(rows))):
+                epochs[epoch][name] = rows[np.argsort(ids)]
     return [weights_sha256(tensors) for tensors in epochs.values()]

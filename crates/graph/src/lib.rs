@@ -26,7 +26,7 @@ pub use generate::{Recipe, generate};
 pub use import::{Observer, Options, Task, import, import_tables};
 pub use meta::{FEATURE_COLUMNS_FILE, IDS_FILE, Labels, Meta, PAIR_TYPES_FILE, Preparation};
 pub use pairs::{Candidate, PairEnd, Pairs};
-pub use source::Tables;
+pub use source::{TableFile, Tables};
 pub use workspace::Progress;
 
 #[cfg(target_endian = "big")]

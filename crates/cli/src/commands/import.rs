@@ -6,8 +6,8 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
-use stratum_base::{ByteSize, say};
-use stratum_graph::{Meta, Options, Progress, Tables, Task};
+use stratum_base::{ByteSize, bad_input, say};
+use stratum_graph::{Meta, Options, Progress, TableFile, Tables, Task};
 
 use crate::output::print;
 use crate::signals::interruption;
@@ -19,8 +19,9 @@ const BAR_LENGTH: u64 = 1000;
 pub struct Args {
     /// A folder of .npy files or one .npz, with edge_index, x, y and train_mask, and optionally val_mask,
     /// test_mask, edge_weight and edge_type; for link prediction, train_edge_index replaces y and the masks.
-    /// Or an OGB folder. Or, with --edges, a table of vertices.
-    source: PathBuf,
+    /// Or an OGB folder. Or, with --edges, a table of vertices, or KIND=FILE for each kind of vertex.
+    #[arg(required = true)]
+    source: Vec<PathBuf>,
     /// The folder to make. A dataset that is already there is replaced.
     dataset: PathBuf,
     /// Divide each row of features by its sum, as published results on Cora and Pubmed do.
@@ -52,9 +53,10 @@ pub struct Args {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Tables (.csv, .tsv, either gzipped, or .parquet)")]
 struct Columns {
-    /// The table with a row for each edge. SOURCE is then the one with a row for each vertex.
+    /// A table with a row for each edge. Repeat it for several, each as TYPE=FILE, or as KIND:TYPE:KIND=FILE to say
+    /// which kinds of vertex its sources and targets are.
     #[arg(long)]
-    edges: Option<PathBuf>,
+    edges: Vec<PathBuf>,
     /// The vertices' unique ids.
     #[arg(long, default_value = "id", requires = "edges")]
     id_column: String,
@@ -79,31 +81,45 @@ struct Columns {
     /// The edges' types, as names or numbers.
     #[arg(long, requires = "edges")]
     type_column: Option<String>,
-    /// For link prediction, the table with a row for each pair: its source, target, split, and perhaps type.
+    /// The edges' features, as numbers or lists of numbers. Repeat it for several.
     #[arg(long, requires = "edges")]
-    pairs: Option<PathBuf>,
+    edge_feature_column: Vec<String>,
+    /// For link prediction, a table with a row for each pair: its source, target, split, and perhaps type. It is
+    /// named and repeated as --edges is.
+    #[arg(long, requires = "edges")]
+    pairs: Vec<PathBuf>,
     /// The vertices' kinds, as names or numbers. A feature that a kind lacks may then be left empty.
     #[arg(long, requires = "pairs")]
     kind_column: Option<String>,
 }
 
 impl Columns {
-    fn into_tables(self, vertices: &Path) -> Option<Tables> {
-        Some(Tables {
-            vertices: vertices.to_owned(),
+    fn into_tables(self, vertices: &[PathBuf]) -> Option<Tables> {
+        (!self.edges.is_empty()).then(|| Tables {
+            vertices: named(vertices),
             id_column: self.id_column,
             label_columns: self.label_column,
             split_column: self.split_column,
             feature_columns: self.feature_column,
-            edges: self.edges?,
+            edges: named(&self.edges),
             source_column: self.source_column,
             target_column: self.target_column,
             weight_column: self.weight_column,
             type_column: self.type_column,
-            pairs: self.pairs,
+            edge_feature_columns: self.edge_feature_column,
+            pairs: named(&self.pairs),
             kind_column: self.kind_column,
         })
     }
+}
+
+/// Reads each argument as `NAME=FILE`, unless all of it is the path of a file.
+fn named(arguments: &[PathBuf]) -> Vec<TableFile> {
+    let each = arguments.iter().map(|whole| match whole.to_str().and_then(|text| text.split_once('=')) {
+        Some((name, path)) if !whole.exists() => TableFile { name: Some(name.into()), path: path.into() },
+        _ => TableFile { name: None, path: whole.clone() },
+    });
+    each.collect()
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -147,9 +163,12 @@ pub fn run(args: Args) -> Result<()> {
             task,
             ..options
         };
-        match columns.into_tables(&source) {
-            Some(tables) => stratum_graph::import_tables(&tables, &dataset, &options),
-            None => stratum_graph::import(&source, &dataset, &options),
+        match (columns.into_tables(&source), &source[..]) {
+            (Some(tables), _) => stratum_graph::import_tables(&tables, &dataset, &options),
+            (None, [source]) => stratum_graph::import(source, &dataset, &options),
+            (None, _) => {
+                bad_input!("only tables of vertices come several at a time; add --edges, or give one source")
+            }
         }
     })
 }

@@ -18,7 +18,7 @@ use stratum_base::{bad_input, warn};
 
 pub(crate) use array::{Array, ArrayWriter};
 pub(crate) use pairs::{PAIR_ARRAYS, PairList};
-pub use tables::Tables;
+pub use tables::{TableFile, Tables};
 
 use crate::meta::{MAX_EDGE_FEATURES, MAX_VERTICES, MAX_WIDTH};
 use crate::workspace::Workspace;

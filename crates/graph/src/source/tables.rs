@@ -1,9 +1,12 @@
-//! A table of vertices and a table of edges, joined by the user's own ids.
+//! Tables of vertices, of edges and of pairs, joined by the user's own ids.
 //!
-//! The ids are written to the dataset as they are read. Memory holds only a hash of each.
+//! The ids are written to the dataset as they are read. Memory holds only a hash of each. A table may be given a name,
+//! which is the kind of its vertices or the type of its edges. The result is that of the same `HeteroData`.
 
+use std::borrow::Cow;
 use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
+use std::slice;
 
 use anyhow::Result;
 use stratum_base::{bad_input, warn};
@@ -16,11 +19,21 @@ use crate::meta::{
 };
 use crate::workspace::Workspace;
 
-/// Two CSV or Parquet files, and which of their columns mean what.
+/// A CSV or Parquet file.
+#[derive(Clone, Debug)]
+pub struct TableFile {
+    /// The kind of its vertices, which are then called `kind:id`. For edges or pairs it is their type, or
+    /// `kind:type:kind` if their ends are ids of those kinds.
+    pub name: Option<String>,
+    /// Where it is.
+    pub path: PathBuf,
+}
+
+/// Some tables, and which of their columns mean what. A column that is named must be in at least one table.
 #[derive(Clone, Debug)]
 pub struct Tables {
-    /// The table with a row for each vertex.
-    pub vertices: PathBuf,
+    /// The tables with a row for each vertex: one, or one for each kind.
+    pub vertices: Vec<TableFile>,
     /// The vertices' column of unique ids.
     pub id_column: String,
     /// Their label: one column of names or numbers, or several columns or a list of numbers.
@@ -29,227 +42,372 @@ pub struct Tables {
     pub split_column: String,
     /// Columns of numbers or lists of numbers. If empty, all that have no other use.
     pub feature_columns: Vec<String>,
-    /// The table with a row for each edge.
-    pub edges: PathBuf,
+    /// The tables with a row for each edge.
+    pub edges: Vec<TableFile>,
     /// The id at which an edge starts.
     pub source_column: String,
     /// The id at which it ends.
     pub target_column: String,
-    /// Its weight.
+    /// Its weight, which is 1 in a table without the column.
     pub weight_column: Option<String>,
-    /// Its type, a name or a number.
+    /// Its type, a name or a number. In a table without the column, the type is the table's name.
     pub type_column: Option<String>,
-    /// For link prediction, the table with a row for each pair. It has the edges' columns of ends, the vertices'
+    /// Its features: columns of numbers or lists of numbers.
+    pub edge_feature_columns: Vec<String>,
+    /// For link prediction, the tables with a row for each pair. They have the edges' columns of ends, the vertices'
     /// column of splits, and may have the edges' column of types. The vertices then need no labels or features.
-    pub pairs: Option<PathBuf>,
-    /// With pairs, each vertex's kind, a name or a number. A feature that is empty then counts as 0.
+    pub pairs: Vec<TableFile>,
+    /// With pairs and one table of vertices, each one's kind, a name or a number. An empty feature then counts as 0.
     pub kind_column: Option<String>,
+}
+
+/// What the tables of vertices hold.
+struct Vertices {
+    x: Option<Array>,
+    labelled: Option<(Array, [Option<Array>; 3])>,
+    node_type: Option<Array>,
 }
 
 impl Tables {
     pub(crate) fn open(&self, workspace: &Workspace) -> Result<Source> {
-        let (mut ids, edges) = (Names::new(workspace, IDS_FILE)?, Rows::open(&self.edges, true)?);
-        if let Some(pairs) = &self.pairs {
-            let (x, node_type) = self.read_unlabelled(workspace, &mut ids)?;
-            let (ends, edge_weight, edge_type) = self.read_edges(workspace, edges, &ids)?;
-            let (pairs, zeros) = (
-                self.read_pairs(workspace, pairs, &ids)?,
-                Array::zeros(workspace, "the vertices", ids.count().into())?,
-            );
-            ids.finish()?;
-            let (featureless, x) = (x.is_none(), x.unwrap_or(zeros.clone()));
-            return Ok(Source {
-                edge_weight,
-                edge_type,
-                node_type,
-                featureless,
-                pairs,
-                ..Source::new(ends, x, zeros, [None, None, None])
-            });
-        }
-        let (x, y, masks) = self.read_vertices(workspace, &mut ids)?;
-        let (ends, edge_weight, edge_type) = self.read_edges(workspace, edges, &ids)?;
+        self.check_kinds()?;
+        // Every header is looked at first, so that a wrong name costs no time.
+        let edges = self.edges.iter().map(|table| self.open_links(table)).collect::<Result<Vec<_>>>()?;
+        let pairs = self.pairs.iter().map(|table| self.open_links(table)).collect::<Result<Vec<_>>>()?;
+        let mut ids = Names::new(workspace, IDS_FILE)?;
+        let Vertices { x, labelled, node_type } = self.read_vertices(workspace, &mut ids)?;
+        let featureless = x.is_none();
+        let x = x.map_or_else(|| Array::zeros(workspace, "the vertices", ids.count().into()), Ok)?;
+        let (y, masks) =
+            labelled.map_or_else(|| no_labels(workspace, &x).map(|y| (y, [None, None, None])), Ok)?;
+        let (ends, [edge_weight, edge_type, edge_attr]) = self.read_edges(workspace, edges, &ids)?;
+        let untyped_labels = pairs.is_empty();
+        let pairs = self.read_pairs(workspace, pairs, &ids)?;
         ids.finish()?;
-        Ok(Source { edge_weight, edge_type, untyped_labels: true, ..Source::new(ends, x, y, masks) })
+        let source = Source::new(ends, x, y, masks);
+        Ok(Source {
+            edge_weight,
+            edge_type,
+            edge_attr,
+            node_type,
+            featureless,
+            pairs,
+            untyped_labels,
+            ..source
+        })
     }
 
-    fn read_vertices(
-        &self,
-        workspace: &Workspace,
-        ids: &mut Names,
-    ) -> Result<(Array, Array, [Option<Array>; 3])> {
-        let rows = Rows::open(&self.vertices, true)?;
-        let id = rows.column(&self.id_column, "--id-column")?;
-        let is_labelled =
-            self.label_columns.iter().chain([&self.split_column]).any(|it| rows.columns.contains(it));
-        let split = is_labelled.then(|| rows.column(&self.split_column, "--split-column")).transpose()?;
-        let labels =
-            rows.all_columns(if is_labelled { &self.label_columns } else { &[] }, "--label-column")?;
-        let features = self.find_features(&rows, &[&[id], split.as_slice(), &labels[..]].concat())?;
+    fn kinds(&self) -> impl Iterator<Item = &str> {
+        self.vertices.iter().filter_map(|table| table.name.as_deref())
+    }
 
-        let (mut x, mut y) =
-            (Features::new(workspace, &rows, features)?, LabelColumns::new(workspace, labels)?);
-        let mut splits = Vec::new();
-        rows.for_each(workspace, |cells| {
-            add_id(ids, cells[id])?;
-            x.push(cells)?;
-            let Some(split) = split else { return Ok(()) };
-            splits.push(parse_split(cells[split])?);
-            y.push(cells)
-        })?;
-        let place = |what: &str| format!("{} ({what})", self.vertices.display());
-        let mask = |split: u8| {
-            let chosen: Vec<u8> = splits.iter().map(|&given| u8::from(given == Some(split))).collect();
-            ArrayWriter::array_of(workspace, &place(&self.split_column), &chosen, 1)
-        };
-        let x = x.values.finish(&place("features"), x.width.get())?;
-        if !is_labelled {
-            return no_labels(workspace, &x).map(|y| (x, y, [None, None, None]));
+    fn check_kinds(&self) -> Result<()> {
+        for TableFile { name, path } in &self.vertices {
+            match name {
+                None if self.vertices.len() > 1 => {
+                    bad_input!(
+                        "{0} is one of several tables of vertices; name its kind, as KIND={0}",
+                        path.display()
+                    )
+                }
+                Some(kind)
+                    if kind.contains(':') || self.kinds().filter(|other| other == kind).count() > 1 =>
+                {
+                    bad_input!("{kind:?} cannot be a kind; give each table its own, without a colon")
+                }
+                Some(_) if self.kind_column.is_some() => {
+                    bad_input!("the tables name their kinds; drop --kind-column")
+                }
+                _ => {}
+            }
         }
-        Ok((x, y.finish(&place("labels"))?, [mask(0)?, mask(1)?, mask(2)?].map(Some)))
+        Ok(())
     }
 
-    /// The features and kinds of vertices that have pairs in the place of labels.
-    fn read_unlabelled(
-        &self,
-        workspace: &Workspace,
-        ids: &mut Names,
-    ) -> Result<(Option<Array>, Option<Array>)> {
-        let rows = Rows::open(&self.vertices, true)?;
-        let id = rows.column(&self.id_column, "--id-column")?;
-        let kind = self.kind_column.as_ref().map(|name| rows.column(name, "--kind-column")).transpose()?;
-        let taken = Vec::from_iter([id].into_iter().chain(kind));
-        let features =
-            if taken.len() == rows.columns.len() { Vec::new() } else { self.find_features(&rows, &taken)? };
-        let mut x = (!features.is_empty()).then(|| Features::new(workspace, &rows, features)).transpose()?;
+    fn read_vertices(&self, workspace: &Workspace, ids: &mut Names) -> Result<Vertices> {
+        let tables =
+            self.vertices.iter().map(|table| Rows::open(&table.path, true)).collect::<Result<Vec<_>>>()?;
+        require_somewhere(tables.iter(), &self.feature_columns, "--feature-column")?;
+        let (mut blocks, mut feature_names, mut splits) = (Vec::new(), String::new(), Vec::new());
+        let (mut y, mut has_labels) = (LabelColumns::new(workspace)?, false);
         let (mut kinds, mut kind_names) =
             (ArrayWriter::new(workspace)?, Coding::new(workspace, NODE_TYPES_FILE));
-        rows.for_each(workspace, |cells| {
-            add_id(ids, cells[id])?;
-            kind.iter()
-                .try_for_each(|&column| kinds.extend(&[parse_type(cells[column], &mut kind_names)?]))?;
-            let filled = cells.iter().map(|&cell| {
-                if kind.is_some() && matches!(cell, Cell::Empty) { Cell::Text("0") } else { cell }
-            });
-            x.iter_mut().try_for_each(|x| x.push(&Vec::from_iter(filled.clone())))
-        })?;
+        for (rows, TableFile { name, path }) in tables.into_iter().zip(&self.vertices) {
+            let id = rows.column(&self.id_column, "--id-column")?;
+            let kind =
+                self.kind_column.as_ref().map(|name| rows.column(name, "--kind-column")).transpose()?;
+            let mut named = self.label_columns.iter().chain([&self.split_column]);
+            let is_labelled = self.pairs.is_empty() && named.any(|it| rows.columns.contains(it));
+            let split = is_labelled.then(|| rows.column(&self.split_column, "--split-column")).transpose()?;
+            let labels =
+                rows.all_columns(if is_labelled { &self.label_columns } else { &[] }, "--label-column")?;
+            let features = match self.feature_columns[..] {
+                [] => rows.other_columns(&[&[id], kind.as_slice(), split.as_slice(), &labels[..]].concat()),
+                _ => those_present(&rows, &self.feature_columns, "--feature-column")?,
+            };
+            if features.is_empty() && name.is_none() && self.pairs.is_empty() {
+                bad_input!("{} has no column of features; add one, even if it is all ones", path.display());
+            }
+            feature_names.extend(
+                features.iter().map(|&at| format!("{}\n", qualified(name.as_deref(), &rows.columns[at]))),
+            );
+            let mut x = Features::new(workspace, &rows, features, kind.is_some())?;
+            rows.for_each(workspace, |cells| {
+                add_id(ids, name.as_deref(), cells[id])?;
+                if let Some(kind) = kind.map(|column| cells[column]).or(name.as_deref().map(Cell::Text)) {
+                    kinds.extend(&[parse_type(kind, &mut kind_names)?])?;
+                }
+                x.push(cells)?;
+                splits.push(split.map_or(Ok(None), |column| parse_split(cells[column]))?);
+                y.push(&Vec::from_iter(labels.iter().map(|&at| cells[at])))
+            })?;
+            blocks.push(x.finish()?);
+            has_labels |= is_labelled;
+        }
         kind_names.finish()?;
-        let place = |what: &str| format!("{} ({what})", self.vertices.display());
-        Ok((
-            x.map(|x| x.values.finish(&place("features"), x.width.get())).transpose()?,
-            kind.map(|_| kinds.finish(&place("node_type"), 1)).transpose()?,
-        ))
+        if !feature_names.is_empty() {
+            let mut file = workspace.create(FEATURE_COLUMNS_FILE)?;
+            file.write_all(feature_names.as_bytes()).and_then(|()| file.sync_all())?;
+        }
+        let place = |what: &str| place(&self.vertices, what);
+        let mask = |split: u8| {
+            let chosen: Vec<u8> = splits.iter().map(|&given| u8::from(given == Some(split))).collect();
+            ArrayWriter::array_of(workspace, &place(&self.split_column), &chosen, 1).map(Some)
+        };
+        let labelled = || anyhow::Ok((y.finish(&place("labels"))?, [mask(0)?, mask(1)?, mask(2)?]));
+        let has_kinds = !self.pairs.is_empty() && (self.kind_column.is_some() || self.kinds().count() > 0);
+        Ok(Vertices {
+            x: side_by_side(workspace, &place("features"), blocks)?,
+            labelled: has_labels.then(labelled).transpose()?,
+            node_type: has_kinds.then(|| kinds.finish(&place("node_type"), 1)).transpose()?,
+        })
     }
 
-    fn read_pairs(&self, workspace: &Workspace, path: &Path, ids: &Names) -> Result<[Option<PairList>; 3]> {
+    fn open_links<'a>(&self, TableFile { name, path }: &'a TableFile) -> Result<(Rows, LinkColumns<'a>)> {
         let rows = Rows::open(path, true)?;
+        let kinds = match Vec::from_iter(name.iter().flat_map(|name| name.split(':')))[..] {
+            [] | [_] => [None, None],
+            [source, _, target] => [Some(source), Some(target)],
+            _ => bad_input!("{} has a name with a colon; write TYPE or KIND:TYPE:KIND", path.display()),
+        };
+        if let Some(unknown) =
+            kinds.into_iter().flatten().find(|kind| self.kinds().all(|known| known != *kind))
+        {
+            bad_input!(
+                "{} has ends of the unknown kind {unknown:?}; add a table of vertices as {unknown}=FILE",
+                path.display()
+            );
+        }
         let ends = [
             rows.column(&self.source_column, "--source-column")?,
             rows.column(&self.target_column, "--target-column")?,
         ];
-        let split = rows.column(&self.split_column, "--split-column")?;
-        let kind = rows.columns.iter().position(|name| Some(name) == self.type_column.as_ref());
-        let others = rows.other_columns(&Vec::from_iter(ends.into_iter().chain([split]).chain(kind)));
-        warn_of_unused(
-            path,
-            others.iter().map(|&at| rows.columns[at].as_str()),
-            "name a column as the type column to use it",
-        );
+        let type_column = those_present(&rows, self.type_column.as_slice(), "--type-column")?.pop();
+        let own_type = name.as_ref().map(|name| name.replace(':', "__"));
+        Ok((rows, LinkColumns { ends, kinds, type_column, own_type }))
+    }
+
+    /// The edges' ends, and their weights, types and features.
+    fn read_edges(
+        &self,
+        workspace: &Workspace,
+        tables: Vec<(Rows, LinkColumns)>,
+        ids: &Names,
+    ) -> Result<([Array; 2], [Option<Array>; 3])> {
+        let all = || tables.iter().map(|(rows, _)| rows);
+        require_somewhere(all(), self.weight_column.as_slice(), "--weight-column")?;
+        require_somewhere(all(), &self.edge_feature_columns, "--edge-feature-column")?;
+        // The column of types may be for the pairs alone, if the edges' tables have names.
+        if self.pairs.is_empty() || self.edges.iter().all(|table| table.name.is_none()) {
+            require_somewhere(all(), self.type_column.as_slice(), "--type-column")?;
+        }
+        let is_typed = are_typed(&tables)?;
+        let (mut sources, mut targets) = (ArrayWriter::new(workspace)?, ArrayWriter::new(workspace)?);
+        let (mut weights, mut types) = (ArrayWriter::new(workspace)?, ArrayWriter::new(workspace)?);
+        let (mut type_names, mut blocks) = (Coding::new(workspace, EDGE_TYPES_FILE), Vec::new());
+        for (rows, links) in tables {
+            let weight = those_present(&rows, self.weight_column.as_slice(), "--weight-column")?.pop();
+            let features = those_present(&rows, &self.edge_feature_columns, "--edge-feature-column")?;
+            links.warn_of_others(
+                &rows,
+                &[weight.as_slice(), &features].concat(),
+                "the weight column or the type column, or as an edge feature,",
+            );
+            let mut attr = Features::new(workspace, &rows, features, false)?;
+            rows.for_each(workspace, |cells| {
+                let [source, target] = self.find_ends(&links, ids, cells)?;
+                sources.extend(&[source]).and(targets.extend(&[target]))?;
+                if self.weight_column.is_some() {
+                    weights.extend(&[weight.map_or(Ok(1.0), |column| parse_weight(cells[column]))?])?;
+                }
+                links
+                    .type_of(cells)
+                    .map_or(Ok(()), |cell| types.extend(&[parse_type(cell, &mut type_names)?]))?;
+                attr.push(cells)
+            })?;
+            blocks.push(attr.finish()?);
+        }
+        type_names.finish()?;
+        let place = |what: &str| place(&self.edges, what);
+        Ok((
+            [sources.finish(&place("sources"), 1)?, targets.finish(&place("targets"), 1)?],
+            [
+                self.weight_column.as_ref().map(|_| weights.finish(&place("weights"), 1)).transpose()?,
+                is_typed.then(|| types.finish(&place("types"), 1)).transpose()?,
+                side_by_side(workspace, &place("features"), blocks)?,
+            ],
+        ))
+    }
+
+    fn read_pairs(
+        &self,
+        workspace: &Workspace,
+        mut tables: Vec<(Rows, LinkColumns)>,
+        ids: &Names,
+    ) -> Result<[Option<PairList>; 3]> {
+        match &mut tables[..] {
+            [] => return Ok([None, None, None]),
+            // A question need not name the only type that there is.
+            [(_, only)] => only.own_type = None,
+            _ => {}
+        }
+        let is_typed = are_typed(&tables)?;
         // Heads, tails and types, for one split after another.
         let mut columns = (0..9).map(|_| ArrayWriter::<i64>::new(workspace)).collect::<Result<Vec<_>>>()?;
         let mut type_names = Coding::new(workspace, PAIR_TYPES_FILE);
-        rows.for_each(workspace, |cells| {
-            let Some(split) = parse_split(cells[split])? else {
-                bad_input!("a pair has no split; write train, val or test")
-            };
-            let [head, tail] = ends.map(|column| self.find_id(ids, cells[column]));
-            let pair_type = kind.map_or(Ok(0), |column| parse_type(cells[column], &mut type_names))?;
-            let mut fields =
-                columns[3 * usize::from(split)..].iter_mut().zip([head?.into(), tail?.into(), pair_type]);
-            fields.try_for_each(|(column, field)| column.extend(&[field]))
-        })?;
+        for (rows, links) in tables {
+            let split = rows.column(&self.split_column, "--split-column")?;
+            links.warn_of_others(&rows, &[split], "the type column");
+            rows.for_each(workspace, |cells| {
+                let Some(split) = parse_split(cells[split])? else {
+                    bad_input!("a pair has no split; write train, val or test")
+                };
+                let [head, tail] = self.find_ends(&links, ids, cells)?;
+                let pair_type =
+                    links.type_of(cells).map_or(Ok(0), |cell| parse_type(cell, &mut type_names))?;
+                let mut fields =
+                    columns[3 * usize::from(split)..].iter_mut().zip([head.into(), tail.into(), pair_type]);
+                fields.try_for_each(|(column, field)| column.extend(&[field]))
+            })?;
+        }
         type_names.finish()?;
-        let arrays = columns
-            .into_iter()
-            .map(|it| it.finish(&path.display().to_string(), 1))
-            .collect::<Result<Vec<_>>>()?;
+        let place = place(&self.pairs, "pairs");
+        let arrays = columns.into_iter().map(|it| it.finish(&place, 1)).collect::<Result<Vec<_>>>()?;
         Ok([0, 3, 6].map(|at| {
             Some(PairList {
                 ends: [at, at + 1].map(|at| arrays[at].clone()),
-                types: kind.map(|_| arrays[at + 2].clone()),
+                types: is_typed.then(|| arrays[at + 2].clone()),
             })
         }))
     }
 
-    fn find_id(&self, ids: &Names, cell: Cell) -> Result<u32> {
-        let name = cell.text();
-        let Some(vertex) = ids.find(&name) else {
-            bad_input!(
-                "{name:?} is not an id in {}; add the vertex or drop the edge",
-                self.vertices.display()
-            )
+    fn find_ends(&self, links: &LinkColumns, ids: &Names, cells: &[Cell]) -> Result<[u32; 2]> {
+        let find = |end: usize| -> Result<u32> {
+            let (id, kind) = (cells[links.ends[end]].text(), links.kinds[end]);
+            if let Some(vertex) = ids.find(&qualified(kind, &id)) {
+                return Ok(vertex);
+            }
+            match self.vertices.iter().find(|table| table.name.as_deref() == kind) {
+                Some(TableFile { path, .. }) => {
+                    bad_input!("{id:?} is not an id in {}; add the vertex or drop the edge", path.display())
+                }
+                None => bad_input!(
+                    "{id:?} is no vertex; write it as KIND:ID, or name this table KIND:TYPE:KIND=FILE"
+                ),
+            }
         };
-        Ok(vertex)
-    }
-
-    /// The columns that are named as features, or else all but those that are `taken`.
-    fn find_features(&self, rows: &Rows, taken: &[usize]) -> Result<Vec<usize>> {
-        if !self.feature_columns.is_empty() {
-            return rows.all_columns(&self.feature_columns, "--feature-column");
-        }
-        let unused = rows.other_columns(taken);
-        if unused.is_empty() {
-            bad_input!("{} has no column of features; add one, even if it is all ones", rows.path.display());
-        }
-        Ok(unused)
-    }
-
-    fn read_edges(
-        &self,
-        workspace: &Workspace,
-        rows: Rows,
-        ids: &Names,
-    ) -> Result<([Array; 2], Option<Array>, Option<Array>)> {
-        let from = rows.column(&self.source_column, "--source-column")?;
-        let to = rows.column(&self.target_column, "--target-column")?;
-        let weight =
-            self.weight_column.as_ref().map(|name| rows.column(name, "--weight-column")).transpose()?;
-        let kind = self.type_column.as_ref().map(|name| rows.column(name, "--type-column")).transpose()?;
-        let others = rows.other_columns(&Vec::from_iter([from, to].into_iter().chain(weight).chain(kind)));
-        let others = others.iter().map(|&at| rows.columns[at].as_str());
-        warn_of_unused(
-            &self.edges,
-            others,
-            "name a column as the weight column or the type column to use it",
-        );
-        let (mut sources, mut targets) = (ArrayWriter::new(workspace)?, ArrayWriter::new(workspace)?);
-        let (mut weights, mut kinds) = (ArrayWriter::new(workspace)?, ArrayWriter::new(workspace)?);
-        let mut kind_names = Coding::new(workspace, EDGE_TYPES_FILE);
-        rows.for_each(workspace, |cells| {
-            for (column, ends) in [(from, &mut sources), (to, &mut targets)] {
-                ends.extend(&[self.find_id(ids, cells[column])?])?;
-            }
-            if let Some(column) = weight {
-                weights.extend(&[parse_weight(cells[column])?])?;
-            }
-            if let Some(column) = kind {
-                kinds.extend(&[parse_type(cells[column], &mut kind_names)?])?;
-            }
-            Ok(())
-        })?;
-        kind_names.finish()?;
-        let place = |what: &str| format!("{} ({what})", self.edges.display());
-        Ok((
-            [sources.finish(&place("sources"), 1)?, targets.finish(&place("targets"), 1)?],
-            weight.map(|_| weights.finish(&place("weights"), 1)).transpose()?,
-            kind.map(|_| kinds.finish(&place("types"), 1)).transpose()?,
-        ))
+        Ok([find(0)?, find(1)?])
     }
 }
 
-fn add_id(ids: &mut Names, cell: Cell) -> Result<()> {
+/// Where a table of edges or pairs has their ends and their type.
+struct LinkColumns<'a> {
+    ends: [usize; 2],
+    kinds: [Option<&'a str>; 2],
+    type_column: Option<usize>,
+    own_type: Option<String>,
+}
+
+impl LinkColumns<'_> {
+    fn type_of<'c>(&'c self, cells: &[Cell<'c>]) -> Option<Cell<'c>> {
+        self.type_column.map(|column| cells[column]).or(self.own_type.as_deref().map(Cell::Text))
+    }
+
+    fn warn_of_others(&self, rows: &Rows, used: &[usize], uses: &str) {
+        let others = rows.other_columns(&[&self.ends, self.type_column.as_slice(), used].concat());
+        let others = others.iter().map(|&at| rows.columns[at].as_str());
+        warn_of_unused(&rows.path, others, &format!("name a column as {uses} to use it"));
+    }
+}
+
+/// Whether the rows of some tables have types. It must be all of them or none.
+fn are_typed(tables: &[(Rows, LinkColumns)]) -> Result<bool> {
+    let has_types =
+        |(_, links): &(Rows, LinkColumns)| links.type_column.is_some() || links.own_type.is_some();
+    match tables.iter().find(|table| !has_types(table)) {
+        Some((Rows { path, .. }, _)) if tables.iter().any(has_types) => {
+            bad_input!("{0} has no types, and other tables do; name it, as TYPE={0}", path.display())
+        }
+        untyped => Ok(untyped.is_none()),
+    }
+}
+
+/// Refuses a column that none of the tables has.
+fn require_somewhere<'a>(
+    tables: impl Iterator<Item = &'a Rows> + Clone,
+    names: &[String],
+    flag: &str,
+) -> Result<()> {
+    let mut absent = names.iter().filter(|name| tables.clone().all(|rows| !rows.columns.contains(name)));
+    absent.try_for_each(|name| tables.clone().try_for_each(|rows| rows.column(name, flag).map(drop)))
+}
+
+/// The positions of those of the named columns that a table has.
+fn those_present(rows: &Rows, names: &[String], flag: &str) -> Result<Vec<usize>> {
+    names.iter().filter(|name| rows.columns.contains(name)).map(|name| rows.column(name, flag)).collect()
+}
+
+fn qualified<'a>(kind: Option<&str>, name: &'a str) -> Cow<'a, str> {
+    kind.map_or(name.into(), |kind| format!("{kind}:{name}").into())
+}
+
+/// Names a part of some tables in messages.
+fn place(tables: &[TableFile], what: &str) -> String {
+    let paths = Vec::from_iter(tables.iter().map(|table| table.path.display().to_string()));
+    format!("{} ({what})", paths.join(", "))
+}
+
+/// One table's rows after another's, each with its features in columns of its own, so that a matrix has other weights
+/// for each. A block is a table's number of rows, and their features if it has any.
+fn side_by_side(
+    workspace: &Workspace,
+    place: &str,
+    mut blocks: Vec<(u64, Option<Array>)>,
+) -> Result<Option<Array>> {
+    let width_of = |block: &Option<Array>| block.as_ref().map_or(0, |array| array.width() as usize);
+    let width: usize = blocks.iter().map(|(_, block)| width_of(block)).sum();
+    if width == 0 || blocks.len() == 1 {
+        return Ok(blocks.pop().and_then(|(_, block)| block));
+    }
+    let (mut all, mut first) = (ArrayWriter::new(workspace)?, 0);
+    for (count, block) in &blocks {
+        let (mut row, own) = (vec![0f32; width], width_of(block));
+        for rows in workspace.tasks(*count, 8 * width as u64) {
+            let values = block.as_ref().map_or(Ok(Vec::new()), |it| it.floats(slice::from_ref(&rows)))?;
+            for at in 0..(rows.end - rows.start) as usize {
+                row[first..][..own].copy_from_slice(&values[at * own..][..own]);
+                all.extend(&row)?;
+            }
+        }
+        first += own;
+    }
+    all.finish(place, width).map(Some)
+}
+
+fn add_id(ids: &mut Names, kind: Option<&str>, cell: Cell) -> Result<()> {
     let (name, known) = (cell.text(), ids.count());
-    if ids.number(&name)? < known {
+    // An empty id is refused whatever its kind.
+    if ids.number(&qualified(kind.filter(|_| !name.is_empty()), &name))? < known {
         bad_input!("the id {name:?} was given before; keep one row for each vertex");
     }
     Ok(())
@@ -279,42 +437,51 @@ fn parse_split(cell: Cell) -> Result<Option<u8>> {
     })
 }
 
-/// Collects the features of each row.
+/// Collects the features of each row of one table.
 struct Features {
+    place: String,
     columns: Vec<(usize, String)>,
+    /// Whether an empty cell counts as 0.
+    fills: bool,
     values: ArrayWriter<f32>,
     width: Width,
+    rows: u64,
 }
 
 impl Features {
-    fn new(workspace: &Workspace, rows: &Rows, columns: Vec<usize>) -> Result<Self> {
+    fn new(workspace: &Workspace, rows: &Rows, columns: Vec<usize>, fills: bool) -> Result<Self> {
         let columns = Vec::from_iter(columns.into_iter().map(|at| (at, rows.columns[at].clone())));
-        let mut names = workspace.create(FEATURE_COLUMNS_FILE)?;
-        names.write_all(String::from_iter(columns.iter().map(|(_, name)| format!("{name}\n"))).as_bytes())?;
-        names.sync_all()?;
-        Ok(Self { columns, values: ArrayWriter::new(workspace)?, width: Width::default() })
+        let (place, values) = (format!("{} (features)", rows.path.display()), ArrayWriter::new(workspace)?);
+        Ok(Self { place, columns, fills, values, width: Width::default(), rows: 0 })
     }
 
     fn push(&mut self, cells: &[Cell]) -> Result<()> {
-        let mut row = Vec::with_capacity(self.width.get());
+        let mut row = Vec::with_capacity(self.width.get() * usize::from(!self.columns.is_empty()));
         for (at, name) in &self.columns {
-            let held = row.len();
-            if !cells[*at].push_numbers(&mut row) || !row[held..].iter().all(|value| value.is_finite()) {
+            let (held, cell) = (row.len(), cells[*at]);
+            let cell = if self.fills && matches!(cell, Cell::Empty) { Cell::Text("0") } else { cell };
+            if !cell.push_numbers(&mut row) || !row[held..].iter().all(|value| value.is_finite()) {
                 bad_input!(
                     "column {name:?} has {:?}, which is no finite number; fill it in, or choose the features \
                      with --feature-column",
-                    cells[*at].text().chars().take(60).collect::<String>()
+                    cell.text().chars().take(60).collect::<String>()
                 );
             }
         }
+        self.rows += 1;
         self.width.check("features", row.len())?;
         self.values.extend(&row)
+    }
+
+    /// How many rows there were, and their features if any column has them.
+    fn finish(self) -> Result<(u64, Option<Array>)> {
+        let array = (!self.columns.is_empty()).then(|| self.values.finish(&self.place, self.width.get()));
+        Ok((self.rows, array.transpose()?))
     }
 }
 
 /// Collects the labels of each row, with NaN for none.
 struct LabelColumns<'a> {
-    columns: Vec<usize>,
     classes: Coding<'a>,
     values: ArrayWriter<f32>,
     width: Width,
@@ -324,14 +491,15 @@ struct LabelColumns<'a> {
 }
 
 impl<'a> LabelColumns<'a> {
-    fn new(workspace: &'a Workspace<'a>, columns: Vec<usize>) -> Result<Self> {
+    fn new(workspace: &'a Workspace<'a>) -> Result<Self> {
         let (classes, values) = (Coding::new(workspace, CLASSES_FILE), ArrayWriter::new(workspace)?);
-        Ok(Self { columns, classes, values, width: Width::default(), pending_rows: 0, has_warned: false })
+        Ok(Self { classes, values, width: Width::default(), pending_rows: 0, has_warned: false })
     }
 
     fn push(&mut self, cells: &[Cell]) -> Result<()> {
-        let (cells, mut row): (Vec<_>, _) = (self.columns.iter().map(|&at| cells[at]).collect(), Vec::new());
-        match cells[..] {
+        let mut row = Vec::new();
+        match *cells {
+            [] => return self.push(&[Cell::Empty]),
             [cell] if cell.says_missing() => {
                 if !matches!(cell, Cell::Empty) && !std::mem::replace(&mut self.has_warned, true) {
                     warn(format_args!(

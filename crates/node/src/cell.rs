@@ -9,7 +9,7 @@ use stratum_job::TrainingSpec;
 use stratum_model::links::Links;
 use stratum_model::means::Means;
 use stratum_model::{HeldRows, Objective, Optimizer, Packed, State, Tape, Weights};
-use stratum_plan::{Demand, Layout, MirrorWidths, Program};
+use stratum_plan::{Layout, MirrorWidths, Program, Workload};
 
 use crate::collective::Replicas;
 use crate::control::Setup;
@@ -77,22 +77,8 @@ impl Cell {
         let held = MirrorWidths::of(dataset.meta(), &program);
         let part = Part::load(dataset, plan, partition, held)?;
         let meta = part.dataset.meta();
-        let demand = Demand {
-            meta,
-            model,
-            training,
-            optimizer: &setup.optimizer,
-            program: &program,
-            layers: layers.clone(),
-            stage,
-            stages: plan.stages(),
-            partitions: plan.partitions(),
-            counts: &plan.counts[partition.index()],
-            hubs: plan.hubs,
-            largest_tile_edges: plan.largest_tile_edges,
-            threads,
-            tls: setup.tls,
-        };
+        let workload = Workload { meta, model, training, optimizer: &setup.optimizer, tls: setup.tls };
+        let demand = workload.demand(plan, setup.node, &program);
         let layout = demand.layout();
 
         let has_tables = !model.tables_of(layers.clone()).is_empty();

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::Serialize;
-use stratum_base::Stage;
+use stratum_base::{NodeId, Stage};
 use stratum_graph::{Meta, Vertex};
 use stratum_job::{OptimizerSpec, TrainingSpec};
 use stratum_kernels::binned::{self, Block};
@@ -12,7 +12,7 @@ use stratum_kernels::{Pages, packing};
 use stratum_model::{Model, Objective, Op, OpNode, Optimizer, Packed, State, Type};
 
 use crate::fetching::Fetching;
-use crate::grid::Counts;
+use crate::grid::{Counts, Plan};
 use crate::program::{Matrices, Program, Routine, Step};
 use crate::room::Room;
 use crate::schedule::in_flight;
@@ -84,6 +84,44 @@ pub struct Demand<'a> {
     pub threads: usize,
     /// Whether its links are encrypted.
     pub tls: bool,
+}
+
+/// What all of a job's nodes have in common, whatever the plan.
+#[derive(Clone, Copy)]
+pub struct Workload<'a> {
+    /// The dataset.
+    pub meta: &'a Meta,
+    /// The model.
+    pub model: &'a Model,
+    /// The job's training options.
+    pub training: &'a TrainingSpec,
+    /// The job's optimizer.
+    pub optimizer: &'a OptimizerSpec,
+    /// Whether links are encrypted.
+    pub tls: bool,
+}
+
+impl<'a> Workload<'a> {
+    /// The demand of one of a plan's nodes, whose stage has `program`.
+    pub fn demand(self, plan: &'a Plan, node: NodeId, program: &'a Program) -> Demand<'a> {
+        let (Self { meta, model, training, optimizer, tls }, (partition, stage)) = (self, plan.cell_of(node));
+        Demand {
+            meta,
+            model,
+            training,
+            optimizer,
+            program,
+            layers: plan.layers[stage.index()].clone(),
+            stage,
+            stages: plan.stages(),
+            partitions: plan.partitions(),
+            counts: &plan.counts[partition.index()],
+            hubs: plan.hubs,
+            largest_tile_edges: plan.largest_tile_edges,
+            threads: plan.cells[node.index()].threads,
+            tls,
+        }
+    }
 }
 
 /// The sizes of what a node allocates when it starts.

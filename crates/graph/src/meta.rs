@@ -35,7 +35,7 @@ pub(crate) const MAX_EDGE_FEATURES: usize = 1 << 12;
 const MAX_EDGES: u64 = 1 << 56;
 const MAX_TILE_ROWS: usize = 256;
 /// The unit in which a file system gives a sparse file its space.
-const BLOCK_BYTES: u64 = 4096;
+pub(crate) const BLOCK_BYTES: u64 = 4096;
 const FORMAT: u32 = 1;
 
 /// What is predicted for each vertex.

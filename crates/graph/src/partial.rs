@@ -4,6 +4,7 @@
 //! before it is written. A copy keeps no list of what it has: what passes its checksums and has its tags is there.
 //! A hole, a torn write, a flipped bit and a forgery are thus all repaired alike, and nothing needs to be synced.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -11,11 +12,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bytemuck::pod_read_unaligned;
+use rustix::fs::{FallocateFlags, SeekFrom};
 use serde::{Deserialize, Serialize};
 use stratum_base::{Corrupt, TileId};
 
 use crate::adjacency::{INDEX_FILE, block_files};
-use crate::meta::{MANIFEST_FILE, Manifest};
+use crate::meta::{BLOCK_BYTES, MANIFEST_FILE, Manifest};
 use crate::pairs::PAIRS_FILE;
 use crate::table::{STACK_ROWS, Table, checksum};
 use crate::tags::{Tags, Units};
@@ -129,13 +131,19 @@ impl Part {
         }
     }
 
+    /// The numbers of the rows, or of the tile, that this part's tags are for.
+    fn tagged(&self) -> Range<u32> {
+        match &self.0 {
+            Kind::Rows(_, rows) => rows.clone(),
+            Kind::Edges(_, tile) | Kind::Pairs(tile) => tile.0..tile.0 + 1,
+        }
+    }
+
     /// What tags cover of this part's `bytes`.
     fn units<'a>(&self, bytes: &'a [u8]) -> Units<'a> {
-        let (first, count, bytes) = match &self.0 {
-            Kind::Rows(_, rows) => (rows.start, rows.len(), &bytes[..bytes.len() - 4 * rows.len()]),
-            Kind::Edges(_, tile) | Kind::Pairs(tile) => (tile.0, 1, bytes),
-        };
-        Units { file_name: self.file_name(), first, count, bytes }
+        let (first, count) = (self.tagged().start, self.tagged().len());
+        let checksum_bytes = if matches!(self.0, Kind::Rows(..)) { 4 * count } else { 0 };
+        Units { file_name: self.file_name(), first, count, bytes: &bytes[..bytes.len() - checksum_bytes] }
     }
 
     /// Appends this part's bytes, if they are there and intact.
@@ -295,6 +303,23 @@ impl PartialCopy {
         write().context(Unwritable(path))
     }
 
+    /// Frees the disk of all but `kept`, in the files that those parts lie in.
+    pub fn keep_only(&self, kept: impl IntoIterator<Item = Part>) -> std::io::Result<()> {
+        let mut files = BTreeMap::<_, Vec<_>>::new();
+        for part in kept {
+            let (tags, span) = self.tags.place(part.file_name(), part.tagged());
+            files.entry(tags).or_default().push(span);
+            files
+                .entry(self.dataset.folder().join(part.file_name()))
+                .or_default()
+                .extend(part.spans(&self.dataset));
+        }
+        files
+            .into_iter()
+            .filter(|(path, _)| path.exists())
+            .try_for_each(|(path, spans)| punch_between(&path, spans))
+    }
+
     /// The hubs that have an edge with any of `tiles`, by id. The ranking and those tiles must be present.
     pub fn hubs_next_to(&self, tiles: &[TileId], hub_degree: u64) -> Result<Vec<u32>> {
         let (meta, mut edges) = (self.dataset.meta(), TileEdges::default());
@@ -308,6 +333,22 @@ impl PartialCopy {
         let hubs = self.dataset.hubs(hub_degree)?.into_iter().map(|(id, _)| id);
         Ok(hubs.filter(|&id| is_neighbour[id as usize / 64] >> (id % 64) & 1 == 1).collect())
     }
+}
+
+/// Makes a hole of every block of a file that none of the `kept` spans touches.
+fn punch_between(path: &Path, mut kept: Vec<Range<u64>>) -> std::io::Result<()> {
+    let file = File::options().write(true).open(path)?;
+    let (length, mut start) = (file.metadata()?.len(), 0);
+    kept.sort_unstable_by_key(|span| span.start);
+    for span in kept.into_iter().chain(std::iter::once(length..length)) {
+        let end = span.start / BLOCK_BYTES * BLOCK_BYTES;
+        if start < end && rustix::fs::seek(&file, SeekFrom::Data(start)).is_ok_and(|data| data < end) {
+            let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            rustix::fs::fallocate(&file, hole, start, end - start)?;
+        }
+        start = start.max(span.end.next_multiple_of(BLOCK_BYTES));
+    }
+    Ok(())
 }
 
 fn parse_meta(manifest: &[u8]) -> Result<Meta> {

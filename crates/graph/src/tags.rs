@@ -6,6 +6,7 @@
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -30,8 +31,8 @@ impl<'a> Units<'a> {
         Self { file_name, first: 0, count: 1, bytes }
     }
 
-    fn tags_offset(&self) -> u64 {
-        u64::from(self.first) * TAG_BYTES as u64
+    fn numbers(&self) -> Range<u32> {
+        self.first..self.first + self.count as u32
     }
 }
 
@@ -50,20 +51,23 @@ impl Tags {
 
     /// Tags units that have come from a trusted origin.
     pub fn write(&self, units: &Units) -> io::Result<()> {
-        let file = File::options().write(true).create(true).truncate(false).open(self.path(units))?;
-        file.write_all_at(&self.compute(units), units.tags_offset())
+        let (path, span) = self.place(units.file_name, units.numbers());
+        let file = File::options().write(true).create(true).truncate(false).open(path)?;
+        file.write_all_at(&self.compute(units), span.start)
     }
 
     /// Whether these very units were tagged.
     pub fn matches(&self, units: &Units) -> bool {
         let mut stored = vec![0; units.count * TAG_BYTES];
-        let read = File::open(self.path(units))
-            .and_then(|file| file.read_exact_at(&mut stored, units.tags_offset()));
+        let (path, span) = self.place(units.file_name, units.numbers());
+        let read = File::open(path).and_then(|file| file.read_exact_at(&mut stored, span.start));
         read.is_ok() && stored == self.compute(units)
     }
 
-    fn path(&self, units: &Units) -> PathBuf {
-        self.folder.join(format!("{}.tags", units.file_name))
+    /// The file that has the tags of some of another's units, and where in it they lie.
+    pub fn place(&self, file_name: &str, units: Range<u32>) -> (PathBuf, Range<u64>) {
+        let [start, end] = [units.start, units.end].map(|unit| u64::from(unit) * TAG_BYTES as u64);
+        (self.folder.join(format!("{file_name}.tags")), start..end)
     }
 
     fn compute(&self, units: &Units) -> Vec<u8> {

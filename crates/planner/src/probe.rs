@@ -35,13 +35,13 @@ impl Hardware {
     pub fn probe(folder: &Path) -> Result<Self> {
         let folder = folder.ancestors().find(|parent| parent.is_dir()).unwrap_or(Path::new("."));
         let measuring = || format!("measuring the disk of {}", folder.display());
-        let disk = rustix::fs::statvfs(folder).with_context(measuring)?;
+        let free_bytes = free_disk_bytes(folder).with_context(measuring)?;
         let trial = tempfile::tempfile_in(folder)
             .map_err(|error| BadInput(format!("cannot write to {}: {error}", folder.display())))?;
         Ok(Self {
             cores: std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32),
             memory_bytes: (available_memory_bytes() as f64 * OFFERED_SHARE) as u64,
-            disk_bytes: ((disk.f_bavail * disk.f_frsize) as f64 * OFFERED_SHARE) as u64,
+            disk_bytes: (free_bytes as f64 * OFFERED_SHARE) as u64,
             core_flops: core_flops()?,
             disk_bytes_per_second: disk_bytes_per_second(&trial).with_context(measuring)?,
             link_bytes_per_second: ASSUMED_LINK_BYTES_PER_SECOND,
@@ -56,6 +56,12 @@ pub fn available_memory_bytes() -> u64 {
     let membership = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     let within_cgroup = cgroup_limit_bytes(Path::new("/sys/fs/cgroup"), &membership);
     system.available_memory().min(within_cgroup.unwrap_or(u64::MAX))
+}
+
+/// What the disk that holds `folder` has free.
+pub fn free_disk_bytes(folder: &Path) -> std::io::Result<u64> {
+    let disk = rustix::fs::statvfs(folder)?;
+    Ok(disk.f_bavail * disk.f_frsize)
 }
 
 /// The bytes that have been received and sent on the interface that leads to `peer`, unless that is loopback.

@@ -1,4 +1,4 @@
-//! One machine's partial copy: filling it, repairing it and serving it.
+//! One machine's partial copy: filling it, repairing it, serving it and clearing it out.
 
 use std::collections::HashMap;
 use std::os::unix::fs::MetadataExt;
@@ -26,8 +26,15 @@ pub struct TileCache {
     at_source: Mutex<()>,
 }
 
-/// A partition's tiles and its plan's degree for hubs, and when all that those call for was found whole.
-type Check = ((Vec<TileId>, u64), Instant);
+/// What was found whole for a partition.
+#[derive(Debug)]
+struct Check {
+    /// Its tiles, and its plan's degree for hubs.
+    key: (Vec<TileId>, u64),
+    /// The vertices whose rows it reads for its mirrors.
+    mirrors: Vec<u32>,
+    time: Instant,
+}
 
 impl TileCache {
     /// The cache of the machine with this name. Nothing is read or written yet.
@@ -51,7 +58,7 @@ impl TileCache {
         let (asked, key) = (Instant::now(), (shares.tiles_of(partition), shares.hub_degree));
         let mut filled = lock(&self.filled);
         // Nodes of one partition start together, and one check serves them all.
-        if filled.get(&partition).is_some_and(|(checked, whole)| *checked == key && *whole > asked) {
+        if filled.get(&partition).is_some_and(|check| check.key == key && check.time > asked) {
             return Ok(&self.folder);
         }
         let (fetcher, tiles) = (Fetcher::new(sources), &key.0);
@@ -59,14 +66,14 @@ impl TileCache {
         let meta = copy.dataset().meta();
         self.fetch_tiles(&copy, &fetcher, shares, tiles)?;
         self.fetch(&copy, &fetcher, &shares.holders[0][0], Part::ranking(meta, shares.hubs).collect())?;
-        let hubs = copy.hubs_next_to(tiles, shares.hub_degree)?.into_iter();
+        let mirrors = copy.hubs_next_to(tiles, shares.hub_degree)?;
         self.fetch_all(
             &copy,
             &fetcher,
             shares,
-            hubs.flat_map(|hub| Part::vertex(hub).map(move |part| (meta.tile_of(hub), part))),
+            mirrors.iter().flat_map(|&hub| Part::vertex(hub).map(move |part| (meta.tile_of(hub), part))),
         )?;
-        filled.insert(partition, (key, Instant::now()));
+        filled.insert(partition, Check { key, mirrors, time: Instant::now() });
         Ok(&self.folder)
     }
 
@@ -74,6 +81,32 @@ impl TileCache {
     pub fn keep_spare(&self, sources: Sources, shares: &Shares, partition: Partition) -> Result<()> {
         let fetcher = Fetcher::new(sources);
         self.fetch_tiles(&*self.open(&fetcher)?, &fetcher, shares, &shares.tiles_of(partition))
+    }
+
+    /// Removes all but the tiles of `partitions`, and the mirrors of those of them that have been filled.
+    ///
+    /// It does nothing unless the plan `is_current`, which it asks while no other plan's tiles can be filled.
+    pub fn keep_only(
+        &self,
+        sources: Sources,
+        shares: &Shares,
+        partitions: &[Partition],
+        is_current: impl FnOnce() -> bool,
+    ) -> Result<()> {
+        let mut filled = lock(&self.filled);
+        let Ok(copy) = PartialCopy::resume(&self.folder, sources.fingerprint, &self.secret) else {
+            return Ok(());
+        };
+        if !is_current() {
+            return Ok(());
+        }
+        filled.retain(|partition, check| {
+            partitions.contains(partition) && check.key == (shares.tiles_of(*partition), shares.hub_degree)
+        });
+        let tiles = partitions.iter().flat_map(|&partition| shares.tiles_of(partition));
+        let mirrors = filled.values().flat_map(|check| check.mirrors.iter().copied());
+        let parts = tiles.flat_map(|tile| Part::tile(copy.dataset().meta(), tile));
+        Ok(copy.keep_only(parts.chain(mirrors.flat_map(Part::vertex)))?)
     }
 
     /// Answers another machine.

@@ -42,6 +42,12 @@ impl Shares {
         groups.into_iter().map(|((seeder, _), group)| (seeder, group)).collect()
     }
 
+    /// The partitions that have a node on the machine planned as `machine`.
+    pub fn held_by(&self, machine: &str) -> Vec<Partition> {
+        let all = (0..).map(Partition).zip(&self.holders);
+        all.filter(|(_, holders)| holders.iter().any(|name| name == machine)).map(|(id, _)| id).collect()
+    }
+
     /// The partitions of which the machine planned as `machine` keeps a spare copy: those that only the
     /// machine before it needs, in the ring of all that have nodes.
     pub fn spares_on(&self, machine: &str) -> Vec<Partition> {

@@ -156,6 +156,23 @@ fn a_cache_remembers_no_more_for_each_plan_that_it_has_served() {
 }
 
 #[test]
+fn a_cache_gives_up_the_tiles_of_an_old_plan_and_nothing_that_the_new_one_reads() {
+    let mut site = Site::new(3, 1);
+    site.fill_all();
+    let fresh_bytes = site.caches["m1"].disk_bytes();
+    site.shares.holders.rotate_left(1);
+    site.fill_all();
+    let (cache, machine) = (&site.caches["m1"], Machine(&site, "m1"));
+    for is_current in [false, true] {
+        cache.keep_only(machine.sources(), &site.shares, &[Partition(0)], || is_current).unwrap();
+        assert_eq!(cache.disk_bytes() < fresh_bytes * 5 / 4, is_current);
+    }
+    site.assert_serves(&site.folder.path().join("m1"), Partition(0));
+    site.gone.lock().unwrap().extend([None, Some("m0"), Some("m2")]);
+    site.fill("m1", 0).unwrap();
+}
+
+#[test]
 fn damage_is_repaired_and_never_passed_on() {
     let site = Site::new(1, 2);
     site.fill_all();

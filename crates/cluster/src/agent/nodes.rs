@@ -72,6 +72,9 @@ impl Nodes {
                     Goal::Predict(_) => assignment.task.unwrap_or(Task::Predict { embeddings: false }),
                     _ => Task::Train,
                 };
+                if let Some(&node) = self.nodes.keys().next().filter(|_| matches!(task, Task::Train)) {
+                    super::tiles::remove_old(&self.context, &assignment, node);
+                }
                 self.running = generation;
                 self.usage.clear();
                 self.context.fetcher.forget_silences();

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use stratum_base::timeouts::SILENCE;
-use stratum_base::{NodeId, Partition, lock};
+use stratum_base::{NodeId, Partition, lock, warn};
+use stratum_plan::Stash;
 use stratum_protocol::Machine;
 use stratum_supply::{Network, Request, Shares, Sources};
 
@@ -24,6 +25,9 @@ pub fn prepare(context: &Arc<AgentContext>, assignment: &Arc<Assignment>, node: 
         return Ok(job.dataset.clone().into());
     }
     let shares = shares(assignment);
+    if is_short_of_disk(context, assignment) {
+        keep_only_needed(context, assignment, node);
+    }
     let folder = context.tile_cache.fill(sources(context, assignment), &shares, plan.cell_of(node).0)?;
 
     let machine = plan.cells[node.index()].machine;
@@ -38,6 +42,39 @@ pub fn prepare(context: &Arc<AgentContext>, assignment: &Arc<Assignment>, node: 
     Ok(folder.to_owned())
 }
 
+/// Removes the tiles of earlier plans from the machine of `node`, once all nodes have loaded. Until then other
+/// machines may need them, if the submitter is gone.
+pub fn remove_old(context: &Arc<AgentContext>, assignment: &Arc<Assignment>, node: NodeId) {
+    let (context, assignment) = (context.clone(), assignment.clone());
+    background("old tiles", move || keep_only_needed(&context, &assignment, node));
+}
+
+/// Whether the old tiles may be in the way of the new plan, which counts on their room.
+fn is_short_of_disk(context: &AgentContext, Assignment { subject, plan, .. }: &Assignment) -> bool {
+    let whole_bytes = subject.dataset.copy_bytes(subject.dataset.tiles().into(), subject.dataset.edges, 0);
+    plan.stash.contains(&Stash::Spill)
+        || stratum_planner::free_disk_bytes(&context.store.0.root).is_ok_and(|free| free < whole_bytes)
+}
+
+fn keep_only_needed(context: &AgentContext, assignment: &Assignment, node: NodeId) {
+    let (Assignment { subject, plan, resources, .. }, shares) = (assignment, shares(assignment));
+    let name = &resources.machines[plan.cells[node.index()].machine as usize].name;
+    let mut partitions = shares.held_by(name);
+    if subject.job.keeps_spare_tiles() {
+        partitions.extend(shares.spares_on(name));
+    }
+    let is_current = || is_current(context, assignment);
+    if let Err(error) =
+        context.tile_cache.keep_only(sources(context, assignment), &shares, &partitions, is_current)
+    {
+        warn(format_args!("the tiles of earlier plans stay on the disk: {error:#}"));
+    }
+}
+
+fn is_current(context: &AgentContext, assignment: &Assignment) -> bool {
+    context.assignment().is_some_and(|current| current.spec.id == assignment.spec.id)
+}
+
 /// Answers another machine's request for tiles.
 pub fn answer(context: &AgentContext, request: &Request) -> Result<Vec<u8>> {
     let assignment = context.assignment().context("it has no job yet")?;
@@ -46,8 +83,7 @@ pub fn answer(context: &AgentContext, request: &Request) -> Result<Vec<u8>> {
 
 fn keep_spare(context: &AgentContext, assignment: &Assignment, shares: &Shares, partition: Partition) {
     for _ in 0..SPARE_ATTEMPTS {
-        let is_current = context.assignment().is_some_and(|current| current.spec.id == assignment.spec.id);
-        if !is_current
+        if !is_current(context, assignment)
             || context.tile_cache.keep_spare(sources(context, assignment), shares, partition).is_ok()
         {
             return;

@@ -1,9 +1,18 @@
-//! The disk that machines give to their copies of the dataset, before anything is spilled.
+//! The disk that machines give to their copies of the dataset and to checkpoints, before anything is spilled.
 
 use serde::{Deserialize, Serialize};
 use stratum_graph::Meta;
+use stratum_job::{Job, KeepEpochs};
+use stratum_model::{Model, Optimizer};
 
 use crate::resources::Resources;
+
+/// The latest checkpoints, all of which may fall to one machine. Older ones that are kept are spread over all.
+const LATEST_CHECKPOINTS: u64 = 3;
+
+/// A machine may also hold the first, the best, the one that its nodes started from, one that they are writing,
+/// and one that is not yet saved.
+const OTHER_CHECKPOINTS: u64 = 5;
 
 /// Which tiles a machine keeps on its disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,26 +56,48 @@ impl Footprint {
     }
 }
 
+/// The disk that checkpoints take on each of so many machines.
+///
+/// A job that keeps all its epochs may mean to stop long before its last, so only its latest are counted.
+pub(crate) fn checkpoint_bytes(job: &Job, model: &Model, machines: usize) -> u64 {
+    let Job { training, optimizer, cluster, .. } = job;
+    let sets = training.staleness + 1 + Optimizer::moments(optimizer) as u64;
+    let each = 4 * sets * model.parameters.iter().map(|it| it.entries() as u64).sum::<u64>();
+    let kept = match training.keep_epochs {
+        KeepEpochs::All => LATEST_CHECKPOINTS,
+        KeepEpochs::Latest(count) => count,
+    };
+    let kept = kept.min(training.epochs.div_ceil(training.save_every));
+    let older = kept.saturating_sub(LATEST_CHECKPOINTS).saturating_mul(cluster.copies().into());
+    each.saturating_mul(OTHER_CHECKPOINTS + kept.min(LATEST_CHECKPOINTS + older.div_ceil(machines as u64)))
+}
+
 /// What a grid leaves of its machines' disks.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Disks {
     /// What every node may spill.
     pub spill_bytes: u64,
-    /// The first machine that has no room for its tiles.
+    /// The first machine that has no room for its tiles and checkpoints.
     pub overfull: Option<Overfull>,
 }
 
-/// A machine whose disk cannot hold its tiles.
+/// A machine whose disk cannot hold its tiles and checkpoints.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Overfull {
     pub cached_bytes: u64,
+    pub checkpoint_bytes: u64,
     pub disk_bytes: u64,
 }
 
 impl Disks {
     /// Given each partition's footprint and each node's machine. Who is whose neighbour changes when a machine
     /// is lost, so each is charged for the most demanding one.
-    pub fn new(resources: &Resources, footprints: &[Footprint], machine_of: &[u32]) -> Self {
+    pub fn new(
+        resources: &Resources,
+        footprints: &[Footprint],
+        machine_of: &[u32],
+        checkpoint_bytes: u64,
+    ) -> Self {
         let stages = machine_of.len() / footprints.len();
         let [mut nodes, mut needed, mut unshared] = [(); 3].map(|()| vec![0; resources.machines.len()]);
         for (row, footprint) in machine_of.chunks(stages).zip(footprints) {
@@ -77,7 +108,10 @@ impl Disks {
             }
         }
         let (spare, whole) = (unshared.into_iter().max().unwrap_or(0), footprints[0].dataset_bytes);
-        let shared = resources.host.map(|host| host.disk_bytes / machine_of.len() as u64);
+        let all_checkpoints = checkpoint_bytes.saturating_mul(resources.machines.len() as u64);
+        let shared = resources
+            .host
+            .map(|host| host.disk_bytes.saturating_sub(all_checkpoints) / machine_of.len() as u64);
         let spill_bytes = resources.spill_bytes.into_iter().chain(shared).min().unwrap_or(u64::MAX);
         let mut disks = Self { spill_bytes, overfull: None };
         for ((machine, nodes), needed) in
@@ -88,11 +122,12 @@ impl Disks {
                 Cache::Needed => needed.min(whole),
                 Cache::NeededAndSpare => (needed + spare).min(whole),
             };
-            let disk_bytes = machine.hardware.disk_bytes;
-            if cached_bytes > disk_bytes {
-                disks.overfull.get_or_insert(Overfull { cached_bytes, disk_bytes });
+            let (disk_bytes, taken) =
+                (machine.hardware.disk_bytes, cached_bytes.saturating_add(checkpoint_bytes));
+            if taken > disk_bytes {
+                disks.overfull.get_or_insert(Overfull { cached_bytes, checkpoint_bytes, disk_bytes });
             }
-            disks.spill_bytes = disks.spill_bytes.min(disk_bytes.saturating_sub(cached_bytes) / nodes);
+            disks.spill_bytes = disks.spill_bytes.min(disk_bytes.saturating_sub(taken) / nodes);
         }
         disks
     }

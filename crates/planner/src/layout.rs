@@ -9,7 +9,7 @@ use stratum_job::Job;
 use stratum_model::OpNode;
 use stratum_plan::{Budget, Counts, Demand, Stash, in_flight};
 
-use crate::cache::Disks;
+use crate::cache::{Disks, checkpoint_bytes};
 use crate::placement::{Allotment, Placement};
 use crate::resources::Resources;
 use crate::search::Search;
@@ -71,7 +71,8 @@ impl<'a> Layout<'a> {
             }
         });
         let (classes, stages) = (classes.collect(), placement.machine_of.len() as u32 / split.partitions());
-        let disks = Disks::new(resources, &split.footprints, &placement.machine_of);
+        let checkpoints = checkpoint_bytes(job, &programs.model, resources.machines.len());
+        let disks = Disks::new(resources, &split.footprints, &placement.machine_of, checkpoints);
         Self { job, programs, graph, split, stages, placement, disks, classes }
     }
 
@@ -165,12 +166,15 @@ impl<'a> Layout<'a> {
         demand.budget()
     }
 
-    /// The share by which `needs` are more than a node may have, or a machine's tiles more than its disk:
+    /// The share by which `needs` are more than a node may have, or a machine's files more than its disk:
     /// zero if they fit.
     pub fn excess(&self, needs: &Needs) -> f64 {
         let over = |needed: u64, limit: u64| needed.saturating_sub(limit) as f64 / limit.max(1) as f64;
         (needs.fill - 1.0).max(0.0)
             + over(needs.budget.disk_bytes, self.disks.spill_bytes)
-            + self.disks.overfull.map_or(0.0, |machine| over(machine.cached_bytes, machine.disk_bytes))
+            + self
+                .disks
+                .overfull
+                .map_or(0.0, |it| over(it.cached_bytes.saturating_add(it.checkpoint_bytes), it.disk_bytes))
     }
 }

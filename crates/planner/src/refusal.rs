@@ -220,8 +220,12 @@ fn describe_memory(text: &mut String, closest: &Candidate, resources: &Resources
 fn describe_disk(text: &mut String, closest: &Candidate) -> fmt::Result {
     let disks = &closest.layout.disks;
     if let Some(machine) = disks.overfull {
-        let (cached, free) = (ByteSize(machine.cached_bytes), ByteSize(machine.disk_bytes));
-        writeln!(text, "A machine would cache {cached} of the dataset, and has {free} of free disk.")?;
+        let [cached, checkpoints, free] =
+            [machine.cached_bytes, machine.checkpoint_bytes, machine.disk_bytes].map(ByteSize);
+        writeln!(
+            text,
+            "A machine would cache {cached} of the dataset and hold {checkpoints} of checkpoints, and has {free} of free disk."
+        )?;
     }
     let spilled = closest.cut.peak_spill_bytes();
     if spilled > 0 {

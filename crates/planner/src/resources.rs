@@ -17,7 +17,7 @@ pub struct Hardware {
     pub cores: u32,
     /// Memory that its nodes' budgets must fit together.
     pub memory_bytes: u64,
-    /// Disk that its tiles and its nodes' spills must fit together.
+    /// Disk that its tiles, its checkpoints and its nodes' spills must fit together.
     pub disk_bytes: u64,
     /// One core's operations a second in dense float32 products, at its best.
     pub core_flops: f64,

@@ -8,7 +8,7 @@ use stratum_graph::testing::{self, InMemoryGraph};
 use stratum_graph::{Dataset, Direction, Labels, Options, Recipe, TileEdges};
 use stratum_job::{Job, Stash};
 use stratum_model::{Model, Tape};
-use stratum_plan::{Counts, Demand, Plan, Program};
+use stratum_plan::{Counts, Plan, Program, Workload};
 use stratum_planner::{Description, Hardware, Planned, Prediction, Resources, imagine, plan};
 use tempfile::TempDir;
 
@@ -142,26 +142,16 @@ fn the_survivors_of_a_lost_machine_get_a_plan_that_fits_each() {
     let model = Model::for_job(&job, dataset.meta()).unwrap();
     let plan = plan(&job, &model, &dataset, &resources).unwrap().plan;
     // Partitions differ in size, so each node's own budget counts.
+    let (Job { training, optimizer, .. }, tape) = (&job, Tape::new(&model, job.training.precision));
+    let workload =
+        Workload { meta: dataset.meta(), model: &model, training, optimizer, tls: job.cluster.tls() };
     let budget = |node: usize| {
-        let (partition, stage) = plan.cell_of(NodeId(node as u32));
-        let (layers, tape) = (plan.layers[stage.index()].clone(), Tape::new(&model, job.training.precision));
-        let demand = Demand {
-            meta: dataset.meta(),
-            model: &model,
-            training: &job.training,
-            optimizer: &job.optimizer,
-            program: &Program::compile(&model, &tape, layers.clone(), &plan.stash),
-            layers,
-            stage,
-            stages: plan.stages(),
-            partitions: plan.partitions(),
-            counts: &plan.counts[partition.index()],
-            hubs: plan.hubs,
-            largest_tile_edges: plan.largest_tile_edges,
-            threads: plan.cells[node].threads,
-            tls: job.cluster.tls(),
-        };
-        demand.budget().memory_bytes()
+        let node = NodeId(node as u32);
+        let layers = plan.layers[plan.cell_of(node).1.index()].clone();
+        workload
+            .demand(&plan, node, &Program::compile(&model, &tape, layers, &plan.stash))
+            .budget()
+            .memory_bytes()
     };
     for (index, machine) in (0..).zip(&resources.machines) {
         let nodes = (0..plan.cells.len()).filter(|&node| plan.cells[node].machine == index);
@@ -173,14 +163,15 @@ fn the_survivors_of_a_lost_machine_get_a_plan_that_fits_each() {
 }
 
 #[test]
-fn tiles_and_their_spare_copies_must_fit_the_disks() {
+fn tiles_their_spare_copies_and_checkpoints_must_fit_the_disks() {
     let folder = TempDir::new().unwrap();
     let ring = (0..20_000).map(|from| (from, (from + 1) % 20_000)).collect();
     let dataset =
         testing::dataset(folder.path(), &InMemoryGraph::with_edges(20_000, ring, 256, Labels::Classes(2), 0));
     let whole_bytes = dataset.meta().copy_bytes(dataset.meta().tiles().into(), dataset.meta().edges, 0);
     let with_disk = |percent: u64, settings: &str| {
-        let job = job(&format!("cluster.machines = 4; plan.partitions = 4; plan.stages = 1; {settings}"));
+        let grid = "cluster.machines = 4; plan.partitions = 4; plan.stages = 1";
+        let job = job(&format!("model.hidden_channels = 4; {grid}; {settings}"));
         let resources =
             Resources::alike(&job, Hardware { disk_bytes: whole_bytes * percent / 100, ..HARDWARE });
         plan(&job, &Model::for_job(&job, dataset.meta())?, &dataset, &resources)
@@ -192,6 +183,10 @@ fn tiles_and_their_spare_copies_must_fit_the_disks() {
     );
     assert!(with_disk(45, "cluster.spare_tiles = false").is_ok() && with_disk(90, "").is_ok());
     assert!(with_disk(20, "cluster.spare_tiles = false").is_err());
+
+    let refusal = with_disk(90, "model.hidden_channels = 128").unwrap_err().downcast::<Refused>().unwrap().0;
+    assert!(refusal.contains("MB of checkpoints") && refusal.contains("hidden_channels = "), "{refusal}");
+    assert!(with_disk(90, "training.epochs = 5000; training.keep_epochs = 5000").is_err());
 }
 
 /// Hides the numbers and the budget's items, which are not this crate's to fix.

@@ -8,6 +8,7 @@ mod interlude;
 mod launcher;
 mod machines;
 mod new_graph;
+mod newcomers;
 mod pass;
 mod predict;
 mod probe;

@@ -2,19 +2,20 @@
 //!
 //! Planning takes minutes on a large graph, so it has a thread of its own, and the run goes on meanwhile.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use stratum_base::timeouts::RECONNECT;
 use stratum_graph::Dataset;
+use stratum_plan::Cell;
 use stratum_planner::{Due, Findings, Measured, Move, Prediction, Reviews, Running, Spent};
 use stratum_protocol::monitor::{Event, Monitor};
 use stratum_protocol::{Epoch, Machine};
 
+use super::newcomers::Newcomers;
 use super::probe::probe;
 use super::session::Session;
 use crate::assignment::Assignment;
@@ -23,10 +24,6 @@ use crate::net::{Client, Usage};
 /// After a machine has been waited for and no spare has come, the run waits this many times as long again
 /// before it shrinks onto the survivors.
 const SHRINK_PATIENCE: u32 = 2;
-
-/// A machine that is given up although it can be heard, for a bad disk or a cut between others, is not tried again
-/// for this many times the wait for it. The next time, that is squared.
-const QUARANTINE: u32 = 4;
 
 /// No move repays with less than this left of a run.
 const LEAST_SECONDS_LEFT: f64 = 5.0;
@@ -68,8 +65,6 @@ struct Training {
     saved: (Epoch, Instant),
     /// The latest epoch that has been measured, or that cannot be.
     measured: Epoch,
-    /// The machines that a shrunk run could take back, and since when, unless a review has considered them.
-    newcomers: (Vec<Machine>, Option<Instant>),
 }
 
 /// Watches one run for reasons to plan again.
@@ -81,14 +76,13 @@ pub struct Replanner {
     watch: Watch,
     /// When the last stall ended.
     resumed: Option<Instant>,
-    /// Machines that were given up while they could be heard: how often, and until when.
-    quarantined: BTreeMap<Machine, (u32, Instant)>,
+    newcomers: Newcomers,
 }
 
 impl Replanner {
     pub fn new(dataset: Arc<Dataset>, client: Arc<Client>) -> Self {
-        let (reviews, review, watch, resumed, quarantined) = Default::default();
-        Self { dataset, client, reviews, review, watch, resumed, quarantined }
+        let (reviews, review, watch, resumed, newcomers) = Default::default();
+        Self { dataset, client, reviews, review, watch, resumed, newcomers }
     }
 
     pub fn hear(&mut self, event: &Event) {
@@ -102,7 +96,6 @@ impl Replanner {
             (Event::Saved(record), _) => self.turn_to(Watch::Training(Training {
                 saved: (record.epoch, Instant::now()),
                 measured: record.epoch.saturating_sub(1),
-                newcomers: Default::default(),
             })),
             (Event::Stalled(_), Watch::Training(_)) | (Event::Resumed(_), _) => self.turn_to(Watch::Waiting),
             _ => {}
@@ -133,11 +126,8 @@ impl Replanner {
         };
         let Review::Found(found) = std::mem::take(is_time.then_some(&mut self.review)?) else { return None };
         if let Watch::Short(lost, since) = std::mem::take(&mut self.watch) {
-            for machine in lost.into_iter().filter(|machine| session.statuses.contains_key(machine)) {
-                let times = self.quarantined.get(&machine).map_or(1, |&(times, _)| (times + 1).min(8));
-                self.quarantined
-                    .insert(machine, (times, Instant::now() + since.elapsed() * QUARANTINE.pow(times)));
-            }
+            lost.into_iter()
+                .for_each(|machine| self.newcomers.give_up(machine, since.elapsed(), Instant::now()));
         }
         self.reviews.moved();
         Some(*found)
@@ -145,20 +135,20 @@ impl Replanner {
 
     /// A stall may end on other machines, so no review outlasts the state that it was begun in.
     fn turn_to(&mut self, watch: Watch) {
-        self.reviews.interrupted(!matches!(std::mem::take(&mut self.review), Review::None));
+        let cut_short = !matches!(std::mem::take(&mut self.review), Review::None);
+        self.reviews.interrupted(cut_short);
+        if cut_short {
+            self.newcomers.review_again(Instant::now());
+        }
         self.watch = watch;
     }
 
     /// The machines that can be heard and planned for.
-    fn usable(&mut self, session: &Session) -> Vec<Machine> {
-        // One that falls silent may be under repair.
-        self.quarantined.retain(|machine, _| session.statuses.contains_key(machine));
+    fn usable(&self, session: &Session) -> Vec<Machine> {
         let placement = session.placement();
         let is_usable = |name: &&Machine| match &self.watch {
             Watch::Short(lost, _) if lost.contains(name) => false,
-            _ => {
-                placement.contains(name) || self.quarantined.get(name).is_none_or(|it| it.1 < Instant::now())
-            }
+            _ => placement.contains(name) || self.newcomers.is_usable(name, Instant::now()),
         };
         session.statuses.keys().filter(is_usable).cloned().collect()
     }
@@ -166,7 +156,7 @@ impl Replanner {
     /// Begins a review if one is due. That for the survivors is begun at once, to be ready when patience ends.
     fn look(&mut self, session: &Session) {
         let overdue = session.monitor.as_ref().map_or(&[][..], Monitor::overdue);
-        let usable = self.usable(session);
+        self.newcomers.hear(&Vec::from_iter(session.statuses.keys()), Instant::now());
         match &mut self.watch {
             Watch::Training(training) if matches!(self.review, Review::None) => {
                 let (assignment, saved) = (session.assignment(), training.saved.0);
@@ -175,9 +165,7 @@ impl Replanner {
                     assignment.subject.job.plan.replan != Some(false)
                         && due.measured.seconds * epochs_left as f64 > LEAST_SECONDS_LEFT
                 });
-                if due.is_some()
-                    || training.has_newcomers(session, usable, RECONNECT * self.reviews.patience())
-                {
+                if due.is_some() || self.could_grow(session) {
                     self.begin(session, due, epochs_left);
                 }
             }
@@ -189,6 +177,16 @@ impl Replanner {
                 self.begin(session, None, 0);
             }
         }
+    }
+
+    /// Whether a run that is short of machines has others that call for a review.
+    fn could_grow(&mut self, session: &Session) -> bool {
+        let (assignment, placement) = (session.assignment(), session.placement());
+        let planned = &assignment.resources.machines;
+        let is_unused =
+            |name: &Machine| !placement.contains(name) && planned.iter().all(|it| it.name != name.as_str());
+        planned.len() < assignment.subject.job.cluster.machine_count()
+            && self.newcomers.call_for_review(is_unused, Instant::now())
     }
 
     fn begin(&mut self, session: &Session, due: Option<Due>, epochs_left: u64) {
@@ -214,10 +212,8 @@ impl Training {
     fn observe(&mut self, session: &Session, reviews: &mut Reviews, resumed: Option<Instant>) -> Option<Due> {
         let (assignment, usage) =
             (session.assignment(), Vec::from_iter(session.usage().into_iter().map(|it| it.1)));
-        // Just after a move, some machines still tell of the nodes that they had before.
-        let nodes = BTreeSet::from_iter(usage.iter().map(|it| it.node.index()));
-        let is_whole = nodes.len() == usage.len() && nodes.into_iter().eq(0..assignment.plan.cells.len());
-        let latest = usage.iter().map(|it| it.epoch).min().filter(|_| is_whole)?;
+        let epoch = measured(&assignment.plan.cells, assignment.resources.machines.len(), &usage)?;
+        let latest = usage.iter().map(|it| it.epoch).min()?;
         let (epochs, training) = (latest.saturating_sub(self.measured), &assignment.subject.job.training);
         self.measured += epochs;
         if epochs == 0 || training.eval_every != 1 && usage.iter().any(|it| training.evaluates(it.epoch)) {
@@ -228,31 +224,21 @@ impl Training {
         if resumed.is_some_and(|resumed| resumed.elapsed().as_secs_f64() < longest) {
             return None;
         }
-        let epoch = measured(&assignment, &usage);
         (0..epochs).filter_map(|_| reviews.observe(epoch.clone())).last()
-    }
-
-    /// Whether a run that is short of machines has had others for `patience`, which no review has considered.
-    fn has_newcomers(&mut self, session: &Session, mut idle: Vec<Machine>, patience: Duration) -> bool {
-        let (assignment, placement) = (session.assignment(), session.placement());
-        let planned = &assignment.resources.machines;
-        if planned.len() >= assignment.subject.job.cluster.machine_count() {
-            return false;
-        }
-        idle.retain(|name| !placement.contains(name) && planned.iter().all(|it| it.name != name.as_str()));
-        if idle != self.newcomers.0 {
-            self.newcomers = (idle, Some(Instant::now()));
-        }
-        !self.newcomers.0.is_empty() && self.newcomers.1.take_if(|since| since.elapsed() > patience).is_some()
     }
 }
 
-/// An epoch's figures by machine.
-fn measured(Assignment { plan, resources, .. }: &Assignment, usage: &[&Usage]) -> Measured {
-    let mut machines = vec![Spent::default(); resources.machines.len()];
+/// An epoch's figures for each of so many machines, if `usage` is of all the plan's `cells` and no others. Just
+/// after a move, some machines still tell of the nodes that they had before.
+fn measured(cells: &[Cell], machines: usize, usage: &[&Usage]) -> Option<Measured> {
+    let nodes = BTreeSet::from_iter(usage.iter().map(|it| it.node.index()));
+    if nodes.len() != usage.len() || !nodes.into_iter().eq(0..cells.len()) {
+        return None;
+    }
+    let mut machines = vec![Spent::default(); machines];
     for Usage { node, seconds, .. } in usage {
         let on = |kinds: &[&str]| kinds.iter().filter_map(|&kind| seconds.get(kind)).sum::<f64>();
-        let spent = &mut machines[plan.cells[node.index()].machine as usize];
+        let spent = &mut machines[cells[node.index()].machine as usize];
         spent.computing += on(&["forward", "backward", "evaluate"]);
         spent.link += on(&["link"]);
         spent.disk += on(&["disk"]);
@@ -260,7 +246,7 @@ fn measured(Assignment { plan, resources, .. }: &Assignment, usage: &[&Usage]) -
     // A node's seconds add up to the epoch's, as they include its waits.
     let seconds = usage.iter().map(|it| it.seconds.values().sum::<f64>()).sum::<f64>() / usage.len() as f64;
     let bytes = usage.iter().flat_map(|it| it.bytes_sent.values()).sum::<u64>();
-    Measured { seconds, bytes: Some(bytes as f64), machines }
+    Some(Measured { seconds, bytes: Some(bytes as f64), machines })
 }
 
 /// Adds to `findings` which machines have gone and come, and their links' rates if the run waits for those.
@@ -314,4 +300,31 @@ fn review(
         reason,
         gain: Duration::from_secs_f64(gain_seconds.max(JUST_SAVED_SECONDS)),
     }))
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_base::NodeId;
+
+    use super::*;
+
+    /// A run has shrunk from 3 x 2 to 2 x 2, and one machine still tells of its old nodes 4 and 5.
+    #[test]
+    fn an_epoch_is_measured_only_from_the_nodes_of_the_present_plan() {
+        let cells = [0, 0, 1, 1].map(|machine| Cell { machine, threads: 1 });
+        let told_by = |nodes: &[u32]| {
+            let used = |&node: &u32| Usage {
+                node: NodeId(node),
+                epoch: 7,
+                peak_bytes: 0,
+                bytes_sent: Default::default(),
+                seconds: [("forward".to_owned(), 1.0)].into(),
+            };
+            measured(&cells, 2, &Vec::from_iter(&Vec::from_iter(nodes.iter().map(used))))
+        };
+        for stale in [&[0, 1, 4, 5][..], &[0, 1, 2, 3, 4, 5], &[0, 1, 0, 1], &[0, 1], &[]] {
+            assert_eq!(told_by(stale), None, "{stale:?}");
+        }
+        assert_eq!(told_by(&[2, 3, 0, 1]).unwrap().machines[1].computing, 2.0);
+    }
 }

@@ -1,6 +1,6 @@
 //! One TCP connection that never blocks, with or without TLS.
 
-use std::io::{self, BufReader, ErrorKind, IoSlice, Read, Write};
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::TcpStream;
 use std::os::fd::{AsFd, AsRawFd};
 use std::sync::Arc;
@@ -9,37 +9,48 @@ use std::time::Duration;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
-use crate::tls::{BATCH_BYTES, Tls};
+use crate::records::Records;
+use crate::tls::Handshake;
 
 /// A socket, and what a thread waits for on it. Holding this takes no lock on the connection.
 pub(crate) type Interest = (Arc<TcpStream>, PollFlags);
 
 pub(crate) struct Connection {
-    /// Only an established TLS connection reads ahead.
-    reader: BufReader<Shared>,
-    pub tls: Option<Box<Tls>>,
+    socket: Arc<TcpStream>,
+    /// Until it is over, nothing may be read or written.
+    handshake: Option<Box<Handshake>>,
+    pub tls: Option<Box<Records>>,
 }
 
 impl Connection {
-    pub fn new(socket: TcpStream, tls: Tls) -> io::Result<Self> {
+    pub fn new(socket: TcpStream, handshake: Handshake) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
         socket.set_nodelay(true)?;
-        Ok(Self { reader: BufReader::with_capacity(0, Shared(Arc::new(socket))), tls: Some(Box::new(tls)) })
+        Ok(Self { socket: Arc::new(socket), handshake: Some(Box::new(handshake)), tls: None })
     }
 
     /// Finishes TLS's handshake, or goes as far as it can and fails with `WouldBlock`.
     pub fn handshake(&mut self) -> io::Result<()> {
-        self.tls.as_mut().map_or(Ok(()), |tls| tls.handshake(&self.reader.get_ref().0))
+        self.handshake.as_mut().map_or(Ok(()), |handshake| handshake.advance(&self.socket))?;
+        if let Some(handshake) = self.handshake.take() {
+            self.tls = Some(Box::new(handshake.finish()?));
+        }
+        Ok(())
     }
 
-    /// Readies a connection for frames once its handshake is over.
+    /// Whether the other end has so much as opened a handshake.
+    pub fn has_begun(&self) -> bool {
+        self.handshake.as_ref().is_none_or(|handshake| handshake.has_begun())
+    }
+
+    /// Readies a connection for frames once its greeting has passed. TLS reads ahead, so the caller of a plain one
+    /// must send nothing more until it is answered.
     pub fn established(self, tls: bool) -> Self {
-        let reader = BufReader::with_capacity(if tls { BATCH_BYTES } else { 0 }, self.reader.into_inner());
-        Self { reader, tls: self.tls.filter(|_| tls) }
+        Self { tls: self.tls.filter(|_| tls), ..self }
     }
 
     pub fn socket(&self) -> &Arc<TcpStream> {
-        &self.reader.get_ref().0
+        &self.socket
     }
 
     pub fn interest(&self, events: PollFlags) -> Interest {
@@ -48,7 +59,7 @@ impl Connection {
 
     /// Whether there is data to read of which the socket no longer tells.
     pub fn has_read_ahead(&self) -> bool {
-        !self.reader.buffer().is_empty() || self.tls.as_ref().is_some_and(|tls| tls.has_plaintext())
+        self.tls.as_ref().is_some_and(|tls| tls.has_read_ahead())
     }
 
     /// Whether any data has come that has not been read.
@@ -56,9 +67,10 @@ impl Connection {
         self.has_read_ahead() || rustix::io::ioctl_fionread(self.socket()).is_ok_and(|bytes| bytes > 0)
     }
 
-    /// Whether `flush` has work to do.
+    /// Whether `handshake` or `flush` has bytes to send.
     pub fn has_unsent(&self) -> bool {
-        self.tls.as_ref().is_some_and(|tls| tls.has_unsent())
+        self.handshake.as_ref().is_some_and(|handshake| handshake.has_unsent())
+            || self.tls.as_ref().is_some_and(|tls| tls.has_unsent())
     }
 
     /// At most this many of the last bytes written could be lost if the network failed now. The other machine's kernel
@@ -74,15 +86,15 @@ impl Connection {
 impl Read for Connection {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         match &mut self.tls {
-            Some(tls) => tls.read(&mut self.reader, buffer),
-            None => self.reader.read(buffer),
+            Some(tls) => tls.read(&self.socket, buffer),
+            None => (&*self.socket).read(buffer),
         }
     }
 }
 
 impl Write for Connection {
     fn write_vectored(&mut self, pieces: &[IoSlice]) -> io::Result<usize> {
-        let mut socket = &*self.reader.get_ref().0;
+        let mut socket = &*self.socket;
         match &mut self.tls {
             Some(tls) => tls.write(socket, pieces),
             None => socket.write_vectored(pieces),
@@ -94,16 +106,7 @@ impl Write for Connection {
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.tls.as_mut().map_or(Ok(()), |tls| tls.flush(&self.reader.get_ref().0))
-    }
-}
-
-/// Lets a `BufReader` own a socket that others wait on.
-struct Shared(Arc<TcpStream>);
-
-impl Read for Shared {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        (&*self.0).read(buffer)
+        self.tls.as_mut().map_or(Ok(()), |tls| tls.flush(&self.socket))
     }
 }
 

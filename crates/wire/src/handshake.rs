@@ -86,7 +86,7 @@ impl Answer {
 
     /// Whether the caller has so much as opened a TLS handshake.
     pub fn has_begun(&self) -> bool {
-        self.connection.tls.as_ref().is_some_and(|tls| tls.has_begun())
+        self.connection.has_begun()
     }
 
     /// Receives the greeting, or goes as far as it can and fails with `WouldBlock`.

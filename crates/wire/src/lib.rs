@@ -15,6 +15,7 @@ mod frame;
 mod handshake;
 mod link;
 mod listener;
+mod records;
 mod tls;
 mod waker;
 

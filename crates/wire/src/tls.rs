@@ -1,35 +1,27 @@
-//! TLS 1.3 from rustls, with certificates at both ends, over a socket that never blocks.
+//! TLS 1.3's handshake from rustls, with certificates at both ends, over a socket that never blocks.
 
-use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::sync::Arc;
 
 use anyhow::Result;
+use rustls::client::UnbufferedClientConnection;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
-use rustls::{ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection};
+use rustls::server::{NoServerSessionStorage, UnbufferedServerConnection, WebPkiClientVerifier};
+use rustls::unbuffered::{ConnectionState, EncodeError, UnbufferedStatus};
+use rustls::{ClientConfig, CommonState, RootCertStore, ServerConfig};
 
-use crate::frame::invalid;
+use crate::frame::{closed, invalid};
+use crate::records::{KeySchedule, Records};
 use crate::{PemFiles, SERVER_NAME};
 
 /// Ends that speak different versions of the protocol fail the handshake.
 const PROTOCOL: &str = "stratum/4";
 
-/// How much is encrypted, or read from the socket, at a time.
-pub(crate) const BATCH_BYTES: usize = 64 << 10;
-
-/// The most plaintext in one record.
-const RECORD_BYTES: usize = 16 << 10;
-
-const RECORD_HEADER_BYTES: usize = 5;
-
-/// What encryption adds to a record's content: its type, and the tag.
-const RECORD_OVERHEAD_BYTES: usize = 17;
-
-/// The one record that may come unasked.
-const KEY_UPDATE_BYTES: usize = 5;
+/// The most that the other end may have sent of a handshake before rustls can use it.
+const MOST_HANDSHAKE_BYTES: usize = 16 << 10;
 
 /// A run's TLS settings for both ends.
 pub(crate) struct TlsConfigs {
@@ -47,7 +39,7 @@ impl TlsConfigs {
         let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
         // A stage opens thousands of connections at once, and the default's first choice, P-384, is far slower.
         let kx_groups = vec![ring::kx_group::X25519];
-        #[allow(deprecated, reason = "the successor, aws-lc, is a far longer build")]
+        #[allow(deprecated, reason = "handshakes have been measured only with this one")]
         let provider = Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() });
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
@@ -63,121 +55,159 @@ impl TlsConfigs {
         server.send_tls13_tickets = 0;
         server.session_storage = Arc::new(NoServerSessionStorage {});
         (client.alpn_protocols, server.alpn_protocols) = (vec![PROTOCOL.into()], vec![PROTOCOL.into()]);
+        (client.enable_secret_extraction, server.enable_secret_extraction) = (true, true);
         Ok(Self { client: Arc::new(client), server: Arc::new(server) })
     }
 
-    pub fn client(&self) -> io::Result<Tls> {
+    pub fn client(&self) -> io::Result<Handshake> {
         let name = SERVER_NAME.try_into().map_err(io::Error::other)?;
-        Ok(Tls::new(ClientConnection::new(self.client.clone(), name).map_err(io::Error::other)?.into()))
+        let session = UnbufferedClientConnection::new(self.client.clone(), name).map_err(io::Error::other)?;
+        Ok(Handshake::new(Session::Client(session)))
     }
 
-    pub fn server(&self) -> io::Result<Tls> {
-        Ok(Tls::new(ServerConnection::new(self.server.clone()).map_err(io::Error::other)?.into()))
+    pub fn server(&self) -> io::Result<Handshake> {
+        let session = UnbufferedServerConnection::new(self.server.clone()).map_err(io::Error::other)?;
+        Ok(Handshake::new(Session::Server(session)))
     }
 }
 
-/// One end of a session. It reads no byte past the record that it needs, so plain frames can follow a handshake.
-pub(crate) struct Tls {
-    session: Connection,
-    header: [u8; RECORD_HEADER_BYTES],
-    header_read: usize,
-    body_left: usize,
+enum Session {
+    Client(UnbufferedClientConnection),
+    Server(UnbufferedServerConnection),
 }
 
-impl Tls {
-    fn new(mut session: Connection) -> Self {
-        session.set_buffer_limit(Some(BATCH_BYTES));
-        Self { session, header: [0; RECORD_HEADER_BYTES], header_read: 0, body_left: 0 }
+/// One end of a handshake.
+pub(crate) struct Handshake {
+    session: Session,
+    received: Vec<u8>,
+    unsent: Vec<u8>,
+}
+
+impl Handshake {
+    fn new(session: Session) -> Self {
+        Self { session, received: Vec::new(), unsent: Vec::new() }
     }
 
-    /// Finishes the handshake, or goes as far as it can and fails with `WouldBlock`.
-    pub fn handshake(&mut self, socket: &TcpStream) -> io::Result<()> {
-        while self.flush(socket).map(|()| self.session.is_handshaking())? {
-            self.receive(socket)?;
+    fn state(&self) -> &CommonState {
+        match &self.session {
+            Session::Client(session) => session,
+            Session::Server(session) => session,
         }
-        Ok(())
+    }
+
+    /// Gets to its end, or as far as it can and fails with `WouldBlock`.
+    pub fn advance(&mut self, mut socket: &TcpStream) -> io::Result<()> {
+        loop {
+            while self.step()? {}
+            while self.has_unsent() {
+                self.unsent.drain(..socket.write(&self.unsent)?);
+            }
+            if !self.state().is_handshaking() {
+                return Ok(());
+            }
+            let mut more = [0; 2048];
+            match socket.read(&mut more)? {
+                0 => return Err(closed()),
+                read if self.received.len() + read > MOST_HANDSHAKE_BYTES => {
+                    return Err(invalid("a handshake is too long"));
+                }
+                read => self.received.extend(&more[..read]),
+            }
+        }
+    }
+
+    /// Lets rustls use what has come, or make one record. Returns whether it may have more to do.
+    fn step(&mut self) -> io::Result<bool> {
+        fn follow<T>(status: UnbufferedStatus<T>, unsent: &mut Vec<u8>) -> io::Result<(usize, bool)> {
+            match status.state.map_err(invalid)? {
+                ConnectionState::EncodeTlsData(mut record) => {
+                    let start = unsent.len();
+                    while let Err(EncodeError::InsufficientSize(it)) = record.encode(&mut unsent[start..]) {
+                        unsent.resize(start + it.required_size, 0);
+                    }
+                }
+                ConnectionState::TransmitTlsData(records) => records.done(),
+                ConnectionState::BlockedHandshake | ConnectionState::WriteTraffic(_) => {
+                    return Ok((status.discard, false));
+                }
+                _ => return Err(invalid("the other end broke off the handshake")),
+            }
+            Ok((status.discard, true))
+        }
+        let Self { session, received, unsent } = self;
+        let (used, has_more) = match session {
+            Session::Client(session) => follow(session.process_tls_records(received), unsent),
+            Session::Server(session) => follow(session.process_tls_records(received), unsent),
+        }?;
+        received.drain(..used);
+        Ok(has_more)
     }
 
     /// Whether the other end has sent a whole hello.
     pub fn has_begun(&self) -> bool {
-        self.session.handshake_kind().is_some()
-    }
-
-    pub fn read(&mut self, mut stream: impl Read, plain: &mut [u8]) -> io::Result<usize> {
-        loop {
-            match self.session.reader().read(plain) {
-                Err(error) if error.kind() == ErrorKind::WouldBlock => self.receive(&mut stream)?,
-                outcome => return outcome,
-            }
-        }
-    }
-
-    /// Gives rustls more of the current record's header or body.
-    fn receive(&mut self, mut stream: impl Read) -> io::Result<()> {
-        let read;
-        if self.body_left > 0 {
-            read = self.session.read_tls(&mut stream.take(self.body_left as u64))?;
-            self.body_left -= read;
-        } else {
-            read = stream.read(&mut self.header[self.header_read..])?;
-            self.header_read = (self.header_read + read) % RECORD_HEADER_BYTES;
-            if read > 0 && self.header_read == 0 {
-                self.body_left = self.body_bytes();
-                let mut header = &self.header[..];
-                while !header.is_empty() && self.session.read_tls(&mut header)? > 0 {}
-            }
-        }
-        if read == 0 {
-            return Err(ErrorKind::UnexpectedEof.into());
-        }
-        self.session.process_new_packets().map(drop).map_err(invalid)
-    }
-
-    /// Whether there is decrypted data that has not been read.
-    pub fn has_plaintext(&self) -> bool {
-        !self.session.wants_read()
-    }
-
-    /// Whether the record being received is not whole, and claims to hold more than `plain_bytes`.
-    pub fn awaits_more_than(&self, plain_bytes: usize) -> bool {
-        self.body_left > 0 && self.body_bytes() > plain_bytes.max(KEY_UPDATE_BYTES) + RECORD_OVERHEAD_BYTES
-    }
-
-    fn body_bytes(&self) -> usize {
-        u16::from_be_bytes([self.header[3], self.header[4]]).into()
-    }
-
-    /// Encrypts and sends until the socket is full. No record holds bytes of two pieces.
-    pub fn write(&mut self, socket: &TcpStream, pieces: &[IoSlice]) -> io::Result<usize> {
-        self.flush(socket)?;
-        let mut taken = 0;
-        for mut piece in pieces.iter().map(|piece| &**piece) {
-            while !piece.is_empty() {
-                let more = self.session.writer().write(piece)?;
-                (taken, piece) = (taken + more, &piece[more..]);
-                match if piece.is_empty() { Ok(()) } else { self.flush(socket) } {
-                    Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(taken),
-                    outcome => outcome?,
-                }
-            }
-        }
-        Ok(taken)
-    }
-
-    pub fn flush(&mut self, mut socket: &TcpStream) -> io::Result<()> {
-        while self.session.wants_write() {
-            self.session.write_tls(&mut socket)?;
-        }
-        Ok(())
+        self.state().handshake_kind().is_some()
     }
 
     pub fn has_unsent(&self) -> bool {
-        self.session.wants_write()
+        !self.unsent.is_empty()
     }
 
-    /// The most plaintext that the other end may be unable to read though its kernel has acknowledged all that the
-    /// socket was given: a record that is not whole, and those that wait here.
-    pub fn most_held_back_bytes(&self) -> usize {
-        RECORD_BYTES + if self.has_unsent() { BATCH_BYTES } else { 0 }
+    /// Takes the keys of a handshake that is over.
+    pub fn finish(mut self) -> io::Result<Records> {
+        let (secrets, schedule) = match self.session {
+            Session::Client(session) => {
+                session.dangerous_into_kernel_connection().map(|(keys, it)| (keys, KeySchedule::Client(it)))
+            }
+            Session::Server(session) => {
+                session.dangerous_into_kernel_connection().map(|(keys, it)| (keys, KeySchedule::Server(it)))
+            }
+        }
+        .map_err(io::Error::other)?;
+        self.received.shrink_to_fit();
+        Records::new(secrets, schedule, self.received)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::IoSlice;
+    use std::net::TcpListener;
+
+    use rustls::{ServerConnection, StreamOwned};
+
+    use super::*;
+    use crate::Credentials;
+
+    #[test]
+    fn rustls_reads_our_records_and_we_read_its_across_changes_of_key() -> Result<()> {
+        let (dir, listener) = (tempfile::tempdir()?, TcpListener::bind("127.0.0.1:0")?);
+        let (credentials, socket) =
+            (Credentials::create(&dir.path().join("tls"))?, TcpStream::connect(listener.local_addr()?)?);
+        let theirs = ServerConnection::new(credentials.tls().server.clone())?;
+        let mut theirs = StreamOwned::new(theirs, listener.accept()?.0);
+        let lengths = [1, 5, 16_383, 16_384, 16_385, 300_000, 2];
+        let echo = std::thread::spawn(move || -> Result<()> {
+            for mut message in lengths.map(|length| vec![0; length]) {
+                theirs.read_exact(&mut message)?;
+                theirs.conn.refresh_traffic_keys()?;
+                theirs.write_all(&message)?;
+            }
+            Ok(())
+        });
+
+        let mut handshake = credentials.tls().client()?;
+        handshake.advance(&socket)?;
+        let mut ours = handshake.finish()?;
+        for (length, room) in lengths.into_iter().zip([1, 20_000, 7, 16_384, 16_385, 50_000, 3]) {
+            let (message, mut room) = (Vec::from_iter((0..length).map(|at| (at % 251) as u8)), vec![0; room]);
+            assert_eq!(ours.write(&socket, &[IoSlice::new(&message)])?, length);
+            let mut echoed = Vec::new();
+            while echoed.len() < length {
+                let read = ours.read(&socket, &mut room)?;
+                echoed.extend_from_slice(&room[..read]);
+            }
+            assert!(echoed == message);
+        }
+        echo.join().expect("it does not panic")
     }
 }

@@ -80,11 +80,7 @@ fn damage_to_any_byte_of_the_last_frame_is_found_without_waiting_for_more() {
         *byte = byte.wrapping_add(1);
         far.write_all(&bytes[..length]).unwrap();
         receiver.set_timeout(Duration::from_secs(2));
-        match receiver.recv(payload.len()) {
-            // TLS ignores the version in a record's header.
-            Ok(frame) => assert_eq!(frame, (0, payload.into())),
-            Err(error) => assert_eq!(error.kind(), ErrorKind::InvalidData, "byte {place}"),
-        }
+        assert_eq!(receiver.recv(payload.len()).unwrap_err().kind(), ErrorKind::InvalidData, "byte {place}");
     }
 }
 

@@ -23,7 +23,7 @@ use self::receiver::Receiver;
 use self::sender::Sender;
 use crate::connection::{Interest, unless_blocked, wait};
 use crate::frame::closed;
-use crate::tls::BATCH_BYTES;
+use crate::records::BATCH_BYTES;
 use crate::{Incoming, Outgoing};
 
 /// A heartbeat's tag is how far the receiver has read, or this if more has come that it has yet to read.
@@ -45,8 +45,8 @@ pub struct Channel {
 impl Channel {
     /// The most heap that a channel holds besides its window.
     pub const fn memory_bytes(tls: bool) -> u64 {
-        // With TLS, each direction has a batch read ahead and a record in progress, and one has a batch to send.
-        if tls { 4 * BATCH_BYTES as u64 } else { BATCH_BYTES as u64 }
+        // Handshakes need a little. With TLS, one direction has a batch to send and the other a batch read ahead.
+        (64 << 10) + if tls { 2 * BATCH_BYTES as u64 } else { 0 }
     }
 
     /// A channel to the node that listens at `address`, for [`keep_connected`](crate::keep_connected) to open.

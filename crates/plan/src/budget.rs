@@ -40,6 +40,9 @@ pub const TLS_LINK_BYTES: u64 = 256 << 10;
 const LEAST_WINDOW_BYTES: usize = 256 << 10;
 const MOST_WINDOW_BYTES: usize = 4 << 20;
 
+/// Links share their machine's network. Windows of over a megabyte each add up to no more than this.
+const ALL_WINDOWS_BYTES: usize = 12 << 20;
+
 /// About how many entries of its own rows a thread sums in one round of an exchange. They stay in cache.
 const ROUND_WORDS: usize = 256 << 10;
 
@@ -138,7 +141,7 @@ pub struct Layout {
     /// Words in a frame's buffer. Each thread has one to send from and one to receive into.
     pub frame_words: usize,
     /// The most that each link may have sent and not had acknowledged. It keeps a copy, to go on from after a cut.
-    /// Together the links get half of a matrix, as a node with few rows has little to send.
+    /// Together the links get at most half of a matrix, as a node with few rows has little to send.
     pub window_bytes: usize,
     /// The most scales that any sum has for one vertex.
     pub scales_a_row: usize,
@@ -257,7 +260,8 @@ impl Demand<'_> {
             matrices.entry(width).and_modify(|count| *count += 1);
         }
         let rows = (counts.tiles as usize + (counts.mirrors as usize).div_ceil(tile_rows)) * tile_rows;
-        let window_bytes = 2 * rows * width / (self.partitions as usize + 1);
+        let links = self.partitions as usize + 1;
+        let window_bytes = (2 * rows * width / links).min((ALL_WINDOWS_BYTES / links).max(1 << 20));
         Layout {
             rows,
             in_flight,

@@ -12,7 +12,10 @@ Event = dict[str, Any]
 
 @dataclass(frozen=True)
 class Epoch:
-    """An epoch that is durably saved. The scores are `None` unless it was evaluated."""
+    """An epoch that is durably saved. The scores are `None` unless it was evaluated.
+
+    If the job has several metrics, `val_scores` and `test_scores` have each of them by name.
+    """
 
     epoch: int
     loss: float
@@ -25,6 +28,8 @@ class Epoch:
     bytes_between_nodes: int = 0
     peak_node_bytes: int = 0
     staleness_seen: int = 0
+    val_scores: dict[str, float] = dataclasses.field(default_factory=dict)
+    test_scores: dict[str, float] = dataclasses.field(default_factory=dict)
 
     @classmethod
     def from_event(cls, event: Event) -> Self:

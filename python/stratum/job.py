@@ -38,6 +38,7 @@ class Training:
     The best epoch has the least validation loss, or with `best_by="val_score"` the greatest
     `metric`. `patience` stops a run at the first evaluation that comes that many epochs or more
     after it. `class_weights` is torch's `weight` for classes, or `pos_weight` for multi-label.
+    `metrics` are reported beside `metric`, in each epoch's `val_scores` and `test_scores`.
     `loss`, `negatives` and `eval_negatives` are for link prediction.
     """
 
@@ -51,6 +52,7 @@ class Training:
     keep_epochs: int | Literal["all"] = 3
     patience: int | None = None
     metric: Metric | None = None
+    metrics: Sequence[Metric] | None = None
     best_by: Literal["val_loss", "val_score"] = "val_loss"
     class_weights: Sequence[float] | None = None
     recompute_every: int = 0

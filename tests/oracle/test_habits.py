@@ -87,8 +87,7 @@ def test_scores_match_scikit_learns(twins, graph, metric):
     for score, mask in ((last.val_score, "val_mask"), (last.test_score, "test_mask")):
         rows = loop.graph[mask]
         expected = SCORES[graph, metric](loop.graph["y"][rows], logits.numpy()[rows])
-        # ROC-AUC is counted in a histogram of scores, where a few near-ties become ties.
-        assert score == pytest.approx(expected, abs=1e-3 if metric == "roc_auc" else 1e-5)
+        assert score == pytest.approx(expected, abs=1e-5)
 
 
 @pytest.mark.parametrize("label", [0.0, 0.1, 3.0])

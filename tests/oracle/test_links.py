@@ -183,17 +183,33 @@ class Rescaled(torch.nn.Module):
         return functional.pad(self.factor * x, (0, 1), value=self.offset)
 
 
-@pytest.mark.parametrize(
-    ("metric", "loss"),
-    [("roc_auc", "binary_cross_entropy"), ("average_precision", "cross_entropy")],
-)
-def test_a_curve_is_the_same_at_any_level_and_scale_of_scores(tmp_path, metric, loss):
-    graph = graphs.linked(types=0, kinds=1)
+@pytest.mark.parametrize("kinds", [1, 3])
+@pytest.mark.parametrize("loss", ["binary_cross_entropy", "cross_entropy"])
+def test_a_curve_is_the_same_at_any_level_and_scale_of_scores(tmp_path, loss, kinds):
+    graph = graphs.linked(types=0, kinds=kinds)
+    # Small whole numbers, so that no level or scale here rounds a score.
+    graph["x"] = np.round(2 * graph["x"])
     for head, tail in graph["val_edge_index"].T:
         graph["x"][tail] = graph["x"][head]
-    options, scores = {"eval_every": 1, "metric": metric, "loss": loss}, []
-    for at, scale in enumerate([(1.0, 0.0), (100.0, 0.0), (0.001, 0.0), (1.0, 20.0)]):
+    options, scores = {"eval_every": 1, "loss": loss}, []
+    for at, scale in enumerate([(1.0, 0.0), (2.0**20, 0.0), (2.0**-30, 0.0), (1.0, 2000.0)]):
         run = reference(tmp_path / str(at), graph, Rescaled(*scale), stratum.SGD(lr=0), **options)
-        scores.append(run.history[-1].val_score)
-    assert scores[0] > 0.7
-    assert scores == pytest.approx([scores[0]] * 4, abs=1e-3)
+        scores.append([run.history[-1].val_scores[it] for it in ("roc_auc", "average_precision")])
+    assert min(scores[0]) > 0.7 and scores == [scores[0]] * 4
+
+
+def test_one_run_reports_every_metric(tmp_path):
+    def last(name, **options):
+        model, options = stratum.SAGE(1, 16), options | {"loss": "cross_entropy", "eval_every": 1}
+        run = reference(tmp_path / name, graphs.linked(), model, stratum.Adam(), **options)
+        return run.history[-1]
+
+    every = last("all")
+    assert set(every.val_scores) == {
+        *("mrr", "hits@1", "hits@3", "hits@10", "roc_auc", "average_precision")
+    }
+    assert every.val_score == every.val_scores["mrr"]
+    for metric, score in every.val_scores.items():
+        alone = last(metric, metric=metric, metrics=[])
+        assert (alone.val_score, alone.test_score) == (score, every.test_scores[metric])
+        assert not alone.val_scores

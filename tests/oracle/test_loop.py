@@ -169,7 +169,7 @@ def test_scores_skip_missing_labels(twins, metric):
     else:
         columns = zip(y.T, logits.T, known.T, strict=True)
         expected = np.mean([SCORES[metric](a[there], b[there]) for a, b, there in columns])
-    assert run.history[-1].val_score == pytest.approx(expected, abs=3e-3)
+    assert run.history[-1].val_score == pytest.approx(expected, abs=1e-5)
 
 
 def test_a_cluster_keeps_the_epoch_of_best_score_under_a_users_loss(imported, tmp_path):

@@ -121,7 +121,7 @@ impl Progress {
 }
 
 fn summary(record: &Record) -> String {
-    let Scores { val_loss, val_score, test_score } = record.facts.scores;
+    let Scores { val_loss, val_score, test_score, ref val_scores, ref test_scores } = record.facts.scores;
     let numbers = [
         ("loss", record.facts.loss),
         ("val loss", val_loss),
@@ -129,5 +129,10 @@ fn summary(record: &Record) -> String {
         ("test score", test_score),
     ];
     let numbers = numbers.iter().filter_map(|(name, number)| Some(format!(", {name} {:.4}", (*number)?)));
-    format!("epoch {}{}", record.epoch, numbers.collect::<String>())
+    let each = [("val", val_scores), ("test", test_scores)].into_iter().filter(|(_, all)| !all.is_empty());
+    let each = each.map(|(split, all)| {
+        let all = Vec::from_iter(all.iter().map(|(metric, score)| format!("{metric} {score:.4}")));
+        format!("\n  {split}: {}", all.join(", "))
+    });
+    format!("epoch {}{}", record.epoch, numbers.chain(each).collect::<String>())
 }

@@ -95,7 +95,10 @@ impl Event {
 
 /// The protocol's form of an evaluation.
 pub fn scores(scores: stratum_model::Scores) -> Scores {
-    Scores { val_loss: scores.val_loss, val_score: scores.val_score, test_score: scores.test_score }
+    let stratum_model::Scores { val_loss, val_score, test_score, val_scores, test_scores } = scores;
+    let [val_scores, test_scores] = [val_scores, test_scores]
+        .map(|all| all.into_iter().map(|(metric, score)| (metric.to_string(), score)).collect());
+    Scores { val_loss, val_score, test_score, val_scores, test_scores }
 }
 
 /// Where a log has got to.

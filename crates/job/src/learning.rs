@@ -296,8 +296,8 @@ pub enum KeepEpochs {
     Latest(u64),
 }
 
-/// What `val_score` and `test_score` measure. Higher is better for all.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What an evaluation measures. Higher is better for all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Metric {
     /// The share of labels predicted right.
@@ -353,6 +353,17 @@ impl Metric {
     pub fn ranks(self) -> bool {
         self == Self::Mrr || self.hits_at().is_some()
     }
+
+    /// Whether it is the area under a curve, which takes all scores in their order.
+    pub fn has_curves(self) -> bool {
+        matches!(self, Self::RocAuc | Self::AveragePrecision)
+    }
+}
+
+impl std::fmt::Display for Metric {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.serialize(formatter)
+    }
 }
 
 /// How the rows that training sums, stashes, hands on and multiplies are held. Weights are always float32.
@@ -399,8 +410,11 @@ pub struct TrainingSpec {
     pub keep_epochs: KeepEpochs,
     /// Stops at the first evaluation that comes this many epochs or more after the one of least loss.
     pub patience: Option<u64>,
-    /// Left out: accuracy for classes, F1 for multi-label, R² for regression, MRR for pairs.
+    /// What `val_score` and `test_score` are. Left out: accuracy for classes, F1 for multi-label, R² for regression, MRR for pairs.
     pub metric: Option<Metric>,
+    /// More metrics to report beside it. Left out: none, or for pairs MRR, Hits@1, 3 and 10, and both areas.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub metrics: Option<Vec<Metric>>,
     /// Decides which epoch is the best, which is kept and which `patience` counts from.
     pub best_by: BestBy,
     /// torch's `weight` for cross-entropy, or `pos_weight` for multi-label.
@@ -433,6 +447,7 @@ impl Default for TrainingSpec {
             keep_epochs: KeepEpochs::Latest(3),
             patience: None,
             metric: None,
+            metrics: None,
             best_by: BestBy::ValLoss,
             class_weights: None,
             recompute_every: 0,

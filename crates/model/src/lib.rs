@@ -6,6 +6,7 @@
 
 mod balance;
 mod builder;
+pub mod curves;
 pub mod formula;
 mod graph;
 mod layers;
@@ -20,7 +21,6 @@ mod optimizer;
 mod packed;
 mod precision;
 mod reference;
-mod roc;
 pub mod rows;
 mod scores;
 pub mod shard;

@@ -2,6 +2,8 @@
 //!
 //! A vertex's terms are computed in float64, summed within its tile, and added across tiles in binned sums.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, ensure};
 use stratum_base::{Corrupt, bad_input};
 use stratum_graph::{Labels, Vertex};
@@ -20,7 +22,7 @@ use crate::{Model, Purpose};
 #[derive(Clone, Debug)]
 pub struct Objective {
     pub(crate) labels: Labels,
-    pub(crate) metric: Metric,
+    pub(crate) metrics: Vec<Metric>,
     class_weights: Vec<f32>,
     /// The user's loss twice over, as a bit that flipped in it would spoil all the rest of a run.
     own: Option<[Differentiated; 2]>,
@@ -43,15 +45,29 @@ impl Objective {
         })
     }
 
+    /// All the metrics that the job reports, each once, with [`Self::metric_for`]'s first.
+    pub fn metrics_for(labels: Labels, training: &TrainingSpec) -> Vec<Metric> {
+        use Metric::{AveragePrecision, Hits1, Hits3, Hits10, Mrr, RocAuc};
+        let usual: &[_] = if labels == Labels::Links {
+            &[Mrr, Hits1, Hits3, Hits10, RocAuc, AveragePrecision]
+        } else {
+            &[]
+        };
+        let first = Self::metric_for(labels, training);
+        let more = BTreeSet::from_iter(training.metrics.as_deref().unwrap_or(usual).iter().copied());
+        [first].into_iter().chain(more.into_iter().filter(|&it| it != first)).collect()
+    }
+
     /// Refuses a metric or class weights that do not suit the labels.
     pub fn new(labels: Labels, training: &TrainingSpec) -> Result<Self> {
         let regression = matches!(labels, Labels::Regression(_));
-        let metric = Self::metric_for(labels, training);
-        let suits_pairs_too = matches!(metric, Metric::RocAuc | Metric::AveragePrecision);
-        if regression != (metric == Metric::R2)
-            || !suits_pairs_too && metric.ranks() != (labels == Labels::Links)
-        {
-            bad_input!("[training] metric does not suit the dataset's {labels}: leave it out");
+        let metrics = Self::metrics_for(labels, training);
+        let suits = |metric: Metric| {
+            regression == (metric == Metric::R2)
+                && (metric.has_curves() || metric.ranks() == (labels == Labels::Links))
+        };
+        if let Some(metric) = metrics.iter().find(|&&metric| !suits(metric)) {
+            bad_input!("[training] metric `{metric}` does not suit the dataset's {labels}: leave it out");
         }
         let class_weights = match &training.class_weights {
             None => vec![1.0; labels.outputs()],
@@ -79,7 +95,7 @@ impl Objective {
         let checksum = checksum::words(&class_weights);
         Ok(Self {
             labels,
-            metric,
+            metrics,
             class_weights,
             own: None,
             shares,
@@ -233,7 +249,7 @@ pub(crate) fn softplus(x: f64) -> f64 {
     x.max(0.0) + libm::log1p(libm::exp(-x.abs()))
 }
 
-pub(crate) fn log_sum_exp(row: &[f32]) -> f64 {
+fn log_sum_exp(row: &[f32]) -> f64 {
     let most = f64::from(row.iter().copied().fold(f32::MIN, f32::max));
     most + libm::log(row.iter().map(|&x| libm::exp(f64::from(x) - most)).sum())
 }

@@ -1,4 +1,7 @@
-//! Evaluation. Every metric is a function of a few sums over vertices, so tiles can be tallied anywhere.
+//! Evaluation. Every metric is a function of a few sums over vertices, so tiles can be tallied anywhere, or
+//! else an area under [`curves`].
+
+use std::collections::BTreeMap;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
@@ -7,13 +10,13 @@ use stratum_job::Metric;
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::exact::{self, Terms};
 
-use crate::objective::{Objective, known, log_sum_exp};
-use crate::roc;
+use crate::curves::{self, Areas, Curves, Key};
+use crate::objective::{Objective, known};
 use crate::rows::Rows;
 use crate::{Model, diverged};
 
 /// How well some weights do, without dropout. A split with no vertices has no numbers.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Scores {
     /// The mean loss of the validation vertices.
     pub val_loss: Option<f64>,
@@ -21,6 +24,31 @@ pub struct Scores {
     pub val_score: Option<f64>,
     /// The job's metric on the test vertices.
     pub test_score: Option<f64>,
+    /// If the job has several metrics, each of them on the validation vertices.
+    pub val_scores: BTreeMap<Metric, f64>,
+    /// And on the test vertices.
+    pub test_scores: BTreeMap<Metric, f64>,
+}
+
+impl Scores {
+    /// `losses` has the mean loss of each split that is not empty, and `score` gives a metric of such a split.
+    /// The losses must be finite.
+    pub(crate) fn new(
+        metrics: &[Metric],
+        losses: [Option<f64>; 2],
+        score: impl Fn(Metric, usize) -> f64,
+        (model, epoch): (&Model, u64),
+    ) -> Result<Self> {
+        let finite = losses.iter().flatten().all(|loss| loss.is_finite());
+        anyhow::ensure!(finite, diverged(model, "the evaluation's loss", model.layers() - 1, epoch));
+        let each = [0, 1].map(|split| {
+            let found = metrics.iter().filter(|_| losses[split].is_some());
+            BTreeMap::from_iter(found.map(|&metric| (metric, score(metric, split))))
+        });
+        let [val_score, test_score] = each.each_ref().map(|scores| scores.get(&metrics[0]).copied());
+        let [val_scores, test_scores] = if metrics.len() > 1 { each } else { Default::default() };
+        Ok(Self { val_loss: losses[0], val_score, test_score, val_scores, test_scores })
+    }
 }
 
 const SPLITS: [u8; 2] = [Vertex::VAL, Vertex::TEST];
@@ -34,14 +62,11 @@ impl Objective {
     /// 1. Exact sums: the loss, the mass, the known labels, and for each regression target its squared error,
     ///    label and squared label.
     /// 2. For each class or binary label, counts of hits, predicted and actual.
-    /// 3. For each of those, histograms of scores, if the metric is an area under a curve.
-    fn tally_parts(&self) -> [usize; 3] {
+    fn tally_parts(&self) -> [usize; 2] {
         let outputs = self.labels.outputs();
-        let has_curves = matches!(self.metric, Metric::RocAuc | Metric::AveragePrecision);
-        let curves = if has_curves { outputs * roc::BLOCKS } else { 0 };
         match self.labels {
-            Labels::Regression(_) => [3 + 3 * outputs, 0, 0],
-            _ => [3, binned::blocks_for(3 * outputs), curves],
+            Labels::Regression(_) => [3 + 3 * outputs, 0],
+            _ => [3, binned::blocks_for(3 * outputs)],
         }
     }
 
@@ -52,13 +77,12 @@ impl Objective {
 
     /// Adds a tile's validation and test vertices to `tally`.
     pub fn add_scores(&self, outputs: &[f32], rows: &Rows, tally: &mut [Block]) -> Result<()> {
-        let (labels, [sum_blocks, count_blocks, _]) = (rows.labels()?, self.tally_parts());
+        let (labels, [sum_blocks, _]) = (rows.labels()?, self.tally_parts());
         for (split, tally) in SPLITS.iter().zip(tally.chunks_mut(self.score_blocks() / SPLITS.len())) {
             let pairs = outputs.chunks(self.labels.outputs()).zip(labels.chunks(self.labels.width()));
             let chosen = pairs.zip(rows.vertices).filter(|(_, vertex)| vertex.split & split != 0);
             let pairs = Vec::from_iter(chosen.map(|(pair, _)| pair));
-            let (sums, rest) = tally.split_at_mut(sum_blocks);
-            let (counts, curves) = rest.split_at_mut(count_blocks);
+            let (sums, counts) = tally.split_at_mut(sum_blocks);
             for (triple, sums) in sums.chunks_mut(3).enumerate() {
                 let mut all = [(); 3].map(|()| Terms::default());
                 for &(output, label) in &pairs {
@@ -71,23 +95,35 @@ impl Objective {
             if !counts.is_empty() {
                 binned::add(counts, self.count(&pairs).as_flattened());
             }
-            if !curves.is_empty() {
-                pairs.iter().for_each(|(output, label)| self.add_to_curves(curves, output, label));
-            }
         }
         Ok(())
     }
 
-    /// Each class is scored against all the others, by its softmax.
-    fn add_to_curves(&self, curves: &mut [Block], output: &[f32], label: &[f32]) {
-        let total = matches!(self.labels, Labels::Classes(_)).then(|| log_sum_exp(output));
-        for (column, (curve, &x)) in curves.chunks_mut(roc::BLOCKS).zip(output).enumerate() {
-            match total.map(|total| f64::from(x) - total) {
-                Some(log) => roc::add(curve, log - libm::log(-libm::expm1(log)), column == label[0] as usize),
-                None if label[column].is_nan() => {}
-                None => roc::add(curve, x.into(), label[column] > 0.5),
-            }
+    /// Gives `take` the keys of each of a tile's validation and test vertices, if the job has `curves`.
+    pub fn add_keys(
+        &self,
+        curves: Curves,
+        outputs: &[f32],
+        rows: &Rows,
+        mut take: impl FnMut(&[Key]),
+    ) -> Result<()> {
+        if curves.is_empty() {
+            return Ok(());
         }
+        let labels = rows.labels()?;
+        let pairs = outputs.chunks(self.labels.outputs()).zip(labels.chunks(self.labels.width()));
+        let is_wanted = |vertex: &Vertex| vertex.split & (Vertex::VAL | Vertex::TEST) != 0;
+        for ((output, label), vertex) in pairs.zip(rows.vertices).filter(|(_, vertex)| is_wanted(vertex)) {
+            let key = |column, score, is_positive| curves.key(column, score, vertex.split, is_positive);
+            take(&if let Labels::Classes(_) = self.labels {
+                let each = log_odds(output).enumerate();
+                Vec::from_iter(each.map(|(class, score)| key(class, score, class == label[0] as usize)))
+            } else {
+                let known = (0..output.len()).filter(|&column| !label[column].is_nan());
+                Vec::from_iter(known.map(|column| key(column, output[column].into(), label[column] > 0.5)))
+            });
+        }
+        Ok(())
     }
 
     /// What a vertex adds to one triple of the exact sums.
@@ -117,40 +153,37 @@ impl Objective {
         counts
     }
 
-    /// The scores of an epoch, from the tally of all tiles. They must be finite.
-    pub fn scores(&self, tally: &[Block], model: &Model, epoch: u64) -> Result<Scores> {
+    /// The scores of an epoch, from the tally of all tiles and the areas of all keys.
+    pub fn scores(&self, tally: &[Block], areas: &[Areas], model: &Model, epoch: u64) -> Result<Scores> {
         let blocks = self.score_blocks() / SPLITS.len();
-        let [val, test] = [0, 1].map(|split| {
-            let tally = &tally[split * blocks..][..blocks];
-            let [loss, mass, labels] = [0, 1, 2].map(|sum| exact::value(&tally[sum])[0]);
-            (mass != 0.0).then(|| (loss / mass, self.score(labels, &tally[3..])))
+        let tallies = [0, 1].map(|split| &tally[split * blocks..][..blocks]);
+        let losses = tallies.map(|tally| {
+            let [loss, mass] = [0, 1].map(|sum| exact::value(&tally[sum])[0]);
+            (mass != 0.0).then_some(loss / mass)
         });
-        let finite = val.iter().chain(&test).all(|(loss, _)| loss.is_finite());
-        anyhow::ensure!(finite, diverged(model, "the evaluation's loss", model.layers() - 1, epoch));
-        Ok(Scores { val_loss: val.map(|v| v.0), val_score: val.map(|v| v.1), test_score: test.map(|t| t.1) })
+        let score = |metric: Metric, split: usize| match metric.has_curves() {
+            true => curves::mean(metric, areas, split),
+            false => self.score(metric, exact::value(&tallies[split][2])[0], &tallies[split][3..]),
+        };
+        Scores::new(&self.metrics, losses, score, (model, epoch))
     }
 
-    /// The job's metric, from what follows the first three sums of a split's tally.
-    fn score(&self, labels: f64, blocks: &[Block]) -> f64 {
-        let (counts, curves) = blocks.split_at(self.tally_parts()[1]);
+    /// A metric, from what follows the first three sums of a split's tally.
+    fn score(&self, metric: Metric, labels: f64, blocks: &[Block]) -> f64 {
         let outputs = self.labels.outputs();
-        let columns = || (0..outputs).map(|column| [0, 1, 2].map(|i| binned::value(counts, 3 * column + i)));
+        let columns = || (0..outputs).map(|column| [0, 1, 2].map(|i| binned::value(blocks, 3 * column + i)));
         let totals = || [0, 1, 2].map(|i| columns().map(|column| column[i]).sum::<f64>());
         let ratio = |a: f64, b: f64| if b == 0.0 { 0.0 } else { a / b };
         let f1 = |[hits, predicted, actual]: [f64; 3]| ratio(2.0 * hits, predicted + actual);
         let mean = |each: Vec<f64>| ratio(each.iter().sum(), each.len() as f64);
         let classes = matches!(self.labels, Labels::Classes(_));
-        match self.metric {
+        match metric {
             Metric::Accuracy if classes => totals()[0] / labels,
             Metric::Accuracy => {
                 let [hits, predicted, actual] = totals();
                 1.0 - (predicted + actual - 2.0 * hits) / labels
             }
             Metric::F1 => f1(totals()),
-            Metric::RocAuc => mean(curves.chunks(roc::BLOCKS).filter_map(roc::area).collect()),
-            Metric::AveragePrecision => {
-                mean(curves.chunks(roc::BLOCKS).filter_map(roc::average_precision).collect())
-            }
             Metric::MacroF1 => {
                 let seen = columns().filter(|[_, predicted, actual]| !classes || predicted + actual > 0.0);
                 mean(seen.map(f1).collect())
@@ -158,9 +191,24 @@ impl Objective {
             Metric::R2 => mean(
                 blocks.as_chunks().0.iter().map(|sums| r_squared(sums, labels / outputs as f64)).collect(),
             ),
-            other => unreachable!("{other:?} is for pairs"),
+            other => unreachable!("{other:?} is not counted"),
         }
     }
+}
+
+/// Each class against all the others. This orders vertices as the softmax does, also where that rounds to 0 or 1.
+/// Only the logits' differences enter, in order of size, so rows that tie in exact arithmetic still do.
+fn log_odds(logits: &[f32]) -> impl Iterator<Item = f64> {
+    let mut sorted = Vec::from_iter(logits.iter().map(|&x| f64::from(x)));
+    sorted.sort_unstable_by(f64::total_cmp);
+    let best = sorted.pop().expect("there is a class");
+    let second = sorted.last().copied().unwrap_or(best);
+    let rivals = sorted.iter().map(|x| libm::exp(x - second)).sum::<f64>();
+    let total = 1.0 + rivals * libm::exp(second - best);
+    logits.iter().map(move |&x| match f64::from(x) - best {
+        0.0 => best - second - libm::log(rivals),
+        behind => behind - libm::log(total - libm::exp(behind)),
+    })
 }
 
 /// Labels that are all equal have no spread to explain. As in scikit-learn, any error then scores zero.

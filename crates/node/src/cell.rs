@@ -20,6 +20,7 @@ use crate::generation::Generation;
 use crate::part::Part;
 use crate::pool::Pool;
 use crate::seals::{Guarded, ensure_intact};
+use crate::sorting::Sorter;
 use crate::spill::Spill;
 use crate::sums::Sums;
 use crate::workers::Workers;
@@ -61,6 +62,7 @@ pub(crate) struct Memory {
     pub fetcher: Fetcher,
     /// In the last stage, if the job predicts links.
     pub decoder: Option<Decoder>,
+    pub sorter: Sorter,
 }
 
 impl Cell {
@@ -96,6 +98,7 @@ impl Cell {
             told: vec![0.0; layout.told_words],
             fetcher: Fetcher::new(layout.fetching.rows, layout.fetching.words)?,
             decoder: demand.links().map(|links| Decoder::new(links, &part, threads)).transpose()?,
+            sorter: Sorter::new(demand.curves(), demand.counts.tiles, plan.partitions())?,
         };
         let optimizer = Optimizer::new(&setup.optimizer, model, training.batches_per_epoch)?;
         let spill = Spill::new(&layout, part.blocks(), &setup.outbox.join(format!("spill-{}", setup.node)))?;

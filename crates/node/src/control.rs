@@ -126,7 +126,7 @@ pub struct EpochDone {
     /// The epoch's training loss, from the last stage.
     pub loss: Option<f64>,
     /// From the last stage, if the epoch was evaluated.
-    pub scores: Option<Scores>,
+    pub scores: Option<Box<Scores>>,
     /// Bytes sent to other nodes for this epoch, by the machine that they went to.
     pub bytes_sent: BTreeMap<u32, u64>,
     /// The largest resident size so far, as the kernel reports it.

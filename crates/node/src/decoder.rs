@@ -16,6 +16,7 @@ use crate::messages::Columns;
 use crate::part::Part;
 use crate::pool::Matrix;
 use crate::seals::{Checksum, ensure_intact};
+use crate::sorting::Sorter;
 use crate::workers::Queue;
 
 /// All that the decoder works in.
@@ -111,7 +112,7 @@ impl Decoder {
     }
 
     /// Tallies the validation and test pairs.
-    pub fn evaluate(&mut self, pairing: Pairing, fetcher: &mut Fetcher) -> Result<()> {
+    pub fn evaluate(&mut self, pairing: Pairing, fetcher: &mut Fetcher, sorter: &Sorter) -> Result<()> {
         let (_, pool_checksum) = self.fill_pool(pairing, &mut fetcher.room)?;
         let Self { links, pool, tiles, tally, .. } = self;
         let tally = &mut tally[..links.score_blocks()];
@@ -122,7 +123,10 @@ impl Decoder {
             fetcher,
             Columns(&[], 0),
             &mut blocks,
-            |tile, decoding, ()| links.add_scores(tile, decoding, &shared),
+            |tile, decoding, ()| {
+                links.add_scores(tile, decoding, &shared);
+                links.add_keys(tile, decoding, |keys| sorter.add(keys));
+            },
         )?;
         ensure_intact(pool.checksum() == pool_checksum, "the decoder's rows")?;
         pairing.peers.replicas.all_reduce(tally)

@@ -84,11 +84,11 @@ impl Peers<'_> {
         Ok(theirs)
     }
 
-    /// Gives each other partition a list of numbers, and returns theirs.
-    pub fn swap_lists(self, lists: &[&[u32]]) -> Result<Vec<Vec<u32>>> {
+    /// Gives each other partition a list, and returns theirs.
+    pub fn swap_lists<T: Pod + Send + Sync>(self, lists: &[&[T]]) -> Result<Vec<Vec<T>>> {
         let notes = Vec::from_iter(lists.iter().map(|list| [list.len() as u32, checksum::words(list)]));
         let notes = self.swap(&notes)?;
-        let mut theirs = Vec::from_iter(notes.iter().map(|&[len, _]| vec![0; len as usize]));
+        let mut theirs = Vec::from_iter(notes.iter().map(|&[len, _]| vec![T::zeroed(); len as usize]));
         let room = theirs.iter_mut().map(Vec::as_mut_slice).collect();
         self.replicas.deliver(
             1,
@@ -99,7 +99,7 @@ impl Peers<'_> {
         )?;
         ensure_intact(
             theirs.iter().zip(notes).all(|(list, [_, sum])| checksum::words(list) == sum),
-            "a list of vertices",
+            "another partition's list",
         )?;
         Ok(theirs)
     }

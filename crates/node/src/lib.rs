@@ -27,6 +27,7 @@ mod routes;
 mod seals;
 mod serve;
 mod sites;
+mod sorting;
 mod spill;
 mod stage;
 mod steps;

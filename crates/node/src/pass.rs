@@ -16,6 +16,7 @@ use stratum_plan::{Instruction, Room, Step, Work};
 use crate::block::{Block, BlockRef, Held};
 use crate::collective::{Replicas, split};
 use crate::part::Part;
+use crate::sorting::Sorter;
 use crate::spill::{Spill, SpilledTile};
 use crate::sums::Sums;
 use crate::workers::{Workers, Workspace};
@@ -57,6 +58,7 @@ pub(crate) struct Pass<'a> {
     pub means: &'a Means,
     pub room: Room,
     pub spill: &'a Spill,
+    pub sorter: &'a Sorter,
     pub prediction: Option<&'a Prediction>,
     /// How many blocks of sums each instruction adds to.
     pub sum_blocks: Vec<usize>,
@@ -205,7 +207,12 @@ impl<'a> Pass<'a> {
             Work::Loss => objective.add_loss(&tile_buffer[..words], rows, batch.unwrap_or(0), sums)?,
             // A graph that is only predicted on may have labels of another kind than the model's.
             Work::Score if self.prediction.is_some() => {}
-            Work::Score => objective.add_scores(&tile_buffer[..words], rows, sums)?,
+            Work::Score => {
+                objective.add_scores(&tile_buffer[..words], rows, sums)?;
+                objective.add_keys(self.sorter.curves, &tile_buffer[..words], rows, |keys| {
+                    self.sorter.add(keys)
+                })?;
+            }
             Work::Sum(_) => means::add_tile(sums, &tile_buffer[..words]),
             Work::Emit { .. } | Work::Unspill(_) | Work::Mean(_) | Work::ScorePairs => {}
         }

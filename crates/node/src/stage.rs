@@ -111,7 +111,7 @@ impl<'a> Trainer<'a> {
                 Action::Step(batch) => self.step(batch)?,
                 Action::Evaluate(epoch) => {
                     let scores = self.evaluate(epoch, None)?;
-                    self.record(epoch, |done| done.scores = scores)?;
+                    self.record(epoch, |done| done.scores = scores.map(Box::new))?;
                 }
                 Action::Report(epoch) => finish(self, epoch)?,
             }
@@ -348,22 +348,24 @@ impl<'a> Trainer<'a> {
         let setup = &self.cell.setup;
         let (routine, version) = (&self.cell.program.evaluate, epoch * setup.training.batches_per_epoch);
         self.take_means();
+        self.memory.sorter.clear();
         let run = Run { routine, name: "evaluate", version, batch: None, epoch, prediction };
         let [outbound, _] = self.perform(run, Flow::Forward, &mut [], Vec::new())?;
         self.memory.state.verify(&setup.model)?;
         self.send(Flow::Forward, version, Vec::new(), outbound)?;
-        if !self.is_last() {
+        if !self.is_last() || prediction.is_some() {
             return Ok(None);
         }
+        let sorting = self.timeline.time("reduce", version);
+        let areas = self.memory.sorter.areas(self.cell.peers(self.replicas))?;
+        self.timeline.add_wait("link", self.cell.workers.take_link_wait(), version);
+        drop(sorting);
         if let Some(decoder) = &self.memory.decoder {
-            return prediction
-                .is_none()
-                .then(|| decoder.links.scores(&decoder.tally, &setup.model, epoch))
-                .transpose();
+            return decoder.links.scores(&decoder.tally, &areas, &setup.model, epoch).map(Some);
         }
         let tally = &mut self.memory.sums.tally[..self.memory.objective.score_blocks()];
         all_reduce(self.replicas, self.timeline, version, tally)?;
-        self.memory.objective.scores(&self.memory.sums.tally, &setup.model, epoch).map(Some)
+        self.memory.objective.scores(&self.memory.sums.tally, &areas, &setup.model, epoch).map(Some)
     }
 
     fn report(&mut self, epoch: u64) -> Result<()> {

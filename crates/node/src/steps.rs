@@ -244,7 +244,7 @@ impl<'a> Steps<'a> {
 
     /// Takes the gradient of a batch's pairs, or scores an evaluation's.
     fn decode(&self, step: &Step, slots: &mut Slots, memory: &mut Memory) -> Result<()> {
-        let Memory { state, sums, fetcher, decoder: Some(decoder), .. } = memory else {
+        let Memory { state, sums, fetcher, sorter, decoder: Some(decoder), .. } = memory else {
             unreachable!("the last stage has it")
         };
         let mut out = step.written().next().and_then(|slot| Some((slot, slots[slot].take()?)));
@@ -258,7 +258,7 @@ impl<'a> Steps<'a> {
             }
             (Some((_, out)), Decoder::Dot) => decoder.differentiate(pairing, fetcher, out, &mut [])?,
             (None, _) if self.run.prediction.is_some() => {}
-            (None, _) => decoder.evaluate(pairing, fetcher)?,
+            (None, _) => decoder.evaluate(pairing, fetcher, sorter)?,
         }
         out.into_iter().for_each(|(slot, out)| slots[slot] = Some(out));
         Ok(())
@@ -273,7 +273,7 @@ impl<'a> Steps<'a> {
         memory: &mut Memory,
     ) -> Result<()> {
         let (Cell { setup, part, spill, .. }, run) = (self.cell, self.run);
-        let Memory { state, objective, sums, means, packed, scales, hub_sums, told, .. } = memory;
+        let Memory { state, objective, sums, means, packed, scales, hub_sums, told, sorter, .. } = memory;
         let weights = run.weights(state)?;
         packed.fill(&setup.model, weights, step.nodes());
         let blocks_for = |instruction: &Instruction| match instruction.work {
@@ -287,6 +287,7 @@ impl<'a> Steps<'a> {
             means: means.read()?,
             room: Room::for_step(run.routine, step, &setup.model, part.tile_rows),
             spill,
+            sorter,
             prediction: run.prediction,
             sum_blocks: step.instructions.iter().map(blocks_for).collect(),
             lent: (0..part.blocks()).map(|_| Mutex::default()).collect(),

@@ -237,6 +237,9 @@ fn check(seed: u64, case: Case, precision: Precision, folder: &Path) -> Result<(
     if case == Case::Tables {
         job.model.embeddings = Some(Embeddings::Learned);
     }
+    if !matches!(dataset.meta().labels, Labels::Regression(_) | Labels::Links) && seed.is_multiple_of(2) {
+        job.training.metrics = Some(vec![Metric::RocAuc, Metric::AveragePrecision]);
+    }
     if has_strips {
         job.model.hidden_channels = [256, 200, 300, 100][seed as usize % 4];
         job.model.num_layers = job.model.num_layers.min(2);
@@ -302,7 +305,11 @@ fn check(seed: u64, case: Case, precision: Precision, folder: &Path) -> Result<(
         let scores = job.training.evaluates(epoch).then(|| reference.evaluate()).transpose()?;
         for replicas in done.chunks(plan.layers.len()) {
             let last = &replicas[replicas.len() - 1];
-            assert_eq!((last.epoch, last.loss, last.scores), (epoch, Some(loss), scores), "seed {seed}");
+            assert_eq!(
+                (last.epoch, last.loss, last.scores.as_deref()),
+                (epoch, Some(loss), scores.as_ref()),
+                "seed {seed}"
+            );
             let digest = replicas.iter().map(|done| done.digest).fold(0, u64::wrapping_add);
             assert_eq!(digest, reference.state.digests().replicated, "seed {seed}");
         }

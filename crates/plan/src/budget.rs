@@ -9,6 +9,7 @@ use stratum_graph::{Meta, Vertex};
 use stratum_job::{OptimizerSpec, TrainingSpec};
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::{Pages, packing};
+use stratum_model::curves::{Curves, Key};
 use stratum_model::{Model, Objective, Op, OpNode, Optimizer, Packed, State, Type};
 
 use crate::fetching::Fetching;
@@ -310,6 +311,7 @@ impl Demand<'_> {
             ("neighbours' requests", 4 * layout.told_words as u64),
             ("fetched rows", self.fetching_bytes()),
             ("decoder", self.decoder_bytes()),
+            ("held-out scores", self.curve_bytes()),
             ("messages", self.formula_bytes()),
             ("weights and optimizer", self.parameter_bytes(&layout)),
             ("learned embeddings", self.table_bytes(&layout)),
@@ -347,6 +349,20 @@ impl Demand<'_> {
             (self.counts.tiles * self.meta.tile_rows as u64, self.model.tables_of(self.layers.clone()));
         let each = tables.iter().map(|&table| heap_bytes(4 * rows * self.model.table_width(table) as u64));
         self.copies(layout) * each.sum::<u64>() + u64::from(!tables.is_empty()) * heap_bytes(4 * rows)
+    }
+
+    /// The curves whose scores this stage sorts.
+    pub fn curves(&self) -> Curves {
+        let sorts = self.layers.end == self.model.layers() && self.training.eval_every > 0;
+        if sorts { Curves::new(self.meta, self.training) } else { Curves::default() }
+    }
+
+    /// The keys of the owned tiles and of one range, and the notes on them: as they arrive, joined, and added up.
+    fn curve_bytes(&self) -> u64 {
+        let (curves, replicas) = (self.curves(), self.partitions.into());
+        let keys = [curves.most_keys(self.counts.tiles), curves.most_in_range(replicas)];
+        let notes = 4 * curves.most_note_bytes(replicas) + 1024 * replicas;
+        if curves.is_empty() { 0 } else { keys.map(Pages::<Key>::bytes_for).iter().sum::<u64>() + notes }
     }
 
     /// Versions, moments, gradients, packed matrices and binned sums, a step's buffers, and one tensor read from a shard.

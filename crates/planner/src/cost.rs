@@ -81,7 +81,12 @@ impl Layout<'_> {
     /// The bytes that a node sends, and as many that it receives, to add up its stage's gradients.
     pub fn gradient_bytes(&self, work: &Work) -> f64 {
         let partitions = f64::from(self.split.partitions());
+        // A sort of the held-out scores moves each key once, and takes seven all-to-alls.
+        let sorted = 8.0 * work.curves.most_keys(u32::MAX.into()) as f64 / partitions
+            + work.curves.most_note_bytes(partitions as u64) as f64;
+        let sort = 1.001 * sorted + 7.0 * partitions * (FRAME_OVERHEAD_BYTES + 16) as f64;
         2.0 * (partitions - 1.0) * (work.summed_bytes / partitions + FRAME_OVERHEAD_BYTES as f64)
+            + work.sorts * sort * f64::from(partitions > 1.0)
     }
 
     /// The most bytes that a node can send to its stage's other nodes, and receives from them.

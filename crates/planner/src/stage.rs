@@ -11,6 +11,7 @@ use stratum_graph::Meta;
 use stratum_job::{Job, OptimizerSpec};
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::packing::PIECE;
+use stratum_model::curves::Curves;
 use stratum_model::links::Links;
 use stratum_model::{Model, Objective, Op, Optimizer, Tape, Type};
 use stratum_plan::{Program, Routine, Stash};
@@ -67,6 +68,9 @@ pub(crate) struct Work {
     pub fetches: Fetches,
     /// The columns of the stage's tables. A node steps its own vertices' rows.
     pub table_words: f64,
+    /// The held-out scores that are sorted, and how often.
+    pub curves: Curves,
+    pub sorts: f64,
 }
 
 impl Work {
@@ -140,6 +144,7 @@ pub(crate) struct Programs {
     optimizer: OptimizerSpec,
     meta: Meta,
     links: Option<Links>,
+    curves: Curves,
     batches: u64,
     /// A usual epoch, and the one that sends the most.
     usual: Epoch,
@@ -172,6 +177,7 @@ impl Programs {
             works: Memo::default(),
             meta: meta.clone(),
             links: Links::new(&model, meta, training)?,
+            curves: Curves::new(meta, training),
             batches,
             model,
         })
@@ -212,6 +218,9 @@ impl Programs {
             spilled_words: spilled.sum::<usize>() as f64,
             ..Work::default()
         };
+        if layers.end == self.model.layers() && !self.curves.is_empty() {
+            (work.curves, work.sorts) = (self.curves, epoch.evaluations);
+        }
         work.add(&program.forward, 1.0);
         work.add(&program.backward, 1.0);
         work.add(&program.evaluate, epoch.evaluations);

@@ -1,11 +1,13 @@
 //! The list of saved epochs. Every machine has all of it on disk, and every process its end in memory.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, Machine, Training};
 
 /// What evaluation found.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Scores {
     /// The loss on the validation vertices.
@@ -17,10 +19,16 @@ pub struct Scores {
     /// The job's metric on the test vertices.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub test_score: Option<f64>,
+    /// If the job has several metrics, each of them on the validation vertices, by name.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub val_scores: BTreeMap<String, f64>,
+    /// And on the test vertices.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub test_scores: BTreeMap<String, f64>,
 }
 
 /// What was measured while an epoch trained.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Facts {
     /// The mean loss of its batches. Only the last stage knows it.
     pub loss: Option<f64>,

@@ -288,7 +288,7 @@ fn ack(
         bytes_between_nodes: done.bytes_sent.values().sum(),
         peak_node_bytes: done.peak_bytes,
         staleness_seen: done.oldest_version_age,
-        scores: done.scores.map_or(Scores::default(), crate::events::scores),
+        scores: done.scores.as_deref().cloned().map_or(Scores::default(), crate::events::scores),
     };
     Ok(NodeEvent::Acked(
         done.generation,

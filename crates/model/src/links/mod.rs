@@ -25,7 +25,8 @@ use stratum_kernels::{dense, entries};
 pub use loss::LinkSums;
 pub use pool::Pool;
 
-use crate::{Model, Param, Purpose, Weights};
+use crate::curves::Curves;
+use crate::{Model, Objective, Param, Purpose, Weights};
 
 /// How many queries are scored in one product.
 const QUERY_ROWS: usize = 48;
@@ -49,7 +50,8 @@ pub struct Links {
     /// The columns of an embedding.
     pub width: usize,
     loss: LinkLoss,
-    metric: Metric,
+    metrics: Vec<Metric>,
+    curves: Curves,
     /// At least 1.
     types: usize,
     /// The ways to ask a query: each type, and each reciprocal type if the decoder has them.
@@ -123,13 +125,15 @@ impl Links {
             }
             return Ok(None);
         };
-        let metric = training.metric.unwrap_or(Metric::Mrr);
-        let usual_loss = if metric.ranks() { LinkLoss::CrossEntropy } else { LinkLoss::BinaryCrossEntropy };
+        let metrics = Objective::metrics_for(meta.labels, training);
+        let usual_loss =
+            if metrics[0].ranks() { LinkLoss::CrossEntropy } else { LinkLoss::BinaryCrossEntropy };
         Ok(Some(Self {
             decoder,
             width: model.nodes[model.output().0].width,
             loss: training.loss.unwrap_or(usual_loss),
-            metric,
+            metrics,
+            curves: Curves::new(meta, training),
             types: pairs.types.max(1) as usize,
             relations: match decoder {
                 Decoder::Dot => pairs.types.max(1) as usize,

@@ -10,6 +10,7 @@ use stratum_kernels::binned::Block;
 
 use super::Reference;
 use crate::Weights;
+use crate::curves::Key;
 use crate::links::{Decoding, LinkSums, Links, Pool, Tile};
 
 impl Reference<'_> {
@@ -39,13 +40,22 @@ impl Reference<'_> {
         Ok(links.mean_loss(&tally))
     }
 
-    /// The tally of an evaluation.
-    pub(super) fn score_pairs(&self, links: &Links, weights: &Weights, z: &[f32]) -> Result<Vec<Block>> {
+    /// The tally of an evaluation. Its keys go to `take`.
+    pub(super) fn score_pairs(
+        &self,
+        links: &Links,
+        weights: &Weights,
+        z: &[f32],
+        take: impl Fn(&[Key]) + Sync,
+    ) -> Result<Vec<Block>> {
         let ((pool, _), mut tally) =
             (self.pool(links, z, None)?, vec![Block::zeroed(); links.score_blocks()]);
         let decoding = Decoding { weights, pool: &pool, rows: &|vertex| [self.row(z, vertex), &[]] };
         let (shared, mut nothing) = (Mutex::new(&mut tally[..]), vec![(); self.vertices.len()]);
-        self.each_tile(links, None, &mut nothing, |tile, _| links.add_scores(tile, decoding, &shared))?;
+        self.each_tile(links, None, &mut nothing, |tile, _| {
+            links.add_scores(tile, decoding, &shared);
+            links.add_keys(tile, decoding, &take);
+        })?;
         Ok(tally)
     }
 

@@ -6,17 +6,19 @@ mod formulas;
 mod links;
 
 use std::borrow::Cow;
+use std::sync::Mutex;
 
 use anyhow::Result;
 use bytemuck::Zeroable;
 use rayon::prelude::*;
-use stratum_base::TileId;
+use stratum_base::{TileId, lock};
 use stratum_graph::{Dataset, Direction, TileEdges, Vertex};
 use stratum_job::{Job, Precision, TrainingSpec};
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::neighbours::{Scale, round};
 use stratum_kernels::{entries, int8, maximum};
 
+use crate::curves::{Curves, Key};
 use crate::formula::Bound;
 use crate::links::{Decoder, Links};
 use crate::means::{self, Means};
@@ -122,13 +124,19 @@ impl<'a> Reference<'a> {
             self.state.version() / self.training.batches_per_epoch,
         );
         let Outcome { outputs, .. } = self.run(&tape.nodes[..tape.forward], weights, None)?;
+        let (curves, keys) = (Curves::new(self.dataset.meta(), &self.training), Mutex::new(Vec::new()));
+        let take = |more: &[Key]| lock(&keys).extend_from_slice(more);
+        let areas = || curves.sweep_all(&mut lock(&keys));
         if let Some(links) = &self.links {
-            return links.scores(&self.score_pairs(links, weights, &outputs)?, self.model, epoch);
+            let tally = self.score_pairs(links, weights, &outputs, take)?;
+            return links.scores(&tally, &areas(), self.model, epoch);
         }
         let tally = self.sum_tiles(self.objective.score_blocks(), |tile, tally| {
-            self.objective.add_scores(self.part(&outputs, tile), &self.rows(tile), tally)
+            let (outputs, rows) = (self.part(&outputs, tile), self.rows(tile));
+            self.objective.add_keys(curves, outputs, &rows, take)?;
+            self.objective.add_scores(outputs, &rows, tally)
         })?;
-        self.objective.scores(&tally, self.model, epoch)
+        self.objective.scores(&tally, &areas(), self.model, epoch)
     }
 
     fn run(&self, nodes: &[OpNode], weights: &Weights, batch: Option<u64>) -> Result<Outcome> {

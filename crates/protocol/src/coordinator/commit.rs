@@ -99,7 +99,7 @@ impl Coordinator {
             Some(((self.stage_of(ack), ack.node), (machine.clone(), ack.node, ack.shard?)))
         };
         let shards: BTreeMap<_, _> = acks().filter_map(shard).collect();
-        let facts = acks().map(|(_, ack)| ack.facts).reduce(Facts::merge)?;
+        let facts = acks().map(|(_, ack)| ack.facts.clone()).reduce(Facts::merge)?;
         (acks().count() == self.spec.node_count() && shards.len() >= self.spec.stages as usize)
             .then(|| (Source::Outboxes(shards.into_values().collect()), facts))
     }

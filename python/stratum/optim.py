@@ -67,6 +67,7 @@ class Adam(Optimizer):
     kind: str = field(default="adam", init=False, repr=False)
     betas: tuple[float, float] = (0.9, 0.999)
     eps: float = 1e-8
+    amsgrad: bool = False
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -138,7 +138,7 @@ def _muon_and_adamw(module, spec: stratum.Muon) -> list[torch.optim.Optimizer]:
 def _optimizers(module, spec) -> list[torch.optim.Optimizer]:
     if isinstance(spec, stratum.Muon):
         return _muon_and_adamw(module, spec)
-    own = ("lr", "momentum", "dampening", "nesterov", "betas", "eps")
+    own = ("lr", "momentum", "dampening", "nesterov", "betas", "eps", "amsgrad")
     options = {name: value for name, value in dataclasses.asdict(spec).items() if name in own}
     groups = []
     for name, parameter in module.named_parameters():

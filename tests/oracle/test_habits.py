@@ -21,6 +21,7 @@ OPTIMIZERS = {
     "nesterov": SGD(lr=0.05, momentum=0.8, nesterov=True),
     "adam": Adam(lr=0.003),
     "adam options": Adam(lr=0.01, betas=(0.8, 0.9), eps=1e-4, weight_decay=0.02),
+    "amsgrad": Adam(lr=0.01, betas=(0.5, 0.5), eps=1e-4, amsgrad=True),
     "adamw": AdamW(lr=0.01, eps=1e-5),
     "decay by group": Adam(lr=0.01, eps=1e-5, weight_decay={"encoder": 5e-4, "convs": 0.01}),
     "clipping": SGD(lr=1.0, momentum=0.5, clip_grad_norm=0.05),

@@ -168,6 +168,9 @@ pub struct ParamGroup {
     pub betas: Option<(f64, f64)>,
     /// Adam's or Muon's guard against dividing by zero.
     pub eps: Option<f64>,
+    /// Whether Adam is AMSGrad.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub amsgrad: Option<bool>,
 }
 
 /// The `[optimizer]` table.
@@ -190,6 +193,9 @@ pub struct OptimizerSpec {
     pub betas: (f64, f64),
     /// Adam's or Muon's guard against dividing by zero.
     pub eps: f64,
+    /// Whether Adam divides by the greatest second moment so far.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub amsgrad: bool,
     /// The `a`, `b` and `c` of Muon's Newton-Schulz iteration.
     pub ns_coefficients: [f64; 3],
     /// Its rounds.
@@ -250,6 +256,7 @@ impl OptimizerSpec {
             nesterov: group.nesterov.unwrap_or(self.nesterov),
             betas: group.betas.unwrap_or(self.betas),
             eps: group.eps.unwrap_or(self.eps),
+            amsgrad: group.amsgrad.unwrap_or(self.amsgrad),
             groups: Vec::new(),
             ..self.clone()
         }
@@ -272,6 +279,7 @@ impl Default for OptimizerSpec {
             nesterov: false,
             betas: (0.9, 0.999),
             eps: 1e-8,
+            amsgrad: false,
             ns_coefficients: [3.4445, -4.7750, 2.0315],
             ns_steps: 5,
             adjust_lr_fn: AdjustLr::Original,

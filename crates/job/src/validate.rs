@@ -133,6 +133,8 @@ impl Job {
         ] {
             require(is_muon || is_default, key, "is only for kind = \"muon\"")?;
         }
+        let is_adam = matches!(optimizer.kind, OptimizerKind::Adam | OptimizerKind::AdamW);
+        require(is_adam || !optimizer.amsgrad, "optimizer.amsgrad", "is only for Adam and AdamW")?;
         if optimizer.kind == OptimizerKind::Sgd {
             let rule = "is only for Adam and AdamW; SGD has `momentum`";
             require(optimizer.betas == default.betas, "optimizer.betas", rule)?;

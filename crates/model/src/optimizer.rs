@@ -94,7 +94,10 @@ impl Optimizer {
     pub fn moments(spec: &OptimizerSpec) -> usize {
         match spec.kind {
             OptimizerKind::Sgd => usize::from(spec.each_group().any(|group| group.momentum != 0.0)),
-            OptimizerKind::Adam | OptimizerKind::AdamW | OptimizerKind::Muon => 2,
+            OptimizerKind::Adam | OptimizerKind::AdamW | OptimizerKind::Muon => {
+                let beside = spec.adamw_beside_muon();
+                2 + usize::from(beside.as_ref().unwrap_or(spec).each_group().any(|group| group.amsgrad))
+            }
         }
     }
 
@@ -191,16 +194,29 @@ impl Optimizer {
                     [w - rate as f32 * if spec.nesterov { g + momentum * v } else { v }, v]
                 })
             }
-            [mean, square, ..] => {
+            [mean, square, rest @ ..] => {
                 let (beta1, beta2) = spec.betas;
                 let correction = |beta| 1.0 - libm::pow(beta, (batch + 1) as f64);
                 let (size, root) = ((rate / correction(beta1)) as f32, correction(beta2).sqrt() as f32);
-                apply([weights, &mut mean[param], &mut square[param]], gradient, |[w, m, v], g| {
+                let moved = |[w, m, v]: [f32; 3], g| {
                     let g = slope(g, w);
-                    let m = m + (1.0 - beta1) as f32 * (g - m);
-                    let v = beta2 as f32 * v + (1.0 - beta2) as f32 * g * g;
-                    [w * shrink - size * (m / (v.sqrt() / root + spec.eps as f32)), m, v]
-                })
+                    [m + (1.0 - beta1) as f32 * (g - m), beta2 as f32 * v + (1.0 - beta2) as f32 * g * g]
+                };
+                let stepped =
+                    |w: f32, m: f32, v: f32| w * shrink - size * (m / (v.sqrt() / root + spec.eps as f32));
+                let (mean, square) = (&mut mean[param], &mut square[param]);
+                match rest {
+                    [] => apply([weights, mean, square], gradient, |old, g| {
+                        let [m, v] = moved(old, g);
+                        [stepped(old[0], m, v), m, v]
+                    }),
+                    [peak, ..] => {
+                        apply([weights, mean, square, &mut peak[param]], gradient, |[w, m, v, peak], g| {
+                            let [m, v] = moved([w, m, v], g);
+                            [stepped(w, m, peak.max(v)), m, v, peak.max(v)]
+                        })
+                    }
+                }
             }
         }
     }

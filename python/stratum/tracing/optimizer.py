@@ -46,14 +46,14 @@ def table(optimizer: optim.Optimizer, scheduler: Any, module: Module) -> dict[st
         )
     groups, kinds = [], set()
     for group in optimizer.param_groups:
-        for option in ("amsgrad", "maximize"):
-            if group.get(option):
-                raise UnsupportedOperationError(f"`optimizer` has `{option}=True`: leave that out")
+        if group.get("maximize"):
+            raise UnsupportedOperationError("`optimizer` has `maximize=True`: negate the loss")
         if "initial_lr" in group and scheduler is None:
             raise BadInputError("`optimizer` has a scheduler: pass that to `Job` as `scheduler`")
         kinds.add("adamw" if group.get("decoupled_weight_decay") else name.lower())
         members = [names[id(tensor)] for tensor in group["params"] if tensor.numel()]
-        groups.append({"params": members} | {key: group[key] for key in _SETTINGS[type(optimizer)]})
+        settings = {key: group[key] for key in _SETTINGS[type(optimizer)]}
+        groups.append({"params": members, **settings, "amsgrad": group.get("amsgrad") or None})
     if len(kinds) > 1:
         raise UnsupportedOperationError("`optimizer` decouples only some groups' decay: use AdamW")
     schedule = scheduler and _schedule(scheduler, optimizer)

@@ -5,7 +5,7 @@ import pytest
 import torch
 
 import stratum
-from oracle.loop import TorchLoop
+from oracle.loop import TorchLoop, Weights
 
 WEIGHT_TOLERANCE = 1e-5
 
@@ -31,21 +31,29 @@ def assert_same_training(run: stratum.Run, loop: TorchLoop) -> float:
     return max(differences.values())
 
 
-def gradient_errors(run: stratum.Run, loop: TorchLoop) -> dict[str, tuple[float, float]]:
-    """For each layer, Stratum's and PyG's float32 gradient's relative distance from float64.
+def probed_gradients(run: stratum.Run, loop: TorchLoop) -> Weights:
+    """`run` has taken one step of `GRADIENT_PROBE`, from the weights of `loop`."""
+    stepped = run.weights()
+    return {name: (it - stepped[name]) / GRADIENT_PROBE.lr for name, it in loop.weights().items()}
 
-    `run` has taken one step of `GRADIENT_PROBE`.
-    """
-    first, stepped, exact = loop.weights(), run.weights(), loop.gradients()
-    ours = {name: (first[name] - stepped[name]) / GRADIENT_PROBE.lr for name in exact}
-    single = TorchLoop(loop.module, loop.graph, loop.job, torch.float32).gradients()
 
-    def error(gradients, layer):
+def layer_errors(gradients: Weights, exact: Weights) -> dict[str, float]:
+    """Each layer's relative distance from the `exact` gradient."""
+
+    def error(layer):
         names = [name for name in exact if _layer_of(name) == layer]
         found, wanted = (np.hstack([g[name].ravel() for name in names]) for g in (gradients, exact))
         return np.linalg.norm(found - wanted) / np.linalg.norm(wanted)
 
-    return {layer: (error(ours, layer), error(single, layer)) for layer in map(_layer_of, exact)}
+    return {layer: error(layer) for layer in map(_layer_of, exact)}
+
+
+def gradient_errors(run: stratum.Run, loop: TorchLoop) -> dict[str, tuple[float, float]]:
+    """For each layer, Stratum's and PyG's float32 gradient's relative distance from float64."""
+    single = TorchLoop(loop.module, loop.graph, loop.job, torch.float32).gradients()
+    exact = loop.gradients()
+    ours, theirs = (layer_errors(it, exact) for it in (probed_gradients(run, loop), single))
+    return {layer: (ours[layer], theirs[layer]) for layer in ours}
 
 
 def assert_gradients_as_good_as_float32(run: stratum.Run, loop: TorchLoop) -> None:

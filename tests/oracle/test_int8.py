@@ -1,23 +1,60 @@
 """`precision = "int8"` rounds only what a model can bear, whatever the model."""
 
+import numpy as np
 import pytest
 
-from oracle.checks import GRADIENT_PROBE, gradient_errors
+import graphs
+import stratum
+from oracle.checks import ERROR_FACTOR, GRADIENT_PROBE, layer_errors, probed_gradients
+from oracle.loop import TorchLoop
 from oracle.modules import CASES
 
 pytestmark = pytest.mark.filterwarnings("ignore::stratum.StratumWarning")
 
-# With few vertices and random labels a gradient is mostly noise, and tipping one ReLU in a
-# hundred moves it by a tenth. A value that cannot bear rounding moves it by all of its size.
-MOST_ERROR = 0.4
+MOST_ERROR = 0.15
 
-# Attention's scores in the hundreds magnify any rounding before them, as docs/precision.md warns.
-TOO_SHARP = {"sharp_gat"}
+# With 400 vertices and random labels, the few ReLUs that any rounding tips move a gradient by up to
+# a third. Copies of the graph, with slightly other features, share the gradient and any bias in it,
+# and each tip other ReLUs.
+COPIES = 16
 
 
-@pytest.mark.parametrize("name", sorted(set(CASES) - TOO_SHARP))
-def test_each_layers_gradient_is_near_float64s(twins, name):
-    case = CASES[name]
-    run, loop = twins(case.graphs[0], case.model(), GRADIENT_PROBE, epochs=1, precision="int8")
-    errors = {layer: ours for layer, (ours, _) in gradient_errors(run, loop).items()}
+def copied(graph: graphs.Graph) -> graphs.Graph:
+    starts = len(graph["x"]) * np.arange(COPIES)
+    edge_index = np.hstack(graph.pop("edge_index") + starts[:, None, None])
+    graph = {name: np.concatenate([array] * COPIES) for name, array in graph.items()}
+    jitter = 1 + 0.05 * np.random.default_rng(0).normal(size=graph["x"].shape)
+    return graph | {"edge_index": edge_index, "x": (graph["x"] * jitter).astype(np.float32)}
+
+
+def errors_of(name, tmp_path) -> tuple[dict[str, float], TorchLoop]:
+    graph = copied(graphs.MAKERS[CASES[name].graphs[0]]())
+    dataset = stratum.Dataset.from_arrays(tmp_path / "data", **graph)
+    training = stratum.Training(epochs=1, eval_every=0, precision="int8")
+    job = stratum.Job(dataset, tmp_path / "run", CASES[name].model(), GRADIENT_PROBE, training)
+    run = job.reference(job.run)
+    loop = TorchLoop(run.to_pyg(epoch=0), graph, job)
+    return layer_errors(probed_gradients(run, loop), loop.gradients()), loop
+
+
+@pytest.mark.parametrize("name", sorted(set(CASES) - {"sharp_gat"}))
+def test_each_layers_gradient_is_near_float64s(tmp_path, name):
+    errors, _ = errors_of(name, tmp_path)
     assert max(errors.values()) <= MOST_ERROR, errors
+
+
+def test_sharp_attention_loses_no_more_than_8_bit_rows_cost_it_in_torch(tmp_path):
+    """Scores in the hundreds magnify any rounding before them, as docs/precision.md warns."""
+
+    def rounded(_, given):
+        x, step = given[0], given[0].abs().amax(1, keepdim=True).clamp(min=1e-30) / 127
+        return x + ((x / step).round() * step - x).detach(), *given[1:]
+
+    ours, loop = errors_of("sharp_gat", tmp_path)
+    exact = loop.gradients()
+    for conv in loop.module.convs:
+        conv.register_forward_pre_hook(rounded)
+    theirs = layer_errors(loop.gradients(), exact)
+    assert max(theirs.values()) > MOST_ERROR, "it can be held to the bound of all the others"
+    for layer, error in ours.items():
+        assert error <= max(MOST_ERROR, ERROR_FACTOR * theirs[layer]), (ours, theirs)

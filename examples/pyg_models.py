@@ -51,7 +51,7 @@ class GAT(nn.Module):
 
 
 class GCNII(nn.Module):
-    """The example normalises an `adj_t` beforehand. Here the layers normalise `edge_index`."""
+    """The example normalises an `adj_t` beforehand, which works too. Here the layers do it."""
 
     def __init__(self, features, classes, layers=16):
         super().__init__()

@@ -125,10 +125,13 @@ class Dataset:
                 Path(path, f"{kind}.txt").write_text("".join(f"{line}\n" for line in lines))
             return cls(path)
         arrays: dict[str, Any] = {name: data[name] for name in _ARRAYS if name in data}
+        if "adj_t" in data and "edge_index" not in arrays:
+            arrays |= _edges_of(data["adj_t"])
         needed = ["edge_index", "num_nodes" if "num_nodes" in arrays else "x"]
         if missing := [name for name in needed if name not in arrays]:
             raise BadInputError(f"the Data has no {', '.join(missing)}: set it before importing")
-        if others := {name for name, it in data.items() if hasattr(it, "shape")} - set(_ARRAYS):
+        tensors = {name for name, it in data.items() if hasattr(it, "shape")}
+        if others := tensors - {*_ARRAYS, *["adj_t"] * ("edge_index" not in data)}:
             ignored, read = ", ".join(sorted(others)), ", ".join(_ARRAYS)
             warn(f"import ignores {ignored} in the Data; it reads {read}")
         return cls.from_arrays(path, **arrays, **options)
@@ -259,6 +262,17 @@ def _named(tables: Tables) -> list[str]:
         return [os.fspath(tables)]
     names = (key if isinstance(key, str) else ":".join(key) for key in tables)
     return [f"{name}={os.fspath(it)}" for name, it in zip(names, tables.values(), strict=True)]
+
+
+def _edges_of(adj_t: Any) -> dict[str, Any]:
+    """The edges of PyG's transposed sparse matrix, with its values unless they are all 1."""
+    if hasattr(adj_t, "coo"):
+        target, source, values = adj_t.coo()
+    else:
+        entries = adj_t.to_sparse_coo().coalesce()
+        (target, source), values = entries.indices(), entries.values()
+    weights = {} if values is None or (values == 1).all() else {"edge_weight": values}
+    return {"edge_index": np.stack([_numpy(source), _numpy(target)])} | weights
 
 
 def _save(path: Path, array: Any) -> None:

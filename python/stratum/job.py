@@ -148,7 +148,9 @@ class Job:
         module.materialize(self.model, graph)
         table = optimizer.table(self.optimizer, self.scheduler, self.model)
         optimized = optimizer.optimized(self.optimizer)
-        return model.trace(self.model, graph, optimized, self.loss), table | clipping
+        return model.trace(
+            self.model, graph, optimized, self.loss, bool(clipping)
+        ), table | clipping
 
     def _write(self, model: Model | TracedModel, optimizer: dict[str, Any], path: PathLike) -> Path:
         path = Path(path).absolute()

@@ -80,7 +80,9 @@ class _Preparation:
         given: Any = call.arguments
         if "data" in given:
             given = call.arguments["data"] = copy.copy(given["data"])
-        if not {"edge_index", *["x"] * self.normalize_features} <= set(given.keys()):
+        if not {*["edge_index"] * self.undirected, *["x"] * self.normalize_features} <= set(
+            given.keys()
+        ):
             raise BadInputError("name the arguments of the module's `forward` `x` and `edge_index`")
         if self.normalize_features:
             sums = given["x"].abs().sum(-1, keepdim=True)

@@ -298,7 +298,7 @@ BY_TYPE = {"call": "x edge_index edge_type", "graphs": ("weighted",)}
 FORMULAS = {
     "gine": stack(gine, lr=0.003, **BY_ATTR),
     "gen_edges": square(pyg.GENConv, learn_t=True, norm="layer", edge_dim=EDGE_FEATURES, **BY_ATTR),
-    "gen_edges_sharp": square(pyg.GENConv, t=40.0, norm=None, edge_dim=EDGE_FEATURES, **BY_ATTR),
+    "gen_edges_sharp": square(pyg.GENConv, t=60.0, norm=None, edge_dim=EDGE_FEATURES, **BY_ATTR),
     "gen_edges_mean": square(
         pyg.GENConv, aggr="mean", norm=None, edge_dim=EDGE_FEATURES, **BY_ATTR
     ),

@@ -123,7 +123,13 @@ def adamw(model):
     return optim.AdamW(model.parameters(), lr=0.01, eps=1e-3), None
 
 
-@pytest.mark.parametrize("make", [sgd_groups, adam_groups, adamw])
+def amsgrad_in_one_group(model):
+    first, second = (conv.parameters() for conv in model.convs)
+    groups = [{"params": first, "amsgrad": True}, {"params": second}]
+    return optim.AdamW(groups, lr=0.01, betas=(0.5, 0.3), eps=1e-3), None
+
+
+@pytest.mark.parametrize("make", [sgd_groups, adam_groups, adamw, amsgrad_in_one_group])
 def test_torchs_own_optimizer_is_taken_as_it_is(imported, tmp_path, make):
     (graph, dataset), model = imported("messy"), sage(norm="batch_norm")
     plain = stratum.Job(dataset, tmp_path / "run", model, training=stratum.Training(epochs=5))
@@ -141,7 +147,7 @@ def test_an_optimizer_that_cannot_be_followed_is_refused(imported, tmp_path):
     used.step()
     refused = {
         "RMSprop": optim.RMSprop(model.parameters()),
-        "amsgrad": optim.Adam(model.parameters(), amsgrad=True),
+        "maximize": optim.Adam(model.parameters(), maximize=True),
         "has taken steps": used,
         "`model` has not": optim.Adam(copy.deepcopy(model).parameters()),
         "has a scheduler": sgd_groups(model)[0],
@@ -149,6 +155,16 @@ def test_an_optimizer_that_cannot_be_followed_is_refused(imported, tmp_path):
     for reason, optimizer in refused.items():
         with pytest.raises(stratum.BadInputError, match=reason):
             stratum.Job(imported("messy")[1], tmp_path / "run", model, optimizer).plan()
+
+
+def test_clipping_that_would_count_a_parameter_outside_the_optimizer_is_refused(imported, tmp_path):
+    model = sage()
+    optimizer = optim.SGD(model.convs[1].parameters())
+    job = stratum.Job(imported("messy")[1], tmp_path / "run", model, optimizer, clip_grad_norm=0.1)
+    with pytest.raises(stratum.UnsupportedOperationError, match="convs.0(?s:.*)test_loop.py.*line"):
+        job.plan()
+    model.convs[0].requires_grad_(False)
+    job.plan()
 
 
 SCORES = {

@@ -1,8 +1,10 @@
 """What can be traced means what it does in torch, and anything else is refused by its line."""
 
+import copy
 import inspect
 import json
 import random
+from dataclasses import replace
 from functools import partial
 
 import numpy as np
@@ -18,6 +20,9 @@ import stratum
 import stratum.pyg
 from graphs import CLASSES, FEATURES
 from oracle.checks import assert_same_training
+from oracle.modules import CASES
+from stratum.tracing.model import signature
+from stratum.tracing.module import GraphShape
 
 WIDTH = 12
 
@@ -73,6 +78,22 @@ def attention(x, e):
     return scatter(weights * x[e[0]], e[1], 0, len(x))
 
 
+def asks_for_gradients(x, features, m):
+    with torch.no_grad():
+        without = 2 * x
+    asked = [x, m.row, x > 0, x.detach(), features, without, x.sign(), torch.zeros_like(x)]
+    known = sum(2**at for at, it in enumerate(asked) if it.requires_grad)
+    return x * (known / 100 if m.training else 1)
+
+
+def by_loops(x, e):
+    """A made-up number of edges may still go into a shape."""
+    rows = x[e[:, e[0] != e[1]][0]]
+    assert rows.shape[0] == rows.size(0) and rows.size(1) == WIDTH
+    rows = rows.view(rows.size(0), 3, 4).tanh().view(*rows.shape)
+    return scatter(rows, e[1, e[0] != e[1]], 0, len(x), "mean")
+
+
 ACTIVATIONS = (
     "CELU ELU GELU GLU Hardsigmoid Hardswish Hardtanh LeakyReLU LogSigmoid Mish PReLU ReLU6 SELU "
     "SiLU Sigmoid Softplus Softsign Tanh Tanhshrink"
@@ -119,6 +140,11 @@ FUNCTIONS = {
     "constants": lambda x: x * torch.arange(WIDTH) / 9 + x.new_ones(len(x), 1) * torch.tensor(0.5),
     "whole_constants": lambda x: x * torch.full_like(x, 1.7, dtype=torch.int64),
     "in_place": in_place,
+    "contiguous": lambda x, m: x.t().contiguous().t() * m.row.contiguous(),
+    "first_state": nn.GRUCell(WIDTH, 5),
+    "requires_grad": asks_for_gradients,
+    "sum_as_bool": lambda x: x * (x.detach() - 1).relu().sum(1, True, dtype=torch.bool),
+    "chosen_edges": by_loops,
     "checkpoint": lambda x: checkpoint(torch.tanh, x, use_reentrant=False) * x.data,
     "min_and_std": lambda x, e: (
         neighbours(x, e, "min") + pyg.aggr.StdAggregation()(x[e[0]], e[1], dim_size=len(x))
@@ -141,6 +167,41 @@ def test_an_operation_trains_as_in_torch(twins, name):
     assert_same_training(run, loop)
     val_loss = loop.loss(loop.logits(loop.module.eval()), loop.data["val_mask"])
     assert run.history[-1].val_loss == pytest.approx(val_loss.item(), rel=1e-5)
+
+
+@pytest.mark.parametrize("name", [*FUNCTIONS, *CASES])
+def test_what_is_traced_on_a_small_graph_is_on_a_huge_one(imported, name):
+    model = CASES[name].model() if name in CASES else Around(FUNCTIONS[name])
+    small = GraphShape.of(imported(CASES[name].graphs[0] if name in CASES else "messy")[1].meta)
+    huge = replace(small, vertices=400_000_000, edges=12_000_000_000)
+    assert signature(model, small) == signature(model, huge)
+
+
+# torch gives `row` a gradient of zeros, and so decays it. It gives none in the last two.
+WITHOUT_A_SLOPE = {
+    "sign": lambda x, m: x * m.row.sign(),
+    "pow": lambda x, m: x * m.row.pow(0),
+    "sliced away": lambda x, m: torch.cat([x, x * m.row], 1)[:, :WIDTH],
+    "zeroed": lambda x, m: x + (x * m.row).zero_(),
+    "copied over": lambda x, m: (x * m.row).copy_(x),
+    "compared": lambda x, m: x * (m.row > 0.5),
+    "only its shape": lambda x, m: x.type_as(m.row) + torch.ones_like(m.row).expand_as(x * m.row),
+}
+
+
+@pytest.mark.parametrize("name", WITHOUT_A_SLOPE)
+def test_the_parameters_that_torch_decays_are_decayed(twins, name):
+    model, optimizer = Around(WITHOUT_A_SLOPE[name]), stratum.SGD(lr=0.05, weight_decay=0.1)
+    assert_same_training(*twins("messy", model, optimizer, epochs=3))
+
+
+def made_contiguous(x):
+    with torch.no_grad():
+        return x.contiguous()
+
+
+def if_any_loops(measure, x, e):
+    return -x if measure(e[0, e[0] == e[1]]) else x
 
 
 class Reversal(torch.autograd.Function):
@@ -223,6 +284,15 @@ AT_A_LINE = {
     "a parameter or a buffer in place": lambda x, m: x * m.row.data.mul_(2),
     "Reversal has a `backward`": lambda x: Reversal.apply(x),
     "earlier call": remembers,
+    "`contiguous` under `no_grad`": made_contiguous,
+    "copies a tensor": lambda x, m: x * copy.deepcopy(m.row),
+    "with `copy` or `pickle`": lambda x, m: copy.deepcopy(m.last)(x),
+    "autograd's graph": lambda x: x if x.grad_fn else -x,
+    "rounds to torch.int64": lambda x: x * x.sum(1, True, dtype=torch.int64),
+    "how many edges": partial(if_any_loops, len),
+    "how many edges were": partial(if_any_loops, lambda it: it.numel()),
+    "many edges were chosen": partial(if_any_loops, lambda it: it.size(0) // 2 > 0),
+    "edges were chosen": partial(if_any_loops, lambda it: it.shape[-1] != 0),
     "scale_grad_by_freq": lambda x, e: F.embedding(e[0], x, scale_grad_by_freq=True),
     "matrix that is computed": lambda x, m: x.repeat(1, 8) @ (2 * m.first.weight.repeat(8, 1)),
 }  # fmt: skip
@@ -235,6 +305,7 @@ AS_A_WHOLE = {
     "depends on earlier calls": centres,
     "`function.average` changes": OwnAverage(),
     "`random` or numpy": lambda x: x if random.random() < 1 else -x,
+    "one way under `no_grad`": lambda x: x if x.requires_grad else -x,
     "number of vertices": lambda x: x + x.sum(0) / len(x),
     "vertices or edges": lambda x, e: x / e[:, e[0] != e[1]].size(1),
     "training=self.training": lambda x: F.dropout(x, 0.5),
@@ -262,8 +333,8 @@ def test_what_cannot_be_traced_is_refused(imported, tmp_path, reason):
     model = sized(function)
     with pytest.raises(stratum.UnsupportedOperationError, match=reason) as refusal:
         plan(imported, tmp_path, model)
+    assert f'File "{__file__}", line ' in str(refusal.value)
     if reason in AT_A_LINE:
-        assert f'File "{__file__}", line ' in str(refusal.value)
         assert "in forward" not in str(refusal.value).partition("torch_geometric")[0]
     assert type(model.row) is nn.Parameter and model.calls == 0 and not (tmp_path / "run").exists()
 

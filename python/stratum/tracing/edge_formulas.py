@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from stratum.tracing.layers import needed, reached, written
+from stratum.tracing.layers import needed, written
 from stratum.tracing.operations import Columns, Operations, Value
 from stratum.tracing.refusal import Unsupported
 
@@ -80,7 +80,6 @@ def send(ops: Operations, message: Value, edges: dict[str, Any], greatest: bool 
         "nodes": nodes,
         "passes_gradient": message.learned,
         "reads": sorted({name for it in inner for name in it.parameters}),
-        "learns": sorted({n for it in reached(message) if it in inner for n in it.parameters}),
     }
     result = ops.record("messages", formula, joined, message.width * (1 + greatest))
     return ops.record("slice", 0, [result], message.width) if greatest else result

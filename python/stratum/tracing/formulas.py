@@ -239,7 +239,8 @@ def _pad(x: Tensor, widths: Sequence[int], value: float = 0) -> Tensor:
     for at, width in enumerate(widths):
         dim, shape = -1 - at // 2, list(x.shape)
         shape[dim] = width
-        x = torch.cat([x, x.new_full(shape, value)][:: 1 if at % 2 else -1], dim)
+        if width:
+            x = torch.cat([x, x.new_full(shape, value)][:: 1 if at % 2 else -1], dim)
     return x
 
 
@@ -310,6 +311,8 @@ def _sum_within_rows(x: Tensor, dims: list[int]) -> tuple[Tensor, int]:
 
 @formula("sum")
 def _sum(x: Tensor, dims: Dims = None, keepdim: bool = False, dtype: Any = None) -> Tensor:
+    if dtype is not None:
+        return _sum(x.to(dtype), dims, keepdim).to(dtype)
     dims = _dims(x, dims)
     total, _ = _sum_within_rows(x, dims)
     if _axis(x) in dims:
@@ -319,7 +322,7 @@ def _sum(x: Tensor, dims: Dims = None, keepdim: bool = False, dtype: Any = None)
 
 @formula("mean")
 def _mean(x: Tensor, dims: Dims = None, keepdim: bool = False, dtype: Any = None) -> Tensor:
-    dims = _dims(x, dims)
+    x, dims = x.to(dtype or x.dtype), _dims(x, dims)
     total, terms = _sum_within_rows(x, dims)
     mean = _call("mean_of_vertices", total / terms) if _axis(x) in dims else total / terms
     return _dropped(mean, dims, keepdim)
@@ -352,6 +355,7 @@ def _deviation(
 def _norm(
     x: Tensor, ord: float = 2, dims: Dims = None, keepdim: bool = False, dtype: Any = None
 ) -> Tensor:
+    x = x.to(dtype or x.dtype)
     if ord == math.inf:
         return x.abs().amax(_dims(x, dims), keepdim)
     if ord < 1:

@@ -25,15 +25,6 @@ def needed(roots: Iterable[Value]) -> list[Value]:
     return sorted(found, key=lambda value: value.first_column)
 
 
-def reached(output: Value) -> set[Value]:
-    """The values that get a gradient from `output`."""
-    found = {output}
-    for value in reversed(needed([output])):
-        if value in found and value.learned:
-            found.update(value.inputs)
-    return {value for value in found if value.learned}
-
-
 def written(value: Value, inputs: list[int], push: Callable[[Any, list[int], int], int]) -> int:
     """Gives `push` the engine's operations for a value, and returns the last one's number."""
     if value.kind == "parameter":
@@ -42,6 +33,21 @@ def written(value: Value, inputs: list[int], push: Callable[[Any, list[int], int
         )
     op = {"edge": value.op()} if value.kind == "table" else value.op()
     return push(op, inputs, value.width)
+
+
+def _joined(formulas: Sequence[Value]) -> dict[str, Any]:
+    """One formula whose message is those of several, side by side. What they share is done once."""
+    nodes: list[dict[str, Any]] = []
+    results = []
+    for formula in formulas:
+        numbers: list[int] = []
+        for node in formula.argument["nodes"]:
+            node = node | {"inputs": [numbers[it] for it in node["inputs"]]}
+            nodes += [node] * (node not in nodes)
+            numbers.append(nodes.index(node))
+        results.append(numbers[-1])
+    nodes.append({"op": "concat", "inputs": results, "width": sum(it.width for it in formulas)})
+    return {"messages": formulas[0].argument | {"nodes": nodes}}
 
 
 def _placed(node: dict[str, Any], layer: int, params: Mapping[str, int]) -> dict[str, Any]:
@@ -168,6 +174,19 @@ class Line:
         inputs = [value.inputs[0] for value in self.values if value.kind == "mat_mul"]
         return inputs[-1] if inputs and inputs[-1] not in self.from_data_alone else self.output
 
+    def _sibling_sums(self, cuts: Sequence[int]) -> list[list[Value]]:
+        """Sums of messages that read the same rows along the same edges, and so can be made as one.
+
+        A softmax's numerator and denominator are such. Their gradients nearly cancel, and must do
+        so edge by edge, before they are summed.
+        """
+        groups: dict[Any, list[Value]] = {}
+        for at, value in enumerate(self.values):
+            if value.kind == "messages" and not value.argument["greatest"]:
+                alike = np.searchsorted(cuts, at, "right"), value.inputs, value.learned
+                groups.setdefault((*alike, repr(value.argument["edges"])), []).append(value)
+        return [group for group in groups.values() if len(group) > 1]
+
     def nodes(
         self, cuts: Sequence[int], params: Mapping[str, int]
     ) -> tuple[list[Any], dict[Value, int]]:
@@ -180,9 +199,16 @@ class Line:
             nodes.append(_placed({"op": op, "inputs": inputs, "width": width}, layer, params))
             return len(nodes) - 1
 
+        siblings = {group[0]: group for group in self._sibling_sums(cuts)}
         for at, value in enumerate(self.values):
-            inputs = [numbers[it] for it in value.inputs]
-            numbers[value] = written(value, inputs, functools.partial(push, at))
+            inputs, group = [numbers[it] for it in value.inputs], siblings.get(value, [])
+            if group:
+                *starts, width = itertools.accumulate((it.width for it in group), initial=0)
+                whole = push(at, _joined(group), inputs, width)
+                for it, start in zip(group, starts, strict=True):
+                    numbers[it] = push(at, {"slice": start}, [whole], it.width)
+            elif value not in numbers:
+                numbers[value] = written(value, inputs, functools.partial(push, at))
         if len(self.values) in cuts or self.output is not self.values[-1]:
             push(len(self.values), {"combine": [1.0]}, [numbers[self.output]], self.output.width)
         return nodes, numbers

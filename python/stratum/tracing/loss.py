@@ -36,7 +36,7 @@ class _Average:
 
 def trace(loss: Loss, graph: GraphShape, is_flat: bool) -> dict[str, Any]:
     """`is_flat` says that the model's one output has no dimension of its own."""
-    with explained("`loss`", {}), without_randomness():
+    with explained("`loss`", loss, {}), without_randomness():
         first, second = (_record(loss, it, is_flat) for it in (graph, graph.larger()))
         if [Call(it, []).outline() for it in first] != [Call(it, []).outline() for it in second]:
             raise Unsupported("it computes with the number of vertices. Use `mean()`")
@@ -59,7 +59,9 @@ def _record(loss: Loss, graph: GraphShape, is_flat: bool) -> tuple[Value, Value,
     def given(name: str, width: int, flat: bool, dtype: torch.dtype) -> torch.Tensor:
         columns = ops.record("given", name, [], width).columns.reshape((1,) if flat else (1, width))
         return recorder.given(
-            Traced((graph.vertices, *columns.shape[1:]), dtype, 0, columns), False
+            Traced((graph.vertices, *columns.shape[1:]), dtype, 0, columns),
+            False,
+            int(name == "output"),
         )
 
     output = given("output", graph.outputs, is_flat, torch.float32)

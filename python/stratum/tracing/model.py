@@ -1,6 +1,7 @@
 """A module as the JSON form of the engine's `Model`, and a run's weights as a module again."""
 
 import copy
+import inspect
 import math
 from collections import defaultdict
 from contextlib import AbstractContextManager
@@ -10,19 +11,23 @@ import torch
 from torch.nn import Module
 
 from stratum._command import warn
-from stratum.errors import BadInputError
+from stratum.errors import BadInputError, UnsupportedOperationError
 from stratum.models import TracedModel
-from stratum.tracing.layers import Line, needed, reached
+from stratum.tracing.layers import Line, needed
 from stratum.tracing.loss import Loss
 from stratum.tracing.loss import trace as trace_loss
 from stratum.tracing.module import Call, GraphShape, caches, materialize, record, state_of
 from stratum.tracing.operations import Value
 from stratum.tracing.recorder import Statistic
-from stratum.tracing.refusal import Unsupported, explained
+from stratum.tracing.refusal import Unsupported, caller, explained
 
 
 def trace(
-    module: Module, graph: GraphShape, optimized: set[int] | None, loss: Loss | None
+    module: Module,
+    graph: GraphShape,
+    optimized: set[int] | None,
+    loss: Loss | None,
+    clips: bool = False,
 ) -> TracedModel:
     """`optimized` has the `id`s of the parameters that may be learned, if not all may."""
     with _explained(module):
@@ -36,6 +41,7 @@ def trace(
         training, evaluation = _steady(module, graph, learned)
         if not training.output.learned:
             raise Unsupported("its output depends on no parameter that is being learned")
+        left_out = sorted(training.reached - learned)
         if any(it.kind in ("dropout", "draw") for it in needed([evaluation.output])):
             raise Unsupported(
                 "it drops out while it is evaluated too. "
@@ -51,6 +57,12 @@ def trace(
         state = state_of(module)
         weights = {name: it.detach().float().cpu().numpy().copy() for name, it in state.items()}
         written = _written(state, learned, training, evaluation, graph.vertices)
+    if clips and left_out:
+        raise UnsupportedOperationError(
+            f"`clip_grad_norm` would count the gradient of `{left_out[0]}`, which `optimizer` "
+            "neither steps nor clears: give it to `optimizer`, or call `requires_grad_(False)` "
+            f"on it{caller()}"
+        )
     if loss is not None and graph.task == "links":
         raise BadInputError(
             "a `loss` of your own takes labels: for pairs, choose `Training(loss=)`"
@@ -69,7 +81,8 @@ def signature(module: Module, graph: GraphShape) -> str:
 
 
 def _explained(module: Module) -> AbstractContextManager[None]:
-    return explained(type(module).__name__, {id(it): name for name, it in module.named_modules()})
+    names = {id(it): name for name, it in module.named_modules()}
+    return explained(type(module).__name__, module.forward, names)
 
 
 def trained_copy(module: Module, state: dict[str, torch.Tensor], steps: int) -> Module:
@@ -107,6 +120,12 @@ def _check(module: Module) -> None:
             raise Unsupported("it is a TorchScript module. Pass the one that it was made from")
         if getattr(part, "track_running_stats", False) and getattr(part, "momentum", 0) is None:
             raise Unsupported(f"the module `{name}` has `momentum=None`. Give it one, such as 0.1")
+    adds_loops = any(getattr(part, "add_self_loops", False) is True for part in module.modules())
+    if adds_loops and "adj_t" in inspect.signature(module.forward).parameters:
+        warn(
+            "a vertex that has a self loop gets no second one, as with `edge_index`; given a "
+            "`torch.sparse` `adj_t`, PyG's layers would add it"
+        )
     for name, tensor in module.named_parameters():
         if tensor._backward_hooks or getattr(tensor, "_post_accumulate_grad_hooks", None):
             raise Unsupported(f"the parameter `{name}` has a hook on its gradient. Remove it")
@@ -124,6 +143,14 @@ def _steady(module: Module, graph: GraphShape, learned: set[str]) -> tuple[Call,
     (evaluation,) = record(module, graph, learned, False)
     if (again.outline(), afterwards.outline()) != (training.outline(), evaluation.outline()):
         raise Unsupported("what it computes depends on earlier calls. Keep no state but parameters")
+    with_and_without = (
+        record(module, graph, set(), False, with_gradients=it) for it in (True, False)
+    )
+    if len({call.outline()[0] for (call,) in with_and_without}) > 1:
+        raise Unsupported(
+            "it evaluates one way under `no_grad` and another without. Ask `self.training`, and "
+            "not `requires_grad` or `is_grad_enabled`"
+        )
     larger = record(module, graph.larger(), learned, True, False)
     if [it.outline() for it in larger] != [training.outline(), evaluation.outline()]:
         raise Unsupported(
@@ -162,7 +189,7 @@ def _written(
         for value, at in places.items()
         for name in value.parameters
     }
-    roles: dict[str, Any] = dict.fromkeys(_reached(training.output, learned), "learned")
+    roles: dict[str, Any] = dict.fromkeys(training.reached & learned, "learned")
     for name in {statistic.buffer for statistic in training.statistics}:
         if any(name in value.parameters for value in line.values):
             raise Unsupported(f"it reads `{name}` while it trains. Use the batch's own statistics")
@@ -181,14 +208,6 @@ def _written(
         "embedding": second_numbers[second.embedding()],
         "layer_names": line.names(cuts),
     }
-
-
-def _reached(output: Value, learned: set[str]) -> set[str]:
-    """The parameters that get a gradient. torch steps no others, not even for their decay."""
-    each = (
-        it.argument["learns"] if it.kind == "messages" else it.parameters for it in reached(output)
-    )
-    return learned & {name for names in each for name in names}
 
 
 def _running(updates: list[Statistic], numbers: dict[Value, int], vertices: int) -> dict[str, Any]:

@@ -22,7 +22,7 @@ from torch.nn.parameter import is_lazy
 from torch.utils._pytree import tree_leaves
 
 from stratum.errors import BadInputError
-from stratum.tracing import relational
+from stratum.tracing import adjacency, relational
 from stratum.tracing.layers import needed
 from stratum.tracing.messages import EdgeSet, Ends, Types
 from stratum.tracing.operations import Operations, Value
@@ -82,6 +82,8 @@ class Call:
     statistics: list[Statistic]
     # Whether a single output has no dimension of its own.
     is_flat: bool = False
+    # The parameters that torch would give a gradient. It steps no others, not even for their decay.
+    reached: frozenset[str] = frozenset()
 
     def outline(self, without: str = "") -> list[Any]:
         """Equal for calls that compute the same, once operations of one kind are skipped."""
@@ -145,6 +147,12 @@ def materialize(module: Module, graph: GraphShape) -> None:
 
 def call_with(module: Module, inputs: dict[str, Any]) -> Any:
     """Gives `forward` what it names. One that takes `data` gets a PyG `Data`."""
+    matrix = adjacency.Adjacency(inputs["edge_index"], inputs.get("edge_weight"))
+    with adjacency.unpacked(module):
+        return _call_with(module, inputs, matrix)
+
+
+def _call_with(module: Module, inputs: dict[str, Any], matrix: adjacency.Adjacency) -> Any:
     arguments: list[Any] = []
     kinds, named = inspect.Parameter, {}
     names = inspect.signature(module.forward).parameters
@@ -156,7 +164,8 @@ def call_with(module: Module, inputs: dict[str, Any]) -> Any:
     if parameters[0].name == "data":
         from torch_geometric.data import Data
 
-        return module(Data(**inputs))
+        return module(Data(**inputs, adj_t=matrix))
+    inputs = inputs | {"adj_t": matrix} if "adj_t" in names else inputs
     for at, parameter in enumerate(parameters):
         name, variadic = parameter.name, parameter.kind in (kinds.VAR_POSITIONAL, kinds.VAR_KEYWORD)
         is_required = parameter.default is kinds.empty and not variadic
@@ -172,8 +181,8 @@ def call_with(module: Module, inputs: dict[str, Any]) -> Any:
             named[name] = None
         elif "adj" in name and is_required:
             raise Unsupported(
-                f"its `forward` takes `{name}`. Take `edge_index` in its place, and `edge_weight` "
-                "if the matrix has values: PyG's layers accept either"
+                f"its `forward` takes `{name}`. Call it `adj_t` if its rows are the edges' "
+                "targets, as PyG's are, or take `edge_index` and `edge_weight` in its place"
             )
         elif is_required:
             raise Unsupported(
@@ -187,19 +196,22 @@ def call_with(module: Module, inputs: dict[str, Any]) -> Any:
     return module(*arguments, **named)
 
 
-def record(module: Module, graph: GraphShape, learned: set[str], *modes: bool) -> list[Call]:
+def record(
+    module: Module, graph: GraphShape, learned: set[str], *modes: bool, with_gradients: bool = True
+) -> list[Call]:
     """Calls the module once for each of `modes`, which say whether it is training."""
     state = state_of(module)
     ops = Operations({name: tuple(it.shape) for name, it in state.items()}, learned)
-    recorder = Recorder(Tensors(ops, graph.vertices, graph.edges))
+    recorder = Recorder(Tensors(ops, graph.vertices, graph.edges), with_gradients)
     tables = _tables(module, graph)
+    bits = {name: it.requires_grad << at for at, (name, it) in enumerate(state.items())}
     for name, tensor in state.items():
         if id(tensor) in tables:
             rows = ops.record("embedding", name, [], tensor.shape[1]).columns[None]
             traced = Traced((graph.vertices, tensor.shape[1]), torch.float32, 0, rows)
         else:
             traced = Traced(tuple(tensor.shape), torch.float32, None, ops.parameter(name))
-        recorder.twins[id(tensor)] = recorder.given(traced)
+        recorder.twins[id(tensor)] = recorder.given(traced, reaches=bits[name])
     results = []
     settings: dict[bool, dict[str, Any]] = {}
     with _lent(module, recorder), without_randomness(), _plain_pyg():
@@ -213,7 +225,8 @@ def record(module: Module, graph: GraphShape, learned: set[str], *modes: bool) -
                     module, {name: recorder.given(it) for name, it in inputs.items()}
                 )
             value = _output(recorder, output, graph)
-            results.append(Call(value, recorder.statistics, output.dim() == 1))
+            reached = frozenset(name for name, bit in bits.items() if bit & output.reaches)
+            results.append(Call(value, recorder.statistics, output.dim() == 1, reached))
             now = _settings(module)
             changed = [
                 name

@@ -5,6 +5,7 @@ alive, so a refusal can name their line. Stand-ins have the real graph's shapes 
 """
 
 import contextlib
+import functools
 import inspect
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
@@ -14,10 +15,12 @@ import torch
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves, tree_map
 
+from stratum.tracing.edge_count import COUNTS_EDGES, EdgeCount
 from stratum.tracing.formulas import FORMULAS
+from stratum.tracing.messages import EdgeSet
 from stratum.tracing.operations import Value
 from stratum.tracing.primitives import PRIMITIVES
-from stratum.tracing.refusal import Unsupported
+from stratum.tracing.refusal import Unsupported, is_asked_by_user
 from stratum.tracing.tensors import Tensors, Traced
 
 _READS_VALUES = (
@@ -34,6 +37,12 @@ _STALE_VIEW = (
 # Operators in place whose overloads are not named as those of their plain forms.
 _RENAMED = {"pow_.Scalar": "pow.Tensor_Scalar", "pow_.Tensor": "pow.Tensor_Tensor"}
 _FACTORIES = ("zeros", "ones", "empty", "full")
+# Primitives whose result autograd does not connect to their operands.
+_DISCONNECTED = [
+    PRIMITIVES[it] for it in ("detach", "full_like", "new_full", "greatest_along", "vertex_count")
+]
+# Formulas that leave their first operand out, where torch gives it a gradient of zero.
+_ZERO_GRADIENT = ("sign", "zero", "fill", "copy")
 
 
 @dataclass
@@ -57,11 +66,13 @@ class StandIn(torch.Tensor):
     writes_seen: int
     # Why it may not be used, if it is a by-product that was not traced.
     useless: str
+    # A bit for each parameter that autograd would give a gradient from here, be it one of zeros.
+    reaches: int
 
     @staticmethod
     def __new__(cls, recorder: "Recorder", traced: Traced, memory: Memory) -> "StandIn":
         self: StandIn = torch.Tensor._make_wrapper_subclass(cls, traced.shape, dtype=traced.dtype)
-        self.recorder, self.traced, self.useless = recorder, traced, ""
+        self.recorder, self.traced, self.useless, self.reaches = recorder, traced, "", 0
         self.memory, self.writes_seen = memory, memory.writes
         return self
 
@@ -79,7 +90,58 @@ class StandIn(torch.Tensor):
 
     def contiguous(self, *_: Any, **__: Any) -> Any:
         """torch may or may not copy here. A view refuses whatever could tell the difference."""
+        if self.reaches and self.recorder.with_gradients and not torch.is_grad_enabled():
+            raise Unsupported(
+                "it calls `contiguous` under `no_grad`, where the tensor's layout decides whether "
+                "the result has a gradient. Call `detach` first"
+            )
         return self.view(self.shape)
+
+    @property
+    def requires_grad(self) -> bool:  # type: ignore[override]
+        """torch and PyG ask only to choose between equal ways, and the plain one is traced."""
+        return is_asked_by_user() and self.reaches != 0
+
+    def _refuse_autograd(self) -> Any:
+        if is_asked_by_user():
+            raise Unsupported("it looks into autograd's graph or gradients. Ask `requires_grad`")
+
+    grad = grad_fn = is_leaf = property(_refuse_autograd)  # type: ignore[assignment]
+
+    def _refuse_copying(self, *_: Any) -> NoReturn:
+        raise Unsupported("it copies a tensor with `copy` or `pickle`. Use `detach().clone()`")
+
+    __deepcopy__ = __copy__ = __reduce_ex__ = _refuse_copying
+
+    def _chosen_axis(self) -> int | None:
+        """The dimension of edges, if only some were chosen."""
+        parts = self.traced.parts if self.traced.on_edges else ()
+        is_whole = all(edges in (EdgeSet(), EdgeSet("added")) for edges, _ in parts)
+        return None if is_whole else self.traced.axis
+
+    def _shape(self, is_for_user: bool) -> torch.Size:
+        axis = self._chosen_axis() if is_for_user else None
+        sizes = enumerate(self.traced.shape)
+        return torch.Size([EdgeCount(size) if dim == axis else int(size) for dim, size in sizes])
+
+    @property
+    def shape(self) -> torch.Size:  # type: ignore[override]
+        return self._shape(is_asked_by_user())
+
+    def size(self, dim: int | None = None) -> Any:  # type: ignore[override]
+        shape = self._shape(is_asked_by_user())
+        return shape if dim is None else shape[dim]
+
+    def numel(self) -> int:
+        is_made_up = is_asked_by_user() and self._chosen_axis() is not None
+        return (EdgeCount if is_made_up else int)(super().numel())
+
+    nelement = numel
+
+    def __len__(self) -> int:
+        if is_asked_by_user() and self._chosen_axis() == 0:
+            raise Unsupported(COUNTS_EDGES)
+        return int(super().__len__())
 
     def requires_grad_(self, requires_grad: bool = True) -> NoReturn:
         raise Unsupported("it changes `requires_grad` as it runs. Set that once, beforehand")
@@ -111,6 +173,8 @@ class Recorder(TorchDispatchMode):
     """While it is entered, it sees every operator, those that make tensors from nothing too."""
 
     tensors: Tensors
+    # Whether the call as a whole is made outside `no_grad`.
+    with_gradients: bool = True
     # Stand-ins for the model's own tensors by `id`, should it hold one outside its modules.
     twins: dict[int, StandIn] = field(default_factory=dict)
     statistics: list[Statistic] = field(default_factory=list)
@@ -126,15 +190,17 @@ class Recorder(TorchDispatchMode):
         """Autograd is left out, or it would take `dropout` and `linear` apart first."""
         with (
             torch.inference_mode(False),
-            torch.enable_grad(),
+            torch.set_grad_enabled(self.with_gradients),
             torch._C._AutoDispatchBelowADInplaceOrView(),
             self,
         ):
             yield
 
-    def given(self, traced: Traced, lasting: bool = True) -> StandIn:
+    def given(self, traced: Traced, lasting: bool = True, reaches: int = 0) -> StandIn:
         """A stand-in for an input, a parameter or a buffer."""
-        return StandIn(self, traced, Memory(lasting, has_no_gradient=False))
+        tensor = StandIn(self, traced, Memory(lasting, has_no_gradient=False))
+        tensor.reaches = reaches
+        return tensor
 
     def disposable(self, tensor: torch.Tensor) -> torch.Tensor:
         self.scratch |= _by_storage(tensor)
@@ -170,6 +236,8 @@ class Recorder(TorchDispatchMode):
         else:
             with self:
                 result = FORMULAS[key](*args, **kwargs)
+            if key in _ZERO_GRADIENT and isinstance(result, StandIn):
+                result.reaches = _reaches(args, result.dtype)
         return self._overwrite(args[0], result) if in_place else result
 
     def primitive(self, name: str, *args: Any) -> Any:
@@ -255,6 +323,7 @@ class Recorder(TorchDispatchMode):
         return argument.traced
 
     def apply(self, primitive: Callable[..., Any], args: Any, kwargs: Any, memory: Memory) -> Any:
+        operands = () if primitive in _DISCONNECTED else (args, kwargs)
         args, kwargs = tree_map(self.read, (args, kwargs))
         with torch.utils._python_dispatch._disable_current_modes():
             result = primitive(self.tensors, *args, **kwargs)
@@ -263,7 +332,9 @@ class Recorder(TorchDispatchMode):
         if not torch.is_grad_enabled():
             _refuse_own_backward()
             result = self.tensors.detach(result)
-        return StandIn(self, result, memory)
+        tensor = StandIn(self, result, memory)
+        tensor.reaches = _reaches(operands, result.dtype)
+        return tensor
 
     def _replace(self, constant: Any) -> StandIn:
         """From now on a stand-in takes the place of a constant, as after `total += x`."""
@@ -290,9 +361,18 @@ class Recorder(TorchDispatchMode):
         if traced.shape != tensor.traced.shape:
             raise RuntimeError(f"the shape {list(traced.shape)} does not fit {list(tensor.shape)}")
         tensor.traced = PRIMITIVES["_to_copy"](self.tensors, traced, tensor.dtype)
+        tensor.reaches = _reaches(result, tensor.dtype)
         tensor.memory.writes += 1
         tensor.writes_seen = tensor.memory.writes
         return tensor
+
+
+def _reaches(operands: Any, dtype: torch.dtype) -> int:
+    """What a result of `operands` is connected to."""
+    if not (dtype.is_floating_point and torch.is_grad_enabled()):
+        return 0
+    each = (it.reaches for it in tree_leaves(operands) if isinstance(it, StandIn))
+    return functools.reduce(int.__or__, each, 0)
 
 
 def _by_storage(tree: Any) -> dict[int, torch.Tensor]:

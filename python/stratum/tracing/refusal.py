@@ -1,14 +1,17 @@
 """Turns whatever stops a trace into an error that names the user's own line."""
 
 import contextlib
+import inspect
 import linecache
+import sys
 import traceback
 from collections.abc import Iterator, Mapping
-from types import FrameType
+from types import CodeType, FrameType
+from typing import Any
 
 from stratum.errors import BadInputError, UnsupportedOperationError
 
-_LIBRARIES = ("torch", "torch_geometric", "numpy", "stratum", "contextlib")
+_LIBRARIES = {"torch", "torch_geometric", "numpy", "stratum", *sys.stdlib_module_names}
 # PyG writes these methods of a layer into modules of their own.
 _GENERATED = ("_propagate", "_edge_updater")
 
@@ -21,31 +24,55 @@ class Unsupported(BaseException):
 
 
 @contextlib.contextmanager
-def explained(subject: str, module_names: Mapping[int, str]) -> Iterator[None]:
-    """Raises what goes wrong inside as Stratum's errors. `module_names` is by `id`."""
+def explained(subject: str, function: Any, module_names: Mapping[int, str]) -> Iterator[None]:
+    """Raises what goes wrong while `function` is traced as Stratum's errors.
+
+    `module_names` is by `id`.
+    """
     try:
         yield
     except Unsupported as error:
-        place = _place(error, module_names)
+        place = _place(error, function, module_names)
         raise UnsupportedOperationError(f"{subject} cannot be traced: {error}{place}") from None
     except BadInputError:
         raise
     except Exception as error:
-        reason = f"{type(error).__name__}: {error}{_place(error, module_names)}"
+        reason = f"{type(error).__name__}: {error}{_place(error, function, module_names)}"
         raise BadInputError(f"{subject} failed while it was traced: {reason}") from error
 
 
-def _place(error: BaseException, module_names: Mapping[int, str]) -> str:
+def caller() -> str:
+    """The user's line that Stratum is working for."""
+    frames = traceback.walk_stack(inspect.currentframe())
+    return next((_quoted(it.f_code, line) for it, line in frames if _is_users(it)), "")
+
+
+def is_asked_by_user() -> bool:
+    """Whether the function that calls this was called by the user's own code."""
+    return _is_users(sys._getframe(2))
+
+
+def _quoted(code: CodeType, line: int) -> str:
+    text = linecache.getline(code.co_filename, line).strip()
+    return f'\n  File "{code.co_filename}", line {line}, in {code.co_name}\n    {text}'
+
+
+def _definition(function: Any) -> str:
+    """For what only a whole call shows: where the user defined it, or else handed it over."""
+    function = inspect.unwrap(function)
+    code = getattr(function, "__code__", None)
+    is_own = code and function.__module__.split(".")[0] not in _LIBRARIES
+    return _quoted(code, code.co_firstlineno) if code and is_own else caller()
+
+
+def _place(error: BaseException, function: Any, module_names: Mapping[int, str]) -> str:
     """The user's innermost line, and PyG's if the trouble is inside it."""
     frames = list(traceback.walk_tb(error.__traceback__))
     own = [at for at, (frame, _) in enumerate(frames) if _is_users(frame)][-1:]
     inside = frames[own[0] + 1 :] if own else frames
     layers = [each for each in inside if _module_of(each[0]).startswith("torch_geometric.nn.")]
-    lines = [
-        f'\n  File "{frame.f_code.co_filename}", line {line}, in {frame.f_code.co_name}'
-        f"\n    {linecache.getline(frame.f_code.co_filename, line).strip()}"
-        for frame, line in [frames[at] for at in own] + layers[-1:]
-    ]
+    lines = [] if own else [_definition(function)]
+    lines += [_quoted(it.f_code, line) for it, line in [frames[at] for at in own] + layers[-1:]]
     selves = (frame.f_locals.get("self") for frame, _ in reversed(frames))
     named = next((it for it in selves if module_names.get(id(it))), None)
     if named is not None:

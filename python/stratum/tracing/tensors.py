@@ -201,6 +201,10 @@ class Tensors:
             shapes = f"{list(x.shape)} and {list(matrices.shape)}"
             raise RuntimeError(f"the shapes {shapes} cannot be multiplied")
         dim, size = x.along(-1), matrices.shape[-1]
+        if x.axis is None and x.shape[-2] > 1 and self._is_axis([x], dim - 1):
+            # Rows that are all alike, as of a recurrent cell's first state, are multiplied once.
+            one = self.matmul(x.arranged(lambda it: it[..., :1, :], None), matrices)
+            return one.arranged(lambda it: np.broadcast_to(it, (*x.shape[:dim], size)), None)
         if x.axis is not None and x.axis < dim - 1 and matrices.shape[x.axis] > 1:
             raise Unsupported(_OWN_ROWS)
 

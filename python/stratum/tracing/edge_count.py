@@ -1,0 +1,48 @@
+"""The number of some chosen edges, such as those of one type, which a trace has to make up."""
+
+from collections.abc import Callable
+from typing import Any, NoReturn
+
+from stratum.tracing.refusal import Unsupported, is_asked_by_user
+
+COUNTS_EDGES = (
+    "it depends on how many edges were chosen, which a trace cannot know. Leave that out: a sum "
+    "over no edges is zero. In a shape, write -1 or `size(0)`"
+)
+
+
+def _refuse(*_: Any) -> NoReturn:
+    raise Unsupported(COUNTS_EDGES)
+
+
+def _comparison(name: str) -> Callable[..., Any]:
+    def compare(self: int, *others: Any) -> Any:
+        is_itself = any(isinstance(it, EdgeCount) and int(it) == int(self) for it in others)
+        if is_asked_by_user() and not is_itself:
+            _refuse()
+        return getattr(int, name)(self, *others)
+
+    return compare
+
+
+def _arithmetic(name: str) -> Callable[..., Any]:
+    def compute(self: int, other: Any) -> Any:
+        if isinstance(other, float):
+            _refuse()
+        result = getattr(int, name)(self, other)
+        return EdgeCount(result) if isinstance(result, int) else result
+
+    return compute
+
+
+class EdgeCount(int):
+    """It may go into shapes, and decide nothing in the user's code."""
+
+    __truediv__ = __rtruediv__ = _refuse
+
+
+for _name in ("bool", "eq", "ne", "lt", "le", "gt", "ge"):
+    setattr(EdgeCount, f"__{_name}__", _comparison(f"__{_name}__"))
+for _name in ("add", "sub", "mul", "floordiv", "mod"):
+    for _method in (f"__{_name}__", f"__r{_name}__"):
+        setattr(EdgeCount, _method, _arithmetic(_method))

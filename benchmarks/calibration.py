@@ -121,7 +121,8 @@ def measured(folder: Path, case: tuple) -> tuple[dict, float]:
     if not kept.exists():
         kept.write_text(json.dumps(trial(folder, job)))
     result = json.loads(kept.read_text())
-    job["plan"]["hub_degree"] = result["plan"]["hub_degree"]
+    if not result["plan"].get("listed_vertices"):
+        job["plan"]["hub_degree"] = result["plan"]["hub_degree"]
     job["cluster"]["core_gflops"] = result["plan"]["core_gflops"]
     return planned(write_job(folder, "run", job)), result["seconds"]
 

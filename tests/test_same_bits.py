@@ -1,5 +1,7 @@
 """Every saved epoch has the reference's bits, whatever the plan, the threads or the processor."""
 
+import json
+
 import pytest
 
 import graphs
@@ -37,6 +39,19 @@ def test_random_tiles_threads_and_hub_thresholds(lab, kind, threads, hub_degree)
     plan = {"random_tiles": threads, "threads": threads, "hub_degree": hub_degree}
     job = lab.job(lab.dataset(graphs.huge_hub()), model={"kind": kind}, **grid(4, 2, plan))
     assert_same_bits(lab, job)
+
+
+@pytest.mark.parametrize(("kind", "precision"), [("gcnii", "float32"), ("sage", "int8")])
+def test_mirrors_that_the_planner_lists(lab, kind, precision):
+    tables = grid(5, 2, {"random_tiles": 1}, machines=5, link_rate="100Mbit/s")
+    job = lab.job(
+        lab.dataset(graphs.messy()),
+        model={"kind": kind},
+        training={"precision": precision},
+        **tables,
+    )
+    assert_same_bits(lab, job)
+    assert json.loads((job.run.folder / "plan.json").read_text())["listed_vertices"] > 0
 
 
 @pytest.mark.parametrize("kind", MODELS)

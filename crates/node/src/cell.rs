@@ -17,6 +17,7 @@ use crate::decoder::Decoder;
 use crate::exchange::Scales;
 use crate::fetch::{Fetcher, Peers};
 use crate::generation::Generation;
+use crate::mesh::Mesh;
 use crate::part::Part;
 use crate::pool::Pool;
 use crate::seals::{Guarded, ensure_intact};
@@ -27,7 +28,7 @@ use crate::workers::Workers;
 
 const WRONG_ARITHMETIC: &str = "this processor does not compute the known bits";
 
-/// The part of a cell that never changes.
+/// The part of a cell that training only reads.
 pub(crate) struct Cell {
     pub setup: Setup,
     pub stage: Stage,
@@ -109,6 +110,17 @@ impl Cell {
 
     pub fn peers<'a>(&'a self, replicas: Replicas<'a>) -> Peers<'a> {
         Peers { replicas, part: &self.part, owners: &self.setup.plan.owners }
+    }
+
+    /// Swaps the edges that are summed away from both their ends. Any replica may be new, so each generation does.
+    pub fn swap_edges(&mut self, mesh: &Mesh, generation: &Generation) -> Result<()> {
+        if self.setup.plan.listed.count() > 0 {
+            self.part.swap_edges(Replicas { mesh, workers: &self.workers, generation }, &self.setup.plan)?;
+            // Like the tiles, they are part of no epoch.
+            mesh.move_bytes_sent(&mut Default::default());
+            self.workers.take_link_wait();
+        }
+        Ok(())
     }
 
     /// Checks what is only ever read. An epoch is acknowledged only after this.

@@ -42,7 +42,7 @@ pub(crate) struct Scales {
 
 impl Scales {
     pub fn new(part: &Part, scales_a_row: usize) -> Self {
-        let remote = part.routes(false).remote.len().max(part.routes(true).remote.len());
+        let remote = part.routes(false).rows_out().max(part.routes(true).rows_out());
         let [owned, remote] =
             [part.owned_rows(), remote].map(|rows| vec![Scale::default(); rows * scales_a_row]);
         Self { owned, remote, used: 0 }

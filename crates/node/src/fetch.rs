@@ -63,7 +63,7 @@ impl<'a> Fetched<'a> {
 }
 
 impl Part {
-    fn owned_row(&self, vertex: u32) -> Option<usize> {
+    pub fn owned_row(&self, vertex: u32) -> Option<usize> {
         let block = self.tiles.binary_search(&self.dataset.meta().tile_of(vertex)).ok()?;
         Some(block * self.tile_rows + vertex as usize % self.tile_rows)
     }

@@ -30,6 +30,7 @@ fn lone_cell(folder: &Path, kind: &str, stash: Stash) -> Result<(Cell, Memory)> 
         owners: vec![Partition(0); meta.tiles() as usize],
         hub_degree: u64::MAX,
         hubs: 0,
+        listed: Default::default(),
         largest_tile_edges: meta.edges,
         counts: vec![Counts {
             tiles: meta.tiles().into(),

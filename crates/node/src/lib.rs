@@ -8,6 +8,7 @@ mod cell;
 mod collective;
 pub mod control;
 mod decoder;
+mod delegation;
 mod exchange;
 mod fetch;
 #[cfg(test)]

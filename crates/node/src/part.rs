@@ -1,6 +1,6 @@
 //! A partition of the graph, as its nodes hold it.
 //!
-//! It is worked out from the partition's own tiles alone, so a restarted node needs nothing from its peers.
+//! It is worked out from the partition's own tiles and the plan, but for the edges that others delegate to it.
 //! Local rows are the owned tiles in order, and then the mirrors, by owner and id.
 
 use std::collections::BTreeSet;
@@ -11,9 +11,11 @@ use anyhow::{Result, ensure};
 use stratum_base::{Corrupt, Partition, TileId};
 use stratum_graph::{Dataset, Direction, TileEdges, Vertex};
 use stratum_model::rows::{Rows, Stored};
-use stratum_plan::{MirrorWidths, Plan};
+use stratum_plan::{ListedMirrors, MirrorWidths, Plan};
 use xxhash_rust::xxh3::Xxh3Default;
 
+use crate::collective::Replicas;
+use crate::delegation::Delegation;
 use crate::routes::Routes;
 use crate::sites::Sites;
 
@@ -25,7 +27,7 @@ pub(crate) struct Part {
     pub tiles: Vec<TileId>,
     /// Where each partition's tiles start when all are sorted by owner, and then their number.
     pub first_ranks: Vec<usize>,
-    /// Ids of the hubs mirrored here.
+    /// Ids of the vertices mirrored here.
     pub mirrors: Vec<u32>,
     /// Where each owner's mirrors start in `mirrors`, and then their number.
     pub first_mirrors: Vec<usize>,
@@ -64,7 +66,7 @@ impl Part {
             checksum: 0,
             routes: Vec::new(),
         };
-        part.find_mirrors(&sites, directions)?;
+        part.find_mirrors(&sites, directions, &plan.listed)?;
         let mirrored = part.mirrored.iter().map(Vec::len).sum();
         let found = [part.tiles.len(), part.mirrors.len(), mirrored].map(|count| count as u64);
         let planned = [counts.tiles, counts.mirrors, counts.mirrored];
@@ -88,6 +90,26 @@ impl Part {
         }
         part.checksum = part.measure();
         Ok(part)
+    }
+
+    /// Sends each replica the edges that are delegated to it, and adopts theirs unless it already has.
+    pub fn swap_edges(&mut self, replicas: Replicas, plan: &Plan) -> Result<()> {
+        for way in 0..self.routes.len() {
+            self.verify()?;
+            let mut adopted = self.routes[way].swap_edges(replicas)?;
+            if !self.routes[way].is_whole() {
+                let meta = self.dataset.meta();
+                Delegation::rename_sources(meta, &mut adopted, |id| {
+                    let owner = plan.owners[meta.tile_of(id).index()];
+                    self.owned_row(id).map_or_else(|| self.mirror_row(owner, id), |row| row as u32)
+                });
+                // The next checksum would hide a bit that flipped while the edges were awaited.
+                self.verify()?;
+                self.routes[way].adopt(meta, &adopted)?;
+                self.checksum = self.measure();
+            }
+        }
+        Ok(())
     }
 
     /// Fills `into`, which is empty or has a row for each mirror.
@@ -120,9 +142,17 @@ impl Part {
         hasher.finish()
     }
 
-    fn find_mirrors(&mut self, sites: &Sites, directions: &[Direction]) -> Result<()> {
-        let mut mirrors = BTreeSet::new();
+    fn find_mirrors(
+        &mut self,
+        sites: &Sites,
+        directions: &[Direction],
+        listed: &ListedMirrors,
+    ) -> Result<()> {
+        let mut mirrors = BTreeSet::from_iter(listed.on(self.me).iter().map(|&id| (sites.owner(id), id)));
         let mut mirrored = std::mem::take(&mut self.mirrored);
+        for (rows, ids) in mirrored.iter_mut().zip(&listed.0) {
+            rows.extend(ids.iter().filter(|&&id| sites.owner(id) == self.me).map(|&id| sites.row(id)));
+        }
         for &direction in directions {
             self.each_list(direction, |vertex, edges, span| {
                 for &other in edges.neighbours[span].iter().filter(|&&other| sites.owner(other) != self.me) {
@@ -166,9 +196,10 @@ impl Part {
     /// The local row of a vertex that is owned or mirrored here.
     pub fn local_row(&self, sites: &Sites, vertex: u32) -> u32 {
         let owner = sites.owner(vertex);
-        if owner == self.me {
-            return sites.row(vertex);
-        }
+        if owner == self.me { sites.row(vertex) } else { self.mirror_row(owner, vertex) }
+    }
+
+    fn mirror_row(&self, owner: Partition, vertex: u32) -> u32 {
         let (first, end) = (self.first_mirrors[owner.index()], self.first_mirrors[owner.index() + 1]);
         (self.first_mirror_row() + first + self.mirrors[first..end].partition_point(|&hub| hub < vertex))
             as u32

@@ -9,8 +9,10 @@ use stratum_base::Partition;
 use stratum_graph::{Direction, Meta, TileEdges};
 use stratum_kernels::neighbours::NARROW_TERMS;
 use stratum_model::Loops;
-use stratum_plan::{Flow, MOST_LONG_LISTS};
+use stratum_plan::{Choices, Cover, Flow, MOST_LONG_LISTS};
 
+use crate::collective::Replicas;
+use crate::delegation::{Delegated, Delegation};
 use crate::part::Part;
 use crate::sites::Sites;
 
@@ -36,10 +38,10 @@ pub(crate) struct Lists {
 
 /// One entry of a list.
 #[derive(Clone, Copy)]
-struct Term {
-    source: u32,
-    weight: f32,
-    edge_type: u16,
+pub(crate) struct Term {
+    pub source: u32,
+    pub weight: f32,
+    pub edge_type: u16,
 }
 
 impl Term {
@@ -68,6 +70,28 @@ impl Lists {
         self.sources.push(term.source);
         self.weights.iter_mut().for_each(|weights| weights.push(term.weight));
         self.types.iter_mut().for_each(|types| types.push(term.edge_type));
+    }
+
+    /// Gives every array room for this many terms.
+    fn resize_terms(&mut self, terms: usize, features: usize) {
+        self.sources.resize(terms, 0);
+        self.weights.iter_mut().for_each(|weights| weights.resize(terms, 0.0));
+        self.types.iter_mut().for_each(|types| types.resize(terms, 0));
+        self.attrs.resize(terms * features, 0.0);
+    }
+
+    fn set(&mut self, at: usize, term: Term, attr: &[f32]) {
+        self.sources[at] = term.source;
+        self.weights.iter_mut().for_each(|weights| weights[at] = term.weight);
+        self.types.iter_mut().for_each(|types| types[at] = term.edge_type);
+        self.attrs[at * attr.len()..][..attr.len()].copy_from_slice(attr);
+    }
+
+    fn move_terms(&mut self, terms: Range<usize>, to: usize, features: usize) {
+        self.sources.copy_within(terms.clone(), to);
+        self.weights.iter_mut().for_each(|weights| weights.copy_within(terms.clone(), to));
+        self.types.iter_mut().for_each(|types| types.copy_within(terms.clone(), to));
+        self.attrs.copy_within(terms.start * features..terms.end * features, to * features);
     }
 
     fn end_list(&mut self) {
@@ -125,25 +149,88 @@ pub(crate) struct Routes {
     first_lists: Vec<usize>,
     /// What each partition sends, by row.
     awaited: Vec<Vec<Awaited>>,
+    delegation: Delegation,
+    /// Until other partitions' edges have been adopted, the position of each remote list's destination.
+    positions: Option<Vec<u32>>,
+    planned: Flow,
 }
 
 impl Routes {
     /// The sums in which vertices gather from their neighbours in `direction`.
     pub fn build(part: &Part, sites: &Sites, direction: Direction, planned: &Flow) -> Result<Self> {
-        let (local, awaited) = gathered(part, sites, direction, planned)?;
+        let (local, awaited, mut delegation) = gathered(part, sites, direction, planned)?;
         let opposite = if direction == Direction::In { Direction::Out } else { Direction::In };
-        let (remote, first_lists) = scattered(part, sites, opposite, planned)?;
+        let (remote, positions) = scattered(part, sites, opposite, planned)?;
 
         let rows_in = awaited.iter().map(Vec::len).sum();
-        let found = [local.sources.len() - local.len(), remote.sources.len(), remote.len(), rows_in];
-        let planned = [planned.local_edges, planned.remote_edges, planned.rows_out, planned.rows_in];
+        let found = [local.sources.len() - local.len(), remote.sources.len(), delegation.close(), rows_in];
+        let own_remote_edges = planned.remote_edges - planned.adopted_edges;
+        let due = [planned.local_edges, own_remote_edges, planned.delegated_edges, planned.rows_in];
         ensure!(
-            found.map(|count| count as u64) == planned,
-            "partition {} has {found:?} local edges, remote edges, rows out and rows in, not {planned:?}",
+            found.map(|count| count as u64) == due,
+            "partition {} has {found:?} local, remote and delegated edges and rows in, not {due:?}",
             part.me
         );
-        let longest = longest(&local, &remote);
-        Ok(Self { local, remote, longest, first_lists, awaited })
+        let (longest, first_lists, positions) = (Vec::new(), Vec::new(), Some(positions));
+        let mut routes =
+            Self { local, remote, longest, first_lists, awaited, delegation, positions, planned: *planned };
+        if planned.adopted_edges == 0 {
+            routes.adopt(part.dataset.meta(), &[])?;
+        }
+        Ok(routes)
+    }
+
+    /// Whether the remote lists have all their terms. No sum can be made before.
+    pub fn is_whole(&self) -> bool {
+        self.positions.is_none()
+    }
+
+    /// How many remote lists there are once they are whole.
+    pub fn rows_out(&self) -> usize {
+        self.planned.rows_out as usize
+    }
+
+    /// Sends the delegated edges, and returns those that other partitions delegate to this one.
+    pub fn swap_edges(&self, replicas: Replicas) -> Result<Vec<u32>> {
+        self.delegation.swap(replicas, self.planned.adopted_edges)
+    }
+
+    /// Merges other partitions' edges into the remote lists. It works from the end, and so needs no more room.
+    pub fn adopt(&mut self, meta: &Meta, words: &[u32]) -> Result<()> {
+        let own = self.positions.as_deref().expect("edges are adopted once");
+        let mut last = None;
+        let is_new = |it: &Delegated| {
+            last.replace(it.position) != Some(it.position) && own.binary_search(&it.position).is_err()
+        };
+        let (lists, planned) =
+            (own.len() + Delegation::read(meta, words).filter(is_new).count(), self.rows_out());
+        ensure!(lists == planned, "a partition has {lists} rows out, not {planned}");
+
+        let (remote, features) = (&mut self.remote, meta.edge_features);
+        let (mut own, mut adopted) =
+            (own.iter().enumerate().rev().peekable(), Delegation::read(meta, words).rev().peekable());
+        let (mut own_end, mut end) = (remote.sources.len(), self.planned.remote_edges as usize);
+        remote.resize_terms(end, features);
+        remote.offsets.resize(lists + 1, 0);
+        self.first_lists = vec![0; meta.tiles() as usize + 1];
+        for list in (0..lists).rev() {
+            remote.offsets[list + 1] = end as u64;
+            let next = [own.peek().map(|it| *it.1), adopted.peek().map(|it| it.position)];
+            let position = next.into_iter().flatten().max().expect("the lists were counted");
+            self.first_lists[position as usize / meta.tile_rows + 1] += 1;
+            while let Some(edge) = adopted.next_if(|it| it.position == position) {
+                end -= 1;
+                remote.set(end, edge.term, edge.attr);
+            }
+            if let Some((was, _)) = own.next_if(|it| *it.1 == position) {
+                let terms = remote.offsets[was] as usize..own_end;
+                (own_end, end) = (terms.start, end - terms.len());
+                remote.move_terms(terms, end, features);
+            }
+        }
+        (1..self.first_lists.len()).for_each(|rank| self.first_lists[rank] += self.first_lists[rank - 1]);
+        (self.longest, self.positions) = (longest(&self.local, &self.remote), None);
+        Ok(())
     }
 
     /// The terms of an owned row that has `own_loops` self loops.
@@ -176,7 +263,7 @@ impl Hash for Routes {
             hasher.write(bytemuck::cast_slice(attrs));
             (offsets, sources, types, weights.as_deref().map(bytemuck::cast_slice::<_, u32>)).hash(hasher);
         }
-        (&self.longest, &self.first_lists).hash(hasher);
+        (&self.longest, &self.first_lists, &self.delegation, &self.positions).hash(hasher);
         self.awaited.iter().for_each(|sums| hasher.write(bytemuck::cast_slice(sums)));
     }
 }
@@ -195,22 +282,33 @@ fn gathered(
     sites: &Sites,
     direction: Direction,
     planned: &Flow,
-) -> Result<(Lists, Vec<Vec<Awaited>>)> {
+) -> Result<(Lists, Vec<Vec<Awaited>>, Delegation)> {
     let rows = part.owned_rows();
     ensure!(rows as u64 <= MOST_ROWS, "a partition has {rows} vertices, and can have {MOST_ROWS}");
     let mut local = Lists::with_capacity(part.dataset.meta(), rows, rows + planned.local_edges as usize);
     let mut awaited = vec![Vec::<Awaited>::new(); sites.partitions()];
     let mut terms_from = vec![0; sites.partitions()];
+    let mut delegation = Delegation::new(part.dataset.meta(), sites.partitions());
+    let mut cover = Cover::new(sites.partitions());
     part.each_list(direction, |vertex, edges, span| {
         let row = sites.row(vertex);
+        cover.find(
+            part.me,
+            edges.neighbours[span.clone()].iter().map(|&source| sites.choices(source, vertex)),
+        );
         let loops = span.clone().filter(|&edge| edges.neighbours[edge] == vertex);
         for edge in loops.chain(span.filter(|&edge| edges.neighbours[edge] != vertex)) {
             let source = edges.neighbours[edge];
-            let site = sites.site(source, vertex);
+            let choices = sites.choices(source, vertex);
+            let site = cover.site(choices);
             if site == part.me {
                 local.push(Term::of(edges, edge, part.local_row(sites, source)));
                 local.attrs.extend_from_slice(edges.attr(edge));
                 continue;
+            }
+            if !choices.mirrors.is_empty() {
+                let (position, term) = (sites.position(vertex), Term::of(edges, edge, source));
+                delegation.push(site, Delegated { position, term, attr: edges.attr(edge) });
             }
             let (sums, terms) = (&mut awaited[site.index()], &mut terms_from[site.index()]);
             *terms = if sums.pop_if(|sum| sum.row() == row as usize).is_some() { *terms + 1 } else { 1 };
@@ -221,31 +319,25 @@ fn gathered(
         local.end_list();
     })?;
     awaited.iter_mut().for_each(Vec::shrink_to_fit);
-    Ok((local, awaited))
+    Ok((local, awaited, delegation))
 }
 
-/// Goes through the owned vertices as sources for other partitions' vertices.
-fn scattered(
-    part: &Part,
-    sites: &Sites,
-    direction: Direction,
-    planned: &Flow,
-) -> Result<(Lists, Vec<usize>)> {
+/// Goes through the owned vertices as sources for other partitions' vertices. Returns each list's position too.
+fn scattered(part: &Part, sites: &Sites, direction: Direction, planned: &Flow) -> Result<(Lists, Vec<u32>)> {
     let mut terms = Vec::with_capacity(planned.remote_edges as usize);
     each_scattered(part, sites, direction, |term, _, _| terms.push(term))?;
     let key =
-        |&(to, term): &(u32, Term)| (sites.rank(to), to, term.source, term.edge_type, term.weight.to_bits());
+        |&(to, term): &(u32, Term)| (sites.position(to), term.source, term.edge_type, term.weight.to_bits());
     terms.sort_unstable_by_key(key);
 
     let meta = part.dataset.meta();
-    let mut remote = Lists::with_capacity(meta, planned.rows_out as usize, terms.len());
-    let mut first_lists = Vec::with_capacity(meta.tiles() as usize + 1);
+    let mut remote = Lists::with_capacity(meta, planned.rows_out as usize, planned.remote_edges as usize);
+    let mut positions = Vec::with_capacity(planned.rows_out as usize);
     for list in terms.chunk_by(|a, b| a.0 == b.0) {
-        first_lists.resize(sites.rank(list[0].0) as usize + 1, remote.len());
+        positions.push(sites.position(list[0].0));
         list.iter().for_each(|&(_, term)| remote.push(term));
         remote.end_list();
     }
-    first_lists.resize(meta.tiles() as usize + 1, remote.len());
     if meta.edge_features > 0 {
         // Features are too large to sort, so they are read again. Equal terms come one after another.
         remote.attrs.resize(terms.len() * meta.edge_features, 0.0);
@@ -257,10 +349,10 @@ fn scattered(
             remote.attrs[at * meta.edge_features..][..meta.edge_features].copy_from_slice(edges.attr(edge));
         })?;
     }
-    Ok((remote, first_lists))
+    Ok((remote, positions))
 }
 
-/// Visits each edge that is summed here for another partition: its destination and term, and its place in a tile.
+/// Visits each edge that can only be summed here, for another partition: its destination and term, and its place in a tile.
 fn each_scattered(
     part: &Part,
     sites: &Sites,
@@ -270,7 +362,8 @@ fn each_scattered(
     part.each_list(direction, |vertex, edges, span| {
         for edge in span {
             let destination = edges.neighbours[edge];
-            if sites.owner(destination) != part.me && sites.site(vertex, destination) == part.me {
+            let is_fixed_here = |it: Choices| it.usual == part.me && it.mirrors.is_empty();
+            if sites.owner(destination) != part.me && is_fixed_here(sites.choices(vertex, destination)) {
                 visit((destination, Term::of(edges, edge, sites.row(vertex))), edges, edge);
             }
         }

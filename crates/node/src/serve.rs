@@ -62,6 +62,7 @@ pub fn serve(
     let mut line = String::new();
     orders.read_line(&mut line)?;
     let setup: Setup = serde_json::from_str(&line).context("the first line is not a setup")?;
+    drop(line);
     let (starts, started) = mpsc::channel();
     let replies = reporter.clone();
     thread("orders").spawn(move || {
@@ -70,7 +71,7 @@ pub fn serve(
         orphaned();
     })?;
 
-    let (listener, (cell, mut memory)) = load(setup).inspect_err(|error| reporter.fault(None, error))?;
+    let (listener, (mut cell, mut memory)) = load(setup).inspect_err(|error| reporter.fault(None, error))?;
     reporter.send(&Report::Ready(listener.local_addr()));
     for (start, generation) in started {
         let outcome = Mesh::open(&cell, &listener, &start, &generation).map(|(mesh, links)| {
@@ -78,6 +79,7 @@ pub fn serve(
             mesh.wait_until_connected();
             generation
                 .check()
+                .and_then(|()| cell.swap_edges(&mesh, &generation))
                 .and_then(|()| stage::work(&cell, &mut memory, &mesh, &generation, &start))
                 .unwrap_or_else(|error| generation.fail(&error));
             // Peers may still be reading when the task is done, so the links stay open until the generation ends.

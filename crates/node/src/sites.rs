@@ -1,12 +1,13 @@
 //! Where each edge is summed.
 //!
 //! An edge is summed where its source lives, so that only sums cross. But if its higher-degree end is a hub,
-//! it is summed where its other end lives, in both directions, and that partition mirrors the hub.
+//! it is summed where its other end lives, in both directions, and that partition mirrors the hub. Where
+//! the plan lists mirrors of a source, its edges' destinations choose among them ([`stratum_plan::Cover`]).
 
 use anyhow::Result;
 use stratum_base::{Partition, TileId};
 use stratum_graph::Dataset;
-use stratum_plan::Plan;
+use stratum_plan::{Choices, MirrorIndex, Plan};
 
 /// Every vertex's owner and place.
 pub(crate) struct Sites<'a> {
@@ -18,6 +19,7 @@ pub(crate) struct Sites<'a> {
     pub first_ranks: Vec<usize>,
     hubs: Vec<(u32, u64)>,
     is_hub: Vec<u64>,
+    listed: MirrorIndex,
 }
 
 impl<'a> Sites<'a> {
@@ -41,6 +43,7 @@ impl<'a> Sites<'a> {
             first_ranks,
             hubs,
             is_hub,
+            listed: plan.listed.by_vertex(),
         })
     }
 
@@ -59,15 +62,15 @@ impl<'a> Sites<'a> {
         self.owners[(vertex >> self.tile_shift) as usize]
     }
 
-    /// The position of a vertex's tile when tiles are sorted by owner.
-    pub fn rank(&self, vertex: u32) -> u32 {
-        self.ranks[(vertex >> self.tile_shift) as usize]
+    /// A vertex's position when tiles are sorted by owner.
+    pub fn position(&self, vertex: u32) -> u32 {
+        self.ranks[(vertex >> self.tile_shift) as usize] << self.tile_shift
+            | vertex & ((1 << self.tile_shift) - 1)
     }
 
     /// A vertex's row in its owner's matrices.
     pub fn row(&self, vertex: u32) -> u32 {
-        let tile = self.rank(vertex) - self.first_ranks[self.owner(vertex).index()] as u32;
-        tile << self.tile_shift | vertex & ((1 << self.tile_shift) - 1)
+        self.position(vertex) - ((self.first_ranks[self.owner(vertex).index()] as u32) << self.tile_shift)
     }
 
     fn is_hub(&self, vertex: u32) -> bool {
@@ -80,8 +83,9 @@ impl<'a> Sites<'a> {
         self.is_hub(vertex) && (!self.is_hub(other) || order(vertex) > order(other))
     }
 
-    /// The partition that adds `source`'s row to `destination`'s sum.
-    pub fn site(&self, source: u32, destination: u32) -> Partition {
-        self.owner(if self.is_hub_end(source, destination) { destination } else { source })
+    /// The partitions that may add `source`'s row to `destination`'s sum.
+    pub fn choices(&self, source: u32, destination: u32) -> Choices<'_> {
+        let usual = self.owner(if self.is_hub_end(source, destination) { destination } else { source });
+        Choices { usual, mirrors: self.listed.of(source) }
     }
 }

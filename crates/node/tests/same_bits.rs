@@ -15,7 +15,7 @@ use stratum_job::{DecoderKind, Embeddings, Job, Metric, Precision};
 use stratum_kernels::random::Stream;
 use stratum_model::{Init, Model, Reference, shard};
 use stratum_node::control::{EpochDone, Order, Report, Setup, Start, Task};
-use stratum_plan::{Cell, Counts, Plan, Stash};
+use stratum_plan::{Cell, Choices, Counts, Cover, ListedMirrors, Plan, Stash};
 use stratum_wire::Credentials;
 
 struct Dice(Stream, u32);
@@ -58,6 +58,7 @@ fn random_plan(dice: &mut Dice, dataset: &Dataset, layers: usize, hub_degrees: &
         owners,
         hub_degree,
         hubs: dataset.hubs(hub_degree)?.len() as u64,
+        listed: ListedMirrors::default(),
         largest_tile_edges: dataset.meta().edges,
         counts: vec![Counts::default(); partitions],
         stash: (0..layers).map(|_| dice.pick(&[Stash::Keep, Stash::Recompute, Stash::Spill])).collect(),
@@ -66,6 +67,14 @@ fn random_plan(dice: &mut Dice, dataset: &Dataset, layers: usize, hub_degrees: &
             .collect(),
         layers: cuts.windows(2).map(|ends| ends[0]..ends[1]).collect(),
     };
+    // Some plans list no mirrors, some a few, and some half of all that there could be.
+    let (dice, vertices) = (&mut Dice(dice.0.split(1), 0), 0..dataset.meta().vertices as u32);
+    let eighths = dice.pick(&[0, 1, 4]);
+    for partition in (0..partitions as u32).map(Partition) {
+        let others =
+            vertices.clone().filter(|&id| plan.owners[dataset.meta().tile_of(id).index()] != partition);
+        plan.listed.0.push(others.filter(|_| dice.below(8) < eighths).collect());
+    }
     count(&mut plan, dataset)?;
     Ok(plan)
 }
@@ -75,20 +84,33 @@ fn count(plan: &mut Plan, dataset: &Dataset) -> Result<()> {
     let (meta, hubs) = (dataset.meta(), BTreeMap::from_iter(dataset.hubs(plan.hub_degree)?));
     let owner = |vertex| plan.owners[meta.tile_of(vertex).index()].index();
     let is_hub_end = |a, b| hubs.contains_key(&a) && (hubs.get(&a), a) > (hubs.get(&b), b);
-    let (mut mirrors, mut sums, mut edges) = (BTreeSet::new(), BTreeSet::new(), TileEdges::default());
+    let listed =
+        plan.listed.0.iter().enumerate().flat_map(|(site, ids)| ids.iter().map(move |&id| (site, id)));
+    let (mut mirrors, mut sums, mut edges) =
+        (BTreeSet::from_iter(listed), BTreeSet::new(), TileEdges::default());
+    let (index, mut cover) = (plan.listed.by_vertex(), Cover::new(plan.counts.len()));
     let mut flows = vec![[stratum_plan::Flow::default(); 2]; plan.counts.len()];
     for (way, direction) in [Direction::In, Direction::Out].into_iter().enumerate() {
         for to in 0..meta.vertices as u32 {
             dataset.read_edges(meta.tile_of(to), direction, &mut edges)?;
-            for &from in &edges.neighbours[edges.span(to as usize % meta.tile_rows)] {
-                let site = owner(if is_hub_end(from, to) { to } else { from });
+            let sources = &edges.neighbours[edges.span(to as usize % meta.tile_rows)];
+            let choices = |&from: &u32| Choices {
+                usual: Partition(owner(if is_hub_end(from, to) { to } else { from }) as u32),
+                mirrors: index.of(from),
+            };
+            cover.find(Partition(owner(to) as u32), sources.iter().map(choices));
+            for &from in sources {
+                let site = cover.site(choices(&from)).index();
                 mirrors.extend((site != owner(from)).then_some((site, from)));
                 if site == owner(to) {
                     flows[site][way].local_edges += 1;
                     continue;
                 }
                 let is_new = u64::from(sums.insert((way, site, to)));
+                let is_delegated = u64::from(!index.of(from).is_empty());
                 flows[site][way].remote_edges += 1;
+                flows[site][way].adopted_edges += is_delegated;
+                flows[owner(to)][way].delegated_edges += is_delegated;
                 flows[site][way].rows_out += is_new;
                 flows[owner(to)][way].rows_in += is_new;
             }
@@ -98,7 +120,9 @@ fn count(plan: &mut Plan, dataset: &Dataset) -> Result<()> {
         let tiles = plan.owners.iter().filter(|owner| owner.index() == p).count() as u64;
         let mirrored = mirrors.iter().filter(|&&(_, hub)| owner(hub) == p).count() as u64;
         let mirrors = mirrors.iter().filter(|&&(site, _)| site == p).count() as u64;
-        *counts = Counts { tiles, mirrors, mirrored, forward, backward };
+        let listed =
+            (0..meta.vertices as u32).filter(|&id| owner(id) == p && !index.of(id).is_empty()).count() as u64;
+        *counts = Counts { tiles, mirrors, mirrored, listed, forward, backward };
     }
     Ok(())
 }

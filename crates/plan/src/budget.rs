@@ -82,6 +82,8 @@ pub struct Demand<'a> {
     pub counts: &'a Counts,
     /// [`Plan::hubs`](crate::Plan::hubs).
     pub hubs: u64,
+    /// How many mirrors the plan lists.
+    pub listed_mirrors: u64,
     /// [`Plan::largest_tile_edges`](crate::Plan::largest_tile_edges).
     pub largest_tile_edges: u64,
     /// The node's threads.
@@ -121,6 +123,7 @@ impl<'a> Workload<'a> {
             partitions: plan.partitions(),
             counts: &plan.counts[partition.index()],
             hubs: plan.hubs,
+            listed_mirrors: plan.listed.count(),
             largest_tile_edges: plan.largest_tile_edges,
             threads: plan.cells[node.index()].threads,
             tls,
@@ -263,13 +266,12 @@ impl Demand<'_> {
         let rows = (counts.tiles as usize + (counts.mirrors as usize).div_ceil(tile_rows)) * tile_rows;
         let links = self.partitions as usize + 1;
         let window_bytes = (2 * rows * width / links).min((ALL_WINDOWS_BYTES / links).max(1 << 20));
+        let hubs = counts.mirrored.min(self.hubs).min(64 + 2 * self.hubs / u64::from(self.partitions));
         Layout {
             rows,
             in_flight,
             matrices,
-            hub_words: width
-                * counts.mirrored.min(self.hubs).min(64 + 2 * self.hubs / u64::from(self.partitions))
-                    as usize,
+            hub_words: width * (hubs + counts.listed) as usize,
             round_tiles,
             frame_words: packing::room_for(2 * round_rows, width).max(packing::room_for(1, HANDOFF_WORDS)),
             scales_a_row: exchanges().map(OpNode::scales_a_row).max().unwrap_or(1),
@@ -421,24 +423,49 @@ impl Demand<'_> {
             (own_rows + flow.local_edges + flow.remote_edges) * self.meta.edge_bytes()
                 + (8 + layout.scales_a_row as u64) * sums
                 + 4 * flow.rows_in
+                + self.delegated_bytes(flow.delegated_edges + flow.adopted_edges)
+                // Until adopted edges have joined them, the lists know their destinations.
+                + if flow.adopted_edges > 0 { 4 * flow.rows_out } else { 0 }
         });
         let rounds = 2 * 8 * (tiles + u64::from(self.partitions) * (counts.tiles + 64));
         let vertices = (layout.rows * size_of::<Vertex>()) as u64 + 4 * counts.mirrors + 8 * counts.mirrored;
         lists.sum::<u64>() + rounds + vertices + 64 * tiles
     }
 
+    fn delegated_bytes(&self, edges: u64) -> u64 {
+        4 * edges * delegated_edge_words(self.meta) as u64
+    }
+
     fn loading_bytes(&self) -> u64 {
         let counts = self.counts;
-        let flows = [counts.forward, counts.backward].map(|flow| 16 * flow.remote_edges + 8 * flow.rows_in);
+        let flows = [counts.forward, counts.backward].map(|flow| {
+            16 * flow.remote_edges
+                + 8 * flow.rows_in
+                + 4 * flow.rows_out
+                + 2 * self.delegated_bytes(flow.delegated_edges)
+        });
+        // The list as JSON and by vertex, and one vertex's edges that await a site.
+        let listed = match self.listed_mirrors {
+            0 => 0,
+            count => 48 * count + self.meta.vertices / 4 + 48 * count.min(self.largest_tile_edges),
+        };
         let hubs = 3 * 16 * self.hubs + self.meta.vertices / 8 + 8 * counts.mirrored;
-        flows[0].max(flows[1]) + hubs + 2 * self.largest_tile_edges * self.meta.edge_bytes()
+        flows[0].max(flows[1]) + hubs + listed + 2 * self.largest_tile_edges * self.meta.edge_bytes()
     }
 
     /// The model, its tape, the program and the plan, as parsed and as JSON.
     fn description_bytes(&self) -> u64 {
         let nodes = u64::from(self.partitions) * u64::from(self.stages);
-        4096 * self.model.nodes.len() as u64 + 1024 * nodes + 32 * u64::from(self.meta.tiles())
+        4096 * self.model.nodes.len() as u64
+            + 1024 * nodes
+            + 32 * u64::from(self.meta.tiles())
+            + 8 * self.listed_mirrors
     }
+}
+
+/// The words in which an edge is sent to the partition that sums it: its ends, its weight and type, and its features.
+pub fn delegated_edge_words(meta: &Meta) -> usize {
+    meta.edge_features + if meta.weighted || meta.edge_types > 0 { 4 } else { 2 }
 }
 
 /// What the allocator takes for a block: large ones get whole pages.

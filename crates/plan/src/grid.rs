@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use stratum_base::{NodeId, Partition, Stage};
 use stratum_job::Stash;
 
+use crate::mirrors::ListedMirrors;
+
 /// One partition's share of an aggregation in one direction.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Flow {
@@ -24,6 +26,12 @@ pub struct Flow {
     /// Those two numbers of bits, if the terms come from 8-bit rows.
     #[serde(default)]
     pub byte_bits: [u64; 2],
+    /// Edges into vertices owned here that start at a vertex with listed mirrors, and are summed elsewhere.
+    #[serde(default)]
+    pub delegated_edges: u64,
+    /// Such edges of other partitions that are summed here. They are among the remote edges.
+    #[serde(default)]
+    pub adopted_edges: u64,
 }
 
 /// The size of one partition. A node refuses to load more than its plan counted.
@@ -31,10 +39,13 @@ pub struct Flow {
 pub struct Counts {
     /// Tiles owned.
     pub tiles: u64,
-    /// Other partitions' hubs that are mirrored here.
+    /// Other partitions' vertices that are mirrored here.
     pub mirrors: u64,
-    /// Mirrors of this partition's hubs that others keep.
+    /// Mirrors of this partition's vertices that others keep.
     pub mirrored: u64,
+    /// How many of its vertices have listed mirrors.
+    #[serde(default)]
+    pub listed: u64,
     /// Sums along the edges.
     pub forward: Flow,
     /// Sums against the edges.
@@ -59,6 +70,9 @@ pub struct Plan {
     pub hub_degree: u64,
     /// How many such vertices there are.
     pub hubs: u64,
+    /// Mirrors of other vertices than those.
+    #[serde(default)]
+    pub listed: ListedMirrors,
     /// The most edges that any tile has in one direction.
     pub largest_tile_edges: u64,
     /// Each partition's size.

@@ -5,6 +5,7 @@ mod budget;
 mod compile;
 mod fetching;
 mod grid;
+mod mirrors;
 mod program;
 mod registers;
 mod room;
@@ -12,10 +13,11 @@ mod schedule;
 
 pub use budget::{
     Budget, DISK_BLOCK_BYTES, Demand, HANDOFF_WORDS, LINK_BYTES, Layout, MOST_LONG_LISTS, MirrorWidths,
-    STACK_BYTES, TLS_LINK_BYTES, Workload,
+    STACK_BYTES, TLS_LINK_BYTES, Workload, delegated_edge_words,
 };
 pub use fetching::Fetching;
 pub use grid::{Cell, Counts, Flow, Plan};
+pub use mirrors::{Choices, Cover, ListedMirrors, MirrorIndex, VertexSet};
 pub use program::{Instruction, Matrices, Place, Program, Routine, Step, Work};
 pub use room::Room;
 pub use schedule::{Action, in_flight, schedule};

@@ -159,6 +159,7 @@ impl<'a> Layout<'a> {
             partitions: self.split.partitions(),
             counts: &class.worst,
             hubs: self.split.hubs,
+            listed_mirrors: self.split.listed_mirrors(),
             largest_tile_edges: self.graph.largest_tile_edges,
             threads: class.threads as usize,
             tls: self.job.cluster.tls(),

@@ -4,7 +4,8 @@
 //! estimates every grid from the sample, `cuts` its layers into stages that fit the nodes' own memory
 //! budget, and prices it (`cost`). For the best few it then assigns the tiles (`partition`) and counts
 //! every row (`tally`), so that no plan is accepted on an estimate. Nor is a job refused on a close one
-//! (`last_resort`). Where machines differ, so do the partitions' `sizes`. While a job runs, `replan` fits the
+//! (`last_resort`). The winner's mirrors are then chosen one by one (`mirroring`).
+//! Where machines differ, so do the partitions' `sizes`. While a job runs, `replan` fits the
 //! cost model to its epochs and searches again.
 
 mod bills;
@@ -18,7 +19,9 @@ mod forecast;
 mod grids;
 mod last_resort;
 mod layout;
+mod listing;
 mod memo;
+mod mirroring;
 mod page;
 mod partition;
 mod placement;

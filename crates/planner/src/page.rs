@@ -69,6 +69,11 @@ impl Prediction {
             write!(f, "\n  sizes    {least:.2} to {most:.2} times the mean partition, to suit the machines")?;
         }
         match self.hubs {
+            0 if self.listed_vertices > 0 => writeln!(
+                f,
+                "\n  hubs     {} with {} mirrors, each chosen by the sums that it saves",
+                self.listed_vertices, self.mirrors
+            )?,
             0 => writeln!(f, "\n  hubs     none is split")?,
             hubs => writeln!(
                 f,

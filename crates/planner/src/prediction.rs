@@ -51,7 +51,9 @@ pub struct Prediction {
     pub hub_degree: u64,
     /// Vertices that are split.
     pub hubs: u64,
-    /// Their mirrors, in all partitions together.
+    /// Vertices whose mirrors were chosen one by one, in place of splitting by degree.
+    pub listed_vertices: u64,
+    /// The mirrors of both kinds, in all partitions together.
     pub mirrors: u64,
     /// An epoch's time.
     pub epoch_seconds: f64,
@@ -160,6 +162,7 @@ impl Prediction {
                 .map(|pick| split.sizes.shares().into_iter().fold(1.0, pick)),
             hub_degree: split.hub_degree,
             hubs: split.hubs,
+            listed_vertices: split.counts.iter().map(|counts| counts.listed).sum(),
             mirrors: split.counts.iter().map(|counts| counts.mirrors).sum(),
             epoch_seconds: time.seconds,
             link_seconds: time.link_seconds,
@@ -219,6 +222,7 @@ impl Candidate<'_> {
             owners: split.owners.clone(),
             hub_degree: split.hub_degree,
             hubs: split.hubs,
+            listed: (*split.listed).clone(),
             largest_tile_edges: layout.graph.largest_tile_edges,
             counts: split.counts.clone(),
             layers: self.cut.stages.iter().map(|stage| stage.layers.clone()).collect(),

@@ -2,7 +2,7 @@
 //!
 //! A vertex is drawn more often the higher its degree, and then stands for correspondingly fewer.
 
-use stratum_plan::Counts;
+use stratum_plan::{Counts, MirrorIndex};
 
 use crate::tally::{self, End, Tally};
 
@@ -65,7 +65,8 @@ impl Sample {
 
     /// The mean partition, without its tiles, and the number of hubs.
     pub fn estimate(&self, partitions: u32, hub_degree: u64, owner: impl Fn(u32) -> usize) -> (Counts, u64) {
-        let mut tally = Tally::new(partitions, hub_degree);
+        let unlisted = MirrorIndex::default();
+        let mut tally = Tally::new(partitions, hub_degree, &unlisted);
         for Sampled { vertex, weight, neighbours } in &self.vertices {
             let times = (weight * WEIGHT_PARTS as f64).round() as u64;
             let lists = neighbours.iter().map(|list| list.iter().copied());

@@ -71,7 +71,7 @@ impl<'a> Search<'a> {
             };
             winner = winner.into_iter().chain(exact).filter(Candidate::fits).min_by(Candidate::compare);
         }
-        let first = winner.map_or_else(|| self.last_resort(&fitted[0]), Ok)?;
+        let first = self.with_listed_mirrors(winner.map_or_else(|| self.last_resort(&fitted[0]), Ok)?)?;
         fitted.retain(|other| other.grid() != first.grid());
         Ok([first].into_iter().chain(fitted).collect())
     }

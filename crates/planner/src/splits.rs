@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use stratum_base::{Partition, TileId};
 use stratum_graph::{Dataset, Direction, Meta};
-use stratum_plan::{Counts, Plan};
+use stratum_plan::{Counts, ListedMirrors, Plan};
 
 use crate::cache::Footprint;
 use crate::memo::Memo;
@@ -38,6 +38,8 @@ pub(crate) struct Split {
     pub sizes: Sizes,
     pub hub_degree: u64,
     pub hubs: u64,
+    /// Only the winner's split has any.
+    pub listed: Arc<ListedMirrors>,
     /// The mean partition.
     pub mean: Counts,
     pub counts: Vec<Counts>,
@@ -51,6 +53,11 @@ pub(crate) struct Split {
 impl Split {
     pub fn partitions(&self) -> u32 {
         self.sizes.partitions()
+    }
+
+    /// How many mirrors are listed, or would be.
+    pub fn listed_mirrors(&self) -> u64 {
+        if self.mean.listed > 0 { self.counts.iter().map(|counts| counts.mirrors).sum() } else { 0 }
     }
 
     /// The mean of some partitions, and one that none of them exceeds in any way.
@@ -146,7 +153,34 @@ impl<'a> Splits<'a> {
     /// The split of a plan for this graph.
     pub fn of_plan(&self, plan: &Plan) -> Split {
         let sizes = Sizes::like(&Vec::from_iter(plan.counts.iter().map(|counts| self.rows(counts) as f64)));
-        self.counted(&sizes, plan.hub_degree, plan.hubs, plan.counts.clone(), plan.owners.clone())
+        let split =
+            self.counted(&sizes, plan.hub_degree, plan.hubs, plan.counts.clone(), plan.owners.clone());
+        Split { listed: plan.listed.clone().into(), ..split }
+    }
+
+    /// What one pass learnt of the dataset, if there is one.
+    pub fn survey(&self) -> Option<&Survey<'a>> {
+        match &self.source {
+            Source::Data(survey) => Some(survey),
+            Source::Description(_) => None,
+        }
+    }
+
+    /// A counted split, if its partitions had other counts and hubs.
+    pub fn with_counts(&self, split: &Split, hubs: u64, counts: Vec<Counts>) -> Split {
+        self.counted(&split.sizes, split.hub_degree, hubs, counts, split.owners.clone())
+    }
+
+    /// A counted split with `listed` mirrors in place of its hubs'.
+    pub fn with_listed(&self, split: &Split, listed: ListedMirrors) -> Result<Split> {
+        let (survey, hub_degree) =
+            (self.survey().expect("only data can be counted"), self.above_all_degrees());
+        let (counts, hubs) = survey.count(&split.owners, split.partitions(), hub_degree, &listed)?;
+        Ok(Split { hub_degree, listed: listed.into(), ..self.with_counts(split, hubs, counts) })
+    }
+
+    fn above_all_degrees(&self) -> u64 {
+        2 * self.meta.edges
     }
 
     /// A graph of which there is only a made-up sample, so that nothing can be counted.
@@ -185,7 +219,7 @@ impl<'a> Splits<'a> {
         let sample = self.source.sample();
         let largest = sample.vertices.iter().map(|drawn| u64::from(drawn.vertex.degree)).max().unwrap_or(0);
         let degrees = HUB_FACTORS.iter().map(|factor| (factor * sample.mean_degree()) as u64);
-        degrees.filter(|&degree| degree < largest).chain([2 * self.meta.edges]).collect()
+        degrees.filter(|&degree| degree < largest).chain([self.above_all_degrees()]).collect()
     }
 
     pub fn split(&self, sizes: &Sizes, hub_degree: u64, care: Care) -> Result<Arc<Split>> {
@@ -223,7 +257,7 @@ impl<'a> Splits<'a> {
         };
         let (counts, footprints) = sizes.shares().into_iter().map(each).unzip();
         let (sizes, excess, owners) = (sizes.clone(), Counts::default(), Vec::new());
-        Split { sizes, hub_degree, hubs, mean, counts, excess, footprints, owners }
+        Split { sizes, hub_degree, hubs, listed: Arc::default(), mean, counts, excess, footprints, owners }
     }
 
     fn place(&self, survey: &Survey, sizes: &Sizes) -> Arc<Vec<Partition>> {
@@ -246,18 +280,29 @@ impl<'a> Splits<'a> {
         counts: Vec<Counts>,
         owners: Vec<Partition>,
     ) -> Split {
-        let Source::Data(survey) = &self.source else { unreachable!("only data can be counted") };
+        let survey = self.survey().expect("only data can be counted");
         let footprint = |(it, edges): (&Counts, u64)| Footprint::new(&self.meta, it.tiles, edges, it.mirrors);
         let footprints =
             counts.iter().zip(survey.stored_edges(&owners, sizes.partitions())).map(footprint).collect();
         let (mean, excess) = (tally::mean(&counts, 1), Counts::default());
-        Split { sizes: sizes.clone(), hub_degree, hubs, mean, counts, excess, footprints, owners }
+        Split {
+            sizes: sizes.clone(),
+            hub_degree,
+            hubs,
+            listed: Arc::default(),
+            mean,
+            counts,
+            excess,
+            footprints,
+            owners,
+        }
     }
 
     fn count(&self, survey: &Survey, sizes: &Sizes, hub_degree: u64) -> Result<Split> {
         let counted = |owners: Vec<Partition>| -> Result<Split> {
-            let tally = survey.count(&owners, sizes.partitions(), hub_degree)?;
-            Ok(self.counted(sizes, hub_degree, tally.hubs, tally.counts, owners))
+            let (counts, hubs) =
+                survey.count(&owners, sizes.partitions(), hub_degree, &ListedMirrors::default())?;
+            Ok(self.counted(sizes, hub_degree, hubs, counts, owners))
         };
         let first = counted(self.place(survey, sizes).to_vec())?;
         if self.random_seed.is_some() || self.unevenness(&first) <= 1.0 {

@@ -6,6 +6,7 @@ use anyhow::Result;
 use rayon::prelude::*;
 use stratum_base::{Partition, TileId};
 use stratum_graph::{Dataset, Direction, TileEdges, Vertex};
+use stratum_plan::{Counts, ListedMirrors};
 
 use crate::partition::{EDGES, Load, ROWS, TRAFFIC, TileGraph};
 use crate::sample::{Sample, Sampled};
@@ -30,14 +31,14 @@ pub(crate) struct Survey<'a> {
 
 /// One tile's neighbour lists, in both directions.
 #[derive(Default)]
-struct Lists {
+pub(crate) struct Lists {
     stored: [TileEdges; 2],
     /// How many of them the dataset has.
     directions: usize,
 }
 
 impl Lists {
-    fn read(&mut self, dataset: &Dataset, tile: TileId) -> Result<()> {
+    pub fn read(&mut self, dataset: &Dataset, tile: TileId) -> Result<()> {
         let directions = Direction::stored(dataset.meta());
         self.directions = directions.len();
         directions
@@ -47,7 +48,7 @@ impl Lists {
     }
 
     /// The sources of the edges of the tile's `row`-th vertex, and the destinations if they differ.
-    fn of(&self, row: usize) -> impl ExactSizeIterator<Item = &[u32]> + Clone {
+    pub fn of(&self, row: usize) -> impl ExactSizeIterator<Item = &[u32]> + Clone {
         self.stored[..self.directions].iter().map(move |edges| &edges.neighbours[edges.span(row)])
     }
 }
@@ -84,14 +85,21 @@ impl<'a> Survey<'a> {
         Ok(survey)
     }
 
-    /// Streams the edges once more, to count exactly what `owners` gives each partition.
-    pub fn count(&self, owners: &[Partition], partitions: u32, hub_degree: u64) -> Result<Tally> {
+    /// Streams the edges once more, to count exactly what `owners` gives each partition, and the hubs.
+    pub fn count(
+        &self,
+        owners: &[Partition],
+        partitions: u32,
+        hub_degree: u64,
+        listed: &ListedMirrors,
+    ) -> Result<(Vec<Counts>, u64)> {
         let meta = self.dataset.meta();
         let owner = |id: u32| owners[meta.tile_of(id).index()].index();
-        let empty = || Tally::new(partitions, hub_degree);
-        let count_tile = |(mut tally, mut lists): (Tally, Lists), tile: TileId| {
+        let index = listed.by_vertex();
+        let empty = || Tally::new(partitions, hub_degree, &index);
+        let count_tile = |(mut tally, mut lists): (_, Lists), tile: TileId| {
             lists.read(self.dataset, tile)?;
-            tally.counts[owners[tile.index()].index()].tiles += 1;
+            Tally::add_tile(&mut tally, owners[tile.index()]);
             for (row, id) in meta.tile_range(tile).enumerate() {
                 let neighbours = lists.of(row).map(|list| list.iter().map(|&other| self.end(other)));
                 tally.add(self.end(id), 1, neighbours, owner);
@@ -100,7 +108,8 @@ impl<'a> Survey<'a> {
         };
         let tiles = (0..meta.tiles()).into_par_iter().map(TileId);
         let parts = tiles.try_fold(|| (empty(), Lists::default()), count_tile);
-        parts.map(|part| Ok(part?.0)).try_reduce(empty, |a, b| Ok(a.merged(b)))
+        let tally = parts.map(|part| anyhow::Ok(part?.0)).try_reduce(empty, |a, b| Ok(a.merged(b)))?;
+        Ok((tally.counts, tally.hubs))
     }
 
     /// The most edges that each partition's tiles list in one direction.
@@ -114,8 +123,25 @@ impl<'a> Survey<'a> {
         edges.into_iter().map(|[ins, outs]| u64::max(ins, outs)).collect()
     }
 
+    /// At most `most` vertices, by id, that have higher degrees than all others.
+    pub fn of_highest_degree(&self, most: usize) -> Vec<u32> {
+        let mut with_degree = vec![0; 1 << 16];
+        self.degrees.iter().for_each(|&degree| with_degree[degree.min(0xffff) as usize] += 1);
+        let mut above = self.degrees.len();
+        let is_high_enough = |count: &usize| {
+            above -= count;
+            above <= most
+        };
+        let threshold = with_degree.iter().position(is_high_enough).unwrap_or(0) as u32;
+        (0..).zip(&self.degrees).filter(|it| *it.1 > threshold).map(|it| it.0).take(most).collect()
+    }
+
+    pub fn degree(&self, id: u32) -> u32 {
+        self.degrees[id as usize]
+    }
+
     fn end(&self, id: u32) -> End {
-        End { degree: self.degrees[id as usize], id }
+        End { degree: self.degree(id), id }
     }
 
     /// `strengths` has a zero for each tile, and is left so.

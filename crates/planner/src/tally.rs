@@ -1,11 +1,12 @@
 //! Counts what each partition holds and sends, by the rule that the nodes follow.
 //!
 //! An edge with a hub end is summed where its other end is owned, and that partition mirrors the hub.
-//! Any other edge is summed where its row comes from. All of this can be told from one vertex's own
-//! neighbours, so the same code counts a whole graph exactly and a sample roughly.
+//! Any other edge is summed where its row comes from, or on a listed mirror of that. All of this can be told from one
+//! vertex's own neighbours, so the same code counts a whole graph exactly and a sample roughly.
 
+use stratum_base::Partition;
 use stratum_kernels::neighbours::{most_bits, most_byte_bits};
-use stratum_plan::{Counts, Flow};
+use stratum_plan::{Choices, Counts, Cover, Flow, MirrorIndex};
 
 /// One end of an edge. Of two hubs, the greater is the hub end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,10 +24,12 @@ impl End {
 }
 
 /// Every partition's counts so far.
-pub(crate) struct Tally {
+pub(crate) struct Tally<'a> {
     pub counts: Vec<Counts>,
     pub hubs: u64,
     hub_degree: u64,
+    listed: &'a MirrorIndex,
+    cover: Cover<'a>,
     /// Scratch: for each partition, the current vertex's terms summed there.
     terms: Vec<u64>,
     touched: Vec<usize>,
@@ -34,17 +37,23 @@ pub(crate) struct Tally {
     last_mirrored: Vec<Option<End>>,
 }
 
-impl Tally {
-    pub fn new(partitions: u32, hub_degree: u64) -> Self {
+impl<'a> Tally<'a> {
+    pub fn new(partitions: u32, hub_degree: u64, listed: &'a MirrorIndex) -> Self {
         let partitions = partitions as usize;
         Self {
             counts: vec![Counts::default(); partitions],
             hubs: 0,
             hub_degree,
+            listed,
+            cover: Cover::new(partitions),
             terms: vec![0; partitions],
             touched: Vec::new(),
             last_mirrored: vec![None; partitions],
         }
+    }
+
+    pub fn add_tile(&mut self, owner: Partition) {
+        self.counts[owner.index()].tiles += 1;
     }
 
     /// Adds a vertex `times` over, given the sources of its edges and then the destinations. In a
@@ -53,23 +62,37 @@ impl Tally {
         &mut self,
         vertex: End,
         times: u64,
-        neighbours: impl ExactSizeIterator<Item = impl Iterator<Item = End>>,
+        neighbours: impl ExactSizeIterator<Item = impl Iterator<Item = End> + Clone>,
         owner: impl Fn(u32) -> usize,
     ) {
         let home = owner(vertex.id);
         self.hubs += times * u64::from(u64::from(vertex.degree) > self.hub_degree);
         let ways: &[&[bool]] = if neighbours.len() == 1 { &[&[false, true]] } else { &[&[false], &[true]] };
+        let (listed, hub_degree) = (self.listed, self.hub_degree);
+        self.counts[home].listed += times * u64::from(!listed.of(vertex.id).is_empty());
+        listed.of(vertex.id).iter().for_each(|site| self.add_mirror(home, site.index(), times));
+        let choices = |other: End| {
+            let usual = if vertex.hub_end(other, hub_degree) == Some(other) { home } else { owner(other.id) };
+            Choices { usual: Partition(usual as u32), mirrors: listed.of(other.id) }
+        };
         for (ways, list) in ways.iter().zip(neighbours) {
+            if !listed.is_empty() {
+                self.cover.find(Partition(home as u32), list.clone().map(choices));
+            }
             for other in list {
-                let hub = vertex.hub_end(other, self.hub_degree);
-                let site = if hub == Some(other) { home } else { owner(other.id) };
+                let (hub, choices) = (vertex.hub_end(other, hub_degree), choices(other));
+                let site = self.cover.site(choices).index();
+                for &backward in ways.iter().filter(|_| site != home && !choices.mirrors.is_empty()) {
+                    flow(&mut self.counts[home], backward).delegated_edges += times;
+                    flow(&mut self.counts[site], backward).adopted_edges += times;
+                }
                 if self.terms[site] == 0 {
                     self.touched.push(site);
                 }
                 self.terms[site] += 1;
-                if hub == Some(vertex) && site != home && self.last_mirrored[site].replace(vertex) != hub {
-                    self.counts[site].mirrors += times;
-                    self.counts[home].mirrored += times;
+                let usual = choices.usual.index();
+                if hub == Some(vertex) && usual != home && self.last_mirrored[usual].replace(vertex) != hub {
+                    self.add_mirror(home, usual, times);
                 }
             }
             for &backward in *ways {
@@ -77,6 +100,11 @@ impl Tally {
             }
             self.touched.drain(..).for_each(|site| self.terms[site] = 0);
         }
+    }
+
+    fn add_mirror(&mut self, owner: usize, site: usize, times: u64) {
+        self.counts[site].mirrors += times;
+        self.counts[owner].mirrored += times;
     }
 
     fn close_sums(&mut self, home: usize, backward: bool, times: u64) {
@@ -124,11 +152,14 @@ pub(crate) fn combine(a: Counts, b: Counts, each: impl Fn(u64, u64) -> u64) -> C
         rows_in: each(a.rows_in, b.rows_in),
         bits_in: each(a.bits_in, b.bits_in),
         byte_bits: [0, 1].map(|way| each(a.byte_bits[way], b.byte_bits[way])),
+        delegated_edges: each(a.delegated_edges, b.delegated_edges),
+        adopted_edges: each(a.adopted_edges, b.adopted_edges),
     };
     Counts {
         tiles: each(a.tiles, b.tiles),
         mirrors: each(a.mirrors, b.mirrors),
         mirrored: each(a.mirrored, b.mirrored),
+        listed: each(a.listed, b.listed),
         forward: flow(a.forward, b.forward),
         backward: flow(a.backward, b.backward),
     }
@@ -152,7 +183,8 @@ mod tests {
     /// Vertex 0 on partition 0 is joined both ways to 1 and 2 on partition 1, and to 3 on partition 2.
     fn star(hub_degree: u64) -> Vec<Counts> {
         let end = |id: u32| End { id, degree: if id == 0 { 6 } else { 2 } };
-        let mut tally = Tally::new(3, hub_degree);
+        let unlisted = MirrorIndex::default();
+        let mut tally = Tally::new(3, hub_degree, &unlisted);
         for id in 0..4 {
             let list = if id == 0 { 1..4 } else { 0..1 };
             tally.add(end(id), 1, [list.map(end)].into_iter(), |id| id.div_ceil(2) as usize);

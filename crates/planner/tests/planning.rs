@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use stratum_base::{BadInput, NodeId, Refused, TileId};
+use stratum_base::{BadInput, NodeId, Partition, Refused, TileId};
 use stratum_graph::testing::{self, InMemoryGraph};
 use stratum_graph::{Dataset, Direction, Labels, Options, Recipe, TileEdges};
 use stratum_job::{Job, Stash};
 use stratum_model::{Model, Tape};
-use stratum_plan::{Counts, Plan, Program, Workload};
+use stratum_plan::{Choices, Counts, Cover, Plan, Program, Workload};
 use stratum_planner::{Description, Hardware, Planned, Prediction, Resources, imagine, plan};
 use tempfile::TempDir;
 
@@ -59,6 +59,10 @@ fn power_law(mixing: f64) -> (TempDir, Dataset) {
     (folder, dataset)
 }
 
+fn flow(counts: &mut Counts, backward: bool) -> &mut stratum_plan::Flow {
+    if backward { &mut counts.backward } else { &mut counts.forward }
+}
+
 /// Applies the rule for hubs to one edge at a time, with none of the planner's economy.
 fn counted_by_hand(dataset: &Dataset, plan: &Plan) -> Vec<Counts> {
     let (meta, mut lists, mut edges) = (dataset.meta(), TileEdges::default(), Vec::new());
@@ -74,12 +78,30 @@ fn counted_by_hand(dataset: &Dataset, plan: &Plan) -> Vec<Counts> {
     edges.iter().flat_map(|&(from, to)| [from, to]).for_each(|end| degrees[end as usize] += 1);
     let owner = |vertex: u32| plan.owners[meta.tile_of(vertex).index()].index();
     let (mut mirrors, mut terms) = (BTreeSet::new(), BTreeMap::<_, u64>::new());
+    let (index, mut lists) = (plan.listed.by_vertex(), BTreeMap::<_, Vec<Choices>>::new());
     for (a, b) in edges {
         let (degree, high) = (degrees[a as usize], a).max((degrees[b as usize], b));
         let hub_site = (degree > plan.hub_degree && a != b).then(|| owner(a + b - high));
         mirrors.extend(hub_site.filter(|&site| site != owner(high)).map(|site| (high, site)));
-        *terms.entry((false, b, hub_site.unwrap_or(owner(a)))).or_default() += 1;
-        *terms.entry((true, a, hub_site.unwrap_or(owner(b)))).or_default() += 1;
+        for (backward, from, to) in [(false, a, b), (true, b, a)] {
+            let usual = Partition(hub_site.unwrap_or(owner(from)) as u32);
+            lists.entry((backward, to)).or_default().push(Choices { usual, mirrors: index.of(from) });
+        }
+    }
+    let mut cover = Cover::new(counts.len());
+    for ((backward, to), edges) in lists {
+        cover.find(Partition(owner(to) as u32), edges.iter().copied());
+        for edge in edges {
+            let site = cover.site(edge).index();
+            *terms.entry((backward, to, site)).or_default() += 1;
+            let is_delegated = u64::from(site != owner(to) && !edge.mirrors.is_empty());
+            flow(&mut counts[owner(to)], backward).delegated_edges += is_delegated;
+            flow(&mut counts[site], backward).adopted_edges += is_delegated;
+        }
+    }
+    for vertex in (0..meta.vertices as u32).filter(|&vertex| !index.of(vertex).is_empty()) {
+        counts[owner(vertex)].listed += 1;
+        mirrors.extend(index.of(vertex).iter().map(|site| (vertex, site.index())));
     }
     for (hub, site) in mirrors {
         counts[site].mirrors += 1;
@@ -96,8 +118,7 @@ fn counted_by_hand(dataset: &Dataset, plan: &Plan) -> Vec<Counts> {
         let remote = u64::from(site != owner(vertex));
         let bits = if terms > 63 { 64 } else { 26 + (terms as f64).log2().ceil() as u64 };
         for (partition, sums, receives) in [(site, 1, 0), (owner(vertex), 0, 1)] {
-            let flow =
-                if backward { &mut counts[partition].backward } else { &mut counts[partition].forward };
+            let flow = flow(&mut counts[partition], backward);
             flow.local_edges += sums * terms * (1 - remote);
             flow.remote_edges += sums * terms * remote;
             flow.rows_out += sums * remote;
@@ -119,6 +140,19 @@ fn counts_are_exact_on_directed_and_symmetric_graphs() {
             let plan = planned(&dataset, &format!("plan.partitions = 5; {pins}")).unwrap().plan;
             assert_eq!(plan.counts, counted_by_hand(&dataset, &plan), "{pins}");
         }
+    }
+}
+
+#[test]
+fn listed_mirrors_move_fewer_bytes_than_any_threshold_does() {
+    let (_folder, dataset) = power_law(0.5);
+    let grid = "cluster.nodes = 8; cluster.machines = 8; plan.partitions = 8; cluster.link_rate = '1Gbit/s'";
+    let Planned { plan, prediction } = planned(&dataset, grid).unwrap();
+    assert!(plan.listed.count() > 0 && plan.counts == counted_by_hand(&dataset, &plan));
+    for degree in [30, 100, 300, 1000] {
+        let pinned = planned(&dataset, &format!("{grid}; plan.hub_degree = {degree}")).unwrap();
+        assert_eq!(pinned.plan.listed.count(), 0);
+        assert!(prediction.usual_bytes < pinned.prediction.usual_bytes, "{prediction}{}", pinned.prediction);
     }
 }
 

@@ -26,11 +26,21 @@ pub struct TileCache {
     at_source: Mutex<()>,
 }
 
+/// What decides a partition's needs: its tiles, its plan's degree for hubs, and its listed mirrors.
+type Key = (Vec<TileId>, u64, Vec<u32>);
+
+fn key_of(shares: &Shares, partition: Partition) -> Key {
+    (
+        shares.tiles_of(partition),
+        shares.hub_degree,
+        shares.listed.get(partition.index()).cloned().unwrap_or_default(),
+    )
+}
+
 /// What was found whole for a partition.
 #[derive(Debug)]
 struct Check {
-    /// Its tiles, and its plan's degree for hubs.
-    key: (Vec<TileId>, u64),
+    key: Key,
     /// The vertices whose rows it reads for its mirrors.
     mirrors: Vec<u32>,
     time: Instant,
@@ -55,7 +65,7 @@ impl TileCache {
     ///
     /// It reads all of that each time, so calling it again repairs whatever has been damaged since.
     pub fn fill(&self, sources: Sources, shares: &Shares, partition: Partition) -> Result<&Path> {
-        let (asked, key) = (Instant::now(), (shares.tiles_of(partition), shares.hub_degree));
+        let (asked, key) = (Instant::now(), key_of(shares, partition));
         let mut filled = lock(&self.filled);
         // Nodes of one partition start together, and one check serves them all.
         if filled.get(&partition).is_some_and(|check| check.key == key && check.time > asked) {
@@ -66,7 +76,7 @@ impl TileCache {
         let meta = copy.dataset().meta();
         self.fetch_tiles(&copy, &fetcher, shares, tiles)?;
         self.fetch(&copy, &fetcher, &shares.holders[0][0], Part::ranking(meta, shares.hubs).collect())?;
-        let mirrors = copy.hubs_next_to(tiles, shares.hub_degree)?;
+        let mirrors = [&copy.hubs_next_to(tiles, shares.hub_degree)?[..], &key.2].concat();
         self.fetch_all(
             &copy,
             &fetcher,
@@ -101,7 +111,7 @@ impl TileCache {
             return Ok(());
         }
         filled.retain(|partition, check| {
-            partitions.contains(partition) && check.key == (shares.tiles_of(*partition), shares.hub_degree)
+            partitions.contains(partition) && check.key == key_of(shares, *partition)
         });
         let tiles = partitions.iter().flat_map(|&partition| shares.tiles_of(partition));
         let mirrors = filled.values().flat_map(|check| check.mirrors.iter().copied());

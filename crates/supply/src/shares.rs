@@ -18,6 +18,8 @@ pub struct Shares {
     pub hub_degree: u64,
     /// How many vertices are above it.
     pub hubs: u64,
+    /// For each partition, the other vertices that it mirrors. It may be empty for none at all.
+    pub listed: Vec<Vec<u32>>,
 }
 
 impl Shares {

@@ -77,6 +77,7 @@ impl Site {
             holders: (0..partitions).map(names).collect(),
             hub_degree: HUB_DEGREE,
             hubs: dataset.hubs(HUB_DEGREE).unwrap().len() as u64,
+            listed: Vec::new(),
         };
         let machines = shares.holders.iter().flatten().map(String::as_str).chain([NEWCOMER]);
         let caches = machines
@@ -142,6 +143,17 @@ fn machines_get_only_their_own_tiles_and_the_submitter_sends_each_once() {
     let copy = Dataset::open(&site.folder.path().join("m5")).unwrap();
     assert!(site.tiles_in(&copy).iter().all(|tile| site.shares.owners[tile.index()] == Partition(1)));
     assert_eq!(site.fill_all(), 0);
+}
+
+#[test]
+fn a_machine_gets_the_mirrors_that_are_listed_for_it() {
+    let (mut site, mut features) = (Site::new(2, 1), [0.0; 64]);
+    for listed in [false, true] {
+        site.shares.listed = vec![Vec::from_iter(listed.then_some(29_000)), Vec::new()];
+        site.fill_all();
+        let copy = Dataset::open(&site.folder.path().join("m0")).unwrap();
+        assert_eq!(copy.read_features(29_000..29_001, &mut features).is_ok(), listed);
+    }
 }
 
 #[test]

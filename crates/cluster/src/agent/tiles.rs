@@ -105,7 +105,13 @@ fn shares(Assignment { plan, resources, .. }: &Assignment) -> Shares {
             names.push(name.clone());
         }
     }
-    Shares { owners: plan.owners.clone(), holders, hub_degree: plan.hub_degree, hubs: plan.hubs }
+    Shares {
+        owners: plan.owners.clone(),
+        holders,
+        hub_degree: plan.hub_degree,
+        hubs: plan.hubs,
+        listed: plan.listed.0.clone(),
+    }
 }
 
 impl Network for AgentContext {

@@ -1,0 +1,212 @@
+//! Mirrors that a plan lists one by one, and where the edges that start at them are summed.
+//!
+//! Such an edge can be summed on any partition that holds its source. Its destination's owner picks as few
+//! partitions as it can, since each sends one partial sum. So one mirror serves every neighbour to which its
+//! partition sends a sum anyway, wherever that neighbour lives.
+
+use std::cmp::Reverse;
+
+use serde::{Deserialize, Serialize};
+use stratum_base::Partition;
+
+/// For each partition, the ids of the vertices that it mirrors, in order. It may be empty for none at all.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedMirrors(pub Vec<Vec<u32>>);
+
+impl ListedMirrors {
+    /// How many there are in all.
+    pub fn count(&self) -> u64 {
+        self.0.iter().map(|ids| ids.len() as u64).sum()
+    }
+
+    /// The vertices that a partition mirrors.
+    pub fn on(&self, partition: Partition) -> &[u32] {
+        self.0.get(partition.index()).map_or(&[], Vec::as_slice)
+    }
+
+    /// The same by vertex.
+    pub fn by_vertex(&self) -> MirrorIndex {
+        let each = (0..).map(Partition).zip(&self.0);
+        let mut all = Vec::with_capacity(self.count() as usize);
+        all.extend(each.flat_map(|(partition, ids)| ids.iter().map(move |&id| (id, partition))));
+        all.sort_unstable();
+        let runs = || all.chunk_by(|a, b| a.0 == b.0);
+        let mut starts = vec![0];
+        runs().for_each(|run| starts.push(starts[starts.len() - 1] + run.len() as u32));
+        let vertices = VertexSet::new(runs().map(|run| run[0].0));
+        MirrorIndex { vertices, starts, partitions: all.iter().map(|&(_, partition)| partition).collect() }
+    }
+}
+
+/// Some vertices, numbered in the order of their ids. It takes two bits for each vertex of the graph.
+#[derive(Default)]
+pub struct VertexSet(Vec<(u32, u32)>);
+
+impl VertexSet {
+    /// The ids must rise.
+    pub fn new(ids: impl DoubleEndedIterator<Item = u32> + Clone) -> Self {
+        // For each 32 ids, which are in the set, and the number of the first that is.
+        let mut words = vec![(0, 0); ids.clone().next_back().map_or(0, |last| last as usize / 32 + 1)];
+        for (number, id) in (0..).zip(ids) {
+            let (bits, first) = words[id as usize / 32];
+            words[id as usize / 32] = (bits | 1 << (id % 32), if bits == 0 { number } else { first });
+        }
+        Self(words)
+    }
+
+    /// A vertex's number, if it is in the set.
+    #[inline]
+    pub fn number(&self, id: u32) -> Option<usize> {
+        let (&(bits, first), bit) = (self.0.get(id as usize / 32)?, 1 << (id % 32));
+        (bits & bit != 0).then(|| (first + (bits & (bit - 1)).count_ones()) as usize)
+    }
+}
+
+/// The partitions that each vertex is listed on.
+#[derive(Default)]
+pub struct MirrorIndex {
+    vertices: VertexSet,
+    starts: Vec<u32>,
+    partitions: Vec<Partition>,
+}
+
+impl MirrorIndex {
+    /// Those of one vertex, in order.
+    #[inline]
+    pub fn of(&self, vertex: u32) -> &[Partition] {
+        let span = |at: usize| self.starts[at] as usize..self.starts[at + 1] as usize;
+        self.vertices.number(vertex).map_or(&[], |at| &self.partitions[span(at)])
+    }
+
+    /// Whether no vertex is listed.
+    pub fn is_empty(&self) -> bool {
+        self.partitions.is_empty()
+    }
+}
+
+/// The partitions on which one edge can be summed.
+#[derive(Clone, Copy)]
+pub struct Choices<'a> {
+    /// Where it is summed if no mirror is listed.
+    pub usual: Partition,
+    /// The listed mirrors of its source, in order.
+    pub mirrors: &'a [Partition],
+}
+
+impl Choices<'_> {
+    /// All of them, the usual one first.
+    pub fn all(self) -> impl Iterator<Item = Partition> {
+        std::iter::once(self.usual).chain(self.mirrors.iter().copied())
+    }
+
+    /// Whether `partition` is one of them.
+    #[inline]
+    pub fn has(self, partition: Partition) -> bool {
+        self.usual == partition || self.mirrors.binary_search(&partition).is_ok()
+    }
+}
+
+/// The partitions that sum one vertex's edges: a greedy set cover.
+pub struct Cover<'a> {
+    /// In the order in which they were picked. The first is the vertex's own.
+    picked: Vec<Partition>,
+    /// By partition, its place in `picked`, or [`UNPICKED`].
+    places: Vec<u32>,
+    /// Scratch: the edges that no picked partition can sum.
+    open: Vec<Choices<'a>>,
+    /// Scratch, all zero between uses: how many of those each partition can sum, and for how many it is usual.
+    votes: Vec<[u32; 2]>,
+}
+
+const UNPICKED: u32 = u32::MAX;
+
+impl<'a> Cover<'a> {
+    /// Room for a plan with so many partitions.
+    pub fn new(partitions: usize) -> Self {
+        let (places, votes) = (vec![UNPICKED; partitions], vec![[0; 2]; partitions]);
+        Self { picked: Vec::new(), places, open: Vec::new(), votes }
+    }
+
+    /// Picks partitions for the `edges` of a vertex that `home` owns.
+    pub fn find(&mut self, home: Partition, edges: impl Iterator<Item = Choices<'a>>) {
+        self.picked.drain(..).for_each(|partition| self.places[partition.index()] = UNPICKED);
+        self.pick(home);
+        let mut open = std::mem::take(&mut self.open);
+        for edge in edges {
+            if edge.mirrors.is_empty() {
+                self.pick(edge.usual);
+            } else if !edge.has(home) && !self.has(edge.usual) {
+                open.push(edge);
+            }
+        }
+        loop {
+            open.retain(|edge| !edge.all().any(|partition| self.has(partition)));
+            let all = || open.iter().flat_map(|edge| edge.all());
+            all().for_each(|partition| self.votes[partition.index()][0] += 1);
+            open.iter().for_each(|edge| self.votes[edge.usual.index()][1] += 1);
+            // Ties go round from `home`, so that no partition is everybody's favourite.
+            let merit = |it: &Partition| (self.votes[it.index()], Reverse(it.0.wrapping_sub(home.0)));
+            let Some(best) = all().max_by_key(merit) else { break };
+            all().for_each(|partition| self.votes[partition.index()] = [0; 2]);
+            self.pick(best);
+        }
+        self.open = open;
+    }
+
+    #[inline]
+    fn pick(&mut self, partition: Partition) {
+        if !self.has(partition) {
+            self.places[partition.index()] = self.picked.len() as u32;
+            self.picked.push(partition);
+        }
+    }
+
+    /// The picked partitions, the vertex's own first.
+    pub fn picked(&self) -> &[Partition] {
+        &self.picked
+    }
+
+    /// Whether a partition is picked.
+    #[inline]
+    pub fn has(&self, partition: Partition) -> bool {
+        self.places[partition.index()] != UNPICKED
+    }
+
+    /// Where one of the edges is summed: at home if it can be, or else in its usual place, or else on a mirror.
+    #[inline]
+    pub fn site(&self, edge: Choices) -> Partition {
+        match edge.mirrors {
+            [] => edge.usual,
+            _ if edge.has(self.picked[0]) => self.picked[0],
+            _ if self.has(edge.usual) => edge.usual,
+            _ => edge.all().min_by_key(|partition| self.places[partition.index()]).unwrap_or(edge.usual),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The sites of edges into partition 0 from vertices 0, 40, 80 and so on, which these partitions own.
+    fn sites(owners: &[u32], listed: &[&[u32]]) -> Vec<u32> {
+        let index = ListedMirrors(listed.iter().map(|ids| ids.to_vec()).collect()).by_vertex();
+        let edge =
+            |(at, &owner): (u32, &u32)| Choices { usual: Partition(owner), mirrors: index.of(40 * at) };
+        let (edges, mut cover) = (Vec::from_iter((0..).zip(owners).map(edge)), Cover::new(4));
+        cover.find(Partition(0), edges.iter().copied());
+        edges.iter().map(|&edge| cover.site(edge).0).collect()
+    }
+
+    #[test]
+    fn an_edge_joins_a_sum_that_is_sent_anyway() {
+        assert_eq!(sites(&[1, 2, 3], &[]), [1, 2, 3]);
+        assert_eq!(sites(&[1, 2, 3], &[&[80], &[40, 80]]), [1, 1, 0]);
+    }
+
+    #[test]
+    fn edges_meet_on_a_third_partition_only_if_that_saves_a_sum() {
+        assert_eq!(sites(&[1, 2], &[&[], &[], &[], &[0, 40]]), [3, 3]);
+        assert_eq!(sites(&[3, 2], &[&[], &[0]]), [3, 2]);
+    }
+}

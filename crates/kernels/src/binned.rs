@@ -8,7 +8,7 @@
 
 use bytemuck::{Pod, Zeroable};
 
-use crate::isa::vectorized;
+use crate::isa::{prefetch, vectorized};
 
 /// How many sums share a block, and so their bins.
 pub const BLOCK_SUMS: usize = 64;
@@ -17,6 +17,9 @@ pub const BLOCK_SUMS: usize = 64;
 pub const MOST_TERMS: u64 = 1 << 23;
 
 const BIN_BITS: i32 = 40;
+
+/// How many blocks ahead one is asked for. A matrix's are too many to stay in cache from one tile to the next.
+const BLOCKS_AHEAD: usize = 4;
 
 /// A level above any float32's, which marks a term that was not finite.
 const SPOILED: u32 = 6;
@@ -100,6 +103,7 @@ pub fn add(blocks: &mut [Block], terms: &[f32]) {
     let (whole, rest) = terms.as_chunks::<BLOCK_SUMS>();
     vectorized! {
         for (block, terms) in blocks[..whole.len()].iter_mut().zip(whole) {
+            prefetch(std::ptr::from_ref(block).wrapping_add(BLOCKS_AHEAD), 1);
             block.add(0, terms);
         }
         if !rest.is_empty() {

@@ -152,22 +152,38 @@ impl Vector for Plain {
     }
 }
 
-/// Asks for the cache line at `address`, which need not be valid.
+/// Asks for the cache lines of `items` from `address`, which need not be valid.
 #[inline(always)]
-pub(crate) fn prefetch<T>(address: *const T) {
-    // SAFETY: a prefetch never faults.
+pub(crate) fn prefetch<T>(address: *const T, items: usize) {
+    let lines = (0..items * size_of::<T>()).step_by(64).map(|at| address.cast::<i8>().wrapping_add(at));
     #[cfg(target_arch = "x86_64")]
-    unsafe {
-        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(address.cast());
-    }
-    let _ = address;
+    x86::prefetch(lines);
+    #[cfg(not(target_arch = "x86_64"))]
+    drop(lines);
 }
 
 #[cfg(target_arch = "x86_64")]
 mod x86 {
     use std::arch::x86_64::*;
 
+    use std::sync::LazyLock;
+
     use super::{Kernel, Vector};
+
+    /// AMD's processors fetch into the first-level cache half as fast again as into the second (journal/processor-time.md).
+    /// Intel's have room there for only a row's worth of misses.
+    #[inline(always)]
+    pub fn prefetch(lines: impl Iterator<Item = *const i8>) {
+        static IS_AMD: LazyLock<bool> = LazyLock::new(|| is_x86_feature_detected!("sse4a"));
+        // SAFETY: a prefetch never faults.
+        unsafe {
+            if *IS_AMD {
+                lines.for_each(|line| _mm_prefetch::<_MM_HINT_T0>(line));
+            } else {
+                lines.for_each(|line| _mm_prefetch::<_MM_HINT_T1>(line));
+            }
+        }
+    }
 
     #[target_feature(enable = "avx2,fma,popcnt,avx512f,avx512dq,avx512bw,avx512vl")]
     pub fn with_avx512(kernel: impl Kernel) {

@@ -175,10 +175,8 @@ impl Gather<'_> {
             for term in self.terms.clone() {
                 let row = rows[list[term] as usize * width + column..][..N * V::LANES].as_ptr();
                 let later = list[(term + LOOK_AHEAD).min(list.len() - 1)] as usize * width + column;
+                prefetch(rows.as_ptr().wrapping_add(later), N * V::LANES);
                 for (i, sum) in sums.iter_mut().enumerate() {
-                    if (i * V::LANES).is_multiple_of(16) {
-                        prefetch(rows.as_ptr().wrapping_add(later + i * V::LANES));
-                    }
                     *sum = sum.add_rounded(V::load(row.add(i * V::LANES)), multiplier);
                 }
             }

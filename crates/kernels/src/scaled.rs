@@ -37,7 +37,7 @@ impl Terms<'_> {
 /// Asks for a row that will soon be read.
 #[inline]
 pub fn fetch<T>(rows: &[T], row: usize, width: usize) {
-    (0..width).step_by(16).for_each(|column| prefetch(rows.as_ptr().wrapping_add(row * width + column)));
+    prefetch(rows.as_ptr().wrapping_add(row * width), width);
 }
 
 struct Gather<'a> {

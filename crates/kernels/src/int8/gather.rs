@@ -138,8 +138,8 @@ impl<'a, const SCALED: bool> Gather<'a, '_, SCALED> {
         if !SCALED {
             let row =
                 rows.as_ptr().wrapping_add(list[(term + LOOK_AHEAD).min(list.len() - 1)] as usize * words);
-            (0..bytes).step_by(64).for_each(|at| prefetch(row.wrapping_byte_add(span.column + at)));
-            prefetch(row.wrapping_add(words - 1));
+            prefetch(row.cast::<u8>().wrapping_add(span.column), bytes);
+            prefetch(row.wrapping_add(words - 1), 1);
         }
     }
 

@@ -8,6 +8,7 @@ things were when they were written. For how they are now, read the [architecture
 - [exact-sums](exact-sums.md): sums that no order can change, which give every plan the same bits.
 - [column-scales](column-scales.md): when a sum over neighbours needs a scale for each column.
 - [accuracy](accuracy.md): holding the reference to PyTorch Geometric in float64.
+- [curves](curves.md): exact ROC-AUC and average precision, by a sort across the replicas.
 - [cora](cora.md): whether a deep model reaches its published accuracy, and keeps its bits over a long run.
 - [staleness](staleness.md): what delayed weights do to learning, and weight prediction.
 - [silent-inputs](silent-inputs.md): whatever a user gives is used, or they are warned.

@@ -67,6 +67,8 @@ ROC-AUC of 0.676 with the first settings tried (0.686 before it was a torch modu
 
 ## ROC-AUC without sorting
 
+This was later [replaced by a sort](curves.md), as it was wrong for scores that barely differ.
+
 The exact area needs every score in one place, which no node has room for. Histograms add in any order. These are
 the errors of the worst of the protein graph's labels against scikit-learn, for a trained model's test scores, and
 for the same scores lowered by 6, as a rare label's are:

@@ -34,11 +34,20 @@ were the source's, with a flag. When such a term is scattered, the flagged opera
 `GENConv` and CompGCN then trace as they are written. `RGCNConv` does not, as it builds every type's matrix and loops over
 them, so the tracer gives it another `forward` with the same parameters.
 
+## A softmax's two sums are one formula
+
+At first the denominator and the numerator were two exchanges. They went back separately and then nearly cancelled. With `GENConv(t=60)` that
+failed the test of gradients, which allows 4 times PyG's own float32 error, and the test's case was lowered to `t=40`. That was a mistake: the
+test was right. The same two arrangements in torch's float32 showed the cause, with errors 2.6 to 8 times PyG's apart, and 1.1 to 1.3 times
+joined. The tracer now joins sums that read the same rows along the same edges, which also saves an exchange. The worst layer's error, in multiples of PyG's:
+
+| | t = 40 | t = 60 | t = 100 |
+|---|---|---|---|
+| two sums | 2.3 | 4.2 | 5.1 |
+| **one formula** | 1.3 | 1.8 | 2.6 |
+
 ## What is known to be weak
 
-- A softmax takes three exchanges: the maximum, the denominator and the numerator. The last two go back separately and then
-  nearly cancel. With `GENConv(t=60)` the first layer's gradient was 4.2 times as far from float64 as PyG's float32 was. The
-  tests allow 4, and their case has `t=40`, which passes. One formula for both sums would cancel edge by edge.
 - R-GCN's mean needs the target's count of the edge's type. All T counts travel with each partial sum, which for 1,000 types
   is more than the sum. Storing the count with the edge at import would end that.
 - Every formula has a grid for each column, so each message is computed twice, and none is ever in 8 bits.

@@ -46,8 +46,8 @@ Tracing GCNII 48 x 256 at the sizes of 400M vertices and 12B edges took 4.4 CPU 
 
 ## Not being silently wrong
 
-A trace is one call that stands for all. So the module is called seven times, and refused if the calls disagree: twice in
-training and then in evaluation, afresh in evaluation, in both modes on a graph of another size, and once for its signature.
+A trace is one call that stands for all. So the module is called nine times, and refused if the calls disagree: twice in
+training and then in evaluation, afresh in evaluation, in both modes on a graph of another size, in evaluation with and without `no_grad`, and once for its signature.
 That catches counters, cached results, state that training leaves for evaluation, and `x / x.size(0)`. Python's and numpy's
 generators are watched. A refusal is a `BaseException`, so that the model's own `try` cannot take another path.
 
@@ -57,6 +57,15 @@ One wrong guess: a part that was set to `eval()` inside a training model at firs
 
 300 random programs of views, reductions, norms and messages were held to torch in float64, and 40 to the reference's bits on
 up to four stages. They found two needless refusals and no wrong number. A few run with the tests.
+
+Seven constructs still differed in silence. Three had one cause: the trace knew which parameters a gradient *flows* to, and torch
+goes by which ones autograd *connects*, even by a gradient of zeros. Each stand-in now carries that set. It answers `requires_grad`,
+decides which parameters are decayed, and shows when clipping would count one that the optimizer lacks. It also caught a case that
+nobody had listed, a parameter whose columns are all sliced away. The size of a choice of edges is made up, so it is now a kind of `int` that
+may go into a shape and refuses to be compared.
+
+Every test had used a graph of 400 vertices. On one of 6,400, `JumpingKnowledge("lstm")` was refused, because a first state of zeros was
+multiplied row by row. Each tested model is now also traced at 400 million vertices, and must give the same operations.
 
 ## Norms without new kernels
 

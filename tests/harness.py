@@ -67,6 +67,7 @@ class Run:
     def history(self) -> list[tuple]:
         """All that must be the same, to the bit, on any plan."""
         fields = ("epoch", "weights_sha256", "loss", "val_loss", "val_score", "test_score")
+        fields += ("val_scores", "test_scores")
         return [tuple(map(event.get, fields)) for event in self.events("epoch_saved")]
 
     def latest_epoch(self) -> int:

@@ -64,6 +64,16 @@ def test_a_killed_node_is_named_and_only_it_starts_again(underway):
     underway.conclude()
 
 
+def test_faults_among_the_nodes_that_sort_the_scores_change_no_area(lab, job):
+    job.update(training={"eval_every": 1, "metrics": ["roc_auc", "average_precision"]})
+    underway = Underway(lab, job)
+    underway.save_more()
+    assert underway.stall_after(underway.pids(node=3))
+    assert underway.stall_after(underway.pids(node=5), signal.SIGSTOP)
+    underway.conclude()
+    assert len(underway.run.events("epoch_saved")[-1]["val_scores"]) == 3
+
+
 def test_a_killed_node_and_a_frozen_one_change_no_bit_in_int8(lab, job):
     job.update(model={"hidden_channels": 48}, training={"precision": "int8"})
     underway = Underway(lab, job)

@@ -35,6 +35,19 @@ def test_a_cluster_gives_the_reference_bits_within_its_plan(lab, shape, model, t
         assert event["peak_node_bytes"] <= plan["peak_node_bytes"]
 
 
+def test_a_run_resumes_with_other_metrics_but_not_with_another_loss(lab):
+    job = lab.job(lab.dataset(GRAPH), training={"epochs": 1}, **grid(2, 1))
+    lab.train(job)
+    original = dict(job.tables)
+    for name, change in [("loss", {"metric": "roc_auc"}), ("negatives", {"negatives": 7})]:
+        job.tables = dict(original)
+        refusal = lab.stratum("train", job.update(training=change), code=2).stderr
+        assert f"`training.{name}` was" in refusal
+    job.tables = original
+    run = lab.train(job.update(training={"epochs": 2, "metrics": ["hits@50"]}))
+    assert set(run.events("epoch_saved")[-1]["val_scores"]) == {"mrr", "hits@50"}
+
+
 def test_killing_a_node_of_the_decoder_changes_no_bit(lab):
     tables = {"model": {"embeddings": "learned"}, "training": {"negatives": 30, "staleness": 1}}
     underway = Underway(lab, lab.job(lab.dataset(GRAPH), **tables, **grid(3, 2, machines=3)))

@@ -137,8 +137,11 @@ impl Subject {
                 "precision": training.precision,
                 "seed": training.seed,
                 "class_weights": training.class_weights,
+                "loss": self.dataset.pairs.as_ref().map(|_| training.link_loss()),
+                "negatives": training.negatives,
                 // The best epoch so far was chosen by these.
                 "best_by": training.best_by,
+                "eval_negatives": training.eval_negatives,
                 "metric": training.metric.filter(|_| training.best_by == BestBy::ValScore),
             },
         })

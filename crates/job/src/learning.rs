@@ -468,6 +468,12 @@ impl Default for TrainingSpec {
 }
 
 impl TrainingSpec {
+    /// The loss, if the dataset has pairs.
+    pub fn link_loss(&self) -> LinkLoss {
+        let ranks = self.metric.is_none_or(Metric::ranks);
+        self.loss.unwrap_or(if ranks { LinkLoss::CrossEntropy } else { LinkLoss::BinaryCrossEntropy })
+    }
+
     /// Which epochs are saved and evaluated.
     pub fn cadence(&self) -> Cadence {
         Cadence { epochs: self.epochs, save_every: self.save_every, eval_every: self.eval_every }

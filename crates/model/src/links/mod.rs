@@ -125,14 +125,11 @@ impl Links {
             }
             return Ok(None);
         };
-        let metrics = Objective::metrics_for(meta.labels, training);
-        let usual_loss =
-            if metrics[0].ranks() { LinkLoss::CrossEntropy } else { LinkLoss::BinaryCrossEntropy };
         Ok(Some(Self {
             decoder,
             width: model.nodes[model.output().0].width,
-            loss: training.loss.unwrap_or(usual_loss),
-            metrics,
+            loss: training.link_loss(),
+            metrics: Objective::metrics_for(meta.labels, training),
             curves: Curves::new(meta, training),
             types: pairs.types.max(1) as usize,
             relations: match decoder {

@@ -89,6 +89,29 @@ we had offered AMX, so there is no kernel for it.
   float32, because of an epsilon added before them. A sum that only feeds an 8-bit product will be rounded anyway. With that
   rule the model's bound on bytes went from 69% of float32's to 31%.
 
+## How near a gradient must be
+
+The test of every traced model's gradient was meant to allow 15%, and was landed with 40% and without `sharp_gat`. On review, 15% on one graph
+of 400 vertices was the wrong test. Rounding only each layer's input to 8 bits, in torch's float64, already moves that gradient by up to 33%. And the
+error is noise. It falls when the graph is copied, with features that differ by 5%, so that each copy tips other ReLUs:
+
+| copies | 1 | 4 | 16 | 64 |
+|---|---|---|---|---|
+| `gen_edges` | 0.36 | 0.19 | 0.12 | 0.10 |
+| `gen` | 0.38 | 0.15 | 0.08 | 0.05 |
+| `sage_many` | 0.25 | 0.15 | 0.11 | 0.08 |
+| `rgcn_own_update` | 0.25 | 0.10 | 0.06 | 0.04 |
+
+But 40% alone was too weak. We put two faults into the engine, and counted how many of 63 models then failed:
+
+| fault | 40% on one graph | 15% on 16 copies |
+|---|---|---|
+| rounding down, not to nearest | 1 | 24 |
+| rounding values whose small columns are magnified later | 4 | 1 |
+
+We had expected the copies to replace the old test. They average noise away, the harmful kind too, so both now run. `sharp_gat` can meet neither, as
+torch's own rounding of its inputs moves its gradient by about its whole size. It is held to four times what that rounding does.
+
 ## What we do not understand
 
 On Cora, with dropout 0.6 through 32 layers, int8 has float32's accuracy but a least validation loss 3 to 10% higher in each of

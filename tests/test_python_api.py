@@ -63,7 +63,7 @@ def test_an_epoch_and_a_stall_have_every_field_of_their_events(job):
         stalls.append(stall)
         raise stratum.StopTraining
 
-    endless = replace(job, training=stratum.Training(epochs=10**7, eval_every=1))
+    endless = replace(job, training=stratum.Training(epochs=10**7, eval_every=1, metrics=["f1"]))
     run = endless.train(progress=False, on_epoch=kill_a_node, on_stall=stop)
     for kind, record in [("epoch_saved", run.history[0]), ("stalled", stalls[0])]:
         event = next(event for event in run.events() if event["event"] == kind)

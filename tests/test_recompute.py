@@ -2,12 +2,14 @@
 
 import json
 import os
+import shutil
 import signal
 
 import pytest
 
 import graphs
-from harness import Job, grid
+from faults import assert_no_epoch_inside_a_stall
+from harness import Job, grid, wait_until
 
 
 def recomputed(lab, job: Job, epoch: int, *options, code: int = 0) -> dict:
@@ -71,6 +73,29 @@ def test_a_run_checks_itself_and_survives_a_crash_in_the_check(lab):
     checks = job.run.events("recomputed")
     assert all(check["same"] and check["epoch"] % 3 == 0 for check in checks)
     assert checks[-1]["epoch"] == 9 and job.run.events("finished") == job.run.events()[-1:]
+    assert job.run.history() == lab.reference(job).history()
+
+
+def test_a_stall_is_told_while_a_check_waits_for_a_checkpoint(lab):
+    job = lab.job(lab.dataset(graphs.messy()), training={"keep_epochs": "all"}, **grid(2, 1))
+    folder = lab.train(job).folder
+    # The first copy of epoch 5 that the check tries does not come until it is let go.
+    shutil.copytree(folder / "machines" / "m0", folder / "kept")
+    shard = folder / "kept" / "epochs" / "000005" / "stage-0.safetensors"
+    shard.unlink()
+    os.mkfifo(shard)
+    running = lab.start("train", job.update(training={"epochs": 8, "recompute_every": 5}))
+    running.wait_for("the fetch", lambda: list(folder.glob(".weights-*/incoming")))
+    agents = [event for event in job.run.events("service_started") if event["role"] == "agent"]
+    before = len(job.run.events("stalled"))
+    os.kill(agents[-1]["pid"], signal.SIGSTOP)
+    stalls = wait_until("the stall", lambda: job.run.events("stalled")[before:], seconds=10)
+    assert stalls[0]["machines"] == [agents[-1]["machine"]]
+    os.kill(agents[-1]["pid"], signal.SIGCONT)
+    shard.write_bytes(b"")
+    running.finish()
+    assert [check["same"] for check in job.run.events("recomputed")] == [True]
+    assert_no_epoch_inside_a_stall(job.run)
     assert job.run.history() == lab.reference(job).history()
 
 

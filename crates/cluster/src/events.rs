@@ -10,7 +10,7 @@ use std::sync::mpsc::{self, SyncSender};
 
 use serde::{Deserialize, Serialize};
 use stratum_base::NodeId;
-use stratum_protocol::monitor::Told;
+use stratum_protocol::monitor::{self, Told};
 use stratum_protocol::{Epoch, Facts, Machine, Record, Scores, Stall};
 
 use crate::net::{Part, Service, Started};
@@ -86,6 +86,17 @@ impl Event {
     pub fn saved(record: &Record) -> Self {
         let Record { epoch, facts, weights_sha256, machines, .. } = record.clone();
         Self::EpochSaved { epoch, facts, weights_sha256, machines }
+    }
+
+    /// The line for what a monitor tells, unless that is the end of an assignment.
+    pub(crate) fn told(event: &monitor::Event) -> Option<Self> {
+        match event.clone() {
+            monitor::Event::Saved(record) => Some(Self::saved(&record)),
+            monitor::Event::Stalled(stall) => Some(Self::Stalled(stall)),
+            monitor::Event::Resumed(epoch) => Some(Self::Resumed { epoch }),
+            monitor::Event::Repaired(epoch, machine) => Some(Self::CopyRepaired { epoch, machine }),
+            monitor::Event::Finished(_) | monitor::Event::Failed(_) => None,
+        }
     }
 
     pub fn finished(last: &Record) -> Self {

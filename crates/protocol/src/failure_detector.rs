@@ -50,10 +50,15 @@ impl FailureDetector {
         }
     }
 
-    /// Takes in a heartbeat, and returns the machine's previous one.
-    pub fn hear(&mut self, now: Time, machine: &Machine, heartbeat: Heartbeat) -> Option<Heartbeat> {
+    /// Takes in a heartbeat.
+    pub fn hear(&mut self, now: Time, machine: &Machine, heartbeat: Heartbeat) {
         self.now = now;
-        self.heartbeats.insert(machine.clone(), (now, heartbeat)).map(|(_, previous)| previous)
+        self.heartbeats.insert(machine.clone(), (now, heartbeat));
+    }
+
+    /// Every machine's last heartbeat.
+    pub fn heartbeats_mut(&mut self) -> impl Iterator<Item = &mut Heartbeat> {
+        self.heartbeats.values_mut().map(|(_, heartbeat)| heartbeat)
     }
 
     /// Notes what is late now among the machines of `placement`. Call it several times a second.

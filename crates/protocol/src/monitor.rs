@@ -56,7 +56,7 @@ struct Report {
     saved: Epoch,
 }
 
-/// Follows one assignment.
+/// Follows one assignment at a time.
 #[derive(Debug)]
 pub struct Monitor {
     spec: RunSpec,
@@ -84,15 +84,15 @@ pub struct Monitor {
 }
 
 impl Monitor {
-    /// Follows `spec`, for a user who has been `told` so much, with the records that an earlier monitor had.
-    pub fn new(now: Time, spec: RunSpec, told: Told, commit_log: CommitLog) -> Self {
+    /// Follows `spec`, for a user who has been `told` so much.
+    pub fn new(now: Time, spec: RunSpec, told: Told) -> Self {
         let (gaps, failures, repairs, run, running, restarting_since, last_report) = Default::default();
         Self {
             placement: spec.machines.clone(),
             spec,
             born: now,
             detector: FailureDetector::new(now),
-            commit_log,
+            commit_log: CommitLog::default(),
             gaps,
             run,
             saved: 0,
@@ -106,6 +106,14 @@ impl Monitor {
             has_rolled_back: false,
             ended: false,
         }
+    }
+
+    /// Turns to the next assignment. What is silent has been so for as long as it was, so that no change of assignment
+    /// puts off a report.
+    pub fn succeed(self, now: Time, spec: RunSpec, told: Told) -> Self {
+        let Self { mut detector, commit_log, last_report, .. } = self;
+        detector.heartbeats_mut().for_each(forget_assignment);
+        Self { detector, commit_log, last_report, ..Self::new(now, spec, told) }
     }
 
     /// etcd has only just been founded, so it and the coordinator get time to start.
@@ -126,7 +134,7 @@ impl Monitor {
             if now >= self.born + FIRST_ELECTION && self.detector.last_heartbeat(machine).is_some() {
                 return;
             }
-            (heartbeat.run, heartbeat.failures, heartbeat.silences) = Default::default();
+            forget_assignment(&mut heartbeat);
         }
         if let Some(run) = &heartbeat.run {
             let is_fresh = heartbeat.silence_of(&Part::Coordinator).is_zero();
@@ -187,6 +195,10 @@ impl Monitor {
         self.detector.observe(now, &self.placement);
         let mut events = std::mem::take(&mut self.repairs);
         let phase = self.run.as_ref().map_or(Phase::Waiting, |run| run.phase);
+        // A pass is over for the machines, but its results have yet to be fetched from them.
+        if self.ended && matches!(self.spec.goal, Goal::Predict(_)) {
+            self.tell_stall(now, &mut events);
+        }
         if self.ended {
             return events;
         }
@@ -201,7 +213,7 @@ impl Monitor {
             self.tell_epochs(limit, &mut events);
         }
         match phase {
-            _ if self.spec.goal == Goal::Rest => {}
+            _ if self.spec.goal == Goal::Rest => self.tell_stall(now, &mut events),
             Phase::Failed => {
                 self.ended = true;
                 events.extend(self.run.as_ref().and_then(|run| run.obstacle.clone()).map(Event::Failed));
@@ -454,7 +466,7 @@ impl Monitor {
 
     /// How a run stands by one heartbeat from each agent that answers: its phase, and what holds it up.
     pub fn snapshot(spec: RunSpec, heartbeats: BTreeMap<Machine, Heartbeat>) -> (Phase, Option<Stall>) {
-        let mut monitor = Self::new(Time::ZERO, spec, Told::default(), CommitLog::default());
+        let mut monitor = Self::new(Time::ZERO, spec, Told::default());
         heartbeats.into_iter().for_each(|(machine, heartbeat)| monitor.hear(SILENCE, &machine, heartbeat));
         monitor.detector.observe(SILENCE, &monitor.placement);
         let (phase, obstacle) =
@@ -462,4 +474,9 @@ impl Monitor {
         let silences = if phase == Phase::Failed { Vec::new() } else { monitor.lasting_causes() };
         (phase, Stall::merge(silences.into_iter().chain(obstacle).collect()))
     }
+}
+
+/// Leaves of a heartbeat only what holds under any assignment.
+fn forget_assignment(heartbeat: &mut Heartbeat) {
+    (heartbeat.run, heartbeat.failures, heartbeat.silences) = Default::default();
 }

@@ -10,8 +10,7 @@ use stratum_protocol::coordinator::{Answer, Request};
 use stratum_protocol::monitor::{Event, Monitor, Told};
 use stratum_protocol::store::Store;
 use stratum_protocol::{
-    AssignmentId, CommitLog, Directive, Epoch, GenerationId, Goal, Heartbeat, Machine, RunSpec, Time,
-    Training,
+    AssignmentId, Directive, Epoch, GenerationId, Goal, Heartbeat, Machine, RunSpec, Time, Training,
 };
 
 use crate::Bug;
@@ -124,7 +123,7 @@ impl World {
         let (now, cuts, checker, requests, starts, sent, events, ids) = Default::default();
         let mut world = Self {
             hosts: names.into_iter().map(host).collect(),
-            monitor: Monitor::new(now, spec.clone(), Told::default(), CommitLog::default()),
+            monitor: Monitor::new(now, spec.clone(), Told::default()),
             rng: Rng::with_seed(setup.seed),
             setup,
             spec,

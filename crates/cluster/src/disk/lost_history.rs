@@ -109,8 +109,7 @@ fn a_line_that_another_machine_has_is_restored() {
 
 #[test]
 fn the_submitter_passes_over_a_record_only_once_every_machine_lacks_it() {
-    let (rotten, mut monitor) =
-        (Site::with_history(true), Monitor::new(Time::ZERO, spec(), Told::default(), CommitLog::default()));
+    let (rotten, mut monitor) = (Site::with_history(true), Monitor::new(Time::ZERO, spec(), Told::default()));
     for machine in &spec().machines {
         let records = rotten.0.records_from(RECORDS - 1).unwrap();
         monitor.hear(Time::ZERO, machine, Heartbeat { records, ..Heartbeat::default() });

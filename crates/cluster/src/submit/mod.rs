@@ -4,7 +4,6 @@
 //! nothing about saving, so a run on real machines goes on without it.
 
 mod initial;
-mod interlude;
 mod launcher;
 mod machines;
 mod new_graph;

@@ -1,22 +1,24 @@
 //! Work that starts from a saved epoch and saves nothing, on the run's own machines: predicting, and recomputing.
 
 use std::io::Write;
+use std::net::SocketAddr;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use stratum_base::{NodeId, bad_input};
 use stratum_job::{Job, Launcher};
-use stratum_protocol::Goal;
 use stratum_protocol::monitor::Event;
+use stratum_protocol::{Goal, Machine};
 use stratum_supply::Need;
 
+use super::User;
 use super::machines::emulated_machines;
 use super::session::Session;
 use super::train::failure;
-use super::{News, User};
 use crate::assignment::{Assignment, Subject};
 use crate::events::LogState;
-use crate::net::Query;
+use crate::net::{Client, Query};
 use crate::run_folder::{EVENTS, RunFolder};
 
 /// A run's folder and its last assignment, whose job names the dataset where it is now.
@@ -104,8 +106,26 @@ fn find_dataset(Subject { job, dataset, .. }: &Subject, given: Option<String>) -
     }
 }
 
+/// What a node has made, which lies on its machine.
+pub struct NodeResult {
+    client: Arc<Client>,
+    address: SocketAddr,
+    machine: Machine,
+    node: NodeId,
+}
+
+impl NodeResult {
+    pub fn copy_into(self, into: &mut impl Write) -> Result<()> {
+        let Self { client, address, machine, node } = self;
+        client.stream(address, &Query::Predictions(node), into).with_context(|| {
+            format!("cannot get the result of node {node} from {machine}; run the command again")
+        })
+    }
+}
+
 impl Session<'_> {
-    /// Waits until the nodes have done the work that was issued.
+    /// Waits until the nodes have done the work that was issued. A run that trains has better to do than to wait for
+    /// a machine that is lost.
     pub fn await_pass(&mut self) -> Result<()> {
         loop {
             self.heed_user()?;
@@ -113,21 +133,21 @@ impl Session<'_> {
                 match event {
                     Event::Finished(_) => return Ok(()),
                     Event::Failed(stall) => bail!(failure(stall)),
-                    Event::Stalled(_) => (self.user.tell)(News::Event(&event)),
                     _ => {}
                 }
             }
+            ensure!(
+                self.log.is_none() || self.monitor.iter().all(|it| it.overdue().is_empty()),
+                "a machine is lost"
+            );
         }
     }
 
-    /// Copies what a node has made of that work.
-    pub fn fetch_result(&self, node: NodeId, into: &mut impl Write) -> Result<()> {
+    /// Where to get what a node has made of that work.
+    pub fn result_of(&self, node: NodeId) -> Result<NodeResult> {
         let (assignment, placement) = (self.assignment(), self.placement());
-        let machine = assignment.spec.host_of(&placement, node).context("a node has no machine")?;
-        let streamed = self.client.stream(self.address_of(machine)?, &Query::Predictions(node), into);
-        streamed.map(drop).with_context(|| {
-            format!("cannot get the result of node {node} from {machine}; run the command again")
-        })
+        let machine = assignment.spec.host_of(&placement, node).context("a node has no machine")?.clone();
+        Ok(NodeResult { client: self.client.clone(), address: self.address_of(&machine)?, machine, node })
     }
 
     /// Lets go of machines that [`borrow_machines`] gave.

@@ -8,7 +8,6 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use stratum_graph::Dataset;
 use stratum_node::control::Task;
-use stratum_protocol::monitor::Told;
 use stratum_protocol::{Epoch, Goal};
 use stratum_supply::Need;
 
@@ -62,7 +61,7 @@ pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Resul
         let file = File::create(draft)?;
         let (mut session, mut assignment) = borrow_machines(folder, assignment, user)?;
         (assignment.spec.goal, assignment.task) = (Goal::Predict(epoch), Some(Task::Predict { embeddings }));
-        session.issue(assignment, Told::default())?;
+        session.issue(assignment)?;
         session.await_pass()?;
         gather(&session, embeddings, file)?;
         session.give_back_machines()
@@ -74,7 +73,7 @@ fn gather(session: &Session, embeddings: bool, file: File) -> Result<()> {
     let Assignment { spec, subject, .. } = &*session.assignment();
     let width = subject.model.predicted(embeddings).width;
     let mut rows = Scatter::new(file, subject.dataset.vertices, width)?;
-    spec.slots.iter().flatten().try_for_each(|&node| session.fetch_result(node, &mut rows))?;
+    spec.slots.iter().flatten().try_for_each(|&node| session.result_of(node)?.copy_into(&mut rows))?;
     ensure!(rows.missing == 0 && rows.record.is_empty(), "the nodes left out {} vertices", rows.missing);
     Ok(())
 }

@@ -7,15 +7,17 @@
 use std::fmt;
 use std::fs::File;
 use std::path::Path;
+use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
+use stratum_base::timeouts::RECONNECT;
 use stratum_base::{BadInput, Corrupt, Refused, bad_input, warn};
 use stratum_graph::Dataset;
 use stratum_job::{Job, Launcher, PlanSpec, Stash};
 use stratum_model::shard::Snapshot;
 use stratum_node::control::Task;
-use stratum_protocol::monitor::Told;
+use stratum_protocol::monitor::Monitor;
 use stratum_protocol::{Epoch, Goal, Record};
 use stratum_supply::Need;
 
@@ -88,7 +90,7 @@ pub fn recompute(
         return folder.read(&verdict_file).context("the Slurm job left no result");
     }
     let _lock = folder.lock().context("to recompute epochs while a run trains, set `recompute_every`")?;
-    let dataset = stratum_supply::open(&job.dataset, Need::Structure)?;
+    let dataset = Arc::new(stratum_supply::open(&job.dataset, Need::Structure)?);
     if dataset.meta().fingerprint != assignment.subject.dataset.fingerprint {
         bad_input!(
             "{} is not the dataset that the run was trained on; name that with --dataset",
@@ -100,10 +102,7 @@ pub fn recompute(
         Some(pins) => on_next_machines(&assignment, &dataset, pins)?,
         None => another_plan(std::slice::from_ref(&assignment), &dataset)?,
     };
-    let verdict = session.recompute(&assignment, &dataset, &record, other, |session, other| {
-        session.issue(other, Told::default())?;
-        session.await_pass()
-    })?;
+    let verdict = session.recompute(&assignment, &dataset, &record, other)?;
     if job.cluster.launcher == Launcher::Slurm && session.folder.path(SLURM).exists() {
         session.folder.write(&verdict_file, &verdict)?;
     }
@@ -127,19 +126,48 @@ fn recomputable(run: &Path, epoch: Epoch) -> Result<Record> {
 }
 
 impl Session<'_> {
-    /// Trains an epoch again on the `other` plan. `carry_out` issues an assignment and awaits its end.
+    /// `recompute_every`: pauses the run, and trains the epoch that is due again. Whatever comes of it, `original` is
+    /// left addressed to the machines that last trained, to be issued anew.
+    pub fn pause_to_recompute(
+        &mut self,
+        original: &mut Assignment,
+        dataset: &Arc<Dataset>,
+    ) -> Result<Recomputed> {
+        original.readdress(&self.placement());
+        let planned_for = original.spec.machines.clone();
+        // Planning may take minutes, in which the run trains on.
+        let other = self.plan_another(vec![original.clone()], dataset);
+        original.readdress(&self.placement());
+        ensure!(original.spec.machines == planned_for, "a machine was replaced");
+        let other = other?;
+        self.rest(RECONNECT)?;
+        // Short epochs have run on by now. If they have pushed the one that is due off the disks, the latest is checked.
+        let records = self.monitor.as_ref().map(Monitor::commit_log).context("nothing is followed")?;
+        let latest = records.latest().context("no epoch is saved")?;
+        let due =
+            records.covering(latest.epoch - latest.epoch % original.subject.job.training.recompute_every);
+        let record = due.filter(|due| due.epoch > 0 && latest.keeps(due.first_epoch() - 1)).unwrap_or(latest);
+        self.recompute(original, dataset, &record.clone(), other)
+    }
+
+    fn plan_another(&mut self, used: Vec<Assignment>, dataset: &Arc<Dataset>) -> Result<Assignment> {
+        let dataset = dataset.clone();
+        self.meanwhile(move || another_plan(&used, &dataset))
+    }
+
+    /// Trains an epoch again on the `other` plan.
     ///
     /// One difference does not say which result is wrong, so then it is done once more, on a third plan.
-    pub fn recompute(
+    fn recompute(
         &mut self,
         original: &Assignment,
-        dataset: &Dataset,
+        dataset: &Arc<Dataset>,
         record: &Record,
         mut other: Assignment,
-        mut carry_out: impl FnMut(&mut Self, Assignment) -> Result<()>,
     ) -> Result<Recomputed> {
         let (epoch, base) = (record.epoch, record.first_epoch() - 1);
-        let saved_digest = digest_of(&Place { run: self.folder.0.clone(), join: None }, record)?;
+        let (place, saved) = (Place { run: self.folder.0.clone(), join: None }, record.clone());
+        let saved_digest = self.meanwhile(move || digest_of(&place, &saved))?;
         let mut used = vec![original.clone()];
         loop {
             let attempts = used.len() as u32;
@@ -149,7 +177,8 @@ impl Session<'_> {
             let (partitions, stages) = (other.plan.partitions(), other.plan.stages());
             self.user.note(format!("training epoch {epoch} again, on {partitions} x {stages} nodes"));
             self.name_others(&mut other);
-            carry_out(self, other.clone())?;
+            self.issue(other.clone())?;
+            self.await_pass()?;
             let (sha256, digest) = self.identify_result()?;
             let same = sha256 == record.weights_sha256 && saved_digest.is_none_or(|saved| saved == digest);
             if same && attempts > 1 {
@@ -162,22 +191,26 @@ impl Session<'_> {
                 return Ok(Recomputed { epoch, base, same, attempts, partitions, stages });
             }
             used.push(other);
-            other = another_plan(&used, dataset)?;
+            other = self.plan_another(used.clone(), dataset)?;
         }
     }
 
     /// The hash of the weights that the nodes have just made, and the digest of their whole state.
-    fn identify_result(&self) -> Result<(String, u64)> {
+    fn identify_result(&mut self) -> Result<(String, u64)> {
         let (assignment, scratch) = (self.assignment(), disk::scratch_in(&self.folder.0, ".weights-")?);
-        let mut paths = Vec::new();
-        for &node in assignment.spec.slots.iter().flatten() {
-            let path = scratch.path().join(node.to_string());
-            self.fetch_result(node, &mut File::create(&path)?)?;
-            // The result of a node that has no shard is empty.
-            paths.extend((path.metadata()?.len() > 0).then_some(path));
-        }
-        let snapshot = Snapshot::open(&paths)?;
-        Ok((snapshot.sha256()?, snapshot.digest()))
+        let results = assignment.spec.slots.iter().flatten().map(|&node| self.result_of(node));
+        let results = results.collect::<Result<Vec<_>>>()?;
+        self.meanwhile(move || {
+            let mut paths = Vec::new();
+            for result in results {
+                let path = scratch.path().join(paths.len().to_string());
+                result.copy_into(&mut File::create(&path)?)?;
+                // The result of a node that has no shard is empty.
+                paths.extend((path.metadata()?.len() > 0).then_some(path));
+            }
+            let snapshot = Snapshot::open(&paths)?;
+            Ok((snapshot.sha256()?, snapshot.digest()))
+        })
     }
 }
 
@@ -185,7 +218,7 @@ impl Session<'_> {
 ///
 /// Other partitions share the least with it. But a job may fit in one way only, and then every node is at least on
 /// another machine.
-pub fn another_plan(used: &[Assignment], dataset: &Dataset) -> Result<Assignment> {
+fn another_plan(used: &[Assignment], dataset: &Dataset) -> Result<Assignment> {
     let original = &used[0];
     let (partitions, stages) = (original.plan.partitions(), original.plan.stages());
     let grid = |partitions, stages| PlanSpec { partitions: Some(partitions), stages, ..PlanSpec::default() };

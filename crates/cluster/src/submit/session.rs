@@ -1,4 +1,7 @@
 //! The submitter's line to the agents: its port, their statuses, and the assignment that it has issued.
+//!
+//! Only [`Session::pump`] hears the agents and tells the user, so a stall is told in time only if that is called all
+//! the time. Work that may wait for a machine, or take long, therefore goes through [`Session::meanwhile`].
 
 use std::collections::BTreeMap;
 use std::io::{self, Cursor, ErrorKind};
@@ -15,16 +18,17 @@ use stratum_job::{ClusterSpec, Job, Launcher, Ports};
 use stratum_protocol::etcd_members::{self, Host};
 use stratum_protocol::monitor::{Event, Monitor, Told};
 use stratum_protocol::store::Store;
-use stratum_protocol::{AssignmentId, Epoch, Machine, Time};
+use stratum_protocol::{AssignmentId, Epoch, Goal, Machine, Time};
 use stratum_wire::{Credentials, Listener};
 
-use super::User;
 use super::initial::InitialShard;
 use super::launcher::{Launch, Shutdown};
 use super::recall::Recall;
+use super::{News, User};
 use crate::assignment::{Assignment, Subject};
 use crate::disk::{self, Folder, store_at};
 use crate::etcd::{self, Cluster, Identity, Participant, SUBMITTER};
+use crate::events::{self, Log};
 use crate::net::{
     Answer, Caller, Client, Contact, Directory, Follow, Interface, Message, Query, Received, Roster, Sender,
     Server, Status, bytes_answer, json_answer, resolve,
@@ -49,6 +53,8 @@ pub struct Session<'a> {
     pub statuses: BTreeMap<Machine, Status>,
     heard: BTreeMap<Machine, Time>,
     pub clock: Clock,
+    /// The run's log, while the command trains.
+    pub log: Option<Log>,
     /// Follows the assignment, once there is one.
     pub monitor: Option<Monitor>,
     /// The bundled etcd that the next assignment goes on with. With none, that founds a new one.
@@ -98,6 +104,7 @@ impl<'a> Session<'a> {
             statuses: BTreeMap::new(),
             heard: BTreeMap::new(),
             clock: Clock::new(),
+            log: None,
             monitor: None,
             cluster: None,
             etcd: None,
@@ -128,18 +135,18 @@ impl<'a> Session<'a> {
     }
 
     /// Issues an assignment that beats all that any agent has, and follows it. Some machine must have been heard.
-    pub fn issue(&mut self, mut assignment: Assignment, told: Told) -> Result<()> {
+    pub fn issue(&mut self, mut assignment: Assignment) -> Result<()> {
         let theirs = self.statuses.values().map(|status| status.heartbeat.assignment);
         let ours = self.folder.assignment().map(|earlier| earlier.spec.id);
         let highest = theirs.chain([assignment.spec.id, self.assignment_id()]).chain(ours).max();
         assignment.spec.id = highest.unwrap_or_default().next(fastrand::u32(..));
-        assignment.spec.reported = Some(told.epoch).filter(|&epoch| epoch > 0);
+        assignment.spec.reported = Some(self.told().epoch).filter(|&epoch| epoch > 0);
         let founds_etcd = self.cluster.is_none() && !assignment.spec.site_etcd;
         assignment.etcd = match founds_etcd {
             true => Some(self.found_etcd(&assignment)?),
             false => self.cluster.clone().filter(|_| !assignment.spec.site_etcd),
         };
-        self.follow(assignment, told)?;
+        self.follow(assignment)?;
         self.monitor.iter_mut().filter(|_| founds_etcd).for_each(Monitor::await_first_election);
         Ok(())
     }
@@ -177,17 +184,22 @@ impl<'a> Session<'a> {
     }
 
     /// Follows an assignment as it is.
-    pub fn follow(&mut self, assignment: Assignment, told: Told) -> Result<()> {
+    pub fn follow(&mut self, assignment: Assignment) -> Result<()> {
         self.join_etcd()?.follow(&assignment);
-        let commit_log = self.monitor.take().map(|earlier| earlier.commit_log().clone()).unwrap_or_default();
-        let (now, id) = (self.clock.now(), assignment.spec.id);
-        let monitor = self.monitor.insert(Monitor::new(now, assignment.spec.clone(), told, commit_log));
+        let (now, id, spec, told) =
+            (self.clock.now(), assignment.spec.id, assignment.spec.clone(), self.told());
+        let mut monitor = match self.monitor.take() {
+            Some(earlier) => earlier.succeed(now, spec, told),
+            None => {
+                let mut first = Monitor::new(now, spec, told);
+                self.statuses.iter().for_each(|(machine, it)| first.hear(now, machine, it.heartbeat.clone()));
+                first
+            }
+        };
         if self.placed.0 == id {
             monitor.recall_placement(self.placed.1.clone());
         }
-        self.statuses
-            .iter()
-            .for_each(|(machine, status)| monitor.hear(now, machine, status.heartbeat.clone()));
+        self.monitor = Some(monitor);
         self.cluster.clone_from(&assignment.etcd);
         let offer = &mut *lock(&self.offer);
         (offer.assignment, offer.directory.assignment) = (Some(Arc::new(assignment)), id);
@@ -199,6 +211,25 @@ impl<'a> Session<'a> {
     pub fn retire_etcd(&self) -> Result<()> {
         let Some(assignment) = self.folder.assignment() else { return Ok(()) };
         self.folder.write_durably(ASSIGNMENT, &Assignment { etcd: None, ..assignment })
+    }
+
+    /// How much the log has told.
+    pub fn told(&self) -> Told {
+        self.log.as_ref().map_or(Told::default(), |log| log.state().told)
+    }
+
+    /// Adds to the log. Lines that a full disk refuses wait their turn.
+    pub fn record(&mut self, event: &events::Event) {
+        if let Some(log) = &mut self.log {
+            log.add(event);
+            let _ = log.flush();
+        }
+    }
+
+    /// Ends the log with `event`.
+    pub fn close_log(&mut self, event: &events::Event) -> Result<()> {
+        self.record(event);
+        self.log.take().map_or(Ok(()), |mut log| log.flush()).context("cannot write events.jsonl")
     }
 
     /// What is being followed.
@@ -226,7 +257,8 @@ impl<'a> Session<'a> {
         Ok(contact.with_context(|| format!("machine {machine} is unknown"))?.address)
     }
 
-    /// Writes to the agents, waits a moment for their messages, and returns what there is to tell.
+    /// Writes to the agents, waits a moment for their messages, and tells what has happened. It returns
+    /// that too, and only the caller knows whether the end of an assignment is the end of the run.
     pub fn pump(&mut self) -> Result<Vec<Event>> {
         self.write_to_agents();
         gather(&self.received).into_iter().for_each(|received| self.read(received));
@@ -248,10 +280,49 @@ impl<'a> Session<'a> {
                 .write_durably(PLACEMENT, &self.placed)
                 .unwrap_or_else(|error| self.user.note(format!("{error:#}")));
         }
+        self.tell(&events);
         Ok(events)
     }
 
-    /// Pumps until `is_over`, for at most `patience`, and drops what there is to tell.
+    fn tell(&mut self, events: &[Event]) {
+        let (assignment, placement) = (self.assignment(), self.placement());
+        if let Some(log) = &mut self.log {
+            for (machine, status) in &self.statuses {
+                log.add_processes(machine, assignment.spec.nodes_on(&placement, machine), &status.processes);
+            }
+            let own = self.etcd.as_ref().and_then(Participant::process);
+            log.add_processes(&SUBMITTER.into(), &[], own.as_slice());
+            events.iter().filter_map(events::Event::told).for_each(|event| log.add(&event));
+            let _ = log.flush();
+        }
+        let is_news = |event: &&Event| self.log.is_some() || matches!(event, Event::Stalled(_));
+        events.iter().filter(is_news).for_each(|event| (self.user.tell)(News::Event(event)));
+    }
+
+    /// Pumps while `work` is done on another thread. That is left behind if the user interrupts.
+    pub fn meanwhile<T: Send + 'static>(
+        &mut self,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let thread = std::thread::spawn(work);
+        while !thread.is_finished() {
+            self.heed_user()?;
+            self.pump()?;
+        }
+        thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    }
+
+    /// Stops the nodes, and waits for at most `patience` until the last epochs are told. Returns whether they are.
+    pub fn rest(&mut self, patience: Duration) -> Result<bool> {
+        let mut rest = Assignment::clone(&self.assignment());
+        rest.readdress(&self.placement());
+        rest.spec.goal = Goal::Rest;
+        self.issue(rest)?;
+        let is_over = |session: &Self| session.monitor.as_ref().is_some_and(Monitor::is_over);
+        self.linger(patience, is_over).map(|()| is_over(self))
+    }
+
+    /// Pumps until `is_over`, for at most `patience`.
     pub fn linger(&mut self, patience: Duration, is_over: impl Fn(&Self) -> bool) -> Result<()> {
         let deadline = self.clock.now() + patience;
         while !is_over(self) && self.clock.now() < deadline {

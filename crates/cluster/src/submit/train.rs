@@ -3,17 +3,16 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Result, anyhow};
 use stratum_base::timeouts::{RECONNECT, SILENCE};
 use stratum_base::{Corrupt, Diverged, bad_input, warn};
 use stratum_graph::Dataset;
 use stratum_job::{Job, Launcher};
 use stratum_planner::{Prediction, Resources};
-use stratum_protocol::monitor::{Event, Monitor};
+use stratum_protocol::monitor::Event;
 use stratum_protocol::{Cause, CommitLog, Epoch, Goal, Stall, Time};
 use stratum_supply::Need;
 
-use super::interlude::Interlude;
 use super::launcher::sbatch;
 use super::machines::{check_machines, emulated_machines, plan};
 use super::replan::{Replanned, Replanner};
@@ -21,7 +20,6 @@ use super::session::Session;
 use super::{News, User};
 use crate::assignment::{Assignment, Subject, training};
 use crate::disk::store_at;
-use crate::etcd::{Participant, SUBMITTER};
 use crate::events::{self, Log};
 use crate::process::give_back_memory;
 use crate::run_folder::{ASSIGNMENT, DATASET, EVENTS, JOB, KEPT, PLAN, REFERENCE_MACHINE, RunFolder};
@@ -61,12 +59,12 @@ pub fn train(job: &Job, Recovery { redo_lost, new_etcd }: Recovery, user: &User)
     }
     folder.write_durably(DATASET, dataset.meta())?;
     let log = Log::open(&folder.path(EVENTS))?;
-    if let Some(verdict) = log.state().recomputed.filter(|_| job.training.recompute_every > 0) {
-        verdict.require_same()?;
-    }
-    let (session, dataset) = (Session::open(job, folder, user)?, Arc::new(dataset));
+    let verdict = log.state().recomputed.filter(|_| job.training.recompute_every > 0);
+    verdict.map_or(Ok(()), |verdict| verdict.require_same())?;
+    let (mut session, dataset) = (Session::open(job, folder, user)?, Arc::new(dataset));
+    session.log = Some(log);
     let replanner = Replanner::new(dataset.clone(), session.client.clone());
-    let mut run = Run { session, log, dataset, replanner, put_off_at: 0 };
+    let mut run = Run { session, dataset, replanner, checked: verdict.map_or(0, |verdict| verdict.epoch) };
     run.session.offer_initial(&subject);
     match planned {
         Some((mut assignment, prediction)) => {
@@ -100,11 +98,10 @@ fn claim(folder: &RunFolder, subject: &Subject) -> Result<std::fs::File> {
 
 struct Run<'a> {
     session: Session<'a>,
-    log: Log,
     dataset: Arc<Dataset>,
     replanner: Replanner,
-    /// The latest epoch when a recomputation last could not be made.
-    put_off_at: Epoch,
+    /// The epoch that was last recomputed, or the latest when that could not be done.
+    checked: Epoch,
 }
 
 impl Run<'_> {
@@ -114,7 +111,7 @@ impl Run<'_> {
             self.session.folder.write_durably(PLAN, &prediction)?;
         }
         self.session.folder.write_durably(JOB, &assignment.subject.job)?;
-        self.session.issue(assignment, self.log.state().told)?;
+        self.session.issue(assignment)?;
         self.session.folder.write_durably(ASSIGNMENT, &self.session.assignment())
     }
 
@@ -129,7 +126,7 @@ impl Run<'_> {
                         .user
                         .note("the machines are already training this job, and are followed from here");
                     self.session.folder.write_durably(ASSIGNMENT, &theirs)?;
-                    return self.session.follow(theirs, self.log.state().told);
+                    return self.session.follow(theirs);
                 }
                 Some(mut theirs) if !self.session.can_grow(&theirs)? => {
                     if found.is_live {
@@ -151,26 +148,18 @@ impl Run<'_> {
     fn follow(&mut self) -> Result<CommitLog> {
         let mut usage_due = Time::ZERO;
         while !self.session.user.has_interrupted() {
-            let mut events = self.session.pump()?;
+            let events = self.session.pump()?;
             let recomputes = self.recomputes_after(&events);
-            // A run has not finished until its last check has passed.
-            events.retain(|event| !(recomputes && matches!(event, Event::Finished(_))));
-            log_processes(&self.session, &mut self.log);
-            events.iter().for_each(|event| self.log.add(&logged(event)));
-            let written = self.log.flush().context("cannot write events.jsonl");
             for event in events {
-                (self.session.user.tell)(News::Event(&event));
                 match event {
-                    Event::Finished(_) => {
-                        written?;
+                    // A run has not finished until its last check has passed.
+                    Event::Finished(_) if recomputes => {}
+                    Event::Finished(last) => {
+                        self.session.close_log(&events::Event::finished(&last))?;
                         self.session.retire_etcd()?;
                         return self.session.collect_results();
                     }
-                    Event::Failed(stall) => {
-                        let _ = self.session.retire_etcd();
-                        self.release_machines();
-                        return Err(failure(stall));
-                    }
+                    Event::Failed(stall) => return Err(self.fail(failure(stall))),
                     event => self.replanner.hear(&event),
                 }
             }
@@ -195,33 +184,34 @@ impl Run<'_> {
             Event::Saved(record) | Event::Finished(record) => Some(record.epoch),
             _ => None,
         });
-        let checked = self.log.state().recomputed.map_or(0, |verdict| verdict.epoch).max(self.put_off_at);
-        latest.is_some_and(|latest| latest.checked_div(every) > checked.checked_div(every))
+        latest.is_some_and(|latest| latest.checked_div(every) > self.checked.checked_div(every))
     }
 
     /// Lends the machines to a recomputation, and then trains on. A check that cannot be made is put off until the next.
     fn pause_to_recompute(&mut self) -> Result<()> {
-        let Self { session, log, dataset, .. } = self;
-        let mut original = Assignment::clone(&session.assignment());
-        let outcome = Interlude { session, log }.recompute(&mut original, dataset);
-        match outcome {
+        let mut original = Assignment::clone(&self.session.assignment());
+        match self.session.pause_to_recompute(&mut original, &self.dataset) {
             Ok(verdict) => {
-                session.user.note(verdict.to_string());
-                log.add(&events::Event::Recomputed(verdict));
-                if let Err(wrong) = verdict.require_same() {
-                    log.add(&events::Event::Failed { reason: wrong.to_string() });
-                    log.flush()?;
-                    let _ = session.retire_etcd();
-                    self.release_machines();
-                    return Err(wrong.into());
-                }
+                self.checked = verdict.epoch;
+                self.session.user.note(verdict.to_string());
+                self.session.record(&events::Event::Recomputed(verdict));
+                verdict.require_same().map_err(|wrong| self.fail(wrong.into()))?;
             }
             Err(error) => {
-                self.put_off_at = log.state().told.epoch;
-                warn(format_args!("the check after epoch {} could not be made: {error:#}", self.put_off_at));
+                self.checked = self.session.told().epoch;
+                warn(format_args!("the check after epoch {} could not be made: {error:#}", self.checked));
             }
         }
         self.issue(original, None)
+    }
+
+    /// Ends the run for this `reason`, which no later trouble may hide.
+    fn fail(&mut self, reason: anyhow::Error) -> anyhow::Error {
+        let saved = self.session.told().epoch;
+        let _ = self.session.close_log(&events::Event::Failed { reason: reason.to_string() });
+        let _ = self.session.retire_etcd();
+        self.release_machines(saved);
+        reason
     }
 
     fn replan(&mut self) -> Result<()> {
@@ -229,19 +219,24 @@ impl Run<'_> {
         else {
             return Ok(());
         };
-        let (epoch, Prediction { partitions, stages, .. }) = (self.log.state().told.epoch, &prediction);
+        let (epoch, Prediction { partitions, stages, .. }) = (self.session.told().epoch, &prediction);
         self.session.user.note(format!("replanned after epoch {epoch}: {reason}"));
-        self.log.add(&events::Event::Replanned { epoch, partitions: *partitions, stages: *stages, reason });
+        self.session.record(&events::Event::Replanned {
+            epoch,
+            partitions: *partitions,
+            stages: *stages,
+            reason,
+        });
         self.session.name_others(&mut assignment);
         self.issue(assignment, Some(prediction))
     }
 
     /// For a run that ends early, whose own reason must not be hidden by trouble here.
-    fn release_machines(&mut self) {
+    fn release_machines(&mut self, saved: Epoch) {
         let known = self.session.monitor.as_ref().map_or(0, |monitor| monitor.commit_log().next_epoch());
-        let released = match self.log.state().saved() {
-            Some(saved) if saved >= known => Err(anyhow!("none of them has told of epoch {saved}")),
-            _ => self.session.release_machines(),
+        let released = match saved >= known.max(1) {
+            true => Err(anyhow!("none of them has told of epoch {saved}")),
+            false => self.session.release_machines(),
         };
         if let Err(error) = released {
             self.session
@@ -258,51 +253,19 @@ impl Run<'_> {
                 "interrupted; the machines go on training, and the same command follows them again"
             ));
         }
-        let mut rest = Assignment::clone(&assignment);
-        rest.readdress(&self.session.placement());
-        rest.spec.goal = Goal::Rest;
-        self.issue(rest, None)?;
         // Epochs that were saved in the last instant are still told.
-        let deadline =
-            self.session.clock.now() + if launcher == Launcher::Local { RECONNECT } else { SILENCE };
-        while self.session.clock.now() < deadline
-            && !self.session.monitor.as_ref().is_some_and(Monitor::is_over)
-        {
-            self.session.pump()?.iter().for_each(|event| self.log.add(&logged(event)));
-        }
-        if self.session.monitor.as_ref().is_some_and(Monitor::is_over) {
+        let is_over = self.session.rest(if launcher == Launcher::Local { RECONNECT } else { SILENCE })?;
+        self.session.folder.write_durably(ASSIGNMENT, &self.session.assignment())?;
+        if is_over {
             self.session.retire_etcd()?;
         }
-        let epoch = self.log.state().told.epoch;
-        self.log.add(&events::Event::Stopped { epoch });
-        self.log.flush()?;
+        let epoch = self.session.told().epoch;
+        self.session.close_log(&events::Event::Stopped { epoch })?;
         self.session.write_trace()?;
         if launcher.outlives_the_command() {
-            self.release_machines();
+            self.release_machines(epoch);
         }
         Err(anyhow!("interrupted after epoch {epoch}; the same command resumes the run"))
-    }
-}
-
-pub fn log_processes(session: &Session, log: &mut Log) {
-    let (assignment, placement) = (session.assignment(), session.placement());
-    for (machine, status) in &session.statuses {
-        log.add_processes(machine, assignment.spec.nodes_on(&placement, machine), &status.processes);
-    }
-    let own = session.etcd.as_ref().and_then(Participant::process);
-    log.add_processes(&SUBMITTER.into(), &[], own.as_slice());
-}
-
-pub fn logged(event: &Event) -> events::Event {
-    match event {
-        Event::Saved(record) => events::Event::saved(record),
-        Event::Stalled(stall) => events::Event::Stalled(stall.clone()),
-        &Event::Resumed(epoch) => events::Event::Resumed { epoch },
-        Event::Repaired(epoch, machine) => {
-            events::Event::CopyRepaired { epoch: *epoch, machine: machine.clone() }
-        }
-        Event::Finished(last) => events::Event::finished(last),
-        Event::Failed(stall) => events::Event::Failed { reason: stall.reason.clone() },
     }
 }
 

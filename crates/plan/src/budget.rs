@@ -51,6 +51,9 @@ const ROUND_WORDS: usize = 256 << 10;
 const LEAST_ROUND_WORDS: usize = 8 << 10;
 const ROUNDS_WANTED: usize = 128;
 
+/// A round costs a packet to every other partition and one back, however little they hold. So it has this much for each.
+const ROUND_WORDS_A_PARTITION: usize = 4 << 10;
+
 /// The words of a matrix in one frame of a hand-off: few enough to be checksummed and copied while in cache.
 pub const HANDOFF_WORDS: usize = 64 << 10;
 
@@ -216,8 +219,10 @@ impl Budget {
 
 impl Layout {
     /// Tiles in a round, if no exchange of the stage is wider than `width`.
-    pub fn round_tiles(meta: &Meta, width: usize) -> usize {
-        let words = (meta.vertices as usize * width / ROUNDS_WANTED).clamp(LEAST_ROUND_WORDS, ROUND_WORDS);
+    pub fn round_tiles(meta: &Meta, width: usize, partitions: u32) -> usize {
+        let (all_words, partitions) = (meta.vertices as usize * width, partitions as usize);
+        let worth_its_packets = (partitions * ROUND_WORDS_A_PARTITION).min(2 * all_words / partitions);
+        let words = (all_words / ROUNDS_WANTED).max(worth_its_packets).clamp(LEAST_ROUND_WORDS, ROUND_WORDS);
         (words / (width * meta.tile_rows)).clamp(1, meta.tiles() as usize)
     }
 }
@@ -232,7 +237,7 @@ impl Demand<'_> {
 
         let exchanges = || program.routines().into_iter().flat_map(Routine::exchanges);
         let width = exchanges().map(|node| node.width).max().unwrap_or(1);
-        let round_tiles = Layout::round_tiles(self.meta, width);
+        let round_tiles = Layout::round_tiles(self.meta, width, self.partitions);
         let round_rows = round_tiles * tile_rows;
         let told = program.routines().into_iter().flat_map(Routine::told_words).max().unwrap_or(0);
 

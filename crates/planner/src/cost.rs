@@ -175,9 +175,9 @@ impl Layout<'_> {
 
     /// The rounds in which a partition's sums are made. One thread takes a round through its pass.
     fn rounds(&self, work: &Work, counts: &Counts) -> u64 {
-        let round_tiles = work
-            .widest_exchange
-            .map_or(1, |width| stratum_plan::Layout::round_tiles(&self.graph.meta, width));
+        let round_tiles = work.widest_exchange.map_or(1, |width| {
+            stratum_plan::Layout::round_tiles(&self.graph.meta, width, self.split.partitions())
+        });
         counts.tiles.div_ceil(round_tiles as u64)
     }
 

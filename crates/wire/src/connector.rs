@@ -18,6 +18,10 @@ use crate::{Channel, Credentials, Listener};
 /// network, and no round of an exchange can be finished until the last has caught up (journal/all-to-all.md).
 const UNSENT_BYTES: u32 = 128 << 10;
 
+/// The most first dials that a node has under way. If all nodes of a large grid dialled all their peers at once, the
+/// handshakes would queue for so long that the network would look cut. One that takes a heartbeat gives up its place.
+const MOST_FIRST_DIALS: usize = 3;
+
 /// What a sender says. All nodes hold the same credentials, so only `to` keeps a call from being led to another.
 #[derive(Serialize, Deserialize)]
 struct Greeting {
@@ -41,6 +45,8 @@ pub fn keep_connected(
     let dialer =
         |channel| Dialer { channel, generation, me, dial: None, dials: 0, not_before: Instant::now() };
     let mut dialers = Vec::from_iter(channels.iter().map(|channel| dialer(&**channel)));
+    // Each begins with another peer.
+    dialers.sort_by_key(|dialer| (dialer.channel.peer < me, dialer.channel.peer));
     let mut next_heartbeat = Instant::now();
     // On a starved machine a round of handshakes takes long, and must not make the other connections look cut.
     let mut send_heartbeats_if_due = || {
@@ -61,10 +67,17 @@ pub fn keep_connected(
             send_heartbeats_if_due();
         }
         let (mut interests, mut timeout) = (Vec::new(), HEARTBEAT);
+        let mut places = MOST_FIRST_DIALS;
         for dialer in &mut dialers {
             timeout = timeout.min(send_heartbeats_if_due());
+            if dialer.dials == 0 && places == 0 {
+                timeout = timeout.min(POLL);
+                continue;
+            }
             lock(&dialer.channel.sender).listen();
             dialer.advance(&listener.credentials);
+            let is_first = dialer.dials == 1 && dialer.dial.is_some() && Instant::now() < dialer.not_before;
+            places = places.saturating_sub(is_first.into());
             let mut sender = lock(&dialer.channel.sender);
             // What is left is sent when the socket has room.
             let _ = sender.flush();
@@ -103,6 +116,7 @@ impl Dialer<'_> {
             None if Instant::now() < self.not_before || !lock(sender).needs_a_connection() => return Ok(()),
             None => {
                 (self.dials, self.not_before) = (self.dials + 1, Instant::now() + HEARTBEAT);
+                lock(sender).begin();
                 Dial::start(*address, credentials, |socket| configure(socket, *address))?
             }
         };

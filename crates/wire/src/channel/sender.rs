@@ -28,7 +28,7 @@ pub(crate) struct Sender {
     /// The last bytes before `taken`, which may have to be sent again. It never outgrows the window.
     unacknowledged: VecDeque<u8>,
     window_bytes: usize,
-    /// When a heartbeat last showed that the stream is sound.
+    /// When a heartbeat last showed that the stream is sound, or else when the peer was first dialled.
     heard: Instant,
     peer: Peer,
     /// Whether no heartbeat is due while all that was sent has been read.
@@ -38,6 +38,8 @@ pub(crate) struct Sender {
 /// What is known of the other process.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Peer {
+    /// It has yet to be dialled, and so owes no sign of life.
+    Undialled,
     Present,
     /// Its connection was reset. Either it has died or a firewall did that, and the next dial will tell.
     Reset,
@@ -76,7 +78,7 @@ impl Sender {
             unacknowledged: VecDeque::with_capacity(window_bytes),
             window_bytes,
             heard: Instant::now(),
-            peer: Peer::Present,
+            peer: Peer::Undialled,
             rests: false,
         }
     }
@@ -90,7 +92,18 @@ impl Sender {
     }
 
     pub fn silent_for(&self) -> Duration {
-        if self.has_hung_up() { Duration::ZERO } else { self.heard.elapsed() }
+        if matches!(self.peer, Peer::Undialled | Peer::HungUp) {
+            Duration::ZERO
+        } else {
+            self.heard.elapsed()
+        }
+    }
+
+    /// Takes in that a dial begins.
+    pub fn begin(&mut self) {
+        if self.peer == Peer::Undialled {
+            (self.peer, self.heard) = (Peer::Present, Instant::now());
+        }
     }
 
     /// Once it does, it does until it gets one. Old heartbeats may come through long before the data moves again.

@@ -4,6 +4,7 @@
 //! into place. TCP's window is the flow control: a slow reader stops its writer. A link outlasts a cut, so its users
 //! only ever wait for it. It fails if a frame is damaged or the peer hangs up.
 
+use std::cmp;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -118,7 +119,12 @@ impl Mesh {
             let (machine, address) = (plan.cells[node.index()].machine, start.peers[node.index()]);
             let is_remote = machine != plan.cells[me.index()].machine;
             (node != me).then(|| {
-                let link = Channel::new(node, address, cell.layout.window_bytes, cell.setup.tls && is_remote);
+                let mut link =
+                    Channel::new(node, address, cell.layout.window_bytes, cell.setup.tls && is_remote);
+                // A machine's stages join their replicas one after another. All at once, the handshakes of a large
+                // grid would queue for so long that the network would look cut.
+                let order = if is_remote { cmp::Ordering::Equal } else { plan.cell_of(node).1.cmp(&stage) };
+                link.wave = order as i8;
                 Peer { machine, is_remote, link: Arc::new(link), bytes_sent: AtomicU64::new(0) }
             })
         };
@@ -156,7 +162,7 @@ impl Mesh {
     pub fn wait_until_connected(&self) {
         let began = Instant::now();
         for peer in self.peers() {
-            while !(peer.link.is_connected() || peer.link.has_ended()) {
+            while !peer.link.has_joined() {
                 std::thread::sleep(began.elapsed().min(POLL));
             }
         }

@@ -18,10 +18,6 @@ use crate::{Channel, Credentials, Listener};
 /// network, and no round of an exchange can be finished until the last has caught up (journal/all-to-all.md).
 const UNSENT_BYTES: u32 = 128 << 10;
 
-/// The most first dials that a node has under way. If all nodes of a large grid dialled all their peers at once, the
-/// handshakes would queue for so long that the network would look cut. One that takes a heartbeat gives up its place.
-const MOST_FIRST_DIALS: usize = 3;
-
 /// What a sender says. All nodes hold the same credentials, so only `to` keeps a call from being led to another.
 #[derive(Serialize, Deserialize)]
 struct Greeting {
@@ -45,8 +41,6 @@ pub fn keep_connected(
     let dialer =
         |channel| Dialer { channel, generation, me, dial: None, dials: 0, not_before: Instant::now() };
     let mut dialers = Vec::from_iter(channels.iter().map(|channel| dialer(&**channel)));
-    // Each begins with another peer.
-    dialers.sort_by_key(|dialer| (dialer.channel.peer < me, dialer.channel.peer));
     let mut next_heartbeat = Instant::now();
     // On a starved machine a round of handshakes takes long, and must not make the other connections look cut.
     let mut send_heartbeats_if_due = || {
@@ -67,17 +61,15 @@ pub fn keep_connected(
             send_heartbeats_if_due();
         }
         let (mut interests, mut timeout) = (Vec::new(), HEARTBEAT);
-        let mut places = MOST_FIRST_DIALS;
+        let joining = channels.iter().filter(|it| !it.has_joined()).map(|it| it.wave).min();
         for dialer in &mut dialers {
             timeout = timeout.min(send_heartbeats_if_due());
-            if dialer.dials == 0 && places == 0 {
+            if dialer.dials == 0 && joining.is_some_and(|wave| wave < dialer.channel.wave) {
                 timeout = timeout.min(POLL);
                 continue;
             }
             lock(&dialer.channel.sender).listen();
             dialer.advance(&listener.credentials);
-            let is_first = dialer.dials == 1 && dialer.dial.is_some() && Instant::now() < dialer.not_before;
-            places = places.saturating_sub(is_first.into());
             let mut sender = lock(&dialer.channel.sender);
             // What is left is sent when the socket has room.
             let _ = sender.flush();

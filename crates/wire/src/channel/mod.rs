@@ -37,6 +37,8 @@ pub struct Channel {
     pub(crate) peer: NodeId,
     pub(crate) address: SocketAddr,
     pub(crate) tls: bool,
+    /// It is first dialled, and can first be silent, once the node's channels of all lower waves have joined.
+    pub wave: i8,
     pub(crate) sender: Mutex<Sender>,
     pub(crate) receiver: Mutex<Receiver>,
     closed: AtomicBool,
@@ -55,7 +57,15 @@ impl Channel {
     /// what it sends is encrypted.
     pub fn new(peer: NodeId, address: SocketAddr, window_bytes: usize, tls: bool) -> Self {
         let sender = Mutex::new(Sender::new(window_bytes));
-        Self { peer, address, tls, sender, receiver: Mutex::default(), closed: AtomicBool::new(false) }
+        Self {
+            peer,
+            address,
+            tls,
+            wave: 0,
+            sender,
+            receiver: Mutex::default(),
+            closed: AtomicBool::new(false),
+        }
     }
 
     /// Does without heartbeats while it has nothing to deliver, so a cut shows only once it has. Both ends must agree.
@@ -73,6 +83,11 @@ impl Channel {
     pub fn is_connected(&self) -> bool {
         let can_send = lock(&self.sender).is_accepted();
         can_send && lock(&self.receiver).is_connected()
+    }
+
+    /// Whether it is connected, or never will be.
+    pub fn has_joined(&self) -> bool {
+        self.is_connected() || self.has_ended()
     }
 
     /// Whether either end has hung up.

@@ -152,10 +152,11 @@ impl Etcd {
         self.call("lease/grant", &json!({ "ID": lease.to_string(), "TTL": life.as_secs() })).map(drop)
     }
 
-    /// Renews a lease, and returns whether it was still alive.
-    pub fn renew(&mut self, lease: i64) -> Result<bool> {
+    /// Renews a lease, and if it was still alive returns etcd's revision, which every write changes.
+    pub fn renew(&mut self, lease: i64) -> Result<Option<Value>> {
         let answer = self.call("lease/keepalive", &json!({ "ID": lease.to_string() }))?;
-        Ok(answer["result"]["TTL"].as_str().is_some_and(|seconds| seconds != "0"))
+        let is_alive = answer["result"]["TTL"].as_str().is_some_and(|seconds| seconds != "0");
+        Ok(is_alive.then(|| answer["result"]["header"]["revision"].clone()))
     }
 
     /// etcd's members, as a quorum knows them.

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use anyhow::Result;
-use serde_json::json;
+use serde_json::{Value, json};
 use stratum_base::lock;
 use stratum_base::timeouts::{HEARTBEAT, POLL, SILENCE};
 use stratum_protocol::etcd_members::{Change, Host, Member, next_change};
@@ -18,7 +18,8 @@ use super::{Etcd, LEADER_KEY, Leader, MEMBERS_PREFIX, Registration, SUBMITTER, S
 use crate::net::Contact;
 
 /// With more machines than this, each reads the others' registrations less often than once a heartbeat.
-const MACHINES_PER_HEARTBEAT: usize = 32;
+/// etcd's work for that grows with their square, and is taken from the nodes on its machines.
+const MACHINES_PER_HEARTBEAT: usize = 8;
 
 struct Lease<'a> {
     shared: &'a Shared,
@@ -27,6 +28,11 @@ struct Lease<'a> {
     /// What etcd has under the lease, and in which cluster.
     registered: Option<(AssignmentId, Registration)>,
     survey_at: Instant,
+    /// etcd's revision just before the leader was last read, and just before the registrations were. Neither can
+    /// change while that does not, and each reading costs etcd a round of messages among its members.
+    leader_at: Option<Value>,
+    registrations_at: Option<Value>,
+    leads: bool,
     /// Each host of a member or of a lease: when it last held its lease, and its member's peer URL.
     hosts: BTreeMap<Machine, (Instant, String)>,
 }
@@ -34,7 +40,8 @@ struct Lease<'a> {
 /// Keeps the lease until the participant is closed.
 pub(super) fn keep(shared: &Shared, wake: impl Fn()) {
     let (id, survey_at) = (fastrand::i64(1..), Instant::now());
-    let (mut lease, mut client) = (Lease { shared, id, registered: None, survey_at, hosts: [].into() }, None);
+    let (registered, leader_at, registrations_at, leads, hosts, mut client) = Default::default();
+    let mut lease = Lease { shared, id, registered, survey_at, leader_at, registrations_at, leads, hosts };
     while !lock(&shared.state).is_closed {
         let turn = shared
             .target()
@@ -52,24 +59,25 @@ impl Lease<'_> {
             let member = state.has_sound_disk.then_some(self.shared.addresses);
             (state.cluster.id, Registration { contact: me.contact, assignment: state.assignment, member })
         };
-        if !etcd.renew(self.id)? {
+        let revision = etcd.renew(self.id)?;
+        if revision.is_none() {
             self.registered = None;
             etcd.grant(self.id, SILENCE)?;
         }
         if self.registered.as_ref() != Some(&wanted) {
             etcd.put_if(&[], &format!("{MEMBERS_PREFIX}{}", me.name), &text(&wanted.1), self.id)?;
             (self.registered, self.survey_at) = (Some(wanted.clone()), Instant::now());
+            (self.leader_at, self.registrations_at) = (None, None);
         }
-        let (leader, leads) = self.elect(etcd)?;
-        let has_leader = leader.is_some();
-        {
-            let mut state = lock(state);
-            (state.renewals, state.leader) = (state.renewals + 1, leader);
+        if self.leader_at.is_none() || self.leader_at != revision {
+            let leader;
+            (leader, self.leads) = self.elect(etcd)?;
+            (self.leader_at, lock(state).leader) = (revision.clone().filter(|_| leader.is_some()), leader);
         }
+        lock(state).renewals += 1;
         wake();
-        let is_settled =
-            !(leads || Instant::now() >= self.survey_at) || self.survey(etcd, wanted.0, leads)?;
-        Ok(has_leader && is_settled)
+        let is_due = self.leads || Instant::now() >= self.survey_at;
+        Ok((!is_due || self.survey(etcd, wanted.0, revision)?) && self.leader_at.is_some())
     }
 
     /// Takes the leader's key if it is free. Returns who has it, and whether that is this process.
@@ -88,11 +96,13 @@ impl Lease<'_> {
     }
 
     /// Reads who is there, and who etcd's members are. Returns whether those are as they should be.
-    fn survey(&mut self, etcd: &mut Etcd, cluster: AssignmentId, leads: bool) -> Result<bool> {
+    fn survey(&mut self, etcd: &mut Etcd, cluster: AssignmentId, revision: Option<Value>) -> Result<bool> {
         let parse =
             |(name, json): (String, String)| Ok((Machine::from(&*name), serde_json::from_str(&json)?));
-        let registrations =
-            etcd.get_all(MEMBERS_PREFIX)?.into_iter().map(parse).collect::<Result<BTreeMap<_, _>>>()?;
+        let registrations = match revision.is_some() && self.registrations_at == revision {
+            true => lock(&self.shared.state).registrations.clone(),
+            false => etcd.get_all(MEMBERS_PREFIX)?.into_iter().map(parse).collect::<Result<_>>()?,
+        };
         self.survey_at = Instant::now() + HEARTBEAT * (registrations.len() / MACHINES_PER_HEARTBEAT) as u32;
         let mut members = if etcd.is_bundled() { etcd.members()? } else { Vec::new() };
         let hosts = self.hosts(&registrations, &members);
@@ -108,11 +118,11 @@ impl Lease<'_> {
                 let known = state.members.iter().find(|known| known.peer_url == member.peer_url);
                 member.client_url = known.and_then(|known| known.client_url.clone());
             }
-            state.members_are_right = is_settled;
+            (state.members_are_right, self.registrations_at) = (is_settled, revision);
             (state.registrations, state.members, state.hints) = (registrations, members, Vec::new());
         }
         // A learner is refused until it has caught up, and the next turn tries again.
-        let _ = match change.filter(|_| leads) {
+        let _ = match change.filter(|_| self.leads) {
             Some(Change::AddLearner(url)) => {
                 etcd.call("cluster/member/add", &json!({ "peerURLs": [url], "isLearner": true }))
             }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use stratum_base::NodeId;
+use stratum_protocol::Machine;
 use stratum_protocol::agent::NodeEvent;
 
 use crate::disk::SimulatedDisk;
@@ -67,9 +68,9 @@ impl World {
     /// Deals a fault.
     pub fn strike(&mut self, fault: Fault) {
         self.trace(format_args!("strike {fault:?}"));
-        self.checker.is_troubled = true;
+        (self.checker.is_troubled, self.checker.struck_at) = (true, Some(self.now));
         self.checker.lacks_a_copy |= matches!(fault, Fault::Rot(_) | Fault::EmptyDisk(_) | Fault::OldDisk(_));
-        self.checker.note_victims(&self.held_away(fault), Some(self.now));
+        self.checker.note_victims(self.held_away(fault), Some(self.now));
         self.cuts.extend(self.cuts_of(fault));
         self.set(fault, true);
         match fault {
@@ -101,7 +102,7 @@ impl World {
     /// Undoes what can be undone of a fault.
     pub fn heal(&mut self, fault: Fault) {
         self.trace(format_args!("heal {fault:?}"));
-        self.checker.note_victims(&self.held_away(fault), None);
+        self.checker.note_victims(self.held_away(fault), None);
         for cut in self.cuts_of(fault) {
             self.cuts.iter().position(|other| *other == cut).map(|place| self.cuts.swap_remove(place));
         }
@@ -165,16 +166,21 @@ impl World {
         pairs.filter(is_cut).collect()
     }
 
-    /// The nodes that a stall must name while the fault lasts.
-    fn held_away(&self, fault: Fault) -> Vec<NodeId> {
-        let nodes_on =
-            |host: usize| self.spec.nodes_on(self.monitor.placement(), &self.hosts[host].name).to_vec();
+    /// The nodes that a stall must name while the fault lasts, each with its machine.
+    fn held_away(&self, fault: Fault) -> Vec<(NodeId, Machine)> {
+        let nodes_on = |host: usize| {
+            let name = &self.hosts[host].name;
+            self.spec.nodes_on(self.monitor.placement(), name).iter().map(|&id| (id, name.clone()))
+        };
         match fault {
-            Fault::Unplug(host) | Fault::Freeze(host) | Fault::HungDisk(host) => nodes_on(host),
-            Fault::PowerLoss(host) | Fault::EmptyDisk(host) | Fault::OldDisk(host) => nodes_on(host),
-            Fault::Mute(host) => nodes_on(host),
+            Fault::Unplug(host) | Fault::Mute(host) | Fault::Freeze(host) | Fault::HungDisk(host) => {
+                nodes_on(host).collect()
+            }
+            Fault::PowerLoss(host) | Fault::EmptyDisk(host) | Fault::OldDisk(host) => {
+                nodes_on(host).collect()
+            }
             Fault::FreezeNode(host) => {
-                nodes_on(host).into_iter().take(1).filter(|&id| self.hosts[host].node(id).is_some()).collect()
+                nodes_on(host).take(1).filter(|&(id, _)| self.hosts[host].node(id).is_some()).collect()
             }
             _ => Vec::new(),
         }

@@ -10,7 +10,7 @@ use stratum_base::NodeId;
 use stratum_base::timeouts::STALL_DEADLINE;
 use stratum_protocol::coordinator::Generation;
 use stratum_protocol::monitor::Event;
-use stratum_protocol::{Epoch, GenerationId, Record, Time};
+use stratum_protocol::{Epoch, GenerationId, Machine, Record, Time};
 
 use crate::nodes::weights_at;
 
@@ -37,12 +37,14 @@ pub struct Checker {
     /// The nodes that the present stall last named, if there is one.
     stall: Option<Vec<NodeId>>,
     last_word_at: Option<Time>,
-    /// Nodes that are held away and have yet to be named, and since when.
-    victims: BTreeMap<NodeId, Time>,
-    /// The same for nodes that died at work, which no healing undoes.
+    /// Nodes that are held away and have yet to be named: since when, and on which machine.
+    victims: BTreeMap<NodeId, (Time, Machine)>,
+    /// Since when nodes that died at work have not been named, which no healing undoes.
     dead: BTreeMap<NodeId, Time>,
     /// Whether a fault has been dealt since the run was last plainly well.
     pub is_troubled: bool,
+    /// When the last fault was dealt.
+    pub struck_at: Option<Time>,
 }
 
 fn ensure(holds: bool, broken: impl FnOnce() -> String) -> Result<(), String> {
@@ -58,12 +60,13 @@ impl Checker {
         self.floors.insert(generation, self.saved);
     }
 
-    /// These nodes are held away from now on, or with `None` no longer.
-    pub fn note_victims(&mut self, nodes: &[NodeId], since: Option<Time>) {
-        self.victims.retain(|node, _| !nodes.contains(node));
-        let unnamed =
-            nodes.iter().filter(|node| self.stall.as_ref().is_none_or(|named| !named.contains(node)));
-        self.victims.extend(unnamed.filter_map(|&node| Some((node, since?))));
+    /// These nodes, each on its machine, are held away from now on, or with `None` no longer.
+    pub fn note_victims(&mut self, nodes: Vec<(NodeId, Machine)>, since: Option<Time>) {
+        for (node, machine) in nodes {
+            self.victims.remove(&node);
+            let is_unnamed = self.stall.as_ref().is_none_or(|named| !named.contains(&node));
+            self.victims.extend(since.filter(|_| is_unnamed).map(|since| (node, (since, machine))));
+        }
     }
 
     pub fn check_start(&self, generation: GenerationId, base: Epoch) -> Result<(), String> {
@@ -118,7 +121,9 @@ impl Checker {
                 self.saved = *epoch;
             }
             Event::Stalled(stall) => {
-                ensure(self.is_troubled, || format!("with no fault, {}", stall.reason))?;
+                // The epochs by which a run looks well may all have been saved beyond a cut, and told in one instant.
+                let is_due = self.struck_at.is_some_and(|at| now <= at + STALL_DEADLINE);
+                ensure(self.is_troubled || is_due, || format!("with no fault, {}", stall.reason))?;
                 self.victims.retain(|node, _| !stall.unreachable.contains(node));
                 self.dead.retain(|node, _| !stall.unreachable.contains(node));
                 self.stall = Some(stall.unreachable.clone());
@@ -141,7 +146,8 @@ impl Checker {
         let is_silent =
             self.stall.is_none() && self.last_word_at.is_some_and(|at| now > at + epoch + STALL_DEADLINE);
         ensure(!is_silent, || "ten seconds have passed with no stall told".into())?;
-        let unnamed = self.victims.iter().chain(&self.dead).find(|(_, since)| now > **since + STALL_DEADLINE);
+        let victims = self.victims.iter().map(|(node, (since, _))| (node, since));
+        let unnamed = victims.chain(&self.dead).find(|(_, since)| now > **since + STALL_DEADLINE);
         unnamed.map_or(Ok(()), |(node, _)| {
             Err(format!("node {node} is held away or dead, with no stall told that names it"))
         })

@@ -40,6 +40,13 @@ impl World {
         let breaks = self.broken_pairs(&generation.placement).into_iter().map(|pair| (generation.id, pair));
         let since = |key| (key, self.checker.broken.get(&key).copied().unwrap_or(self.now));
         self.checker.broken = breaks.map(since).collect();
+        // A node that is at work on another machine is no longer held away, whatever has become of its last.
+        for host in &self.hosts {
+            let is_at_work = |id| {
+                host.node(id).and_then(|it| it.run.as_ref()).map(|it| it.generation) == Some(generation.id)
+            };
+            self.checker.victims.retain(|&id, (_, machine)| *machine == host.name || !is_at_work(id));
+        }
     }
 
     /// The first `count` nodes of `host` are about to die. If they are at work for the run, a stall must name them.

@@ -9,7 +9,7 @@ use std::sync::mpsc;
 use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use stratum_protocol::coordinator::{Answer, Request};
+use stratum_protocol::coordinator::{Answer, FencingToken, Request};
 use stratum_protocol::{Coordinator, RunSpec};
 use stratum_wire::{Credentials, Listener};
 
@@ -85,12 +85,13 @@ fn read_line<T: DeserializeOwned>() -> Option<T> {
 }
 
 /// Starts the thread that talks to etcd, so that a slow etcd never silences the coordinator.
-fn transact(leader: Leader, answers: mpsc::Sender<Input>) -> mpsc::Sender<(Target, Request)> {
-    let (sender, requests) = mpsc::channel::<(Target, Request)>();
+fn transact(leader: Leader, answers: mpsc::Sender<Input>) -> mpsc::Sender<(Target, (FencingToken, Request))> {
+    let (sender, requests) = mpsc::channel();
     background("etcd", move || {
         let mut client = None;
-        for (target, request) in requests {
-            let answer = Etcd::aim(&mut client, target).and_then(|etcd| carry_out(etcd, &leader, &request));
+        for (target, (token, request)) in requests {
+            let answer =
+                Etcd::aim(&mut client, target).and_then(|etcd| carry_out(etcd, &leader, token, &request));
             let _ = answers.send(Input::Answer(answer.unwrap_or(Answer::Failed)));
         }
     });

@@ -167,11 +167,13 @@ impl FailureDetector {
         let were_late = BTreeSet::from_iter(recently.map(|(machine, _)| machine));
         for Silence { machine, part, length } in self.silences(placement) {
             let is_echo = match part {
-                Some(Part::Link(node, _)) => spec
-                    .host_of(placement, *node)
-                    .into_iter()
-                    .chain([machine])
-                    .any(|end| were_late.contains(end)),
+                // A spare is not to blame for the links of the machine whose slot it has just taken.
+                Some(Part::Link(node, _)) => {
+                    let known = self.last_heartbeat(machine).and_then(|it| it.run.as_ref());
+                    let host = spec.host_of(placement, *node);
+                    known.is_some_and(|run| spec.host_of(&run.placement, *node) != host)
+                        || host.into_iter().chain([machine]).any(|end| were_late.contains(end))
+                }
                 Some(Part::Peer(_) | Part::Etcd | Part::Coordinator) => !were_late.is_empty(),
                 _ => false,
             };

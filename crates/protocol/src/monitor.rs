@@ -346,22 +346,22 @@ impl Monitor {
         {
             let way_out =
                 if self.spec.site_etcd { "The run goes on when it is back, even empty" } else { NEW_ETCD };
-            return format!("etcd has no quorum. {way_out}");
+            return format!("etcd has no quorum among the machines that answer. {way_out}");
         }
         let overdue = self.overdue();
-        let is_up = |machine: &&Machine| self.detector.get(machine).is_some();
-        let (with_bad_disks, gone): (Vec<_>, Vec<_>) = overdue.iter().partition(is_up);
-        let ways = [
-            (!gone.is_empty()).then(|| format!("bring {} back", listed(gone))),
-            (!with_bad_disks.is_empty())
-                .then(|| format!("mend or free the disk of {}", listed(with_bad_disks))),
-        ];
+        let remedy = |machine| match self.detector.get(machine) {
+            None => ("bring", " back"),
+            Some(heartbeat) if heartbeat.has_sound_disk() => ("let the other machines reach", ""),
+            Some(_) => ("mend or free the disk of", ""),
+        };
+        let mut remedies = BTreeMap::<_, Vec<_>>::new();
+        overdue.iter().for_each(|machine| remedies.entry(remedy(machine)).or_default().push(machine));
+        let ways = remedies
+            .into_iter()
+            .map(|((verb, after), machines)| format!("{verb} {}{after}", listed(machines)));
         match overdue {
             [] => String::new(),
-            _ => format!(
-                "There is no spare: {}, or start `stratum agent` on another machine",
-                listed(ways.iter().flatten())
-            ),
+            _ => format!("There is no spare: {}, or start `stratum agent` on another machine", listed(ways)),
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use stratum_base::timeouts::SILENCE;
-use stratum_protocol::coordinator::{Answer, Generation, Request};
+use stratum_protocol::coordinator::{Answer, FencingToken, Generation, Request};
 use stratum_protocol::{Machine, Record, Time};
 
 /// A host's index, and the id of its agent.
@@ -14,6 +14,7 @@ pub type Leader = (usize, u64);
 pub struct Data {
     pub generation: Option<Generation>,
     pub records: Vec<Record>,
+    token: FencingToken,
 }
 
 #[derive(Debug, Default)]
@@ -46,17 +47,18 @@ impl Etcd {
     }
 
     /// The same guards as `cluster/src/etcd/fence.rs`.
-    pub fn carry_out(&mut self, from: Leader, request: &Request) -> Answer {
+    pub fn carry_out(&mut self, from: Leader, token: FencingToken, request: &Request) -> Answer {
         let leads = self.leader.as_ref().is_some_and(|(leader, _)| *leader == from);
         match request {
             Request::Load if leads => {
+                self.data.token = token;
                 return Answer::Loaded(self.data.generation.clone(), self.data.records.clone());
             }
             Request::Swap { from, to } if leads && *from == self.data.generation => {
                 self.data.generation = Some(to.clone());
             }
             Request::Commit(generation, records)
-                if self.has_no_fence || (leads && self.allows(generation)) =>
+                if self.has_no_fence || (leads && token == self.data.token && self.allows(generation)) =>
             {
                 self.data.records.clone_from(records);
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use stratum_base::timeouts::HEARTBEAT;
 use stratum_base::{Cadence, NodeId};
-use stratum_protocol::coordinator::{Answer, Request};
+use stratum_protocol::coordinator::{Answer, FencingToken, Request};
 use stratum_protocol::monitor::{Event, Monitor, Told};
 use stratum_protocol::store::Store;
 use stratum_protocol::{
@@ -80,7 +80,7 @@ pub struct World {
     pub(crate) monitor: Monitor,
     pub(crate) checker: Checker,
     /// Requests on their way to etcd: when each arrives, from whom, and its id.
-    pub(crate) requests: Vec<(Time, Leader, u64, Request)>,
+    pub(crate) requests: Vec<(Time, Leader, u64, (FencingToken, Request))>,
     /// The generations in which nodes were started.
     pub(crate) starts: BTreeSet<GenerationId>,
     /// The last message of each kind from each host to each other, when it was sent, and whether it is on its way.
@@ -189,9 +189,18 @@ impl World {
         self.starts.len()
     }
 
-    /// The host that runs the coordinator.
-    pub fn leader(&self) -> usize {
-        self.etcd.leader.as_ref().map_or(0, |((host, _), _)| *host)
+    /// The generation that etcd holds.
+    pub fn generation(&self) -> GenerationId {
+        self.etcd.data.generation.as_ref().map_or(0, |generation| generation.id)
+    }
+
+    /// Lets time pass until a commit is on its way to etcd, and delays it.
+    pub fn hold_up_next_commit(&mut self, delay: Duration) -> Result<(), String> {
+        while !self.requests.iter().any(|(.., (_, request))| matches!(request, Request::Commit(..))) {
+            self.run(STEP)?;
+        }
+        self.requests.iter_mut().for_each(|(arrives, ..)| *arrives += delay);
+        Ok(())
     }
 
     /// What the user has been told, but for saved epochs.
@@ -270,9 +279,9 @@ impl World {
 
     fn carry_out_requests(&mut self, has_quorum: bool) -> Result<(), String> {
         let due: Vec<_> = self.requests.extract_if(.., |(arrives, ..)| self.now >= *arrives).collect();
-        for (_, leader, id, request) in due.into_iter().filter(|_| has_quorum) {
+        for (_, leader, id, (token, request)) in due.into_iter().filter(|_| has_quorum) {
             let current = self.etcd.data.generation.clone();
-            let answer = self.etcd.carry_out(leader, &request);
+            let answer = self.etcd.carry_out(leader, token, &request);
             match (&request, &answer) {
                 (Request::Commit(generation, records), Answer::Done) => {
                     let generations = (generation, current.as_ref());

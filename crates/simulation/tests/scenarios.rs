@@ -119,6 +119,26 @@ fn with_no_spare_the_advice_fits_the_fault_and_the_work_is_kept() -> Outcome {
     Ok(())
 }
 
+/// The others' heartbeats still tell of the links to the machine that it has replaced.
+#[test]
+fn a_spare_is_not_blamed_for_the_machine_whose_slot_it_takes() -> Outcome {
+    let mut world = training(Setup { spares: 2, ..Setup::default() })?;
+    world.strike(Unplug(2));
+    world.run_to_epoch(world.saved() + 10)?;
+    // One generation before each start, and one for each start.
+    assert_eq!(world.generation(), 4);
+    Ok(())
+}
+
+/// Some requests reach etcd seconds after the coordinator has given up on them.
+#[test]
+fn a_commit_that_was_held_up_on_its_way_does_not_land_in_a_stall() -> Outcome {
+    let mut world = training(Setup::default())?;
+    world.hold_up_next_commit(seconds(15.0))?;
+    world.suffer(Cut(1, 2), seconds(18.0))?;
+    world.run_to_epoch(world.saved() + 10).map(drop)
+}
+
 #[test]
 fn a_lost_quorum_names_every_machine_and_never_offers_to_redo() -> Outcome {
     let mut world = training(Setup { machines: 5, ..Setup::default() })?;

@@ -3,21 +3,21 @@
 use anyhow::{Result, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use stratum_protocol::coordinator::{Answer, Request};
+use stratum_protocol::coordinator::{Answer, FencingToken, Request};
 
 use super::client::Guard;
-use super::{COMMIT_KEY, Etcd, GENERATION_KEY, LEADER_KEY, Leader, MEMBERS_PREFIX};
+use super::{COMMIT_KEY, Etcd, GENERATION_KEY, LEADER_KEY, Leader, MEMBERS_PREFIX, TOKEN_KEY};
 
 /// etcd's default for `--max-txn-ops`. The bundled one allows a guard for each machine of any run.
 const MOST_GUARDS_OF_A_SITE: usize = 128;
 
 /// Carries out a request of the coordinator that was elected as `leader`.
-pub fn carry_out(etcd: &mut Etcd, leader: &Leader, request: &Request) -> Result<Answer> {
+pub fn carry_out(etcd: &mut Etcd, leader: &Leader, token: FencingToken, request: &Request) -> Result<Answer> {
     let mut guards = vec![Guard::Is(LEADER_KEY, Some(text(leader)))];
     let is_done = match request {
         Request::Load => {
-            ensure!(read(etcd, LEADER_KEY)?.as_ref() == Some(leader), "deposed");
-            // No earlier leader can commit any more, so these are the last records that any did.
+            ensure!(etcd.put_if(&guards, TOKEN_KEY, &text(&token), 0)?, "deposed");
+            // No earlier request can commit any more, so these are the last records that any did.
             return Ok(Answer::Loaded(
                 read(etcd, GENERATION_KEY)?,
                 read(etcd, COMMIT_KEY)?.unwrap_or_default(),
@@ -28,6 +28,7 @@ pub fn carry_out(etcd: &mut Etcd, leader: &Leader, request: &Request) -> Result<
             etcd.put_if(&guards, GENERATION_KEY, &text(to), 0)?
         }
         Request::Commit(generation, records) => {
+            guards.push(Guard::Is(TOKEN_KEY, Some(text(&token))));
             guards.push(Guard::Is(GENERATION_KEY, Some(text(generation))));
             guards.extend(
                 generation.placement.iter().map(|name| Guard::Exists(format!("{MEMBERS_PREFIX}{name}"))),

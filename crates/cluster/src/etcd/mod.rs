@@ -4,8 +4,9 @@
 //! |---|---|---|
 //! | `members/NAME` | a machine's [`Registration`] | under that machine's lease |
 //! | `leader` | where the coordinator is | under its machine's lease |
+//! | `token` | the coordinator's fencing token | changed whenever a transaction's outcome is unknown |
 //! | `generation` | the slots' machines, and the start of the nodes | changed by compare-and-swap |
-//! | `commit` | the latest committed records | written if the generation is current and all its members are there |
+//! | `commit` | the latest committed records | written if the token and the generation are current, and all members are there |
 //!
 //! Each agent, and the submitter, is a [`Participant`]: it holds a lease, and may run a member of the bundled etcd.
 
@@ -38,6 +39,7 @@ use crate::process::background;
 
 const MEMBERS_PREFIX: &str = "members/";
 const LEADER_KEY: &str = "leader";
+const TOKEN_KEY: &str = "token";
 const GENERATION_KEY: &str = "generation";
 const COMMIT_KEY: &str = "commit";
 

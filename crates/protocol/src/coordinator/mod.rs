@@ -43,10 +43,15 @@ pub struct Start {
     pub incarnations: Vec<Incarnation>,
 }
 
+/// A coordinator's id, and how many of its requests have failed. etcd holds the token of the last [`Request::Load`].
+///
+/// A request that has timed out may still be on its way. The next load fences it off, so that it cannot land in a stall.
+pub type FencingToken = (u64, u64);
+
 /// One etcd transaction. Each does nothing unless this coordinator is still the elected one.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Request {
-    /// Reads the generation and the committed records.
+    /// Stores the token, and reads the generation and the committed records.
     Load,
     /// Replaces the generation, if it is still `from`.
     Swap {
@@ -55,7 +60,7 @@ pub enum Request {
         /// The next.
         to: Generation,
     },
-    /// Stores the records, if the generation is current and all of its machines hold their leases.
+    /// Stores the records, if the token and the generation are current, and all of its machines hold their leases.
     Commit(Generation, Vec<Record>),
 }
 
@@ -81,6 +86,7 @@ pub struct Coordinator {
     stored: Option<Option<Generation>>,
     request: Option<Request>,
     retry_at: Time,
+    token: FencingToken,
     /// When the generation last changed.
     since: Time,
     commit_log: CommitLog,
@@ -114,6 +120,7 @@ impl Coordinator {
             stored: None,
             request: None,
             retry_at: now,
+            token: (id, 0),
             since: now,
             commit_log: CommitLog::default(),
             recovered: Vec::new(),
@@ -149,7 +156,7 @@ impl Coordinator {
             }
             (Some(Request::Swap { to, .. }), Answer::Done) => self.enter(now, Some(to)),
             (Some(Request::Commit(_, records)), Answer::Done) => self.learn_commit(&records),
-            _ => (self.stored, self.retry_at) = (None, now + POLL),
+            _ => (self.stored, self.retry_at, self.token.1) = (None, now + POLL, self.token.1 + 1),
         }
     }
 
@@ -176,7 +183,7 @@ impl Coordinator {
     }
 
     /// Moves the run on, and returns a transaction to carry out, if one is due. One is under way at a time.
-    pub fn decide(&mut self, now: Time) -> Option<Request> {
+    pub fn decide(&mut self, now: Time) -> Option<(FencingToken, Request)> {
         self.now = now;
         self.detector.observe(now, &self.run.placement);
         let request = match self.stored.clone() {
@@ -192,7 +199,7 @@ impl Coordinator {
             self.told = Arc::new(self.run.clone());
         }
         let request = request.filter(|_| self.request.is_none() && now >= self.retry_at)?;
-        Some(self.request.insert(request).clone())
+        Some((self.token, self.request.insert(request).clone()))
     }
 
     /// What to tell each machine that it hears, once it has a generation.

@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 import numpy as np
+import psutil
 
 import graphs
 from faults import Underway, await_status, status
@@ -16,6 +17,10 @@ from sites import Site
 
 def await_more_epochs(lab, epochs: int, place: list) -> None:
     await_status(lab, status(lab, *place)["epoch"] + epochs, *place)
+
+
+def last_holders(site: Site) -> list[str]:
+    return site.run.events("epoch_saved")[-1]["machines"]
 
 
 def test_the_run_goes_on_without_its_submitter_and_through_a_loss_of_power(lab):
@@ -158,7 +163,7 @@ def test_with_no_newcomer_the_run_shrinks_onto_the_survivors(lab):
     before = len(site.run.events())
     site.destroy("c")
     site.underway.await_recovery(before)
-    assert site.run.events("epoch_saved")[-1]["machines"] == ["a", "b"]
+    assert last_holders(site) == ["a", "b"]
     site.underway.conclude()
 
 
@@ -167,7 +172,7 @@ def test_a_run_that_shrank_grows_back_when_it_is_restarted(lab):
     before = len(site.run.events())
     site.destroy("c")
     site.underway.await_recovery(before)
-    assert site.run.events("epoch_saved")[-1]["machines"] == ["a", "b"]
+    assert last_holders(site) == ["a", "b"]
 
     def started(key: str) -> set[str]:
         return {
@@ -208,6 +213,35 @@ def test_with_most_of_etcd_gone_the_run_goes_on_only_by_the_command_that_it_give
     site.underway.conclude()
 
 
+def test_no_new_etcd_is_founded_while_enough_machines_may_be_training_beyond_a_cut(lab):
+    site = Site(lab, copies=3, replace_after_seconds=4)
+    site.agents |= {name: site.join(name, site.address) for name in "def"}
+    wait_until("the spares", lambda: all(any(lab.folder.glob(f"{n}/*/assignment")) for n in "def"))
+    site.underway.save_more(30)
+    site.underway.train.terminate()
+    site.underway.train.finish(code=1)
+    # Two of etcd's three members and a spare, which could fill all slots.
+    away = [psutil.Process(site.agents[name].pid) for name in "abf"]
+    away += [child for supervisor in away for child in supervisor.children(recursive=True)]
+    for process in away:
+        process.suspend()
+    refusal = lab.stratum("train", site.underway.job, "--new-etcd", code=2).stderr
+    assert "`--gone a,b,f`" in refusal
+
+    # The user is wrong about them. Once they can be heard again, they give their etcd up.
+    site.underway = Underway(lab, site.underway.job, "--new-etcd", "--gone", "a,b,f")
+    site.underway.wait_for("the spares", lambda: {"d", "e"} <= set(last_holders(site)))
+    for process in away:
+        process.resume()
+
+    def followed() -> set[bytes]:
+        return {path.read_bytes() for path in lab.folder.glob("[a-f]/*/assignment")}
+
+    site.underway.wait_for("one assignment", lambda: len(followed()) == 1)
+    site.underway.save_more()
+    site.underway.conclude()
+
+
 def test_a_finished_run_predicts_after_most_of_its_machines_were_replaced(lab):
     site = Site(lab, copies=3)
     site.underway.conclude()
@@ -223,9 +257,7 @@ def test_half_of_the_machines_go_on_with_the_submitter(lab):
     site.underway.await_recovery(len(site.run.events()))
     site.agents["d"] = site.join("d", site.address)
     site.destroy("a")
-    site.underway.wait_for(
-        "the spare", lambda: site.run.events("epoch_saved")[-1]["machines"] == ["b", "d"]
-    )
+    site.underway.wait_for("the spare", lambda: last_holders(site) == ["b", "d"])
     site.underway.conclude()
 
 

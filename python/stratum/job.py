@@ -182,17 +182,21 @@ class Job:
         on_stall: Callable[[Stall], object] | None = None,
         redo_lost_epochs: bool = False,
         new_etcd: bool = False,
+        gone: Sequence[str] = (),
     ) -> Run:
         """Trains on the cluster, or resumes the run if it exists.
 
         `on_epoch` is called for each epoch once it is saved, while training goes on, and may raise
         `StopTraining`. If every copy of the latest epoch is bad, this raises unless
         `redo_lost_epochs` allows going back. `new_etcd` lets a run go on that has lost most of
-        etcd's members for good. The job file is left beside the run as `<run>.toml`, unless one of
-        your own is there.
+        etcd's members for good, and `gone` names machines that are surely not running, if it asks
+        for that. The job file is left beside the run as `<run>.toml`, unless one of your own is
+        there.
         """
         watcher = Watcher(self.training.epochs, progress, on_epoch, on_stall)
-        options = flags({"redo_lost_epochs": redo_lost_epochs, "new_etcd": new_etcd})
+        options = flags(
+            {"redo_lost_epochs": redo_lost_epochs, "new_etcd": new_etcd, "gone": list(gone)}
+        )
         with drafted(self._writer(), Path(self.run)) as (job_file, on_poll):
             watcher.follow(Path(self.run), on_poll, "train", job_file, *options)
         return self.open()

@@ -20,13 +20,16 @@ pub struct Args {
     /// If most of etcd's members are gone for good, start a new etcd from what the machines' disks hold.
     #[arg(long)]
     new_etcd: bool,
+    /// Machines whose agents you have made sure are not running, for when `--new-etcd` cannot rule out a split.
+    #[arg(long, requires = "new_etcd", value_delimiter = ',', value_name = "MACHINES")]
+    gone: Vec<String>,
 }
 
 /// Runs the command.
 pub fn run(args: Args) -> Result<()> {
     let job = Job::load(&args.job)?;
     let progress = Progress::new(&job.training)?;
-    let recovery = Recovery { redo_lost: args.redo_lost_epochs, new_etcd: args.new_etcd };
+    let recovery = Recovery { redo_lost: args.redo_lost_epochs, new_etcd: args.new_etcd, gone: args.gone };
     let train = || progress.show(|user| stratum_cluster::submit::train(&job, recovery, user));
     let commit_log = tensorboard::record_during(&job.run, train)?;
     progress.finish(&commit_log);

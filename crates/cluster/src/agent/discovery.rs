@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
 use stratum_base::lock;
-use stratum_base::timeouts::{HEARTBEAT, POLL};
+use stratum_base::timeouts::{HEARTBEAT, POLL, SILENCE};
 use stratum_protocol::{AssignmentId, Time};
 
 use super::Input;
@@ -60,6 +60,20 @@ impl Discovery {
             let choices = [*lock(&context.submitter), Some(context.join_address), agent, agent];
             let address = fastrand::choice(choices).flatten().unwrap_or(context.join_address);
             self.ask(now, address, own);
+        }
+    }
+
+    /// Now and then asks a machine that holds no lease. It may have gone over to a new etcd, and then so does this one.
+    pub fn ask_an_absentee(&mut self, now: Time, own: AssignmentId) {
+        if self.unanswered < MOST_AT_ONCE / 2 && self.has_waited(now, SILENCE) {
+            let (roster, present) =
+                (lock(&self.context.roster).clone(), self.context.etcd.state().registrations.clone());
+            let absent =
+                Vec::from_iter(roster.contacts().iter().filter(|(name, _)| !present.contains_key(name)));
+            match fastrand::choice(absent) {
+                Some((_, contact)) => self.ask(now, contact.address, own),
+                None => self.asked_at = Some(now),
+            }
         }
     }
 

@@ -196,6 +196,7 @@ impl Loop {
         match ahead.next().map(|(&submitter, _)| submitter).or(ahead_in_etcd) {
             Some(address) => self.discovery.ask(now, address, own),
             None if !self.renewed.1.as_ref().is_some_and(is_fresh) => self.discovery.ask_anyone(now, own),
+            None if self.coordinator.process().is_some() => self.discovery.ask_an_absentee(now, own),
             None => {}
         }
     }

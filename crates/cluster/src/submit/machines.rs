@@ -1,8 +1,10 @@
 //! From a job to an assignment: finding the machines, measuring them, and planning for them.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result};
-use stratum_base::Refused;
-use stratum_base::timeouts::{RECONNECT, SILENCE};
+use stratum_base::timeouts::{RECONNECT, SILENCE, STALL_DEADLINE};
+use stratum_base::{Refused, bad_input};
 use stratum_graph::Dataset;
 use stratum_job::{Job, Launcher};
 use stratum_planner::{Prediction, Resources};
@@ -69,8 +71,9 @@ impl Session<'_> {
 
     /// Starts the launcher, and waits for a first machine to say what it is doing.
     ///
-    /// The next assignment goes on with their etcd, unless the user asks for a `new_etcd` or no machine can be training.
-    pub fn find_cluster(&mut self, job: &Job, new_etcd: bool) -> Result<Found> {
+    /// The next assignment goes on with their etcd, unless the user asks for a `new_etcd`, naming the machines
+    /// that are gone, or no machine can be training.
+    pub fn find_cluster(&mut self, job: &Job, new_etcd: Option<&[String]>) -> Result<Found> {
         self.launch(job, &[])?;
         if job.cluster.launcher == Launcher::Manual {
             let (credentials, address) = (self.folder.path(CREDENTIALS), self.public_address());
@@ -82,9 +85,7 @@ impl Session<'_> {
         self.await_machines(1)?;
         let (first, _) =
             self.statuses.first_key_value().context("the machine that had joined is gone again")?;
-        if let Ok(roster) = self.client.json::<Roster>(self.address_of(first)?, &Query::Roster) {
-            self.update_roster(|ours| ours.merge(roster.contacts()));
-        }
+        self.learn_roster_from(first)?;
         self.linger(RECONNECT, |session| session.statuses.len() >= session.roster().contacts().len())?;
         let (ours, count) = (self.folder.assignment(), job.cluster.machine_count());
         let has_assignment =
@@ -102,7 +103,11 @@ impl Session<'_> {
         });
         // Or they may have old disks.
         let mut assignment = ours.filter(|ours| ours.spec.id > theirs.spec.id).unwrap_or(theirs);
-        let keeps_etcd = !new_etcd && !is_retired && job.cluster.launcher.outlives_the_command();
+        let may_be_training = !is_retired && job.cluster.launcher.outlives_the_command();
+        if let Some(gone) = new_etcd.filter(|_| may_be_training && !assignment.spec.site_etcd) {
+            self.rule_out_a_split(&assignment, gone)?;
+        }
+        let keeps_etcd = may_be_training && new_etcd.is_none();
         self.cluster = assignment.etcd.clone().filter(|_| keeps_etcd);
         let heartbeats = self.statuses.values().map(|status| &status.heartbeat);
         let runs =
@@ -117,6 +122,40 @@ impl Session<'_> {
             self.readdress(&mut assignment);
         }
         Ok(Found { assignment: Some(assignment), is_live })
+    }
+
+    fn learn_roster_from(&self, machine: &Machine) -> Result<()> {
+        if let Ok(roster) = self.client.json::<Roster>(self.address_of(machine)?, &Query::Roster) {
+            self.update_roster(|ours| ours.merge(roster.contacts()));
+        }
+        Ok(())
+    }
+
+    /// Fails if the machines that do not answer, less those that are `gone`, could go on with the `old` etcd.
+    ///
+    /// Nobody here can know who its members are by now, since a quorum beyond a cut replaces those that it has lost.
+    /// But it commits only with a machine in every slot, and those that answer are about to leave it for good.
+    fn rule_out_a_split(&mut self, old: &Assignment, gone: &[String]) -> Result<()> {
+        self.statuses.keys().try_for_each(|machine| self.learn_roster_from(machine))?;
+        let unaccounted = |session: &Self| {
+            let (roster, spec) = (session.roster(), &old.spec);
+            let known =
+                BTreeSet::from_iter(roster.contacts().keys().chain(&spec.machines).chain(&spec.others));
+            let silent = known.into_iter().filter(|machine| !session.statuses.contains_key(machine));
+            Vec::from_iter(silent.map(Machine::to_string).filter(|name| !gone.contains(name)))
+        };
+        let are_too_few = |session: &Self| unaccounted(session).len() < old.spec.slots.len();
+        self.linger(STALL_DEADLINE, are_too_few)?;
+        if !are_too_few(self) {
+            let silent = unaccounted(self);
+            bad_input!(
+                "{} do not answer, and are enough to be training this run beyond a cut, so no new etcd is founded. \
+                 Mend the network, or make sure that their agents are not running and add `--gone {}`",
+                listed(&silent),
+                [gone, &silent].concat().join(",")
+            );
+        }
+        Ok(())
     }
 
     /// Hands the slots of an assignment that was found to the machines that last filled them.

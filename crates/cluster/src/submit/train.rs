@@ -25,16 +25,18 @@ use crate::process::give_back_memory;
 use crate::run_folder::{ASSIGNMENT, DATASET, EVENTS, JOB, KEPT, PLAN, REFERENCE_MACHINE, RunFolder};
 
 /// What the user allows a run that cannot go on by itself.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Recovery {
     /// To go back to an older epoch, if no good copy of the latest is left.
     pub redo_lost: bool,
     /// To found a new etcd, as most of the old one's members are gone for good.
     pub new_etcd: bool,
+    /// Machines of which the user has made sure that they are not running.
+    pub gone: Vec<String>,
 }
 
 /// Trains `job` to its end, and returns its commit log.
-pub fn train(job: &Job, Recovery { redo_lost, new_etcd }: Recovery, user: &User) -> Result<CommitLog> {
+pub fn train(job: &Job, Recovery { redo_lost, new_etcd, gone }: Recovery, user: &User) -> Result<CommitLog> {
     let dataset = stratum_supply::open(&job.dataset, Need::Structure)?;
     let subject = Subject::new(job, dataset.meta())?;
     let (folder, goal) = (RunFolder(job.run.clone()), Goal::Train(training(job, redo_lost)));
@@ -76,7 +78,7 @@ pub fn train(job: &Job, Recovery { redo_lost, new_etcd }: Recovery, user: &User)
             run.session.emulate(job, &machines)?;
             run.issue(assignment, Some(prediction))?;
         }
-        None => run.join_real_machines(&subject, goal, new_etcd)?,
+        None => run.join_real_machines(&subject, goal, new_etcd.then_some(&gone))?,
     }
     run.follow()
 }
@@ -116,7 +118,12 @@ impl Run<'_> {
     }
 
     /// Follows machines that are already at this job, and gives any others a new assignment.
-    fn join_real_machines(&mut self, subject: &Subject, goal: Goal, new_etcd: bool) -> Result<()> {
+    fn join_real_machines(
+        &mut self,
+        subject: &Subject,
+        goal: Goal,
+        new_etcd: Option<&[String]>,
+    ) -> Result<()> {
         let found = self.session.find_cluster(&subject.job, new_etcd)?;
         found.assignment.as_ref().map_or(Ok(()), |theirs| subject.check_resumes(&theirs.subject))?;
         let (mut assignment, prediction) =

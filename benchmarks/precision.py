@@ -5,6 +5,7 @@
 
 `learn` trains at both precisions, and prints each run's least validation loss, the test score
 there, and the epochs that it took to come within 3% of that seed's least loss in float32.
+`--precisions float32 nudged int8` adds a control: float32 at a rate that is 0.01% higher.
 `errors` trains in float32, and from those weights compares the two precisions' gradients, and
 their embeddings by degree. A slope of 1 means no bias.
 
@@ -105,7 +106,11 @@ def learn(name: str, options: argparse.Namespace) -> None:
         goal = None
         for precision in options.precisions:
             path = options.folder / f"{name}-{precision}-{seed}"
-            run = train(STUDIES[name], options.folder, path, seed=seed, precision=precision)
+            study, kind = STUDIES[name], precision
+            if precision == "nudged":
+                optimizer = replace(study.optimizer, lr=study.optimizer.lr * 1.0001)
+                study, kind = replace(study, optimizer=optimizer), "float32"
+            run = train(study, options.folder, path, seed=seed, precision=kind)
             best, goal = run.best, goal or 1.03 * run.best.val_loss
             near = (e.epoch for e in run.history if e.val_loss is not None and e.val_loss <= goal)
             found = {"val_loss": best.val_loss, "test_score": best.test_score, "at": best.epoch}

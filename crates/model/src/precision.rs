@@ -4,7 +4,7 @@
 //! With `precision = "int8"`, products and sums over neighbours round their operand, and a value that outlives
 //! its pass is rounded once for all of its readers. Whatever is not named here stays float32.
 
-use stratum_kernels::int8;
+use stratum_kernels::int8::{self, Rounding};
 
 use crate::balance::{balanced, magnified};
 use crate::messages::Attention;
@@ -44,6 +44,8 @@ pub struct Types {
     pub operand: Type,
     /// What its result is rounded to.
     pub result: Type,
+    /// How it rounds its terms, if it is a sum over neighbours of 8-bit rows.
+    pub terms: Rounding,
 }
 
 impl Types {
@@ -68,6 +70,17 @@ pub(crate) fn choose_int8(nodes: &mut [OpNode], forward: usize, embedding: Value
         if let Op::Aggregate(edges) | Op::Attend(Attention { edges, .. }) = &mut node.op {
             edges.column_scales &= !(may && for_products);
             node.types.operand = Type::int8_if(may && !edges.column_scales);
+        }
+    }
+
+    // A gradient's noise averages out in the weights', where an activation's would tip ReLUs.
+    for node in &mut nodes[forward..] {
+        if matches!(node.op, Op::Aggregate(_)) && node.types.operand == Type::Int8 {
+            node.types.terms = Rounding::Dithered;
+            // To tell which columns a ReLU wants takes as many bits as such short terms would save. With dropout it pays.
+            if node.inputs.get(1).is_some_and(|wanted| wanted.0 < forward) {
+                node.inputs.pop();
+            }
         }
     }
 

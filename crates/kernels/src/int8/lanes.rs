@@ -18,8 +18,12 @@ pub(super) trait Integers: Vector {
     unsafe fn times(self, other: Self) -> Self;
     /// A byte for each 32-bit lane.
     unsafe fn load_bytes(from: *const i8) -> Self;
-    /// Adds `round(byte * 2^shift * fraction / 2^15)` to each 16-bit lane. Ties go up.
-    unsafe fn add_short_terms(self, bytes: *const i8, shift: u32, fraction: i16) -> Self;
+    /// `round(byte * 2^shift * fraction / 2^15)` in each 16-bit lane. Ties go up.
+    unsafe fn short_terms(bytes: *const i8, shift: u32, fraction: i16) -> Self;
+    /// `self + other`, in 16-bit lanes.
+    unsafe fn add_shorts(self, other: Self) -> Self;
+    /// `self >> bits`, in signed 16-bit lanes.
+    unsafe fn shr_shorts(self, bits: u32) -> Self;
     /// Writes its 16-bit lanes to as many sums, or with `add` adds them.
     unsafe fn put_shorts(self, sums: *mut i32, add: bool);
     /// Zeroes the 16-bit lanes whose bit is clear.
@@ -75,12 +79,18 @@ impl Integers for Plain {
         Self(bytemuck::cast(unsafe { from.cast::<[i8; 4]>().read() }.map(i32::from)))
     }
     #[inline(always)]
-    unsafe fn add_short_terms(self, bytes: *const i8, shift: u32, fraction: i16) -> Self {
-        let mut sums: [i16; 8] = bytemuck::cast(self.0);
-        for (sum, byte) in sums.iter_mut().zip(unsafe { bytes.cast::<[i8; 8]>().read() }) {
-            *sum += (((i32::from(byte) << shift) * i32::from(fraction) + (1 << 14)) >> 15) as i16;
-        }
-        Self(bytemuck::cast(sums))
+    unsafe fn short_terms(bytes: *const i8, shift: u32, fraction: i16) -> Self {
+        let term = |byte: i8| (((i32::from(byte) << shift) * i32::from(fraction) + (1 << 14)) >> 15) as i16;
+        Self(bytemuck::cast(unsafe { bytes.cast::<[i8; 8]>().read() }.map(term)))
+    }
+    #[inline(always)]
+    unsafe fn add_shorts(self, other: Self) -> Self {
+        let [a, b]: [[i16; 8]; 2] = bytemuck::cast([self.0, other.0]);
+        Self(bytemuck::cast::<[i16; 8], _>(std::array::from_fn(|i| a[i].wrapping_add(b[i]))))
+    }
+    #[inline(always)]
+    unsafe fn shr_shorts(self, bits: u32) -> Self {
+        Self(bytemuck::cast(bytemuck::cast::<_, [i16; 8]>(self.0).map(|x| x >> bits)))
     }
     #[inline(always)]
     unsafe fn put_shorts(self, sums: *mut i32, add: bool) {
@@ -144,12 +154,26 @@ mod x86 {
             unsafe { _mm512_castsi512_ps(_mm512_cvtepi8_epi32(_mm_loadu_si128(from.cast()))) }
         }
         #[inline(always)]
-        unsafe fn add_short_terms(self, bytes: *const i8, shift: u32, fraction: i16) -> Self {
+        unsafe fn short_terms(bytes: *const i8, shift: u32, fraction: i16) -> Self {
             unsafe {
                 let entries = _mm512_cvtepi8_epi16(_mm256_loadu_si256(bytes.cast()));
                 let entries = _mm512_sll_epi16(entries, _mm_cvtsi32_si128(shift as i32));
-                let terms = _mm512_mulhrs_epi16(entries, _mm512_set1_epi16(fraction));
-                _mm512_castsi512_ps(_mm512_add_epi16(_mm512_castps_si512(self), terms))
+                _mm512_castsi512_ps(_mm512_mulhrs_epi16(entries, _mm512_set1_epi16(fraction)))
+            }
+        }
+        #[inline(always)]
+        unsafe fn add_shorts(self, other: Self) -> Self {
+            unsafe {
+                _mm512_castsi512_ps(_mm512_add_epi16(_mm512_castps_si512(self), _mm512_castps_si512(other)))
+            }
+        }
+        #[inline(always)]
+        unsafe fn shr_shorts(self, bits: u32) -> Self {
+            unsafe {
+                _mm512_castsi512_ps(_mm512_sra_epi16(
+                    _mm512_castps_si512(self),
+                    _mm_cvtsi32_si128(bits as i32),
+                ))
             }
         }
         #[inline(always)]
@@ -206,12 +230,26 @@ mod x86 {
             unsafe { _mm256_castsi256_ps(_mm256_cvtepi8_epi32(_mm_loadl_epi64(from.cast()))) }
         }
         #[inline(always)]
-        unsafe fn add_short_terms(self, bytes: *const i8, shift: u32, fraction: i16) -> Self {
+        unsafe fn short_terms(bytes: *const i8, shift: u32, fraction: i16) -> Self {
             unsafe {
                 let entries = _mm256_cvtepi8_epi16(_mm_loadu_si128(bytes.cast()));
                 let entries = _mm256_sll_epi16(entries, _mm_cvtsi32_si128(shift as i32));
-                let terms = _mm256_mulhrs_epi16(entries, _mm256_set1_epi16(fraction));
-                _mm256_castsi256_ps(_mm256_add_epi16(_mm256_castps_si256(self), terms))
+                _mm256_castsi256_ps(_mm256_mulhrs_epi16(entries, _mm256_set1_epi16(fraction)))
+            }
+        }
+        #[inline(always)]
+        unsafe fn add_shorts(self, other: Self) -> Self {
+            unsafe {
+                _mm256_castsi256_ps(_mm256_add_epi16(_mm256_castps_si256(self), _mm256_castps_si256(other)))
+            }
+        }
+        #[inline(always)]
+        unsafe fn shr_shorts(self, bits: u32) -> Self {
+            unsafe {
+                _mm256_castsi256_ps(_mm256_sra_epi16(
+                    _mm256_castps_si256(self),
+                    _mm_cvtsi32_si128(bits as i32),
+                ))
             }
         }
         #[inline(always)]

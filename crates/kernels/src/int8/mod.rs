@@ -6,9 +6,10 @@
 mod gather;
 mod lanes;
 mod product;
+mod terms;
 
-pub use gather::add_term;
 pub use product::{GROUP_ROWS, MOST_INNER, add_gradient, pack, packed_words, product};
+pub use terms::{Rounding, add_term};
 
 use crate::isa::vectorized;
 

@@ -49,7 +49,6 @@ macro_rules! methods {
         })*
     };
 }
-pub(crate) use methods;
 
 #[inline(always)]
 fn each(lane: impl FnMut(usize) -> u32) -> Words {

@@ -19,12 +19,10 @@ pub mod maximum;
 pub mod neighbours;
 pub mod packing;
 mod pages;
-mod planes;
 pub mod random;
 pub mod scaled;
 pub mod scoring;
 mod self_test;
-mod shorts;
 pub mod signs;
 
 pub use isa::Isa;

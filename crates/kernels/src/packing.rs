@@ -13,13 +13,9 @@
 //! Column `c` goes to lane `c % 16`. Each lane collects bits, and whenever some lanes have a full word, those words
 //! are appended to the frame. The frame is thus a stack, as in interleaved rANS: **rows are read from last to first.**
 //! It ends with the lanes' unfinished words and a checksum of the caller's.
-//!
-//! A frame of small integers has a second stack, of [`planes`], whose code is quicker and a little shorter. Only the
-//! pieces that do not suit it go to the lanes. It comes between the lanes' unfinished words and the checksum.
 
 use crate::isa::{Isa, Kernel, Vector, vectorized};
 use crate::lanes::{LANES, Lanes, Words};
-use crate::planes::{self, Place, Top};
 
 /// The most columns that share a header.
 pub const PIECE: usize = 256;
@@ -31,8 +27,8 @@ pub const HEADER_BITS: usize = 8;
 pub const FLOAT_HEADER_BITS: usize = HEADER_BITS + NOTE_BITS;
 const NOTE_BITS: usize = 9;
 
-/// The most that a frame adds to its pieces.
-pub const TRAILER_WORDS: usize = LANES + planes::SPARE_WORDS + 3;
+/// What a frame adds to its pieces.
+pub const TRAILER_WORDS: usize = LANES + 2;
 
 /// A buffer of this many words holds a frame of any `rows` of 32 bits a column. A wide sum is two rows.
 pub fn room_for(rows: usize, width: usize) -> usize {
@@ -311,15 +307,6 @@ struct Frame<'a> {
     len: usize,
     held: Words,
     held_bits: Words,
-    /// The stack at the end of `words`, if there is one.
-    planes: Option<Top>,
-}
-
-impl Frame<'_> {
-    #[inline(always)]
-    fn planes<'f>(&'f mut self, wanted: Wanted<'f>, index: usize) -> Option<Place<'f>> {
-        Some(Place { room: self.words, top: self.planes.as_mut()?, wanted, index })
-    }
 }
 
 /// What to do to a frame. A note is a small number that goes on top of the piece.
@@ -418,23 +405,7 @@ pub struct Packer<'a>(Frame<'a>, Isa);
 impl<'a> Packer<'a> {
     /// Begins at the start of `room`, which [`room_for`] has sized.
     pub fn new(room: &'a mut [u32]) -> Self {
-        Self(
-            Frame { words: room, len: 0, held: [0; LANES], held_bits: [0; LANES], planes: None },
-            Isa::chosen(),
-        )
-    }
-
-    /// Says whether most of its integers will be small, as sums of 8-bit rows are. This only changes speed and size.
-    pub fn mostly_small(mut self, is: bool) -> Self {
-        self.0.planes = (is && self.1.moves_bits_quickly()).then(Top::default);
-        self
-    }
-
-    #[inline]
-    fn push_integers(&mut self, piece: &[i32], wanted: Wanted, index: usize) {
-        if !self.0.planes(wanted, index).is_some_and(|place| self.1.run_shorts(planes::Push(place, piece))) {
-            self.push(bytemuck::cast_slice(piece), None, wanted, index);
-        }
+        Self(Frame { words: room, len: 0, held: [0; LANES], held_bits: [0; LANES] }, Isa::chosen())
     }
 
     fn push(&mut self, piece: &[u32], note: Option<u32>, wanted: Wanted, index: usize) {
@@ -444,7 +415,7 @@ impl<'a> Packer<'a> {
     /// Appends a row of integers.
     pub fn put(&mut self, row: &[i32], wanted: Wanted) {
         for (index, piece) in row.chunks(PIECE).enumerate() {
-            self.push_integers(piece, wanted, index);
+            self.push(bytemuck::cast_slice(piece), None, wanted, index);
         }
     }
 
@@ -454,10 +425,10 @@ impl<'a> Packer<'a> {
             let [low, high] = &mut [[0; PIECE]; 2];
             vectorized! {
                 for ((low, high), &x) in low.iter_mut().zip(high.iter_mut()).zip(piece) {
-                    (*low, *high) = (x as i32, (x.wrapping_sub((x as i32).into()) >> 32) as i32);
+                    (*low, *high) = (x as u32, (x.wrapping_sub((x as i32).into()) >> 32) as u32);
                 }
             }
-            [low, high].iter().for_each(|words| self.push_integers(&words[..piece.len()], wanted, index));
+            [low, high].iter().for_each(|words| self.push(&words[..piece.len()], None, wanted, index));
         }
     }
 
@@ -478,15 +449,12 @@ impl<'a> Packer<'a> {
 
     /// Ends the frame, and returns its words.
     pub fn finish(self, checksum: i64) -> &'a [u32] {
-        let Frame { words, len, held, held_bits, planes } = self.0;
+        let Frame { words, len, held, held_bits } = self.0;
         let (lanes, rest) = words[len..].split_at_mut(LANES);
         // A bit above those that a lane holds says how many they are.
         lanes.copy_from_slice(&std::array::from_fn::<_, LANES, _>(|lane| held[lane] | 1 << held_bits[lane]));
-        let top = planes.unwrap_or_default();
-        let (moved, [low, high]) = (top.move_to_start(rest), bytemuck::cast(checksum));
-        let bits = top.bits.try_into().expect("a frame is far smaller");
-        rest[moved..][..3].copy_from_slice(&[bits, low, high]);
-        &words[..len + LANES + moved + 3]
+        rest[..2].copy_from_slice(&bytemuck::cast::<_, [u32; 2]>(checksum));
+        &words[..len + TRAILER_WORDS]
     }
 }
 
@@ -496,20 +464,11 @@ pub struct Unpacker<'a>(Frame<'a>, Isa);
 impl<'a> Unpacker<'a> {
     /// Returns it with the frame's checksum, unless `words` are too few to be a frame.
     pub fn new(words: &'a mut [u32]) -> Option<(Self, i64)> {
-        let (words, &mut [bits, low, high]) = words.split_last_chunk_mut()?;
-        let top = Top::at(bits as usize);
-        let (rest, lanes) = words[..words.len().checked_sub(top.words())?].split_last_chunk::<LANES>()?;
+        let (rest, &checksum) = words.split_last_chunk::<2>()?;
+        let (rest, lanes) = rest.split_last_chunk::<LANES>()?;
         let held_bits = lanes.map(|lane| (lane | 1).ilog2());
         let (len, held) = (rest.len(), std::array::from_fn(|lane| lanes[lane] & !(1 << held_bits[lane])));
-        let frame = Frame { words, len, held, held_bits, planes: (bits > 0).then_some(top) };
-        Some((Self(frame, Isa::chosen()), bytemuck::cast([low, high])))
-    }
-
-    #[inline]
-    fn pop_integers(&mut self, sums: &mut [i32], wanted: Wanted, index: usize) {
-        if !self.0.planes(wanted, index).is_some_and(|place| self.1.run_shorts(planes::Pop(place, sums))) {
-            self.pop(bytemuck::cast_slice_mut(sums), None, wanted, index);
-        }
+        Some((Self(Frame { words, len, held, held_bits }, Isa::chosen()), bytemuck::cast(checksum)))
     }
 
     fn pop(&mut self, sums: &mut [u32], note: Option<&mut u32>, wanted: Wanted, index: usize) {
@@ -519,7 +478,7 @@ impl<'a> Unpacker<'a> {
     /// Adds a row from [`Packer::put`] to a sum that will not overflow.
     pub fn add_to(&mut self, sum: &mut [i32], wanted: Wanted) {
         for (index, piece) in sum.chunks_mut(PIECE).enumerate().rev() {
-            self.pop_integers(piece, wanted, index);
+            self.pop(bytemuck::cast_slice_mut(piece), None, wanted, index);
         }
     }
 
@@ -528,10 +487,10 @@ impl<'a> Unpacker<'a> {
         for (index, piece) in sum.chunks_mut(PIECE).enumerate().rev() {
             for &shift in &[32, 0][usize::from(!is_wide)..] {
                 let words = &mut [0; PIECE][..piece.len()];
-                self.pop_integers(words, wanted, index);
+                self.pop(words, None, wanted, index);
                 vectorized! {
                     for (sum, &word) in piece.iter_mut().zip(&*words) {
-                        *sum = sum.wrapping_add(i64::from(word) << shift);
+                        *sum = sum.wrapping_add(i64::from(word as i32) << shift);
                     }
                 }
             }
@@ -554,7 +513,7 @@ impl<'a> Unpacker<'a> {
 
     /// Whether all of the frame has been read.
     pub fn is_empty(&self) -> bool {
-        self.0.len == 0 && self.0.held_bits == [0; LANES] && self.0.planes.is_none_or(|top| top.bits == 0)
+        self.0.len == 0 && self.0.held_bits == [0; LANES]
     }
 }
 
@@ -563,7 +522,7 @@ mod tests {
     use super::*;
     use crate::random::{Stream, test_numbers};
 
-    const WIDTHS: [usize; 9] = [1, 15, 16, 50, 64, 128, 256, 257, 650];
+    const WIDTHS: [usize; 7] = [1, 15, 16, 50, 256, 257, 600];
 
     /// Rows of every size and spread, signed or not, with any share of zeros, and with the columns that are wanted.
     fn rows(width: usize) -> Vec<(Vec<i64>, Option<Vec<u32>>)> {
@@ -606,11 +565,9 @@ mod tests {
 
     #[test]
     fn every_instruction_set_writes_the_same_frame_and_reads_every_row_whole() {
-        let cases = Isa::all().flat_map(|isa| WIDTHS.map(|width| (isa, width)));
-        for ((isa, width), planes) in cases.flat_map(|case| [(case, None), (case, Some(Top::default()))]) {
+        for (isa, width) in Isa::all().flat_map(|isa| WIDTHS.map(|width| (isa, width))) {
             let rows = rows(width);
             let put = |packer: &mut Packer| {
-                packer.0.planes = planes;
                 for (row, wanted) in &rows {
                     match narrow(row) {
                         Some(row) => packer.put(&row, wanted.as_deref()),
@@ -647,14 +604,8 @@ mod tests {
             {
                 let bits = row.iter().map(|&x| 33 - (x ^ x >> 31).leading_zeros()).max().unwrap() as usize;
                 let put = |packer: &mut Packer| (0..32).for_each(|_| packer.put(&row, wanted.as_deref()));
-                let words = packed(Isa::chosen(), room_for(32, width), put).len() - (LANES + 3);
+                let words = packed(Isa::chosen(), room_for(32, width), put).len() - TRAILER_WORDS;
                 assert!(words <= width * bits + width.div_ceil(PIECE) * HEADER_BITS);
-                let with_planes = |packer: &mut Packer| {
-                    packer.0.planes = Some(Top::default());
-                    put(packer);
-                };
-                let words = packed(Isa::chosen(), room_for(32, width), with_planes).len();
-                assert!(words <= width * bits + width.div_ceil(PIECE) * 2 * HEADER_BITS + TRAILER_WORDS);
             }
         }
     }
@@ -679,14 +630,13 @@ mod tests {
     #[test]
     fn noise_can_be_read_without_harm() {
         for (isa, seed) in Isa::all().flat_map(|isa| (0..200).map(move |seed| (isa, seed))) {
-            let mut noise = Vec::from_iter((0..23 + seed as u32).map(|at| Stream::new(seed).bits(at)));
-            noise[20 + seed as usize] %= 1 + seed as u32 % 2 * 32 * seed as u32;
+            let mut noise = Vec::from_iter((0..18 + seed as u32).map(|at| Stream::new(seed).bits(at)));
             let mut unpacker = Unpacker(Unpacker::new(&mut noise).unwrap().0.0, isa);
             for width in WIDTHS {
                 unpacker.add_to(&mut vec![0; width], None);
                 unpacker.take_floats(&mut vec![0.0; width]);
             }
         }
-        assert!(Unpacker::new(&mut [0; 18]).is_none() && Unpacker::new(&mut [u32::MAX; 99]).is_none());
+        assert!(Unpacker::new(&mut [0; 17]).is_none());
     }
 }

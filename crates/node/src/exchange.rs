@@ -237,7 +237,7 @@ impl Exchange<'_> {
             return 0;
         }
         let (narrow, wide) = (&mut narrow[..self.width], &mut wide[..self.width]);
-        let (mut packer, mut check) = (Packer::new(frame).mostly_small(self.has_short_terms()), 0i64);
+        let (mut packer, mut check) = (Packer::new(frame), 0i64);
         for list in due {
             let (terms, request) = (lists.terms(list), requests.of(List::Remote(list)));
             if terms.len() > NARROW_TERMS {
@@ -378,10 +378,6 @@ impl Exchange<'_> {
         } else {
             scales[0] = self.scale_of_messages(lists, terms);
         }
-    }
-
-    fn has_short_terms(&self) -> bool {
-        self.types.operand == Type::Int8 && self.messages.is_none()
     }
 
     /// Whether every edge counts, with a weight of one.

@@ -53,6 +53,7 @@ impl Scale {
         Self(coarser.min(u8::MAX - 1).max(self.0))
     }
 
+    #[inline]
     fn exponent(self) -> u32 {
         u32::from(self.0).max(TERM_BITS)
     }

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use super::lanes::{IntegerKernel, Integers};
-use super::terms::{Rounding, Term};
+use super::terms::{Rounding, Shifts, Term};
 use super::{parts, row_words};
 use crate::isa::{Isa, prefetch};
 use crate::neighbours::{Scale, Sources, keep};
@@ -16,11 +16,8 @@ use crate::scaled::Terms;
 /// How many edges ahead a row is asked for. An edge takes so little time that many must be under way.
 const LOOK_AHEAD: usize = 32;
 
-/// A 16-bit sum has room for terms whose multipliers add up to this, with one more for each term's rounding.
-const SHORT_ROOM: f32 = 256.0;
-
-/// With multipliers from this on, 16-bit sums would fill up too often to pay.
-const LARGE_MULTIPLIER: f32 = 64.0;
+/// What the terms of a 16-bit sum may add up to.
+const SHORT_ROOM: u32 = i16::MAX as u32;
 
 impl Sources<'_> {
     /// [`Sources::sum`], if the rows are 8-bit.
@@ -95,13 +92,17 @@ impl<'a, const SCALED: bool> Gather<'a, '_, SCALED> {
         }
     }
 
-    /// A term's entries from the span on, and how many of the sum's steps one of theirs is.
+    /// So many of a term's entries from the span on, and what takes them to the sum's scale.
     #[inline(always)]
-    fn term(&self, term: usize, span: Span) -> (&'a [i8], f32) {
+    fn term(&self, term: usize, span: Span, columns: usize) -> (&'a [i8], Term) {
         let words = row_words(self.sum.len());
-        let (entries, scale) = parts(&self.sources.rows[self.sources.list[term] as usize * words..][..words]);
+        let start = self.sources.list[term] as usize * words;
+        let (entries, scale) = parts(&self.sources.rows[start..start + words]);
         let worth = if SCALED { scale * self.factors[term * span.groups + span.group] } else { scale };
-        (&entries[span.column..], worth * self.scale.factor())
+        let multiplier = worth * self.scale.factor();
+        // A row's scale is never negative, and saying so saves a few instructions.
+        let multiplier = if SCALED { multiplier } else { multiplier.abs() };
+        (&entries[span.column..][..columns], Term::new(multiplier, self.rounding))
     }
 
     /// Asks for `bytes` of a later term's row from the span on, and for the line after them.
@@ -117,7 +118,7 @@ impl<'a, const SCALED: bool> Gather<'a, '_, SCALED> {
 
     /// Sums `N` registers' worth of 16-bit lanes. Returns the next column.
     #[inline(always)]
-    fn columns<V: Integers, const N: usize>(&mut self, span: Span, rounding: Rounding) -> usize {
+    fn columns<V: Integers, const N: usize>(&mut self, span: Span) -> usize {
         let (columns, Range { start, end }) = (2 * N * V::LANES, self.terms.clone());
         let (out, mut next) = (self.sum[span.column..][..columns].as_mut_ptr(), start);
         // SAFETY: every pointer that is read or written comes from a slice of `columns` entries.
@@ -125,19 +126,17 @@ impl<'a, const SCALED: bool> Gather<'a, '_, SCALED> {
             loop {
                 let (mut sums, mut room, is_new) = ([V::splat(0.0); N], SHORT_ROOM, !SCALED && next == start);
                 while next < end {
-                    let (entries, multiplier) = self.term(next, span);
-                    room -= multiplier.abs() + 1.0 / 128.0;
-                    if !(multiplier.abs() < LARGE_MULTIPLIER && room > 0.0) {
-                        break;
-                    }
+                    let (entries, term) = self.term(next, span, columns);
+                    let Some(left) = room.checked_sub(term.shifts.bound) else { break };
+                    room = left;
                     self.look_ahead(next, span, columns);
-                    let (term, row) = (Term::new(multiplier, rounding), entries[..columns].as_ptr());
+                    let (row, Shifts { entry, product, .. }) = (entries.as_ptr(), *term.shifts);
                     let noise = term.noise(span.column)[..columns].as_ptr();
                     for (sum, at) in sums.iter_mut().zip((0..).step_by(2 * V::LANES)) {
-                        let mut terms = V::short_terms(row.add(at), term.shift, term.fraction);
-                        if rounding == Rounding::Dithered {
+                        let mut terms = V::short_terms(row.add(at), entry.into(), term.fraction);
+                        if self.rounding == Rounding::Dithered {
                             terms =
-                                terms.add_shorts(V::load(noise.add(at).cast())).shr_shorts(term.extra_bits);
+                                terms.add_shorts(V::load(noise.add(at).cast())).shr_shorts(product.into());
                         }
                         *sum = sum.add_shorts(terms);
                     }
@@ -169,15 +168,15 @@ impl<'a, const SCALED: bool> Gather<'a, '_, SCALED> {
         span: Span,
     ) -> usize {
         while next < self.terms.end {
-            let (entries, multiplier) = self.term(next, span);
-            if multiplier.abs() < LARGE_MULTIPLIER {
+            let (entries, term) = self.term(next, span, columns);
+            if term.shifts.bound <= SHORT_ROOM {
                 break;
             }
             self.look_ahead(next, span, columns);
             // SAFETY: the caller vouches for `out`, and the row is cut to size.
             unsafe {
-                let factor = V::splat(Term::new(multiplier, Rounding::Nearest).factor());
-                let (row, out) = (entries[..columns].as_ptr(), out.cast::<f32>());
+                let factor = V::splat(term.factor());
+                let (row, out) = (entries.as_ptr(), out.cast::<f32>());
                 for at in (0..columns / V::LANES).map(|i| i * V::LANES) {
                     let entries = V::load_bytes(row.add(at)).to_floats();
                     V::load(out.add(at)).add_rounded(entries, factor).store(out.add(at));
@@ -190,13 +189,12 @@ impl<'a, const SCALED: bool> Gather<'a, '_, SCALED> {
 
     /// Sums the columns from the span's to `end`, which are too few to fill a register.
     #[inline(always)]
-    fn add_rest(&mut self, span: Span, end: usize, rounding: Rounding) {
+    fn add_rest(&mut self, span: Span, end: usize) {
         if !SCALED {
             self.sum[span.column..].fill(0);
         }
         for at in self.terms.clone() {
-            let (entries, multiplier) = self.term(at, span);
-            let term = Term::new(multiplier, rounding);
+            let (entries, term) = self.term(at, span, end - span.column);
             let (sums, noise) = (&mut self.sum[span.column..end], term.noise(span.column));
             for ((sum, &entry), &noise) in sums.iter_mut().zip(entries).zip(noise) {
                 *sum = sum.wrapping_add(term.with(entry, noise));
@@ -239,14 +237,14 @@ impl<const SCALED: bool, const DITHERED: bool> IntegerKernel for Rounded<'_, '_,
             let (mut span, end) = (Span { column: group * channels, group, groups }, (group + 1) * channels);
             while span.column + 2 * V::LANES <= end {
                 span.column = match (end - span.column) / (2 * V::LANES) {
-                    8.. => gather.columns::<V, 8>(span, rounding),
-                    4.. => gather.columns::<V, 4>(span, rounding),
-                    2.. => gather.columns::<V, 2>(span, rounding),
-                    _ => gather.columns::<V, 1>(span, rounding),
+                    8.. => gather.columns::<V, 8>(span),
+                    4.. => gather.columns::<V, 4>(span),
+                    2.. => gather.columns::<V, 2>(span),
+                    _ => gather.columns::<V, 1>(span),
                 };
             }
             if span.column < end {
-                gather.add_rest(span, end, rounding);
+                gather.add_rest(span, end);
             }
         }
     }

@@ -1,5 +1,7 @@
 //! What one 8-bit row adds to a sum over neighbours. This is the definition, and [`gather`](super::gather) the fast way.
 
+use std::hint::select_unpredictable;
+
 use crate::isa::vectorized;
 use crate::neighbours::{Scale, round};
 
@@ -9,8 +11,8 @@ pub(super) const SPAN: usize = 256;
 /// A dithered term is first rounded to this many bits below its sum's step.
 const DITHER_BITS: u32 = 8;
 
-/// With a multiplier from this on, a sum's steps are about as fine as the row's own, and nothing is dithered.
-const FINE_MULTIPLIER: f32 = 0.5;
+/// The exponent of multipliers from a half on. A sum's steps are then as fine as the row's, and nothing is dithered.
+const HALF: u32 = 126;
 
 const PERIOD: usize = 1024;
 
@@ -51,16 +53,48 @@ impl Rounding {
     }
 }
 
-/// What takes a row's entries to a sum's scale: `(round(entry * fraction * 2^(shift - 15)) + noise) >> extra_bits`.
+/// What follows from a multiplier's exponent. It is looked up, as it would take as long as the term's arithmetic.
+#[derive(Clone, Copy)]
+pub(super) struct Shifts {
+    /// How far an entry is shifted up before it is multiplied.
+    pub entry: u8,
+    /// How far the product is shifted down, with its noise. It is zero unless the term is dithered.
+    pub product: u8,
+    /// How far the multiplier's mantissa is shifted down to make the fraction.
+    mantissa: u8,
+    /// No term is larger than this. It is the greatest possible for those that do not suit 16-bit sums.
+    pub bound: u32,
+}
+
+/// By rounding, and then by sign and exponent.
+static SHIFTS: [[Shifts; 512]; 2] = {
+    let (mut all, mut at) = ([[Shifts { entry: 0, product: 0, mantissa: 0, bound: 0 }; 512]; 2], 0);
+    while at < 1024 {
+        let exponent = at as u32 % 256;
+        let product =
+            if at / 512 == Rounding::Dithered as usize && exponent < HALF { DITHER_BITS } else { 0 };
+        let (below, above) = (HALF.saturating_sub(exponent + product), exponent.saturating_sub(HALF));
+        all[at / 512][at % 512] = Shifts {
+            entry: (exponent + product).saturating_sub(HALF) as u8,
+            product: product as u8,
+            mantissa: if below < 15 { 9 + below as u8 } else { 24 },
+            // With larger terms, 16-bit sums would fill up too often to pay.
+            bound: if above <= 6 { 128 << above } else { u32::MAX },
+        };
+        at += 1;
+    }
+    all
+};
+
+/// What takes a row's entries to a sum's scale:
+/// `(round((entry << shifts.entry) * fraction / 2^15) + noise) >> shifts.product`.
 ///
 /// The fraction is odd. No product with a multiplier under 128 then lies halfway between two integers, so integer
 /// and float instructions, which break ties differently, agree.
 #[derive(Clone, Copy)]
 pub(super) struct Term {
     pub fraction: i16,
-    pub shift: u32,
-    /// Zero unless it is dithered.
-    pub extra_bits: u32,
+    pub shifts: &'static Shifts,
     /// Where its first column's noise is.
     phase: u32,
 }
@@ -69,15 +103,12 @@ impl Term {
     /// For a row whose step is `multiplier` steps of the sum.
     #[inline(always)]
     pub fn new(multiplier: f32, rounding: Rounding) -> Self {
-        let (bits, magnitude) = (multiplier.to_bits(), multiplier.abs().to_bits());
-        let is_dithered = rounding == Rounding::Dithered && magnitude < FINE_MULTIPLIER.to_bits();
-        let extra_bits = DITHER_BITS * u32::from(is_dithered);
-        let (exponent, mantissa) = ((magnitude >> 23) + extra_bits, bits & 0x7f_ffff | 0x80_0000);
-        let fraction = (mantissa >> (9 + 126u32.saturating_sub(exponent)).min(31)) as i16 | 1;
+        let bits = multiplier.to_bits();
+        let shifts = &SHIFTS[rounding as usize][bits as usize >> 23];
+        let fraction = (bits & 0x7f_ffff | 0x80_0000).wrapping_shr(shifts.mantissa.into()) as i16 | 1;
         Self {
-            fraction: if bits > magnitude { -fraction } else { fraction },
-            shift: exponent.saturating_sub(126),
-            extra_bits,
+            fraction: if multiplier.is_sign_negative() { -fraction } else { fraction },
+            shifts,
             phase: bits.wrapping_mul(0x9e37_79b1) >> (32 - PERIOD.ilog2()),
         }
     }
@@ -85,14 +116,16 @@ impl Term {
     /// What an entry is multiplied by.
     #[inline(always)]
     pub fn factor(self) -> f32 {
-        f32::from(self.fraction) * f32::from_bits((112 + self.shift) << 23)
+        f32::from(self.fraction) * f32::from_bits((112 + u32::from(self.shifts.entry)) << 23)
     }
 
     /// What is added to the columns from this one on.
     #[inline(always)]
     pub fn noise(self, column: usize) -> &'static [i16; SPAN] {
-        let start = usize::from(self.extra_bits > 0) * (SPAN + (self.phase as usize + column) % PERIOD);
-        NOISE[start..].first_chunk().expect("the start is there again")
+        let start = SPAN + (self.phase as usize + column) % PERIOD;
+        NOISE[select_unpredictable(self.shifts.product > 0, start, 0)..]
+            .first_chunk()
+            .expect("the start is there again")
     }
 
     /// What the entry in a column adds to the sum.
@@ -104,7 +137,7 @@ impl Term {
     /// The same, given that column's noise.
     #[inline(always)]
     pub fn with(self, entry: i8, noise: i16) -> i32 {
-        round(f32::from(entry) * self.factor()).wrapping_add(noise.into()) >> self.extra_bits
+        round(f32::from(entry) * self.factor()).wrapping_add(noise.into()) >> self.shifts.product
     }
 }
 

@@ -155,35 +155,51 @@ impl Vector for Plain {
 /// Asks for the cache lines of `items` from `address`, which need not be valid.
 #[inline(always)]
 pub(crate) fn prefetch<T>(address: *const T, items: usize) {
-    let lines = (0..items * size_of::<T>()).step_by(64).map(|at| address.cast::<i8>().wrapping_add(at));
-    #[cfg(target_arch = "x86_64")]
-    x86::prefetch(lines);
-    #[cfg(not(target_arch = "x86_64"))]
-    drop(lines);
+    Prefetcher::chosen().fetch(address, items);
+}
+
+/// How this processor is best asked for memory. A tight loop chooses it once.
+///
+/// AMD's processors fetch into the first-level cache half as fast again as into the second (journal/processor-time.md).
+/// Intel's have room there for only a row's worth of misses.
+#[derive(Clone, Copy)]
+pub(crate) struct Prefetcher {
+    to_first_level: bool,
+}
+
+impl Prefetcher {
+    #[inline(always)]
+    pub fn chosen() -> Self {
+        #[cfg(target_arch = "x86_64")]
+        return Self { to_first_level: is_x86_feature_detected!("sse4a") };
+        #[cfg(not(target_arch = "x86_64"))]
+        Self { to_first_level: false }
+    }
+
+    /// See [`prefetch`].
+    #[inline(always)]
+    pub fn fetch<T>(self, address: *const T, items: usize) {
+        let lines = (0..items * size_of::<T>()).step_by(64).map(|at| address.cast::<i8>().wrapping_add(at));
+        // SAFETY: a prefetch never faults.
+        #[cfg(target_arch = "x86_64")]
+        unsafe {
+            use std::arch::x86_64::{_MM_HINT_T0, _MM_HINT_T1, _mm_prefetch};
+            if self.to_first_level {
+                lines.for_each(|line| _mm_prefetch::<_MM_HINT_T0>(line));
+            } else {
+                lines.for_each(|line| _mm_prefetch::<_MM_HINT_T1>(line));
+            }
+        }
+        #[cfg(not(target_arch = "x86_64"))]
+        drop((self.to_first_level, lines));
+    }
 }
 
 #[cfg(target_arch = "x86_64")]
 mod x86 {
     use std::arch::x86_64::*;
 
-    use std::sync::LazyLock;
-
     use super::{Kernel, Vector};
-
-    /// AMD's processors fetch into the first-level cache half as fast again as into the second (journal/processor-time.md).
-    /// Intel's have room there for only a row's worth of misses.
-    #[inline(always)]
-    pub fn prefetch(lines: impl Iterator<Item = *const i8>) {
-        static IS_AMD: LazyLock<bool> = LazyLock::new(|| is_x86_feature_detected!("sse4a"));
-        // SAFETY: a prefetch never faults.
-        unsafe {
-            if *IS_AMD {
-                lines.for_each(|line| _mm_prefetch::<_MM_HINT_T0>(line));
-            } else {
-                lines.for_each(|line| _mm_prefetch::<_MM_HINT_T1>(line));
-            }
-        }
-    }
 
     #[target_feature(enable = "avx2,fma,popcnt,avx512f,avx512dq,avx512bw,avx512vl")]
     pub fn with_avx512(kernel: impl Kernel) {

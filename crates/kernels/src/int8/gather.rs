@@ -2,13 +2,16 @@
 //!
 //! As in [`neighbours`](crate::neighbours), every term is rounded to its destination's [`Scale`] and added as an
 //! integer. Here the scale is coarse, so most sums are made in 16-bit lanes, and all travel in few bits.
+//!
+//! Most lists have a term or two, and a term takes a dozen cycles. So each kernel here does one small thing, which
+//! leaves it next to nothing to set up, and plain code outside decides which to run.
 
 use std::ops::Range;
 
 use super::lanes::{IntegerKernel, Integers};
-use super::terms::{Rounding, Shifts, Term};
-use super::{parts, row_words};
-use crate::isa::{Isa, prefetch};
+use super::row_words;
+use super::terms::{Rounding, SPAN, Shifts, Term};
+use crate::isa::{Isa, Prefetcher};
 use crate::neighbours::{Scale, Sources, keep};
 use crate::packing::Wanted;
 use crate::scaled::Terms;
@@ -19,6 +22,9 @@ const LOOK_AHEAD: usize = 32;
 /// What the terms of a 16-bit sum may add up to.
 const SHORT_ROOM: u32 = i16::MAX as u32;
 
+/// The fewest columns that are summed in 16-bit lanes.
+const LEAST_SPAN: usize = 32;
+
 impl Sources<'_> {
     /// [`Sources::sum`], if the rows are 8-bit.
     #[inline(always)]
@@ -26,225 +32,273 @@ impl Sources<'_> {
         self,
         sum: &mut [i32],
         terms: Range<usize>,
-        (scale, rounding): (Scale, Rounding),
+        steps: (Scale, Rounding),
         wanted: Wanted,
     ) -> i64 {
-        let finished = &mut Finished { wanted, ..Finished::default() };
-        Gather::<false> { sources: self, sum, terms, factors: &[], scale, rounding, finished }
-            .run_with(Isa::chosen());
-        finished.checksum_of(sum)
+        Gather::<false>::new(self, sum.len(), terms.end, &[], steps).set(
+            Isa::chosen(),
+            sum,
+            terms.start,
+            wanted,
+        )
     }
 }
 
 impl Terms<'_> {
     /// [`Terms::add_to`], if the rows are 8-bit.
-    pub fn add_bytes_to(self, sum: &mut [i32], rows: &[f32], (scale, rounding): (Scale, Rounding)) {
-        let (sources, factors) = (Sources { rows, list: self.sources }, self.factors);
-        let (terms, finished) = (0..sources.list.len(), &mut Finished::default());
-        Gather::<true> { sources, sum, terms, factors, scale, rounding, finished }.run_with(Isa::chosen());
+    pub fn add_bytes_to(self, sum: &mut [i32], rows: &[f32], steps: (Scale, Rounding)) {
+        let sources = Sources { rows, list: self.sources };
+        Gather::<true>::new(sources, sum.len(), self.sources.len(), self.factors, steps)
+            .add(Isa::chosen(), sum);
     }
 }
 
-/// With `SCALED` it adds to the sum, and each term has a factor for each equal group of columns.
-struct Gather<'a, 'w, const SCALED: bool> {
-    sources: Sources<'a>,
-    sum: &'a mut [i32],
-    terms: Range<usize>,
+/// A list's terms. With `SCALED`, each has a factor for each equal group of columns.
+struct Gather<'a, const SCALED: bool> {
+    rows: &'a [f32],
+    /// The words in a row.
+    words: usize,
+    list: &'a [u32],
+    /// Where in `list` the terms end.
+    end: usize,
     factors: &'a [f32],
-    scale: Scale,
+    groups: usize,
+    /// What turns a number into steps of the sum.
+    to_steps: f32,
     rounding: Rounding,
-    finished: &'a mut Finished<'w>,
+    prefetcher: Prefetcher,
 }
 
-/// A gather whose rounding is known to the compiler.
-struct Rounded<'g, 'a, 'w, const SCALED: bool, const DITHERED: bool>(&'g mut Gather<'a, 'w, SCALED>);
-
-/// The columns whose sums fitted 16 bits, as most do. They were masked and checksummed while still in registers.
-#[derive(Default)]
-struct Finished<'w> {
-    wanted: Wanted<'w>,
-    columns: usize,
+/// What is left to add to some columns of one group.
+struct Span<'s> {
+    sums: &'s mut [i32],
+    /// The first of them.
+    column: usize,
+    group: usize,
+    /// The first term that they lack.
+    next: usize,
+    /// Whether they are yet to be written.
+    is_new: bool,
+    wanted: Wanted<'s>,
+    /// Of all that was added in 16-bit lanes.
     checksum: i64,
 }
 
-impl Finished<'_> {
-    /// Does the same for the other columns, if any, and returns the whole checksum.
+impl<'a, const SCALED: bool> Gather<'a, SCALED> {
     #[inline(always)]
-    fn checksum_of(&self, sum: &mut [i32]) -> i64 {
-        if self.columns == sum.len() { self.checksum } else { keep(sum, self.wanted) }
-    }
-}
-
-/// The columns that are being summed.
-#[derive(Clone, Copy)]
-struct Span {
-    column: usize,
-    group: usize,
-    groups: usize,
-}
-
-impl<'a, const SCALED: bool> Gather<'a, '_, SCALED> {
-    #[inline(always)]
-    fn run_with(&mut self, isa: Isa) {
-        match self.rounding {
-            Rounding::Nearest => isa.run_integers(Rounded::<SCALED, false>(self)),
-            Rounding::Dithered => isa.run_integers(Rounded::<SCALED, true>(self)),
+    fn new(
+        Sources { rows, list }: Sources<'a>,
+        width: usize,
+        end: usize,
+        factors: &'a [f32],
+        (scale, rounding): (Scale, Rounding),
+    ) -> Self {
+        assert!(end <= list.len());
+        let (words, groups) = (row_words(width), if SCALED { factors.len() / end } else { 1 });
+        Self {
+            rows,
+            words,
+            list,
+            end,
+            factors,
+            groups,
+            to_steps: scale.factor(),
+            rounding,
+            prefetcher: Prefetcher::chosen(),
         }
     }
 
-    /// So many of a term's entries from the span on, and what takes them to the sum's scale.
+    /// Sets `sum` to the `wanted` columns of the terms from `first` on, and returns its checksum.
     #[inline(always)]
-    fn term(&self, term: usize, span: Span, columns: usize) -> (&'a [i8], Term) {
-        let words = row_words(self.sum.len());
-        let start = self.sources.list[term] as usize * words;
-        let (entries, scale) = parts(&self.sources.rows[start..start + words]);
-        let worth = if SCALED { scale * self.factors[term * span.groups + span.group] } else { scale };
-        let multiplier = worth * self.scale.factor();
-        // A row's scale is never negative, and saying so saves a few instructions.
-        let multiplier = if SCALED { multiplier } else { multiplier.abs() };
-        (&entries[span.column..][..columns], Term::new(multiplier, self.rounding))
+    fn set(&self, isa: Isa, sum: &mut [i32], first: usize, wanted: Wanted) -> i64 {
+        let span = Span { sums: sum, column: 0, group: 0, next: first, is_new: true, wanted, checksum: 0 };
+        self.fill(isa, span).unwrap_or_else(|| keep(sum, wanted))
     }
 
-    /// Asks for `bytes` of a later term's row from the span on, and for the line after them.
-    #[inline(always)]
-    fn look_ahead(&self, term: usize, span: Span, bytes: usize) {
-        let (Sources { rows, list }, words) = (self.sources, row_words(self.sum.len()));
-        if let Some(&later) = list.get(term + LOOK_AHEAD).filter(|_| !SCALED) {
-            let row = rows.as_ptr().wrapping_add(later as usize * words);
-            prefetch(row.cast::<u8>().wrapping_add(span.column), bytes);
-            prefetch(row.wrapping_add(words - 1), 1);
+    /// Adds all terms to `sum`.
+    fn add(&self, isa: Isa, sum: &mut [i32]) {
+        let channels = sum.len() / self.groups;
+        for (group, sums) in sum.chunks_mut(channels).enumerate() {
+            self.fill(
+                isa,
+                Span {
+                    sums,
+                    column: group * channels,
+                    group,
+                    next: 0,
+                    is_new: false,
+                    wanted: None,
+                    checksum: 0,
+                },
+            );
         }
     }
 
-    /// Sums `N` registers' worth of 16-bit lanes. Returns the next column.
+    /// Returns the checksum if all was summed in 16-bit lanes, as most is. If not, nor are unwanted columns zero.
     #[inline(always)]
-    fn columns<V: Integers, const N: usize>(&mut self, span: Span) -> usize {
-        let (columns, Range { start, end }) = (2 * N * V::LANES, self.terms.clone());
-        let (out, mut next) = (self.sum[span.column..][..columns].as_mut_ptr(), start);
-        // SAFETY: every pointer that is read or written comes from a slice of `columns` entries.
-        unsafe {
+    fn fill(&self, isa: Isa, mut rest: Span) -> Option<i64> {
+        let mut is_short = true;
+        while !rest.sums.is_empty() {
+            let most = rest.sums.len().min(isa.most_shorts());
+            let columns = if most < LEAST_SPAN { most } else { 1 << most.ilog2() };
+            let sums = rest.sums.split_off_mut(..columns).expect("there are so many");
+            let span = &mut Span { sums, ..rest };
             loop {
-                let (mut sums, mut room, is_new) = ([V::splat(0.0); N], SHORT_ROOM, !SCALED && next == start);
-                while next < end {
-                    let (entries, term) = self.term(next, span, columns);
-                    let Some(left) = room.checked_sub(term.shifts.bound) else { break };
-                    room = left;
-                    self.look_ahead(next, span, columns);
-                    let (row, Shifts { entry, product, .. }) = (entries.as_ptr(), *term.shifts);
-                    let noise = term.noise(span.column)[..columns].as_ptr();
-                    for (sum, at) in sums.iter_mut().zip((0..).step_by(2 * V::LANES)) {
-                        let mut terms = V::short_terms(row.add(at), entry.into(), term.fraction);
-                        if self.rounding == Rounding::Dithered {
-                            terms =
-                                terms.add_shorts(V::load(noise.add(at).cast())).shr_shorts(product.into());
-                        }
-                        *sum = sum.add_shorts(terms);
-                    }
-                    next += 1;
+                match self.rounding {
+                    Rounding::Nearest => self.add_shorts::<false>(isa, span),
+                    Rounding::Dithered => self.add_shorts::<true>(isa, span),
                 }
-                if is_new && next == end {
-                    self.finish(sums, span);
+                if span.next == self.end {
                     break;
                 }
-                for (i, sum) in sums.iter().enumerate() {
-                    sum.put_shorts(out.add(2 * i * V::LANES), !is_new);
-                }
-                next = self.add_large::<V>(out, columns, next, span);
-                if next == end {
-                    break;
-                }
+                let before = span.next;
+                isa.run_integers(Words(self, span));
+                is_short &= span.next == before;
             }
+            is_short &= columns >= LEAST_SPAN;
+            (rest.column, rest.checksum) = (rest.column + columns, span.checksum);
         }
-        span.column + columns
+        is_short.then_some(rest.checksum)
     }
 
-    /// Adds to so many `columns` of `out` the terms from `next` on, up to one that suits 16 bits. Returns that one.
     #[inline(always)]
-    unsafe fn add_large<V: Integers>(
-        &self,
-        out: *mut i32,
-        columns: usize,
-        mut next: usize,
-        span: Span,
-    ) -> usize {
-        while next < self.terms.end {
-            let (entries, term) = self.term(next, span, columns);
-            if term.shifts.bound <= SHORT_ROOM {
-                break;
-            }
-            self.look_ahead(next, span, columns);
-            // SAFETY: the caller vouches for `out`, and the row is cut to size.
-            unsafe {
-                let factor = V::splat(term.factor());
-                let (row, out) = (entries.as_ptr(), out.cast::<f32>());
-                for at in (0..columns / V::LANES).map(|i| i * V::LANES) {
-                    let entries = V::load_bytes(row.add(at)).to_floats();
-                    V::load(out.add(at)).add_rounded(entries, factor).store(out.add(at));
-                }
-            }
-            next += 1;
-        }
-        next
-    }
-
-    /// Sums the columns from the span's to `end`, which are too few to fill a register.
-    #[inline(always)]
-    fn add_rest(&mut self, span: Span, end: usize) {
-        if !SCALED {
-            self.sum[span.column..].fill(0);
-        }
-        for at in self.terms.clone() {
-            let (entries, term) = self.term(at, span, end - span.column);
-            let (sums, noise) = (&mut self.sum[span.column..end], term.noise(span.column));
-            for ((sum, &entry), &noise) in sums.iter_mut().zip(entries).zip(noise) {
-                *sum = sum.wrapping_add(term.with(entry, noise));
-            }
+    fn add_shorts<const DITHERED: bool>(&self, isa: Isa, span: &mut Span) {
+        match span.sums.len() {
+            SPAN => isa.run_integers(Shorts::<SCALED, DITHERED, SPAN>(self, span)),
+            128 => isa.run_integers(Shorts::<SCALED, DITHERED, 128>(self, span)),
+            64 => isa.run_integers(Shorts::<SCALED, DITHERED, 64>(self, span)),
+            LEAST_SPAN => isa.run_integers(Shorts::<SCALED, DITHERED, LEAST_SPAN>(self, span)),
+            _ => isa.run_integers(Singly(self, span)),
         }
     }
 
-    /// Writes a span's complete sums.
+    /// Where a term's row is, and what takes a group of its entries to the sum's scale.
+    ///
+    /// # Safety
+    /// `term` must be before the end.
     #[inline(always)]
-    fn finish<V: Integers, const N: usize>(&mut self, sums: [V; N], span: Span) {
-        let out = self.sum[span.column..][..2 * N * V::LANES].as_mut_ptr();
-        // SAFETY: `out` has room for all of them.
-        unsafe {
-            let mut total = V::splat(0.0);
-            for (i, mut sum) in sums.into_iter().enumerate() {
-                if let Some(bits) = self.finished.wanted {
-                    let column = span.column + 2 * i * V::LANES;
-                    sum = sum.keep_shorts(bits[column / 32] >> (column % 32));
-                }
-                sum.put_shorts(out.add(2 * i * V::LANES), false);
-                total = total.add_pairs(sum);
-            }
-            self.finished.checksum += i64::from(total.total());
+    unsafe fn term(&self, term: usize, group: usize, rounding: Rounding) -> (*const i8, Term) {
+        // SAFETY: `new` checked the end, and a row has a word or more.
+        let (row, scale) = unsafe {
+            let start = *self.list.get_unchecked(term) as usize * self.words;
+            (self.rows.as_ptr().wrapping_add(start), self.rows[start + self.words - 1])
+        };
+        let worth = if SCALED { scale * self.factors[term * self.groups + group] } else { scale };
+        // A row's scale is never negative, and saying so saves a few instructions.
+        let multiplier = if SCALED { worth * self.to_steps } else { (worth * self.to_steps).abs() };
+        (row.cast(), Term::new(multiplier, rounding))
+    }
+
+    /// Asks for so many `columns` of a later term's row, and for its scale.
+    #[inline(always)]
+    fn look_ahead(&self, term: usize, column: usize, columns: usize) {
+        if let Some(&later) = self.list.get(term + LOOK_AHEAD).filter(|_| !SCALED) {
+            let row = self.rows.as_ptr().wrapping_add(later as usize * self.words);
+            self.prefetcher.fetch(row.cast::<u8>().wrapping_add(column), columns);
+            self.prefetcher.fetch(row.wrapping_add(self.words - 1), 1);
         }
-        self.finished.columns += 2 * N * V::LANES;
     }
 }
 
-impl<const SCALED: bool, const DITHERED: bool> IntegerKernel for Rounded<'_, '_, '_, SCALED, DITHERED> {
+/// Adds as many terms as 16-bit lanes have room for, to a span of `COLUMNS`.
+struct Shorts<'k, 's, const SCALED: bool, const DITHERED: bool, const COLUMNS: usize>(
+    &'k Gather<'k, SCALED>,
+    &'k mut Span<'s>,
+);
+
+impl<const SCALED: bool, const DITHERED: bool, const COLUMNS: usize> IntegerKernel
+    for Shorts<'_, '_, SCALED, DITHERED, COLUMNS>
+{
     #[inline(always)]
     fn run<V: Integers>(self) {
-        let Gather { sources, sum, terms, factors, scale, finished, .. } = self.0;
+        let (Self(gather, span), lanes) = (self, 2 * V::LANES);
         let rounding = if DITHERED { Rounding::Dithered } else { Rounding::Nearest };
-        // A copy of its own stays in registers, as no store to the sum can change it.
-        let (sources, terms, scale) = (*sources, terms.clone(), *scale);
-        let mut gather = Gather::<SCALED> { sources, sum, terms, factors, scale, rounding, finished };
-        let groups = if SCALED { gather.factors.len() / gather.terms.len() } else { 1 };
-        let channels = gather.sum.len() / groups;
-        for group in 0..groups {
-            let (mut span, end) = (Span { column: group * channels, group, groups }, (group + 1) * channels);
-            while span.column + 2 * V::LANES <= end {
-                span.column = match (end - span.column) / (2 * V::LANES) {
-                    8.. => gather.columns::<V, 8>(span),
-                    4.. => gather.columns::<V, 4>(span),
-                    2.. => gather.columns::<V, 2>(span),
-                    _ => gather.columns::<V, 1>(span),
-                };
+        // SAFETY: a span has `COLUMNS`, which lie within a row and its noise.
+        unsafe {
+            let (mut registers, mut room, mut next) = ([V::splat(0.0); 8], SHORT_ROOM, span.next);
+            let Some(sums) = registers.get_mut(..COLUMNS / lanes) else {
+                unreachable!("a span fits the registers")
+            };
+            while next < gather.end {
+                let (row, term) = gather.term(next, span.group, rounding);
+                let Shifts { entry, product, bound, .. } = *term.shifts;
+                let Some(left) = room.checked_sub(bound) else { break };
+                gather.look_ahead(next, span.column, COLUMNS);
+                let (row, noise) = (row.add(span.column), term.noise(span.column).as_ptr());
+                for (i, sum) in sums.iter_mut().enumerate() {
+                    let mut terms = V::short_terms(row.add(i * lanes), entry.into(), term.fraction);
+                    if DITHERED {
+                        terms =
+                            terms.add_shorts(V::load(noise.add(i * lanes).cast())).shr_shorts(product.into());
+                    }
+                    *sum = sum.add_shorts(terms);
+                }
+                (room, next) = (left, next + 1);
             }
-            if span.column < end {
-                gather.add_rest(span, end);
+            if let Some(bits) = span.wanted {
+                let bits = &bits[span.column / 32..][..COLUMNS / 32];
+                for (i, sum) in sums.iter_mut().enumerate() {
+                    *sum = sum.keep_shorts(bits[i * lanes / 32] >> (i * lanes % 32));
+                }
+            }
+            let (out, mut total) = (span.sums.as_mut_ptr(), V::splat(0.0));
+            for (i, sum) in sums.iter().enumerate() {
+                total = total.add_pairs(*sum);
+                sum.put_shorts(out.add(i * lanes), !span.is_new);
+            }
+            (span.next, span.is_new, span.checksum) = (next, false, span.checksum + i64::from(total.total()));
+        }
+    }
+}
+
+/// If the next term is too large for 16-bit lanes, adds it and those after it in 32, up to one that is dithered.
+struct Words<'k, 's, const SCALED: bool>(&'k Gather<'k, SCALED>, &'k mut Span<'s>);
+
+impl<const SCALED: bool> IntegerKernel for Words<'_, '_, SCALED> {
+    #[inline(always)]
+    fn run<V: Integers>(self) {
+        let Self(gather, span) = self;
+        let (first, columns, out) = (span.next, span.sums.len(), span.sums.as_mut_ptr().cast::<f32>());
+        // SAFETY: a span is whole registers, and lies within a row.
+        unsafe {
+            for at in first..gather.end {
+                let (row, term) = gather.term(at, span.group, gather.rounding);
+                if term.shifts.product > 0 || at == first && term.shifts.bound <= SHORT_ROOM {
+                    return;
+                }
+                gather.look_ahead(at, span.column, columns);
+                let (row, factor) = (row.add(span.column), V::splat(term.factor()));
+                for start in (0..columns / LEAST_SPAN).map(|i| i * LEAST_SPAN) {
+                    for column in (0..LEAST_SPAN / V::LANES).map(|i| start + i * V::LANES) {
+                        let entries = V::load_bytes(row.add(column)).to_floats();
+                        V::load(out.add(column)).add_rounded(entries, factor).store(out.add(column));
+                    }
+                }
+                span.next = at + 1;
+            }
+        }
+    }
+}
+
+/// Adds all terms to a span that is too narrow for the others.
+struct Singly<'k, 's, const SCALED: bool>(&'k Gather<'k, SCALED>, &'k mut Span<'s>);
+
+impl<const SCALED: bool> IntegerKernel for Singly<'_, '_, SCALED> {
+    #[inline(always)]
+    fn run<V: Integers>(self) {
+        let Self(gather, span) = self;
+        if span.is_new {
+            span.sums.fill(0);
+        }
+        for at in std::mem::replace(&mut span.next, gather.end)..gather.end {
+            // SAFETY: a span lies within a row.
+            let (entries, term) = unsafe {
+                let (row, term) = gather.term(at, span.group, gather.rounding);
+                (std::slice::from_raw_parts(row.add(span.column), span.sums.len()), term)
+            };
+            gather.look_ahead(at, span.column, 1);
+            for ((sum, &entry), &noise) in span.sums.iter_mut().zip(entries).zip(term.noise(span.column)) {
+                *sum = sum.wrapping_add(term.with(entry, noise));
             }
         }
     }
@@ -253,7 +307,7 @@ impl<const SCALED: bool, const DITHERED: bool> IntegerKernel for Rounded<'_, '_,
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::int8::{bound, quantize, test_rows};
+    use crate::int8::{bound, parts, quantize, test_rows};
     use crate::random::test_numbers;
 
     /// The scales of vertices of every size, whose greatest term is under one.
@@ -286,17 +340,13 @@ mod tests {
                     let counts = |t, c: usize| {
                         t < count && wanted.is_none_or(|bits| bits[c / 32] >> (c % 32) & 1 == 1)
                     };
-                    let (terms, finished) = (0..count, &mut Finished { wanted, ..Finished::default() });
-                    Gather::<false> { sources, sum, terms, factors: &[], scale, rounding, finished }
-                        .run_with(isa);
-                    let check = finished.checksum_of(sum);
+                    let check = Gather::<false>::new(sources, width, count, &[], (scale, rounding))
+                        .set(isa, sum, 0, wanted);
                     assert_eq!(*sum, plain(&|t, c| f32::from(counts(t, c))), "{isa:?} {scale:?}");
                     assert_eq!(check, crate::checksum::narrow(sum));
                 }
-                let finished = &mut Finished::default();
                 sum.fill(0);
-                Gather::<true> { sources, sum, terms: 0..63, factors: &factors, scale, rounding, finished }
-                    .run_with(isa);
+                Gather::<true>::new(sources, width, 63, &factors, (scale, rounding)).add(isa, sum);
                 assert_eq!(*sum, plain(&|t, c| factors[t * groups + c / channels]), "{isa:?} {scale:?}");
             }
         }

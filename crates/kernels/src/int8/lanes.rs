@@ -40,6 +40,17 @@ pub(super) trait IntegerKernel {
 }
 
 impl Isa {
+    /// How many 16-bit lanes there are in eight of the registers that [`Isa::run_integers`] uses.
+    #[inline(always)]
+    pub(super) fn most_shorts(self) -> usize {
+        match self {
+            #[cfg(target_arch = "x86_64")]
+            Isa::Avx512 if is_x86_feature_detected!("avx512vnni") => 256,
+            Isa::Avx512 | Isa::Avx2 => 128,
+            Isa::Portable => 64,
+        }
+    }
+
     /// Like [`Isa::run`]. A processor with AVX-512 but without VNNI uses AVX2.
     #[inline(always)]
     pub(super) fn run_integers(self, kernel: impl IntegerKernel) {
@@ -49,9 +60,15 @@ impl Isa {
             Isa::Avx512 if is_x86_feature_detected!("avx512vnni") => unsafe { x86::with_vnni(kernel) },
             #[cfg(target_arch = "x86_64")]
             Isa::Avx512 | Isa::Avx2 => unsafe { x86::with_avx2(kernel) },
-            _ => kernel.run::<Plain>(),
+            _ => with_plain(kernel),
         }
     }
+}
+
+/// Inlined, it would slow its callers down on processors that never run it.
+#[inline(never)]
+fn with_plain(kernel: impl IntegerKernel) {
+    kernel.run::<Plain>()
 }
 
 impl Integers for Plain {

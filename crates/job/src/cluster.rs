@@ -155,6 +155,8 @@ pub struct PlanSpec {
     pub stash: Option<Stash>,
     /// Pins each node's number of threads.
     pub threads: Option<u32>,
+    /// Pins whether partial sums travel as differences from the layer before's.
+    pub delta_coding: Option<bool>,
     /// Deals the tiles to partitions at random, from this seed.
     pub random_tiles: Option<u64>,
     /// Considers only grids that leave no node idle.

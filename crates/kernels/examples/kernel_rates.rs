@@ -61,12 +61,28 @@ fn main() -> std::io::Result<()> {
     let (mut frame, mut total, mut words) = (vec![0; packing::room_for(WIDTH, WIDTH)], [0; WIDTH], 0);
     time("pack", tile, || {
         let mut packer = Packer::new(&mut frame);
-        sums.chunks(WIDTH).for_each(|row| packer.put(row, None));
+        sums.chunks(WIDTH).for_each(|row| packer.put(row, None, None));
         words = packer.finish(0).len();
     });
     time("unpack", tile, || {
         let (mut unpacker, _) = Unpacker::new(&mut frame[..words]).expect("it is a frame");
-        (0..WIDTH).for_each(|_| unpacker.add_to(&mut total, None));
+        (0..WIDTH).for_each(|_| unpacker.add_to(&mut total, None, None));
+    });
+    let drifted =
+        Vec::from_iter(sums.iter().zip(w.iter()).map(|(&x, noise)| x + (x as f32 * noise / 8.0) as i32));
+    let (mut before, mut references) = (vec![0; tile], vec![0; tile]);
+    let mut packer = Packer::new(&mut frame);
+    drifted.chunks(WIDTH).zip(before.chunks_mut(WIDTH)).for_each(|(row, it)| packer.put(row, None, Some(it)));
+    time("pack, delta-coded", tile, || {
+        references.copy_from_slice(&before);
+        let (mut packer, rows) = (Packer::new(&mut frame), sums.chunks(WIDTH));
+        rows.zip(references.chunks_mut(WIDTH)).for_each(|(row, it)| packer.put(row, None, Some(it)));
+        words = packer.finish(0).len();
+    });
+    time("unpack, delta-coded", tile, || {
+        references.copy_from_slice(&before);
+        let (mut unpacker, _) = Unpacker::new(&mut frame[..words]).expect("it is a frame");
+        references.chunks_mut(WIDTH).rev().for_each(|it| unpacker.add_to(&mut total, None, Some(it)));
     });
 
     let mut rows = Pages::new(WIDTH * int8::row_words(WIDTH))?;

@@ -6,6 +6,9 @@ pub const LANES: usize = 16;
 /// One word for each lane.
 pub(crate) type Words = [u32; LANES];
 
+/// One signed byte for each lane.
+pub(crate) type Bytes = [i8; LANES];
+
 /// The lanes in registers. A shift by 32 or more gives zero.
 ///
 /// # Safety
@@ -17,13 +20,19 @@ pub(crate) trait Lanes: Copy {
     unsafe fn splat(x: u32) -> Self;
     unsafe fn load(from: &Words) -> Self;
     unsafe fn words(self) -> Words;
+    unsafe fn widen(from: &Bytes) -> Self;
+    /// Each lane as the nearest signed byte.
+    unsafe fn narrow(self) -> Bytes;
     unsafe fn add(self, other: Self) -> Self;
+    unsafe fn mul(self, other: Self) -> Self;
     unsafe fn sub(self, other: Self) -> Self;
     unsafe fn and(self, other: Self) -> Self;
     unsafe fn or(self, other: Self) -> Self;
     unsafe fn xor(self, other: Self) -> Self;
     unsafe fn shl(self, bits: Self) -> Self;
     unsafe fn shr(self, bits: Self) -> Self;
+    /// Shifts right by less than 32, keeping the sign.
+    unsafe fn sar(self, bits: Self) -> Self;
     /// All ones where the top bit is set.
     unsafe fn signs(self) -> Self;
     /// Each lane's entry among the first four of `table`.
@@ -68,6 +77,10 @@ impl Lanes for Words {
         fn splat(x: u32) -> Self { [x; LANES] }
         fn load(from: &Words) -> Self { *from }
         fn words(self) -> Words { self }
+        fn widen(from: &Bytes) -> Self { each(|i| from[i] as u32) }
+        fn narrow(self) -> Bytes { self.map(|x| (x as i32).clamp(-128, 127) as i8) }
+        fn mul(self, other: Self) -> Self { each(|i| self[i].wrapping_mul(other[i])) }
+        fn sar(self, bits: Self) -> Self { each(|i| (self[i] as i32 >> bits[i]) as u32) }
         fn add(self, other: Self) -> Self { each(|i| self[i].wrapping_add(other[i])) }
         fn sub(self, other: Self) -> Self { each(|i| self[i].wrapping_sub(other[i])) }
         fn and(self, other: Self) -> Self { each(|i| self[i] & other[i]) }
@@ -93,7 +106,7 @@ mod x86 {
     use std::arch::x86_64::*;
     use std::mem::transmute;
 
-    use super::{Lanes, Words, rank};
+    use super::{Bytes, Lanes, Words, rank};
 
     impl Lanes for __m512i {
         type Mask = u16;
@@ -102,6 +115,10 @@ mod x86 {
             fn splat(x: u32) -> Self { _mm512_set1_epi32(x as i32) }
             fn load(from: &Words) -> Self { _mm512_loadu_si512(from.as_ptr().cast()) }
             fn words(self) -> Words { transmute::<Self, Words>(self) }
+            fn widen(from: &Bytes) -> Self { _mm512_cvtepi8_epi32(_mm_loadu_si128(from.as_ptr().cast())) }
+            fn narrow(self) -> Bytes { transmute::<__m128i, Bytes>(_mm512_cvtsepi32_epi8(self)) }
+            fn mul(self, other: Self) -> Self { _mm512_mullo_epi32(self, other) }
+            fn sar(self, bits: Self) -> Self { _mm512_srav_epi32(self, bits) }
             fn add(self, other: Self) -> Self { _mm512_add_epi32(self, other) }
             fn sub(self, other: Self) -> Self { _mm512_sub_epi32(self, other) }
             fn and(self, other: Self) -> Self { _mm512_and_si512(self, other) }
@@ -151,6 +168,17 @@ mod x86 {
             fn splat(x: u32) -> Self { [_mm256_set1_epi32(x as i32); 2] }
             fn load(from: &Words) -> Self { from.as_ptr().cast::<Self>().read_unaligned() }
             fn words(self) -> Words { transmute::<Self, Words>(self) }
+            fn widen(from: &Bytes) -> Self {
+                let eights = halves!(_mm_loadl_epi64, [from.as_ptr().cast(), from.as_ptr().add(8).cast()]);
+                halves!(_mm256_cvtepi8_epi32, eights)
+            }
+            fn narrow(self) -> Bytes {
+                let shorts = _mm256_permute4x64_epi64::<0b11_01_10_00>(_mm256_packs_epi32(self[0], self[1]));
+                let bytes = _mm_packs_epi16(_mm256_castsi256_si128(shorts), _mm256_extracti128_si256::<1>(shorts));
+                transmute::<__m128i, Bytes>(bytes)
+            }
+            fn mul(self, other: Self) -> Self { halves!(_mm256_mullo_epi32, self, other) }
+            fn sar(self, bits: Self) -> Self { halves!(_mm256_srav_epi32, self, bits) }
             fn add(self, other: Self) -> Self { halves!(_mm256_add_epi32, self, other) }
             fn sub(self, other: Self) -> Self { halves!(_mm256_sub_epi32, self, other) }
             fn and(self, other: Self) -> Self { halves!(_mm256_and_si256, self, other) }

@@ -368,6 +368,11 @@ impl OpNode {
         if self.op.edges().is_some_and(|edges| edges.column_scales) { self.width } else { 1 }
     }
 
+    /// Its width, if it is a sum with one scale a row, which another such sum may then predict.
+    pub fn delta_width(&self) -> Option<usize> {
+        matches!(self.op, Op::Aggregate(edges) if !edges.column_scales).then_some(self.width)
+    }
+
     /// The 32-bit words in a row of the result.
     pub fn words(&self) -> usize {
         self.types.result.words(self.width)

@@ -2,6 +2,8 @@
 //!
 //! It is built once and outlives generations, so recovery reloads only weights.
 
+use std::sync::Mutex;
+
 use anyhow::{Result, ensure};
 use stratum_base::{Corrupt, Stage};
 use stratum_graph::Dataset;
@@ -20,6 +22,7 @@ use crate::generation::Generation;
 use crate::mesh::Mesh;
 use crate::part::Part;
 use crate::pool::Pool;
+use crate::references::References;
 use crate::seals::{Guarded, ensure_intact};
 use crate::sorting::Sorter;
 use crate::spill::Spill;
@@ -39,6 +42,7 @@ pub(crate) struct Cell {
     pub workers: Workers,
     pub pool: Pool,
     pub spill: Spill,
+    pub references: Mutex<References>,
     /// Second copies of what every epoch obeys. A bit that flipped in it would spoil all the rest of a run.
     twins: (Program, Optimizer, TrainingSpec),
 }
@@ -104,8 +108,12 @@ impl Cell {
         let optimizer = Optimizer::new(&setup.optimizer, model, training.batches_per_epoch)?;
         let spill = Spill::new(&layout, part.blocks(), &setup.outbox.join(format!("spill-{}", setup.node)))?;
         let (workers, pool) = (Workers::new(&layout, threads)?, Pool::new(&layout, &part)?);
+        let references = Mutex::new(References::new(&layout)?);
         let twins = (program.clone(), optimizer.clone(), training.clone());
-        Ok((Self { setup, stage, program, layout, optimizer, part, workers, pool, spill, twins }, memory))
+        Ok((
+            Self { setup, stage, program, layout, optimizer, part, workers, pool, spill, references, twins },
+            memory,
+        ))
     }
 
     pub fn peers<'a>(&'a self, replicas: Replicas<'a>) -> Peers<'a> {

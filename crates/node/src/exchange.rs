@@ -6,10 +6,11 @@
 //! 4. Owners send their hubs' totals to the mirrors.
 
 use std::ops::Range;
+use std::sync::Mutex;
 
 use anyhow::{Result, ensure};
 use bytemuck::Pod;
-use stratum_base::Corrupt;
+use stratum_base::{Corrupt, Partition, lock};
 use stratum_kernels::neighbours::{self as sums, NARROW_TERMS, Scale, Sources};
 use stratum_kernels::packing::{Packer, Wanted};
 use stratum_kernels::{checksum, int8, scaled};
@@ -22,6 +23,7 @@ use crate::long_lists::LongSum;
 use crate::messages::Messages;
 use crate::part::Part;
 use crate::pool::Matrix;
+use crate::references::{Dealt, References, Run};
 use crate::routes::{List, Lists, Routes};
 use crate::seals::{Blocks, Checksum, Checksummed};
 use crate::workers::{FrameBuffers, Workspace};
@@ -102,6 +104,8 @@ pub(crate) struct Exchange<'a> {
     pub peaks: &'a [f32],
     /// A bit for each entry of the result that is wanted, unless all are. The others are zero, and never travel.
     pub wanted: Option<&'a [u32]>,
+    /// What its partial sums are delta-coded against, if they are.
+    pub references: Option<&'a Mutex<References>>,
     /// What makes the terms, unless they are rows of `x`.
     pub messages: Option<Messages<'a>>,
     /// Likewise. Its sums always have a scale for each column.
@@ -139,12 +143,15 @@ impl Exchange<'_> {
         let long = &self.sum_long_lists(requests)?;
 
         let round_rows = self.round_tiles * self.part.tile_rows;
+        let mut references = self.references.map(lock);
+        let references = references.as_mut().map_or_else(Dealt::default, |it| it.deal(self));
         self.replicas.all_to_all(
-            |to| self.part.ranks_of(to).len().div_ceil(self.round_tiles),
-            |buffers, due| self.make_frame(buffers, due, requests, long),
-            owned.runs(self.round_tiles).zip((0..self.part.owned_rows()).step_by(round_rows)),
-            |workspace, (mut out, first), turns| {
-                self.finish_round(workspace, first, &mut out, requests, long, turns)?;
+            |to| self.rounds_to(to),
+            |buffers, due| self.make_frame(buffers, due, requests, long, references.sent(due)),
+            owned.runs(self.round_tiles).enumerate(),
+            |workspace, (round, mut out), turns| {
+                let (first, references) = (round * round_rows, references.received(round));
+                self.finish_round(workspace, first, &mut out, (requests, long, references), turns)?;
                 then(workspace, first, out)
             },
         )?;
@@ -231,6 +238,7 @@ impl Exchange<'_> {
         due: FrameId,
         requests: &Requests,
         long: &[LongSum],
+        mut references: Run,
     ) -> usize {
         let (lists, due) = (&self.routes().remote, self.lists_for(due, self.round_tiles));
         if due.is_empty() {
@@ -238,14 +246,14 @@ impl Exchange<'_> {
         }
         let (narrow, wide) = (&mut narrow[..self.width], &mut wide[..self.width]);
         let (mut packer, mut check) = (Packer::new(frame), 0i64);
-        for list in due {
+        for (at, list) in due.enumerate() {
             let (terms, request) = (lists.terms(list), requests.of(List::Remote(list)));
             if terms.len() > NARROW_TERMS {
                 check = check.wrapping_add(self.wide_sum(wide, narrow, List::Remote(list), request, long));
                 packer.put_wide(wide, request.wanted);
             } else {
                 check = check.wrapping_add(self.narrow_sum(narrow, lists, terms, request));
-                packer.put(narrow, request.wanted);
+                packer.put(narrow, request.wanted, references.of(at));
             }
         }
         size_of_val(packer.finish(check))
@@ -258,8 +266,7 @@ impl Exchange<'_> {
         Workspace { buffers: FrameBuffers { frame, wide, .. }, totals, .. }: &mut Workspace,
         first: usize,
         out: &mut Blocks,
-        requests: &Requests,
-        long: &[LongSum],
+        (requests, long, mut references): (&Requests, &[LongSum], Run),
         turns: Turns,
     ) -> Result<()> {
         let (routes, width, words) = (self.routes(), self.width, self.types.result.words(self.width));
@@ -282,12 +289,13 @@ impl Exchange<'_> {
         for turn in turns {
             let awaited = routes.awaited(turn.partition, rows.clone());
             let Some((mut frame, theirs)) = turn.receive_packed(frame, awaited.len())? else { continue };
+            let mut references = references.take(awaited.len());
             for (index, sum) in awaited.iter().enumerate().rev() {
                 scaled::fetch(narrow, awaited[index.saturating_sub(ROWS_AHEAD)].row() - first, width);
-                let at = sum.row() - first;
+                let (at, reference) = (sum.row() - first, references.of(index));
                 match &mut wide[at] {
-                    Some(wide) => frame.add_to_wide(wide, sum.is_wide(), request(at).wanted),
-                    None => frame.add_to(&mut narrow[at * width..][..width], request(at).wanted),
+                    Some(wide) => frame.add_to_wide(wide, sum.is_wide(), request(at).wanted, reference),
+                    None => frame.add_to(&mut narrow[at * width..][..width], request(at).wanted, reference),
                 }
             }
             check = check.wrapping_add(theirs);
@@ -405,6 +413,11 @@ impl Exchange<'_> {
     /// Whether an owned row's total, with an added self loop, may not fit 32 bits.
     fn is_wide(&self, row: usize) -> bool {
         self.edges.degree(&self.part.vertices[row]) as usize >= NARROW_TERMS
+    }
+
+    /// How many frames of partial sums a partition is sent.
+    pub fn rounds_to(&self, partition: Partition) -> usize {
+        self.part.ranks_of(partition).len().div_ceil(self.round_tiles)
     }
 
     /// The remote lists of a frame, when each round covers `tiles` tiles.

@@ -40,6 +40,7 @@ fn lone_cell(folder: &Path, kind: &str, stash: Stash) -> Result<(Cell, Memory)> 
         }],
         layers: Vec::from_iter(std::iter::once(0..model.layers())),
         stash: vec![stash; model.layers()],
+        delta_coding: false,
         cells: vec![stratum_plan::Cell { machine: 0, threads: 1 }],
     };
     let state = shard::initial_state(&model, &job)?;

@@ -24,6 +24,7 @@ mod mirrors;
 mod part;
 mod pass;
 mod pool;
+mod references;
 mod routes;
 mod seals;
 mod serve;

@@ -136,7 +136,7 @@ impl<'a> Steps<'a> {
 
     /// `inputs` are the instruction's.
     fn exchange<'x>(&'x self, node: &OpNode, inputs: &[&'x [f32]]) -> Exchange<'x> {
-        let (replicas, Cell { part, layout, .. }) = (self.replicas, self.cell);
+        let (replicas, Cell { part, layout, references, .. }) = (self.replicas, self.cell);
         let edges = node.op.edges().expect("an exchange follows edges");
         Exchange {
             replicas,
@@ -151,6 +151,7 @@ impl<'a> Steps<'a> {
                 (Op::Aggregate(_), &[_, bits, _]) => Some(bytemuck::cast_slice(bits)),
                 _ => None,
             },
+            references: node.delta_width().filter(|&it| Some(it) == layout.delta_width).map(|_| references),
             messages: None,
             formula: None,
         }

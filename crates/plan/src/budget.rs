@@ -89,6 +89,8 @@ pub struct Demand<'a> {
     pub listed_mirrors: u64,
     /// [`Plan::largest_tile_edges`](crate::Plan::largest_tile_edges).
     pub largest_tile_edges: u64,
+    /// [`Plan::delta_coding`](crate::Plan::delta_coding).
+    pub delta_coding: bool,
     /// The node's threads.
     pub threads: usize,
     /// Whether its links are encrypted.
@@ -128,6 +130,7 @@ impl<'a> Workload<'a> {
             hubs: plan.hubs,
             listed_mirrors: plan.listed.count(),
             largest_tile_edges: plan.largest_tile_edges,
+            delta_coding: plan.delta_coding,
             threads: plan.cells[node.index()].threads,
             tls,
         }
@@ -160,6 +163,10 @@ pub struct Layout {
     pub narrow_sums: usize,
     /// Words for what other partitions' vertices tell of the sums that are made for them.
     pub told_words: usize,
+    /// The width of the sums that are delta-coded, if any are.
+    pub delta_width: Option<usize>,
+    /// Bytes for the references of those that are sent and received.
+    pub reference_bytes: usize,
     /// The buffer for rows that are fetched by id.
     pub fetching: Fetching,
     /// Words of each thread's scratch.
@@ -272,6 +279,9 @@ impl Demand<'_> {
         let links = self.partitions as usize + 1;
         let window_bytes = (2 * rows * width / links).min((ALL_WINDOWS_BYTES / links).max(1 << 20));
         let hubs = counts.mirrored.min(self.hubs).min(64 + 2 * self.hubs / u64::from(self.partitions));
+        let delta_width = program.routines().into_iter().filter_map(Routine::delta_width).max();
+        let delta_width = delta_width.filter(|_| self.delta_coding);
+        let [forward, backward] = [counts.forward, counts.backward].map(|it| it.rows_out + it.rows_in);
         Layout {
             rows,
             in_flight,
@@ -290,6 +300,8 @@ impl Demand<'_> {
                     .max()
                     .unwrap_or(0),
             told_words: told * counts.forward.rows_out.max(counts.backward.rows_out) as usize,
+            delta_width,
+            reference_bytes: delta_width.map_or(0, packing::reference_bytes) * forward.max(backward) as usize,
             fetching: self.fetching(),
             scratch_words,
             tile_buffer_words,
@@ -316,6 +328,7 @@ impl Demand<'_> {
         let training = [
             ("activations", matrices.sum::<u64>() + checksums + 4 * layout.hub_words as u64),
             ("neighbours' requests", 4 * layout.told_words as u64),
+            ("delta coding", self.reference_bytes(&layout)),
             ("fetched rows", self.fetching_bytes()),
             ("decoder", self.decoder_bytes()),
             ("held-out scores", self.curve_bytes()),
@@ -394,6 +407,12 @@ impl Demand<'_> {
             + 4 * largest as u64
             + stepping.into_iter().map(heap_bytes).sum::<u64>()
             + names
+    }
+
+    /// The references, and the list of which frame has which.
+    fn reference_bytes(&self, layout: &Layout) -> u64 {
+        let frames = u64::from(self.meta.tiles()) / layout.round_tiles as u64 + u64::from(self.partitions);
+        layout.delta_width.map_or(0, |_| Pages::<i8>::bytes_for(layout.reference_bytes as u64) + 64 * frames)
     }
 
     /// A thread has a frame and a row of sums for each way.

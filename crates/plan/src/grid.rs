@@ -81,6 +81,9 @@ pub struct Plan {
     pub layers: Vec<Range<usize>>,
     /// Each layer's way of stashing.
     pub stash: Vec<Stash>,
+    /// Whether partial sums travel as differences from the layer before's, for which nodes keep references.
+    #[serde(default)]
+    pub delta_coding: bool,
     /// Each node's place, by [`NodeId`].
     pub cells: Vec<Cell>,
 }

@@ -184,6 +184,11 @@ impl Routine {
         self.steps.iter().filter_map(Step::exchange)
     }
 
+    /// The width of its widest sums that can be delta-coded.
+    pub fn delta_width(&self) -> Option<usize> {
+        self.exchanges().filter_map(OpNode::delta_width).max()
+    }
+
     /// If a step takes messages' gradient, the words that it fetches of each target.
     pub fn fetched_words(&self, step: &Step) -> Option<usize> {
         step.nodes().next().filter(|node| matches!(node.op, Op::MessagesGradient(_)))?;

@@ -56,6 +56,7 @@ impl<'a> Candidate<'a> {
         let threads = Vec::from_iter(placement.classes.iter().map(threads));
         let layout =
             Layout::new(search, resources, search.graph.of_plan(plan).into(), placement.into(), &threads);
+        let layout = Layout { delta_coding: plan.delta_coding, ..layout };
         let fitted = |(stage, layers): (usize, &Range<usize>)| {
             Arc::new(Fitted::new(&layout, stage, layers, &plan.stash[layers.clone()]))
         };

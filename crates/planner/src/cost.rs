@@ -9,6 +9,7 @@ use stratum_kernels::packing::{FLOAT_HEADER_BITS, HEADER_BITS, TRAILER_WORDS};
 use stratum_plan::{Counts, Stash, in_flight};
 use stratum_wire::FRAME_OVERHEAD_BYTES;
 
+use crate::delta_coding::{MOST_SAVED_SHARE, SAVED_BITS};
 use crate::layout::{Class, Layout};
 use crate::placement::Allotment;
 use crate::prices::{Bill, CONTENTION, SLICED_CORES, STRAGGLING, Unit};
@@ -119,6 +120,27 @@ impl Layout<'_> {
         bytes
     }
 
+    /// What [`Self::exchanged_bytes`] should come to once rows are packed.
+    fn expected_bytes(&self, work: &Work, counts: &Counts) -> [f64; 2] {
+        let (gradient, most) = (self.gradient_bytes(work), self.exchanged_bytes(work, counts));
+        let rows = [counts.forward, counts.backward].map(|flow| [flow.rows_out, flow.rows_in]);
+        [0, 1].map(|end| {
+            let packed = self.programs.packed_share * (most[end] - gradient);
+            let columns: f64 = (0..2).map(|way| work.following_words[way] * rows[way][end] as f64).sum();
+            let saved = f64::from(self.delta_coding) * self.programs.resemblance * columns * SAVED_BITS / 8.0;
+            gradient + packed - saved.min(MOST_SAVED_SHARE * packed)
+        })
+    }
+
+    /// Whether some node's link takes longer to carry the bits that delta coding saves than its cores to save them.
+    pub fn waits_for_links(&self) -> bool {
+        let coding = Bill::of([(Unit::DeltaColumn, 2.0)]).total();
+        let is_slow = |Class { allotment: Allotment { alone, .. }, .. }: &Class| {
+            alone.exchanged_byte * SAVED_BITS / 8.0 > alone.flop * coding
+        };
+        self.split.partitions() > 1 && self.classes.iter().any(is_slow)
+    }
+
     /// The bytes that a node sends to the neighbouring stages, and receives from them. A matrix takes a frame
     /// or more, another for its tiles' checksums, and a share of one for the note before it.
     pub fn handed_bytes(&self, work: &Work, counts: &Counts) -> [f64; 2] {
@@ -140,15 +162,13 @@ impl Layout<'_> {
 
     fn effort(&self, class: &Class, work: &Work, counts: &Counts) -> Effort {
         let rows = self.graph.rows(counts) as f64;
-        let gradient = self.gradient_bytes(work);
-        let [sent, received] = self
-            .exchanged_bytes(work, counts)
-            .map(|most| gradient + self.programs.packed_share * (most - gradient));
+        let [sent, received] = self.expected_bytes(work, counts);
         let summing = [counts.forward, counts.backward].into_iter().enumerate().map(|(way, flow)| {
             let far = Bill::of([(Unit::FarEdgeWord, self.graph.far_share * work.gathered_words[way])]);
             let partial = Bill::of([
                 (Unit::PartialRow, work.exchanges[way]),
                 (Unit::PartialColumn, work.summed_words[way]),
+                (Unit::DeltaColumn, work.delta_words[way] * f64::from(self.delta_coding)),
             ]);
             (work.edge[way] + far) * (flow.local_edges + flow.remote_edges) as f64
                 + partial * (flow.rows_out + flow.rows_in) as f64

@@ -1,4 +1,4 @@
-//! Every choice of a plan but the layers': a split of the vertices, a grid on machines, and threads.
+//! Every choice of a plan but the layers': a split of the vertices, a grid on machines, threads and coding.
 
 use std::cmp::Reverse;
 use std::ops::Range;
@@ -27,6 +27,7 @@ pub(crate) struct Layout<'a> {
     pub disks: Disks,
     /// One for each of the placement's.
     pub classes: Vec<Class>,
+    pub delta_coding: bool,
 }
 
 /// Partitions on like machines.
@@ -73,7 +74,15 @@ impl<'a> Layout<'a> {
         let (classes, stages) = (classes.collect(), placement.machine_of.len() as u32 / split.partitions());
         let checkpoints = checkpoint_bytes(job, &programs.model, resources.machines.len());
         let disks = Disks::new(resources, &split.footprints, &placement.machine_of, checkpoints);
-        Self { job, programs, graph, split, stages, placement, disks, classes }
+        let delta_coding = job.plan.delta_coding.unwrap_or(false);
+        Self { job, programs, graph, split, stages, placement, disks, classes, delta_coding }
+    }
+
+    /// It, and then the same with delta coding if that might pay and is not pinned.
+    pub fn codings(self) -> impl Iterator<Item = Self> {
+        let is_open = self.job.plan.delta_coding.is_none() && self.programs.resemblance > 0.0;
+        let coded = (is_open && self.waits_for_links()).then(|| Self { delta_coding: true, ..self.clone() });
+        std::iter::once(self).chain(coded)
     }
 
     /// The most threads that a node has.
@@ -161,6 +170,7 @@ impl<'a> Layout<'a> {
             hubs: self.split.hubs,
             listed_mirrors: self.split.listed_mirrors(),
             largest_tile_edges: self.graph.largest_tile_edges,
+            delta_coding: self.delta_coding,
             threads: class.threads as usize,
             tls: self.job.cluster.tls(),
         };

@@ -13,6 +13,7 @@ mod cache;
 mod candidate;
 mod cost;
 mod cuts;
+mod delta_coding;
 mod description;
 mod fetching;
 mod forecast;

@@ -227,6 +227,7 @@ impl Candidate<'_> {
             counts: split.counts.clone(),
             layers: self.cut.stages.iter().map(|stage| stage.layers.clone()).collect(),
             stash: self.cut.stages.iter().flat_map(|stage| stage.stash.iter().copied()).collect(),
+            delta_coding: layout.delta_coding,
             cells: layout.placement.machine_of.iter().enumerate().map(cell).collect(),
         }
     }

@@ -70,6 +70,8 @@ prices! {
     PartialRow = 5400.0,
     /// A column of a partial sum packed, or one unpacked.
     PartialColumn = 99.0,
+    /// What delta coding adds to that.
+    DeltaColumn = 80.0,
     /// A byte of an exchange sent, or one received.
     SocketByte = 9.8,
     /// A byte of a hand-off, which one thread sends and one receives.

@@ -85,9 +85,10 @@ impl<'a> Search<'a> {
         let (sizes, hub_degree) = fitted[0].key();
         let (partitions, split) = (sizes.partitions(), self.graph.split(&sizes, hub_degree, Care::Counted)?);
         counted.keys.insert((sizes, hub_degree));
-        let Layout { placement, classes, .. } = &fitted[0].layout;
+        let Layout { placement, classes, delta_coding, .. } = &fitted[0].layout;
         let threads = Vec::from_iter(classes.iter().map(|class| class.threads));
         let exact = Layout::new(self, self.resources, split.clone(), placement.clone(), &threads);
+        let exact = Layout { delta_coding: *delta_coding, ..exact };
         let slower = Cutter::new(&exact).bound().seconds / Cutter::new(&fitted[0].layout).bound().seconds;
         let taught = counted.lesson.is_none() && slower > ESTIMATE_ERROR;
         if taught {
@@ -199,7 +200,7 @@ impl<'a> Search<'a> {
         Ok(layouts)
     }
 
-    /// One split with every placement and number of threads. The first has the fewest threads.
+    /// One split with every placement, number of threads and coding. The first has the fewest threads.
     pub fn layouts_of(&self, grid: Grid, split: &Arc<Split>) -> Vec<Layout<'a>> {
         self.placements(grid).iter().flat_map(|placement| self.layouts_on(placement, split)).collect()
     }
@@ -213,6 +214,7 @@ impl<'a> Search<'a> {
         threads
             .iter()
             .map(|threads| Layout::new(self, self.resources, split.clone(), placement.clone(), threads))
+            .flat_map(Layout::codings)
             .collect()
     }
 }

@@ -16,10 +16,10 @@ use stratum_model::links::Links;
 use stratum_model::{Model, Objective, Op, Optimizer, Tape, Type};
 use stratum_plan::{Program, Routine, Stash};
 
-use crate::bills;
 use crate::fetching::Fetches;
 use crate::memo::Memo;
 use crate::prices::{Bill, Unit};
+use crate::{bills, delta_coding};
 
 /// Programs are large, so only those with this many of the model's operations in all are kept: about 100 MB.
 const OPERATIONS_KEPT: usize = 80_000;
@@ -57,6 +57,9 @@ pub(crate) struct Work {
     pub summed_int8: [f64; 2],
     /// The bits that dithered terms are sure to save a row of those. Rounding up may take one of theirs back.
     pub spared_bits: [f64; 2],
+    /// The columns that delta coding would code, and those of them that have a layer before them in the stage.
+    pub delta_words: [f64; 2],
+    pub following_words: [f64; 2],
     /// The pieces that their rows are packed in, each with a header.
     pub packed_pieces: [f64; 2],
     /// What goes ahead of a partial sum, and what its owner answers: the scale, and any scalars or wanted columns.
@@ -95,8 +98,14 @@ impl Work {
                 self.fetches.add_look_up(node, times);
             }
         }
+        let (delta_width, mut follows) = (routine.delta_width(), false);
         for (node, told) in routine.exchanges().zip(routine.told_words()) {
             let way = usize::from(node.op.edges().is_some_and(|edges| edges.reversed));
+            if let Some(width) = node.delta_width().filter(|&width| Some(width) == delta_width) {
+                self.delta_words[way] += times * width as f64;
+                self.following_words[way] += times * width as f64 * f64::from(follows);
+                follows = true;
+            }
             if node.op.is_maximum() {
                 self.maximum_words[way] += times * node.width as f64;
             } else {
@@ -155,6 +164,8 @@ pub(crate) struct Programs {
     heaviest: Epoch,
     /// The share of the most that an exchange can send which it is expected to.
     pub packed_share: f64,
+    /// The share of its sums that the sum before predicts.
+    pub resemblance: f64,
     recent: Cache<Key, Arc<Program>, Layers>,
     works: Memo<Key, Work>,
 }
@@ -177,6 +188,7 @@ impl Programs {
             usual: epoch(training.eval_every == 1, 0),
             heaviest: epoch(training.eval_every > 0, mass_blocks),
             packed_share: packed_share(&model, training.epochs * batches),
+            resemblance: delta_coding::resemblance(&model),
             recent: Cache::with_weighter(256, layers_kept, Layers),
             works: Memo::default(),
             meta: meta.clone(),

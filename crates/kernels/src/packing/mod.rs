@@ -6,7 +6,8 @@
 //! - its zeros, for one bit a column, where that pays;
 //! - the sign, if nothing is negative;
 //! - the bits above its largest magnitude;
-//! - more leading zeros, for a class of two bits a value, where that pays.
+//! - more leading zeros, for a class of two bits a value, where that pays;
+//! - what the same sum in the layer before predicts, if both ends have kept that (`delta.rs`).
 //!
 //! So a value never takes more bits than its piece's largest, and a frame's size follows the data.
 //!
@@ -14,6 +15,9 @@
 //! are appended to the frame. The frame is thus a stack, as in interleaved rANS: **rows are read from last to first.**
 //! It ends with the lanes' unfinished words and a checksum of the caller's.
 
+mod delta;
+
+pub use self::delta::reference_bytes;
 use crate::isa::{Isa, Kernel, Vector, vectorized};
 use crate::lanes::{LANES, Lanes, Words};
 
@@ -38,6 +42,9 @@ pub fn room_for(rows: usize, width: usize) -> usize {
 /// A bit for each column that the receiver wants, or none if it wants all. The others must be zero.
 pub type Wanted<'a> = Option<&'a [u32]>;
 
+/// What both ends keep of a row from one layer to the next, if they do: [`reference_bytes`] that start as zeros.
+pub type Reference<'a> = Option<&'a mut [i8]>;
+
 /// A choice of a piece's columns: sixteen bits for each of its vectors.
 type Masks = [u32; VECTORS];
 
@@ -53,9 +60,19 @@ struct Header {
     classes: bool,
 }
 
+/// The best way to pack a piece.
+struct Choice {
+    header: Header,
+    nonzero: Masks,
+    /// What the piece then takes, besides its header.
+    size_bits: u32,
+}
+
 impl Header {
     /// Stands for a piece of zeros. No other piece of one bit has classes.
     const EMPTY: u32 = 1 << 7;
+    /// Likewise stands for a piece that is a difference from its reference.
+    const DIFFERENCE: u32 = Self::EMPTY | 1 << 6;
 
     /// The least class has this many bits fewer than the largest value.
     const CLASS_SAVING: u32 = 4;
@@ -89,9 +106,9 @@ impl Header {
         tables
     }
 
-    /// The header that makes a piece smallest, and its nonzero columns, unless there are none.
+    /// The header that makes a piece smallest, unless it is all zeros.
     #[inline(always)]
-    fn choose<L: Lanes>(piece: &[Words], wanted: &Masks) -> Option<(Self, Masks)> {
+    fn choose<L: Lanes>(piece: &[Words], wanted: &Masks) -> Option<Choice> {
         // SAFETY: this is inlined into a kernel whose lanes are `L`.
         unsafe {
             let (mut magnitudes, mut signs, mut nonzero) = (L::splat(0), L::splat(0), [0; VECTORS]);
@@ -118,9 +135,11 @@ impl Header {
             }
             let with_classes = |count: u32| count * (2 + low) + above[0] + above[1] * (bits - low - 1);
             let size = |count: u32| with_classes(count).min(count * bits);
-            let sparse = (LANES * piece.len()) as u32 + size(counts[1]) < size(counts[0]);
+            let (dense_bits, sparse_bits) = (size(counts[0]), (LANES * piece.len()) as u32 + size(counts[1]));
+            let sparse = sparse_bits < dense_bits;
             let count = counts[usize::from(sparse)];
-            Some((Self { sparse, classes: with_classes(count) < count * bits, ..plain }, nonzero))
+            let header = Self { sparse, classes: with_classes(count) < count * bits, ..plain };
+            Some(Choice { header, nonzero, size_bits: dense_bits.min(sparse_bits) })
         }
     }
 }
@@ -188,7 +207,12 @@ impl<L: Lanes> Stack<'_, L> {
     /// Pushes a piece: its values, their classes, its mask and its header.
     #[inline(always)]
     fn push_piece(&mut self, piece: &[Words], wanted: &Masks) {
-        let Some((header, nonzero)) = Header::choose::<L>(piece, wanted) else {
+        self.push_chosen(piece, wanted, Header::choose::<L>(piece, wanted));
+    }
+
+    #[inline(always)]
+    fn push_chosen(&mut self, piece: &[Words], wanted: &Masks, choice: Option<Choice>) {
+        let Some(Choice { header, nonzero, .. }) = choice else {
             return self.push_one(Header::EMPTY, HEADER_BITS);
         };
         let masks = if header.sparse { &nonzero } else { wanted };
@@ -232,6 +256,12 @@ impl<L: Lanes> Stack<'_, L> {
     #[inline(always)]
     fn pop_piece(&mut self, sums: &mut [Words], wanted: &Masks) {
         let code = self.pop_one(HEADER_BITS);
+        self.pop_values(code, sums, wanted);
+    }
+
+    /// The same, once its header's `code` has been popped.
+    #[inline(always)]
+    fn pop_values(&mut self, code: u32, sums: &mut [Words], wanted: &Masks) {
         if code == Header::EMPTY {
             return;
         }
@@ -311,32 +341,51 @@ struct Frame<'a> {
 
 /// What to do to a frame. A note is a small number that goes on top of the piece.
 enum Change<'a> {
-    Push { piece: &'a [u32], note: Option<u32> },
+    Push { words: &'a [u32], note: Option<u32> },
     Pop { sums: &'a mut [u32], note: Option<&'a mut u32> },
 }
 
 struct Apply<'a, 'f> {
     frame: &'a mut Frame<'f>,
     change: Change<'a>,
-    wanted: Wanted<'a>,
+    piece: Piece<'a>,
+}
+
+/// What both ends know of a row's `index`th piece.
+#[derive(Default)]
+struct Piece<'a> {
     index: usize,
+    /// The whole row's.
+    wanted: Wanted<'a>,
+    reference: Reference<'a>,
+}
+
+impl<'a> Piece<'a> {
+    #[inline(always)]
+    fn of(index: usize, wanted: Wanted<'a>, reference: &'a mut Reference) -> Self {
+        Self { index, wanted, reference: reference.as_mut().and_then(|row| row.chunks_mut(PIECE).nth(index)) }
+    }
 }
 
 impl Kernel for Apply<'_, '_> {
     #[inline(always)]
     fn run<V: Vector>(self) {
-        let Self { frame, change, wanted, index } = self;
+        let Self { frame, change, piece: Piece { index, wanted, reference } } = self;
+        let reference = reference.map(|bytes| bytes.as_chunks_mut().0);
         // SAFETY: these are the kernel's own lanes.
         let (held, held_bits) = unsafe { (V::Lanes::load(&frame.held), V::Lanes::load(&frame.held_bits)) };
         let mut stack = Stack { words: frame.words, len: frame.len, held, held_bits };
         match change {
-            Change::Push { piece, note } => {
-                let (masks, mut padded) = (masks_of(wanted, index, piece.len()), None);
-                let vectors = match piece.as_chunks() {
+            Change::Push { words, note } => {
+                let (masks, mut padded) = (masks_of(wanted, index, words.len()), None);
+                let vectors = match words.as_chunks() {
                     (whole, []) => whole,
-                    _ => pad(&mut padded, piece),
+                    _ => pad(&mut padded, words),
                 };
-                stack.push_piece(vectors, &masks);
+                match reference {
+                    Some(reference) => stack.push_against(vectors, &masks, reference),
+                    None => stack.push_piece(vectors, &masks),
+                }
                 if let Some(note) = note {
                     stack.push_one(note, NOTE_BITS);
                 }
@@ -347,10 +396,11 @@ impl Kernel for Apply<'_, '_> {
                 }
                 let (masks, mut padded) = (masks_of(wanted, index, sums.len()), None);
                 let is_whole = sums.len().is_multiple_of(LANES);
-                stack.pop_piece(
-                    if is_whole { sums.as_chunks_mut().0 } else { pad(&mut padded, sums) },
-                    &masks,
-                );
+                let vectors = if is_whole { sums.as_chunks_mut().0 } else { pad(&mut padded, sums) };
+                match reference {
+                    Some(reference) => stack.pop_against(vectors, &masks, reference),
+                    None => stack.pop_piece(vectors, &masks),
+                }
                 if let Some(padded) = &padded {
                     sums.copy_from_slice(&padded.as_flattened()[..sums.len()]);
                 }
@@ -408,14 +458,14 @@ impl<'a> Packer<'a> {
         Self(Frame { words: room, len: 0, held: [0; LANES], held_bits: [0; LANES] }, Isa::chosen())
     }
 
-    fn push(&mut self, piece: &[u32], note: Option<u32>, wanted: Wanted, index: usize) {
-        self.1.run(Apply { frame: &mut self.0, change: Change::Push { piece, note }, wanted, index });
+    fn push(&mut self, words: &[u32], note: Option<u32>, piece: Piece) {
+        self.1.run(Apply { frame: &mut self.0, change: Change::Push { words, note }, piece });
     }
 
     /// Appends a row of integers.
-    pub fn put(&mut self, row: &[i32], wanted: Wanted) {
+    pub fn put(&mut self, row: &[i32], wanted: Wanted, mut reference: Reference) {
         for (index, piece) in row.chunks(PIECE).enumerate() {
-            self.push(bytemuck::cast_slice(piece), None, wanted, index);
+            self.push(bytemuck::cast_slice(piece), None, Piece::of(index, wanted, &mut reference));
         }
     }
 
@@ -428,7 +478,9 @@ impl<'a> Packer<'a> {
                     (*low, *high) = (x as u32, (x.wrapping_sub((x as i32).into()) >> 32) as u32);
                 }
             }
-            [low, high].iter().for_each(|words| self.push(&words[..piece.len()], None, wanted, index));
+            for words in [low, high] {
+                self.push(&words[..piece.len()], None, Piece { index, wanted, reference: None });
+            }
         }
     }
 
@@ -443,7 +495,7 @@ impl<'a> Packer<'a> {
                 }
                 note = floats.exponent << 1 | u32::from(floats.negative_zero);
             }
-            self.push(words, Some(note), None, 0);
+            self.push(words, Some(note), Piece::default());
         }
     }
 
@@ -471,23 +523,24 @@ impl<'a> Unpacker<'a> {
         Some((Self(Frame { words, len, held, held_bits }, Isa::chosen()), bytemuck::cast(checksum)))
     }
 
-    fn pop(&mut self, sums: &mut [u32], note: Option<&mut u32>, wanted: Wanted, index: usize) {
-        self.1.run(Apply { frame: &mut self.0, change: Change::Pop { sums, note }, wanted, index });
+    fn pop(&mut self, sums: &mut [u32], note: Option<&mut u32>, piece: Piece) {
+        self.1.run(Apply { frame: &mut self.0, change: Change::Pop { sums, note }, piece });
     }
 
     /// Adds a row from [`Packer::put`] to a sum that will not overflow.
-    pub fn add_to(&mut self, sum: &mut [i32], wanted: Wanted) {
+    pub fn add_to(&mut self, sum: &mut [i32], wanted: Wanted, mut reference: Reference) {
         for (index, piece) in sum.chunks_mut(PIECE).enumerate().rev() {
-            self.pop(bytemuck::cast_slice_mut(piece), None, wanted, index);
+            self.pop(bytemuck::cast_slice_mut(piece), None, Piece::of(index, wanted, &mut reference));
         }
     }
 
     /// Adds a row to a wide sum. It is from [`Packer::put_wide`] if it `is_wide`, and else from [`Packer::put`].
-    pub fn add_to_wide(&mut self, sum: &mut [i64], is_wide: bool, wanted: Wanted) {
+    pub fn add_to_wide(&mut self, sum: &mut [i64], is_wide: bool, wanted: Wanted, reference: Reference) {
+        let mut reference = reference.filter(|_| !is_wide);
         for (index, piece) in sum.chunks_mut(PIECE).enumerate().rev() {
             for &shift in &[32, 0][usize::from(!is_wide)..] {
                 let words = &mut [0; PIECE][..piece.len()];
-                self.pop(words, None, wanted, index);
+                self.pop(words, None, Piece::of(index, wanted, &mut reference));
                 vectorized! {
                     for (sum, &word) in piece.iter_mut().zip(&*words) {
                         *sum = sum.wrapping_add(i64::from(word as i32) << shift);
@@ -501,7 +554,7 @@ impl<'a> Unpacker<'a> {
     pub fn take_floats(&mut self, row: &mut [f32]) {
         for piece in row.chunks_mut(PIECE).rev() {
             let (words, mut note) = (&mut [0; PIECE][..piece.len()], 0);
-            self.pop(words, Some(&mut note), None, 0);
+            self.pop(words, Some(&mut note), Piece::default());
             vectorized! {
                 let floats = Floats { exponent: note >> 1, negative_zero: note & 1 == 1 };
                 for (x, &word) in piece.iter_mut().zip(&*words) {
@@ -550,7 +603,7 @@ mod tests {
         row.iter().map(|&x| x.try_into().ok()).collect()
     }
 
-    fn packed(isa: Isa, room_words: usize, put: impl Fn(&mut Packer)) -> Vec<u32> {
+    fn packed(isa: Isa, room_words: usize, put: impl FnOnce(&mut Packer)) -> Vec<u32> {
         let mut room = vec![u32::MAX; room_words];
         let mut packer = Packer(Packer::new(&mut room).0, isa);
         put(&mut packer);
@@ -570,7 +623,7 @@ mod tests {
             let put = |packer: &mut Packer| {
                 for (row, wanted) in &rows {
                     match narrow(row) {
-                        Some(row) => packer.put(&row, wanted.as_deref()),
+                        Some(row) => packer.put(&row, wanted.as_deref(), None),
                         None => packer.put_wide(row, wanted.as_deref()),
                     }
                 }
@@ -581,14 +634,14 @@ mod tests {
             for (at, (row, wanted)) in rows.iter().enumerate().rev() {
                 if let Some(row) = narrow(row).filter(|_| at % 2 == 0) {
                     let mut sum = vec![1; width];
-                    unpacker.add_to(&mut sum, wanted.as_deref());
+                    unpacker.add_to(&mut sum, wanted.as_deref(), None);
                     assert!(
                         sum.iter().zip(row).all(|(sum, x)| *sum == x.wrapping_add(1)),
                         "{isa:?} {width} {at}"
                     );
                 } else {
                     let mut sum = vec![0; width];
-                    unpacker.add_to_wide(&mut sum, narrow(row).is_none(), wanted.as_deref());
+                    unpacker.add_to_wide(&mut sum, narrow(row).is_none(), wanted.as_deref(), None);
                     assert_eq!(&sum, row, "{isa:?} {width} {at}");
                 }
             }
@@ -603,11 +656,65 @@ mod tests {
                 rows(width).into_iter().filter_map(|(row, wanted)| Some((narrow(&row)?, wanted)))
             {
                 let bits = row.iter().map(|&x| 33 - (x ^ x >> 31).leading_zeros()).max().unwrap() as usize;
-                let put = |packer: &mut Packer| (0..32).for_each(|_| packer.put(&row, wanted.as_deref()));
+                let put =
+                    |packer: &mut Packer| (0..32).for_each(|_| packer.put(&row, wanted.as_deref(), None));
                 let words = packed(Isa::chosen(), room_for(32, width), put).len() - TRAILER_WORDS;
                 assert!(words <= width * bits + width.div_ceil(PIECE) * HEADER_BITS);
             }
         }
+    }
+
+    /// A row as it goes through some layers: it grows, drifts by up to `drift` bits less than it has, and is rectified.
+    fn layers(row: &[i32], wanted: Wanted, drift: u32) -> Vec<Vec<i32>> {
+        let top = row.iter().map(|x| x.unsigned_abs()).max().unwrap() >> drift;
+        let entry = |layer: u64, column: usize| {
+            let noise = Stream::new(layer).bits(column as u32) % (top / 2 + 1);
+            let x =
+                (row[column] / 8).wrapping_mul(5 + layer as i32).wrapping_add(noise as i32 - top as i32 / 4);
+            let is_wanted = wanted.is_none_or(|bits| bits[column / 32] >> (column % 32) & 1 == 1);
+            i32::from(is_wanted) * if drift % 2 == 1 { x.max(0) } else { x }
+        };
+        Vec::from_iter((0..5).map(|layer| Vec::from_iter((0..row.len()).map(|column| entry(layer, column)))))
+    }
+
+    #[test]
+    fn a_row_arrives_whole_against_any_reference_and_never_passes_its_bound() {
+        for (isa, width) in Isa::all().flat_map(|isa| WIDTHS.map(|width| (isa, width))) {
+            let mut references = [0; 3].map(|_| vec![0; reference_bytes(width)]);
+            for (at, (row, wanted)) in rows(width).into_iter().enumerate() {
+                let (Some(row), wanted) = (narrow(&row), wanted.as_deref()) else { continue };
+                for row in layers(&row, wanted, at as u32 % 8) {
+                    let [sender, twin, receiver] = &mut references;
+                    let mut frame = packed(isa, room_for(1, width), |it| it.put(&row, wanted, Some(sender)));
+                    let plain =
+                        packed(Isa::Portable, room_for(1, width), |it| it.put(&row, wanted, Some(twin)));
+                    let (held, found) = (&frame[frame.len() - TRAILER_WORDS..][..LANES], &mut vec![0; width]);
+                    let size = 32 * (frame.len() - TRAILER_WORDS)
+                        + held.iter().map(|x| x.ilog2() as usize).sum::<usize>();
+                    let bits =
+                        row.iter().map(|&x| 33 - (x ^ x >> 31).leading_zeros()).max().unwrap() as usize;
+                    assert!(frame == plain && size <= width * bits + width.div_ceil(PIECE) * HEADER_BITS);
+                    let mut unpacker = unpacker(isa, &mut frame);
+                    unpacker.add_to(found, wanted, Some(receiver));
+                    assert!(
+                        unpacker.is_empty() && *found == row && sender == receiver,
+                        "{isa:?} {width} {at}"
+                    );
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_row_that_changes_little_saves_bits_and_most_of_its_mask() {
+        let row = Vec::from_iter(test_numbers(1, 2560).iter().map(|x| (x * 1e7) as i32));
+        let (reference, layers) = (&mut vec![0; row.len()], layers(&row, None, 3));
+        let mut bits = |row: &Vec<i32>| {
+            32 * packed(Isa::chosen(), room_for(1, 2560), |packer| packer.put(row, None, Some(reference)))
+                .len()
+        };
+        let (first, second) = (bits(&layers[0]), bits(&layers[1]));
+        assert!(second + 3 * row.len() / 2 < first, "{second} bits after {first}");
     }
 
     #[test]
@@ -633,7 +740,8 @@ mod tests {
             let mut noise = Vec::from_iter((0..18 + seed as u32).map(|at| Stream::new(seed).bits(at)));
             let mut unpacker = Unpacker(Unpacker::new(&mut noise).unwrap().0.0, isa);
             for width in WIDTHS {
-                unpacker.add_to(&mut vec![0; width], None);
+                unpacker.add_to(&mut vec![0; width], None, None);
+                unpacker.add_to(&mut vec![0; width], None, Some(&mut vec![-128; reference_bytes(width)]));
                 unpacker.take_floats(&mut vec![0.0; width]);
             }
         }

@@ -1,0 +1,87 @@
+//! What both ends of a link keep of each partial sum, so that the next layer's can travel as a difference from it.
+//!
+//! References carry no seals. If the two ends ever differ, a sum disagrees with the checksum that it came with.
+
+use std::io;
+use std::mem::take;
+use std::sync::Mutex;
+
+use stratum_base::lock;
+use stratum_kernels::Pages;
+use stratum_kernels::packing::{Reference, reference_bytes};
+use stratum_plan::Layout;
+
+use crate::all_to_all::FrameId;
+use crate::exchange::Exchange;
+
+/// A reference for each sum that this node sends, and then for each that it receives.
+pub(crate) struct References {
+    bytes: Pages<i8>,
+    /// The generation of the exchange that left them, and whether it had the lists against a directed graph's edges.
+    /// Any other exchange starts from zeros, on all nodes alike.
+    left_by: Option<(u64, bool)>,
+}
+
+/// The references of consecutive sums. The default is for sums that have none.
+#[derive(Default)]
+pub(crate) struct Run<'a> {
+    bytes: &'a mut [i8],
+    bytes_each: usize,
+}
+
+/// One exchange's references, for its threads to take.
+#[derive(Default)]
+pub(crate) struct Dealt<'a> {
+    /// By partition and round.
+    sent: Vec<Vec<Mutex<Run<'a>>>>,
+    /// By round, and within it in the order of the turns.
+    received: Vec<Mutex<Run<'a>>>,
+}
+
+impl References {
+    pub fn new(layout: &Layout) -> io::Result<Self> {
+        let bytes = layout.delta_width.map(|_| Pages::resident(layout.reference_bytes)).transpose()?;
+        Ok(Self { bytes: bytes.unwrap_or_default(), left_by: None })
+    }
+
+    pub fn deal(&mut self, exchange @ &Exchange { replicas, part, round_tiles, .. }: &Exchange) -> Dealt<'_> {
+        let kind = (replicas.generation.number, exchange.edges.reversed && !part.dataset.meta().symmetric);
+        if self.left_by.replace(kind).is_some_and(|before| before != kind) {
+            self.bytes.fill(0);
+        }
+        let mut rest = Run { bytes: &mut self.bytes, bytes_each: reference_bytes(exchange.width) };
+        let sent = Vec::from_iter(replicas.partitions().map(|partition| {
+            let lists = |round| exchange.lists_for(FrameId { partition, round }, round_tiles).len();
+            Vec::from_iter((0..exchange.rounds_to(partition)).map(|round| rest.take(lists(round)).into()))
+        }));
+        let round_rows = round_tiles * part.tile_rows;
+        let received = (0..part.owned_rows()).step_by(round_rows).map(|first| {
+            let awaited = |from| exchange.routes().awaited(from, first..first + round_rows).len();
+            rest.take(replicas.partitions().map(awaited).sum()).into()
+        });
+        Dealt { sent, received: received.collect() }
+    }
+}
+
+impl<'a> Dealt<'a> {
+    pub fn sent(&self, FrameId { partition, round }: FrameId) -> Run<'a> {
+        self.sent.get(partition.index()).map_or_else(Run::default, |frames| take(&mut lock(&frames[round])))
+    }
+
+    pub fn received(&self, round: usize) -> Run<'a> {
+        self.received.get(round).map_or_else(Run::default, |run| take(&mut lock(run)))
+    }
+}
+
+impl Run<'_> {
+    /// Splits off those of the first so many sums.
+    pub fn take(&mut self, sums: usize) -> Self {
+        let bytes = self.bytes.split_off_mut(..sums * self.bytes_each).expect("the budget counts every sum");
+        Self { bytes, bytes_each: self.bytes_each }
+    }
+
+    #[inline]
+    pub fn of(&mut self, sum: usize) -> Reference<'_> {
+        Some(&mut self.bytes[sum * self.bytes_each..][..self.bytes_each]).filter(|it| !it.is_empty())
+    }
+}

@@ -1,0 +1,36 @@
+//! What delta coding would save, as far as a model's shape tells.
+
+use std::collections::BTreeSet;
+
+use stratum_model::{Model, Op};
+
+/// The bits that a column saves if the layer before predicts it. That is much the same in both precisions.
+pub(crate) const SAVED_BITS: f64 = 2.7;
+
+/// The most of an exchange's bytes that it saves.
+pub(crate) const MOST_SAVED_SHARE: f64 = 0.35;
+
+/// The share of a model's sums that should resemble the sum before them, because some value reaches both column by
+/// column, as along a residual connection. A product mixes the columns, and dropout scrambles them.
+pub(crate) fn resemblance(model: &Model) -> f64 {
+    let (mut origins, mut sums) = (Vec::<BTreeSet<usize>>::new(), Vec::new());
+    for (at, node) in model.nodes.iter().enumerate() {
+        let keeps_columns = matches!(
+            node.op,
+            Op::Aggregate(_)
+                | Op::Combine(_)
+                | Op::Multiply
+                | Op::Bias(_)
+                | Op::Gain(_)
+                | Op::Map(_)
+                | Op::Gate(_)
+        );
+        let inputs =
+            node.inputs.iter().filter(|input| keeps_columns && model.nodes[input.0].width == node.width);
+        let inherited = BTreeSet::from_iter(inputs.flat_map(|input| origins[input.0].iter().copied()));
+        origins.push(if inherited.is_empty() { BTreeSet::from([at]) } else { inherited });
+        sums.extend((matches!(node.op, Op::Aggregate(_)) && node.width > 1).then_some(at));
+    }
+    let alike = sums.windows(2).filter(|pair| !origins[pair[0]].is_disjoint(&origins[pair[1]]));
+    alike.count() as f64 / sums.len().saturating_sub(1).max(1) as f64
+}

@@ -52,6 +52,7 @@ def random_job(lab: Lab, draw: random.Random) -> Job:
         "threads": draw.randint(1, 5),
         "hub_degree": draw.choice([0, 30, 300]),
         "random_tiles": 1,
+        "delta_coding": (partitions + stages) % 2 == 0,
     }
     return lab.job(
         random_dataset(lab, draw),

@@ -91,6 +91,9 @@ impl Prediction {
                 self.busiest_machine_ratio
             )?;
         }
+        if self.delta_coding {
+            writeln!(f, "  coding   partial sums travel as differences from the layer before's")?;
+        }
         let share = |seconds: f64| 100.0 * seconds / self.epoch_seconds;
         writeln!(
             f,

@@ -53,6 +53,8 @@ pub struct Prediction {
     pub hubs: u64,
     /// Vertices whose mirrors were chosen one by one, in place of splitting by degree.
     pub listed_vertices: u64,
+    /// Whether partial sums travel as differences from the layer before's.
+    pub delta_coding: bool,
     /// The mirrors of both kinds, in all partitions together.
     pub mirrors: u64,
     /// An epoch's time.
@@ -162,6 +164,7 @@ impl Prediction {
                 .map(|pick| split.sizes.shares().into_iter().fold(1.0, pick)),
             hub_degree: split.hub_degree,
             hubs: split.hubs,
+            delta_coding: layout.delta_coding,
             listed_vertices: split.counts.iter().map(|counts| counts.listed).sum(),
             mirrors: split.counts.iter().map(|counts| counts.mirrors).sum(),
             epoch_seconds: time.seconds,

@@ -56,18 +56,19 @@ def test_mirrors_that_the_planner_lists(lab, kind, precision):
 
 @pytest.mark.parametrize("precision", ["float32", "int8"])
 def test_delta_coding_is_chosen_for_slow_links_and_sends_less(lab, precision):
-    dataset, sent = lab.dataset(graphs.messy()), []
+    dataset, sent = lab.fresh("dataset"), []
+    lab.stratum("generate", dataset, "--vertices=6000", "--edges=60000", "--mixing=1")
     for pin in [{}, {"delta_coding": False}]:
         job = lab.job(
             dataset,
-            model={"kind": "gcnii", "num_layers": 12, "hidden_channels": 128, "dropout": 0.0},
+            model={"kind": "gcnii", "num_layers": 24, "hidden_channels": 128, "dropout": 0.0},
             training={"precision": precision, "epochs": 2},
-            **grid(4, 1, HUBS | pin, machines=4, link_rate="100Mbit/s"),
+            **grid(4, 1, pin | {"hub_degree": 1000}, machines=4, link_rate="100Mbit/s"),
         )
         assert_same_bits(lab, job)
         assert json.loads((job.run.folder / "plan.json").read_text())["delta_coding"] == (not pin)
         sent.append(job.run.events("epoch_saved")[-1]["bytes_between_nodes"])
-    assert sent[0] < 0.97 * sent[1]
+    assert sent[0] < 0.95 * sent[1]
 
 
 @pytest.mark.parametrize("kind", MODELS)

@@ -28,8 +28,9 @@ use crate::routes::{List, Lists, Routes};
 use crate::seals::{Blocks, Checksum, Checksummed};
 use crate::workers::{FrameBuffers, Workspace};
 
-/// The rows in a round of scales. They take a byte each, and for fewer it does not pay to wake a thread.
-const SCALE_ROUND_ROWS: usize = 8192;
+/// The rows in a round of scales, for each of up to eight partitions. They take a byte each, and for fewer it does not
+/// pay to wake a thread or to send a frame.
+const SCALE_ROUND_ROWS: usize = 4096;
 
 /// How many partial sums ahead the total that one is added to is asked for.
 const ROWS_AHEAD: usize = 3;
@@ -168,7 +169,8 @@ impl Exchange<'_> {
     /// Each owner learns the coarsest scale that any partition needs for each of its vertices.
     fn find_scales<'g>(&self, scales: &'g mut [Scale]) -> Result<Checksummed<'g, Scale>> {
         let (routes, each) = (self.routes(), self.scales_a_row());
-        let tiles = if each == 1 { SCALE_ROUND_ROWS.div_ceil(self.part.tile_rows) } else { self.round_tiles };
+        let rows = SCALE_ROUND_ROWS * self.replicas.partitions().len().clamp(2, 8);
+        let tiles = if each == 1 { rows.div_ceil(self.part.tile_rows) } else { self.round_tiles };
         let (round_rows, checksum) = (tiles * self.part.tile_rows, Checksum::default());
         self.replicas.all_to_all(
             |to| self.part.ranks_of(to).len().div_ceil(tiles),

@@ -65,7 +65,7 @@ fn random_plan(dice: &mut Dice, dataset: &Dataset, layers: usize, hub_degrees: &
         cells: (0..partitions * (cuts.len() - 1))
             .map(|_| Cell { machine: dice.below(2) as u32, threads: 1 + dice.below(3) })
             .collect(),
-        delta_coding: hub_degree.wrapping_add(cuts.len() as u64) % 3 > 0,
+        delta_coding: (partitions + cuts.len()) % 3 < 2,
         layers: cuts.windows(2).map(|ends| ends[0]..ends[1]).collect(),
     };
     // Some plans list no mirrors, some a few, and some half of all that there could be.

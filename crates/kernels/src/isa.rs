@@ -107,6 +107,19 @@ pub(crate) trait Vector: Copy {
     unsafe fn add_product(self, a: Self, b: Self) -> Self;
     /// `self + round(a * b)`, where `self` and the result hold integers.
     unsafe fn add_rounded(self, a: Self, b: Self) -> Self;
+    /// Adds integers, and wraps.
+    unsafe fn add_integers(self, other: Self) -> Self;
+    /// Each integer shifted down by 16 bits, with its sign.
+    unsafe fn high_halves(self) -> Self;
+    /// Zeroes the lanes whose bit is clear.
+    unsafe fn keep(self, bits: u32) -> Self;
+    /// The wrapping sum of the integers.
+    #[inline(always)]
+    unsafe fn integer_total(self) -> i32 {
+        let mut lanes = [0; 16];
+        unsafe { self.store(lanes.as_mut_ptr().cast()) };
+        lanes[..Self::LANES].iter().fold(0, |total: i32, &lane| total.wrapping_add(lane))
+    }
     /// A bit for each lane that is positive or NaN.
     unsafe fn positive_bits(self) -> u32;
     /// Multiplies by `slope` the lanes whose bit is clear.
@@ -141,6 +154,18 @@ impl Vector for Plain {
     unsafe fn add_rounded(self, a: Self, b: Self) -> Self {
         let term = |i: usize| crate::neighbours::round(a.0[i] * b.0[i]);
         Self(std::array::from_fn(|i| f32::from_bits(self.0[i].to_bits().wrapping_add_signed(term(i)))))
+    }
+    #[inline(always)]
+    unsafe fn add_integers(self, other: Self) -> Self {
+        Self(std::array::from_fn(|i| f32::from_bits(self.0[i].to_bits().wrapping_add(other.0[i].to_bits()))))
+    }
+    #[inline(always)]
+    unsafe fn high_halves(self) -> Self {
+        Self(self.0.map(|x| f32::from_bits((x.to_bits() as i32 >> 16) as u32)))
+    }
+    #[inline(always)]
+    unsafe fn keep(self, bits: u32) -> Self {
+        Self(std::array::from_fn(|i| f32::from_bits(self.0[i].to_bits() * (bits >> i & 1))))
     }
     #[inline(always)]
     unsafe fn positive_bits(self) -> u32 {
@@ -213,7 +238,7 @@ mod x86 {
 
     macro_rules! vector {
         ($type:ty, $lanes:literal, $sixteen:ty, $splat:ident, $load:ident, $store:ident, $fma:ident, $mul:ident,
-         $round:ident, $add:ident, $as_ints:ident, $as_floats:ident, $($own:item)*) => {
+         $round:ident, $add:ident, $shift:ident, $as_ints:ident, $as_floats:ident, $($own:item)*) => {
             impl Vector for $type {
                 const LANES: usize = $lanes;
                 const ROOMY: bool = $lanes == 16;
@@ -239,6 +264,14 @@ mod x86 {
                 unsafe fn add_rounded(self, a: Self, b: Self) -> Self {
                     unsafe { $as_floats($add($as_ints(self), $round($mul(a, b)))) }
                 }
+                #[inline(always)]
+                unsafe fn add_integers(self, other: Self) -> Self {
+                    unsafe { $as_floats($add($as_ints(self), $as_ints(other))) }
+                }
+                #[inline(always)]
+                unsafe fn high_halves(self) -> Self {
+                    unsafe { $as_floats($shift::<16>($as_ints(self))) }
+                }
                 $(#[inline(always)] $own)*
             }
         };
@@ -246,7 +279,10 @@ mod x86 {
 
     vector! {
         __m512, 16, __m512i, _mm512_set1_ps, _mm512_loadu_ps, _mm512_storeu_ps, _mm512_fmadd_ps, _mm512_mul_ps,
-        _mm512_cvtps_epi32, _mm512_add_epi32, _mm512_castps_si512, _mm512_castsi512_ps,
+        _mm512_cvtps_epi32, _mm512_add_epi32, _mm512_srai_epi32, _mm512_castps_si512, _mm512_castsi512_ps,
+        unsafe fn keep(self, bits: u32) -> Self {
+            unsafe { _mm512_maskz_mov_ps(bits as u16, self) }
+        }
         unsafe fn positive_bits(self) -> u32 {
             unsafe { _mm512_cmp_ps_mask::<_CMP_NLE_UQ>(self, _mm512_setzero_ps()).into() }
         }
@@ -257,16 +293,24 @@ mod x86 {
 
     vector! {
         __m256, 8, [__m256i; 2], _mm256_set1_ps, _mm256_loadu_ps, _mm256_storeu_ps, _mm256_fmadd_ps, _mm256_mul_ps,
-        _mm256_cvtps_epi32, _mm256_add_epi32, _mm256_castps_si256, _mm256_castsi256_ps,
+        _mm256_cvtps_epi32, _mm256_add_epi32, _mm256_srai_epi32, _mm256_castps_si256, _mm256_castsi256_ps,
+        unsafe fn keep(self, bits: u32) -> Self {
+            unsafe { _mm256_blendv_ps(_mm256_setzero_ps(), self, as_signs(bits)) }
+        }
         unsafe fn positive_bits(self) -> u32 {
             unsafe { _mm256_movemask_ps(_mm256_cmp_ps::<_CMP_NLE_UQ>(self, _mm256_setzero_ps())) as u32 }
         }
         unsafe fn gate(self, bits: u32, slope: Self) -> Self {
-            unsafe {
-                let to_sign = _mm256_setr_epi32(31, 30, 29, 28, 27, 26, 25, 24);
-                let signs = _mm256_sllv_epi32(_mm256_set1_epi32(bits as i32), to_sign);
-                _mm256_blendv_ps(_mm256_mul_ps(self, slope), self, _mm256_castsi256_ps(signs))
-            }
+            unsafe { _mm256_blendv_ps(_mm256_mul_ps(self, slope), self, as_signs(bits)) }
+        }
+    }
+
+    /// Puts each of eight bits in its lane's sign.
+    #[inline(always)]
+    unsafe fn as_signs(bits: u32) -> __m256 {
+        unsafe {
+            let to_sign = _mm256_setr_epi32(31, 30, 29, 28, 27, 26, 25, 24);
+            _mm256_castsi256_ps(_mm256_sllv_epi32(_mm256_set1_epi32(bits as i32), to_sign))
         }
     }
 }

@@ -8,7 +8,6 @@ use std::ops::Range;
 use crate::checksum;
 use crate::int8::Rounding;
 use crate::isa::{Isa, Kernel, Vector, prefetch, vectorized};
-use crate::lanes::{LANES, Lanes};
 use crate::packing::Wanted;
 
 /// A term's magnitude is under 2 to this power, in units of its scale.
@@ -92,8 +91,8 @@ impl Sources<'_> {
     /// not `wanted`. Returns its checksum.
     pub fn sum(self, sum: &mut [i32], terms: Range<usize>, scale: Scale, wanted: Wanted) -> i64 {
         let mut checksum = 0;
-        let gather = Gather { sources: self, sum, terms, multiplier: scale.factor() };
-        Isa::chosen().run(GatherAndKeep { gather, wanted, checksum: &mut checksum });
+        let terms = Gather { sources: self, terms, multiplier: scale.factor() };
+        Isa::chosen().run(Sum { terms, sum, wanted, checksum: &mut checksum });
         checksum
     }
 }
@@ -101,78 +100,50 @@ impl Sources<'_> {
 /// Zeroes the columns of a sum that are not `wanted`, and returns the checksum of the rest.
 pub fn keep(sum: &mut [i32], wanted: Wanted) -> i64 {
     let mut checksum = 0;
-    Isa::chosen().run(Keep { sum, wanted, checksum: &mut checksum });
+    Isa::chosen().run(Sum { terms: Summed, sum, wanted, checksum: &mut checksum });
     checksum
 }
 
-struct Keep<'a> {
-    sum: &'a mut [i32],
-    wanted: Wanted<'a>,
-    checksum: &'a mut i64,
+/// What a [`Sum`] adds up. Each method is given the sum as it stands.
+trait Terms {
+    /// `N` registers' worth of columns from `column`.
+    fn columns<V: Vector, const N: usize>(&self, sum: &[i32], column: usize) -> [V; N];
+
+    /// Sets the columns from `column` on, which do not fill a register.
+    fn last_columns(&self, sum: &mut [i32], column: usize);
 }
 
-impl Kernel for Keep<'_> {
+/// Terms that have been added up already.
+struct Summed;
+
+impl Terms for Summed {
     #[inline(always)]
-    fn run<V: Vector>(self) {
-        let mask = |vector: usize| {
-            self.wanted.map_or(u16::MAX, |bits| (bits[vector / 2] >> (vector % 2 * LANES)) as u16)
-        };
-        let (whole, rest) = bytemuck::cast_slice_mut::<_, u32>(self.sum).as_chunks_mut::<LANES>();
-        let mut checksum = 0;
-        // Each lane adds up its words, and apart from them their high halves, which so many cannot overflow.
-        for (part, first) in whole.chunks_mut(1 << 15).zip((0..).step_by(1 << 15)) {
-            // SAFETY: these are the kernel's own lanes.
-            let [all, high] = unsafe {
-                let (zero, half) = (V::Lanes::splat(0), V::Lanes::splat(16));
-                let (mut all, mut high) = (zero, zero);
-                for (words, vector) in part.iter_mut().zip(first..) {
-                    let x = V::Lanes::select(V::Lanes::mask(mask(vector)), V::Lanes::load(words), zero);
-                    (*words, all, high) =
-                        (x.words(), all.add(x), high.add(x.shr(half).or(x.signs().shl(half))));
-                }
-                [all.sub(high.shl(half)).words(), high.words()]
-            };
-            checksum += (0..LANES)
-                .map(|lane| (i64::from(high[lane] as i32) << 16) + i64::from(all[lane]))
-                .sum::<i64>();
+    fn columns<V: Vector, const N: usize>(&self, sum: &[i32], column: usize) -> [V; N] {
+        let words = sum[column..][..N * V::LANES].as_ptr();
+        // SAFETY: the slice has `N` registers.
+        unsafe {
+            let mut sums = [V::splat(0.0); N];
+            for (i, sum) in sums.iter_mut().enumerate() {
+                *sum = V::load(words.add(i * V::LANES).cast());
+            }
+            sums
         }
-        for (bit, x) in rest.iter_mut().enumerate() {
-            *x *= u32::from(mask(whole.len()) >> bit & 1);
-            checksum += i64::from(*x as i32);
-        }
-        *self.checksum = checksum;
     }
-}
 
-/// Both in one call, since most lists have only a term or two.
-struct GatherAndKeep<'a> {
-    gather: Gather<'a>,
-    wanted: Wanted<'a>,
-    checksum: &'a mut i64,
-}
-
-impl Kernel for GatherAndKeep<'_> {
-    #[inline(always)]
-    fn run<V: Vector>(self) {
-        let Self { gather, wanted, checksum } = self;
-        Gather { sum: gather.sum, ..gather }.run::<V>();
-        Keep { sum: gather.sum, wanted, checksum }.run::<V>();
-    }
+    fn last_columns(&self, _: &mut [i32], _: usize) {}
 }
 
 struct Gather<'a> {
     sources: Sources<'a>,
-    sum: &'a mut [i32],
     terms: Range<usize>,
     multiplier: f32,
 }
 
-impl Gather<'_> {
-    /// Sums `N` registers' worth of columns from `column`, and returns the next column.
+impl Terms for Gather<'_> {
     #[inline(always)]
-    fn columns<V: Vector, const N: usize>(&mut self, column: usize) -> usize {
-        let (Sources { rows, list }, width) = (self.sources, self.sum.len());
-        // SAFETY: every pointer that is read or written comes from a slice of `N` registers.
+    fn columns<V: Vector, const N: usize>(&self, sum: &[i32], column: usize) -> [V; N] {
+        let (Sources { rows, list }, width) = (self.sources, sum.len());
+        // SAFETY: every pointer that is read comes from a slice of `N` registers.
         unsafe {
             let (mut sums, multiplier) = ([V::splat(0.0); N], V::splat(self.multiplier));
             for term in self.terms.clone() {
@@ -183,20 +154,66 @@ impl Gather<'_> {
                     *sum = sum.add_rounded(V::load(row.add(i * V::LANES)), multiplier);
                 }
             }
-            let out = self.sum[column..][..N * V::LANES].as_mut_ptr();
-            for (i, sum) in sums.iter().enumerate() {
-                sum.store(out.add(i * V::LANES).cast());
+            sums
+        }
+    }
+
+    #[inline(always)]
+    fn last_columns(&self, sum: &mut [i32], column: usize) {
+        let (Sources { rows, list }, width) = (self.sources, sum.len());
+        sum[column..].fill(0);
+        for &source in &list[self.terms.clone()] {
+            for (sum, x) in sum[column..].iter_mut().zip(&rows[source as usize * width..][column..width]) {
+                *sum = sum.wrapping_add(round(x * self.multiplier));
             }
+        }
+    }
+}
+
+/// A sum is masked and checksummed before it leaves the registers, since most lists have only a term or two.
+struct Sum<'a, T> {
+    terms: T,
+    sum: &'a mut [i32],
+    wanted: Wanted<'a>,
+    checksum: &'a mut i64,
+}
+
+impl<T: Terms> Sum<'_, T> {
+    /// Whether each column from `column` is wanted, as far as its word goes.
+    #[inline(always)]
+    fn wanted_from(wanted: &[u32], column: usize) -> u32 {
+        wanted[column / 32] >> (column % 32)
+    }
+
+    /// Makes `N` registers' worth of columns from `column`, and returns the next column.
+    #[inline(always)]
+    fn columns<V: Vector, const N: usize>(&mut self, column: usize) -> usize {
+        let mut sums = self.terms.columns::<V, N>(self.sum, column);
+        let out = self.sum[column..][..N * V::LANES].as_mut_ptr();
+        // SAFETY: `out` has `N` registers.
+        unsafe {
+            if let Some(wanted) = self.wanted {
+                for (i, sum) in sums.iter_mut().enumerate() {
+                    *sum = sum.keep(Self::wanted_from(wanted, column + i * V::LANES));
+                }
+            }
+            // The low halves' sum is what the high halves' leaves, and so few cannot overflow.
+            let (mut all, mut high) = (V::splat(0.0), V::splat(0.0));
+            for (i, &sum) in sums.iter().enumerate() {
+                sum.store(out.add(i * V::LANES).cast());
+                (all, high) = (all.add_integers(sum), high.add_integers(sum.high_halves()));
+            }
+            let (all, high) = (all.integer_total(), high.integer_total());
+            *self.checksum += (i64::from(high) << 16) + i64::from(all.wrapping_sub(high << 16));
         }
         column + N * V::LANES
     }
 }
 
-impl Kernel for Gather<'_> {
+impl<T: Terms> Kernel for Sum<'_, T> {
     #[inline(always)]
     fn run<V: Vector>(mut self) {
-        let (Sources { rows, list }, width) = (self.sources, self.sum.len());
-        let mut column = 0;
+        let (mut column, width) = (0, self.sum.len());
         while column + V::LANES <= width {
             column = match (width - column) / V::LANES {
                 16.. if V::ROOMY => self.columns::<V, 16>(column),
@@ -207,12 +224,11 @@ impl Kernel for Gather<'_> {
             };
         }
         if column < width {
-            self.sum[column..].fill(0);
-            for &source in &list[self.terms] {
-                let row = &rows[source as usize * width..][column..width];
-                for (sum, x) in self.sum[column..].iter_mut().zip(row) {
-                    *sum = sum.wrapping_add(round(x * self.multiplier));
-                }
+            self.terms.last_columns(self.sum, column);
+            let wanted = self.wanted.map_or(u32::MAX, |wanted| Self::wanted_from(wanted, column));
+            for (bit, x) in self.sum[column..].iter_mut().enumerate() {
+                *x *= (wanted >> bit & 1) as i32;
+                *self.checksum += i64::from(*x);
             }
         }
     }
@@ -286,25 +302,22 @@ mod tests {
             };
             let plain: Vec<i32> = (0..width).map(|c| list[5..68].iter().map(|s| term(s, c)).sum()).collect();
             for isa in Isa::all() {
-                let mut sum = vec![-1; width];
-                isa.run(Gather {
-                    sources: Sources { rows: &rows, list: &list },
-                    sum: &mut sum,
-                    terms: 5..68,
-                    multiplier,
-                });
-                assert_eq!(sum, plain, "{isa:?}");
+                let (mut sum, mut checksum) = (vec![-1; width], 0);
+                let terms =
+                    Gather { sources: Sources { rows: &rows, list: &list }, terms: 5..68, multiplier };
+                isa.run(Sum { terms, sum: &mut sum, wanted: None, checksum: &mut checksum });
+                assert_eq!((checksum, &sum), (checksum::narrow(&plain), &plain), "{isa:?}");
             }
         }
     }
 
     #[test]
     fn every_instruction_set_keeps_the_wanted_columns_and_gives_their_checksum() {
-        for (isa, width) in Isa::all().flat_map(|isa| [1, 16, 50, 256].map(|width| (isa, width))) {
+        for (isa, width) in Isa::all().flat_map(|isa| [1, 16, 50, 256, 509].map(|width| (isa, width))) {
             let words = Vec::from_iter((0..width as u32).map(|at| Stream::new(1).bits(at)));
             let plain = (0..width).map(|c| words[c] as i32 * (words[c / 32] >> (c % 32) & 1) as i32);
             let (mut sum, mut checksum) = (bytemuck::cast_slice(&words).to_vec(), 0);
-            isa.run(Keep { sum: &mut sum, wanted: Some(&words), checksum: &mut checksum });
+            isa.run(Sum { terms: Summed, sum: &mut sum, wanted: Some(&words), checksum: &mut checksum });
             assert_eq!((checksum, &sum), (checksum::narrow(&sum), &Vec::from_iter(plain)), "{isa:?}");
         }
     }

@@ -144,9 +144,9 @@ fn an_overflow_that_a_flipped_bit_caused_is_traced_to_it() -> Result<()> {
 fn a_sender_finds_its_own_flipped_rows_and_withholds_their_seals() -> Result<()> {
     let folder = tempfile::tempdir()?;
     let (cell, _) = lone_cell(folder.path(), "gcn", Stash::Keep)?;
-    let width = *cell.layout.matrices.keys().next().expect("there are matrices");
-    let mut matrix = cell.pool.take(width).expect("it is free");
-    matrix.sides().iter_mut().for_each(|side| side.fill_and_seal(width, |_, row| row.fill(1.0)));
+    let shape = *cell.layout.matrices.keys().next().expect("there are matrices");
+    let mut matrix = cell.pool.take(shape).expect("it is free");
+    matrix.sides().iter_mut().for_each(|side| side.fill_and_seal(shape.width, |_, row| row.fill(1.0)));
     let (seals, mut leaving) = (matrix.seals.clone(), OutgoingMatrix::plain(matrix));
     leaving.carry(|_| Ok(()))?;
 

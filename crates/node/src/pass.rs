@@ -98,8 +98,7 @@ impl<'a> Pass<'a> {
             .zip(split(tile_buffers, room.tile_buffers.iter().copied()))
             .zip(sums)
             .map(|((instruction, tile_buffer), sums)| TileState { instruction, tile_buffer, sums, words: 0 })
-            // Only a vertex's owner counts it.
-            .filter(|it| index < self.part.tiles.len() || !it.instruction.counts_vertices())
+            .filter(|it| index < self.part.tiles.len() || it.instruction.on_mirrors)
             .collect();
         let (refs, scratch) =
             (std::mem::take(&mut *lock(&self.lent[index])), split(scratch, room.scratch.iter().copied()));

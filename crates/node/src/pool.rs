@@ -9,7 +9,7 @@ use anyhow::Result;
 use stratum_base::lock;
 use stratum_kernels::Pages;
 use stratum_kernels::checksum::Seal;
-use stratum_plan::Layout;
+use stratum_plan::{Layout, Shape};
 
 use crate::part::Part;
 use crate::seals::{Blocks, Verifier};
@@ -18,7 +18,7 @@ type Free = Arc<Mutex<Vec<FreeMatrix>>>;
 
 /// A matrix that is not in use. It keeps its seals only if they are still to be checked.
 struct FreeMatrix {
-    width: usize,
+    shape: Shape,
     rows: Pages<f32>,
     seals: Option<Vec<Seal>>,
 }
@@ -38,7 +38,7 @@ pub(crate) struct Pool {
     extent: Extent,
 }
 
-/// A row for every local vertex. It goes back to its pool when dropped, however a generation ends.
+/// A row for every local vertex, or for every owned one. It goes back to its pool when dropped, however a generation ends.
 pub(crate) struct Matrix {
     pub width: usize,
     pub rows: Pages<f32>,
@@ -46,15 +46,16 @@ pub(crate) struct Matrix {
     pub seals: Vec<Seal>,
     /// Whether an exchange has read it since its seals were last checked.
     pub unchecked: bool,
+    has_mirrors: bool,
     extent: Extent,
     home: Free,
 }
 
 impl Pool {
     pub fn new(layout: &Layout, part: &Part) -> io::Result<Self> {
-        let widths = layout.matrices.iter().flat_map(|(&width, &count)| std::iter::repeat_n(width, count));
-        let spares = widths
-            .map(|width| Ok(FreeMatrix { width, rows: Pages::resident(layout.rows * width)?, seals: None }));
+        let shapes = layout.matrices.iter().flat_map(|(&shape, &count)| std::iter::repeat_n(shape, count));
+        let spares = shapes
+            .map(|shape| Ok(FreeMatrix { shape, rows: Pages::resident(layout.words(shape))?, seals: None }));
         let extent = Extent {
             tile_rows: part.tile_rows,
             owned_rows: part.owned_rows(),
@@ -65,16 +66,16 @@ impl Pool {
     }
 
     /// A matrix with stale contents, if one is free. Whoever writes over them first checks any seals.
-    pub fn take(&self, width: usize) -> Option<Matrix> {
-        self.take_last(|spare| spare.width == width)
+    pub fn take(&self, shape: Shape) -> Option<Matrix> {
+        self.take_last(|spare| spare.shape == shape)
     }
 
-    /// A matrix of each width, or none at all. One that was taken and put back would have lost its seals.
-    pub fn take_all(&self, widths: &[usize]) -> Option<Vec<Matrix>> {
-        let wanted = |width| widths.iter().filter(|&&other| other == width).count();
-        let free = |width| lock(&self.free).iter().filter(|spare| spare.width == width).count();
-        let suffice = widths.iter().all(|&width| free(width) >= wanted(width));
-        widths.iter().map(|&width| suffice.then(|| self.take(width))?).collect()
+    /// A matrix of each shape, or none at all. One that was taken and put back would have lost its seals.
+    pub fn take_all(&self, shapes: &[Shape]) -> Option<Vec<Matrix>> {
+        let wanted = |shape| shapes.iter().filter(|&&other| other == shape).count();
+        let free = |shape| lock(&self.free).iter().filter(|spare| spare.shape == shape).count();
+        let suffice = shapes.iter().all(|&shape| free(shape) >= wanted(shape));
+        shapes.iter().map(|&shape| suffice.then(|| self.take(shape))?).collect()
     }
 
     /// The free matrices whose seals are still to be checked. Each comes back without them.
@@ -85,10 +86,11 @@ impl Pool {
     fn take_last(&self, suits: impl Fn(&FreeMatrix) -> bool) -> Option<Matrix> {
         let mut free = lock(&self.free);
         let position = free.iter().rposition(suits)?;
-        let FreeMatrix { width, rows, seals } = free.remove(position);
-        let extent = self.extent;
+        let FreeMatrix { shape: Shape { width, has_mirrors }, rows, seals } = free.remove(position);
+        let used_rows = if has_mirrors { self.extent.used_rows } else { self.extent.first_mirror_row };
+        let extent = Extent { used_rows, ..self.extent };
         let seals = seals.unwrap_or_else(|| vec![0; extent.used_rows.div_ceil(extent.tile_rows)]);
-        Some(Matrix { width, rows, seals, unchecked: false, extent, home: self.free.clone() })
+        Some(Matrix { width, rows, seals, unchecked: false, has_mirrors, extent, home: self.free.clone() })
     }
 }
 
@@ -136,26 +138,33 @@ impl Matrix {
 impl Drop for Matrix {
     fn drop(&mut self) {
         let (rows, seals) = (take(&mut self.rows), self.unchecked.then(|| take(&mut self.seals)));
-        lock(&self.home).push(FreeMatrix { width: self.width, rows, seals });
+        lock(&self.home).push(FreeMatrix {
+            shape: Shape { width: self.width, has_mirrors: self.has_mirrors },
+            rows,
+            seals,
+        });
     }
 }
 
 #[test]
 fn asking_for_more_than_there_is_loses_no_seals() -> io::Result<()> {
-    let spare = FreeMatrix { width: 1, rows: Pages::new(1)?, seals: Some(vec![7]) };
+    let spare = FreeMatrix { shape: Shape::whole(1), rows: Pages::new(1)?, seals: Some(vec![7]) };
     let extent = Extent { tile_rows: 1, owned_rows: 1, first_mirror_row: 1, used_rows: 1 };
     let pool = Pool { free: Arc::new(Mutex::new(vec![spare])), extent };
-    assert!(pool.take_all(&[1, 1]).is_none() && pool.take_all(&[1, 2]).is_none());
-    assert_eq!(pool.take_all(&[1]).expect("there is one")[0].seals, [7]);
+    assert!(
+        pool.take_all(&[1, 1].map(Shape::whole)).is_none()
+            && pool.take_all(&[1, 2].map(Shape::whole)).is_none()
+    );
+    assert_eq!(pool.take_all(&[Shape::whole(1)]).expect("there is one")[0].seals, [7]);
     Ok(())
 }
 
 #[test]
 fn every_used_word_is_checked_once_however_a_matrix_is_cut() -> io::Result<()> {
-    let spare = FreeMatrix { width: 3, rows: Pages::new(3 * 16)?, seals: None };
+    let spare = FreeMatrix { shape: Shape::whole(3), rows: Pages::new(3 * 16)?, seals: None };
     let extent = Extent { tile_rows: 4, owned_rows: 5, first_mirror_row: 8, used_rows: 14 };
     let pool = Pool { free: Arc::new(Mutex::new(vec![spare])), extent };
-    let mut matrix = pool.take(3).expect("there is one");
+    let mut matrix = pool.take(Shape::whole(3)).expect("there is one");
     matrix.sides().iter_mut().for_each(|side| side.fill_and_seal(3, |_, _| ()));
     let used = matrix.used_words();
     for (word, step) in (0..used).flat_map(|word| [1, 5, 12, used].map(|step| (word, step))) {

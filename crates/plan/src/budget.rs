@@ -14,7 +14,7 @@ use stratum_model::{Model, Objective, Op, OpNode, Optimizer, Packed, State, Type
 
 use crate::fetching::Fetching;
 use crate::grid::{Counts, Plan};
-use crate::program::{Matrices, Program, Routine, Step};
+use crate::program::{Matrices, Program, Routine, Shape, Step};
 use crate::room::Room;
 use crate::schedule::in_flight;
 
@@ -142,6 +142,8 @@ impl<'a> Workload<'a> {
 pub struct Layout {
     /// Rows in a matrix: the owned tiles, and then the mirrors, in blocks of a tile's size.
     pub rows: usize,
+    /// The owned tiles' part of them.
+    pub owned_rows: usize,
     /// Batches that may be stashed at once.
     pub in_flight: usize,
     /// The pool of matrices.
@@ -225,6 +227,11 @@ impl Budget {
 }
 
 impl Layout {
+    /// The words in a matrix.
+    pub fn words(&self, shape: Shape) -> usize {
+        shape.width * if shape.has_mirrors { self.rows } else { self.owned_rows }
+    }
+
     /// Tiles in a round, if no exchange of the stage is wider than `width`.
     pub fn round_tiles(meta: &Meta, width: usize, partitions: u32) -> usize {
         let (all_words, partitions) = (meta.vertices as usize * width, partitions as usize);
@@ -273,7 +280,7 @@ impl Demand<'_> {
         let masked =
             exchanges().filter(|node| matches!((&node.op, node.inputs.len()), (Op::Aggregate(_), 2)));
         for width in BTreeSet::from_iter(masked.map(|node| node.width.div_ceil(32)).chain([1])) {
-            matrices.entry(width).and_modify(|count| *count += 1);
+            matrices.entry(Shape::whole(width)).and_modify(|count| *count += 1);
         }
         let rows = (counts.tiles as usize + (counts.mirrors as usize).div_ceil(tile_rows)) * tile_rows;
         let links = self.partitions as usize + 1;
@@ -284,6 +291,7 @@ impl Demand<'_> {
         let [forward, backward] = [counts.forward, counts.backward].map(|it| it.rows_out + it.rows_in);
         Layout {
             rows,
+            owned_rows: counts.tiles as usize * tile_rows,
             in_flight,
             matrices,
             hub_words: width * (hubs + counts.listed) as usize,
@@ -316,11 +324,11 @@ impl Demand<'_> {
     /// Adds up the node's needs at its worst moment.
     pub fn budget(&self) -> Budget {
         let layout = self.layout();
-        let (rows, tiles) = (layout.rows as u64, (layout.rows / self.meta.tile_rows) as u64);
+        let tiles = (layout.rows / self.meta.tile_rows) as u64;
         let matrices = layout
             .matrices
             .iter()
-            .map(|(&width, &count)| count as u64 * Pages::<f32>::bytes_for(rows * width as u64));
+            .map(|(&shape, &count)| count as u64 * Pages::<f32>::bytes_for(layout.words(shape) as u64));
         let held = layout.matrices.values().sum::<usize>() + layout.in_flight * self.program.spilled.len();
         // A checksum for each block, and a pass's list of what each block holds.
         let checksums = tiles * (8 * held + LOAN_BYTES * layout.matrices.values().sum::<usize>()) as u64;

@@ -12,16 +12,41 @@ use crate::Stash;
 use crate::program::{Program, Routine, Work};
 use crate::registers::{Listing, Register};
 
+/// The most stashes of a width that keep rows for mirrors without need, so that their matrices can serve other values.
+const MOST_LEFT_WHOLE: usize = 3;
+
 impl Program {
     /// The program of the stage that holds `layers`. `stash` has an entry for every layer of the model.
     pub fn compile(model: &Model, tape: &Tape, layers: Range<usize>, stash: &[Stash]) -> Self {
-        let evaluate = Cut::new(model, tape.evaluating(), &layers).forward(false);
+        let evaluate = Cut::new(model, tape.evaluating(), &layers).forward(false, &[]);
         let mut cut = Cut::new(model, tape, &layers);
         for (value, spilled) in cut.choose_saved(stash) {
             if spilled { &mut cut.spilled } else { &mut cut.kept }.push(value);
         }
         let spilled = cut.spilled.iter().map(|&value| cut.node(value).words()).collect();
-        Self { forward: cut.forward(true), backward: cut.backward(), evaluate, spilled }
+        let backward = cut.backward();
+        let with = |unmirrored: &[Value]| {
+            let mut backward = backward.clone();
+            for (value, register) in cut.kept.iter().zip(backward.from_stash.clone()) {
+                if unmirrored.contains(value) {
+                    backward.drop_mirrors(register);
+                }
+            }
+            (cut.forward(true, unmirrored), backward.allocate())
+        };
+        let (forward, whole) = with(&[]);
+        let plain = Self { forward, backward: whole, evaluate, spilled };
+        // Recomputing needs whole matrices for the values between two stashes, so nothing would be gained.
+        if stash[layers].contains(&Stash::Recompute) {
+            return plain;
+        }
+        // A matrix without mirrors can hold nothing but a stash, so too many of them would add to the pool.
+        let choices = (1..=MOST_LEFT_WHOLE).map(|last| cut.unread_on_mirrors(&backward, last));
+        let mut lean = choices.filter(|values| !values.is_empty()).map(|values| {
+            let (forward, backward) = with(&values);
+            Self { forward, backward, evaluate: plain.evaluate.clone(), spilled: plain.spilled.clone() }
+        });
+        lean.find(|program| program.is_as_lean_as(&plain)).unwrap_or(plain)
     }
 }
 
@@ -133,14 +158,28 @@ impl<'a> Cut<'a> {
         spilled
     }
 
+    /// This stage's kept values that mirrors do not read in the `backward` pass, but for the `last` of each width.
+    fn unread_on_mirrors(&self, backward: &Listing, last: usize) -> Vec<Value> {
+        let mut later = HashMap::<usize, usize>::new();
+        let kept = self.kept.iter().copied().zip(backward.stash_read_on_mirrors()).rev();
+        let unread =
+            kept.filter(|&(value, is_read)| !is_read && self.layers.contains(&self.node(value).layer));
+        let is_early = |&value: &Value| {
+            *later.entry(self.node(value).words()).and_modify(|it| *it += 1).or_default() >= last
+        };
+        unread.map(|(value, _)| value).filter(is_early).collect()
+    }
+
     fn spilled_index(&self, value: Value) -> Option<usize> {
         self.spilled.binary_search(&value).ok()
     }
 
-    fn forward(&self, training: bool) -> Routine {
+    /// The `unmirrored` ones of the kept values are stashed for the owned rows alone.
+    fn forward(&self, training: bool, unmirrored: &[Value]) -> Routine {
         let arriving = self.crossing(self.forward_part(), self.layers.start);
         let mut lister = Lister::new(self, &arriving, false);
         let (output, has_pairs) = (Value(self.tape.forward - 1), self.model.decoder.is_some());
+        let mut copies = HashMap::new();
         let last = (self.layers.end == self.model.layers() && self.ambient[output.0]).then_some(output);
         for value in arriving.iter().copied().chain(self.own(self.forward_part())).chain(last) {
             let mut uses = Vec::new();
@@ -156,6 +195,11 @@ impl<'a> Cut<'a> {
             uses.extend(embeds.then_some(Work::Emit { embedding: true }));
             let register = lister.get(value);
             uses.into_iter().for_each(|work| _ = lister.listing.push(work, vec![register], 0));
+            if unmirrored.contains(&value) {
+                let copy = lister.copy(value, register);
+                lister.listing.drop_mirrors(copy);
+                copies.insert(value, copy);
+            }
         }
         if has_pairs && !training && self.layers.end == self.model.layers() {
             let embeddings = lister.get(output);
@@ -163,18 +207,17 @@ impl<'a> Cut<'a> {
         }
         lister.send(&self.crossing(self.forward_part(), self.layers.end));
         for &value in self.kept.iter().filter(|_| training) {
-            let mut register = lister.get(value);
+            let mut register = copies.get(&value).copied().unwrap_or_else(|| lister.get(value));
             // A matrix that is sent on goes back to the pool afterwards, so the stash needs its own.
             if lister.listing.outbound.contains(&register) {
-                register =
-                    lister.helper(Op::Detach, value, register, self.node(value).words(), Types::default());
+                register = lister.copy(value, register);
             }
             lister.listing.to_stash.push(register);
         }
         lister.listing.allocate()
     }
 
-    fn backward(&self) -> Routine {
+    fn backward(&self) -> Listing {
         let mut lister = Lister::new(self, &self.crossing(self.backward_part(), self.layers.end), true);
         for &value in &self.kept {
             let register = lister.listing.register(self.node(value).words());
@@ -193,7 +236,7 @@ impl<'a> Cut<'a> {
             lister.get(value);
         }
         lister.send(&self.crossing(self.backward_part(), self.layers.start));
-        lister.listing.allocate()
+        lister.listing
     }
 }
 
@@ -237,6 +280,10 @@ impl<'a> Lister<'a> {
         let node = OpNode { types, ..OpNode::new(op, &[value], width, self.cut.node(value).layer) };
         let words = node.words();
         self.listing.push(Work::Compute(node), vec![register], words)
+    }
+
+    fn copy(&mut self, value: Value, register: Register) -> Register {
+        self.helper(Op::Detach, value, register, self.cut.node(value).words(), Types::default())
     }
 
     /// Lists the conversion of `value`, which `register` holds as the other type.
@@ -344,20 +391,26 @@ mod tests {
     use stratum_job::{ModelSpec, Precision};
 
     use super::*;
+    use crate::program::Shape;
 
-    /// Full-width matrices, and exchanges in a batch, for a stage of a 32-layer model.
-    fn needs(kind: &str, layers: Range<usize>, stash: impl Fn(usize) -> Stash) -> (usize, usize) {
+    /// A stage of a 32-layer model.
+    fn program(kind: &str, layers: Range<usize>, stash: impl Fn(usize) -> Stash) -> Program {
         let spec =
             ModelSpec { kind: kind.into(), num_layers: 32, hidden_channels: 256, ..ModelSpec::default() };
         let model = Model::new(&spec, 100, 7).unwrap();
-        let program = Program::compile(
+        Program::compile(
             &model,
             &Tape::new(&model, Precision::Float32),
             layers,
             &Vec::from_iter((0..34).map(stash)),
-        );
+        )
+    }
+
+    /// Its full-width matrices, and its exchanges in a batch.
+    fn needs(kind: &str, layers: Range<usize>, stash: impl Fn(usize) -> Stash) -> (usize, usize) {
+        let program = program(kind, layers, stash);
         (
-            program.matrices(1, false)[&256],
+            program.matrices(1, false).iter().filter(|it| it.0.width == 256).map(|it| it.1).sum(),
             program.forward.exchanges().count() + program.backward.exchanges().count(),
         )
     }
@@ -368,6 +421,14 @@ mod tests {
             assert_eq!(needs("gcnii", layers, |_| Stash::Keep), (10, 16));
         }
         assert_eq!(needs("gcn", 9..17, |_| Stash::Keep), (9, 16));
+    }
+
+    #[test]
+    fn most_stashes_have_no_rows_for_mirrors() {
+        for layers in [0..9, 9..17, 25..34] {
+            let matrices = program("gcnii", layers, |_| Stash::Keep).matrices(1, false);
+            assert_eq!([false, true].map(|has_mirrors| matrices[&Shape { width: 256, has_mirrors }]), [6, 4]);
+        }
     }
 
     #[test]

@@ -18,7 +18,7 @@ pub use budget::{
 pub use fetching::Fetching;
 pub use grid::{Cell, Counts, Flow, Plan};
 pub use mirrors::{Choices, Cover, ListedMirrors, MirrorIndex, VertexSet};
-pub use program::{Instruction, Matrices, Place, Program, Routine, Step, Work};
+pub use program::{Instruction, Matrices, Place, Program, Routine, Shape, Step, Work};
 pub use room::Room;
 pub use schedule::{Action, in_flight, schedule};
 pub use stratum_job::Stash;

@@ -3,6 +3,9 @@
 //! A routine alternates *passes*, which run row-wise instructions on a strip of a tile at a time, with
 //! *exchanges*, which aggregate. A value that is born and dies within a pass lives in a thread's scratch, in
 //! cache. Only the others take a *slot*: a matrix with a row for every local vertex. Slots fill a node.
+//!
+//! Only a vertex's owner counts it toward the weights' gradients. So mirrors skip the work that leads to nothing else,
+//! and a stash that serves nothing else has no rows for them.
 
 use std::collections::BTreeMap;
 
@@ -69,14 +72,11 @@ pub struct Instruction {
     pub inputs: Vec<Place>,
     /// What it writes.
     pub output: Option<Place>,
+    /// Whether mirrors run it too. They never add to a total or a prediction, where each vertex counts once.
+    pub on_mirrors: bool,
 }
 
 impl Instruction {
-    /// Whether it adds vertices to a total or a prediction, where each must be counted once.
-    pub fn counts_vertices(&self) -> bool {
-        self.output.is_none() && !matches!(self.work, Work::Spill(_))
-    }
-
     /// What it reads, and what it writes.
     pub fn places(&self) -> impl Iterator<Item = Place> {
         self.inputs.iter().copied().chain(self.output)
@@ -132,14 +132,30 @@ impl Step {
     }
 }
 
-/// How many matrices there are of each width.
-pub type Matrices = BTreeMap<usize, usize>;
+/// A kind of matrix.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Shape {
+    /// The words in a row.
+    pub width: usize,
+    /// Whether it has rows for the mirrors, after the owned ones.
+    pub has_mirrors: bool,
+}
+
+impl Shape {
+    /// That of a matrix with a row for every local vertex.
+    pub fn whole(width: usize) -> Self {
+        Self { width, has_mirrors: true }
+    }
+}
+
+/// How many matrices there are of each shape.
+pub type Matrices = BTreeMap<Shape, usize>;
 
 /// A stage's part of a forward pass, a backward pass or an evaluation.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Routine {
-    /// The width of each slot.
-    pub slots: Vec<usize>,
+    /// The shape of each slot.
+    pub slots: Vec<Shape>,
     /// Slots filled by the neighbouring stage, in the order that it sends them.
     pub inbound: Vec<usize>,
     /// Slots filled from the batch's stash.
@@ -156,7 +172,7 @@ impl Routine {
     /// The width of a place in one of the steps.
     pub fn width(&self, step: &Step, place: Place) -> usize {
         match place {
-            Place::Slot(slot) => self.slots[slot],
+            Place::Slot(slot) => self.slots[slot].width,
             Place::Scratch(at) => step.scratch[at],
         }
     }
@@ -167,7 +183,7 @@ impl Routine {
         matrices
     }
 
-    /// The most matrices of each width that are held at once.
+    /// The most matrices of each shape that are held at once.
     fn peak(&self) -> Matrices {
         let mut held = [&self.inbound[..], &self.from_stash].concat();
         let mut peak = self.count(&held);
@@ -177,6 +193,19 @@ impl Routine {
             held.retain(|slot| !step.release.contains(slot));
         }
         peak
+    }
+
+    /// How many passes find their matrices of `width` in `pool` while the exchange before them still has its own.
+    fn fusable(&self, pool: &Matrices, width: usize) -> usize {
+        let mut held = [&self.inbound[..], &self.from_stash].concat();
+        let is_fusable = |pair: &&[Step]| {
+            held.extend(&pair[0].acquire);
+            let wanted = self.count(&[&held[..], &pair[1].acquire].concat());
+            held.retain(|slot| !pair[0].release.contains(slot));
+            pair[0].exchange().is_some()
+                && wanted.iter().all(|(shape, count)| shape.width != width || Some(count) <= pool.get(shape))
+        };
+        self.steps.windows(2).filter(is_fusable).count()
     }
 
     /// Every aggregation, recomputed ones included.
@@ -230,6 +259,20 @@ impl Program {
         [&self.forward, &self.backward, &self.evaluate]
     }
 
+    /// Whether it needs no more matrices of any width than `other`, and can fuse as many steps.
+    pub(crate) fn is_as_lean_as(&self, other: &Self) -> bool {
+        [false, true].into_iter().all(|overlap| {
+            let [ours, theirs] = [self, other].map(|program| (program, program.matrices(1, overlap)));
+            ours.1.keys().filter(|shape| !shape.has_mirrors).all(|&Shape { width, .. }| {
+                let [ours, theirs] = [&ours, &theirs].map(|(program, pool)| {
+                    let count = pool.iter().filter(|it| it.0.width == width).map(|it| it.1).sum::<usize>();
+                    (count, program.forward.fusable(pool, width) + program.backward.fusable(pool, width))
+                });
+                ours.0 <= theirs.0 && ours.1 >= theirs.1
+            })
+        })
+    }
+
     /// The matrices that suffice at the worst moment of the schedule, with `in_flight` batches stashed.
     /// If hand-offs `overlap`, one routine's are still being sent while the next one's arrive.
     pub fn matrices(&self, in_flight: usize, overlap: bool) -> Matrices {
@@ -247,8 +290,8 @@ impl Program {
 
 fn fold(all: impl IntoIterator<Item = Matrices>, join: fn(usize, usize) -> usize) -> Matrices {
     let mut joined = Matrices::new();
-    for (width, count) in all.into_iter().flatten() {
-        joined.entry(width).and_modify(|held| *held = join(*held, count)).or_insert(count);
+    for (shape, count) in all.into_iter().flatten() {
+        joined.entry(shape).and_modify(|held| *held = join(*held, count)).or_insert(count);
     }
     joined
 }

@@ -1,15 +1,15 @@
 //! Register allocation: gives each value of a straight line of work a slot or a scratch strip.
 
-use crate::program::{Instruction, Place, Routine, Step, Work};
+use crate::program::{Instruction, Place, Routine, Shape, Step, Work};
 
 /// A value in a [`Listing`], written once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Register(usize);
 
 /// A routine whose values have no places yet.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Listing {
-    widths: Vec<usize>,
+    shapes: Vec<Shape>,
     lines: Vec<Line>,
     pub inbound: Vec<Register>,
     pub from_stash: Vec<Register>,
@@ -17,6 +17,7 @@ pub(crate) struct Listing {
     pub to_stash: Vec<Register>,
 }
 
+#[derive(Clone)]
 struct Line {
     work: Work,
     inputs: Vec<Register>,
@@ -31,8 +32,35 @@ impl Line {
 
 impl Listing {
     pub fn register(&mut self, width: usize) -> Register {
-        self.widths.push(width);
-        Register(self.widths.len() - 1)
+        self.shapes.push(Shape::whole(width));
+        Register(self.shapes.len() - 1)
+    }
+
+    /// Gives a stashed register no rows for mirrors.
+    pub fn drop_mirrors(&mut self, register: Register) {
+        self.shapes[register.0].has_mirrors = false;
+    }
+
+    /// For each of `from_stash`, whether mirrors' rows of it are read.
+    pub fn stash_read_on_mirrors(&self) -> Vec<bool> {
+        let (_, needed) = self.on_mirrors();
+        self.from_stash.iter().map(|register| needed[register.0]).collect()
+    }
+
+    /// Which lines mirrors run, and which registers they need: all that leads to an exchange, or leaves the routine.
+    fn on_mirrors(&self) -> (Vec<bool>, Vec<bool>) {
+        let (mut runs, mut needed) = (vec![false; self.lines.len()], vec![false; self.shapes.len()]);
+        self.outbound
+            .iter()
+            .chain(&self.to_stash)
+            .for_each(|it| needed[it.0] = self.shapes[it.0].has_mirrors);
+        for (line, runs) in self.lines.iter().zip(&mut runs).rev() {
+            *runs = line.work.stands_alone()
+                || matches!(line.work, Work::Spill(_))
+                || line.output.is_some_and(|output| needed[output.0]);
+            line.inputs.iter().for_each(|input| needed[input.0] |= *runs);
+        }
+        (runs, needed)
     }
 
     /// Appends work whose result has `width` words a row. It has none if that is zero.
@@ -45,12 +73,12 @@ impl Listing {
     /// Cuts the lines into steps. A place is reused as soon as its value is dead, most recent first, so a
     /// pass mostly writes over what it has just read.
     pub fn allocate(self) -> Routine {
-        let places = vec![None; self.widths.len()];
-        let mut allocator = Allocator { widths: &self.widths, ends: self.ends(), places, slots: Vec::new() };
+        let (places, (on_mirrors, _)) = (vec![None; self.shapes.len()], self.on_mirrors());
+        let mut allocator = Allocator { shapes: &self.shapes, ends: self.ends(), places, slots: Vec::new() };
         let mut steps = Vec::from_iter(allocator.take_in(self.inbound.iter().chain(&self.from_stash)));
         let mut first = 0;
         for lines in self.lines.chunk_by(Line::shares_a_pass_with) {
-            steps.push(allocator.step(first, lines));
+            steps.push(allocator.step(first, lines, &on_mirrors));
             first += lines.len();
         }
         let [inbound, from_stash, outbound, to_stash] =
@@ -62,7 +90,7 @@ impl Listing {
 
     /// The line after which each register is dead.
     fn ends(&self) -> Vec<Option<usize>> {
-        let mut ends = vec![None; self.widths.len()];
+        let mut ends = vec![None; self.shapes.len()];
         for (at, line) in self.lines.iter().enumerate() {
             line.inputs.iter().chain(&line.output).for_each(|register| ends[register.0] = Some(at));
         }
@@ -73,11 +101,11 @@ impl Listing {
 
 /// The places given out so far. All but `slots` are by register.
 struct Allocator<'a> {
-    widths: &'a [usize],
+    shapes: &'a [Shape],
     ends: Vec<Option<usize>>,
     places: Vec<Option<Place>>,
-    /// The width of each.
-    slots: Vec<usize>,
+    /// The shape of each.
+    slots: Vec<Shape>,
 }
 
 impl Allocator<'_> {
@@ -87,31 +115,37 @@ impl Allocator<'_> {
         for register in registers {
             self.places[register.0] = Some(Place::Slot(self.slots.len()));
             unused.extend(self.ends[register.0].is_none().then_some(self.slots.len()));
-            self.slots.push(self.widths[register.0]);
+            self.slots.push(self.shapes[register.0]);
         }
         (!unused.is_empty()).then(|| Step { release: unused, ..Step::default() })
     }
 
     /// The step of `lines`, which begin at line `first`.
-    fn step(&mut self, first: usize, lines: &[Line]) -> Step {
-        let (mut step, mut free) = (Step::default(), Vec::<(Place, usize)>::new());
+    fn step(&mut self, first: usize, lines: &[Line], on_mirrors: &[bool]) -> Step {
+        let (mut step, mut free) = (Step::default(), Vec::<(Place, Shape)>::new());
         for (at, line) in (first..).zip(lines) {
             if let Some(Register(output)) = line.output {
-                let (width, lasts) = (self.widths[output], self.ends[output] >= Some(first + lines.len()));
+                let (shape, lasts) = (self.shapes[output], self.ends[output] >= Some(first + lines.len()));
                 let needs_slot = lasts || line.work.stands_alone();
-                let suits = |&(place, w): &(Place, usize)| w == width && place.slot().is_some() == needs_slot;
+                let suits =
+                    |&(place, it): &(Place, Shape)| it == shape && place.slot().is_some() == needs_slot;
                 self.places[output] = Some(match free.iter().rposition(suits) {
                     Some(position) => free.remove(position).0,
-                    None => self.new_place(&mut step, width, needs_slot),
+                    None => self.new_place(&mut step, shape, needs_slot),
                 });
             }
             let place =
                 |register: &Register| self.places[register.0].expect("a value is written before it is read");
             let (inputs, output) = (line.inputs.iter().map(place).collect(), line.output.as_ref().map(place));
-            step.instructions.push(Instruction { work: line.work.clone(), inputs, output });
+            step.instructions.push(Instruction {
+                work: line.work.clone(),
+                inputs,
+                output,
+                on_mirrors: on_mirrors[at],
+            });
             for register in line.inputs.iter().chain(&line.output) {
                 if self.ends[register.0].take_if(|end| *end == at).is_some() {
-                    free.push((place(register), self.widths[register.0]));
+                    free.push((place(register), self.shapes[register.0]));
                 }
             }
         }
@@ -119,13 +153,13 @@ impl Allocator<'_> {
         step
     }
 
-    fn new_place(&mut self, step: &mut Step, width: usize, needs_slot: bool) -> Place {
+    fn new_place(&mut self, step: &mut Step, shape: Shape, needs_slot: bool) -> Place {
         if needs_slot {
             step.acquire.push(self.slots.len());
-            self.slots.push(width);
+            self.slots.push(shape);
             Place::Slot(self.slots.len() - 1)
         } else {
-            step.scratch.push(width);
+            step.scratch.push(shape.width);
             Place::Scratch(step.scratch.len() - 1)
         }
     }

@@ -84,7 +84,7 @@ impl Work {
             self.row = self.row + bills::pass_row(routine, step) * times;
         }
         for (words, slots) in self.handed_words.iter_mut().zip([&routine.outbound, &routine.inbound]) {
-            *words += times * slots.iter().map(|&slot| routine.slots[slot]).sum::<usize>() as f64;
+            *words += times * slots.iter().map(|&slot| routine.slots[slot].width).sum::<usize>() as f64;
         }
         self.handed_matrices[0] += times * routine.outbound.len() as f64;
         self.handed_matrices[1] += times * routine.inbound.len() as f64;

@@ -43,6 +43,7 @@ things were when they were written. For how they are now, read the [architecture
 - [strips](strips.md): taking a pass in strips that fit the cache.
 - [pipeline](pipeline.md): keeping the pipeline full with a stash of fixed size.
 - [all-to-all](all-to-all.md): the threads and bytes of the exchange between partitions.
+- [mirrors](mirrors.md): mirrors chosen by what they save, and sums on a third partition.
 - [fewer-bytes](fewer-bytes.md): sending fewer bytes between machines.
 - [scale](scale.md): what broke on leaving one host, and what the network costs.
 

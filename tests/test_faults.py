@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import json
 import os
 import shutil
 import signal
@@ -61,6 +62,15 @@ def test_a_killed_node_is_named_and_only_it_starts_again(underway):
     others = set(underway.pids()) - set(underway.pids(node=4))
     assert named(underway.stall_after(underway.pids(node=4))) == {4}
     assert others < set(underway.pids())
+    underway.conclude()
+
+
+def test_a_new_node_is_sent_the_edges_that_it_sums_for_others(lab):
+    tables = grid(5, 1, {"random_tiles": 1}, machines=5, link_rate="100Mbit/s")
+    underway = Underway(lab, lab.job(lab.dataset(graphs.messy()), **tables))
+    underway.save_more()
+    assert json.loads((underway.run.folder / "plan.json").read_text())["listed_vertices"] > 0
+    assert named(underway.stall_after(underway.pids(node=3))) == {3}
     underway.conclude()
 
 

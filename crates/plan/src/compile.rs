@@ -36,8 +36,8 @@ impl Program {
         };
         let (forward, whole) = with(&[]);
         let plain = Self { forward, backward: whole, evaluate, spilled };
-        // Recomputing needs whole matrices for the values between two stashes, so nothing would be gained.
-        if stash[layers].contains(&Stash::Recompute) {
+        // The planner tries a great many ways to spill and recompute, and those keep few matrices anyway.
+        if stash[layers].iter().any(|&way| way != Stash::Keep) {
             return plain;
         }
         // A matrix without mirrors can hold nothing but a stash, so too many of them would add to the pool.

@@ -13,8 +13,8 @@ use stratum_plan::{Choices, Cover, ListedMirrors, MirrorIndex, VertexSet};
 
 use crate::survey::{Lists, Survey};
 
-/// The most pairs of a vertex and a partition that are considered. Each takes two bytes.
-const MOST_PAIRS: usize = 8 << 20;
+/// So many pairs of a vertex and a partition are considered, or two for each vertex of a larger graph. Each takes two bytes.
+const PAIRS: usize = 8 << 20;
 
 /// The passes after the first. Nine more would save another 0.2% of the stand-in's bytes.
 const TRADES: usize = 3;
@@ -46,7 +46,8 @@ impl<'a> Listing<'a> {
     /// has `room` for so many.
     pub fn new(survey: &'a Survey, owners: &'a [Partition], room: &[u64], price: f64) -> Result<Self> {
         let (partitions, meta) = (room.len(), survey.dataset.meta());
-        let candidates = survey.of_highest_degree((MOST_PAIRS / partitions).min(meta.vertices as usize / 2));
+        let pairs = PAIRS.max(2 * meta.vertices as usize);
+        let candidates = survey.of_highest_degree((pairs / partitions).min(meta.vertices as usize / 2));
         let mut listing = Self {
             survey,
             owners,

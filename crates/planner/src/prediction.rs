@@ -57,6 +57,8 @@ pub struct Prediction {
     pub delta_coding: bool,
     /// The mirrors of both kinds, in all partitions together.
     pub mirrors: u64,
+    /// The partial sums that all partitions send in one exchange along the edges.
+    pub partial_sums: u64,
     /// An epoch's time.
     pub epoch_seconds: f64,
     /// The part of it spent waiting for links.
@@ -167,6 +169,7 @@ impl Prediction {
             delta_coding: layout.delta_coding,
             listed_vertices: split.counts.iter().map(|counts| counts.listed).sum(),
             mirrors: split.counts.iter().map(|counts| counts.mirrors).sum(),
+            partial_sums: split.counts.iter().map(|counts| counts.forward.rows_out).sum(),
             epoch_seconds: time.seconds,
             link_seconds: time.link_seconds,
             disk_seconds: time.disk_seconds,

@@ -11,7 +11,7 @@ and a partial sum 17. These are exact counts for one exchange.
 |---|---|---|---|---|
 | split above degree 464, as before | 3.68M | 141k | 3.90M | 1.02 |
 | listed, in the same memory | 3.20M | 155k | 3.45M (-12%) | 1.01 |
-| **listed, with stashes that lack mirrors** | @P | 343k | **@C** | 1.00 |
+| **listed, with stashes that lack mirrors** | 2.70M | 343k | **3.25M (-17%)** | 1.00 |
 
 Bytes that were really sent fall by less than the count. This is one epoch of GCNII 16 x 256 on the stand-in at a twentieth, in 11
 partitions, from the weights of epoch 25. The gradients' 0.38 GB are left out, and all five runs gave the same hash.

@@ -10,20 +10,13 @@ and then the factor by which each price should change. Apply them and repeat unt
 import json
 import math
 import sys
-import tomllib
-from dataclasses import replace
-from functools import partial
 from pathlib import Path
 
 import numpy as np
-import torch_geometric.nn as pyg
-from torch import nn
 
 import shapes
-import stratum as library
 from prediction import trial
 from runs import planned, stratum, write_job
-from traced_models import Recipe, deeper_gcn, gat, relu
 
 GENERATED = {
     "tiny": ["--vertices=2700", "--edges=11000", "--features=1400", "--hubs=0"],
@@ -35,19 +28,7 @@ GENERATED = {
 }
 
 
-def gin(width: int) -> nn.Module:
-    mlp = nn.Sequential(nn.Linear(width, width), nn.ReLU(), nn.Linear(width, width))
-    return pyg.GINConv(mlp, train_eps=True)
-
-
-LAYERS = {
-    "gin": Recipe(gin, (relu,)),
-    "max": Recipe(lambda width: pyg.GraphConv(width, width, "max"), (relu,)),
-    "gat1": Recipe(partial(gat, heads=1), (relu,)),
-    "gat8": Recipe(partial(gat, heads=8), (relu,)),
-    "tanh": Recipe(lambda width: pyg.GraphConv(width, width), (lambda _: nn.Tanh(),)),
-    "residual": Recipe(partial(deeper_gcn, "mean")),
-}
+LAYERS = ("gin", "max", "gat1", "gat8", "tanh", "residual", "softmax")
 
 # Graph, model, layers, width, dropout, partitions, stages, threads, and whether in int8 too.
 CASES = [
@@ -77,6 +58,7 @@ CASES = [
     ("mesh", "gcn", 8, 32, 0.0, 2, 1, 4, False),
     ("uneven", "gcn", 4, 128, 0.5, 8, 1, 1, False),
     ("big", "gcnii", 2, 256, 0.0, 2, 1, 4, True),
+    ("big", "gcnii", 2, 256, 0.0, 1, 1, 8, True),
     *(("dense", layer, 2, 64, 0.0, 2, 1, 4, False) for layer in LAYERS),
     *(("mesh", layer, 2, 256, 0.0, 1, 1, 8, False) for layer in LAYERS),
     *(("mid", layer, 2, 256, 0.0, 4, 1, 2, layer in ("gat8", "residual")) for layer in LAYERS),
@@ -96,16 +78,22 @@ def dataset(folder: Path, graph: str) -> Path:
     return made
 
 
+def traced(folder: Path, graph: str, kind: str, layers: int, width: int) -> dict:
+    """The `[model]` of a custom layer. Only making it needs torch, and `folder` keeps it."""
+    kept = folder / "models" / f"{graph}-{kind}-{layers}-{width}" / "job.model.json"
+    if not kept.exists():
+        from traced_models import save_job
+
+        kept.parent.mkdir(parents=True, exist_ok=True)
+        save_job(kind, layers, width, dataset(folder, graph), kept.with_name("job.toml"))
+    return {"kind": "custom", "graph": str(kept)}
+
+
 def job_for(folder: Path, case: tuple) -> dict:
     graph, kind, layers, width, dropout, partitions, stages, threads, precision = case
     model = {"kind": kind, "num_layers": layers, "hidden_channels": width, "dropout": dropout}
     if kind in LAYERS:
-        data = library.Dataset(dataset(folder, graph))
-        module = replace(LAYERS[kind], layers=layers, width=width)(
-            data.num_features, data.num_outputs
-        )
-        saved = library.Job(data, folder / "run", module).save(folder / "traced.toml")
-        model = tomllib.loads(saved.read_text())["model"]
+        model = traced(folder, graph, kind, layers, width)
     return {
         "dataset": str(dataset(folder, graph)),
         "model": model,
@@ -129,8 +117,9 @@ def measured(folder: Path, case: tuple) -> tuple[dict, float]:
 
 def fit(plans: list[dict], seconds: list[float]) -> tuple[dict, np.ndarray]:
     """Least squares on the logarithm of the error. A product's price is the unit, so it stays."""
-    units = sorted({unit for plan in plans for unit in plan["work_seconds"]})
-    parts = np.array([[plan["work_seconds"].get(unit, 0) for unit in units] for plan in plans])
+    spent = [plan["work_seconds"] | {"waiting for links": plan["link_seconds"]} for plan in plans]
+    units = sorted({unit for each in spent for unit in each})
+    parts = np.array([[each.get(unit, 0) for unit in units] for each in spent])
     busy = np.log([plan["partitions"] * plan["threads"] for plan in plans]).clip(max=math.log(8))
     inertia = np.diag([1e3 if unit == "product_flop" else INERTIA for unit in units] + [1.0])
     logs = np.zeros(len(units) + 1)

@@ -8,7 +8,7 @@ import statistics
 import sys
 import tempfile
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 
@@ -72,6 +72,11 @@ def sage(width: int) -> nn.Module:
     return pyg.SAGEConv(width, width)
 
 
+def gin(width: int) -> nn.Module:
+    mlp = nn.Sequential(nn.Linear(width, width), nn.ReLU(), nn.Linear(width, width))
+    return pyg.GINConv(mlp, train_eps=True)
+
+
 class PlainSoftmax(pyg.SimpleConv):
     """Softmax over neighbours as two plain sums, which overflow where a score passes 88."""
 
@@ -94,12 +99,23 @@ MODELS = {
     "sage_layer_norm": Recipe(sage, (nn.LayerNorm, relu)),
     "sage_batch_norm": Recipe(sage, (nn.BatchNorm1d, relu)),
     "max": Recipe(lambda width: pyg.GraphConv(width, width, "max"), (relu,)),
+    "tanh": Recipe(lambda width: pyg.GraphConv(width, width), (lambda _: nn.Tanh(),)),
+    "gin": Recipe(gin, (relu,)),
     "gat": Recipe(gat, (relu,)),
+    "gat1": Recipe(partial(gat, heads=1), (relu,)),
+    "gat8": Recipe(partial(gat, heads=8), (relu,)),
     "softmax": Recipe(lambda _: pyg.SimpleConv("softmax"), (nn.LayerNorm,)),
     "plain_softmax": Recipe(lambda _: PlainSoftmax(), (nn.LayerNorm,)),
+    "residual": Recipe(partial(deeper_gcn, "mean")),
     "deeper_gcn_max": Recipe(partial(deeper_gcn, "max")),
     "deeper_gcn_softmax": Recipe(partial(deeper_gcn, "softmax")),
 }
+
+
+def save_job(name: str, layers: int, width: int, dataset: Path, path: Path) -> None:
+    """Traces one of the recipes, and writes a job file for it."""
+    data, recipe = stratum.Dataset(dataset), replace(MODELS[name], layers=layers, width=width)
+    stratum.Job(data, path.parent / "run", recipe(data.num_features, data.num_outputs)).save(path)
 
 
 def row(dataset: stratum.Dataset, name: str, folder: Path) -> str:

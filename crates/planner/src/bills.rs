@@ -71,12 +71,16 @@ pub(crate) fn edge(node: &OpNode, told: usize) -> Bill {
             },
         ),
     };
+    let factor = match factors > 1 && 2 * factors >= node.width {
+        true => (Unit::ColumnFactor, factors as f64),
+        false => (Unit::EdgeFactor, (factors as f64).powf(MANY_FACTORS)),
+    };
     // A message is made once for its grids, and again to be summed.
     formula(node) * 2.0
         + Bill::of([
             (Unit::Edge, 1.0),
             (Unit::WeightedEdge, factors.min(1) as f64),
-            (Unit::EdgeFactor, (factors as f64).powf(MANY_FACTORS)),
+            factor,
             (column, width),
             (Unit::ScaledEdgeColumn, if edges.column_scales { width } else { 0.0 }),
         ])

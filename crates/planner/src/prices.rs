@@ -8,7 +8,7 @@ use std::ops::{Add, Index, IndexMut, Mul};
 use serde::Serialize;
 
 /// With `n` cores busy, each is slower by `n` to this power: they share memory, caches and often arithmetic units.
-pub(crate) const CONTENTION: f64 = 0.23;
+pub(crate) const CONTENTION: f64 = 0.29;
 
 /// A machine with fewer cores than this is taken for a slice of one, whose other cores are as busy as its own.
 pub(crate) const SLICED_CORES: f64 = 8.0;
@@ -31,59 +31,61 @@ prices! {
     /// An operation of a float32 product within a pass.
     ProductFlop = 1.0,
     /// The same in 8-bit integers.
-    IntegerFlop = 0.26,
+    IntegerFlop = 0.28,
     /// A word computed entry by entry, in cache.
-    EntryWord = 14.0,
+    EntryWord = 12.0,
     /// A word of dropout, which draws a random number.
-    DropoutWord = 10.0,
+    DropoutWord = 4.3,
     /// An exponential, a logarithm or the like.
-    LibmWord = 2200.0,
+    LibmWord = 240.0,
     /// A row's turn in an instruction, whatever its width.
-    InstructionRow = 50.0,
+    InstructionRow = 36.0,
     /// A word read from main memory or written to it.
-    StreamedWord = 6.2,
+    StreamedWord = 9.2,
     /// A word of features read and checked.
-    FeatureWord = 170.0,
+    FeatureWord = 260.0,
     /// Adding one entry of a tile's gradient to the exact sums.
-    TileParameter = 11.0,
+    TileParameter = 9.1,
     /// An edge, whatever the width.
-    Edge = 920.0,
+    Edge = 1200.0,
     /// What it adds if it has factors of its own.
-    WeightedEdge = 3000.0,
+    WeightedEdge = 690.0,
     /// One of an edge's own factors: its weight, or a head's attention.
-    EdgeFactor = 2700.0,
+    EdgeFactor = 4600.0,
+    /// The same if every column has one, so that they are made a vector at a time.
+    ColumnFactor = 360.0,
     /// A float32 column added along an edge.
-    EdgeColumn = 7.3,
+    EdgeColumn = 5.7,
     /// The same for an 8-bit column.
-    IntegerEdgeColumn = 1.6,
+    IntegerEdgeColumn = 2.6,
     /// What it adds if each column has a scale of its own.
-    ScaledEdgeColumn = 110.0,
+    ScaledEdgeColumn = 140.0,
     /// A column compared along an edge, for a maximum or its gradient.
-    ComparedEdgeColumn = 89.0,
+    ComparedEdgeColumn = 80.0,
     /// What a word along an edge adds if it is not in cache.
-    FarEdgeWord = 51.0,
+    FarEdgeWord = 41.0,
     /// A finished sum, whatever the width.
-    SummedRow = 30000.0,
+    SummedRow = 26000.0,
     /// A column of a finished sum.
-    SummedColumn = 31.0,
+    SummedColumn = 44.0,
     /// A partial sum made for another partition, or one received, whatever the width.
-    PartialRow = 5400.0,
+    PartialRow = 9800.0,
     /// A column of a partial sum packed, or one unpacked.
-    PartialColumn = 99.0,
+    PartialColumn = 55.0,
     /// What delta coding adds to that.
     DeltaColumn = 80.0,
     /// A byte of an exchange sent, or one received.
-    SocketByte = 9.8,
+    SocketByte = 14.0,
     /// A byte of a hand-off, which one thread sends and one receives.
-    HandedByte = 65.0,
+    HandedByte = 91.0,
     /// Stepping, checking and saving one parameter, on one thread.
     Parameter = 12000.0,
     /// Merging one thread's sum for one parameter, while the others wait.
-    ThreadParameter = 380.0,
+    ThreadParameter = 210.0,
     /// Waking one thread for a step, and waiting for it.
-    ThreadStep = 930000.0,
+    ThreadStep = 390000.0,
     /// Waiting for one peer in one exchange.
-    PeerExchange = 2.0e7,
+    PeerExchange = 2.3e7,
 }
 
 /// What some work costs, by its kinds.

@@ -62,7 +62,7 @@ impl Progress {
         match news {
             News::Note(text) => self.say(&text),
             News::Planned(prediction) => {
-                lock(&self.recent).forecast.restarted();
+                lock(&self.recent).forecast.planned(prediction.link_seconds / prediction.epoch_seconds);
                 self.say(&prediction.headline());
             }
             News::Event(Event::Saved(record)) => self.saved(record),

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use serde::Serialize;
+use serde_json::Value;
 use stratum_base::NodeId;
 use stratum_job::{Job, Launcher};
 use stratum_planner::Forecast;
@@ -12,7 +13,7 @@ use crate::archive::{Archive, PROMPT, Place};
 use crate::assignment::Assignment;
 use crate::events::{Event, LogState};
 use crate::net::Query;
-use crate::run_folder::{EVENTS, JOB, RunFolder};
+use crate::run_folder::{EVENTS, JOB, PLAN, RunFolder};
 
 /// What a run is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -83,9 +84,13 @@ fn from_log(folder: &RunFolder, followed: bool) -> Result<Status> {
     let job = folder.read::<Job>(JOB);
     // Slurm's machines and a reference also keep their epochs in the run's folder.
     let is_local = job.as_ref().is_none_or(|job| job.cluster.launcher == Launcher::Local);
-    let forecast = job.as_ref().filter(|_| followed).map(|job| Forecast::new(&job.training));
-    let left = forecast
-        .and_then(|mut it| state.recent.iter().map(|&(epoch, seconds)| it.saved(epoch, seconds)).last());
+    let left = job.as_ref().filter(|_| followed).and_then(|job| {
+        let (mut forecast, plan) =
+            (Forecast::new(&job.training), folder.read::<Value>(PLAN).unwrap_or_default());
+        let [link, epoch] = ["link_seconds", "epoch_seconds"].map(|key| plan[key].as_f64());
+        forecast.planned(link.zip(epoch).map_or(0.0, |(link, epoch)| link / epoch));
+        state.recent.iter().map(|&(epoch, seconds)| forecast.saved(epoch, seconds)).last()
+    });
     let status = Status {
         seconds_left: left,
         state: if followed { State::Training } else { State::Stopped },

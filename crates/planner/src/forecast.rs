@@ -9,6 +9,10 @@ const EVALUATION_SHARE: f64 = 0.45;
 const MEMORY_SECONDS: f64 = 20.0;
 const MEMORY_EPOCHS: f64 = 3.0;
 
+/// Exchanges thin out as weights are trained: their bytes fall with this power of the steps, up to so many steps.
+/// Five jobs had powers from 0.11 to a little below zero, and no early epoch told which.
+const THINNING: (f64, u64) = (0.06, 30);
+
 /// A run's present pace.
 #[derive(Clone, Debug)]
 pub struct Forecast {
@@ -19,6 +23,8 @@ pub struct Forecast {
     plain_seconds: f64,
     /// What an evaluation adds to that, as a share.
     evaluation_share: f64,
+    /// The share of an epoch that goes on waiting for links, and so follows the bytes.
+    link_share: f64,
 }
 
 impl Forecast {
@@ -32,12 +38,13 @@ impl Forecast {
             seen: 0,
             plain_seconds: 0.0,
             evaluation_share,
+            link_share: 0.0,
         }
     }
 
-    /// Takes note that the nodes have started again, perhaps on another plan.
-    pub fn restarted(&mut self) {
-        self.seen = 0;
+    /// Takes note that the nodes start on a plan that is expected to wait for links for this share of an epoch.
+    pub fn planned(&mut self, link_share: f64) {
+        (self.seen, self.link_share) = (0, link_share);
     }
 
     /// Takes note of what an epoch took, and returns the seconds left after it.
@@ -61,14 +68,42 @@ impl Forecast {
             _ if epoch >= epochs || eval_every == 0 => 0,
             _ => epochs.div_ceil(eval_every) - epoch / eval_every,
         };
-        self.plain_seconds
-            * (epochs.saturating_sub(epoch) as f64 + self.evaluation_share * evaluations as f64)
+        let plain_epochs = epochs.saturating_sub(epoch) as f64 + self.evaluation_share * evaluations as f64;
+        self.plain_seconds * plain_epochs * (1.0 - self.link_share * (1.0 - self.bytes_to_come(epoch)))
+    }
+
+    /// What the epochs after this one will send on average, over what it sent.
+    fn bytes_to_come(&self, epoch: u64) -> f64 {
+        let TrainingSpec { epochs, batches_per_epoch, .. } = self.training;
+        let bytes = |epoch: u64| {
+            (epoch.saturating_mul(batches_per_epoch).clamp(1, THINNING.1) as f64).powf(-THINNING.0)
+        };
+        let (left, thinning) = (epochs.saturating_sub(epoch), epoch + 1..=epochs.min(THINNING.1));
+        let above = thinning.map(|later| bytes(later) - bytes(THINNING.1)).sum::<f64>();
+        (bytes(THINNING.1) + above / left.max(1) as f64) / bytes(epoch)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The stand-in job's bytes, as measured, and bytes that do not change.
+    #[test]
+    fn a_run_that_waits_for_links_is_told_within_a_tenth_whether_or_not_its_bytes_fall() {
+        for power in [0.11, 0.0] {
+            let took = |epoch: u64| 20.0 + 30.0 * (epoch.min(30) as f64 / 2.0).powf(-power);
+            let mut forecast =
+                Forecast::new(&TrainingSpec { epochs: 100, eval_every: 0, ..TrainingSpec::default() });
+            forecast.planned(0.6);
+            forecast.saved(1, took(1));
+            for epoch in 2..=100 {
+                let (told, left) =
+                    (forecast.saved(epoch, took(epoch)), (epoch + 1..=100).map(took).sum::<f64>());
+                assert!((told - left).abs() <= 0.1 * left, "{told} for {left} after epoch {epoch}");
+            }
+        }
+    }
 
     #[test]
     fn two_epochs_are_enough_whatever_the_first_took_and_however_often_the_job_evaluates() {

@@ -29,6 +29,10 @@ pub struct ClusterSpec {
     pub disk_rate: Option<ByteRate>,
     /// How fast each machine's network link carries data, each way.
     pub link_rate: Option<ByteRate>,
+    /// How long one machine takes to get an answer from another.
+    pub link_round_trip_ms: Option<f64>,
+    /// The processor time that the kernel and any tunnel take to send a gigabyte and receive another.
+    pub link_core_seconds_per_gb: Option<f64>,
     /// Who starts the agents.
     pub launcher: Launcher,
     /// For Ray and Slurm: a folder on each machine's own disk. Left out: one under `/var/tmp`.
@@ -57,6 +61,13 @@ pub struct ClusterSpec {
 }
 
 impl ClusterSpec {
+    /// Whether nothing about the links is left to measure.
+    pub fn states_its_links(&self) -> bool {
+        self.link_rate.is_some()
+            && self.link_round_trip_ms.is_some()
+            && self.link_core_seconds_per_gb.is_some()
+    }
+
     /// How many machines hold each saved epoch.
     pub fn copies(&self) -> u32 {
         self.copies.unwrap_or(2)

@@ -191,6 +191,12 @@ impl Job {
         within("cluster.spares", cluster.spares, 0, MOST_MACHINES)?;
         let speed = cluster.core_gflops;
         require(speed.is_none_or(|it| it.is_normal() && it > 0.0), "cluster.core_gflops", "must be above 0")?;
+        for (key, cost) in [
+            ("cluster.link_round_trip_ms", cluster.link_round_trip_ms),
+            ("cluster.link_core_seconds_per_gb", cluster.link_core_seconds_per_gb),
+        ] {
+            require(cost.is_none_or(|it| (0.0..=1e6).contains(&it)), key, "must be from 0 to a million")?;
+        }
         require(
             cluster.ports.as_ref().is_none_or(|ports| ports.0.len() >= FEWEST_PORTS),
             "cluster.ports",

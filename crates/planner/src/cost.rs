@@ -16,8 +16,21 @@ use crate::prices::{Bill, CONTENTION, SLICED_CORES, STRAGGLING, Unit};
 use crate::stage::Work;
 
 /// Computing and exchanging overlap, but an exchange's first rounds, its last and its mirrors' pass cannot. Their
-/// time together is this norm of the two: about the longer if that is much longer, and 1.5 times it if they are equal.
-const OVERLAP_NORM: f64 = 1.6;
+/// time together is this norm of the two: about the longer if that is much longer, and 1.4 times it if they are equal.
+const OVERLAP_NORM: f64 = 2.0;
+
+/// Carrying a run's bytes takes this many times the processor time that the probe's took. Its frames come in bursts,
+/// and the kernel cannot move them while the nodes' threads hold every core.
+const CARRYING: f64 = 2.5;
+
+/// What a byte takes on one connection, in a core's operations. Threads take turns at it, and wake each other to.
+const CONNECTION_FLOPS_A_BYTE: f64 = 400.0;
+
+/// What an exchange loses to latency, in round trips: each of its steps waits for the last of many answers.
+const ROUND_TRIPS: f64 = 6.0;
+
+/// The share of the probe's processor time for a byte that is taken while a node's threads are awake.
+const PREEMPTING: f64 = 0.5;
 
 /// A batch's seconds, and what they go on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
@@ -218,7 +231,8 @@ impl Layout<'_> {
         let (effort, Allotment { alone, core_flops, .. }) =
             (self.effort(class, work, counts), class.allotment);
         let flop = alone.flop.max(1.0 / self.busy_threads(class, work, counts) / core_flops);
-        [effort.parallel.total() * flop, effort.disk_bytes * alone.disk_byte]
+        let carrying = effort.exchanged_bytes * alone.carried_byte;
+        [effort.parallel.total() * flop + PREEMPTING * carrying, effort.disk_bytes * alone.disk_byte]
     }
 
     /// How many of a node's threads have a round, on average.
@@ -230,7 +244,7 @@ impl Layout<'_> {
     /// A stage's time if no other class held it up.
     pub fn class_time(&self, class: &Class, work: &Work) -> StageTime {
         let (mean, worst) = (self.effort(class, work, &class.mean), self.effort(class, work, &class.worst));
-        let Allotment { alone: shared, at_once, core_flops, .. } = class.allotment;
+        let Allotment { alone: shared, at_once, core_flops, round_trip_seconds, .. } = class.allotment;
         // Either the machine's cores are the limit, or the slowest node's threads are.
         let in_seconds = |mean: Bill, worst: Bill, threads: f64| {
             mean.totalling((mean.total() * shared.flop).max(worst.total() / threads / core_flops))
@@ -241,12 +255,17 @@ impl Layout<'_> {
                 * (1.0 + straggling);
         let serial = in_seconds(mean.serial, worst.serial, 1.0);
 
-        let exchanging = worst.exchanged_bytes * shared.exchanged_byte;
-        let together =
-            (exchanging.powf(OVERLAP_NORM) + parallel.total().powf(OVERLAP_NORM)).powf(1.0 / OVERLAP_NORM);
-        let link_seconds = (together - parallel.total()).max(0.0) + worst.handed_bytes * shared.handed_byte;
-        let disk_seconds = mean.disk_bytes * shared.disk_byte;
         let (other_threads, peers) = (f64::from(class.threads - 1), f64::from(self.split.partitions() - 1));
+        let connection_byte = CONNECTION_FLOPS_A_BYTE / core_flops / peers.max(1.0);
+        let exchanging = worst.exchanged_bytes * (shared.exchanged_byte + connection_byte);
+        // The kernel and any tunnel carry the bytes on the same cores.
+        let processing = parallel.total() + CARRYING * worst.exchanged_bytes * shared.carried_byte;
+        let together =
+            (exchanging.powf(OVERLAP_NORM) + processing.powf(OVERLAP_NORM)).powf(1.0 / OVERLAP_NORM);
+        let latency = ROUND_TRIPS * round_trip_seconds * work.exchanges.iter().sum::<f64>();
+        let link_seconds =
+            (together - parallel.total()).max(0.0) + latency + worst.handed_bytes * shared.handed_byte;
+        let disk_seconds = mean.disk_bytes * shared.disk_byte;
         let waiting = Bill::of([
             (Unit::ThreadStep, other_threads * work.steps),
             (Unit::ThreadParameter, other_threads * work.parameters),
@@ -258,7 +277,8 @@ impl Layout<'_> {
             alone: Time { seconds, link_seconds, disk_seconds },
             computing,
             occupied: [
-                (mean.parallel + mean.serial).total() * at_once.flop,
+                (mean.parallel + mean.serial).total() * at_once.flop
+                    + mean.exchanged_bytes * at_once.carried_byte,
                 mean.exchanged_bytes * at_once.exchanged_byte + mean.handed_bytes * at_once.handed_byte,
                 mean.disk_bytes * at_once.disk_byte,
             ],

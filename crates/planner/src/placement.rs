@@ -6,7 +6,7 @@ use crate::median;
 use crate::resources::{Hardware, Resources};
 
 /// The share of a link's rate that an exchange reaches with nothing to compute: it waits for its last connection.
-const LINK_SHARE: f64 = 0.82;
+const LINK_SHARE: f64 = 0.95;
 
 /// Partitions are of one class if what they can count on differs by less than this factor.
 const ALIKE: f64 = 1.06;
@@ -33,6 +33,8 @@ pub(crate) struct Slowness {
     pub disk_byte: f64,
     /// For each byte sent to the stage's other partitions.
     pub exchanged_byte: f64,
+    /// What its cores take for such a byte, outside the nodes.
+    pub carried_byte: f64,
     /// For each byte handed to another stage.
     pub handed_byte: f64,
 }
@@ -43,6 +45,8 @@ pub(crate) struct Allotment {
     pub memory_bytes: u64,
     /// A core's operations a second.
     pub core_flops: f64,
+    /// How long a partition on another machine takes to answer, if there is one.
+    pub round_trip_seconds: f64,
     /// Its cores, if one stage works and if all do.
     pub cores_alone: f64,
     pub cores_at_once: f64,
@@ -61,11 +65,13 @@ impl Allotment {
             flop: claim.nodes / cores / hardware.core_flops,
             disk_byte: claim.nodes / hardware.disk_bytes_per_second,
             exchanged_byte: claim.exchanging / link,
+            carried_byte: claim.exchanging * hardware.link_flops_per_byte / hardware.flops(),
             handed_byte: claim.handing / link,
         };
         Self {
             memory_bytes: cap_bytes.min(hardware.memory_bytes / at_once.nodes as u64),
             core_flops: hardware.core_flops,
+            round_trip_seconds: if alone.exchanging > 0.0 { hardware.round_trip_seconds } else { 0.0 },
             cores_alone: cores / alone.nodes,
             cores_at_once: cores / at_once.nodes,
             sharers_alone: alone.nodes,
@@ -81,11 +87,13 @@ impl Allotment {
             flop: a.flop.max(b.flop),
             disk_byte: a.disk_byte.max(b.disk_byte),
             exchanged_byte: a.exchanged_byte.max(b.exchanged_byte),
+            carried_byte: a.carried_byte.max(b.carried_byte),
             handed_byte: a.handed_byte.max(b.handed_byte),
         };
         Self {
             memory_bytes: self.memory_bytes.min(other.memory_bytes),
             core_flops: self.core_flops.min(other.core_flops),
+            round_trip_seconds: self.round_trip_seconds.max(other.round_trip_seconds),
             cores_alone: self.cores_alone.min(other.cores_alone),
             cores_at_once: self.cores_at_once.min(other.cores_at_once),
             sharers_alone: self.sharers_alone.max(other.sharers_alone),

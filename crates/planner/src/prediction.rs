@@ -73,6 +73,10 @@ pub struct Prediction {
     pub core_gflops: f64,
     /// The same for the slowest disk.
     pub disk_bytes_per_second: f64,
+    /// The same for the links' round trip.
+    pub link_round_trip_ms: f64,
+    /// The same for what they take of the cores.
+    pub link_core_seconds_per_gb: f64,
     /// The most bytes that all nodes can send in any epoch, be it the first or one with an evaluation.
     pub bytes_between_nodes: u64,
     /// The same for a usual epoch.
@@ -155,6 +159,7 @@ impl Prediction {
         let heaviest = winner.bytes_moved_by_machine(Programs::heaviest_work).iter().sum::<f64>();
         let (total, busiest) = (moved.iter().sum::<f64>(), moved.iter().copied().fold(0.0, f64::max));
         let disks = resources.machines.iter().map(|machine| machine.hardware.disk_bytes_per_second);
+        let first = resources.machines[0].hardware;
         let mut prediction = Self {
             partitions: split.partitions(),
             stages: layout.stages,
@@ -177,6 +182,8 @@ impl Prediction {
             work_seconds: (work * batches).items().collect(),
             core_gflops: layout.placement.least.core_flops / 1e9,
             disk_bytes_per_second: disks.fold(f64::MAX, f64::min),
+            link_round_trip_ms: 1e3 * first.round_trip_seconds,
+            link_core_seconds_per_gb: 1e9 * first.link_flops_per_byte / first.core_flops,
             bytes_between_nodes: (heaviest / 2.0 * batches) as u64,
             usual_bytes: (total / 2.0 * batches) as u64,
             expected_bytes: (winner.batch_bytes().min(total / 2.0) * batches) as u64,

@@ -20,6 +20,10 @@ use crate::resources::Hardware;
 /// Taken for a link until someone measures or states it: 10 Gbit/s.
 const ASSUMED_LINK_BYTES_PER_SECOND: f64 = 1.25e9;
 
+/// The same for a round trip, and for the processor time of a kernel's own TCP.
+const ASSUMED_ROUND_TRIP_SECONDS: f64 = 0.3e-3;
+const ASSUMED_LINK_CORE_SECONDS_PER_BYTE: f64 = 0.2e-9;
+
 /// The share of free memory and disk offered to nodes. The rest is for agents, etcd and saved epochs.
 const OFFERED_SHARE: f64 = 0.9;
 
@@ -31,20 +35,23 @@ const CORES_TRIED: usize = 8;
 impl Hardware {
     /// Measures this machine, with the disk that holds `folder` or its nearest existing parent.
     ///
-    /// A link takes two machines to measure, so that rate is a guess for the caller to replace.
+    /// A link takes two machines to measure, so its figures are guesses for the caller to replace.
     pub fn probe(folder: &Path) -> Result<Self> {
         let folder = folder.ancestors().find(|parent| parent.is_dir()).unwrap_or(Path::new("."));
         let measuring = || format!("measuring the disk of {}", folder.display());
         let free_bytes = free_disk_bytes(folder).with_context(measuring)?;
         let trial = tempfile::tempfile_in(folder)
             .map_err(|error| BadInput(format!("cannot write to {}: {error}", folder.display())))?;
+        let core_flops = core_flops()?;
         Ok(Self {
             cores: std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32),
             memory_bytes: (available_memory_bytes() as f64 * OFFERED_SHARE) as u64,
             disk_bytes: (free_bytes as f64 * OFFERED_SHARE) as u64,
-            core_flops: core_flops()?,
+            core_flops,
             disk_bytes_per_second: disk_bytes_per_second(&trial).with_context(measuring)?,
             link_bytes_per_second: ASSUMED_LINK_BYTES_PER_SECOND,
+            round_trip_seconds: ASSUMED_ROUND_TRIP_SECONDS,
+            link_flops_per_byte: ASSUMED_LINK_CORE_SECONDS_PER_BYTE * core_flops,
         })
     }
 }
@@ -62,6 +69,21 @@ pub fn available_memory_bytes() -> u64 {
 pub fn free_disk_bytes(folder: &Path) -> std::io::Result<u64> {
     let disk = rustix::fs::statvfs(folder)?;
     Ok(disk.f_bavail * disk.f_frsize)
+}
+
+/// How many cores the rest of this machine keeps busy during `work`: the kernel, tunnels and other processes.
+pub fn cores_taken_during<T>(work: impl FnOnce() -> T) -> (f64, T) {
+    let own_seconds = || {
+        let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+        time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+    };
+    let mut system = System::new();
+    system.refresh_cpu_usage();
+    let (began, own_before) = (Instant::now(), own_seconds());
+    let outcome = work();
+    system.refresh_cpu_usage();
+    let busy = f64::from(system.global_cpu_usage()) / 100.0 * system.cpus().len() as f64;
+    (busy - (own_seconds() - own_before) / began.elapsed().as_secs_f64(), outcome)
 }
 
 /// The bytes that have been received and sent on the interface that leads to `peer`, unless that is loopback.

@@ -19,6 +19,8 @@ const HARDWARE: Hardware = Hardware {
     core_flops: 180e9,
     disk_bytes_per_second: 500e6,
     link_bytes_per_second: 1.25e9,
+    round_trip_seconds: 0.3e-3,
+    link_flops_per_byte: 20.0,
 };
 
 const STAND_IN: Description = Description {
@@ -221,6 +223,23 @@ fn tiles_their_spare_copies_and_checkpoints_must_fit_the_disks() {
     let refusal = with_disk(90, "model.hidden_channels = 128").unwrap_err().downcast::<Refused>().unwrap().0;
     assert!(refusal.contains("MB of checkpoints") && refusal.contains("hidden_channels = "), "{refusal}");
     assert!(with_disk(90, "training.epochs = 5000; training.keep_epochs = 5000").is_err());
+}
+
+/// The stand-in job fills its nodes, so the faster machines have no room to take more.
+#[test]
+fn tight_memory_does_not_keep_partitions_from_following_their_machines_speeds() {
+    let job = job("model.num_layers = 32; cluster.nodes = 44; cluster.machines = 11; cluster.memory = '2GB'");
+    let model = Model::new(&job.model, STAND_IN.features, STAND_IN.classes).unwrap();
+    let on = |speeds: &[f64]| {
+        let mut resources = Resources::imagined(&job, HARDWARE);
+        resources.machines.iter_mut().zip(speeds).for_each(|(it, speed)| it.hardware.core_flops *= speed);
+        imagine(&job, &model, &STAND_IN, &resources).unwrap()
+    };
+    let (healthy, lame) = (on(&[]), on(&[0.5]));
+    assert!(
+        healthy.peak_node_bytes > 1_900_000_000 && lame.epoch_seconds < 1.2 * healthy.epoch_seconds,
+        "{healthy}{lame}"
+    );
 }
 
 /// Hides the numbers and the budget's items, which are not this crate's to fix.

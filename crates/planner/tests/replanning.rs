@@ -6,7 +6,9 @@ use stratum_base::Refused;
 use stratum_graph::{Dataset, Options, Recipe};
 use stratum_job::{Job, Stash};
 use stratum_model::Model;
-use stratum_planner::{Findings, Hardware, Measured, Move, Planned, Resources, Running, Spent, plan, replan};
+use stratum_planner::{
+    Findings, Hardware, Measured, Move, Planned, Resources, Reviews, Running, Spent, Witness, plan, replan,
+};
 use tempfile::TempDir;
 
 const HARDWARE: Hardware = Hardware {
@@ -16,6 +18,8 @@ const HARDWARE: Hardware = Hardware {
     core_flops: 20e9,
     disk_bytes_per_second: 500e6,
     link_bytes_per_second: 1.25e9,
+    round_trip_seconds: 0.3e-3,
+    link_flops_per_byte: 20.0,
 };
 
 const SLOW_LINKS: Hardware = Hardware { link_bytes_per_second: 10e6, ..HARDWARE };
@@ -27,6 +31,20 @@ static GRAPH: LazyLock<Dataset> = LazyLock::new(|| {
     stratum_graph::generate(&recipe, &folder.path().join("d"), &Options::default()).unwrap();
     Dataset::open(&folder.path().join("d")).unwrap()
 });
+
+/// Machines that go on as they were found, for so many more epochs.
+struct Steady<'a>(&'a Findings, u32);
+
+impl Witness for Steady<'_> {
+    fn next_window(&mut self) -> Option<Measured> {
+        self.1 = self.1.checked_sub(1)?;
+        self.0.measured.clone()
+    }
+
+    fn link_rates(&mut self) -> Option<Vec<f64>> {
+        self.0.link_rates.clone()
+    }
+}
 
 /// A job on 11 machines, with its plan.
 struct Run {
@@ -76,12 +94,19 @@ impl Run {
             disk: 0.0,
         };
         let machines = computing.into_iter().map(spent).collect();
-        Findings { measured: Some(Measured { seconds, bytes: None, machines }), ..Findings::default() }
+        Findings {
+            measured: Some(Measured { epochs: 1.0, seconds, bytes: None, machines }),
+            ..Findings::default()
+        }
+    }
+
+    fn running(&self, epochs_left: u64) -> Running<'_> {
+        let Self { job, model, resources, planned } = self;
+        Running { job, model, dataset: &GRAPH, plan: &planned.plan, resources, epochs_left }
     }
 
     fn review(&self, findings: &Findings, epochs_left: u64) -> anyhow::Result<Option<Move>> {
-        let Self { job, model, resources, planned } = self;
-        replan(Running { job, model, dataset: &GRAPH, plan: &planned.plan, resources, epochs_left }, findings)
+        replan(self.running(epochs_left), findings, &mut Steady(findings, 48))
     }
 
     /// Makes the move that is expected, and returns its reason.
@@ -94,6 +119,72 @@ impl Run {
     fn stays(&self, findings: &Findings) -> bool {
         self.review(findings, 1000).unwrap().is_none()
     }
+}
+
+/// A run on imaginary machines, whose cores have `speed(epoch, machine)` times those of [`HARDWARE`].
+struct Simulation<'a> {
+    running: Running<'a>,
+    speed: &'a (dyn Fn(usize, usize) -> f64 + Sync),
+    reviews: &'a mut Reviews,
+    /// Each epoch's time.
+    seconds: &'a mut Vec<f64>,
+    epochs: usize,
+}
+
+impl Simulation<'_> {
+    /// Each epoch's time, and the epochs after which the run moved.
+    fn of(epochs: usize, speed: &(dyn Fn(usize, usize) -> f64 + Sync)) -> (Vec<f64>, Vec<usize>) {
+        let (mut run, mut reviews) = (Run::new(ELEVEN, Self::MACHINE, |_| ()), Reviews::default());
+        let (mut seconds, mut moves) = (Vec::new(), Vec::new());
+        while seconds.len() < epochs {
+            let running = run.running(1000);
+            let mut simulation =
+                Simulation { running, speed, reviews: &mut reviews, seconds: &mut seconds, epochs };
+            simulation.next_window();
+            let Some(due) = simulation.reviews.take_due() else { continue };
+            let findings =
+                Findings { measured: Some(due.measured), patience: due.patience, ..Findings::default() };
+            if let Some(Move { planned, resources, .. }) =
+                replan(running, &findings, &mut simulation).unwrap()
+            {
+                (run.planned, run.resources) = (planned, resources);
+                reviews.moved(true);
+                moves.push(seconds.len());
+            }
+        }
+        (seconds, moves)
+    }
+
+    /// So slow that an epoch takes twice as long as a move.
+    const MACHINE: Hardware = Hardware { core_flops: 5e9, link_flops_per_byte: 5.0, ..HARDWARE };
+}
+
+impl Witness for Simulation<'_> {
+    fn next_window(&mut self) -> Option<Measured> {
+        while self.seconds.len() < self.epochs && !self.reviews.is_due() {
+            let mut machines = self.running.resources.clone();
+            for (at, machine) in machines.machines.iter_mut().enumerate() {
+                let core_flops = Self::MACHINE.core_flops * (self.speed)(self.seconds.len() + 1, at);
+                machine.hardware = Hardware { core_flops, ..Self::MACHINE };
+            }
+            let epoch = self.running.expected_on(&machines).unwrap();
+            self.seconds.push(epoch.seconds);
+            if let Some(window) = self.reviews.observe(epoch) {
+                return Some(window);
+            }
+        }
+        None
+    }
+
+    fn link_rates(&mut self) -> Option<Vec<f64>> {
+        None
+    }
+}
+
+/// A speed that is up to 15% off in any epoch, and three fifths in one of twenty.
+fn noise(epoch: usize, machine: usize) -> f64 {
+    let mut random = fastrand::Rng::with_seed((100 * epoch + machine) as u64);
+    (0.85 + 0.3 * random.f64()) * if random.u8(..20) == 0 { 0.6 } else { 1.0 }
 }
 
 const ELEVEN: &str = "partitions = 11, stages = 1";
@@ -142,8 +233,30 @@ fn a_machine_that_slows_is_relieved_once_and_gets_its_share_back_when_it_recover
     assert!(run.epoch(slow_m3).measured.unwrap().seconds < 1.2 * healthy.measured.unwrap().seconds);
     assert!(run.stays(&run.epoch(slow_m3)));
 
-    assert!(run.follow(&run.epoch(|_| 10.0)).starts_with("m3's cores run at 100%"));
+    let mut recovered = run.epoch(|_| 10.0);
+    recovered.measured.as_mut().unwrap().epochs = 4.0;
+    assert!(run.follow(&recovered).starts_with("m3's cores run at 100%"));
     assert!(run.stays(&run.epoch(|_| 10.0)));
+}
+
+#[test]
+fn noise_moves_nothing() {
+    let (seconds, moves) = Simulation::of(100, &noise);
+    assert!(moves.is_empty(), "{moves:?} in {seconds:.1?}");
+}
+
+#[test]
+fn machines_that_differ_get_their_sizes_after_the_second_epoch_despite_noise() {
+    let speed = |epoch, machine| noise(epoch, machine) * [1.0, 0.6, 1.2][machine % 3];
+    let (seconds, moves) = Simulation::of(40, &speed);
+    assert!(moves.first() == Some(&2) && moves.len() <= 2, "{moves:?} in {seconds:.1?}");
+}
+
+#[test]
+fn a_machine_that_halves_its_speed_is_relieved_after_two_epochs_and_recovers_its_share() {
+    let speed = |epoch, machine| if machine == 3 && (7..15).contains(&epoch) { 0.5 } else { 1.0 };
+    let (seconds, moves) = Simulation::of(40, &speed);
+    assert!(moves.len() == 2 && moves[0] == 8 && seconds[8] < 1.2 * seconds[0], "{moves:?} in {seconds:.1?}");
 }
 
 #[test]
@@ -162,12 +275,15 @@ fn a_slow_link_is_named_by_the_probe_once_the_epochs_show_it() {
             vec![Spent { computing: 0.15 * healthy, link: seconds - 0.15 * healthy, disk: 0.0 }; 11];
         let link_rates = (0..11).map(|at| if at == 3 { m3 } else { 9.5e6 + 1e5 * f64::from(at) }).collect();
         Findings {
-            measured: Some(Measured { seconds, bytes, machines }),
+            measured: Some(Measured { epochs: 1.0, seconds, bytes, machines }),
             link_rates: Some(link_rates),
             ..Findings::default()
         }
     };
     assert!(run.stays(&found(2.0 * healthy, 9e6)) && run.stays(&found(healthy, 5e6)));
+    let passing =
+        replan(run.running(1000), &found(2.0 * healthy, 5e6), &mut Steady(&found(2.0 * healthy, 1e7), 16));
+    assert!(passing.unwrap().is_none(), "one probe is not enough");
     let reason = run.follow(&found(2.0 * healthy, 5e6));
     assert!(reason.starts_with("m3's link runs at 5"), "{reason}");
     assert!(2 * run.tiles_on("m3") < run.tiles_on("m4"), "{}", run.planned.prediction);

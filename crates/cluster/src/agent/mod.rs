@@ -7,6 +7,7 @@ mod discovery;
 mod leader;
 mod nodes;
 mod outbox;
+mod probe;
 mod serve;
 mod start;
 mod tiles;

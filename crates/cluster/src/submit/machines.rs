@@ -211,7 +211,7 @@ impl Session<'_> {
         let addresses =
             machines.iter().map(|machine| self.address_of(machine)).collect::<Result<Vec<_>>>()?;
         let probed =
-            probe(&self.client, &addresses, job.cluster.link_rate.is_none()).into_iter().zip(machines);
+            probe(&self.client, &addresses, !job.cluster.states_its_links()).into_iter().zip(machines);
         let named = probed.map(|(hardware, name)| {
             Ok((name.to_string(), hardware.with_context(|| format!("cannot measure machine {name}"))?))
         });

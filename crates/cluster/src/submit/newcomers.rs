@@ -74,14 +74,19 @@ impl Newcomers {
     }
 
     /// Whether a run that is short of machines should be reviewed now, for one of those that it does not use.
-    pub fn call_for_review(&mut self, is_unused: impl Fn(&Machine) -> bool, now: Instant) -> bool {
-        let unused = self.0.iter_mut().filter(|(machine, _)| is_unused(machine));
-        let mut is_due = false;
-        for presence in unused.filter_map(|(_, it)| it.presence.as_mut()).filter(|it| it.next_review <= now) {
+    pub fn calls_for_review(&self, is_unused: impl Fn(&Machine) -> bool, now: Instant) -> bool {
+        let unused = self.0.iter().filter(|(machine, _)| is_unused(machine));
+        unused.filter_map(|(_, record)| record.presence.as_ref()).any(|it| it.next_review <= now)
+    }
+
+    /// Takes note that a review has begun.
+    pub fn reviewed(&mut self, now: Instant) {
+        for presence in
+            self.0.values_mut().filter_map(|it| it.presence.as_mut()).filter(|it| it.next_review <= now)
+        {
             presence.next_review = now + STALL_DEADLINE * BACKOFF.pow(presence.reviews);
-            (presence.reviews, is_due) = (MOST_POWER.min(presence.reviews + 1), true);
+            presence.reviews = MOST_POWER.min(presence.reviews + 1);
         }
-        is_due
     }
 
     /// Takes note that a stall has cut a review short, which therefore does not count.
@@ -101,7 +106,8 @@ mod tests {
     fn reviews(newcomers: &mut Newcomers, machine: &Machine, now: &mut Instant, seconds: u64) -> Vec<u64> {
         let mut is_due = |_: &u64| {
             newcomers.hear(&[machine], *now);
-            let is_due = newcomers.call_for_review(|_| true, *now);
+            let is_due = newcomers.calls_for_review(|_| true, *now);
+            newcomers.reviewed(*now);
             *now += Duration::from_secs(1);
             is_due
         };

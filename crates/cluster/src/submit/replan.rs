@@ -5,13 +5,14 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use stratum_graph::Dataset;
 use stratum_plan::Cell;
-use stratum_planner::{Due, Findings, Measured, Move, Prediction, Reviews, Running, Spent};
+use stratum_planner::{Due, Findings, Measured, Move, Prediction, Reviews, Running, Spent, Witness};
 use stratum_protocol::monitor::{Event, Monitor};
 use stratum_protocol::{Epoch, Machine};
 
@@ -38,6 +39,7 @@ pub struct Replanned {
     pub reason: String,
     /// What it saves in an epoch.
     gain: Duration,
+    is_for_speed: bool,
 }
 
 /// A search for another plan.
@@ -45,7 +47,8 @@ pub struct Replanned {
 enum Review {
     #[default]
     None,
-    UnderWay(JoinHandle<Result<Option<Replanned>>>),
+    /// Its rival is tried on the windows of epochs that it is sent, until there is no sender.
+    UnderWay(JoinHandle<Result<Option<Replanned>>>, Option<Sender<Measured>>),
     Found(Box<Replanned>),
 }
 
@@ -105,7 +108,7 @@ impl Replanner {
     /// The assignment to issue now, if any.
     pub fn poll(&mut self, session: &Session) -> Option<Replanned> {
         self.review = match std::mem::take(&mut self.review) {
-            Review::UnderWay(thread) if thread.is_finished() => {
+            Review::UnderWay(thread, _) if thread.is_finished() => {
                 let outcome = thread.join().expect("a panic ends the process");
                 let found = outcome
                     .inspect_err(|error| session.user.note(format!("the run keeps its plan: {error:#}")));
@@ -129,7 +132,7 @@ impl Replanner {
             lost.into_iter()
                 .for_each(|machine| self.newcomers.give_up(machine, since.elapsed(), Instant::now()));
         }
-        self.reviews.moved();
+        self.reviews.moved(found.is_for_speed);
         Some(*found)
     }
 
@@ -158,18 +161,29 @@ impl Replanner {
         let overdue = session.monitor.as_ref().map_or(&[][..], Monitor::overdue);
         self.newcomers.hear(&Vec::from_iter(session.statuses.keys()), Instant::now());
         match &mut self.watch {
-            Watch::Training(training) if matches!(self.review, Review::None) => {
+            Watch::Training(training) => {
+                let window = training.measure(session, self.resumed).and_then(|it| self.reviews.observe(it));
                 let (assignment, saved) = (session.assignment(), training.saved.0);
                 let epochs_left = assignment.subject.job.training.epochs.saturating_sub(saved);
-                let due = training.observe(session, &mut self.reviews, self.resumed).filter(|due| {
-                    assignment.subject.job.plan.replan != Some(false)
-                        && due.measured.seconds * epochs_left as f64 > LEAST_SECONDS_LEFT
-                });
-                if due.is_some() || self.could_grow(session) {
-                    self.begin(session, due, epochs_left);
+                let could_grow = self.could_grow(session);
+                match &mut self.review {
+                    Review::None => {
+                        let due = self.reviews.take_due().filter(|due| {
+                            assignment.subject.job.plan.replan != Some(false)
+                                && due.measured.seconds * epochs_left as f64 > LEAST_SECONDS_LEFT
+                        });
+                        if due.is_some() || could_grow {
+                            self.newcomers.reviewed(Instant::now());
+                            self.begin(session, due, epochs_left);
+                        }
+                    }
+                    Review::UnderWay(_, windows) => {
+                        windows.iter().zip(window).for_each(|(windows, window)| drop(windows.send(window)));
+                        windows.take_if(|_| could_grow || self.reviews.is_due());
+                    }
+                    Review::Found(_) => {}
                 }
             }
-            Watch::Training(_) => {}
             Watch::Short(lost, _) if lost == overdue => {}
             _ if overdue.is_empty() => {}
             _ => {
@@ -180,13 +194,13 @@ impl Replanner {
     }
 
     /// Whether a run that is short of machines has others that call for a review.
-    fn could_grow(&mut self, session: &Session) -> bool {
+    fn could_grow(&self, session: &Session) -> bool {
         let (assignment, placement) = (session.assignment(), session.placement());
         let planned = &assignment.resources.machines;
         let is_unused =
             |name: &Machine| !placement.contains(name) && planned.iter().all(|it| it.name != name.as_str());
         planned.len() < assignment.subject.job.cluster.machine_count()
-            && self.newcomers.call_for_review(is_unused, Instant::now())
+            && self.newcomers.calls_for_review(is_unused, Instant::now())
     }
 
     fn begin(&mut self, session: &Session, due: Option<Due>, epochs_left: u64) {
@@ -194,22 +208,33 @@ impl Replanner {
         running.readdress(&session.placement());
         let addressed = |name: Machine| session.address_of(&name).ok().map(|address| (name, address));
         let alive = Vec::from_iter(self.usable(session).into_iter().filter_map(addressed));
+        let probes_links = due.as_ref().is_some_and(|due| due.probes_links);
         let findings = match due {
-            Some(Due { measured, link_bound, is_routine }) => {
-                Findings { measured: Some(measured), link_bound, forgives: is_routine, ..Findings::default() }
+            Some(Due { measured, link_bound, forgives, patience, .. }) => {
+                Findings { measured: Some(measured), link_bound, forgives, patience, ..Findings::default() }
             }
             None => Findings { measured: self.reviews.latest().cloned(), ..Findings::default() },
         };
-        let (dataset, client) = (self.dataset.clone(), self.client.clone());
-        self.review = Review::UnderWay(std::thread::spawn(move || {
-            review(&running, &dataset, epochs_left, &survey(&client, &alive, findings, &running))
-        }));
+        let (dataset, client, (sender, windows)) =
+            (self.dataset.clone(), self.client.clone(), mpsc::channel());
+        let thread = std::thread::spawn(move || {
+            let mut scout = Scout { client: &client, alive, running: &running, windows };
+            let link_rates = if probes_links { scout.link_rates() } else { None };
+            review(
+                &running,
+                &dataset,
+                epochs_left,
+                &scout.survey(Findings { link_rates, ..findings }),
+                &mut scout,
+            )
+        });
+        self.review = Review::UnderWay(thread, Some(sender));
     }
 }
 
 impl Training {
-    /// Heartbeats may skip short epochs, so the latest stands for those before it.
-    fn observe(&mut self, session: &Session, reviews: &mut Reviews, resumed: Option<Instant>) -> Option<Due> {
+    /// The epochs since the last call. Heartbeats may skip short ones, so the latest stands for those before it.
+    fn measure(&mut self, session: &Session, resumed: Option<Instant>) -> Option<Measured> {
         let (assignment, usage) =
             (session.assignment(), Vec::from_iter(session.usage().into_iter().map(|it| it.1)));
         let epoch = measured(&assignment.plan.cells, assignment.resources.machines.len(), &usage)?;
@@ -224,7 +249,7 @@ impl Training {
         if resumed.is_some_and(|resumed| resumed.elapsed().as_secs_f64() < longest) {
             return None;
         }
-        (0..epochs).filter_map(|_| reviews.observe(epoch.clone())).last()
+        Some(Measured { epochs: epochs as f64, ..epoch })
     }
 }
 
@@ -246,40 +271,58 @@ fn measured(cells: &[Cell], machines: usize, usage: &[&Usage]) -> Option<Measure
     // A node's seconds add up to the epoch's, as they include its waits.
     let seconds = usage.iter().map(|it| it.seconds.values().sum::<f64>()).sum::<f64>() / usage.len() as f64;
     let bytes = usage.iter().flat_map(|it| it.bytes_sent.values()).sum::<u64>();
-    Some(Measured { seconds, bytes: Some(bytes as f64), machines })
+    Some(Measured { epochs: 1.0, seconds, bytes: Some(bytes as f64), machines })
 }
 
-/// Adds to `findings` which machines have gone and come, and their links' rates if the run waits for those.
-fn survey(
-    client: &Client,
-    alive: &[(Machine, SocketAddr)],
-    mut findings: Findings,
-    running: &Assignment,
-) -> Findings {
-    let (planned, is_emulated) = (&running.resources.machines, running.resources.host.is_some());
-    let address_of =
-        |name: &str| alive.iter().find(|(it, _)| it.as_str() == name).map(|&(_, address)| address);
-    findings.lost =
-        planned.iter().map(|it| it.name.clone()).filter(|name| address_of(name).is_none()).collect();
-    for (name, address) in alive.iter().filter(|(name, _)| planned.iter().all(|it| it.name != name.as_str()))
-    {
-        let probed = if is_emulated {
-            Some(planned[0].hardware)
-        } else {
-            probe(client, &[*address], false).remove(0).ok()
-        };
-        findings.joined.extend(probed.map(|hardware| (name.to_string(), hardware)));
+/// What a review's thread can find out about the machines.
+struct Scout<'a> {
+    client: &'a Client,
+    alive: Vec<(Machine, SocketAddr)>,
+    running: &'a Assignment,
+    windows: Receiver<Measured>,
+}
+
+impl Scout<'_> {
+    /// Adds to `findings` which machines have gone and come.
+    fn survey(&self, mut findings: Findings) -> Findings {
+        let (planned, is_emulated) =
+            (&self.running.resources.machines, self.running.resources.host.is_some());
+        findings.lost =
+            planned.iter().map(|it| it.name.clone()).filter(|name| self.address_of(name).is_none()).collect();
+        for (name, address) in
+            self.alive.iter().filter(|(name, _)| planned.iter().all(|it| it.name != name.as_str()))
+        {
+            let probed = if is_emulated {
+                Some(planned[0].hardware)
+            } else {
+                probe(self.client, &[*address], false).remove(0).ok()
+            };
+            findings.joined.extend(probed.map(|hardware| (name.to_string(), hardware)));
+        }
+        findings
     }
-    let addresses = Option::<Vec<_>>::from_iter(planned.iter().map(|it| address_of(&it.name)));
-    let addresses = addresses.filter(|all| !is_emulated && all.iter().any(|it| !it.ip().is_loopback()));
-    if let Some(addresses) =
-        addresses.filter(|_| findings.measured.as_ref().is_some_and(Measured::waits_for_links))
-    {
-        let rates =
-            probe(client, &addresses, true).into_iter().map(|it| Some(it.ok()?.link_bytes_per_second));
-        findings.link_rates = rates.collect();
+
+    fn address_of(&self, name: &str) -> Option<SocketAddr> {
+        self.alive.iter().find(|(it, _)| it.as_str() == name).map(|&(_, address)| address)
     }
-    findings
+}
+
+impl Witness for Scout<'_> {
+    fn next_window(&mut self) -> Option<Measured> {
+        self.windows.recv().ok()
+    }
+
+    fn link_rates(&mut self) -> Option<Vec<f64>> {
+        let resources = &self.running.resources;
+        let addresses =
+            Option::<Vec<_>>::from_iter(resources.machines.iter().map(|it| self.address_of(&it.name)));
+        let addresses = addresses
+            .filter(|all| resources.host.is_none() && all.iter().any(|it| !it.ip().is_loopback()))?;
+        probe(self.client, &addresses, true)
+            .into_iter()
+            .map(|it| Some(it.ok()?.link_bytes_per_second))
+            .collect()
+    }
 }
 
 fn review(
@@ -287,18 +330,23 @@ fn review(
     dataset: &Dataset,
     epochs_left: u64,
     findings: &Findings,
+    scout: &mut Scout,
 ) -> Result<Option<Replanned>> {
     let Assignment { subject, plan, resources, .. } = running;
     let (job, model) = (&subject.job, &subject.model);
     let left = resources.machines.len() - findings.lost.len() + findings.joined.len();
     super::check_machines(job, left)?;
-    let found =
-        stratum_planner::replan(Running { job, model, dataset, plan, resources, epochs_left }, findings)?;
-    Ok(found.map(|Move { planned, resources, reason, gain_seconds }| Replanned {
+    let found = stratum_planner::replan(
+        Running { job, model, dataset, plan, resources, epochs_left },
+        findings,
+        scout,
+    )?;
+    Ok(found.map(|Move { planned, resources, reason, gain_seconds, is_for_speed }| Replanned {
         assignment: Assignment::new(subject.clone(), &planned, resources, running.spec.goal),
         prediction: planned.prediction,
         reason,
         gain: Duration::from_secs_f64(gain_seconds.max(JUST_SAVED_SECONDS)),
+        is_for_speed,
     }))
 }
 

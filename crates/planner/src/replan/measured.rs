@@ -14,6 +14,9 @@ const MOST_LINK_FACTOR: f64 = 16.0;
 /// It raises them by no more than this above a probe.
 const MOST_PROBED_FACTOR: f64 = 1.1;
 
+/// The noise in a mean falls with this power of its epochs. It would be a half, if slow ones did not come in runs.
+const NOISE_DECAY: f64 = 0.25;
+
 /// The seconds that a machine's nodes spent on an epoch, added up.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Spent {
@@ -28,6 +31,8 @@ pub struct Spent {
 /// An epoch, or the mean of some. It has an evaluation only if every epoch has one.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Measured {
+    /// How many epochs it is the mean of.
+    pub epochs: f64,
     /// Its time.
     pub seconds: f64,
     /// The bytes that its nodes sent, if they are known.
@@ -37,19 +42,31 @@ pub struct Measured {
 }
 
 impl Measured {
-    /// Applies `each` to every pair of like figures.
-    pub(super) fn combine(&self, other: &Self, each: impl Fn(f64, f64) -> f64) -> Self {
+    /// The mean of the epochs of both.
+    pub(super) fn joined(&self, other: &Self) -> Self {
+        let epochs = self.epochs + other.epochs;
+        let each = |a: f64, b: f64| (a * self.epochs + b * other.epochs) / epochs;
         let machines = self.machines.iter().zip(&other.machines).map(|(a, b)| Spent {
             computing: each(a.computing, b.computing),
             link: each(a.link, b.link),
             disk: each(a.disk, b.disk),
         });
         let bytes = self.bytes.zip(other.bytes).map(|(a, b)| each(a, b));
-        Self { seconds: each(self.seconds, other.seconds), bytes, machines: machines.collect() }
+        Self { epochs, seconds: each(self.seconds, other.seconds), bytes, machines: machines.collect() }
+    }
+
+    /// The same epochs, if all their times had been so many times as long.
+    pub(super) fn scaled(&self, factor: f64) -> Self {
+        let scaled = |it: &Spent| Spent {
+            computing: factor * it.computing,
+            link: factor * it.link,
+            disk: factor * it.disk,
+        };
+        Self { seconds: factor * self.seconds, machines: self.machines.iter().map(scaled).collect(), ..*self }
     }
 
     /// Whether every machine with nodes waits for the others, so that no machine's cores set the pace.
-    pub fn waits_for_links(&self) -> bool {
+    pub(super) fn waits_for_links(&self) -> bool {
         self.machines.iter().all(|it| it.link >= LINK_BOUND * (it.computing + it.link + it.disk))
     }
 
@@ -90,6 +107,14 @@ impl Measured {
         with_links(fitted, slow)
     }
 
+    /// `fitted` with those cores, and those disks, made alike that differ by no more than the noise of these epochs.
+    pub(super) fn steadied(&self, mut fitted: Resources) -> Resources {
+        let noise = Hardware::SPEED_NOISE.powf(self.epochs.powf(-NOISE_DECAY));
+        steady(fitted.machines.iter_mut().map(|it| &mut it.hardware.core_flops), noise);
+        steady(fitted.machines.iter_mut().map(|it| &mut it.hardware.disk_bytes_per_second), noise);
+        fitted
+    }
+
     /// Corrects one rate of every machine. One that was not timed keeps its proportion to the others.
     fn rescale(
         &self,
@@ -109,13 +134,12 @@ impl Measured {
                 let most = if *rate * NOTABLE_CHANGE < usual_rate { usual_rate * usual } else { f64::MAX };
                 *rate = most.min(*rate * factor.unwrap_or(usual));
             }
-            steady(resources.machines.iter_mut().map(|it| rate(&mut it.hardware)), Hardware::SPEED_NOISE);
         }
     }
 }
 
 /// What the model expects each machine to spend on an epoch of `plan`, but for waiting.
-fn expected(plan: &Candidate, resources: &Resources) -> Vec<Spent> {
+pub(super) fn expected(plan: &Candidate, resources: &Resources) -> Vec<Spent> {
     let Layout { split, placement, programs, job, stages, .. } = &plan.layout;
     let (mut machines, batches) =
         (vec![Spent::default(); resources.machines.len()], job.training.batches_per_epoch as f64);

@@ -2,10 +2,13 @@
 //! saved epoch.
 //!
 //! `reviews` says when to ask. The cost model is then fitted to what was `measured`, the search runs again on
-//! the machines as they are now, and its winner is taken if the time that it saves repays the move.
+//! the machines as they are now, and its winner is taken if it passes a `trial` on the epochs that follow.
 
 mod measured;
 mod reviews;
+mod trial;
+
+use std::cmp::Ordering;
 
 use anyhow::Result;
 use stratum_base::TileId;
@@ -16,6 +19,7 @@ use stratum_plan::Plan;
 
 pub use measured::{Measured, Spent};
 pub use reviews::{Due, Reviews};
+use trial::{Comparison, LEAST_GAIN, LEAST_RESIZING_GAIN, Terms};
 
 use crate::candidate::Candidate;
 use crate::page::duration;
@@ -26,18 +30,12 @@ use crate::splits::Splits;
 use crate::stage::Programs;
 use crate::{MOST_THREADS, choose, grids, median, pool};
 
-/// The least share of an epoch that a move must save. Measurements and the model are no surer than that.
-const LEAST_GAIN: f64 = 0.1;
-
-/// Below this, an epoch's time is latency that the model knows little of.
-const LEAST_GAIN_SECONDS: f64 = 0.05;
-
-/// The rest of the run must save this many times what the move takes.
-const REPAYMENT: f64 = 2.0;
-
-/// A run takes back machines that have returned or recovered, even for a gain too small to tell, if the move is
+/// A run takes back machines that have returned, even for a gain too small to tell, if the move is
 /// below this share of the rest of it.
 const NEGLIGIBLE: f64 = 0.05;
+
+/// A machine has recovered once the mean of this many epochs says so. In fewer it may only have been lucky.
+const RECOVERY_EPOCHS: f64 = 4.0;
 
 /// What any move takes: new nodes start, call each other and read the checkpoint.
 const RESTART_SECONDS: f64 = 2.0;
@@ -49,6 +47,8 @@ const LOADED_BYTES_A_SECOND: f64 = 2e9;
 /// A reason names a few machines at most, whose speeds have changed by this factor.
 const MOST_NAMED: usize = 3;
 const NOTABLE_CHANGE: f64 = 1.4;
+
+const LINK_RUNS: &str = "link runs";
 
 /// A job as it runs.
 #[derive(Clone, Copy)]
@@ -67,6 +67,32 @@ pub struct Running<'a> {
     pub epochs_left: u64,
 }
 
+impl Running<'_> {
+    /// What the model expects of an epoch on `machines`, which are the plan's own with any speeds.
+    pub fn expected_on(self, machines: &Resources) -> Result<Measured> {
+        let Self { job, model, dataset, plan, .. } = self;
+        let graph = &Splits::of(dataset, job.plan.random_tiles)?;
+        let programs = &Programs::new(model.clone(), &graph.meta, job)?;
+        let present =
+            Candidate::running(&Search { job, programs, graph, resources: machines }, machines, plan);
+        let (seconds, mut machines) = (present.epoch_seconds(), measured::expected(&present, machines));
+        machines
+            .iter_mut()
+            .filter(|it| it.computing > 0.0)
+            .for_each(|it| it.link = seconds - it.computing - it.disk);
+        Ok(Measured { epochs: 1.0, seconds, bytes: None, machines })
+    }
+}
+
+/// Tells a review how the run goes on meanwhile.
+pub trait Witness: Send {
+    /// Waits for the next window of epochs. There is none once the review is no longer wanted.
+    fn next_window(&mut self) -> Option<Measured>;
+
+    /// Probes the links of the plan's machines.
+    fn link_rates(&mut self) -> Option<Vec<f64>>;
+}
+
 /// What has been learnt since a plan was made.
 #[derive(Clone, Debug, Default)]
 pub struct Findings {
@@ -82,6 +108,8 @@ pub struct Findings {
     pub joined: Vec<(String, Hardware)>,
     /// Whether machines that were left out for being slow get another chance.
     pub forgives: bool,
+    /// [`Due::patience`].
+    pub patience: u32,
 }
 
 /// A plan to move to.
@@ -95,64 +123,136 @@ pub struct Move {
     pub reason: String,
     /// The seconds that it is expected to save in each epoch.
     pub gain_seconds: f64,
+    /// Whether that is all that it is for, as no machine has gone or come.
+    pub is_for_speed: bool,
 }
 
-/// The plan to move to, if any. The same arguments always give the same answer.
+/// The plan to move to, if any. A move for speed is first tried on the epochs that `witness` tells of.
 ///
 /// Pins are kept unless the machines that are left cannot hold them, and are restored as soon as they can. If
 /// a lost machine had nodes, the answer is a move or [`stratum_base::Refused`].
-pub fn replan(running: Running, findings: &Findings) -> Result<Option<Move>> {
+pub fn replan(running: Running, findings: &Findings, witness: &mut impl Witness) -> Result<Option<Move>> {
     let Running { job, model, dataset, plan, resources, .. } = running;
     pool(MOST_THREADS)?.install(|| {
         let graph = &Splits::of(dataset, job.plan.random_tiles)?.starting_from(plan);
-        let mut programs = Programs::new(model.clone(), &graph.meta, job)?;
-        if let Some(bytes) = findings.measured.as_ref().and_then(|measured| measured.bytes) {
-            fit_packed_share(&mut programs, running, graph, bytes);
-        }
-        let programs = &programs;
-        let search = Search { job, programs, graph, resources };
-        let present_on = |resources: &Resources| Candidate::running(&search, resources, plan);
-        let fit = |epoch: &Option<Measured>, resources: Resources, are_links_probed| match epoch {
-            Some(epoch) => epoch.fit(&resources, are_links_probed, present_on),
-            None => resources,
-        };
-        let probed = findings.with_links(fit(&findings.link_bound, resources.clone(), false));
-        let fitted = fit(&findings.measured, probed, findings.link_rates.is_some());
+        let mut fitter = Fitter { running, graph, programs: Programs::new(model.clone(), &graph.meta, job)? };
+        let earlier =
+            findings.link_bound.as_ref().map_or(resources.clone(), |it| fitter.fit(it, resources, None));
+        let (measured, link_rates) = (findings.measured.as_ref(), findings.link_rates.as_deref());
+        let fitted = measured.map_or(earlier.clone(), |it| it.steadied(fitter.fit(it, &earlier, link_rates)));
         let offered = findings.offer(running, &fitted);
 
         let lost = Vec::from_iter(in_use(plan, resources).filter(|it| findings.lost.contains(&it.name)));
-        let planned = match nearest_to_pins(Search { resources: &offered, ..search })? {
+        let planned = match nearest_to_pins(fitter.search(&offered))? {
             Some(planned) => planned,
             None if lost.is_empty() => return Ok(None),
             // This explains the refusal.
             None => choose(&Job { plan: PlanSpec::default(), ..job.clone() }, model, graph, &offered)?,
         };
-        let modelled = present_on(&fitted).epoch_seconds();
-        let present_seconds = findings.measured.as_ref().map_or(modelled, |measured| measured.seconds);
-        // If the probe found slower links than the epochs had, no plan may count on the difference.
-        let least_error = if findings.link_rates.is_some() { 1.0 } else { 0.0 };
-        let choice = Choice {
-            running,
-            fitted: &fitted,
-            present_seconds,
-            new_seconds: planned.prediction.epoch_seconds * (present_seconds / modelled).max(least_error),
-            planned,
-            offered,
+        let choice = Choice { running, fitted: &fitted, planned, offered };
+        let modelled = Comparison {
+            epochs: 0.0,
+            present_seconds: fitter.on(&fitted, plan).epoch_seconds(),
+            rival_seconds: choice.planned.prediction.epoch_seconds,
         };
-        Ok(choice.reason(&lost).map(|reason| choice.take(reason)))
+        let mut compare = |epochs: &Measured, link_rates: Option<&[f64]>| {
+            fitter.compare(epochs, &earlier, link_rates, &choice)
+        };
+        let first = measured.map_or(modelled, |measured| compare(measured, link_rates));
+        let (terms, motive) = (choice.terms(first.epochs, findings.patience), choice.motive(&lost));
+        let accepted = match motive {
+            Motive::None => None,
+            Motive::Need(_) => Some(first),
+            Motive::Growth => {
+                let is_negligible =
+                    terms.move_seconds < NEGLIGIBLE * first.present_seconds * terms.epochs_left;
+                (terms.are_repaid_by(&first) || is_negligible).then_some(first)
+            }
+            Motive::Speed => {
+                let mut latest = None;
+                let windows = std::iter::from_fn(|| witness.next_window());
+                let tried =
+                    terms.try_out(first, windows.map(|window| compare(latest.insert(window), link_rates)));
+                // No epoch tells whose link is slow, so a second probe must bear out the first.
+                tried
+                    .zip(latest)
+                    .filter(|(_, latest)| {
+                        !choice.links_have_changed()
+                            || witness
+                                .link_rates()
+                                .is_some_and(|rates| terms.are_met_by(&compare(latest, Some(&rates))))
+                    })
+                    .map(|(tried, _)| tried)
+            }
+        };
+        Ok(accepted.map(|epochs| choice.take(motive, epochs, terms)))
     })
 }
 
-/// Sets the share of their bound that exchanges send, so that an epoch of the running plan sends `bytes`.
-fn fit_packed_share(programs: &mut Programs, running: Running, graph: &Splits, bytes: f64) {
-    let (Running { job, plan, resources, .. }, guess) = (running, programs.packed_share);
-    let [least, most] = [0.0, 1.0].map(|share| {
-        programs.packed_share = share;
-        let present = Candidate::running(&Search { job, programs, graph, resources }, resources, plan);
-        present.batch_bytes() * job.training.batches_per_epoch as f64
-    });
-    programs.packed_share =
-        if most > least { ((bytes - least) / (most - least)).clamp(0.01, 1.0) } else { guess };
+/// The cost model, as it is fitted to a running plan's epochs.
+struct Fitter<'a> {
+    running: Running<'a>,
+    graph: &'a Splits<'a>,
+    programs: Programs,
+}
+
+impl Fitter<'_> {
+    fn search<'s>(&'s self, resources: &'s Resources) -> Search<'s> {
+        Search { job: self.running.job, programs: &self.programs, graph: self.graph, resources }
+    }
+
+    fn on(&self, resources: &Resources, plan: &Plan) -> Candidate<'_> {
+        Candidate::running(&self.search(self.running.resources), resources, plan)
+    }
+
+    /// `resources` with the speeds that explain these epochs, whose bytes the model then expects too.
+    fn fit(&mut self, epochs: &Measured, resources: &Resources, link_rates: Option<&[f64]>) -> Resources {
+        if let Some(bytes) = epochs.bytes {
+            self.fit_packed_share(bytes);
+        }
+        let mut probed = resources.clone();
+        let links =
+            probed.machines.iter_mut().zip(link_rates.into_iter().flatten()).map(|(machine, &rate)| {
+                machine.hardware.link_bytes_per_second = rate;
+                &mut machine.hardware.link_bytes_per_second
+            });
+        steady(links, Hardware::LINK_NOISE);
+        epochs.fit(&probed, link_rates.is_some(), |resources| self.on(resources, self.running.plan))
+    }
+
+    /// Sets the share of their bound that exchanges send, so that an epoch of the running plan sends `bytes`.
+    fn fit_packed_share(&mut self, bytes: f64) {
+        let (Running { job, plan, resources, .. }, guess) = (self.running, self.programs.packed_share);
+        let [least, most] = [0.0, 1.0].map(|share| {
+            self.programs.packed_share = share;
+            self.on(resources, plan).batch_bytes() * job.training.batches_per_epoch as f64
+        });
+        self.programs.packed_share =
+            if most > least { ((bytes - least) / (most - least)).clamp(0.01, 1.0) } else { guess };
+    }
+
+    /// What these epochs would have taken on the rival.
+    fn compare(
+        &mut self,
+        epochs: &Measured,
+        resources: &Resources,
+        link_rates: Option<&[f64]>,
+        choice: &Choice,
+    ) -> Comparison {
+        let (fitted, mut offered) = (self.fit(epochs, resources, link_rates), choice.offered.clone());
+        for timed in in_use(self.running.plan, &fitted) {
+            offered
+                .machines
+                .iter_mut()
+                .filter(|it| it.name == timed.name)
+                .for_each(|it| it.hardware = timed.hardware);
+        }
+        let error = epochs.seconds / self.on(&fitted, self.running.plan).epoch_seconds();
+        // If the probe found slower links than the epochs had, no plan may count on the difference.
+        let error = if link_rates.is_some() { error.max(1.0) } else { error };
+        let rival_seconds = error * self.on(&offered, &choice.planned.plan).epoch_seconds();
+        Comparison { epochs: epochs.epochs, present_seconds: epochs.seconds, rival_seconds }
+    }
 }
 
 /// The best plan with all the job's pins, or else without its partitions, without its grid, or with none.
@@ -199,17 +299,6 @@ fn broken_pins(pins: &PlanSpec, plan: &Plan, resources: &Resources) -> usize {
 }
 
 impl Findings {
-    /// `resources` with their links as they were probed.
-    fn with_links(&self, mut resources: Resources) -> Resources {
-        let machines = resources.machines.iter_mut().zip(self.link_rates.iter().flatten());
-        let links = machines.map(|(machine, &rate)| {
-            machine.hardware.link_bytes_per_second = rate;
-            &mut machine.hardware.link_bytes_per_second
-        });
-        steady(links, Hardware::LINK_NOISE);
-        resources
-    }
-
     /// The machines to plan for: no more than the job names, and the fastest of those that there are.
     ///
     /// A machine is timed only while it has nodes, so a newcomer is taken to be as fast as the usual one.
@@ -218,6 +307,8 @@ impl Findings {
             core_flops: usual(fitted, |it| it.core_flops),
             disk_bytes_per_second: usual(fitted, |it| it.disk_bytes_per_second),
             link_bytes_per_second: usual(fitted, |it| it.link_bytes_per_second),
+            round_trip_seconds: usual(fitted, |it| it.round_trip_seconds),
+            link_flops_per_byte: usual(fitted, |it| it.link_flops_per_byte),
             ..hardware
         };
         let mut offered = fitted.clone();
@@ -255,61 +346,86 @@ struct Change<'a> {
     now: f64,
 }
 
+/// What a move would be for.
+enum Motive {
+    /// Nothing: it would break pins that the running plan keeps.
+    None,
+    /// It must be made, for this reason.
+    Need(String),
+    /// It takes on more machines.
+    Growth,
+    Speed,
+}
+
 /// The running plan and its best rival.
 struct Choice<'a> {
     running: Running<'a>,
     /// The running plan's machines, as measured.
     fitted: &'a Resources,
-    present_seconds: f64,
     planned: Planned,
     /// The rival's machines.
     offered: Resources,
-    new_seconds: f64,
 }
 
 impl Choice<'_> {
-    /// Why to move, if the run must or the move repays.
-    fn reason(&self, lost: &[&Machine]) -> Option<String> {
-        let (Running { job, plan, resources, epochs_left, .. }, new) = (self.running, &self.planned.plan);
-        let broken = broken_pins(&job.plan, new, &self.offered);
+    fn motive(&self, lost: &[&Machine]) -> Motive {
+        let Running { job, plan, resources, .. } = self.running;
+        let broken = broken_pins(&job.plan, &self.planned.plan, &self.offered);
         if !lost.is_empty() {
             let pins = if broken > 0 { ", and the rest cannot hold the plan that the job pins" } else { "" };
-            return Some(format!("{} gone{pins}", named(lost, "is", "are")));
+            return Motive::Need(format!("{} gone{pins}", named(lost, "is", "are")));
         }
-        let is_new = |machine: &&Machine| resources.machines.iter().all(|known| known.name != machine.name);
-        let added = Vec::from_iter(in_use(new, &self.offered).filter(is_new));
+        let has_grown = self.offered.machines.len() > resources.machines.len() && !self.added().is_empty();
+        match broken.cmp(&broken_pins(&job.plan, plan, resources)) {
+            Ordering::Greater => Motive::None,
+            Ordering::Less => Motive::Need(self.causes_and("the plan that the job pins fits again".into())),
+            Ordering::Equal if has_grown => Motive::Growth,
+            Ordering::Equal => Motive::Speed,
+        }
+    }
+
+    /// For a rival that was chosen for so many `epochs`.
+    fn terms(&self, epochs: f64, patience: u32) -> Terms {
+        let grid = |plan: &Plan| (plan.partitions(), plan.stages());
+        let is_resized = grid(self.running.plan) == grid(&self.planned.plan);
+        let doubt = if is_resized { LEAST_RESIZING_GAIN } else { LEAST_GAIN };
+        // A machine that has recovered has the benefit of the doubt.
+        let (least_gain, credit) = if epochs >= RECOVERY_EPOCHS && self.has_recovered() {
+            (0.0, LEAST_RESIZING_GAIN)
+        } else {
+            (doubt, 0.0)
+        };
+        Terms {
+            least_gain,
+            credit,
+            move_seconds: self.move_seconds(),
+            epochs_left: self.running.epochs_left as f64,
+            patience,
+        }
+    }
+
+    /// The rival's machines that the running plan was not made for.
+    fn added(&self) -> Vec<&Machine> {
+        let is_new = |machine: &&Machine| {
+            self.running.resources.machines.iter().all(|known| known.name != machine.name)
+        };
+        in_use(&self.planned.plan, &self.offered).filter(is_new).collect()
+    }
+
+    /// What has changed, and then the `outcome`.
+    fn causes_and(&self, outcome: String) -> String {
         let told = |it: &Change| {
             format!("{}'s {} at {:.0}% of the usual speed", it.machine, it.what, 100.0 * it.now)
         };
-        let mut causes = Vec::from_iter(self.changes().iter().take(MOST_NAMED).map(told));
+        let (mut causes, added) =
+            (Vec::from_iter(self.changes().iter().take(MOST_NAMED).map(told)), self.added());
         causes.extend((!added.is_empty()).then(|| format!("{} available", named(&added, "is", "are"))));
         let is_replaced = |known: &&Machine| self.offered.machines.iter().all(|it| it.name != known.name);
-        let replaced = Vec::from_iter(resources.machines.iter().filter(is_replaced));
+        let replaced = Vec::from_iter(self.running.resources.machines.iter().filter(is_replaced));
         causes
             .extend((!replaced.is_empty()).then(|| format!("{} the slowest", named(&replaced, "is", "are"))));
-        match broken.cmp(&broken_pins(&job.plan, plan, resources)) {
-            std::cmp::Ordering::Greater => return None,
-            std::cmp::Ordering::Less => {
-                causes.push("the plan that the job pins fits again".into());
-                return Some(causes.join("; "));
-            }
-            std::cmp::Ordering::Equal => {}
-        }
-        let has_grown = self.offered.machines.len() > resources.machines.len() && !added.is_empty();
-        let (gain, cost) = (self.present_seconds - self.new_seconds, self.move_seconds());
-        let least = LEAST_GAIN_SECONDS.max(LEAST_GAIN * self.present_seconds);
-        causes.push(format!(
-            "an epoch takes {} and should take {}, for a move of about {}",
-            duration(self.present_seconds),
-            duration(self.new_seconds),
-            duration(cost)
-        ));
-        let repays = gain * epochs_left as f64 >= REPAYMENT * cost;
-        let is_worth_it = match has_grown || self.has_recovered() && self.was_sized() {
-            true => repays || cost < NEGLIGIBLE * self.present_seconds * epochs_left as f64,
-            false => repays && gain >= least,
-        };
-        is_worth_it.then(|| causes.join("; "))
+        causes.push(outcome);
+        causes.join("; ")
     }
 
     /// Each rate of each machine that has changed against the others', most changed first.
@@ -317,7 +433,7 @@ impl Choice<'_> {
         type Rate = fn(&Hardware) -> f64;
         let rates: [(&str, Rate); 3] = [
             ("cores run", |it| it.core_flops),
-            ("link runs", |it| it.link_bytes_per_second),
+            (LINK_RUNS, |it| it.link_bytes_per_second),
             ("disk runs", |it| it.disk_bytes_per_second),
         ];
         let mut changes = Vec::new();
@@ -340,17 +456,13 @@ impl Choice<'_> {
         changes
     }
 
-    /// Whether the running plan's partitions are uneven, or it leaves out a machine that its rival uses.
-    fn was_sized(&self) -> bool {
-        let Running { plan, resources, .. } = self.running;
-        let tiles = || plan.counts.iter().map(|counts| counts.tiles as f64);
-        tiles().any(|size| size * NOTABLE_CHANGE < median(tiles()))
-            || in_use(plan, resources).count() < in_use(&self.planned.plan, &self.offered).count()
-    }
-
     /// Whether a machine that was planned for as slow is so no longer.
     fn has_recovered(&self) -> bool {
         self.changes().iter().any(|it| it.then * NOTABLE_CHANGE < 1.0 && it.now * Hardware::SPEED_NOISE > 1.0)
+    }
+
+    fn links_have_changed(&self) -> bool {
+        self.changes().iter().any(|change| change.what == LINK_RUNS)
     }
 
     /// About how long the machine with most to do takes to fetch its new tiles and load its nodes.
@@ -380,9 +492,24 @@ impl Choice<'_> {
         RESTART_SECONDS + seconds.into_iter().fold(0.0, f64::max)
     }
 
-    fn take(self, reason: String) -> Move {
-        let gain_seconds = self.present_seconds - self.new_seconds;
-        Move { planned: self.planned, resources: self.offered, reason, gain_seconds }
+    fn take(self, motive: Motive, epochs: Comparison, terms: Terms) -> Move {
+        let is_for_speed = matches!(motive, Motive::Speed);
+        let reason = if let Motive::Need(reason) = motive {
+            reason
+        } else {
+            let [present, rival, cost] =
+                [epochs.present_seconds, epochs.rival_seconds, terms.move_seconds].map(duration);
+            self.causes_and(format!(
+                "an epoch takes {present} and should take {rival}, for a move of about {cost}"
+            ))
+        };
+        Move {
+            planned: self.planned,
+            resources: self.offered,
+            reason,
+            gain_seconds: epochs.gain_seconds(),
+            is_for_speed,
+        }
     }
 }
 

@@ -149,7 +149,7 @@ impl Layout<'_> {
     pub fn waits_for_links(&self) -> bool {
         let coding = Bill::of([(Unit::DeltaColumn, 2.0)]).total();
         let is_slow = |Class { allotment: Allotment { alone, .. }, .. }: &Class| {
-            alone.exchanged_byte * SAVED_BITS / 8.0 > alone.flop * coding
+            (alone.exchanged_byte + CARRYING * alone.carried_byte) * SAVED_BITS / 8.0 > alone.flop * coding
         };
         self.split.partitions() > 1 && self.classes.iter().any(is_slow)
     }

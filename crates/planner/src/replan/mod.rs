@@ -386,7 +386,7 @@ impl Choice<'_> {
 
     /// For a rival that was chosen for so many `epochs`.
     fn terms(&self, epochs: f64, patience: u32) -> Terms {
-        let grid = |plan: &Plan| (plan.partitions(), plan.stages());
+        let grid = |plan: &Plan| (plan.partitions(), plan.stages(), plan.delta_coding);
         let is_resized = grid(self.running.plan) == grid(&self.planned.plan);
         let doubt = if is_resized { LEAST_RESIZING_GAIN } else { LEAST_GAIN };
         // A machine that has recovered has the benefit of the doubt.

@@ -1,8 +1,7 @@
 //! A single encrypted connection that carries frames, and blocks.
 
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
-use std::net::{SocketAddr, TcpStream};
-use std::os::fd::AsRawFd;
+use std::net::SocketAddr;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
@@ -45,7 +44,6 @@ impl Link {
     }
 
     pub(crate) fn new(connection: Connection, timeout: Duration) -> Self {
-        retry_every_second(connection.socket());
         Self(Mutex::new(Blocking { connection, timeout }))
     }
 
@@ -72,23 +70,6 @@ impl Link {
     pub fn peer_addr(&self) -> io::Result<SocketAddr> {
         lock(&self.0).connection.socket().peer_addr()
     }
-}
-
-/// Left alone, the kernel doubles its wait after each loss. Linux has had this option since 6.15, and with it a cut of
-/// 15 seconds breaks the link.
-fn retry_every_second(socket: &TcpStream) {
-    const TCP_RTO_MAX_MS: libc::c_int = 44;
-    let milliseconds = 1000u32;
-    // SAFETY: the socket is open, and the kernel reads four bytes.
-    unsafe {
-        libc::setsockopt(
-            socket.as_raw_fd(),
-            libc::IPPROTO_TCP,
-            TCP_RTO_MAX_MS,
-            (&raw const milliseconds).cast(),
-            4,
-        )
-    };
 }
 
 /// A link's bytes.

@@ -15,7 +15,6 @@ use crate::net::{Answer, Directory, Query, bytes_answer, json_answer};
 pub fn answer(context: &AgentContext, query: Query) -> io::Result<Answer> {
     match query {
         Query::Assignment => json_answer(&context.assignment()),
-        Query::Roster => json_answer(&*lock(&context.roster)),
         Query::Heartbeat => json_answer(&*lock(&context.heartbeat)),
         Query::Directory => {
             let assignment = context.assignment().map_or(Default::default(), |assignment| assignment.spec.id);

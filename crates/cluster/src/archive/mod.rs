@@ -23,7 +23,7 @@ pub use self::verify::{Finding, Verification, verify};
 use crate::agent::answer_from_store;
 use crate::assignment::Assignment;
 use crate::disk::store_at;
-use crate::net::{Client, Query, Roster, resolve};
+use crate::net::{Client, Directory, Query, Roster, resolve};
 use crate::process::background;
 use crate::run_folder::{CREDENTIALS, EVENTS, KEPT, ROSTER, RunFolder};
 
@@ -91,7 +91,7 @@ impl Archive {
         let mut agents = holders.clone();
         agents.retain(|_, holder| matches!(holder, Holder::Agent(..)));
         let mut silent: Vec<_> = agents.keys().cloned().collect();
-        ask_at_once::<_, IgnoredAny>(agents, Query::Roster, PROMPT)
+        ask_at_once::<_, IgnoredAny>(agents, Query::Directory, PROMPT)
             .for_each(|(name, _)| silent.retain(|other| *other != name));
         holders.retain(|name, _| !silent.contains(name));
         Ok(Self { folder, holders, silent })
@@ -148,9 +148,10 @@ fn agents(folder: &RunFolder, mut roster: Roster, join: Option<&str>) -> Result<
     });
     let known = roster.contacts().values().map(|contact| contact.address).chain(joined.transpose()?);
     let first =
-        ask_at_once::<_, Roster>(known.map(|address| ((), agent(address))), Query::Roster, PROMPT).next();
+        ask_at_once::<_, Directory>(known.map(|address| ((), agent(address))), Query::Directory, PROMPT)
+            .next();
     match (first, join) {
-        (Some(((), newer)), _) => roster = newer,
+        (Some(((), newer)), _) => roster = newer.roster,
         (None, Some(join)) => anyhow::bail!("nobody with this run's credentials answers at {join}"),
         (None, None) => {}
     }

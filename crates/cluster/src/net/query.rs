@@ -26,8 +26,6 @@ const WORKING: u64 = 3;
 pub enum Query {
     /// The assignment in force, if there is one.
     Assignment,
-    /// The roster.
-    Roster,
     /// A [`Directory`](super::Directory).
     Directory,
     /// The agent's latest heartbeat.
@@ -222,7 +220,7 @@ mod tests {
         let (address, client) = (listener.local_addr(), Client::new(credentials));
         thread::scope(|scope| {
             let ask = || -> anyhow::Result<_> {
-                let asker = scope.spawn(|| client.bytes(address, &Query::Roster));
+                let asker = scope.spawn(|| client.bytes(address, &Query::Directory));
                 let (link, _) = listener.accept(STALL_DEADLINE)?.expect("a caller");
                 link.recv(CHUNK_BYTES)?;
                 Ok((asker, link))

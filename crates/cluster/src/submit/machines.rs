@@ -13,7 +13,7 @@ use stratum_protocol::{Goal, Machine, Phase, listed};
 use super::probe::probe;
 use super::session::Session;
 use crate::assignment::{Assignment, Subject};
-use crate::net::{Query, Roster};
+use crate::net::{Directory, Query};
 use crate::process::host_name;
 use crate::run_folder::{CREDENTIALS, RunFolder};
 
@@ -125,7 +125,7 @@ impl Session<'_> {
     }
 
     fn learn_roster_from(&self, machine: &Machine) -> Result<()> {
-        if let Ok(roster) = self.client.json::<Roster>(self.address_of(machine)?, &Query::Roster) {
+        if let Ok(Directory { roster, .. }) = self.client.json(self.address_of(machine)?, &Query::Directory) {
             self.update_roster(|ours| ours.merge(roster.contacts()));
         }
         Ok(())

@@ -449,7 +449,6 @@ fn answer(
     let offer = lock(offer);
     match query {
         Query::Assignment => json_answer(&offer.assignment),
-        Query::Roster => json_answer(&offer.directory.roster),
         Query::Directory => json_answer(&offer.directory),
         Query::Kept => json_answer(&kept.survey(0)),
         Query::Epoch(wanted) => {

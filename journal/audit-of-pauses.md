@@ -113,3 +113,15 @@ Of 20,000 schedules with new seeds (710,000 on, at ed57761), 7 broke a check of 
 and none has been changed. In 710399, 723236, 726815 and 727589 a machine lost its slot within a second of its fault, and was still
 expected to be named. In 713454 and 729899 a true stall came within a second of the healing, when the check already took the run for well.
 In 724707 a request was held up on its way to etcd, and was timed by its arrival.
+
+The control plane's author later went through the seven, and found faults of the system in four of the traces.
+
+| seeds | what was wrong | now |
+|---|---|---|
+| 724707 | **The system.** A commit that had timed out reached etcd 10 s into a cut. The epoch was whole, but nothing may commit in a stall. | A fencing token, which the coordinator changes after any request that fails (15709b2). |
+| 710399, 723236, 726815, 727589 | The check. It waited for a node to be named that was by then at work on another machine. | Such a node is no longer missed (4868db4). |
+| 713454, 729899 | The check. The 40 epochs by which it took the run for well had been saved beyond a cut, and were told in one instant. | A stall is also allowed for 10 s after a fault is dealt (4868db4). |
+| 710399, 726815 | The system too, though no check saw it. A healthy spare was blamed for its predecessor's silent links, and gave way to a second spare. | A link is blamed only on the machine that it was to. |
+| 727589 | The system too. The advice was to mend a disk that was sound, on a machine that only the coordinator could not hear. | It says to let the other machines reach it. |
+
+No schedule was changed, and all 20,000 now hold, through 157,690 faults.

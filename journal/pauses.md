@@ -69,8 +69,7 @@ It took three tries to get there. These machines' network passes through a tunne
 A machine there has 980 links, and their heartbeats alone filled the tunnel. Now only one link between two machines has them all the time.
 A mesh that needed over 25 s to join was also given up and begun again for ever, so each try now gets longer than the last.
 
-**Two things are still worse than before.** An epoch of this job takes twice as long, and we have not found out how much of that is heartbeats. And each
-start is reported as a stall of the network, for 6 to 12 s, while the links are made.
+That left an epoch twice as long as before, and a false stall of 6 to 12 s at each start. [packets.md](packets.md) has their causes and cures.
 
 ## Size
 
@@ -87,6 +86,32 @@ Lines of Rust, tests included, when the rewrite landed.
 **We aimed at 10,000 and missed.** The decisions and their simulation shrank by over a third. `cluster` also holds the launchers, the supply of
 tiles and the run's folder, which gained streamed checkpoints and private folders at the same time, and `wire` gained links that outlast a cut.
 There are 16 timeouts, in one file, and 8 causes of a stall.
+
+A second look, a round later, found little to delete, and the four crates had grown to @TOTAL@ lines. This is what they are for.
+
+| part | lines | without comments and blank lines |
+|---|---|---|
+@ROWS@
+
+What went was the second loop that `recompute_every` had for following a run, a socket option and a query. Nothing was moved, since a crate for the
+commands would change the count and nothing else. The first five rows are the control plane proper, and we see no way to make them much shorter that keeps
+every promise. Each mechanism that looked needless turned out to carry one:
+
+| mechanism | what would go with it |
+|---|---|
+| recalling and mending old records | each epoch told once, however long `stratum train` was away |
+| changing etcd's members | a returning member that catches up before it votes |
+| the roster, and asking others the way | a blackout that needs no command |
+| the monitor's own failure detector | a stall told when the coordinator is what is lost |
+| resuming a link's stream | a cut that costs no work |
+
+So with its links and its simulation the floor is about 12,500 lines, and 10,000 is to be had only by giving up some of these.
+
+## A stall during a check
+
+The submitter told stalls from one loop, and a `recompute_every` check left that loop to fetch checkpoints. It also issued three assignments, each with a new failure
+detector that counted from zero, and two of them told no stalls at all. Now the session itself logs whatever it hears, slow work runs on another thread while it
+listens, and one detector serves all assignments. In the test the fetch never ends: the old build told nothing, and the new one tells a frozen machine within the 10 s.
 
 ## A fetch that trickles
 

@@ -75,5 +75,5 @@ still a loss against the brake, which had about one in 36 such spells. Most name
 that outlasts `replace_after_seconds` could end a generation; this trial had it at 200 s. In the audit's namespaces,
 ten spells of 6 to 25 Mbit/s raised no stall, eight of them under the earlier control plane.
 
-Three socket options remain. Reno on loopback is from [wire.md](wire.md), and the limit on unsent bytes from [all-to-all.md](all-to-all.md).
-Control messages keep `TCP_RTO_MAX_MS`, since they are small and their senders dial again anyway.
+Two socket options remain. Reno on loopback is from [wire.md](wire.md), and the limit on unsent bytes from [all-to-all.md](all-to-all.md).
+Control messages kept `TCP_RTO_MAX_MS` for a while, but their senders dial again anyway, and older kernels lack it. @RTO@

@@ -264,7 +264,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_line_cut_short_by_a_crash_is_dropped_and_the_story_goes_on() -> io::Result<()> {
+    fn a_line_cut_short_by_a_crash_is_dropped_and_the_log_goes_on() -> io::Result<()> {
         let folder = tempfile::tempdir()?;
         let path = folder.path().join("events.jsonl");
         let saved = |epoch| Event::EpochSaved {

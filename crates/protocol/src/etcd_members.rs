@@ -93,12 +93,12 @@ pub fn next_change(hosts: &[Host], members: &[Member]) -> Option<Change> {
 mod tests {
     use super::*;
 
-    /// The changes that lead from `members` to rest. The host `desk` is the submitter.
+    /// The changes that lead from `members` to rest.
     fn changes(hosts: &[&str], members: &[&str]) -> Vec<String> {
         let host = |&name: &&str| Host {
             name: name.into(),
             peer_url: name.into(),
-            is_submitter: name == "desk",
+            is_submitter: name == "submitter",
             is_live: true,
         };
         let member = |id: &str, is_learner| Member {
@@ -124,15 +124,18 @@ mod tests {
 
     #[test]
     fn a_lost_member_goes_only_if_it_has_a_successor() {
-        let steps = changes(&["a", "b", "d", "desk"], &["a", "b", "c"]);
+        let steps = changes(&["a", "b", "d", "submitter"], &["a", "b", "c"]);
         assert_eq!(steps, ["Remove(c)", "AddLearner(d)", "Promote(d)"]);
         assert!(changes(&["a", "b"], &["a", "b", "c"]).is_empty());
     }
 
     #[test]
     fn the_submitter_is_the_third_only_while_there_is_no_other() {
-        assert_eq!(changes(&["a", "b", "desk"], &["a", "b"]), ["AddLearner(desk)", "Promote(desk)"]);
-        assert_eq!(changes(&["a", "b", "c", "desk"], &["a", "b", "desk"])[2], "Remove(desk)");
-        assert!(changes(&["a", "desk"], &["a"]).is_empty());
+        assert_eq!(
+            changes(&["a", "b", "submitter"], &["a", "b"]),
+            ["AddLearner(submitter)", "Promote(submitter)"]
+        );
+        assert_eq!(changes(&["a", "b", "c", "submitter"], &["a", "b", "submitter"])[2], "Remove(submitter)");
+        assert!(changes(&["a", "submitter"], &["a"]).is_empty());
     }
 }

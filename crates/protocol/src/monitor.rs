@@ -480,3 +480,19 @@ impl Monitor {
 fn forget_assignment(heartbeat: &mut Heartbeat) {
     (heartbeat.run, heartbeat.failures, heartbeat.silences) = Default::default();
 }
+
+#[test]
+fn a_change_of_assignment_puts_off_no_report() {
+    let spec = |id, goal| RunSpec {
+        id: crate::AssignmentId(id),
+        goal,
+        slots: vec![Vec::new()],
+        machines: vec!["a".into()],
+        ..RunSpec::default()
+    };
+    let mut monitor = Monitor::new(Time::ZERO, spec(1, Goal::Predict(0)), Told::default());
+    monitor.hear(Time::ZERO, &"a".into(), Heartbeat::default());
+    assert!(monitor.poll(LATE).is_empty());
+    let mut monitor = monitor.succeed(LATE, spec(2, Goal::Rest), Told::default());
+    assert!(matches!(monitor.poll(SILENCE)[..], [Event::Stalled(_)]));
+}

@@ -69,18 +69,19 @@ pub struct Training {
 }
 
 /// What the nodes are to do.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Goal {
     /// Train, saving every epoch.
     Train(Training),
     /// Make one pass with a saved epoch's weights.
     Predict(Epoch),
     /// Nothing: the user has stopped the run. Copies are still looked after.
+    #[default]
     Rest,
 }
 
 /// The part of an assignment that the protocol acts on.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RunSpec {
     /// Agents follow the highest that they have seen.
     pub id: AssignmentId,

@@ -153,8 +153,8 @@ impl World {
     }
 
     fn cuts_of(&self, fault: Fault) -> Vec<(usize, usize)> {
-        let pairs =
-            (0..=self.desk()).flat_map(|other| (0..other).flat_map(move |one| [(one, other), (other, one)]));
+        let pairs = (0..=self.submitter())
+            .flat_map(|other| (0..other).flat_map(move |one| [(one, other), (other, one)]));
         let is_cut = |&(one, other): &(usize, usize)| match fault {
             Fault::Unplug(host) => one == host || other == host,
             Fault::Deafen(host) => other == host,

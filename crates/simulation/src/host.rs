@@ -124,7 +124,7 @@ impl World {
         }
         let to_coordinator = up.leader.map(|(host, _)| (host, up.agent.heartbeat_for_coordinator(time)));
         let to_monitor = up.agent.heartbeat(time, self.monitor.commit_log().next_epoch());
-        self.send(index, self.desk(), Message::Heartbeat(to_monitor));
+        self.send(index, self.submitter(), Message::Heartbeat(to_monitor));
         if let Some((host, heartbeat)) = to_coordinator {
             self.send(index, host, Message::Heartbeat(heartbeat));
         }
@@ -190,7 +190,7 @@ struct Neighbours<'a> {
 
 impl Supply for Neighbours<'_> {
     fn ask(&self, holder: Option<&Machine>, wanted: Wanted) -> io::Result<Vec<u8>> {
-        let other = holder.map_or(self.world.desk(), |holder| self.world.index_of(holder));
+        let other = holder.map_or(self.world.submitter(), |holder| self.world.index_of(holder));
         match (self.world.hosts.get(other), wanted) {
             _ if !self.world.connects(self.index, other) => Err(ErrorKind::TimedOut.into()),
             (None, _) => {

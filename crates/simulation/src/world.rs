@@ -74,7 +74,7 @@ pub struct World {
     pub(crate) now: Time,
     pub(crate) rng: Rng,
     pub(crate) hosts: Vec<Host>,
-    /// Pairs of hosts, or of a host and the desk, from the first of which nothing reaches the second. Each cut adds its own.
+    /// Pairs of hosts, or of a host and the submitter, from the first of which nothing reaches the second. Each cut adds its own.
     pub(crate) cuts: Vec<(usize, usize)>,
     pub(crate) etcd: Etcd,
     pub(crate) monitor: Monitor,
@@ -104,10 +104,8 @@ impl World {
             slots: (0..setup.machines as u32).map(slot).collect(),
             machines: names[..setup.machines].to_vec(),
             others: names[setup.machines..].to_vec(),
-            reported: None,
-            replace_after: None,
             planned_epoch_seconds: setup.epoch.as_secs_f64(),
-            site_etcd: false,
+            ..RunSpec::default()
         };
         let disk = || SimulatedDisk::new(setup.bug == Some(Bug::SkippedSync));
         let host = |name| Host {
@@ -194,12 +192,15 @@ impl World {
         self.etcd.data.generation.as_ref().map_or(0, |generation| generation.id)
     }
 
-    /// Lets time pass until a commit is on its way to etcd, and delays it.
-    pub fn hold_up_next_commit(&mut self, delay: Duration) -> Result<(), String> {
-        while !self.requests.iter().any(|(.., (_, request))| matches!(request, Request::Commit(..))) {
+    /// Lets time pass, in which every commit stays on its way to etcd.
+    pub fn run_with_commits_held_up(&mut self, span: Duration) -> Result<(), String> {
+        let until = self.now + span;
+        while self.now < until {
+            let commits =
+                self.requests.iter_mut().filter(|(.., (_, request))| matches!(request, Request::Commit(..)));
+            commits.for_each(|(arrives, ..)| *arrives = until + STEP);
             self.run(STEP)?;
         }
-        self.requests.iter_mut().for_each(|(arrives, ..)| *arrives += delay);
         Ok(())
     }
 
@@ -255,9 +256,10 @@ impl World {
             if is_frozen || !std::mem::take(is_on_its_way) || self.is_cut(from, to) {
                 continue;
             }
-            let (now, name, is_for_desk) = (self.now, self.hosts[from].name.clone(), to == self.desk());
+            let (now, name, is_for_submitter) =
+                (self.now, self.hosts[from].name.clone(), to == self.submitter());
             match (self.hosts.get_mut(to).and_then(|host| host.up.as_mut()), message.clone()) {
-                (None, Message::Heartbeat(heartbeat)) if is_for_desk => {
+                (None, Message::Heartbeat(heartbeat)) if is_for_submitter => {
                     self.monitor.hear(now, &name, heartbeat)
                 }
                 (Some(up), Message::Heartbeat(heartbeat)) => {
@@ -305,7 +307,7 @@ impl World {
     }
 
     /// The index that stands for the submitter's host.
-    pub(crate) fn desk(&self) -> usize {
+    pub(crate) fn submitter(&self) -> usize {
         self.hosts.len()
     }
 
@@ -323,7 +325,7 @@ impl World {
         self.cuts.contains(&(from, to))
     }
 
-    /// etcd's members are the first three hosts, with the desk for a third.
+    /// etcd's members are the first three hosts, with the submitter for a third.
     pub(crate) fn reaches_etcd(&self, host: usize) -> bool {
         !self.etcd.is_down && (0..3).filter(|&member| self.connects(host, member)).count() >= 2
     }

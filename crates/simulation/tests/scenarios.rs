@@ -134,8 +134,11 @@ fn a_spare_is_not_blamed_for_the_machine_whose_slot_it_takes() -> Outcome {
 #[test]
 fn a_commit_that_was_held_up_on_its_way_does_not_land_in_a_stall() -> Outcome {
     let mut world = training(Setup::default())?;
-    world.hold_up_next_commit(seconds(15.0))?;
-    world.suffer(Cut(1, 2), seconds(18.0))?;
+    world.run_with_commits_held_up(seconds(1.0))?;
+    world.strike(Cut(1, 2));
+    world.run_with_commits_held_up(seconds(12.0))?;
+    world.run(seconds(1.0))?;
+    world.heal(Cut(1, 2));
     world.run_to_epoch(world.saved() + 10).map(drop)
 }
 

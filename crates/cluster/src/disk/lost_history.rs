@@ -80,16 +80,11 @@ impl Supply for Site {
 fn spec() -> RunSpec {
     RunSpec {
         id: AssignmentId(1),
-        goal: Goal::Rest,
         copies: 2,
         stages: 1,
         slots: vec![Vec::new(); 2],
         machines: vec!["a".into(), "b".into()],
-        others: Vec::new(),
-        reported: None,
-        replace_after: None,
-        planned_epoch_seconds: 0.0,
-        site_etcd: false,
+        ..RunSpec::default()
     }
 }
 

@@ -13,6 +13,9 @@ always went on, and during a split both sides then saved.
 The rules were compared on paper, and only the last was built. A commit needs a lease from the machine in every slot, and only `stratum train` can change the number of slots. The machines that answer
 leave the old etcd for good. So what the old side lacks is machines, whatever its quorum, and those can be counted from here.
 
+The stall's message applies the same rule, and gives the command with `--gone` where that is needed. At first it did not, and the audit's
+`lose_most_machines` found that the command which the message gave was refused.
+
 An old side that does go on used to have no reason to call the new one. Now its elected agent asks a machine that holds no lease every 5 s, and follows any newer assignment that it finds.
 
 **What remains.** Both sides can still save, with the same bits, until they meet: if `--gone` names machines that are running, if agents that nobody here has heard of joined beyond the cut, or if machines

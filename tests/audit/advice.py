@@ -1,5 +1,7 @@
 """The user's part: a run that cannot go on by itself names a command, and the user types it."""
 
+import re
+
 from .testbed import Testbed, wait_for
 
 #: Well beyond the longest that a run waits for machines: four times `replace_after_seconds`.
@@ -18,5 +20,7 @@ def is_stuck(bed: Testbed, saved: int) -> bool:
 
 
 def train_again(bed: Testbed, flag: str) -> None:
+    """Types the command with `flag` as the run's last word gives it."""
+    given = re.search(rf"`stratum train ({flag}[^`]*)`", last_word(bed).get("reason", ""))
     bed.crash(bed.desk)
-    bed.start(bed.desk, flag)
+    bed.start(bed.desk, *(given[1].split() if given else [flag]))

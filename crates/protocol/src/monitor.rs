@@ -13,9 +13,6 @@ use crate::{
     Part, Phase, Record, RunSpec, RunState, Stall, Time, listed,
 };
 
-const NEW_ETCD: &str = "If its machines come back with their disks, the run goes on by itself. If most of them or their \
-    disks are gone for good, end this command and run `stratum train --new-etcd`, which loses no saved epoch";
-
 /// Something to tell the user.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
@@ -344,8 +341,11 @@ impl Monitor {
             && silences.all(|length| length >= patience)
             && now >= self.born + patience
         {
-            let way_out =
-                if self.spec.site_etcd { "The run goes on when it is back, even empty" } else { NEW_ETCD };
+            let way_out = if self.spec.site_etcd {
+                "The run goes on when it is back, even empty".into()
+            } else {
+                self.new_etcd()
+            };
             return format!("etcd has no quorum among the machines that answer. {way_out}");
         }
         let overdue = self.overdue();
@@ -363,6 +363,25 @@ impl Monitor {
             [] => String::new(),
             _ => format!("There is no spare: {}, or start `stratum agent` on another machine", listed(ways)),
         }
+    }
+
+    /// How to go on without etcd's quorum.
+    fn new_etcd(&self) -> String {
+        let silent = self.spec.silent(self.detector.known(), |machine| self.detector.get(machine).is_some());
+        let (care, gone) = match self.spec.could_run_on(silent.len()) {
+            true => (
+                format!(
+                    "make sure that no agent runs on {}, which could be training beyond a cut, ",
+                    listed(&silent)
+                ),
+                format!(" --gone {}", silent.join(",")),
+            ),
+            false => Default::default(),
+        };
+        format!(
+            "If its machines come back with their disks, the run goes on by itself. If most of them or their disks are \
+             gone for good, {care}end this command and run `stratum train --new-etcd{gone}`, which loses no saved epoch"
+        )
     }
 
     /// The machines that the coordinator would replace if it had a spare. It says so only while etcd answers it.
@@ -476,9 +495,9 @@ impl Monitor {
     }
 }
 
-/// Leaves of a heartbeat only what holds under any assignment.
+/// Leaves of a heartbeat only what holds under any assignment, and with any etcd.
 fn forget_assignment(heartbeat: &mut Heartbeat) {
-    (heartbeat.run, heartbeat.failures, heartbeat.silences) = Default::default();
+    (heartbeat.run, heartbeat.failures, heartbeat.silences, heartbeat.etcd_member) = Default::default();
 }
 
 #[test]
@@ -495,4 +514,12 @@ fn a_change_of_assignment_puts_off_no_report() {
     assert!(monitor.poll(LATE).is_empty());
     let mut monitor = monitor.succeed(LATE, spec(2, Goal::Rest), Told::default());
     assert!(matches!(monitor.poll(SILENCE)[..], [Event::Stalled(_)]));
+}
+
+#[test]
+fn a_dead_member_of_an_earlier_etcd_is_no_stall() {
+    let spec = RunSpec { id: crate::AssignmentId(2), ..RunSpec::default() };
+    let mut monitor = Monitor::new(Time::ZERO, spec, Told::default());
+    monitor.hear(Time::ZERO, &"a".into(), Heartbeat { etcd_member: Some(false), ..Heartbeat::default() });
+    assert!(monitor.poll(Time::ZERO).is_empty());
 }

@@ -1,5 +1,6 @@
 //! What the user has asked of the cluster, and the names and numbers that the protocol counts in.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -130,6 +131,21 @@ impl RunSpec {
         let trained = commit_log.latest().filter(|latest| latest.epoch > 0);
         let epoch = Duration::try_from_secs_f64(trained.map_or(self.planned_epoch_seconds, at_stake));
         self.replace_after.unwrap_or(REPLACE_AFTER.max(epoch.unwrap_or_default()))
+    }
+
+    /// The names of its machines, and of the `others`, that do not answer.
+    pub fn silent<'a>(
+        &'a self,
+        others: impl Iterator<Item = &'a Machine>,
+        answers: impl Fn(&Machine) -> bool,
+    ) -> Vec<String> {
+        let known = BTreeSet::from_iter(others.chain(&self.machines).chain(&self.others));
+        known.into_iter().filter(|machine| !answers(machine)).map(Machine::to_string).collect()
+    }
+
+    /// Whether so many machines could save epochs by themselves. A commit needs one in every slot.
+    pub fn could_run_on(&self, machines: usize) -> bool {
+        machines >= self.slots.len()
     }
 
     /// Whether the user has allowed the run to go back behind an epoch that was saved.

@@ -201,7 +201,7 @@ impl Participant {
                 client_url: Some(url(at.client)),
                 is_learner: false,
             };
-            state.members = cluster.founders.iter().map(founder).collect();
+            (state.members, state.member_runs) = (cluster.founders.iter().map(founder).collect(), None);
             (state.cluster, state.hints, state.leader, state.registrations) =
                 (cluster, Vec::new(), None, [].into());
         }

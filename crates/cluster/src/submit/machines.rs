@@ -1,7 +1,5 @@
 //! From a job to an assignment: finding the machines, measuring them, and planning for them.
 
-use std::collections::BTreeSet;
-
 use anyhow::{Context, Result};
 use stratum_base::timeouts::{RECONNECT, SILENCE, STALL_DEADLINE};
 use stratum_base::{Refused, bad_input};
@@ -138,13 +136,11 @@ impl Session<'_> {
     fn rule_out_a_split(&mut self, old: &Assignment, gone: &[String]) -> Result<()> {
         self.statuses.keys().try_for_each(|machine| self.learn_roster_from(machine))?;
         let unaccounted = |session: &Self| {
-            let (roster, spec) = (session.roster(), &old.spec);
-            let known =
-                BTreeSet::from_iter(roster.contacts().keys().chain(&spec.machines).chain(&spec.others));
-            let silent = known.into_iter().filter(|machine| !session.statuses.contains_key(machine));
-            Vec::from_iter(silent.map(Machine::to_string).filter(|name| !gone.contains(name)))
+            let roster = session.roster();
+            let is_known = |it: &Machine| session.statuses.contains_key(it) || gone.contains(&it.to_string());
+            old.spec.silent(roster.contacts().keys(), is_known)
         };
-        let are_too_few = |session: &Self| unaccounted(session).len() < old.spec.slots.len();
+        let are_too_few = |session: &Self| !old.spec.could_run_on(unaccounted(session).len());
         self.linger(STALL_DEADLINE, are_too_few)?;
         if !are_too_few(self) {
             let silent = unaccounted(self);

@@ -87,11 +87,21 @@ Lines of Rust, tests included, when the rewrite landed.
 tiles and the run's folder, which gained streamed checkpoints and private folders at the same time, and `wire` gained links that outlast a cut.
 There are 16 timeouts, in one file, and 8 causes of a stall.
 
-A second look, a round later, found little to delete, and the four crates had grown to @TOTAL@ lines. This is what they are for.
+A second look, a round later, found little to delete, and the four crates had grown to 17,800 lines. This is what they are for.
 
 | part | lines | without comments and blank lines |
 |---|---|---|
-@ROWS@
+| decisions, with the checkpoint store | 4,160 | 3,100 |
+| the agent, its supervisor, processes and disks | 1,920 | 1,560 |
+| the submitter's session | 1,200 | 980 |
+| etcd: client, lease, and the bundled members | 950 | 740 |
+| messages and queries | 660 | 460 |
+| links between nodes, and TLS | 2,070 | 1,560 |
+| the simulation and its scenarios | 1,880 | 1,550 |
+| other tests | 1,350 | 1,190 |
+| export, verify, status, predict, recompute, and the run's folder | 2,010 | 1,640 |
+| Slurm and Ray | 690 | 560 |
+| assignments, replanning and tiles | 900 | 730 |
 
 What went was the second loop that `recompute_every` had for following a run, a socket option and a query. Nothing was moved, since a crate for the
 commands would change the count and nothing else. The first five rows are the control plane proper, and we see no way to make them much shorter that keeps
@@ -105,7 +115,7 @@ every promise. Each mechanism that looked needless turned out to carry one:
 | the monitor's own failure detector | a stall told when the coordinator is what is lost |
 | resuming a link's stream | a cut that costs no work |
 
-So with its links and its simulation the floor is about 12,500 lines, and 10,000 is to be had only by giving up some of these.
+So with its links and its simulation the floor is about 13,000 lines, and 10,000 is to be had only by giving up some of these.
 
 ## A stall during a check
 

@@ -96,7 +96,7 @@ pub(crate) fn check_sums(blocks: &[Block]) -> Result<()> {
 }
 
 /// Deals each partition's slice out to rounds, `length` at a time. A round has a part of each, which may be empty.
-pub(crate) fn by_round<T>(
+fn by_round<T>(
     mut all: Vec<&mut [T]>,
     length: usize,
 ) -> impl ExactSizeIterator<Item = Vec<&mut [T]>> {

@@ -25,6 +25,7 @@ use crate::pass::{Pass, Prediction};
 use crate::pool::Matrix;
 use crate::seals::{Blocks, Guarded};
 use crate::timeline::Timeline;
+use crate::workers::Workspace;
 
 /// One run of a routine.
 #[derive(Clone, Copy)]
@@ -331,19 +332,17 @@ impl<'a> Steps<'a> {
         [told, hub_sums]: [&mut [f32]; 2],
     ) -> Result<()> {
         let (part, width) = (&self.cell.part, out.width);
-        let ([owned, mut mirrors], hub_sums) = (out.sides(), HubSums::new(exchange, hub_sums, width));
-        let lend = |blocks: Blocks<'p>, first: usize| {
+        let ([owned, mirrors], hub_sums) = (out.sides(), HubSums::new(exchange, hub_sums, width));
+        let run = |workspace: &mut Workspace, first: usize, blocks: Blocks<'p>| {
+            let count = blocks.seals.len();
             let each = blocks.runs(1).map(|block| Held::Exclusive(block.rows, &mut block.seals[0]));
             pass.lend(slot, width, each, first);
+            (first..first + count).try_for_each(|block| pass.run_block(workspace, block))
         };
         exchange.sum_owned(owned, scales, told, |workspace, first_row, sums| {
             hub_sums.keep(first_row, sums.rows);
-            let (first, count) = (first_row / part.tile_rows, sums.seals.len());
-            lend(sums, first);
-            (first..first + count).try_for_each(|block| pass.run_block(workspace, block))
+            run(workspace, first_row / part.tile_rows, sums)
         })?;
-        hub_sums.deliver(mirrors.reborrow())?;
-        lend(mirrors, part.tiles.len());
-        pass.run(self.replicas, part.tiles.len()..part.blocks())
+        hub_sums.deliver(mirrors, |workspace, index, block| run(workspace, part.tiles.len() + index, block))
     }
 }

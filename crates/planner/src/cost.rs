@@ -123,8 +123,8 @@ impl Layout<'_> {
                 let header_bits = 2 * HEADER_BITS as u64 * partial + FLOAT_HEADER_BITS as u64 * finished;
                 *bytes += work.packed_pieces[way] * header_bits as f64 / 8.0;
                 // Nothing takes more than a frame a round for each peer, and an empty one is not sent.
-                let [sums, requests, totals] =
-                    [partial, answers, finished].map(|rows| rows.min(peers * most_rounds));
+                let [sums, requests] = [partial, answers].map(|rows| rows.min(peers * most_rounds));
+                let totals = finished.min(finished / self.graph.meta.tile_rows as u64 + peers);
                 let overhead = FRAME_OVERHEAD_BYTES * (2 * sums + 2 * requests + totals)
                     + 4 * TRAILER_WORDS as u64 * (sums + totals);
                 *bytes += work.exchanges[way] * overhead as f64;

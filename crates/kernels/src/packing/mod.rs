@@ -458,6 +458,7 @@ impl<'a> Packer<'a> {
         Self(Frame { words: room, len: 0, held: [0; LANES], held_bits: [0; LANES] }, Isa::chosen())
     }
 
+    #[inline(always)]
     fn push(&mut self, words: &[u32], note: Option<u32>, piece: Piece) {
         self.1.run(Apply { frame: &mut self.0, change: Change::Push { words, note }, piece });
     }
@@ -523,6 +524,7 @@ impl<'a> Unpacker<'a> {
         Some((Self(Frame { words, len, held, held_bits }, Isa::chosen()), bytemuck::cast(checksum)))
     }
 
+    #[inline(always)]
     fn pop(&mut self, sums: &mut [u32], note: Option<&mut u32>, piece: Piece) {
         self.1.run(Apply { frame: &mut self.0, change: Change::Pop { sums, note }, piece });
     }

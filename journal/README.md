@@ -45,6 +45,7 @@ things were when they were written. For how they are now, read the [architecture
 - [all-to-all](all-to-all.md): the threads and bytes of the exchange between partitions.
 - [mirrors](mirrors.md): mirrors chosen by what they save, and sums on a third partition.
 - [fewer-bytes](fewer-bytes.md): sending fewer bytes between machines.
+- [delta-coding](delta-coding.md): a partial sum as its difference from the layer before.
 - [scale](scale.md): what broke on leaving one host, and what the network costs.
 
 ## Connections and security

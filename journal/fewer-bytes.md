@@ -1,7 +1,7 @@
 # The same bits in fewer bytes
 
 **Decision.** A partial sum travels without its zeros, without the columns that its owner will discard, and in the bits that
-its own values need (`kernels/src/packing.rs`). Sizes follow the data, and the planner's count is a bound.
+its own values need (`kernels/src/packing/`). Sizes follow the data, and the planner's count is a bound.
 
 | bytes between machines, as a share of 7221172's | epoch 1 | 2 | 10 | trained |
 |---|---|---|---|---|

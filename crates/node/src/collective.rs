@@ -96,10 +96,7 @@ pub(crate) fn check_sums(blocks: &[Block]) -> Result<()> {
 }
 
 /// Deals each partition's slice out to rounds, `length` at a time. A round has a part of each, which may be empty.
-fn by_round<T>(
-    mut all: Vec<&mut [T]>,
-    length: usize,
-) -> impl ExactSizeIterator<Item = Vec<&mut [T]>> {
+fn by_round<T>(mut all: Vec<&mut [T]>, length: usize) -> impl ExactSizeIterator<Item = Vec<&mut [T]>> {
     let rounds = all.iter().map(|slice| slice.len().div_ceil(length)).max().unwrap_or(0);
     (0..rounds)
         .map(move |_| all.iter_mut().flat_map(|rest| rest.split_off_mut(..length.min(rest.len()))).collect())

@@ -201,6 +201,8 @@ pub enum Op {
     Quantize,
     /// The numbers that 8-bit rows stand for. Likewise.
     Dequantize,
+    /// 8-bit rows times a number for each, rounded again. Likewise, in place of a `Multiply` between the other two.
+    Rescale,
     /// The greatest magnitude in each equal group of columns, or for 8-bit rows a bound on the whole row's.
     Peak,
     /// The mean of all vertices' rows, given to each of them. It is its own transpose.

@@ -97,7 +97,9 @@ pub(crate) fn choose_int8(nodes: &mut [OpNode], forward: usize, embedding: Value
         let is_sum = matches!(node.op, Op::Aggregate(_)) && node.types.operand == Type::Int8;
         let is_even = may_be_rounded(&node.op) && balanced[at] && !magnified[at];
         let bears_it = node.width >= LEAST_COLUMNS && (is_even || for_products[at] && node.op.is_row_wise());
-        let pays = is_sum || is_stored[at] && (!read_as_floats[at] || bears_it && !residual[at]);
+        let is_rescaled = node.op == Op::Multiply && !read_as_floats[at];
+        let pays =
+            is_sum || is_rescaled || is_stored[at] && (!read_as_floats[at] || bears_it && !residual[at]);
         let is_fetched_for = matches!(node.op, Op::MessagesGradient(_) | Op::Embedding(_));
         node.types.result =
             Type::int8_if(pays && !is_fetched_for && learned[at] && node.layer != head && at != embedding.0);

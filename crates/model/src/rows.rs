@@ -118,7 +118,8 @@ impl Context<'_> {
     }
 }
 
-/// Computes a row-wise `node` for `rows`, from inputs of the types that it takes. All but [`Op::Quantize`] give float32.
+/// Computes a row-wise `node` for `rows`, from inputs of the types that it takes. All but [`Op::Quantize`] and
+/// [`Op::Rescale`] give float32.
 pub fn compute(
     node: &OpNode,
     out: &mut [f32],
@@ -161,6 +162,7 @@ pub fn compute(
         }
         (Op::Dropout { .. }, _) => out.copy_from_slice(x),
         (Op::Quantize, _) => int8::quantize(out, x, width),
+        (Op::Rescale, _) => int8::rescale(out, x, inputs[1]),
         (Op::Dequantize, _) => int8::dequantize(out, x, width),
         (Op::Peak, _) if node.types.operand == Type::Int8 => {
             pairs(out, x, count).for_each(|(out, row)| out.fill(int8::bound(int8::parts(row).1)));

@@ -303,14 +303,20 @@ impl Exchange<'_> {
             check = check.wrapping_add(theirs);
         }
         out.fill_and_seal(words, |at, row| {
-            let floats = if in_place { &mut *row } else { &mut totals[at * width..][..width] };
-            check = check.wrapping_sub(match &wide[at] {
-                Some(wide) => sums::finish_wide(floats, wide, request(at).scales),
-                None => sums::finish_narrow(floats, request(at).scales),
+            let scales = request(at).scales;
+            check = check.wrapping_sub(match (&wide[at], self.types.result) {
+                (None, Type::Float32) => sums::finish_narrow(row, scales),
+                (Some(wide), Type::Float32) => sums::finish_wide(row, wide, scales),
+                (None, Type::Int8) => {
+                    int8::finish_sum(row, bytemuck::cast_slice(&totals[at * width..][..width]), scales[0])
+                }
+                (Some(wide), Type::Int8) => {
+                    let floats = &mut totals[at * width..][..width];
+                    let checksum = sums::finish_wide(floats, wide, scales);
+                    int8::quantize(row, floats, width);
+                    checksum
+                }
             });
-            if !in_place {
-                int8::quantize(row, &totals[at * width..][..width], width);
-            }
         });
         // A term that is not finite overflows its bits. It is reported as what it is, after the exchange.
         ensure!(

@@ -363,6 +363,17 @@ impl<'a> Lister<'a> {
                 self.get(input);
             }
         }
+        if let (Op::Multiply, Type::Int8, &[rows, factors]) = (&node.op, node.types.result, &node.inputs[..])
+            && (self.cut.node(rows).types.result, self.cut.node(factors).width) == (Type::Int8, 1)
+        {
+            let inputs = vec![self.get(rows), self.get_as(factors, Type::Float32)];
+            let types = Types { operand: Type::Int8, ..node.types };
+            return self.listing.push(
+                Work::Compute(OpNode { op: Op::Rescale, types, ..node.clone() }),
+                inputs,
+                node.words(),
+            );
+        }
         let inputs = node.inputs.iter().enumerate();
         let mut inputs = Vec::from_iter(inputs.map(|(at, &input)| self.get_as(input, node.types.input(at))));
         let types = Types { result: Type::Float32, ..node.types };

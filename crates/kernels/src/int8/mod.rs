@@ -12,6 +12,7 @@ pub use product::{GROUP_ROWS, MOST_INNER, add_gradient, pack, packed_words, prod
 pub use terms::{Rounding, add_term};
 
 use crate::isa::vectorized;
+use crate::neighbours::Scale;
 
 /// The magnitude of a row's greatest entry.
 const LIMIT: f32 = 127.0;
@@ -75,6 +76,40 @@ pub fn quantize(out: &mut [f32], x: &[f32], columns: usize) {
     }
 }
 
+/// Gives what [`quantize`] would of each of the 8-bit `rows` times its factor, without going through floats.
+pub fn rescale(out: &mut [f32], rows: &[f32], factors: &[f32]) {
+    let words = rows.len() / factors.len();
+    vectorized! {
+        for ((out, row), &by) in out.chunks_exact_mut(words).zip(rows.chunks_exact(words)).zip(factors) {
+            // A row's greatest entry is the limit, unless all are zero, and rounding them again moves none.
+            let (entries, before) = parts(row);
+            let [scale, factor] = scale_for((LIMIT * before * by).abs().to_bits());
+            let (kept, flips) = (-i8::from(factor > 0.0), -i8::from(by < 0.0));
+            for (out, entry) in bytemuck::cast_slice_mut::<_, i8>(out).iter_mut().zip(entries) {
+                *out = (entry ^ flips).wrapping_sub(flips) & kept;
+            }
+            out[words - 1] = scale;
+        }
+    }
+}
+
+/// Gives what [`quantize`] would of a complete narrow sum on `scale`, and returns the sum's checksum.
+pub fn finish_sum(out: &mut [f32], sum: &[i32], scale: Scale) -> i64 {
+    let mut checksum = 0;
+    vectorized! {
+        let (unit, words) = (scale.unit(), row_words(sum.len()));
+        let (peak, all) = sum.iter().fold((0, 0i32), |(peak, all), &x| (x.unsigned_abs().max(peak), all.wrapping_add(x)));
+        let [scale, factor] = scale_for((peak as f32 * unit).abs().to_bits());
+        (out[words - 2], out[words - 1]) = (0.0, scale);
+        for (entry, &x) in bytemuck::cast_slice_mut::<_, u8>(out).iter_mut().zip(sum) {
+            *entry = nearest(x as f32 * unit * factor) as u8;
+        }
+        let has_wrapped = u64::from(peak) * sum.len() as u64 > i32::MAX as u64;
+        checksum = if has_wrapped { crate::checksum::narrow(sum) } else { all.into() };
+    }
+    checksum
+}
+
 /// The numbers that `rows` stand for.
 pub fn dequantize(out: &mut [f32], rows: &[f32], columns: usize) {
     vectorized! {
@@ -119,6 +154,44 @@ mod tests {
                 let peak = row.iter().fold(0f32, |most, x| most.max(x.abs()));
                 assert!(row.iter().zip(near).all(|(x, y)| (x - y).abs() <= peak / 253.9), "{columns}");
             }
+        }
+    }
+
+    fn bits(row: &[f32]) -> &[u32] {
+        bytemuck::cast_slice(row)
+    }
+
+    #[test]
+    fn rescaling_gives_the_bits_of_multiplying_and_rounding_again() {
+        let factors = [1.0, -0.3, 0.0, -0.0, 1e-29, -1e-33, 7e30, 0.1, 3.0];
+        for columns in [16, 50, 256] {
+            let mut rows = test_rows(1, factors.len(), columns);
+            rows[7 * row_words(columns)..][..row_words(columns)].fill(0.0);
+            let (mut x, mut plain, mut found) =
+                (vec![0.0; factors.len() * columns], rows.clone(), rows.clone());
+            dequantize(&mut x, &rows, columns);
+            x.iter_mut().enumerate().for_each(|(at, x)| *x *= factors[at / columns]);
+            quantize(&mut plain, &x, columns);
+            rescale(&mut found, &rows, &factors);
+            assert_eq!(bits(&found), bits(&plain));
+        }
+        let mut row = test_rows(1, 1, 4);
+        rescale(&mut row, &test_rows(1, 1, 4), &[f32::INFINITY]);
+        assert!(parts(&row).1.is_nan());
+    }
+
+    #[test]
+    fn a_finished_sum_has_the_bits_of_its_floats_rounded() {
+        for (columns, size, peak) in [(16, 0.0, 1.0), (50, 9.0, 1e-36), (50, 3e4, 1e-9), (256, 2e9, 1e20)] {
+            let sum = Vec::from_iter(test_numbers(1, columns).iter().map(|x| (x.max(-0.1) * size) as i32));
+            let (mut floats, scale) = (bytemuck::cast_slice(&sum).to_vec(), Scale::holding(peak));
+            let (mut plain, mut found) = (vec![1.0; row_words(columns)], vec![1.0; row_words(columns)]);
+            assert_eq!(
+                finish_sum(&mut found, &sum, scale),
+                crate::neighbours::finish_narrow(&mut floats, &[scale])
+            );
+            quantize(&mut plain, &floats, columns);
+            assert_eq!(bits(&found), bits(&plain));
         }
     }
 

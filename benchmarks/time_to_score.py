@@ -4,8 +4,9 @@
         float32:adam:0.001,0.003 int8:muon:0.003 pyg:adam:0.003 clusters/40:muon:0.001
 
 A contestant is TRAINER:OPTIMIZER:RATES, and is run once for each rate. The trainers are Stratum in
-`float32` or `int8`, `pyg` full-batch with every advantage in pyg_rival.py, and PyG on `clusters/N`:
-Cluster-GCN with N steps an epoch, which needs `pip install pymetis`. All start from the same
+`float32` or `int8`, `pyg` full-batch with every advantage in pyg_rival.py, PyG on `clusters/N`:
+Cluster-GCN with N steps an epoch, which needs `pip install pymetis`, and PyG on `neighbours/N`:
+N steps an epoch, each on the subgraph among two sampled hops. All start from the same
 weights and are scored on the whole graph after every epoch, on the clock. Stratum's clock also
 covers tracing, planning, starting its processes and saving. Import and METIS are timed apart.
 
@@ -18,11 +19,12 @@ import pyg_rival  # isort: skip (It asks for huge pages, before torch is loaded.
 import argparse
 import itertools
 import json
+import math
 import tempfile
 import time
 import warnings
-from collections.abc import Iterator
-from functools import cached_property
+from collections.abc import Callable, Iterator
+from functools import cached_property, partial
 from pathlib import Path
 
 import numpy as np
@@ -35,6 +37,10 @@ import stratum
 
 WIDTH = 128
 CLUSTERS = 1000
+FANOUTS = (10, 5)
+
+# A subgraph's vertices, and a mask over the whole graph of those whose loss counts.
+Batch = tuple[np.ndarray, torch.Tensor]
 
 
 class GCNII(torch.nn.Module):
@@ -103,13 +109,16 @@ class Race:
         return timed("import", stratum.Dataset.from_files, self.graph, self.folder / "dataset")
 
     @cached_property
-    def clusters(self) -> tuple[scipy.sparse.csr_array, np.ndarray]:
+    def matrix(self) -> scipy.sparse.csr_array:
+        ones = np.ones(self.edges.shape[1], bool)
+        return scipy.sparse.csr_array((ones, self.edges.numpy()), [len(self.x)] * 2)
+
+    @cached_property
+    def cluster_of(self) -> np.ndarray:
         import pymetis
 
-        ones = np.ones(self.edges.shape[1], bool)
-        matrix = scipy.sparse.csr_array((ones, self.edges.numpy()), [len(self.x)] * 2)
-        lists = pymetis.CSRAdjacency(matrix.indptr, matrix.indices)
-        return matrix, np.array(timed("metis", pymetis.part_graph, CLUSTERS, lists)[1])
+        lists = pymetis.CSRAdjacency(self.matrix.indptr, self.matrix.indices)
+        return np.array(timed("metis", pymetis.part_graph, CLUSTERS, lists)[1])
 
     def job(self, module, precision: str, optimizer: str, lr: float, epochs: int) -> stratum.Job:
         rule = {"adam": stratum.Adam, "muon": stratum.Muon}[optimizer](lr=lr, weight_decay=0.0)
@@ -123,8 +132,8 @@ class Race:
     def score(self, logits) -> float:
         return (logits.argmax(1) == self.y)[self.val].float().mean().item()
 
-    def step(self, optimizers, logits, vertices=slice(None)) -> None:
-        mask = self.train[vertices]
+    def step(self, optimizers, logits, counted, vertices=slice(None)) -> None:
+        mask = counted[vertices]
         functional.cross_entropy(logits[mask], self.y[vertices][mask]).backward()
         for optimizer in optimizers:
             optimizer.step()
@@ -134,30 +143,52 @@ class Race:
         """With no dropout, the next epoch's forward pass gives the score for nothing."""
         logits = self.logits(module, self.x, self.whole)
         while True:
-            self.step(optimizers, logits)
+            self.step(optimizers, logits, self.train)
             logits = self.logits(module, self.x, self.whole)
             yield self.score(logits)
 
-    def by_clusters(self, module, optimizers, steps: int) -> Iterator[float]:
-        matrix, cluster_of = self.clusters
+    def clusters(self, steps: int) -> Iterator[Batch]:
+        step_of = (torch.randperm(CLUSTERS).numpy() % steps)[self.cluster_of]
+        return ((np.flatnonzero(step_of == step), self.train) for step in range(steps))
+
+    def neighbours(self, steps: int) -> Iterator[Batch]:
+        """What `NeighborLoader` gives with `replace=True` and `subgraph_type="induced"`.
+
+        A hop for each layer of a deep model would reach the whole graph in every step.
+        """
+        starts, sources = self.matrix.indptr, self.matrix.indices
+        labelled = self.train.nonzero()[:, 0]
+        for seeds in labelled[torch.randperm(len(labelled))].tensor_split(steps):
+            reached = frontier = seeds.numpy()
+            for fanout in FANOUTS:
+                frontier = frontier[starts[frontier + 1] > starts[frontier]][:, None]
+                draws = torch.rand(len(frontier), fanout, dtype=torch.float64).numpy()
+                picks = (draws * (starts[frontier + 1] - starts[frontier])).astype(int)
+                frontier = np.setdiff1d(sources[starts[frontier] + picks], reached)
+                reached = np.union1d(reached, frontier)
+            yield reached, torch.zeros_like(self.train).index_fill(0, seeds, True)
+
+    def sampled(
+        self, module, optimizers, batches: Callable[[], Iterator[Batch]]
+    ) -> Iterator[float]:
         while True:
-            step_of = (torch.randperm(CLUSTERS).numpy() % steps)[cluster_of]
-            for step in range(steps):
-                vertices = np.flatnonzero(step_of == step)
-                edges = torch.from_numpy(np.stack(matrix[vertices][:, vertices].nonzero())).long()
+            for vertices, counted in batches():
+                ends = np.stack(self.matrix[vertices][:, vertices].nonzero())
+                edges = torch.from_numpy(ends).long()
                 matrices = pyg_rival.adjacencies(self.model.kind, edges, len(vertices))
-                self.step(optimizers, self.logits(module, self.x[vertices], matrices), vertices)
+                logits = self.logits(module, self.x[vertices], matrices)
+                self.step(optimizers, logits, counted, vertices)
             with torch.no_grad():
                 score = self.score(self.logits(module, self.x, self.whole))
             yield score
 
-    def run(self, trainer: str, optimizer: str, lr: float, seed: int, target: float, epochs: int):
+    def run(self, trainer: str, optimizer: str, lr: float, options: argparse.Namespace):
         """Each epoch's score, and the seconds that it took to get there."""
-        module, curve = self.module(seed), []
+        module, curve, epochs = self.module(options.seed), [], options.epochs
 
         def is_over(score: float) -> bool:
             curve.append((score, time.perf_counter() - began))
-            return score >= target
+            return score >= options.target or curve[-1][1] > options.seconds
 
         def on_epoch(epoch: stratum.Epoch) -> None:
             if is_over(epoch.val_score):
@@ -171,8 +202,9 @@ class Race:
         if trainer == "pyg":
             scores = self.full_batch(module, optimizers)
         else:
-            _ = self.clusters
-            scores = self.by_clusters(module, optimizers, int(trainer.removeprefix("clusters/")))
+            sampler, steps = trainer.split("/")
+            _ = self.cluster_of if sampler == "clusters" else self.matrix
+            scores = self.sampled(module, optimizers, partial(getattr(self, sampler), int(steps)))
         began = time.perf_counter()
         any(map(is_over, itertools.islice(scores, epochs)))
         return curve
@@ -184,15 +216,17 @@ def timed(what: str, function, *arguments):
     return result
 
 
-def main(graph: Path, contestants: list[str], model: str, target: float, epochs: int, seed: int):
+def main(options: argparse.Namespace) -> None:
     with tempfile.TemporaryDirectory() as folder:
-        race = Race(graph, model, Path(folder))
-        for trainer, optimizer, rates in (contestant.split(":") for contestant in contestants):
+        race = Race(options.graph, options.model, Path(folder))
+        for trainer, optimizer, rates in (
+            contestant.split(":") for contestant in options.contestants
+        ):
             for lr in map(float, rates.split(",")):
-                curve = race.run(trainer, optimizer, lr, seed, target, epochs)
+                curve = race.run(trainer, optimizer, lr, options)
                 result = {
                     "contestant": f"{trainer}:{optimizer}:{lr}",
-                    "reached": curve[-1][0] >= target,
+                    "reached": curve[-1][0] >= options.target,
                     "epochs": len(curve),
                     "seconds": round(curve[-1][1], 1),
                     "scores": [round(score, 3) for score, _ in curve],
@@ -208,5 +242,6 @@ if __name__ == "__main__":
     parser.add_argument("--model", choices=MODELS, default="residual")
     parser.add_argument("--target", type=float, default=0.8, help="the validation accuracy")
     parser.add_argument("--epochs", type=int, default=100, help="give up after this many")
+    parser.add_argument("--seconds", type=float, default=math.inf, help="or after this long")
     parser.add_argument("--seed", type=int, default=0)
-    main(**vars(parser.parse_intermixed_args()))
+    main(parser.parse_intermixed_args())

@@ -17,6 +17,7 @@ pub enum Isa {
 
 impl Isa {
     /// The best that this processor has, or less if `STRATUM_ISA` is `avx2` or `portable`.
+    #[inline]
     pub fn chosen() -> Self {
         static CHOSEN: LazyLock<Isa> = LazyLock::new(|| match std::env::var("STRATUM_ISA").as_deref() {
             Ok("portable") => Isa::Portable,

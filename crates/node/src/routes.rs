@@ -252,8 +252,9 @@ impl Routes {
     /// The partial sums that a partition sends for some owned rows.
     pub fn awaited(&self, from: Partition, rows: Range<usize>) -> &[Awaited] {
         let all = &self.awaited[from.index()];
-        let [start, end] = [rows.start, rows.end].map(|row| all.partition_point(|sum| sum.row() < row));
-        &all[start..end]
+        let rest = &all[all.partition_point(|sum| sum.row() < rows.start)..];
+        // A partition sends at most one sum a row, so the end is near, and in cache.
+        &rest[..rest[..rows.len().min(rest.len())].partition_point(|sum| sum.row() < rows.end)]
     }
 }
 

@@ -79,7 +79,8 @@ struct Span<'s> {
     next: usize,
     /// Whether they are yet to be written.
     is_new: bool,
-    wanted: Wanted<'s>,
+    /// A bit for each wanted column of the whole row, or nothing if all are.
+    wanted: &'s [u32],
     /// Of all that was added in 16-bit lanes.
     checksum: i64,
 }
@@ -111,7 +112,15 @@ impl<'a, const SCALED: bool> Gather<'a, SCALED> {
     /// Sets `sum` to the `wanted` columns of the terms from `first` on, and returns its checksum.
     #[inline(always)]
     fn set(&self, isa: Isa, sum: &mut [i32], first: usize, wanted: Wanted) -> i64 {
-        let span = Span { sums: sum, column: 0, group: 0, next: first, is_new: true, wanted, checksum: 0 };
+        let span = Span {
+            sums: sum,
+            column: 0,
+            group: 0,
+            next: first,
+            is_new: true,
+            wanted: wanted.unwrap_or_default(),
+            checksum: 0,
+        };
         self.fill(isa, span).unwrap_or_else(|| keep(sum, wanted))
     }
 
@@ -127,7 +136,7 @@ impl<'a, const SCALED: bool> Gather<'a, SCALED> {
                     group,
                     next: 0,
                     is_new: false,
-                    wanted: None,
+                    wanted: &[],
                     checksum: 0,
                 },
             );
@@ -235,8 +244,8 @@ impl<const SCALED: bool, const DITHERED: bool, const COLUMNS: usize> IntegerKern
                 }
                 (room, next) = (left, next + 1);
             }
-            if let Some(bits) = span.wanted {
-                let bits = &bits[span.column / 32..][..COLUMNS / 32];
+            if !span.wanted.is_empty() {
+                let bits = &span.wanted[span.column / 32..][..COLUMNS / 32];
                 for (i, sum) in sums.iter_mut().enumerate() {
                     *sum = sum.keep_shorts(bits[i * lanes / 32] >> (i * lanes % 32));
                 }

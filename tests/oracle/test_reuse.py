@@ -8,6 +8,7 @@ import pytest
 import scipy.sparse
 import torch
 import torch_geometric.nn as pyg
+from torch_geometric.data import HeteroData
 
 import graphs
 import stratum
@@ -133,3 +134,38 @@ def test_errors_speak_of_pythons_arguments(imported, tmp_path):
     for message, mistake in mistakes.items():
         with pytest.raises(stratum.BadInputError, match=message):
             mistake()
+
+
+def test_a_new_graph_gets_the_runs_random_embeddings_and_may_have_features_on_its_edges(tmp_path):
+    graph = graphs.messy()
+    graph["edge_attr"] = np.ones((graph["edge_index"].shape[1], 1), np.float32)
+    dataset = stratum.Dataset.from_arrays(tmp_path / "data", **graph, undirected=True)
+    model, training = stratum.SAGE(1, 8, embeddings="random"), replace(SHORT, seed=5)
+    run = stratum.Job(dataset, tmp_path / "run", model, training=training).train(progress=False)
+    np.testing.assert_equal(run.predict(new_graph=dataset).values, run.predict().values)
+
+
+def test_a_new_graph_must_keep_the_kinds_and_the_ids_that_weights_belong_to(tmp_path):
+    def imported(kinds, ids):
+        """Each takes the place of the one before, so only the run knows what it was trained on."""
+        data = HeteroData()
+        for kind in kinds:
+            data[kind].x = torch.ones(2, 3)
+        data["drug"].update({"ids": ids, "y": torch.arange(2), "train_mask": torch.ones(2).bool()})
+        data["drug", "binds", "gene"].edge_index = torch.tensor([[0], [1]])
+        return stratum.Dataset.from_pyg(data, tmp_path / "data")
+
+    model, first = stratum.SAGE(1, 8, embeddings="learned"), imported(["drug", "gene"], ["a", "b"])
+    run = stratum.Job(first, tmp_path / "run", model, training=SHORT).train(progress=False)
+    np.testing.assert_equal(run.predict(new_graph=first).values, run.predict().values)
+    with pytest.raises(stratum.BadInputError, match="in that order: drug, gene"):
+        run.predict(new_graph=imported(["gene", "drug"], ["a", "b"]))
+    with pytest.raises(stratum.BadInputError, match="other ids"):
+        run.predict(new_graph=imported(["drug", "gene"], ["b", "a"]))
+
+
+def test_a_run_that_is_past_the_epochs_asked_for_says_so(imported, tmp_path):
+    job = stratum.Job(imported("messy")[1], tmp_path / "run", stratum.GCN(1, 8), training=SHORT)
+    job.train(progress=False)
+    with pytest.warns(stratum.StratumWarning, match="stay those of epoch 2"):
+        replace(job, training=replace(SHORT, epochs=1)).train(progress=False)

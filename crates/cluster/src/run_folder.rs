@@ -4,6 +4,7 @@
 //! events.jsonl      what happened
 //! job.json          the job, with every default filled in
 //! dataset.json      what its dataset says of itself: sizes, fingerprint, and what import did to the source
+//! names.json        what its columns and types are called, which a new graph must agree with
 //! plan.json         the plan, as `stratum plan --json` prints it
 //! nodes.json        what each node used in the latest epoch
 //! trace.json        the timeline, if the job asks for one
@@ -47,6 +48,7 @@ pub const NODES: &str = "nodes.json";
 /// The timeline.
 pub const TRACE: &str = "trace.json";
 pub(crate) const ASSIGNMENT: &str = "assignment.json";
+pub(crate) const NAMES: &str = "names.json";
 pub(crate) const CREDENTIALS: &str = "credentials";
 pub(crate) const MACHINES: &str = "machines";
 pub(crate) const ROSTER: &str = "roster.json";

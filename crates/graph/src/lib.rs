@@ -24,7 +24,10 @@ pub use adjacency::{Direction, TileEdges};
 pub use dataset::{Dataset, Vertex};
 pub use generate::{Recipe, generate};
 pub use import::{Observer, Options, Task, import, import_tables};
-pub use meta::{FEATURE_COLUMNS_FILE, IDS_FILE, Labels, Meta, PAIR_TYPES_FILE, Preparation};
+pub use meta::{
+    EDGE_TYPES_FILE, FEATURE_COLUMNS_FILE, IDS_FILE, Labels, Meta, NODE_TYPES_FILE, PAIR_TYPES_FILE,
+    Preparation,
+};
 pub use pairs::{Candidate, PairEnd, Pairs};
 pub use source::{TableFile, Tables};
 pub use workspace::Progress;

@@ -21,9 +21,11 @@ pub const IDS_FILE: &str = "ids.txt";
 pub const FEATURE_COLUMNS_FILE: &str = "feature_columns.txt";
 /// The types of pair.
 pub const PAIR_TYPES_FILE: &str = "pair_types.txt";
-pub(crate) const NODE_TYPES_FILE: &str = "node_types.txt";
+/// The kinds of vertex.
+pub const NODE_TYPES_FILE: &str = "node_types.txt";
 pub(crate) const CLASSES_FILE: &str = "classes.txt";
-pub(crate) const EDGE_TYPES_FILE: &str = "edge_types.txt";
+/// The types of edge.
+pub const EDGE_TYPES_FILE: &str = "edge_types.txt";
 /// No manifest is longer.
 pub(crate) const MAX_MANIFEST_BYTES: u64 = 1 << 16;
 /// The most features or outputs that a vertex may have.

@@ -15,6 +15,7 @@ use stratum_supply::Need;
 
 use super::launcher::sbatch;
 use super::machines::{check_machines, emulated_machines, plan};
+use super::new_graph::record_names;
 use super::replan::{Replanned, Replanner};
 use super::session::Session;
 use super::{News, User};
@@ -61,6 +62,14 @@ pub fn train(job: &Job, Recovery { redo_lost, new_etcd, gone }: Recovery, user: 
     }
     folder.write_durably(DATASET, dataset.meta())?;
     let log = Log::open(&folder.path(EVENTS))?;
+    if let (saved, asked) = (log.state().told.epoch, job.training.epochs)
+        && saved > asked
+    {
+        warn(format_args!(
+            "[training] epochs is {asked}, and the run has saved {saved} already, so its latest weights stay those of \
+             epoch {saved}"
+        ));
+    }
     let verdict = log.state().recomputed.filter(|_| job.training.recompute_every > 0);
     verdict.map_or(Ok(()), |verdict| verdict.require_same())?;
     let (mut session, dataset) = (Session::open(job, folder, user)?, Arc::new(dataset));
@@ -113,6 +122,7 @@ impl Run<'_> {
             self.session.folder.write_durably(PLAN, &prediction)?;
         }
         self.session.folder.write_durably(JOB, &assignment.subject.job)?;
+        record_names(&self.session.folder, &assignment.subject)?;
         self.session.issue(assignment)?;
         self.session.folder.write_durably(ASSIGNMENT, &self.session.assignment())
     }

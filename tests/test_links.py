@@ -1,6 +1,7 @@
 """Link prediction from outside: import, clusters, crashes, and questions about pairs."""
 
 import json
+import warnings
 from dataclasses import replace
 
 import numpy as np
@@ -84,6 +85,30 @@ def test_leaks_are_counted(lab):
     warning = lab.stratum("import", lab.source(graph | {"edge_index": LEAKY}), "data").stderr
     assert "7 of the" in warning
     assert "test_edge_index leak into edge_index" in warning
+
+
+def test_leaks_are_found_the_other_way_round_and_among_named_types(tmp_path):
+    def leaks(edges):
+        data = HeteroData()
+        data["drug"].num_nodes = data["gene"].num_nodes = 9
+        for key, index in edges.items():
+            data[key].edge_index = torch.tensor(index)
+        data["drug", "binds", "gene"].train_edge_index = torch.tensor([[0], [0]])
+        data["drug", "binds", "gene"].val_edge_index = torch.tensor([[1, 2], [3, 4]])
+        data["gene", "binds", "gene"].train_edge_index = torch.tensor([[0], [1]])
+        with warnings.catch_warnings(record=True, action="always") as told:
+            stratum.Dataset.from_pyg(data, tmp_path / "data")
+        return "".join(str(it.message) for it in told)
+
+    others = {("drug", "near", "gene"): [[1, 2], [3, 4]], ("drug", "binds", "gene"): [[0], [0]]}
+    assert leaks(others) == ""
+    told = leaks(others | {("drug", "binds", "gene"): [[1], [3]]})
+    assert "1 of the 2 pairs of val_edge_index leak into edge_index" in told
+    told = leaks(others | {("gene", "rev_binds", "drug"): [[3, 4], [1, 2]]})
+    assert "2 of the 2 pairs of val_edge_index are in edge_index the other way round" in told
+    pairs = {"train_edge_index": [[0, 1], [1, 2]], "val_edge_index": [[1], [0]]}
+    with pytest.warns(stratum.StratumWarning, match="in train_edge_index the other way round"):
+        stratum.Dataset.from_arrays(tmp_path / "data", num_nodes=3, edge_index=[[1], [2]], **pairs)
 
 
 def test_learned_pairs_can_be_kept_out_of_the_messages(tmp_path):

@@ -20,6 +20,8 @@ _ARRAYS = (
     *(f"{split}_{it}" for it in ("mask", "edge_index", "edge_type") for split in _hetero.SPLITS),
 )
 _NAMES = ("ids", "classes", "edge_types", "node_types", "pair_types")
+# Those that import takes from a folder of arrays, to tell which edges show which pairs.
+_IMPORTED_NAMES = {"edge_types", "pair_types"}
 _PIECE_ENTRIES = 1 << 24
 
 Task = Literal["classes", "multi-label", "regression"]
@@ -107,23 +109,36 @@ class Dataset:
         has `x` or `num_nodes`. Without `y` and masks, or pairs, it can only be predicted on.
         """
         arrays = {name: value for name, value in locals().items() if name in _ARRAYS}
+        return cls._import_arrays(path, arrays, {}, options)
+
+    @classmethod
+    def _import_arrays(
+        cls,
+        path: PathLike,
+        arrays: Mapping[str, Any],
+        names: Mapping[str, list[str]],
+        options: ImportOptions,
+    ) -> Self:
+        def write_names(folder: PathLike, kinds: set[str]) -> None:
+            for kind in kinds:
+                Path(folder, f"{kind}.txt").write_text("".join(f"{it}\n" for it in names[kind]))
+
         # Beside the dataset, since the system's temporary disk is often small.
         Path(path).parent.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(prefix=".stratum-", dir=Path(path).parent) as source:
             for name, array in arrays.items():
                 if array is not None:
                     _save(Path(source, f"{name}.npy"), array)
-            return cls.from_files(source, path, **options)
+            write_names(source, names.keys() & _IMPORTED_NAMES)
+            cls.from_files(source, path, **options)
+        write_names(path, names.keys() - _IMPORTED_NAMES)
+        return cls(path)
 
     @classmethod
     def from_pyg(cls, data: Any, path: PathLike, **options: Unpack[ImportOptions]) -> Self:
         """Imports a `Data` whose attributes are named as `from_arrays`' are, or a `HeteroData`."""
         if hasattr(data, "node_types"):
-            flat, names = _hetero.flatten(data)
-            cls.from_arrays(path, **flat, **options)
-            for kind, lines in names.items():
-                Path(path, f"{kind}.txt").write_text("".join(f"{line}\n" for line in lines))
-            return cls(path)
+            return cls._import_arrays(path, *_hetero.flatten(data), options)
         arrays: dict[str, Any] = {name: data[name] for name in _ARRAYS if name in data}
         if "adj_t" in data and "edge_index" not in arrays:
             arrays |= _edges_of(data["adj_t"])

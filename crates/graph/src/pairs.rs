@@ -13,7 +13,7 @@ pub(crate) const PAIRS_FILE: &str = "pairs.bin";
 pub(crate) const MAX_KINDS: u64 = 256;
 
 /// What a dataset says about its pairs. Their numbers by split are in [`Meta`](crate::Meta).
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pairs {
     /// Number of types of pair; 0 if they have none.
     pub types: u32,
@@ -25,6 +25,9 @@ pub struct Pairs {
     pub most_tile_ends: u64,
     /// The most distinct vertices that any tile's are paired with.
     pub most_tile_partners: u64,
+    /// Whether only the edges' features keep the graph from being [`symmetric`](crate::Meta::symmetric).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub symmetric_but_for_features: bool,
 }
 
 /// A vertex as a possible answer. This is the label of each vertex of a dataset that has pairs.

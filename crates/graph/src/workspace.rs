@@ -97,6 +97,11 @@ impl<'a> Workspace<'a> {
         File::create_new(self.output().join(name)).with_context(|| format!("cannot create {name}"))
     }
 
+    /// One of the dataset's files of names, if it has been written.
+    pub fn written(&self, name: &str) -> Option<String> {
+        fs::read_to_string(self.output().join(name)).ok()
+    }
+
     /// Tells the user how far a step has come, and fails if they have asked to stop.
     pub fn report(&self, step: &str, done: u64, total: u64) -> Result<()> {
         let progress = Progress { step, done: done as f64 / total.max(1) as f64 };

@@ -5,6 +5,7 @@
 
 mod census;
 mod labels;
+mod leaks;
 mod pairs;
 mod scales;
 mod write;
@@ -96,7 +97,7 @@ fn convert(workspace: &Workspace, mut source: Source) -> Result<Meta> {
     let pairs = pairs::PairCensus::take(workspace, &source)?;
     let (splits, (labels, has_missing_labels)) = if let Some(pairs) = &pairs {
         source.hidden = pairs.hidden(workspace, &source)?;
-        pairs::warn_of_leaks(workspace, &source)?;
+        leaks::warn_of_leaks(workspace, &source)?;
         (vec![0; source.vertices() as usize], (Labels::Links, false))
     } else {
         let splits = labels::read_splits(workspace, &source)?;

@@ -17,11 +17,11 @@ use crate::pairs::{MAX_KINDS, PAIRS_FILE};
 use crate::sorter::{Sorted, Sorter};
 use crate::source::{Edge, PAIR_ARRAYS, PairList, Source, read_ids};
 use crate::table::Checksum;
-use crate::workspace::{Workspace, ranges};
+use crate::workspace::Workspace;
 use crate::{Candidate, Meta, PairEnd, Pairs};
 
 /// The share of import's memory that a list of pairs may take.
-const MEMORY_SHARE: u64 = 4;
+pub(super) const MEMORY_SHARE: u64 = 4;
 
 /// What one pass over the pairs tells. Vertices have their original ids.
 pub(super) struct PairCensus {
@@ -154,7 +154,7 @@ impl PairCensus {
         };
         let mut file = BufWriter::with_capacity(1 << 20, workspace.create(PAIRS_FILE)?);
         let (types, kinds) = (self.types, self.kinds.clone());
-        let mut pairs = Pairs { types, kinds, ends: 0, most_tile_ends: 0, most_tile_partners: 0 };
+        let mut pairs = Pairs { types, kinds, ..Pairs::default() };
         sorter.drain(workspace, "writing pairs", cut_into_tiles, |(mut bytes, blocks)| {
             io::copy(&mut bytes, &mut file)?;
             for (ends, partners, checksum, digest) in blocks {
@@ -201,57 +201,6 @@ fn check_types([trained, others @ ..]: &[BTreeSet<u32>; 3]) -> Result<()> {
         if let Some(unseen) = types.difference(trained).next() {
             warn(format_args!(
                 "{name} has type {unseen}, which no training pair has, so its scores mean nothing"
-            ));
-        }
-    }
-    Ok(())
-}
-
-/// Warns of validation and test pairs that the model is shown, as messages or as pairs to learn. It holds as many
-/// of them at once as memory allows.
-pub(super) fn warn_of_leaks(workspace: &Workspace, source: &Source) -> Result<()> {
-    let Some(training) = &source.pairs[0] else { return Ok(()) };
-    let most_held = workspace.options.memory_bytes / MEMORY_SHARE / 48;
-    for (split, list) in source.pair_lists().skip(1) {
-        let mut leaks = [0; 2];
-        for held in ranges(list.len(), most_held.max(1)) {
-            let mut held = Vec::from_iter(
-                list.read(&held, source.vertices())?.iter().map(|it| (it.from, it.to, it.kind)),
-            );
-            held.par_sort_unstable();
-            let count = |tasks: &[Range<u64>],
-                         by_type,
-                         read: &(dyn Fn(&Range<u64>) -> Result<Vec<Edge>> + Sync)| {
-                let matching = |edge: Edge| {
-                    let [least, most] = if by_type { [edge.kind; 2] } else { [0, u32::MAX] };
-                    let first = held.partition_point(|&it| it < (edge.from, edge.to, least));
-                    first
-                        ..first
-                            + held[first..].iter().take_while(|&&it| it <= (edge.from, edge.to, most)).count()
-                };
-                let find =
-                    |range: &Range<u64>| Ok(Vec::from_iter(read(range)?.into_iter().flat_map(matching)));
-                let mut is_leaked = vec![false; held.len()];
-                workspace.map_in_order("looking for leaks", tasks, find, |found| {
-                    found.into_iter().for_each(|at| is_leaked[at] = true);
-                    Ok(())
-                })?;
-                anyhow::Ok(is_leaked.iter().filter(|&&is| is).count())
-            };
-            let by_type = list.types.is_some() && source.edge_type.is_some();
-            leaks[0] += count(&source.edge_tasks(workspace, 48), by_type, &|it| {
-                Ok(source.read_edges(it)?.collect())
-            })?;
-            leaks[1] += count(&workspace.tasks(training.len(), 48), true, &|it| {
-                training.read(it, source.vertices())
-            })?;
-        }
-        for (leaks, other) in leaks.into_iter().zip(["edge_index", PAIR_ARRAYS[0][0]]).filter(|it| it.0 > 0) {
-            warn(format_args!(
-                "{leaks} of the {} pairs of {} leak into {other}, so their scores flatter the model; remove them \
-                 from {other}, in both directions",
-                list.len(),
-                PAIR_ARRAYS[split][0]
             ));
         }
     }

@@ -21,7 +21,7 @@ use crate::sorter::{SOURCE_CHANGED, Sorted, Sorter};
 use crate::source::{Array, Edge, Source};
 use crate::table::{Checksum, STACK_ROWS, Table, checksum, salted};
 use crate::workspace::{Workspace, ranges};
-use crate::{Direction, Meta};
+use crate::{Direction, Meta, Pairs};
 
 /// Tables are hashed in blocks of about this size, which is therefore part of the fingerprint's definition.
 const BLOCK_BYTES: u64 = 1 << 20;
@@ -74,6 +74,8 @@ impl Writer<'_> {
             .pairs
             .map(|pairs| pairs.write(self.workspace, self.source, layout, &mut index, &mut content))
             .transpose()?;
+        let symmetric_but_for_features = self.census.symmetric && !self.meta.symmetric;
+        let pairs = pairs.map(|pairs| Pairs { symmetric_but_for_features, ..pairs });
         let tables = self.write_tables(&mut content, &self_loops)?;
         let fingerprint = content.finalize();
         let row_salt = crc32fast::hash(&fingerprint);

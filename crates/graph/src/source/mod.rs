@@ -9,6 +9,7 @@ mod quotes;
 mod rows;
 mod tables;
 
+use std::io::Write;
 use std::ops::Range;
 use std::path::Path;
 use std::slice;
@@ -20,7 +21,7 @@ pub(crate) use array::{Array, ArrayWriter};
 pub(crate) use pairs::{PAIR_ARRAYS, PairList};
 pub use tables::{TableFile, Tables};
 
-use crate::meta::{MAX_EDGE_FEATURES, MAX_VERTICES, MAX_WIDTH};
+use crate::meta::{EDGE_TYPES_FILE, MAX_EDGE_FEATURES, MAX_VERTICES, MAX_WIDTH, PAIR_TYPES_FILE};
 use crate::workspace::Workspace;
 
 /// The masks' names, in the order of their flags in [`crate::Vertex::split`].
@@ -126,6 +127,11 @@ impl Source {
         source.edge_weight = arrays.find(workspace, "edge_weight")?;
         source.edge_type = arrays.find(workspace, "edge_type")?;
         source.edge_attr = arrays.find(workspace, "edge_attr")?;
+        for name in [EDGE_TYPES_FILE, PAIR_TYPES_FILE] {
+            if let Ok(names) = std::fs::read(path.join(name)) {
+                workspace.create(name)?.write_all(&names)?;
+            }
+        }
         Ok(Self { featureless, ..source })
     }
 

@@ -140,7 +140,7 @@ impl Links {
             negatives: [training.negatives.unwrap_or(256), training.eval_negatives.unwrap_or(20_000)]
                 .map(|it| it as usize),
             most_tile_ends: pairs.most_tile_ends as usize,
-            undirected: meta.symmetric,
+            undirected: meta.symmetric || pairs.symmetric_but_for_features,
             stream: Stream::new(training.seed).split(Purpose::Links as u64),
             batches_per_epoch: training.batches_per_epoch,
             scale: training.batches_per_epoch as f64 / (2 * meta.train) as f64,

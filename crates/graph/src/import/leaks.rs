@@ -1,0 +1,109 @@
+//! Warns of validation and test pairs that the model is shown, as messages or as pairs to learn.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use anyhow::Result;
+use rayon::prelude::*;
+use stratum_base::warn;
+
+use super::pairs::MEMORY_SHARE;
+use crate::meta::{EDGE_TYPES_FILE, PAIR_TYPES_FILE};
+use crate::source::{Edge, PAIR_ARRAYS, Source};
+use crate::workspace::{Workspace, ranges};
+
+/// Which types of edge show a pair of each type. Named types are numbered apart, so they are matched by name.
+struct Likeness {
+    /// By the pair's type, the same type of edge and PyG's `rev_` of it. Any edge shows a pair that has neither.
+    named: Option<Vec<[Option<u32>; 2]>>,
+    is_typed: bool,
+}
+
+impl Likeness {
+    fn of_edges(workspace: &Workspace, is_typed: bool) -> Self {
+        let [edges, pairs] = [EDGE_TYPES_FILE, PAIR_TYPES_FILE].map(|file| workspace.written(file));
+        let named = edges.zip(pairs).map(|(edges, pairs)| {
+            let numbers = HashMap::<&str, u32>::from_iter(edges.lines().zip(0..));
+            let reverse = |name: &str| {
+                let ((head, rest), (_, tail)) = (name.split_once("__")?, name.rsplit_once("__")?);
+                numbers.get(&*format!("{tail}__rev_{}__{head}", rest.rsplit_once("__")?.0)).copied()
+            };
+            pairs.lines().map(|name| [numbers.get(name).copied(), reverse(name)]).collect()
+        });
+        Self { named, is_typed }
+    }
+
+    fn shows(&self, edge_type: u32, pair_type: u32, is_reversed: bool) -> bool {
+        match self.named.as_ref().and_then(|named| named.get(pair_type as usize)) {
+            Some([None, None]) => true,
+            Some(types) => types[..1 + usize::from(is_reversed)].contains(&Some(edge_type)),
+            None => !self.is_typed || edge_type == pair_type,
+        }
+    }
+}
+
+/// It holds as many held-out pairs at once as memory allows.
+pub(super) fn warn_of_leaks(workspace: &Workspace, source: &Source) -> Result<()> {
+    let Some(training) = &source.pairs[0] else { return Ok(()) };
+    let most_held = workspace.options.memory_bytes / MEMORY_SHARE / 48;
+    let edges = Likeness::of_edges(workspace, training.types.is_some() && source.edge_type.is_some());
+    let pairs = Likeness { named: None, is_typed: true };
+    for (split, list) in source.pair_lists().skip(1) {
+        let mut leaks = [[0; 2]; 2];
+        for held in ranges(list.len(), most_held.max(1)) {
+            let held = list.read(&held, source.vertices())?;
+            let mut held = Vec::from_iter(held.into_iter().map(|it| (it.from, it.to, it.kind)));
+            held.par_sort_unstable();
+            let read = |it: &Range<u64>| Ok(source.read_edges(it)?.collect());
+            count(workspace, &held, (&source.edge_tasks(workspace, 48), read), &edges, &mut leaks[0])?;
+            let read = |it: &Range<u64>| training.read(it, source.vertices());
+            count(workspace, &held, (&workspace.tasks(training.len(), 48), read), &pairs, &mut leaks[1])?;
+        }
+        for ([plain, reversed], other) in leaks.into_iter().zip(["edge_index", PAIR_ARRAYS[0][0]]) {
+            let all = format!("of the {} pairs of {}", list.len(), PAIR_ARRAYS[split][0]);
+            if plain > 0 {
+                warn(format_args!(
+                    "{plain} {all} leak into {other}, so their scores flatter the model; remove them from {other}, in \
+                     both directions"
+                ));
+            }
+            if reversed > 0 {
+                warn(format_args!(
+                    "{reversed} {all} are in {other} the other way round; unless that is another fact, their scores \
+                     flatter the model, so split the pairs before adding their reverses"
+                ));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Adds to `leaks` how many of the sorted `held` are among what `read` gives, and how many only reversed.
+fn count(
+    workspace: &Workspace,
+    held: &[(u32, u32, u32)],
+    (tasks, read): (&[Range<u64>], impl Fn(&Range<u64>) -> Result<Vec<Edge>> + Sync),
+    likeness: &Likeness,
+    leaks: &mut [usize; 2],
+) -> Result<()> {
+    let matching = |(edge, is_reversed): (Edge, bool)| {
+        let ends = if is_reversed { (edge.to, edge.from) } else { (edge.from, edge.to) };
+        let first = held.partition_point(|it| (it.0, it.1) < ends);
+        let alike = (first..).zip(&held[first..]).take_while(move |(_, it)| (it.0, it.1) == ends);
+        alike
+            .filter(move |(_, it)| likeness.shows(edge.kind, it.2, is_reversed))
+            .map(move |(at, _)| (at, is_reversed))
+    };
+    let find = |range: &Range<u64>| {
+        Ok(Vec::from_iter(
+            read(range)?.into_iter().flat_map(|it| [(it, false), (it, true)]).flat_map(matching),
+        ))
+    };
+    let mut seen = vec![[false; 2]; held.len()];
+    workspace.map_in_order("looking for leaks", tasks, find, |found| {
+        found.into_iter().for_each(|(at, is_reversed)| seen[at][usize::from(is_reversed)] = true);
+        Ok(())
+    })?;
+    seen.iter().filter_map(|ways| ways.iter().position(|&is| is)).for_each(|way| leaks[way] += 1);
+    Ok(())
+}

@@ -146,7 +146,7 @@ class Job:
                 self.optimizer
             ) | clipping
         module.materialize(self.model, graph)
-        table = optimizer.table(self.optimizer, self.scheduler, self.model)
+        table = optimizer.table(self.optimizer, self.scheduler, self.model, graph.task == "links")
         optimized = optimizer.optimized(self.optimizer)
         return model.trace(
             self.model, graph, optimized, self.loss, bool(clipping)

@@ -90,6 +90,13 @@ def test_a_matrix_that_was_normalised_beforehand_as_in_gcn2_cora(tmp_path):
     assert_same_training(job.reference(job.run), loop)
 
 
+@pytest.mark.parametrize("model", [Around, FromData])
+def test_a_layer_that_adds_loops_is_warned_of_however_it_gets_the_matrix(tmp_path, model):
+    job, _ = sparse(tmp_path, model(WEIGHING["gcn"]))
+    with pytest.warns(stratum.StratumWarning, match="gets no second one"):
+        job.save(tmp_path / "job.toml")
+
+
 class Fused(pyg.MessagePassing):
     def forward(self, x, adj_t):
         return self.propagate(adj_t, x=x)

@@ -17,6 +17,8 @@ import stratum
 from oracle.checks import ERROR_FACTOR, GRADIENT_PROBE, LEAST_ERROR
 from stratum.tracing.module import call_with
 
+pytestmark = pytest.mark.filterwarnings("ignore::stratum.StratumWarning")
+
 TYPES = 3
 
 
@@ -213,3 +215,32 @@ def test_one_run_reports_every_metric(tmp_path):
         alone = last(metric, metric=metric, metrics=[])
         assert (alone.val_score, alone.test_score) == (score, every.test_scores[metric])
         assert not alone.val_scores
+
+
+@pytest.mark.parametrize(
+    ("kind", "options"),
+    [
+        ("SGD", {"momentum": 0.9, "weight_decay": 0.1}),
+        ("AdamW", {"weight_decay": 0.0, "betas": (0.5, 0.6), "amsgrad": True}),
+    ],
+)
+def test_distmults_rows_are_stepped_with_the_settings_of_torchs_optimizer(tmp_path, kind, options):
+    model, options = SAGEConv(graphs.FEATURES, 8), options | {"lr": 0.1}
+    theirs = getattr(torch.optim, kind)(model.parameters(), **options)
+    first, second = (
+        reference(tmp_path / name, graphs.linked(), model, optimizer, epochs=4).weights()
+        for name, optimizer in [("torch", theirs), ("ours", getattr(stratum, kind)(**options))]
+    )
+    np.testing.assert_equal(first, second)
+
+
+def test_features_on_an_undirected_graphs_edges_change_no_rank(tmp_path):
+    graph = graphs.linked(types=0, kinds=1) | {"undirected": True}
+    reverses = graph["val_edge_index"][::-1]
+    graph["train_edge_index"] = np.hstack([graph["train_edge_index"], reverses])
+    features = {"edge_attr": np.ones((graph["edge_index"].shape[1], 1), np.float32)}
+    plain, featured = (
+        reference(tmp_path / name, arrays, stratum.SAGE(1, 8), stratum.SGD(lr=0), eval_every=1)
+        for name, arrays in [("plain", graph), ("featured", graph | features)]
+    )
+    assert featured.history[0].val_score == pytest.approx(plain.history[0].val_score, rel=1e-6)

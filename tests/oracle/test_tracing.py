@@ -339,6 +339,25 @@ def test_what_cannot_be_traced_is_refused(imported, tmp_path, reason):
     assert type(model.row) is nn.Parameter and model.calls == 0 and not (tmp_path / "run").exists()
 
 
+def test_a_weight_that_torch_would_step_twice_is_refused(imported, tmp_path):
+    model = pyg.GCN(FEATURES, 8, 4, CLASSES)
+    # These share a buffer, and none of its entries.
+    nn.utils.vector_to_parameters(
+        nn.utils.parameters_to_vector(model.parameters()), model.parameters()
+    )
+    job = stratum.Job(imported("messy")[1], tmp_path / "run", model)
+    job.plan()
+    first, second = (conv.lin for conv in model.convs[1:3])
+    second.weight.data = first.weight.data.t()
+    with pytest.raises(stratum.UnsupportedOperationError, match="share their memory"):
+        job.plan()
+    second.weight = first.weight
+    with pytest.warns(UserWarning, match="duplicate"):
+        twice = torch.optim.SGD([first.weight, second.weight])
+    with pytest.raises(stratum.BadInputError, match="`convs.1.lin.weight` twice"):
+        stratum.Job(job.dataset, job.run, model, twice).plan()
+
+
 def test_mistakes_are_told_in_pythons_terms(imported, tmp_path):
     hooked = sized(lambda x: x)
     hooked.row.register_hook(lambda gradient: -gradient)

@@ -70,6 +70,12 @@ def _unpack(layer: Any, args: Any, kwargs: Any) -> tuple[Any, Any] | None:
             f"{name} has a `message_and_aggregate` of its own, which only `adj_t` reaches. "
             "Write its `message`, and take `edge_index`"
         )
+    recorder = getattr(matrix.edge_index, "recorder", None)
+    if recorder and getattr(layer, "add_self_loops", False) is True:
+        recorder.doubts.add(
+            "a vertex that has a self loop gets no second one, as with `edge_index`; given a "
+            "`torch.sparse` `adj_t`, PyG's layers would add it"
+        )
     call = signature.bind(*args, **kwargs)
     given, weights = call.arguments, matrix.edge_weight
     given.update({key: matrix.edge_index for key, it in given.items() if it is matrix})

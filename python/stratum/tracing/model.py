@@ -1,7 +1,7 @@
 """A module as the JSON form of the engine's `Model`, and a run's weights as a module again."""
 
 import copy
-import inspect
+import itertools
 import math
 from collections import defaultdict
 from contextlib import AbstractContextManager
@@ -33,6 +33,7 @@ def trace(
     with _explained(module):
         _check(module)
         materialize(module, graph)
+        _check_memory(module)
         learned = {
             name
             for name, tensor in module.named_parameters()
@@ -57,6 +58,8 @@ def trace(
         state = state_of(module)
         weights = {name: it.detach().float().cpu().numpy().copy() for name, it in state.items()}
         written = _written(state, learned, training, evaluation, graph.vertices)
+    for doubt in sorted(training.doubts):
+        warn(doubt)
     if clips and left_out:
         raise UnsupportedOperationError(
             f"`clip_grad_norm` would count the gradient of `{left_out[0]}`, which `optimizer` "
@@ -120,15 +123,27 @@ def _check(module: Module) -> None:
             raise Unsupported("it is a TorchScript module. Pass the one that it was made from")
         if getattr(part, "track_running_stats", False) and getattr(part, "momentum", 0) is None:
             raise Unsupported(f"the module `{name}` has `momentum=None`. Give it one, such as 0.1")
-    adds_loops = any(getattr(part, "add_self_loops", False) is True for part in module.modules())
-    if adds_loops and "adj_t" in inspect.signature(module.forward).parameters:
-        warn(
-            "a vertex that has a self loop gets no second one, as with `edge_index`; given a "
-            "`torch.sparse` `adj_t`, PyG's layers would add it"
-        )
     for name, tensor in module.named_parameters():
         if tensor._backward_hooks or getattr(tensor, "_post_accumulate_grad_hooks", None):
             raise Unsupported(f"the parameter `{name}` has a hook on its gradient. Remove it")
+
+
+def _check_memory(module: Module) -> None:
+    """Refuses two tensors that torch would step as one, as after `a.data = b.data`."""
+
+    def span(tensor: torch.Tensor) -> tuple[int, int]:
+        steps = zip(tensor.shape, tensor.stride(), strict=True)
+        entries = 1 + sum((size - 1) * stride for size, stride in steps)
+        return tensor.data_ptr(), tensor.data_ptr() + entries * tensor.element_size()
+
+    state = {name: it for name, it in state_of(module).items() if it.layout == torch.strided}
+    spans = sorted((*span(it), name) for name, it in state.items())
+    for (_, end, first), (start, _, second) in itertools.pairwise(spans):
+        if start < end and (state[first].requires_grad or state[second].requires_grad):
+            raise Unsupported(
+                f"`{first}` and `{second}` share their memory. To tie them, use one parameter "
+                "twice, as in `b.weight = a.weight`; to keep them apart, `clone` one"
+            )
 
 
 def _is_sigmoid(value: Value) -> bool:

@@ -84,6 +84,8 @@ class Call:
     is_flat: bool = False
     # The parameters that torch would give a gradient. It steps no others, not even for their decay.
     reached: frozenset[str] = frozenset()
+    # What the user should be warned of.
+    doubts: frozenset[str] = frozenset()
 
     def outline(self, without: str = "") -> list[Any]:
         """Equal for calls that compute the same, once operations of one kind are skipped."""
@@ -226,7 +228,8 @@ def record(
                 )
             value = _output(recorder, output, graph)
             reached = frozenset(name for name, bit in bits.items() if bit & output.reaches)
-            results.append(Call(value, recorder.statistics, output.dim() == 1, reached))
+            doubts = frozenset(recorder.doubts)
+            results.append(Call(value, recorder.statistics, output.dim() == 1, reached, doubts))
             now = _settings(module)
             changed = [
                 name

@@ -25,8 +25,13 @@ def optimized(optimizer: optim.Optimizer) -> set[int]:
     return {id(tensor) for group in optimizer.param_groups for tensor in group["params"]}
 
 
-def table(optimizer: optim.Optimizer, scheduler: Any, module: Module) -> dict[str, Any]:
-    """Each of its groups has all of its settings."""
+def table(
+    optimizer: optim.Optimizer, scheduler: Any, module: Module, has_decoder: bool
+) -> dict[str, Any]:
+    """Each of its groups has all of its settings.
+
+    A decoder is no part of the module, and gets the defaults, as from `add_param_group`.
+    """
     name = type(optimizer).__name__
     if type(optimizer) not in _SETTINGS:
         known = ", ".join(kind.__name__ for kind in _SETTINGS)
@@ -44,7 +49,10 @@ def table(optimizer: optim.Optimizer, scheduler: Any, module: Module) -> dict[st
         raise BadInputError(
             "`optimizer` has parameters that `model` has not: make it from `model.parameters()`"
         )
-    groups, kinds = [], set()
+    groups, kinds, shared = [], set(), {"lr": optimizer.param_groups[0]["lr"]}
+    if has_decoder:
+        keys = {*_SETTINGS[type(optimizer)], "amsgrad"}
+        shared = {key: value for key, value in optimizer.defaults.items() if key in keys}
     for group in optimizer.param_groups:
         if group.get("maximize"):
             raise UnsupportedOperationError("`optimizer` has `maximize=True`: negate the loss")
@@ -52,12 +60,21 @@ def table(optimizer: optim.Optimizer, scheduler: Any, module: Module) -> dict[st
             raise BadInputError("`optimizer` has a scheduler: pass that to `Job` as `scheduler`")
         kinds.add("adamw" if group.get("decoupled_weight_decay") else name.lower())
         members = [names[id(tensor)] for tensor in group["params"] if tensor.numel()]
-        settings = {key: group[key] for key in _SETTINGS[type(optimizer)]}
-        groups.append({"params": members, **settings, "amsgrad": group.get("amsgrad") or None})
+        if len(set(members)) < len(members):
+            raise BadInputError(
+                f"`optimizer` lists `{max(members, key=members.count)}` twice, so torch would step "
+                "it twice: list it once, as `model.parameters()` does"
+            )
+        amsgrad = bool(group.get("amsgrad"))
+        differs = amsgrad != bool(shared.get("amsgrad"))
+        groups.append(
+            {"params": members, "amsgrad": amsgrad if differs else None}
+            | {key: group[key] for key in _SETTINGS[type(optimizer)]}
+        )
     if len(kinds) > 1:
         raise UnsupportedOperationError("`optimizer` decouples only some groups' decay: use AdamW")
     schedule = scheduler and _schedule(scheduler, optimizer)
-    return {"kind": kinds.pop(), "lr": groups[0]["lr"], "groups": groups, "schedule": schedule}
+    return {"kind": kinds.pop(), **shared, "groups": groups, "schedule": schedule}
 
 
 def _schedule(scheduler: Any, optimizer: optim.Optimizer) -> dict[str, Any]:

@@ -13,6 +13,7 @@ from typing import Any, TypeVar
 import numpy as np
 import torch
 
+from stratum.tracing.edge_formulas import NEEDS_THE_TARGET
 from stratum.tracing.messages import Content, EdgeSet, Ends, Mask, Types
 from stratum.tracing.operations import MOST_COLUMNS, Columns, Value
 from stratum.tracing.refusal import Unsupported
@@ -409,6 +410,8 @@ def _of_whole_rows(t: Tensors, function: Callable[..., Value], *tensors: Traced)
     parts = []
     for same_edges in zip(*(x.parts for x in tensors), strict=True):
         rows: list[Any] = [t.messages.at_end(content, 0) for _, content in same_edges]
+        if any(row is None for row in rows):
+            raise Unsupported(NEEDS_THE_TARGET)
         result = function(*(t.ops.side_by_side(row.ravel()) for row in rows))
         parts.append((same_edges[0][0], t.messages.gathered(result.columns[None])))
     return t.of_edges(tuple(parts), (1, result.width), 0, _FLOAT)

@@ -178,6 +178,7 @@ class Recorder(TorchDispatchMode):
     # Stand-ins for the model's own tensors by `id`, should it hold one outside its modules.
     twins: dict[int, StandIn] = field(default_factory=dict)
     statistics: list[Statistic] = field(default_factory=list)
+    doubts: set[str] = field(default_factory=set)
     # The storage of real tensors that do not outlive the trace, and so may be written to.
     scratch: dict[int, torch.Tensor] = field(default_factory=dict)
     replaced: set[int] = field(default_factory=set)

@@ -20,13 +20,13 @@ def rewrite(part: Any) -> None:
     """Gives an R-GCN layer the `forward` below, until its attributes are put back."""
     if _is_altered(part):
         return
-    own = type(part).forward.__qualname__
-    if own == "RGCNConv.forward":
+    if part.aggr not in ("add", "sum", "mean") or part.flow != "source_to_target":
+        return
+    if type(part).forward.__qualname__ == "RGCNConv.forward":
         is_factored = part.num_bases is not None or part.num_blocks is not None
-        is_sum = part.aggr in ("add", "sum", "mean") and part.flow == "source_to_target"
-        if not (is_sum and (is_factored or part.num_relations > FEW_TYPES)):
+        if not is_factored and part.num_relations <= FEW_TYPES:
             return
-    elif type(part).__name__ != "FastRGCNConv" or part.flow != "source_to_target":
+    elif type(part).__name__ != "FastRGCNConv":
         return
     part.forward = types.MethodType(_forward, part)
 

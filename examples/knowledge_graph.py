@@ -1,9 +1,10 @@
 """Missing facts in a knowledge graph: DistMult on learned embeddings, as filtered MRR.
 
-    python examples/knowledge_graph.py fb15k237.npz [--layers 1]
+    python examples/knowledge_graph.py fb15k237.npz [--layers 0]
 
-By default it has no graph layers. Each that is asked for is CompGCN's (Vashishth et al., 2020): a
-neighbour's row times its relation's.
+A graph layer adds the mean of CompGCN's messages (Vashishth et al., 2020): a neighbour's row times
+its relation's. The training pairs are edges too, so a vertex with few neighbours could simply look
+its answers up. The mean therefore counts some empty messages beside the real ones.
 """
 
 import argparse
@@ -15,18 +16,17 @@ from torch_geometric.utils import degree
 
 import stratum
 
-DROPOUT, EPOCHS = 0.5, 75
+DROPOUT, EPOCHS, EMPTY_MESSAGES = 0.5, 75, 20
 
 
 class CompGCNConv(MessagePassing):
     def __init__(self, relations: int, channels: int) -> None:
         super().__init__("sum")
         self.relations = nn.Embedding(relations, channels)
-        self.lin = nn.Linear(channels, channels)
 
     def forward(self, x, edge_index, edge_type):
-        scale = degree(edge_index[1], len(x)).clamp(min=1).rsqrt()[:, None]
-        return self.lin(self.propagate(edge_index, x=x * scale, edge_type=edge_type) * scale).tanh()
+        scale = 1 / (degree(edge_index[1], len(x)) + EMPTY_MESSAGES)[:, None]
+        return self.propagate(edge_index, x=x, edge_type=edge_type) * scale
 
     def message(self, x_j, edge_type):
         return x_j * self.relations(edge_type)
@@ -63,7 +63,7 @@ def job(dataset: stratum.Dataset, run: str, layers: int, channels: int = 256) ->
 if __name__ == "__main__":
     parser = argparse.ArgumentParser()
     parser.add_argument("source")
-    parser.add_argument("--layers", type=int, default=0)
+    parser.add_argument("--layers", type=int, default=1)
     arguments = parser.parse_args()
     dataset = stratum.Dataset.from_files(arguments.source, "data/knowledge")
     run = job(dataset, f"runs/knowledge-{arguments.layers}", arguments.layers).train()

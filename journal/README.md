@@ -22,6 +22,7 @@ things were when they were written. For how they are now, read the [architecture
 - [custom-layers](custom-layers.md): recording a user's layers as operations; maxima and attention.
 - [edge-messages](edge-messages.md): messages that read their edge's features or type.
 - [links](links.md): the loss and gradient of link prediction.
+- [embeddings](embeddings.md): splitting a table of learned embeddings with the graph.
 - [muon](muon.md): the Muon optimizer, orthogonalised in float32.
 - [programs](programs.md): compiling a stage, so that its memory can be counted.
 - [int8](int8.md): training in 8 bits, with the same bits on every plan.

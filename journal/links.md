@@ -27,17 +27,21 @@ way was not built.
 
 ## What was measured
 
-All runs were on one crowded host, with one seed.
+Scores are of one seed. Times are from `benchmarks/links.py`, in three turns on a quiet host of 32 cores, unless they say otherwise.
 
 | | result |
 |---|---|
-| Decagon from tables, `examples/side_effects.py`, 2 nodes | mean test ROC-AUC 0.895 |
-| FB15k-237, the job of `examples/knowledge_graph.py`, 2 nodes | filtered test MRR 0.306, with no graph layer |
-| the stand-in with a tenth of its edges as pairs, GCNII 32 x 256 on 44 nodes of 2 GB, planned only | it fits as 11 x 4 with two layers not kept, and 63.7 s are predicted against 59.9 s for vertices |
-| the same at a twentieth on 4 nodes, both jobs side by side for two epochs | 178 processor seconds against 172, which is 1.04 times |
-| the same one after the other (`benchmarks/links.py vertices`), while the host's load changed | 92 an epoch against 55; we take this for the load, and have no quiet run to prove it |
+| Decagon from tables, `examples/side_effects.py`, 2 nodes | mean test ROC-AUC 0.895 and average precision 0.866, both exact |
+| FB15k-237, `examples/knowledge_graph.py`, one graph layer, 2 nodes | filtered test MRR 0.309 |
+| that job's epoch on two threads, and the same model and loss in PyG as it comes | 6.3 to 6.7 s, and 26.9 to 28.4 s |
+| the stand-in at a tenth, a tenth of its edges as pairs, GCNII 32 x 256 as 11 x 4 | 12.3, 11.6 and 11.6 s, against 11.8, 11.9 and 10.8 s for vertices: 0.97 to 1.08 times, with 1% more bytes |
+| the same at full size on 44 nodes of 2 GB, planned only | it fits as 11 x 4 and keeps every layer; 84 s are predicted, against 80 s for vertices |
+| at full size with one layer, as 11 x 1 on a crowded host, twice | pairs add 18 to 22 processor seconds, about 4 s on the clock, and 3.2 GB an epoch |
 
-On FB15k-237 regularisation decided the score, and the one graph layer that we trained to the end, with less of it, did worse. Settings were chosen by
+The last row is the decoder's whole cost, which does not grow with depth. An earlier run of the two jobs, one after the other on
+a crowded host, had given 92 processor seconds against 55. That was the host's load, as we guessed.
+
+On FB15k-237 regularisation decided the score. The first graph layer that we tried had too little of it, and we wrongly blamed the layer. Settings were chosen by
 validation MRR.
 
 | model | dropout | weight decay | epochs of 8 batches | validation MRR | test MRR |
@@ -46,13 +50,16 @@ validation MRR.
 | embeddings alone, width 256, reference | 0.5 | 0.3 | 50 | 0.3045 | 0.2999 |
 | the same, 2 nodes | 0.5 | 0.3 | 75 | 0.3125 | 0.3055 |
 | the same at width 192 with reciprocal types, 2 nodes | 0.5 | 0.5 | 40 | 0.291 | 0.285 |
+| embeddings plus CompGCN with symmetric scaling, a matrix and tanh, 2 nodes | 0.5 | 0.3 | 75 | 0.3037 | 0.3002 |
+| **embeddings plus the sum of CompGCN's messages over the degree and 20, 2 nodes** | 0.5 | 0.3 | 75 | **0.3174** | **0.3108** |
+
+The example is the last row with other first weights. The 20 is the only value that was tried. It is meant to keep a vertex with few
+neighbours from looking its training pairs up among its edges.
 
 We guessed that reciprocal types would add several points, as they do in published work, and built them for that. In the
-one run that finished they did not, though its validation loss was the lowest. CompGCN was not trained to the end.
+one run that finished they did not, though its validation loss was the lowest.
 
 ## What is not built
 
-- Learned embeddings are an ordinary parameter, so every node of the first stage holds the whole table and all replicas add
-  up its gradient. Splitting it by tile needs a shard from each partition, where a checkpoint now has one from each stage.
 - Pairs are kept out of the messages once, at import, and not batch by batch.
 - A tile is one thread's work. Decagon's 645 drugs lie in a few tiles, so its decoder uses few threads.

@@ -76,7 +76,7 @@ def test_rows_outlive_their_machine_and_its_disk_when_the_run_shrinks(lab):
     site.underway.conclude()
 
 
-def test_a_table_is_neither_added_up_nor_held_twice(lab):
+def test_a_table_is_not_added_up_and_each_row_is_saved_once(lab):
     dataset, plans = lab.dataset(graphs.messy()), []
     for model in ({}, LEARNED):
         job = lab.job(dataset, model=model, **grid(3, 1, {"hub_degree": 20}))

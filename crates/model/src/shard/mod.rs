@@ -380,6 +380,7 @@ fn holder<'a>(shards: &'a [Shard], name: &str) -> Option<(&'a Shard, usize)> {
 
 #[cfg(test)]
 mod tests {
+    use stratum_graph::Vertex;
     use stratum_job::{ModelSpec, OptimizerSpec};
     use stratum_kernels::random::Stream;
 
@@ -404,6 +405,49 @@ mod tests {
         }
         assert_eq!(digest(&parts[0])?.wrapping_add(digest(&parts[1])?), digest(&whole[0])?);
         assert_eq!(Snapshot::open(&parts)?.sha256()?, Snapshot::open(&whole)?.sha256()?);
+        Ok(())
+    }
+
+    /// A model whose table takes several pieces, and its epoch 0.
+    fn written_with_table(folder: &Path) -> Result<(Model, Job, [PathBuf; 1])> {
+        let text = "dataset = 'data'\nrun = 'run'\nmodel = { hidden_channels = 70, embeddings = 'learned' }";
+        let (job, path) = (Job::parse(text, "job")?, folder.join("whole"));
+        let mut model = Model::new(&job.model, 3, 2)?;
+        let table = model.tables()[0];
+        model.parameters[table.0].shape[0] = 1000;
+        write_initial(&path, &model, &job).map(|()| (model, job, [path]))
+    }
+
+    #[test]
+    fn a_table_split_anywhere_adds_up_to_the_whole_and_no_row_may_be_missing_or_twice() -> Result<()> {
+        let folder = tempfile::tempdir()?;
+        let (model, job, whole) = written_with_table(folder.path())?;
+        let load_rows = |paths: &[PathBuf], wanted: &dyn Fn(&u32) -> bool| {
+            let vertices =
+                (0..1000).filter(wanted).map(|original_id| Vertex { original_id, ..Vertex::default() });
+            let held = HeldRows::of(&Vec::from_iter(vertices));
+            let mut state = State::empty(&model, 0..model.layers(), held, &job.optimizer, 0);
+            load(paths, &model, 0, &mut state).map(|()| state)
+        };
+        let parts = [0, 1, 2].map(|part| folder.path().join(part.to_string()));
+        for (part, path) in (0..).zip(&parts) {
+            write(path, &model, &load_rows(&whole, &|id| id / 7 % 3 == part)?, part == 0)?;
+        }
+        assert_eq!(load_rows(&parts, &|_| true)?.digest(), initial_state(&model, &job)?.digest());
+        assert_eq!(Snapshot::open(&parts)?.sha256()?, Snapshot::open(&whole)?.sha256()?);
+        for wrong in [&parts[..2], &[&parts[..], &parts[2..]].concat()] {
+            assert!(load_rows(wrong, &|_| true).unwrap_err().is::<Corrupt>());
+            assert!(Snapshot::open(wrong)?.sha256().unwrap_err().is::<Corrupt>());
+        }
+
+        // The ids come last, and before them the rows of the last moment.
+        let good = std::fs::read(&parts[2])?;
+        for from_end in [4, 2000] {
+            let mut bytes = good.clone();
+            bytes[good.len() - from_end] ^= 1;
+            std::fs::write(&parts[2], bytes)?;
+            assert!(digest(&parts[2]).unwrap_err().is::<Corrupt>());
+        }
         Ok(())
     }
 

@@ -12,7 +12,7 @@ use stratum_wire::FRAME_OVERHEAD_BYTES;
 use crate::delta_coding::{MOST_SAVED_SHARE, SAVED_BITS};
 use crate::layout::{Class, Layout};
 use crate::placement::Allotment;
-use crate::prices::{Bill, CONTENTION, SLICED_CORES, STRAGGLING, Unit};
+use crate::prices::{Bill, CONTENTION, STRAGGLING, Unit};
 use crate::stage::Work;
 
 /// Computing and exchanging overlap, but an exchange's first rounds, its last and its mirrors' pass cannot. Their
@@ -21,13 +21,13 @@ const OVERLAP_NORM: f64 = 2.0;
 
 /// Carrying a run's bytes takes this many times the processor time that the probe's took. Its frames come in bursts,
 /// and the kernel cannot move them while the nodes' threads hold every core.
-const CARRYING: f64 = 2.5;
+const CARRYING: f64 = 3.0;
 
-/// What a byte takes on one connection, in a core's operations. Threads take turns at it, and wake each other to.
-const CONNECTION_FLOPS_A_BYTE: f64 = 400.0;
+/// What one connection carries at best. Threads take turns at it, and wake each other to.
+const CONNECTION_BYTES_PER_SECOND: f64 = 560e6;
 
 /// What an exchange loses to latency, in round trips: each of its steps waits for the last of many answers.
-const ROUND_TRIPS: f64 = 6.0;
+const ROUND_TRIPS: f64 = 8.0;
 
 /// The share of the probe's processor time for a byte that is taken while a node's threads are awake.
 const PREEMPTING: f64 = 0.5;
@@ -169,8 +169,7 @@ impl Layout<'_> {
         let Allotment { sharers_alone, sharers_at_once, cores_at_once, .. } = *allotment;
         let nodes = sharers_at_once.min(sharers_alone * self.in_flight() as f64);
         let cores = sharers_at_once * cores_at_once;
-        let busy = (nodes * f64::from(threads)).min(cores);
-        (busy * (SLICED_CORES / cores).max(1.0)).powf(CONTENTION)
+        (nodes * f64::from(threads)).min(cores).powf(CONTENTION)
     }
 
     fn effort(&self, class: &Class, work: &Work, counts: &Counts) -> Effort {
@@ -256,7 +255,7 @@ impl Layout<'_> {
         let serial = in_seconds(mean.serial, worst.serial, 1.0);
 
         let (other_threads, peers) = (f64::from(class.threads - 1), f64::from(self.split.partitions() - 1));
-        let connection_byte = CONNECTION_FLOPS_A_BYTE / core_flops / peers.max(1.0);
+        let connection_byte = 1.0 / CONNECTION_BYTES_PER_SECOND / peers.max(1.0);
         let exchanging = worst.exchanged_bytes * (shared.exchanged_byte + connection_byte);
         // The kernel and any tunnel carry the bytes on the same cores.
         let processing = parallel.total() + CARRYING * worst.exchanged_bytes * shared.carried_byte;

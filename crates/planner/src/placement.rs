@@ -65,7 +65,7 @@ impl Allotment {
             flop: claim.nodes / cores / hardware.core_flops,
             disk_byte: claim.nodes / hardware.disk_bytes_per_second,
             exchanged_byte: claim.exchanging / link,
-            carried_byte: claim.exchanging * hardware.link_flops_per_byte / hardware.flops(),
+            carried_byte: claim.exchanging * hardware.link_core_seconds_per_byte / cores,
             handed_byte: claim.handing / link,
         };
         Self {

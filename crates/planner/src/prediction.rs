@@ -183,7 +183,7 @@ impl Prediction {
             core_gflops: layout.placement.least.core_flops / 1e9,
             disk_bytes_per_second: disks.fold(f64::MAX, f64::min),
             link_round_trip_ms: 1e3 * first.round_trip_seconds,
-            link_core_seconds_per_gb: 1e9 * first.link_flops_per_byte / first.core_flops,
+            link_core_seconds_per_gb: 1e9 * first.link_core_seconds_per_byte,
             bytes_between_nodes: (heaviest / 2.0 * batches) as u64,
             usual_bytes: (total / 2.0 * batches) as u64,
             expected_bytes: (winner.batch_bytes().min(total / 2.0) * batches) as u64,

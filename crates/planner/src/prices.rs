@@ -10,9 +10,6 @@ use serde::Serialize;
 /// With `n` cores busy, each is slower by `n` to this power: they share memory, caches and often arithmetic units.
 pub(crate) const CONTENTION: f64 = 0.29;
 
-/// A machine with fewer cores than this is taken for a slice of one, whose other cores are as busy as its own.
-pub(crate) const SLICED_CORES: f64 = 8.0;
-
 /// What partitions lose by waiting for each other's rounds, as a share of their work.
 pub(crate) const STRAGGLING: f64 = 0.12;
 

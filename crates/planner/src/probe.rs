@@ -42,16 +42,15 @@ impl Hardware {
         let free_bytes = free_disk_bytes(folder).with_context(measuring)?;
         let trial = tempfile::tempfile_in(folder)
             .map_err(|error| BadInput(format!("cannot write to {}: {error}", folder.display())))?;
-        let core_flops = core_flops()?;
         Ok(Self {
             cores: std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32),
             memory_bytes: (available_memory_bytes() as f64 * OFFERED_SHARE) as u64,
             disk_bytes: (free_bytes as f64 * OFFERED_SHARE) as u64,
-            core_flops,
+            core_flops: core_flops()?,
             disk_bytes_per_second: disk_bytes_per_second(&trial).with_context(measuring)?,
             link_bytes_per_second: ASSUMED_LINK_BYTES_PER_SECOND,
             round_trip_seconds: ASSUMED_ROUND_TRIP_SECONDS,
-            link_flops_per_byte: ASSUMED_LINK_CORE_SECONDS_PER_BYTE * core_flops,
+            link_core_seconds_per_byte: ASSUMED_LINK_CORE_SECONDS_PER_BYTE,
         })
     }
 }

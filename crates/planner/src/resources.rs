@@ -28,10 +28,9 @@ pub struct Hardware {
     /// How long another machine takes to answer.
     #[serde(default)]
     pub round_trip_seconds: f64,
-    /// What the kernel and any tunnel take of the cores to send a byte and receive another. It is counted in
-    /// operations, like all prices, so that it follows `core_flops`.
+    /// What the kernel and any tunnel take of the cores to send a byte and receive another.
     #[serde(default)]
-    pub link_flops_per_byte: f64,
+    pub link_core_seconds_per_byte: f64,
 }
 
 impl Hardware {
@@ -46,18 +45,17 @@ impl Hardware {
     }
 
     pub(crate) fn overruled_by(self, stated: &ClusterSpec) -> Self {
-        let core_flops = stated.core_gflops.map_or(self.core_flops, |gflops| gflops * 1e9);
         Self {
             cores: stated.cores.unwrap_or(self.cores),
             memory_bytes: stated.machine_memory.map_or(self.memory_bytes, |size| size.0),
             disk_bytes: self.disk_bytes,
-            core_flops,
+            core_flops: stated.core_gflops.map_or(self.core_flops, |gflops| gflops * 1e9),
             disk_bytes_per_second: stated.disk_rate.map_or(self.disk_bytes_per_second, |rate| rate.0),
             link_bytes_per_second: stated.link_rate.map_or(self.link_bytes_per_second, |rate| rate.0),
             round_trip_seconds: stated.link_round_trip_ms.map_or(self.round_trip_seconds, |ms| ms / 1e3),
-            link_flops_per_byte: stated
+            link_core_seconds_per_byte: stated
                 .link_core_seconds_per_gb
-                .map_or(self.link_flops_per_byte, |it| it / 1e9 * core_flops),
+                .map_or(self.link_core_seconds_per_byte, |it| it / 1e9),
         }
     }
 }
@@ -103,7 +101,7 @@ impl Resources {
         let machine = Hardware {
             link_bytes_per_second: f64::MAX,
             round_trip_seconds: 0.0,
-            link_flops_per_byte: 0.0,
+            link_core_seconds_per_byte: 0.0,
             ..host
         };
         let shared = Hardware {
@@ -139,9 +137,10 @@ impl Resources {
         steady(probed.iter_mut().map(|(_, it)| &mut it.link_bytes_per_second), Hardware::LINK_NOISE);
         // These belong to the network, and a machine's own figures are mostly noise.
         let round_trip_seconds = crate::median(probed.iter().map(|(_, it)| it.round_trip_seconds));
-        let link_flops_per_byte = crate::median(probed.iter().map(|(_, it)| it.link_flops_per_byte));
+        let link_core_seconds_per_byte =
+            crate::median(probed.iter().map(|(_, it)| it.link_core_seconds_per_byte));
         for (_, it) in &mut probed {
-            *it = Hardware { round_trip_seconds, link_flops_per_byte, ..*it };
+            *it = Hardware { round_trip_seconds, link_core_seconds_per_byte, ..*it };
         }
         let memories =
             Vec::from_iter(probed.iter().map(|(_, it)| it.overruled_by(&job.cluster).memory_bytes));

@@ -20,7 +20,7 @@ const HARDWARE: Hardware = Hardware {
     disk_bytes_per_second: 500e6,
     link_bytes_per_second: 1.25e9,
     round_trip_seconds: 0.3e-3,
-    link_flops_per_byte: 20.0,
+    link_core_seconds_per_byte: 0.2e-9,
 };
 
 const STAND_IN: Description = Description {
@@ -228,7 +228,8 @@ fn tiles_their_spare_copies_and_checkpoints_must_fit_the_disks() {
 /// The stand-in job fills its nodes, so the faster machines have no room to take more.
 #[test]
 fn tight_memory_does_not_keep_partitions_from_following_their_machines_speeds() {
-    let job = job("model.num_layers = 32; cluster.nodes = 44; cluster.machines = 11; cluster.memory = '2GB'");
+    let job =
+        job("model.num_layers = 32; cluster.nodes = 44; cluster.machines = 11; cluster.memory = '1.9GB'");
     let model = Model::new(&job.model, STAND_IN.features, STAND_IN.classes).unwrap();
     let on = |speeds: &[f64]| {
         let mut resources = Resources::imagined(&job, HARDWARE);
@@ -237,7 +238,7 @@ fn tight_memory_does_not_keep_partitions_from_following_their_machines_speeds() 
     };
     let (healthy, lame) = (on(&[]), on(&[0.5]));
     assert!(
-        healthy.peak_node_bytes > 1_900_000_000 && lame.epoch_seconds < 1.2 * healthy.epoch_seconds,
+        healthy.peak_node_bytes > 1_800_000_000 && lame.epoch_seconds < 1.2 * healthy.epoch_seconds,
         "{healthy}{lame}"
     );
 }

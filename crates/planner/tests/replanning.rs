@@ -19,7 +19,7 @@ const HARDWARE: Hardware = Hardware {
     disk_bytes_per_second: 500e6,
     link_bytes_per_second: 1.25e9,
     round_trip_seconds: 0.3e-3,
-    link_flops_per_byte: 20.0,
+    link_core_seconds_per_byte: 0.2e-9,
 };
 
 const SLOW_LINKS: Hardware = Hardware { link_bytes_per_second: 10e6, ..HARDWARE };
@@ -156,7 +156,7 @@ impl Simulation<'_> {
     }
 
     /// So slow that an epoch takes twice as long as a move.
-    const MACHINE: Hardware = Hardware { core_flops: 5e9, link_flops_per_byte: 5.0, ..HARDWARE };
+    const MACHINE: Hardware = Hardware { core_flops: 5e9, ..HARDWARE };
 }
 
 impl Witness for Simulation<'_> {

@@ -55,11 +55,11 @@ fn with_link(hardware: Hardware, client: &Client, neighbours: &[SocketAddr]) -> 
         // Over loopback the rest of the machine is the other agents.
         None => (pulled, 0.0),
     };
-    let link_flops_per_byte = link_cores * hardware.core_flops / rate;
+    let link_core_seconds_per_byte = link_cores / rate;
     (rate > 0.0).then_some(Hardware {
         link_bytes_per_second: rate,
         round_trip_seconds,
-        link_flops_per_byte,
+        link_core_seconds_per_byte,
         ..hardware
     })
 }

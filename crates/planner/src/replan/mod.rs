@@ -38,7 +38,7 @@ const NEGLIGIBLE: f64 = 0.05;
 const RECOVERY_EPOCHS: f64 = 4.0;
 
 /// What any move takes: new nodes start, call each other and read the checkpoint.
-const RESTART_SECONDS: f64 = 2.0;
+const RESTART_SECONDS: f64 = 3.5;
 
 /// How fast a node builds its lists of neighbours, and a machine makes its nodes' memory resident.
 const LOADED_EDGES_A_SECOND: f64 = 5e6;
@@ -308,7 +308,7 @@ impl Findings {
             disk_bytes_per_second: usual(fitted, |it| it.disk_bytes_per_second),
             link_bytes_per_second: usual(fitted, |it| it.link_bytes_per_second),
             round_trip_seconds: usual(fitted, |it| it.round_trip_seconds),
-            link_flops_per_byte: usual(fitted, |it| it.link_flops_per_byte),
+            link_core_seconds_per_byte: usual(fitted, |it| it.link_core_seconds_per_byte),
             ..hardware
         };
         let mut offered = fitted.clone();

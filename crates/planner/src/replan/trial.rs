@@ -12,6 +12,10 @@ pub(super) const LEAST_GAIN: f64 = 0.1;
 /// The same if it only changes the partitions' sizes, so that the model errs alike on both plans.
 pub(super) const LEAST_RESIZING_GAIN: f64 = 0.04;
 
+/// The gain that is taken without waiting for a loss, by patience: at a run's start, where what differs is taken to
+/// last, and until it has moved twice.
+const URGENT_GAIN: [f64; 2] = [0.1, 1.0 / 6.0];
+
 /// Below this, an epoch's time is latency that the model knows little of.
 const LEAST_GAIN_SECONDS: f64 = 0.05;
 
@@ -50,8 +54,7 @@ pub(super) struct Terms {
     pub credit: f64,
     pub move_seconds: f64,
     pub epochs_left: f64,
-    /// How many times the move's cost staying must have lost. Zero at a run's start, where what differs is taken to
-    /// last, and a large gain is taken at once.
+    /// For how many epochs the rival is tried at least, and how many times the move's cost staying must have lost.
     pub patience: u32,
 }
 
@@ -82,11 +85,12 @@ impl Terms {
             let next = later.next().filter(|it| it.present_seconds < CHANGE * first.present_seconds)?;
             (tried, self.epochs_left) = (tried.joined(next), self.epochs_left - next.epochs);
             let gain = self.gain_seconds(&tried).min(self.gain_seconds(&first));
-            let has_lost_enough =
-                gain * (first.epochs + tried.epochs) >= self.move_seconds * f64::from(self.patience.max(1));
+            let (lost, patience) = (gain * (first.epochs + tried.epochs), f64::from(self.patience.max(1)));
+            let is_urgent =
+                URGENT_GAIN.get(self.patience as usize).is_some_and(|it| gain >= it * tried.present_seconds);
             if !self.are_met_by(&tried) {
                 break;
-            } else if has_lost_enough || self.patience == 0 && gain >= LEAST_GAIN * tried.present_seconds {
+            } else if is_urgent || tried.epochs >= patience && lost >= self.move_seconds * patience {
                 return self.are_met_by(&next).then_some(tried);
             }
         }
@@ -118,22 +122,24 @@ mod tests {
     #[test]
     fn the_less_a_move_gains_and_the_more_moves_there_were_the_longer_it_waits() {
         assert_eq!(moves_after(1, &[18.0; 99]), Some(2.0));
-        assert_eq!(moves_after(1, &[12.0; 99]), Some(6.0));
+        assert_eq!(moves_after(1, &[11.5; 99]), Some(8.0));
         assert_eq!(moves_after(1, &[10.5; 99]), Some(24.0));
         assert_eq!(moves_after(1, &[10.3; 99]), None);
         assert_eq!(moves_after(9, &[18.0; 99]), Some(14.0));
     }
 
     #[test]
-    fn at_the_start_of_a_run_a_tenth_is_taken_at_once() {
-        assert_eq!(moves_after(0, &[12.0; 99]), Some(2.0));
+    fn a_tenth_is_taken_at_once_at_the_start_of_a_run_and_a_sixth_later() {
+        assert_eq!(moves_after(0, &[11.5; 99]), Some(2.0));
+        assert_eq!(moves_after(1, &[12.5; 99]), Some(2.0));
+        assert_eq!(moves_after(3, &[90.0; 99]), Some(4.0));
         assert_eq!(moves_after(0, &[10.5; 99]), Some(24.0));
     }
 
     #[test]
     fn a_slowdown_that_passes_or_deepens_ends_the_trial() {
         assert_eq!(moves_after(0, &[30.0, 10.0, 10.0]), None);
-        assert_eq!(moves_after(1, &[13.0, 13.0, 13.0, 10.0, 10.0, 10.0, 10.0, 10.0]), None);
+        assert_eq!(moves_after(1, &[11.5, 11.5, 11.5, 10.0, 10.0, 10.0, 10.0, 10.0]), None);
         assert_eq!(moves_after(1, &[13.0, 20.0, 20.0]), None);
     }
 }

@@ -32,7 +32,7 @@ use crate::workers::{FrameBuffers, Workspace};
 /// pay to wake a thread or to send a frame.
 const SCALE_ROUND_ROWS: usize = 4096;
 
-/// How many partial sums ahead the total that one is added to is asked for.
+/// How many sums ahead the total that one goes to is asked for.
 const ROWS_AHEAD: usize = 3;
 
 /// Room for the scales of every sum that is made here.
@@ -280,6 +280,9 @@ impl Exchange<'_> {
         let mut check = 0i64;
         let in_place = self.types.result == Type::Float32;
         out.overwrite(words, |at, row| {
+            if !in_place {
+                scaled::fetch(totals, at + ROWS_AHEAD, width);
+            }
             let narrow =
                 bytemuck::cast_slice_mut(if in_place { row } else { &mut totals[at * width..][..width] });
             check = check.wrapping_add(match &mut wide[at] {

@@ -185,9 +185,10 @@ impl<T: Terms> Sum<'_, T> {
         wanted[column / 32] >> (column % 32)
     }
 
-    /// Makes `N` registers' worth of columns from `column`, and returns the next column.
+    /// Makes `N` registers' worth of columns from `column`, and returns the next column. Each lane adds up its
+    /// words in `all`, and their high halves in `high`.
     #[inline(always)]
-    fn columns<V: Vector, const N: usize>(&mut self, column: usize) -> usize {
+    fn columns<V: Vector, const N: usize>(&mut self, column: usize, [all, high]: &mut [V; 2]) -> usize {
         let mut sums = self.terms.columns::<V, N>(self.sum, column);
         let out = self.sum[column..][..N * V::LANES].as_mut_ptr();
         // SAFETY: `out` has `N` registers.
@@ -197,14 +198,10 @@ impl<T: Terms> Sum<'_, T> {
                     *sum = sum.keep(Self::wanted_from(wanted, column + i * V::LANES));
                 }
             }
-            // The low halves' sum is what the high halves' leaves, and so few cannot overflow.
-            let (mut all, mut high) = (V::splat(0.0), V::splat(0.0));
             for (i, &sum) in sums.iter().enumerate() {
                 sum.store(out.add(i * V::LANES).cast());
-                (all, high) = (all.add_integers(sum), high.add_integers(sum.high_halves()));
+                (*all, *high) = (all.add_integers(sum), high.add_integers(sum.high_halves()));
             }
-            let (all, high) = (all.integer_total(), high.integer_total());
-            *self.checksum += (i64::from(high) << 16) + i64::from(all.wrapping_sub(high << 16));
         }
         column + N * V::LANES
     }
@@ -215,13 +212,21 @@ impl<T: Terms> Kernel for Sum<'_, T> {
     fn run<V: Vector>(mut self) {
         let (mut column, width) = (0, self.sum.len());
         while column + V::LANES <= width {
-            column = match (width - column) / V::LANES {
-                16.. if V::ROOMY => self.columns::<V, 16>(column),
-                8.. => self.columns::<V, 8>(column),
-                4.. => self.columns::<V, 4>(column),
-                2.. => self.columns::<V, 2>(column),
-                _ => self.columns::<V, 1>(column),
-            };
+            // SAFETY: these are the kernel's own registers.
+            let (end, mut totals) = (width.min(column + (1 << 15)), unsafe { [V::splat(0.0); 2] });
+            while column + V::LANES <= end {
+                column = match (end - column) / V::LANES {
+                    16.. if V::ROOMY => self.columns::<V, 16>(column, &mut totals),
+                    8.. => self.columns::<V, 8>(column, &mut totals),
+                    4.. => self.columns::<V, 4>(column, &mut totals),
+                    2.. => self.columns::<V, 2>(column, &mut totals),
+                    _ => self.columns::<V, 1>(column, &mut totals),
+                };
+            }
+            // SAFETY: likewise.
+            let (all, high) = unsafe { (totals[0].integer_total(), totals[1].integer_total()) };
+            // The low halves' sum is what the high halves' leaves, and so few cannot overflow.
+            *self.checksum += (i64::from(high) << 16) + i64::from(all.wrapping_sub(high << 16));
         }
         if column < width {
             self.terms.last_columns(self.sum, column);
@@ -313,7 +318,7 @@ mod tests {
 
     #[test]
     fn every_instruction_set_keeps_the_wanted_columns_and_gives_their_checksum() {
-        for (isa, width) in Isa::all().flat_map(|isa| [1, 16, 50, 256, 509].map(|width| (isa, width))) {
+        for (isa, width) in Isa::all().flat_map(|isa| [1, 16, 50, 256, 509, 70_001].map(|width| (isa, width))) {
             let words = Vec::from_iter((0..width as u32).map(|at| Stream::new(1).bits(at)));
             let plain = (0..width).map(|c| words[c] as i32 * (words[c / 32] >> (c % 32) & 1) as i32);
             let (mut sum, mut checksum) = (bytemuck::cast_slice(&words).to_vec(), 0);

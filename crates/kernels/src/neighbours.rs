@@ -19,8 +19,9 @@ pub const NARROW_TERMS: usize = (1 << (31 - TERM_BITS)) - 1;
 /// A vertex with fewer neighbours than this rounds 8-bit rows to terms of 8 bits.
 const BYTE_TERMS: u32 = 32;
 
-/// How many edges ahead a row is asked for.
-const LOOK_AHEAD: usize = 6;
+/// Rows are asked for early enough to keep this many words on their way from memory, but only so many edges ahead.
+const WORDS_AHEAD: usize = 1536;
+const MOST_EDGES_AHEAD: usize = 24;
 
 /// The spacing of one destination's integers. Scales order by coarseness, so they combine by `max`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, bytemuck::Pod, bytemuck::Zeroable)]
@@ -143,12 +144,13 @@ impl Terms for Gather<'_> {
     #[inline(always)]
     fn columns<V: Vector, const N: usize>(&self, sum: &[i32], column: usize) -> [V; N] {
         let (Sources { rows, list }, width) = (self.sources, sum.len());
+        let ahead = (WORDS_AHEAD / (N * V::LANES)).min(MOST_EDGES_AHEAD);
         // SAFETY: every pointer that is read comes from a slice of `N` registers.
         unsafe {
             let (mut sums, multiplier) = ([V::splat(0.0); N], V::splat(self.multiplier));
             for term in self.terms.clone() {
                 let row = rows[list[term] as usize * width + column..][..N * V::LANES].as_ptr();
-                let later = list[(term + LOOK_AHEAD).min(list.len() - 1)] as usize * width + column;
+                let later = list[(term + ahead).min(list.len() - 1)] as usize * width + column;
                 prefetch(rows.as_ptr().wrapping_add(later), N * V::LANES);
                 for (i, sum) in sums.iter_mut().enumerate() {
                     *sum = sum.add_rounded(V::load(row.add(i * V::LANES)), multiplier);
@@ -318,7 +320,8 @@ mod tests {
 
     #[test]
     fn every_instruction_set_keeps_the_wanted_columns_and_gives_their_checksum() {
-        for (isa, width) in Isa::all().flat_map(|isa| [1, 16, 50, 256, 509, 70_001].map(|width| (isa, width))) {
+        for (isa, width) in Isa::all().flat_map(|isa| [1, 16, 50, 256, 509, 70_001].map(|width| (isa, width)))
+        {
             let words = Vec::from_iter((0..width as u32).map(|at| Stream::new(1).bits(at)));
             let plain = (0..width).map(|c| words[c] as i32 * (words[c / 32] >> (c % 32) & 1) as i32);
             let (mut sum, mut checksum) = (bytemuck::cast_slice(&words).to_vec(), 0);

@@ -246,6 +246,19 @@ def test_hetero_data_is_its_flat_arrays(tmp_path):
     data["paper"].y, data["paper"].train_mask = torch.tensor([0, 1]), torch.tensor([True, True])
     labelled = stratum.Dataset.from_pyg(data, tmp_path / "hetero")
     assert (labelled.task, labelled.meta["train"], labelled.pair_types()) == ("classes", 2, [])
+    data["gene"].val_mask = torch.ones(3, dtype=torch.bool)
+    with pytest.warns(stratum.StratumWarning, match="ignores gene.val_mask"):
+        stratum.Dataset.from_pyg(data, tmp_path / "hetero")
+    del data["gene"].val_mask
+    # Together they are as many as the edges.
+    misplaced = data.clone()
+    misplaced["names"].edge_weight, misplaced["causes"].edge_weight = torch.ones(1), torch.ones(2)
+    with pytest.raises(stratum.BadInputError, match="for each edge"):
+        stratum.Dataset.from_pyg(misplaced, tmp_path / "bad")
+    assert (
+        stratum.Dataset.from_pyg(data.node_type_subgraph(["paper"]), tmp_path / "bare").edge_types()
+        == []
+    )
     data["paper", "names", "gene"].edge_index += 1
     with pytest.raises(stratum.BadInputError, match="out of range"):
         stratum.Dataset.from_pyg(data, tmp_path / "bad")

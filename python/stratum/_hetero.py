@@ -11,7 +11,8 @@ from stratum.errors import BadInputError
 Array = NDArray[Any]
 
 SPLITS = ("train", "val", "test")
-_OF_VERTICES = {"x", "y", "ids", "num_nodes", *(f"{split}_mask" for split in SPLITS)}
+_OF_VERTICES = {"x", "ids", "num_nodes"}
+_OF_LABELLED = {"y", *(f"{split}_mask" for split in SPLITS)}
 _OF_EDGES = {"edge_index", "edge_weight", "edge_attr", *(f"{it}_edge_index" for it in SPLITS)}
 
 
@@ -23,8 +24,13 @@ def array_of(tensor: Any) -> Array:
 def flatten(data: Any) -> tuple[dict[str, Any], dict[str, list[str]]]:
     """The arrays, and the names of their numbers. The kinds' vertices follow one another."""
     vertices, edges = dict(data.node_items()), dict(data.edge_items())
-    others = {name for it in vertices.values() for name in it} - _OF_VERTICES
-    if others := others | {name for it in edges.values() for name in it} - _OF_EDGES:
+    paired = [key for key in edges if any(f"{it}_edge_index" in edges[key] for it in SPLITS)]
+    others = {name for it in edges.values() for name in it} - _OF_EDGES
+    for kind, store in vertices.items():
+        others |= set(store) - _OF_VERTICES - _OF_LABELLED
+        if paired or "y" not in store:
+            others |= {f"{kind}.{name}" for name in set(store) & _OF_LABELLED}
+    if others:
         warn(f"import ignores {', '.join(sorted(others))} in the HeteroData")
     counts = {
         kind: len(store.ids) if "ids" in store else store.num_nodes
@@ -52,10 +58,12 @@ def flatten(data: Any) -> tuple[dict[str, Any], dict[str, list[str]]]:
         return {name: np.hstack(parts), name.replace("index", "type"): np.hstack(types)}
 
     followed = [key for key in edges if "edge_index" in edges[key]]
-    paired = [key for key in edges if any(f"{it}_edge_index" in edges[key] for it in SPLITS)]
     arrays: dict[str, Any] = index("edge_index", followed) | {"num_nodes": sum(counts.values())}
     arrays["x"] = _side_by_side([(it.get("x"), counts[kind]) for kind, it in vertices.items()])
     stores = [(edges[key], edges[key].edge_index.shape[1]) for key in followed]
+    for key, (store, count) in zip(followed, stores, strict=True):
+        if any(len(store.get(it, range(count))) != count for it in ("edge_weight", "edge_attr")):
+            raise BadInputError(f"the HeteroData's {key} needs a weight or features for each edge")
     arrays["edge_attr"] = _side_by_side([(it.get("edge_attr"), count) for it, count in stores])
     if any("edge_weight" in it for it, _ in stores):
         arrays["edge_weight"] = _stacked([(it.get("edge_weight"), n) for it, n in stores], 1)

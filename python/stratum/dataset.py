@@ -62,9 +62,8 @@ class Dataset:
             raise BadInputError(message) from None
         # Mapped, since a mapping outlives its file's name and costs nothing until it is read.
         files = {kind: self.path / f"{kind}.txt" for kind in _NAMES}
-        self._name_files = {
-            k: np.memmap(file, mode="r") for k, file in files.items() if file.exists()
-        }
+        found = {kind: it for kind, it in files.items() if it.exists() and it.stat().st_size}
+        self._name_files = {kind: np.memmap(it, mode="r") for kind, it in found.items()}
 
     @classmethod
     def _import(

@@ -140,6 +140,28 @@ def test_torchs_own_optimizer_is_taken_as_it_is(imported, tmp_path, make):
     assert_same_training(job.reference(job.run), loop)
 
 
+class Regularised(nn.Linear):
+    """It leaves a term of the loss in an attribute, and its output in a dictionary."""
+
+    def __init__(self):
+        super().__init__(FEATURES, CLASSES)
+        self.penalty, self.seen = 0.0, {}
+
+    def forward(self, x, edge_index):
+        self.seen["logits"] = logits = super().forward(x)
+        self.penalty = logits.square().mean()
+        return logits
+
+
+def test_a_term_that_the_model_stores_for_the_loss_is_refused(imported, tmp_path):
+    job = stratum.Job(imported("messy")[1], tmp_path / "run", model := Regularised())
+    for term in (lambda: model.penalty, lambda: model.seen["logits"].mean()):
+        with pytest.raises(stratum.UnsupportedOperationError, match="auxiliary loss"):
+            replace(job, loss=lambda z, y, term=term: F.cross_entropy(z, y) + term()).plan()
+    replace(job, loss=F.cross_entropy).plan()
+    assert (model.penalty, model.seen) == (0.0, {})
+
+
 def test_an_optimizer_that_cannot_be_followed_is_refused(imported, tmp_path):
     model = sage()
     used = optim.Adam(model.parameters())

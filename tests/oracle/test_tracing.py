@@ -352,6 +352,11 @@ def test_a_weight_that_torch_would_step_twice_is_refused(imported, tmp_path):
     with pytest.raises(stratum.UnsupportedOperationError, match="share their memory"):
         job.plan()
     second.weight = first.weight
+    alias = first.weight.detach()
+    hook = first.register_forward_hook(lambda _, given, out: out @ alias)
+    with pytest.raises(stratum.UnsupportedOperationError, match="shares a parameter's memory"):
+        job.plan()
+    hook.remove()
     with pytest.warns(UserWarning, match="duplicate"):
         twice = torch.optim.SGD([first.weight, second.weight])
     with pytest.raises(stratum.BadInputError, match="`convs.1.lin.weight` twice"):

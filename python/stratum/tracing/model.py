@@ -16,7 +16,15 @@ from stratum.models import TracedModel
 from stratum.tracing.layers import Line, needed
 from stratum.tracing.loss import Loss
 from stratum.tracing.loss import trace as trace_loss
-from stratum.tracing.module import Call, GraphShape, caches, materialize, record, state_of
+from stratum.tracing.module import (
+    Call,
+    GraphShape,
+    as_left_by,
+    caches,
+    materialize,
+    record,
+    state_of,
+)
 from stratum.tracing.operations import Value
 from stratum.tracing.recorder import Statistic
 from stratum.tracing.refusal import Unsupported, caller, explained
@@ -70,7 +78,8 @@ def trace(
         raise BadInputError(
             "a `loss` of your own takes labels: for pairs, choose `Training(loss=)`"
         )
-    written["loss"] = None if loss is None else trace_loss(loss, graph, training.is_flat)
+    with as_left_by(training):
+        written["loss"] = None if loss is None else trace_loss(loss, graph, training.is_flat)
     written["name"] = type(module).__name__
     return TracedModel(written | {"signature": signature(module, graph)}, weights)
 

@@ -9,8 +9,8 @@ import random
 import re
 import sys
 import types
-from collections import OrderedDict
-from collections.abc import Iterator, Mapping
+from collections import OrderedDict, defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from numbers import Number
 from typing import Any
@@ -33,6 +33,9 @@ from stratum.tracing.tensors import Tensors, Traced
 # These may go by other names, but for some that say that something else is wanted.
 _FIRST = ("x", "edge_index")
 _MEANS_OTHER = re.compile("adj|weight|attr|type|mask|batch")
+
+# Dictionaries and lists, each with a copy of what it held.
+Snapshot = Sequence[tuple[Any, Any]]
 
 
 @dataclass(frozen=True)
@@ -86,6 +89,8 @@ class Call:
     reached: frozenset[str] = frozenset()
     # What the user should be warned of.
     doubts: frozenset[str] = frozenset()
+    # The module's attributes afterwards, among which a loss might look for more terms.
+    attributes: Snapshot = ()
 
     def outline(self, without: str = "") -> list[Any]:
         """Equal for calls that compute the same, once operations of one kind are skipped."""
@@ -214,6 +219,7 @@ def record(
         else:
             traced = Traced(tuple(tensor.shape), torch.float32, None, ops.parameter(name))
         recorder.twins[id(tensor)] = recorder.given(traced, reaches=bits[name])
+    recorder.watch(it for it in state.values() if it.requires_grad)
     results = []
     settings: dict[bool, dict[str, Any]] = {}
     with _lent(module, recorder), without_randomness(), _plain_pyg():
@@ -228,8 +234,10 @@ def record(
                 )
             value = _output(recorder, output, graph)
             reached = frozenset(name for name, bit in bits.items() if bit & output.reaches)
-            doubts = frozenset(recorder.doubts)
-            results.append(Call(value, recorder.statistics, output.dim() == 1, reached, doubts))
+            afterwards = frozenset(recorder.doubts), _snapshot(_attributes(module))
+            results.append(
+                Call(value, recorder.statistics, output.dim() == 1, reached, *afterwards)
+            )
             now = _settings(module)
             changed = [
                 name
@@ -296,12 +304,43 @@ def _settings(module: Module) -> dict[str, Any]:
     return settings
 
 
+def _attributes(module: Module) -> Iterator[Any]:
+    """The dictionaries and lists in which a module may keep things, other than its weights."""
+    for part in module.modules():
+        yield vars(part)
+        for name, value in vars(part).items():
+            is_plain = type(value) in (list, dict, OrderedDict, defaultdict)
+            if is_plain and name not in ("_parameters", "_buffers"):
+                yield value
+
+
+def _snapshot(containers: Iterable[Any]) -> Snapshot:
+    return [(it, it.copy()) for it in containers]
+
+
+def _restore(snapshot: Snapshot) -> None:
+    for container, contents in snapshot:
+        container.clear()
+        (container.extend if isinstance(container, list) else container.update)(contents)
+
+
+@contextlib.contextmanager
+def as_left_by(call: Call) -> Iterator[None]:
+    """Meanwhile the module holds what that call stored in it, as it would when a loss is taken."""
+    before = _snapshot(container for container, _ in call.attributes)
+    try:
+        _restore(call.attributes)
+        yield
+    finally:
+        _restore(before)
+
+
 @contextlib.contextmanager
 def _lent(module: Module, recorder: Recorder) -> Iterator[None]:
     """Swaps the module's tensors for stand-ins. A copy would not do: closures hold the original."""
     ops, parts = recorder.tensors.ops, dict(module.named_modules())
-    tables = [it for part in parts.values() for it in (vars(part), part._parameters, part._buffers)]
-    saved, hooks, entered = [dict(table) for table in tables], [], [""]
+    tables = [it for part in parts.values() for it in (part._parameters, part._buffers)]
+    saved, hooks, entered = _snapshot([*tables, *_attributes(module)]), [], [""]
 
     def enter(name: str) -> None:
         entered.append(name)
@@ -335,9 +374,7 @@ def _lent(module: Module, recorder: Recorder) -> Iterator[None]:
     finally:
         for hook in hooks:
             hook.remove()
-        for table, before in zip(tables, saved, strict=True):
-            table.clear()
-            table.update(before)
+        _restore(saved)
 
 
 @contextlib.contextmanager

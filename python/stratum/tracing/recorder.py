@@ -7,7 +7,7 @@ alive, so a refusal can name their line. Stand-ins have the real graph's shapes 
 import contextlib
 import functools
 import inspect
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import Any, NoReturn
 
@@ -182,6 +182,8 @@ class Recorder(TorchDispatchMode):
     # The storage of real tensors that do not outlive the trace, and so may be written to.
     scratch: dict[int, torch.Tensor] = field(default_factory=dict)
     replaced: set[int] = field(default_factory=set)
+    # The storage of parameters, which a constant must not share.
+    changing: set[int] = field(default_factory=set)
 
     def __post_init__(self) -> None:
         super().__init__()
@@ -202,6 +204,9 @@ class Recorder(TorchDispatchMode):
         tensor = StandIn(self, traced, Memory(lasting, has_no_gradient=False))
         tensor.reaches = reaches
         return tensor
+
+    def watch(self, parameters: Iterable[torch.Tensor]) -> None:
+        self.changing |= _by_storage(list(parameters)).keys()
 
     def disposable(self, tensor: torch.Tensor) -> torch.Tensor:
         self.scratch |= _by_storage(tensor)
@@ -270,6 +275,11 @@ class Recorder(TorchDispatchMode):
                 "it uses a learned tensor that is not among the model's `parameters()`. Keep it "
                 "in an attribute, a `ModuleList` or a `ParameterList`, made in `__init__`"
             )
+        if id(argument) not in self.twins and self.changing & _by_storage(argument).keys():
+            raise Unsupported(
+                "it uses a tensor that shares a parameter's memory, and so changes as that is "
+                "learned. `detach` the parameter in `forward`, or keep a `clone` of it"
+            )
         if id(argument) not in self.twins and self.replaced & _by_storage(argument).keys():
             raise Unsupported(_STALE_VIEW)
         return self.twins.get(id(argument), argument)
@@ -317,6 +327,11 @@ class Recorder(TorchDispatchMode):
         """What a stand-in holds now."""
         if not isinstance(argument, StandIn):
             return argument
+        if argument.recorder is not self:
+            raise Unsupported(
+                "it uses a tensor that the model stored in a call, such as an auxiliary loss. A "
+                "loss can only be a function of the outputs and the labels"
+            )
         if argument.useless:
             raise Unsupported(argument.useless)
         if argument.writes_seen != argument.memory.writes:

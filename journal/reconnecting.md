@@ -76,6 +76,6 @@ that outlasts `replace_after_seconds` could end a generation; this trial had it 
 ten spells of 6 to 25 Mbit/s raised no stall, eight of them under the earlier control plane.
 
 Two socket options remain. Reno on loopback is from [wire.md](wire.md), and the limit on unsent bytes from [all-to-all.md](all-to-all.md).
-Control messages kept `TCP_RTO_MAX_MS` for a while, but their senders dial again anyway, and older kernels lack it. Without it, 48 cuts of 0.8 to 4 s in
-the audit's job `pair` cost at most 2.1 s beyond their length. That run also showed a false stall after its restart, for a dead member of the etcd
+Control messages kept `TCP_RTO_MAX_MS` for a while, but their senders dial again anyway, and older kernels lack it. Without it, 94 cuts of 0.8 to 4 s in
+the audit's job `pair` were followed by a saved epoch within 2.8 s, and 0.9 s as a rule. The first of those two runs also showed a false stall after its restart, for a dead member of the etcd
 that had just been retired. What a machine says under another assignment no longer counts against this one's etcd.

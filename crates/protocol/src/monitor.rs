@@ -341,12 +341,10 @@ impl Monitor {
             && silences.all(|length| length >= patience)
             && now >= self.born + patience
         {
-            let way_out = if self.spec.site_etcd {
-                "The run goes on when it is back, even empty".into()
-            } else {
-                self.new_etcd()
+            return match self.spec.site_etcd {
+                true => "etcd has no quorum. The run goes on when it is back, even empty".into(),
+                false => format!("etcd has no quorum among the machines that answer. {}", self.new_etcd()),
             };
-            return format!("etcd has no quorum among the machines that answer. {way_out}");
         }
         let overdue = self.overdue();
         let remedy = |machine| match self.detector.get(machine) {

@@ -268,6 +268,11 @@ class Recorder(TorchDispatchMode):
         )
 
     def _twin(self, argument: Any) -> Any:
+        if isinstance(argument, StandIn) and argument.recorder is not self:
+            raise Unsupported(
+                "it uses a tensor that the model stored in a call, such as an auxiliary loss. A "
+                "loss can only be a function of the outputs and the labels"
+            )
         if isinstance(argument, StandIn) or not isinstance(argument, torch.Tensor):
             return argument
         if id(argument) not in self.twins and argument.requires_grad and argument.numel():
@@ -327,11 +332,6 @@ class Recorder(TorchDispatchMode):
         """What a stand-in holds now."""
         if not isinstance(argument, StandIn):
             return argument
-        if argument.recorder is not self:
-            raise Unsupported(
-                "it uses a tensor that the model stored in a call, such as an auxiliary loss. A "
-                "loss can only be a function of the outputs and the labels"
-            )
         if argument.useless:
             raise Unsupported(argument.useless)
         if argument.writes_seen != argument.memory.writes:

@@ -257,14 +257,15 @@ impl Layout<'_> {
         let (other_threads, peers) = (f64::from(class.threads - 1), f64::from(self.split.partitions() - 1));
         let connection_byte = 1.0 / CONNECTION_BYTES_PER_SECOND / peers.max(1.0);
         let exchanging = worst.exchanged_bytes * (shared.exchanged_byte + connection_byte);
+        // Threads spill within their passes, while the links go on.
+        let disk_seconds = mean.disk_bytes * shared.disk_byte;
+        let passing = parallel.total() + disk_seconds;
         // The kernel and any tunnel carry the bytes on the same cores.
-        let processing = parallel.total() + CARRYING * worst.exchanged_bytes * shared.carried_byte;
+        let processing = passing + CARRYING * worst.exchanged_bytes * shared.carried_byte;
         let together =
             (exchanging.powf(OVERLAP_NORM) + processing.powf(OVERLAP_NORM)).powf(1.0 / OVERLAP_NORM);
         let latency = ROUND_TRIPS * round_trip_seconds * work.exchanges.iter().sum::<f64>();
-        let link_seconds =
-            (together - parallel.total()).max(0.0) + latency + worst.handed_bytes * shared.handed_byte;
-        let disk_seconds = mean.disk_bytes * shared.disk_byte;
+        let link_seconds = (together - passing).max(0.0) + latency + worst.handed_bytes * shared.handed_byte;
         let waiting = Bill::of([
             (Unit::ThreadStep, other_threads * work.steps),
             (Unit::ThreadParameter, other_threads * work.parameters),

@@ -14,6 +14,10 @@ const MOST_LINK_FACTOR: f64 = 16.0;
 /// It raises them by no more than this above a probe.
 const MOST_PROBED_FACTOR: f64 = 1.1;
 
+/// Nor, unless a probe says so, by more than this above what an epoch proves. A fit that blames the cores too much would
+/// otherwise take the links for endless, and give the machine with the best cores more than its link can carry.
+const MOST_PROVEN_FACTOR: f64 = 1.3;
+
 /// The noise in a mean falls with this power of its epochs. It would be a half, if slow ones did not come in runs.
 const NOISE_DECAY: f64 = 0.25;
 
@@ -92,19 +96,24 @@ impl Measured {
             scaled.machines.iter_mut().for_each(|machine| machine.hardware.link_bytes_per_second *= factor);
             scaled
         };
-        let most = if are_links_probed { MOST_PROBED_FACTOR } else { MOST_LINK_FACTOR };
-        // Otherwise the epoch tells only that the links alone took no longer.
-        let (mut judged, mut slow, mut fast) = (fitted.clone(), 1.0 / MOST_LINK_FACTOR, most);
-        if !self.waits_for_links() {
-            judged.machines.iter_mut().for_each(|machine| machine.hardware.core_flops *= 1e6);
-            slow = 1.0;
-        }
-        for _ in 0..12 {
-            let middle = (slow * fast).sqrt();
-            let is_too_slow = on(&with_links(judged.clone(), middle)).epoch_seconds() > self.seconds;
-            *(if is_too_slow { &mut slow } else { &mut fast }) = middle;
-        }
-        with_links(fitted, slow)
+        let explaining = |judged: &Resources, [mut slow, mut fast]: [f64; 2]| {
+            for _ in 0..12 {
+                let middle = (slow * fast).sqrt();
+                let is_too_slow = on(&with_links(judged.clone(), middle)).epoch_seconds() > self.seconds;
+                *(if is_too_slow { &mut slow } else { &mut fast }) = middle;
+            }
+            slow
+        };
+        // Whatever the cores did, the links alone took no longer than the epoch.
+        let mut links_alone = fitted.clone();
+        links_alone.machines.iter_mut().for_each(|machine| machine.hardware.core_flops *= 1e6);
+        let proven = explaining(&links_alone, [1.0 / MOST_LINK_FACTOR, MOST_LINK_FACTOR]);
+        let most = MOST_PROBED_FACTOR.max(if are_links_probed { 0.0 } else { MOST_PROVEN_FACTOR * proven });
+        let factor = match self.waits_for_links() {
+            true => explaining(&fitted, [1.0 / MOST_LINK_FACTOR, most]),
+            false => proven.clamp(1.0, most),
+        };
+        with_links(fitted, factor)
     }
 
     /// `fitted` with those cores, and those disks, made alike that differ by no more than the noise of these epochs.

@@ -25,7 +25,8 @@ partitions, from the weights of epoch 25. The gradients' 0.38 GB are left out, a
 | 2 | 0.33 | -18% | -16% |
 
 The likely reason is that a sum of more terms has fewer zeros, and is wider. A mirror also repeats a row's dense work, so the planner
-takes its price in partial sums from the model of time. That was 1.9 for the stand-in on links of 330 MB/s.
+takes its price in partial sums from the model of time. That was 1.9 for the first table, on links of 330 MB/s. A later model
+made it 2.3, which gave 2.82M sums and 285k mirrors.
 
 ## The problem
 
@@ -35,7 +36,7 @@ partial sums are for vertices of low degree, and have one or two terms. Only few
 ## What we counted first
 
 A throwaway program counted each option, with the dataset's order cut into 11 equal runs. The cost is as above, and in brackets are the
-mirrors for each vertex. Each cell is the setting nearest to 0.08 mirrors a vertex, or else the cheapest.
+mirrors for each vertex. Each cell is the setting nearest to 0.08 mirrors a vertex, or a cheaper one with fewer.
 
 | | stand-in at a quarter | no communities | Pubmed | FB15k-237 | Decagon |
 |---|---|---|---|---|---|
@@ -54,33 +55,47 @@ mirrors for each vertex. Each cell is the setting nearest to 0.08 mirrors a vert
 - **Wrong guess: a vertex cover would do.** It needs no list, as both partitions of a pair know their cut and can peel it to the same
   core. Peeling came within 0.4% of a fractional optimum. But in the same memory it saves 2 to 3%, because edges between communities are
   scattered, and few vertices have several neighbours on one partition.
-- A third partition changes that. A vertex's *first* mirror serves all those neighbours to which that partition sends anyway, about a
-  third of them and not an eleventh. So the 155k mirrors belong to 99k vertices, where 141k belonged to 14k.
+- A third partition changes that. A vertex's *first* mirror serves all those neighbours to which that partition sends anyway, not
+  only those that it owns. So the 155k mirrors belong to 99k vertices, where 141k belonged to 14k.
 - Mirrors placed by a hash would need no list either, and a sample could estimate them. They keep only a third of the gain.
 - **Better tiles were not tried.** The partitioner's cut costs 3.902M, and equal runs of the order cost 3.907M
   ([partitioning](partitioning.md) found METIS no better).
 
 ## What the planner makes of other graphs
 
-GCNII 4 x 256 with memory to spare and links of 330 MB/s, against the best threshold by the planner's own model. The stand-in has 8 layers.
+GCNII 4 x 256 with memory to spare and links of 330 MB/s, against the best threshold by the planner's own model. Busiest is by the
+greater of what a partition sends and receives.
 
-| graph, partitions | cost | busiest / mean, before and after |
-|---|---|---|
-| stand-in, 32 | -17% | 1.11, 1.06 |
-| stand-in, 64 | -14% | 1.33, 1.25 |
-| no communities at a quarter, 11 | -24% | 1.03, 1.02 |
-| the same, 32 | -29% | 1.09, 1.09 |
-| stand-in at a quarter with half of its directed edges, 11 | -11% | 1.02, 1.01 |
-| `web` (directed R-MAT), 11 | -21% | 1.02, 1.05 |
-| Pubmed, 11 | -22% | 1.41, 1.33 |
-| protein graph, 4 | -13% | 1.02, 1.02 |
-| FB15k-237, 11 | -21% | 1.36, 1.43 |
-| Decagon, 11 | -19% | 1.29, 1.33 |
-| `ratings`, `mesh`, 11 | the same | |
-| `uneven`, 11 | -18%, but predicted 2% slower, so not taken | 1.27, 1.29 |
+| graph, partitions | cost | the busiest partition's | busiest / mean, before and after |
+|---|---|---|---|
+| stand-in, 32 | -14% | -20% | 1.11, 1.03 |
+| stand-in, 64 | -11% | -18% | 1.33, 1.22 |
+| no communities at a quarter, 11 | -26% | -26% | 1.03, 1.02 |
+| the same, 32 | -28% | -30% | 1.09, 1.07 |
+| stand-in at a quarter with half of its directed edges, 11 | -11% | -12% | 1.03, 1.01 |
+| `web` (directed R-MAT), 11 | -19% | -18% | 1.02, 1.03 |
+| `uneven`, 11 | -22% | -26% | 1.27, 1.20 |
+| Pubmed, 11 | -22% | -33% | 1.40, 1.21 |
+| protein graph, 4 | -13% | -13% | 1.02, 1.02 |
+| FB15k-237, 11 | -27% | -26% | 1.36, 1.37 |
+| Decagon, 11 | -28% | -33% | 1.29, 1.20 |
+| `ratings` and `mesh`, 11 | the same | the same | |
 
-Busiest is by the greater of what a partition sends and receives. At 64 partitions the stand-in's largest communities are bigger than a
-partition, and we suspect those that must be torn. Nothing was done about that.
+At 64 partitions the stand-in's largest communities are bigger than a partition, and we suspect those that must be torn.
+
+**Fewer rows in all are not enough.** At first every sum counted alike, and the mean fell faster than the busiest. Now a row counts for
+more at a busy end, by a power of how busy. Cost of the busiest partition, times the partitions:
+
+| power | 0 | **2** | 4 | 8 |
+|---|---|---|---|---|
+| Decagon, 11 | 111k | 100k | 98k | 97k |
+| Pubmed, 11 | 11.3k | 10.5k | 10.5k | 10.5k |
+| `uneven`, 11 | 395k | 396k | 406k | 460k |
+| no communities, 32 | 2.62M | 2.45M | 2.41M | 2.69M |
+| stand-in, 64 | 7.62M | 7.46M | 7.38M | 7.33M |
+
+Mirrors also attract mirrors, since a partition that sends to many vertices is the best place for the next. On `uneven` that made the
+plan slower than the threshold's, by the planner's model. So a list whose fullest partition has over 1.2 times the mean is traded again under that limit.
 
 ## How mirrors are chosen
 

@@ -11,6 +11,7 @@ use rayon::prelude::*;
 use stratum_base::{Partition, TileId};
 use stratum_plan::{Choices, Cover, ListedMirrors, MirrorIndex, VertexSet};
 
+use crate::splits::Split;
 use crate::survey::{Lists, Survey};
 
 /// So many pairs of a vertex and a partition are considered, or two for each vertex of a larger graph. Each takes two bytes.
@@ -23,8 +24,10 @@ const TRADES: usize = 3;
 const SEEDED_ROOM: f64 = 0.5;
 const SEEDED_MARGIN: f64 = 2.0;
 
-/// A mirror's worth if it is not to be given up in this pass.
-const KEPT: u16 = u16::MAX;
+/// Every exchange waits for the busiest partition. So a row counts for more at a busy end: this much if the end has its
+/// share of the traffic, times a power of how much more it has.
+const USUAL_WEIGHT: f64 = 8.0;
+const URGENCY: i32 = 2;
 
 /// The state of the choice.
 pub(crate) struct Listing<'a> {
@@ -33,10 +36,12 @@ pub(crate) struct Listing<'a> {
     partitions: usize,
     /// The sums that a mirror must save, in all stored directions together.
     price: f64,
+    /// By partition, what a row that it sends or receives counts for.
+    weights: Vec<u16>,
     /// The vertices that may get mirrors, which are those of the highest degrees.
     candidates: Vec<u32>,
     numbers: VertexSet,
-    /// By candidate and partition, the sums that a mirror saves.
+    /// By candidate and partition, the weight of the sums that a mirror saves.
     savings: Vec<AtomicU16>,
     pub listed: ListedMirrors,
 }
@@ -44,13 +49,17 @@ pub(crate) struct Listing<'a> {
 impl<'a> Listing<'a> {
     /// The mirrors that cost less than they save, if each costs as much as `price` partial sums, and each partition
     /// has `room` for so many.
-    pub fn new(survey: &'a Survey, owners: &'a [Partition], room: &[u64], price: f64) -> Result<Self> {
+    pub fn new(survey: &'a Survey, split: &'a Split, room: &[u64], price: f64) -> Result<Self> {
+        let weight = |busyness: f64| {
+            (USUAL_WEIGHT * busyness.powi(URGENCY)).round().clamp(1.0, 8.0 * USUAL_WEIGHT) as u16
+        };
         let (partitions, meta) = (room.len(), survey.dataset.meta());
         let pairs = PAIRS.max(2 * meta.vertices as usize);
         let candidates = survey.of_highest_degree((pairs / partitions).min(meta.vertices as usize / 2));
         let mut listing = Self {
             survey,
-            owners,
+            owners: &split.owners,
+            weights: split.busyness().map(weight).collect(),
             partitions,
             price: price * if meta.symmetric { 1.0 } else { 2.0 },
             numbers: VertexSet::new(candidates.iter().copied()),
@@ -68,21 +77,21 @@ impl<'a> Listing<'a> {
     /// Starts with the mirrors that clearly pay by their own partition's vertices alone. A sum is saved only if all
     /// of its sources are mirrored, so it counts for the one that is least likely to be.
     fn seed(&mut self, room: &[u64]) -> Result<()> {
-        self.each_list(Vec::new, |weakest: &mut Vec<(Partition, u32, u32)>, home, sources| {
-            weakest.clear();
-            let others = sources.iter().map(|&source| (self.owner(source), source)).filter(|it| it.0 != home);
-            weakest.extend(others.map(|(owner, source)| (owner, self.survey.degree(source), source)));
-            weakest.sort_unstable();
-            weakest.chunk_by(|a, b| a.0 == b.0).for_each(|sum| self.credit(sum[0].2, home));
+        let scratch = || (vec![None; self.partitions], Vec::new());
+        self.each_list(scratch, |(weakest, senders), home, sources| {
+            for &source in sources.iter().filter(|&&source| self.owner(source) != home) {
+                let (sender, end) = (self.owner(source), (self.survey.degree(source), source));
+                senders.extend(weakest[sender.index()].is_none().then_some(sender));
+                weakest[sender.index()] = weakest[sender.index()].into_iter().chain([end]).min();
+            }
+            for sender in senders.drain(..) {
+                let (_, source) = weakest[sender.index()].take().expect("a sender has a source");
+                self.credit(source, home, [sender, home]);
+            }
         })?;
         let half = Vec::from_iter(room.iter().map(|&room| (room as f64 * SEEDED_ROOM) as u64));
-        let least = self.price * SEEDED_MARGIN;
-        self.keep_best(&half, |_, savings, offer| {
-            (0..)
-                .map(Partition)
-                .zip(savings)
-                .filter(|it| f64::from(*it.1) > least)
-                .for_each(|(at, &it)| offer(at, it));
+        self.listed = self.best(&half, SEEDED_MARGIN, |_, gains, offer| {
+            (0..).map(Partition).zip(gains).for_each(|(at, &gain)| offer(at, gain));
         });
         Ok(())
     }
@@ -92,17 +101,14 @@ impl<'a> Listing<'a> {
         let index = &self.listed.by_vertex();
         let scratch = || (Cover::new(self.partitions), vec![0; self.partitions], Vec::new());
         self.each_list(scratch, |scratch, home, sources| self.weigh(index, scratch, home, sources))?;
-        let price = self.price;
-        self.keep_best(room, |vertex, savings, offer| {
-            let (mirrors, saving) = (index.of(vertex), |at: &Partition| savings[at.index()]);
-            let worst = mirrors.iter().copied().min_by_key(saving);
+        self.listed = self.best(room, 1.0, |vertex, gains, offer| {
+            let (mirrors, gain) = (index.of(vertex), |at: &Partition| gains[at.index()]);
+            let worst = mirrors.iter().copied().min_by_key(gain);
             // Ties go round from the vertex's id, so that no partition is everybody's favourite.
-            let others =
-                (0..savings.len()).map(|at| Partition(((at + vertex as usize) % savings.len()) as u32));
-            let best = others.filter(|at| mirrors.binary_search(at).is_err()).max_by_key(saving);
-            mirrors.iter().filter(|&&at| Some(at) != worst).for_each(|&at| offer(at, KEPT));
-            let paying = worst.into_iter().chain(best).filter(|at| f64::from(saving(at)) > price);
-            paying.for_each(|at| offer(at, saving(&at)));
+            let others = (0..gains.len()).map(|at| Partition(((at + vertex as usize) % gains.len()) as u32));
+            let best = others.filter(|at| mirrors.binary_search(at).is_err()).max_by_key(gain);
+            mirrors.iter().filter(|&&at| Some(at) != worst).for_each(|&at| offer(at, i32::MAX));
+            worst.into_iter().chain(best).for_each(|at| offer(at, gain(&at)));
         });
         Ok(())
     }
@@ -133,39 +139,55 @@ impl<'a> Listing<'a> {
                     .picked()
                     .iter()
                     .filter(|&&other| other != site)
-                    .for_each(|&other| self.credit(source, other));
+                    .for_each(|&other| self.credit(source, other, [site, home]));
             } else if site != self.owner(source) {
-                self.credit(source, site);
+                self.credit(source, site, [self.owner(source), home]);
             }
         }
         needy.iter().for_each(|(_, site)| needs[site.index()] = 0);
     }
 
-    fn credit(&self, source: u32, partition: Partition) {
+    /// What a row between two partitions counts for.
+    fn weight(&self, ends: [Partition; 2]) -> u16 {
+        self.weights[ends[0].index()] + self.weights[ends[1].index()]
+    }
+
+    /// Notes that a mirror of `source` on `site` saves a sum between two partitions.
+    fn credit(&self, source: u32, site: Partition, ends: [Partition; 2]) {
         if let Some(number) = self.numbers.number(source) {
-            let more = |saving: u16| (saving < KEPT - 1).then_some(saving + 1);
-            self.savings[number * self.partitions + partition.index()]
-                .fetch_update(Relaxed, Relaxed, more)
-                .ok();
+            let more = |saving: u16| (saving < u16::MAX).then(|| saving.saturating_add(self.weight(ends)));
+            self.savings[number * self.partitions + site.index()].fetch_update(Relaxed, Relaxed, more).ok();
         }
     }
 
-    /// Lists the best of what `offers` proposes for each candidate, given its savings, and clears those.
-    fn keep_best(&mut self, room: &[u64], offers: impl Fn(u32, &[u16], &mut dyn FnMut(Partition, u16))) {
-        let (mut offered, mut savings) = (vec![Vec::new(); self.partitions], Vec::new());
-        for (&vertex, counters) in self.candidates.iter().zip(self.savings.chunks_mut(self.partitions)) {
-            savings.clear();
-            savings.extend(counters.iter_mut().map(|counter| std::mem::take(counter.get_mut())));
-            offers(vertex, &savings, &mut |at, saving| offered[at.index()].push((Reverse(saving), vertex)));
+    /// The best of what `offers` proposes for each candidate, given what its mirrors gain at `margin` times their
+    /// price. This clears the savings.
+    fn best(
+        &self,
+        room: &[u64],
+        margin: f64,
+        offers: impl Fn(u32, &[i32], &mut dyn FnMut(Partition, i32)),
+    ) -> ListedMirrors {
+        let (mut offered, mut gains) = (vec![Vec::new(); self.partitions], Vec::new());
+        for (&vertex, savings) in self.candidates.iter().zip(self.savings.chunks(self.partitions)) {
+            let cost = |at| (margin * self.price * f64::from(self.weight([self.owner(vertex), at]))) as i32;
+            let gain =
+                |(at, saving): (u32, &AtomicU16)| i32::from(saving.load(Relaxed)) - cost(Partition(at));
+            gains.clear();
+            gains.extend((0..).zip(savings).map(gain));
+            savings.iter().for_each(|saving| saving.store(0, Relaxed));
+            offers(vertex, &gains, &mut |at, gain| {
+                offered[at.index()].extend((gain > 0).then_some((Reverse(gain), vertex)))
+            });
         }
-        let best = |(mut offered, &room): (Vec<(Reverse<u16>, u32)>, &u64)| {
+        let best = |(mut offered, &room): (Vec<(Reverse<i32>, u32)>, &u64)| {
             // Among equals, no run of ids is preferred, since a run has one owner.
-            offered.sort_unstable_by_key(|&(saving, vertex)| (saving, vertex.reverse_bits()));
+            offered.sort_unstable_by_key(|&(gain, vertex)| (gain, vertex.reverse_bits()));
             let mut ids = Vec::from_iter(offered.iter().take(room as usize).map(|it| it.1));
             ids.sort_unstable();
             ids
         };
-        self.listed = ListedMirrors(offered.into_par_iter().zip(room).map(best).collect());
+        ListedMirrors(offered.into_par_iter().zip(room).map(best).collect())
     }
 
     fn owner(&self, vertex: u32) -> Partition {

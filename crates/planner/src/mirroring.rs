@@ -3,6 +3,7 @@
 //! The search itself splits vertices by degree, since a sample can tell what that gives, and a choice by
 //! [`Listing`] takes several passes over all edges.
 
+use std::cmp::min_by;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -28,6 +29,9 @@ const MIRRORS_PER_VERTEX: u64 = 2;
 /// If the list does not fit after all, it is tried with these shares of the room.
 const RETREATS: [f64; 2] = [0.9, 0.7];
 
+/// It is also tried again if a partition has more than this many times the mean number of mirrors.
+const UNEVEN: f64 = 1.2;
+
 impl<'a> Search<'a> {
     /// A plan with the same tiles, stages and stashes as `winner`, which fits, and no slower.
     pub fn with_listed_mirrors(&self, winner: Candidate<'a>) -> Result<Candidate<'a>> {
@@ -41,17 +45,22 @@ impl<'a> Search<'a> {
         if room.iter().all(|&room| room == 0) || price.is_infinite() {
             return Ok(winner);
         }
-        let mut listing = Listing::new(survey, &split.owners, &room, price)?;
-        let mut retreats = RETREATS.into_iter();
-        loop {
-            let tried = self.on_split(&winner, self.graph.with_listed(split, listing.listed.clone())?);
-            match retreats.next() {
-                Some(share) if !tried.fits() => {
-                    listing.trade(&Vec::from_iter(room.iter().map(|&room| (share * room as f64) as u64)))?;
-                }
-                _ => return Ok(std::cmp::min_by(winner, tried, Candidate::compare)),
+        let mut listing = Listing::new(survey, split, &room, price)?;
+        let plan_with = |listing: &Listing| {
+            anyhow::Ok(self.on_split(&winner, self.graph.with_listed(split, listing.listed.clone())?))
+        };
+        let mut tried = plan_with(&listing)?;
+        for share in RETREATS {
+            // Every exchange waits for the partition with the most mirrors, too.
+            let even = (UNEVEN * listing.listed.count() as f64 / room.len() as f64) as u64;
+            if tried.fits() && tried.layout.split.counts.iter().all(|counts| counts.mirrors <= even) {
+                break;
             }
+            let less = |&room: &u64| if tried.fits() { room.min(even) } else { (share * room as f64) as u64 };
+            listing.trade(&Vec::from_iter(room.iter().map(less)))?;
+            tried = min_by(tried, plan_with(&listing)?, Candidate::compare);
         }
+        Ok(min_by(winner, tried, Candidate::compare))
     }
 
     /// The most listed mirrors that each partition is expected to hold.

@@ -60,6 +60,15 @@ impl Split {
         if self.mean.listed > 0 { self.counts.iter().map(|counts| counts.mirrors).sum() } else { 0 }
     }
 
+    /// Each partition's traffic over its share of all.
+    pub fn busyness(&self) -> impl Iterator<Item = f64> {
+        let mean = traffic(&self.mean).max(1) as f64;
+        self.counts
+            .iter()
+            .zip(self.sizes.shares())
+            .map(move |(counts, share)| traffic(counts) as f64 / (share * mean))
+    }
+
     /// The mean of some partitions, and one that none of them exceeds in any way.
     pub fn mean_and_worst(&self, partitions: &[usize]) -> [Counts; 2] {
         let counts = Vec::from_iter(partitions.iter().map(|&at| self.counts[at]));
@@ -100,6 +109,14 @@ impl Split {
             ..self.clone()
         }
     }
+}
+
+/// The rows that a partition sends and receives in an exchange each way.
+fn traffic(counts: &Counts) -> u64 {
+    [counts.forward, counts.backward]
+        .map(|flow| flow.rows_out + flow.rows_in + counts.mirrors + counts.mirrored)
+        .iter()
+        .sum()
 }
 
 fn scaled(counts: Counts, factor: f64) -> Counts {
@@ -316,10 +333,9 @@ impl<'a> Splits<'a> {
 
     fn load(&self, counts: &Counts) -> Load {
         let mut load = [0; 3];
-        load[ROWS] = self.rows(counts);
+        (load[ROWS], load[TRAFFIC]) = (self.rows(counts), traffic(counts));
         for flow in [counts.forward, counts.backward] {
             load[EDGES] += flow.local_edges + flow.remote_edges;
-            load[TRAFFIC] += flow.rows_out + flow.rows_in + counts.mirrors + counts.mirrored;
         }
         load.map(|part| part as f64)
     }

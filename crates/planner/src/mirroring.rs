@@ -7,6 +7,7 @@ use std::cmp::min_by;
 use std::sync::Arc;
 
 use anyhow::Result;
+use stratum_job::Precision;
 use stratum_plan::{Counts, Flow};
 
 use crate::candidate::Candidate;
@@ -19,8 +20,10 @@ use crate::splits::Split;
 /// The most mirrors that a plan lists. Every agent and node holds the list.
 const MOST_LISTED: u64 = 1 << 20;
 
-/// A mirror's total takes more bits than a partial sum, so it never pays by saving only one.
-const LEAST_PRICE: f64 = 1.5;
+/// A total's bits over a packed partial sum's, as measured. A mirror costs at least that, however slow the links.
+fn least_price(precision: Precision) -> f64 {
+    if precision == Precision::Int8 { 2.7 } else { 1.6 }
+}
 
 /// About one in so many remote edges is delegated, and one in so many mirrors is its vertex's first.
 const EDGES_PER_DELEGATED: u64 = 4;
@@ -116,7 +119,11 @@ impl<'a> Search<'a> {
         });
         let for_mirrors =
             added_seconds(&|it| Counts { mirrors: it.mirrors + sums, mirrored: it.mirrored + sums, ..it });
-        if for_sums > 0.0 { (for_mirrors / for_sums).max(LEAST_PRICE) } else { f64::INFINITY }
+        if for_sums > 0.0 {
+            (for_mirrors / for_sums).max(least_price(self.job.training.precision))
+        } else {
+            f64::INFINITY
+        }
     }
 
     /// `plan` with another split into as many partitions.

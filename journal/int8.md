@@ -2,7 +2,8 @@
 
 **The decision.** A row is rounded to the nearest of 255 steps at its source, and each term of a sum is rounded again, to
 its destination's grid. A term has 8 bits below degree 32, one more for each doubling, and 8 more in attention. Totals,
-stashes and hand-offs are 8-bit too. Sums that run through many layers stay float32.
+stashes and hand-offs are 8-bit too. Sums that run through many layers stay float32. Gradients' terms
+[later lost three bits](dithered-gradients.md), and the figures here are from before that.
 
 The table is the gradient's relative distance from float32's, in percent, from the same weights after 20 epochs
 (`benchmarks/precision.py errors`). Each rival changes one thing. They are at 19fd1e8, chosen by `STRATUM_INT8_RIVALS`.
@@ -117,9 +118,3 @@ torch's own rounding of its inputs moves its gradient by about its whole size. I
 On Cora, with dropout 0.6 through 32 layers, int8 has float32's accuracy but a least validation loss 3 to 10% higher in each of
 five seeds. Cora is also where the gradient is furthest off, and the one place where stochastic rounding helps it. We guess that
 small positive activations are rounded to zero, which tips later ReLUs. We did not train enough seeds of that rival to tell.
-
-## Where the time goes now
-
-On one host, with 11 partitions: the gather 19%, packing and unpacking partial sums 17%, 8-bit products 10%, the binned sums
-of gradients 4%, rounding and widening 5%. The packer works in 32-bit lanes, whatever the terms' width, so it is the next
-thing to narrow.

@@ -182,6 +182,7 @@ class Run:
     ) -> list[list[str]]:
         with self._scratch() as folder:
             asked, out = Path(folder, f"{what}.tsv"), Path(folder, "answers.tsv")
+            lines = lines.tolist() if hasattr(lines, "tolist") else lines
             rows = ([line] if isinstance(line, str | int) else line for line in lines)
             asked.write_text("".join("\t".join(map(str, row)) + "\n" for row in rows))
             given = {what: os.fspath(asked), "dataset": os.fspath(self.dataset), **options}

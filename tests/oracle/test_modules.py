@@ -38,7 +38,8 @@ def test_each_layers_gradient_is_as_close_to_float64_as_pygs(twins, name, graph)
 @pytest.mark.parametrize(
     ("name", "precision"),
     [(name, "float32") for name in CASES]
-    + [(name, "int8") for name in ("gat_dropout", "deeper_gcn_mean", "rgcn", "everything", "tied")],
+    + [(name, "int8") for name in ("gat_dropout", "deeper_gcn_mean", "rgcn", "everything", "tied")]
+    + [(name, "int8") for name in FORMULAS],
 )
 def test_a_cluster_gives_the_references_bits(imported, tmp_path, name, precision):
     job = stratum.Job(

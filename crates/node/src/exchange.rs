@@ -310,12 +310,15 @@ impl Exchange<'_> {
             check = check.wrapping_sub(match (&wide[at], self.types.result) {
                 (None, Type::Float32) => sums::finish_narrow(row, scales),
                 (Some(wide), Type::Float32) => sums::finish_wide(row, wide, scales),
-                (None, Type::Int8) => {
+                (None, Type::Int8) if !self.edges.column_scales => {
                     int8::finish_sum(row, bytemuck::cast_slice(&totals[at * width..][..width]), scales[0])
                 }
-                (Some(wide), Type::Int8) => {
+                (wide, Type::Int8) => {
                     let floats = &mut totals[at * width..][..width];
-                    let checksum = sums::finish_wide(floats, wide, scales);
+                    let checksum = match wide {
+                        Some(wide) => sums::finish_wide(floats, wide, scales),
+                        None => sums::finish_narrow(floats, scales),
+                    };
                     int8::quantize(row, floats, width);
                     checksum
                 }

@@ -48,6 +48,7 @@ nav:
       - docs/links.md
       - docs/precision.md
       - docs/staleness.md
+      - docs/time-to-score.md
   - On a cluster:
       - docs/operations.md
       - docs/planning.md
@@ -57,6 +58,7 @@ nav:
   - Reference:
       - docs/api.md
       - docs/reference.md
+      - docs/glossary.md
       - CHANGELOG.md
   - How it works:
       - docs/promises.md

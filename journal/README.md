@@ -2,6 +2,7 @@
 
 Each page records a design decision: the problem, the options with their measurements, and what failed. Pages tell how
 things were when they were written. For how they are now, read the [architecture](../docs/architecture.md).
+"The design" in these pages is the paper design that the work began from.
 
 ## The right answer
 

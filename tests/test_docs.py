@@ -13,7 +13,8 @@ from harness import PACKAGE_PATH
 
 ROOT = Path(__file__).parents[1]
 EXAMPLE = re.compile(r"^```python\n(.*?)^```", re.MULTILINE | re.DOTALL)
-PAGES = [page for page in sorted(ROOT.glob("docs/*.md")) if EXAMPLE.search(page.read_text())]
+ALL_PAGES = [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))]
+PAGES = [page for page in ALL_PAGES if EXAMPLE.search(page.read_text())]
 
 
 @pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
@@ -32,3 +33,13 @@ def test_the_reference_page_has_every_key_at_its_default(lab):
         for key, default in filled[table].items():
             assert f"{key} = " in text
             assert default is None or shown[table][key] == default, key
+
+
+@pytest.mark.parametrize("table, page", [("cluster", "reference.md"), ("plan", "planning.md")])
+def test_every_key_of_the_placement_is_documented(lab, table, page):
+    """The keys are taken from the error for an unknown one."""
+    job = lab.job(lab.dataset(graphs.messy()), **{table: {"no_such_key": 1}})
+    error = lab.stratum("plan", job, code=2).stderr
+    keys = re.search("the keys here are (.*)", error)[1].split(", ")
+    text = (ROOT / "docs" / page).read_text()
+    assert [key for key in keys if not re.search(f"`{key}`|{key} = ", text)] == []

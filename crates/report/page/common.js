@@ -24,7 +24,7 @@ function table(headings, rows) {
 const orDash = (format) => (value) => (value == null ? "–" : format(value));
 const digits = (value, count) => value.toLocaleString("en", { maximumSignificantDigits: count });
 const number = orDash((value) => digits(value, 4));
-const percent = orDash((share) => `${Math.round(100 * share)}%`);
+const percent = orDash((share) => (share > 0 && share < 0.005 ? "<1%" : `${Math.round(100 * share)}%`));
 const clock = (unixSeconds) =>
   new Date(1000 * unixSeconds).toLocaleString([], { dateStyle: "medium", timeStyle: "medium" });
 const counted = (count, noun) => `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;

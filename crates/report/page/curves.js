@@ -52,6 +52,12 @@ const CURVES = [
 /** Between ticks of an axis of epochs. */
 const WHOLE_STEPS = Array.from({ length: 27 }, (_, at) => [1, 2, 5][at % 3] * 10 ** Math.floor(at / 3));
 
+/** The top of an axis from zero. A limit far above the first line is left off the chart, which it would flatten. */
+function topOf({ data: [_x, ...lines] }) {
+  const tops = lines.map((values) => greatest(values));
+  return 1.08 * greatest(tops.filter((top) => top <= 4 * tops[0])) || 1;
+}
+
 /** By the element that holds them. */
 const charts = new Map();
 
@@ -68,7 +74,7 @@ function newChart(holder, { row, format, fromZero, options }, lines) {
     value: (chart, value, index, at) =>
       format(at == null ? chart.data[index]?.findLast((last) => last != null) : value),
   }));
-  const y = fromZero ? { range: (_chart, _least, most) => [0, 1.08 * most || 1] } : {};
+  const y = fromZero ? { range: (chart) => [0, topOf(chart)] } : {};
   const settings = {
     width: holder.clientWidth,
     height: row === "learning" ? TALL_PIXELS : SHORT_PIXELS,
@@ -90,7 +96,7 @@ function drawChart(holder, spec, x, lines) {
   const zoomed =
     chart.data[0].length > 1 &&
     (chart.scales.x.min > chart.data[0][0] || chart.scales.x.max < chart.data[0].at(-1));
-  chart.setSize({ width: holder.clientWidth, height: chart.height });
+  chart.setSize({ width: holder.clientWidth, height: spec.height ?? chart.height });
   chart.setData(
     [x, ...lines.map(([, , values]) => (Array.isArray(values) ? values : x.map(() => values ?? null)))],
     !zoomed,
@@ -110,7 +116,7 @@ function drawCurves(data) {
 }
 
 /** Saved epochs by the clock, over a red band for each stall. */
-function drawProgress({ curves, status, time }) {
+function drawProgress({ curves, status, time, outages }) {
   const running = ["training", "stalled"].includes(status.state);
   const times = running ? [...curves.time, time] : curves.time;
   const epochs = running ? [...curves.epoch, status.epoch] : curves.epoch;
@@ -119,7 +125,9 @@ function drawProgress({ curves, status, time }) {
     legend: { show: false },
     hooks: { drawClear: [shadeStalls] },
   };
-  drawChart(byId("progress"), { format: number, fromZero: true, options }, times, [
+  // It takes the room that the list of stalls below it does not need.
+  const height = Math.max(SHORT_PIXELS, 290 - 55 * outages.length);
+  drawChart(byId("progress"), { format: number, fromZero: true, height, options }, times, [
     ["saved", "blue", epochs],
   ]);
 }

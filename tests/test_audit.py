@@ -206,6 +206,15 @@ def test_only_a_change_of_plan_by_choice_excuses_a_restart(tmp_path, before, rea
     assert ("a pause costs only its length" not in found) == is_a_pause
 
 
+@pytest.mark.parametrize(("restarted_at", "is_a_pause"), [(23, True), (21.5, False)])
+def test_a_recheck_excuses_only_its_own_restarts(tmp_path, restarted_at, is_a_pause):
+    paused = [saved(2, 1.5, seconds=1), STALL, resumed(2, 21), saved(3, 22, seconds=19)]
+    later = [{"time": restarted_at, "event": "node_started"}, {"time": 24, "event": "recomputed"}]
+    history = sorted([*paused, *later], key=lambda event: event["time"])
+    found = breaches_of(tmp_path, history, FREEZE)
+    assert ("a pause costs only its length" not in found) == is_a_pause
+
+
 @pytest.mark.parametrize(("seconds", "is_redone"), [(19, False), (1, True)])
 def test_time_that_belongs_to_no_epoch_is_work_redone(tmp_path, seconds, is_redone):
     epochs = [saved(2, 1.5, seconds=0.5), STALL, resumed(2, 21), saved(3, 22, seconds=seconds)]

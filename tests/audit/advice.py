@@ -6,7 +6,7 @@ from .testbed import Testbed, wait_for
 
 #: Well beyond the longest that a run waits for machines: four times `replace_after_seconds`.
 OUTWAITED_SECONDS = 120
-NEW_ETCD, REDO = "--new-etcd", "--redo-lost-epochs"
+NEW_ETCD, GONE, REDO = "--new-etcd", "--gone", "--redo-lost-epochs"
 
 
 def last_word(bed: Testbed) -> dict:
@@ -20,7 +20,12 @@ def is_stuck(bed: Testbed, saved: int) -> bool:
 
 
 def train_again(bed: Testbed, flag: str) -> None:
-    """Types the command with `flag` as the run's last word gives it."""
+    """Types the command with `flag` as the run's last word gives it, which must be true."""
     given = re.search(rf"`stratum train ({flag}[^`]*)`", last_word(bed).get("reason", ""))
+    options = given[1].split() if given else [flag]
+    gone = options[options.index(GONE) + 1].split(",") if GONE in options else []
+    if running := [machine.name for machine in bed.machines if machine.name in gone]:
+        what = f"{running} are running and in reach, but {GONE} was to name them"
+        bed.notebook.write("breach", promise="a stall's advice is true", what=what)
     bed.crash(bed.desk)
-    bed.start(bed.desk, *(given[1].split() if given else [flag]))
+    bed.start(bed.desk, *options)

@@ -89,8 +89,10 @@ def _lifted(record: Record, fault: Fault) -> float:
 
 
 def _pauses(record: Record) -> Iterator[Fault]:
-    """Those that had their round to themselves."""
+    """Those that had their round to themselves, and met no check by `recompute_every`."""
+    rechecks = record.rechecks()
     for fault in record.faults:
         alone = sum(other.over == fault.over for other in record.faults) == 1
+        alone &= not any(since < fault.healed and fault.began < end for since, end in rechecks)
         if alone and fault.kind in PAUSES and fault.healed - fault.began < REPLACE_AFTER_SECONDS:
             yield fault

@@ -39,6 +39,7 @@ run on real machines.
 import json
 import threading
 import time
+from bisect import bisect
 from collections import defaultdict
 from dataclasses import dataclass
 from itertools import pairwise
@@ -124,13 +125,21 @@ class Record:
     def until_moved(self, fault: Fault) -> float:
         """The fault's `over`, or an earlier time at which a saving run chose to change its plan.
 
-        That starts nodes again whatever the fault. A move that follows a stall is not by choice.
+        That starts nodes again whatever the fault, and so does a check by `recompute_every`. A move
+        that follows a stall is not by choice.
         """
+        until = min([fault.over] + [since for since, end in self.rechecks() if end > fault.began])
         news = self.seen("epoch_saved", "stalled", "resumed", "replanned")
-        for before, event in pairwise(e for e in news if fault.began < e["time"] < fault.over):
+        for before, event in pairwise(e for e in news if fault.began < e["time"] < until):
             if (before["event"], event["event"]) == ("epoch_saved", "replanned"):
                 return event["time"]
-        return fault.over
+        return until
+
+    def rechecks(self) -> list[tuple[float, float]]:
+        """When the epochs before and after each check by `recompute_every` were saved."""
+        saves = [0.0, *(event["time"] for event in self.seen("epoch_saved")), float("inf")]
+        places = (bisect(saves, event["time"]) for event in self.seen("recomputed"))
+        return [(saves[place - 1], saves[place]) for place in places]
 
     def had_leave(self, epoch: int, since: float, until: float) -> bool:
         """Whether, between those times, the user let the run go back as far as that epoch."""

@@ -58,7 +58,7 @@ def two_copies(record: Record) -> Iterator[str]:
         if len(set(event["machines"])) < 2:
             yield f"epoch {event['epoch']} is held by {event['machines']} alone"
     for note in record.notes["copies"]:
-        held = Counter(record.epoch_of(h) for hashes in note["hashes"].values() for h in hashes)
+        held = Counter(record.epoch_of(h) for own in note["hashes"].values() for h in set(own))
         if not any(epoch and epoch >= note["epoch"] and count > 1 for epoch, count in held.items()):
             yield f"epoch {note['epoch']} was announced, but power loss left {dict(held)}"
 

@@ -18,6 +18,7 @@ class Scenario:
     vertices: int = 8_000
     layers: int = 8
     width: int = 64
+    dropout: float = 0.2
     tls: bool = False
     precision: str = "float32"
     save_every: int = 1
@@ -30,6 +31,8 @@ class Scenario:
     has_long_epochs: bool = False
     plan: dict = field(default_factory=dict)
     optimizer: dict = field(default_factory=dict)
+    training: dict = field(default_factory=dict)
+    cluster: dict = field(default_factory=dict)
     cap_bytes: int = CAP_BYTES
     #: Whether the cap is lowered to the very byte that the planner says the job needs.
     tight: bool = False
@@ -39,7 +42,8 @@ class Scenario:
     def tables(self, epochs: int) -> dict:
         """The job file, but for its places."""
         model = {"kind": self.kind, "num_layers": self.layers, "hidden_channels": self.width}
-        model |= {"dropout": 0.2} | ({"embeddings": "learned"} if self.predicts_links else {})
+        model["dropout"] = self.dropout
+        model |= {"embeddings": "learned"} if self.predicts_links else {}
         return {
             "model": self.model or model,
             "optimizer": {"kind": "adam", "lr": 0.002, "weight_decay": 1e-4} | self.optimizer,
@@ -50,18 +54,23 @@ class Scenario:
                 "eval_every": 5,
                 "precision": self.precision,
                 "save_every": self.save_every,
-            },
+            }
+            | self.training,
             "cluster": {
                 "nodes": self.partitions * self.stages,
                 "machines": self.machines,
                 "memory": f"{self.cap_bytes}B",
                 "disk": f"{SPILL_BYTES // 10**6}MB",
                 "tls": self.tls,
-            },
+            }
+            | self.cluster,
             "plan": {"partitions": self.partitions, "stages": self.stages, "threads": 1}
             | self.plan,
         }
 
+
+#: What has a job send the fewest bytes: delta coding, and mirrors that the planner lists.
+THRIFTY = {"dropout": 0.0, "plan": {"delta_coding": True}, "cluster": {"link_rate": "20Mbit/s"}}
 
 SCENARIOS = {
     "grid": Scenario(3, 2, machines=3),
@@ -85,11 +94,25 @@ SCENARIOS = {
     "relay": Scenario(1, 4, machines=4, staleness=3, tls=True),
     "sealed": Scenario(2, 3, machines=3, spares=1, staleness=2, tls=True),
     "soak": Scenario(3, 2, machines=3, spares=1, keeps_elders=True),
+    "thrifty": Scenario(4, 2, machines=4, spares=1, tls=True, **THRIFTY),
+    "thrifty-int8": Scenario(4, 2, machines=4, spares=1, precision="int8", **THRIFTY),
+    "thrifty-soak": Scenario(4, 2, machines=4, spares=1, tls=True, keeps_elders=True, **THRIFTY),
+    "thrifty-tight": Scenario(4, 2, machines=4, staleness=1, tight=True, **THRIFTY),
     "int8": Scenario(3, 2, machines=3, spares=1, staleness=1, precision="int8", tls=True),
     "sparing": Scenario(3, 2, machines=3, spares=1, vertices=2_000, save_every=3),
     "traced": Scenario(3, 2, machines=3, spares=1, layers=4, is_traced=True),
     "links": Scenario(3, 2, machines=3, spares=1, layers=4, vertices=3_000, predicts_links=True),
+    "links-shifting": Scenario(4, 2, machines=4, layers=4, vertices=3_000, predicts_links=True),
     "long": Scenario(3, 2, machines=3, spares=1, batches_per_epoch=16, has_long_epochs=True),
     "shifting": Scenario(3, 1, machines=3, vertices=4_000, layers=4, width=384, precision="int8"),
+    "rechecked": Scenario(3, 2, machines=3, vertices=2_000, training={"recompute_every": 15}),
+    "rechecked-long": Scenario(
+        3,
+        2,
+        machines=3,
+        batches_per_epoch=16,
+        has_long_epochs=True,
+        training={"recompute_every": 8},
+    ),
     "small": Scenario(3, 2, machines=3, vertices=2_000),
 }

@@ -13,11 +13,15 @@ FEATURES, CLASSES, EDGES_PER_VERTEX = 32, 8, 12
 
 
 def prepare(binary: Path, dataset: Path, scenario: Scenario, seed: int) -> Scenario:
-    """Writes the dataset, and returns the scenario with its model ready."""
-    make = _generate_links if scenario.predicts_links else generate
-    make(binary, dataset, scenario.vertices, seed)
+    """Writes the dataset unless it is there, and returns the scenario with its model ready."""
+    traced = dataset.with_name("traced.toml")
+    if not dataset.exists():
+        make = _generate_links if scenario.predicts_links else generate
+        make(binary, dataset, scenario.vertices, seed)
+        if scenario.is_traced:
+            _trace(dataset, traced, seed)
     if scenario.is_traced:
-        return dataclasses.replace(scenario, model=_traced_model(dataset, seed))
+        return dataclasses.replace(scenario, model=tomllib.loads(traced.read_text())["model"])
     return scenario
 
 
@@ -42,8 +46,8 @@ def _generate_links(binary: Path, dataset: Path, vertices: int, seed: int) -> No
     sh(binary, "import", source, dataset)
 
 
-def _traced_model(dataset: Path, seed: int) -> dict:
-    """The `[model]` table of a torch module with attention, maxima and running statistics."""
+def _trace(dataset: Path, job: Path, seed: int) -> None:
+    """Writes the job of a torch module with attention, maxima and running statistics."""
     import torch
     import torch_geometric.nn as pyg
     from torch import nn
@@ -66,5 +70,4 @@ def _traced_model(dataset: Path, seed: int) -> dict:
             return self.head(x)
 
     torch.manual_seed(seed)
-    job = stratum.Job(dataset, dataset.with_name("unused"), Mixed())
-    return tomllib.loads(job.save(dataset.with_name("traced.toml")).read_text())["model"]
+    stratum.Job(dataset, dataset.with_name("unused"), Mixed()).save(job)

@@ -54,3 +54,16 @@ def crash_while_replanning(strike):
         send(other.processes("node")[:1], signal.SIGKILL)
     with powered_off(strike, *victims):
         pass
+
+
+@fault(alone=True, aimed=True)
+def cut_while_rechecking(strike):
+    """A machine is cut off just as `recompute_every` has an epoch trained again."""
+    bed, machine = strike.bed, strike.worker()
+    if not (every := bed.scenario.training.get("recompute_every")):
+        raise NoTarget
+    due = (bed.saved_epoch() // every + 1) * every
+    wait_for(lambda: bed.saved_epoch() >= due, PATIENCE_SECONDS)
+    strike.announce("must", machine)
+    with machine.unplugged(strike.table):
+        yield

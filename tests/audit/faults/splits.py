@@ -8,7 +8,7 @@ from .. import advice, copies
 from ..advice import OUTWAITED_SECONDS
 from ..machines import Machine
 from ..stalls import REPORT_SECONDS
-from ..strike import Strike, destroyed
+from ..strike import NoTarget, Strike, destroyed
 from .kinds import fault
 
 #: Time for a spare to take over, and to save some epochs.
@@ -80,6 +80,27 @@ def split_by_turns(strike):
     with cuts:
         _note_sides(strike, away + followers, desk)
         time.sleep(OUTWAITED_SECONDS)
+        yield
+
+
+@fault(alone=True, aimed=True, kills_elders=True)
+def new_etcd_in_a_split(strike):
+    """The user takes silent machines for lost. If they could fill the plan, the command refuses."""
+    bed, slots = strike.bed, strike.bed.scenario.machines
+    if len(bed.machines) < 2 * slots:
+        raise NoTarget
+    away = strike.random.sample(bed.machines, slots + strike.choose([-1, 0, 1]))
+    strike.announce("must" if any(map(bed.nodes, away)) else "may", *away)
+    with _split(strike, away, "stays"):
+        _note_sides(strike, away, "stays")
+        time.sleep(REPLACED_SECONDS)
+        bed.crash(bed.desk)
+        if len(away) < slots:
+            bed.start(bed.desk, advice.NEW_ETCD)
+        else:
+            bed.expect("a new etcd in a split", False, "train", bed.job, advice.NEW_ETCD)
+            bed.start(bed.desk)
+        time.sleep(REPLACED_SECONDS)
         yield
 
 

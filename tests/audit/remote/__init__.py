@@ -7,6 +7,9 @@ recorders again whenever a fault has ended them. Each runs Stratum's command its
     python -m audit.remote machine FOLDER DIR --name m0 --join desk:7400 --credentials COPY
     python -m audit.remote reference FOLDER --job grid      # anywhere, until it is far enough
 
+Tracing needs torch. For a desk without it, start the reference first, and copy `dataset` and
+`traced.*` from its folder into the desk's.
+
 Just before a fault, and once it is healed, add a line to `FOLDER/dealt.txt` on any one machine:
 
     echo $(date +%s.%N) cut_machine m0 >> FOLDER/dealt.txt  # or `kill_node m0:PID`

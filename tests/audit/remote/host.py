@@ -10,7 +10,7 @@ import psutil
 from ..machines import Disk, Machine, role_of
 from ..record import Notebook, read_lines
 from ..scenarios import Scenario
-from ..subjects import generate
+from ..subjects import prepare
 from ..testbed import ENDLESS_EPOCHS, Testbed
 
 
@@ -69,7 +69,6 @@ class Post(Testbed):
         self.notebook = Notebook(folder)
 
     def prepare(self, scenario: Scenario, **cluster) -> None:
-        self.scenario = scenario
+        self.scenario = prepare(self.binary, self.folder / "dataset", scenario, seed=1)
         if not self.job.exists():
-            generate(self.binary, self.folder / "dataset", scenario.vertices, seed=1)
             self.write_job(ENDLESS_EPOCHS, **cluster)

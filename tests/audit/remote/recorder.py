@@ -15,7 +15,7 @@ from .. import copies
 from ..flips.targets import Memory, Missed
 from ..observer import Observer
 from ..record import Notebook
-from ..scenarios import SPILL_BYTES, Scenario
+from ..scenarios import SPILL_BYTES, THRIFTY, Scenario
 from ..schedule import USUAL, Audit
 from ..stalls import EPOCHS_THAT_PROVE_RECOVERY
 from ..strike import frozen
@@ -27,6 +27,10 @@ JOBS = {
     "spill": Scenario(2, 2, machines=2, vertices=VERTICES, kind="sage", plan={"stash": "spill"}),
     "pipeline": Scenario(2, 4, machines=4, vertices=VERTICES, staleness=7),
     "gcn": Scenario(4, 3, machines=3, vertices=VERTICES, kind="gcn", staleness=7, tls=True),
+    "thrifty": Scenario(4, 2, machines=4, tls=True, **THRIFTY),
+    "int8": Scenario(5, 2, machines=5, precision="int8", tls=True, **THRIFTY),
+    "traced": Scenario(4, 2, machines=4, layers=4, is_traced=True, tls=True),
+    "links": Scenario(5, 2, machines=5, layers=4, predicts_links=True, tls=True),
     "large": Scenario(50, 20, machines=50, vertices=50_000, layers=25),
 }
 #: For a recovery, and for the last twenty epochs, as on one host.

@@ -19,9 +19,9 @@ use crate::stage::Work;
 /// time together is this norm of the two: about the longer if that is much longer, and 1.4 times it if they are equal.
 const OVERLAP_NORM: f64 = 2.0;
 
-/// Carrying a run's bytes takes this many times the processor time that the probe's took. Its frames come in bursts,
-/// and the kernel cannot move them while the nodes' threads hold every core.
-const CARRYING: f64 = 3.0;
+/// An exchange takes a while to come up to speed, since its frames come in bursts at first, and the kernel cannot move
+/// them while the nodes' threads hold every core. So many of a node's bytes take so many times more of the processor.
+const RAMP: (f64, f64) = (32e6, 2.0);
 
 /// What one connection carries at best. Threads take turns at it, and wake each other to.
 const CONNECTION_BYTES_PER_SECOND: f64 = 560e6;
@@ -149,7 +149,7 @@ impl Layout<'_> {
     pub fn waits_for_links(&self) -> bool {
         let coding = Bill::of([(Unit::DeltaColumn, 2.0)]).total();
         let is_slow = |Class { allotment: Allotment { alone, .. }, .. }: &Class| {
-            (alone.exchanged_byte + CARRYING * alone.carried_byte) * SAVED_BITS / 8.0 > alone.flop * coding
+            (alone.exchanged_byte + alone.carried_byte) * SAVED_BITS / 8.0 > alone.flop * coding
         };
         self.split.partitions() > 1 && self.classes.iter().any(is_slow)
     }
@@ -261,15 +261,17 @@ impl Layout<'_> {
         let disk_seconds = mean.disk_bytes * shared.disk_byte;
         let passing = parallel.total() + disk_seconds;
         // The kernel and any tunnel carry the bytes on the same cores.
-        let processing = passing + CARRYING * worst.exchanged_bytes * shared.carried_byte;
+        let exchanges = work.exchanges.iter().sum::<f64>();
+        let carried_bytes = worst.exchanged_bytes + RAMP.1 * worst.exchanged_bytes.min(RAMP.0 * exchanges);
+        let processing = passing + carried_bytes * shared.carried_byte;
         let together =
             (exchanging.powf(OVERLAP_NORM) + processing.powf(OVERLAP_NORM)).powf(1.0 / OVERLAP_NORM);
-        let latency = ROUND_TRIPS * round_trip_seconds * work.exchanges.iter().sum::<f64>();
+        let latency = ROUND_TRIPS * round_trip_seconds * exchanges;
         let link_seconds = (together - passing).max(0.0) + latency + worst.handed_bytes * shared.handed_byte;
         let waiting = Bill::of([
             (Unit::ThreadStep, other_threads * work.steps),
             (Unit::ThreadParameter, other_threads * work.parameters),
-            (Unit::PeerExchange, peers * work.exchanges.iter().sum::<f64>()),
+            (Unit::PeerExchange, peers * exchanges),
         ]);
         let computing = parallel + serial + waiting * (1.0 / core_flops);
         let seconds = computing.total() + link_seconds + disk_seconds;

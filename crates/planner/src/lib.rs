@@ -56,7 +56,7 @@ pub use placement::Together;
 pub use prediction::{Item, Planned, Prediction, StageSummary};
 pub use prices::Unit;
 pub use probe::{available_memory_bytes, cores_taken_during, free_disk_bytes, link_bytes_towards};
-pub use replan::{Due, Findings, Measured, Move, Reviews, Running, Spent, Witness, replan};
+pub use replan::{Due, Findings, Former, Measured, Move, Reviews, Running, Spent, Witness, replan};
 pub use resources::{Hardware, Machine, Resources};
 pub use runners_up::RunnerUp;
 

@@ -7,7 +7,8 @@ use stratum_graph::{Dataset, Options, Recipe};
 use stratum_job::{Job, Stash};
 use stratum_model::Model;
 use stratum_planner::{
-    Findings, Hardware, Measured, Move, Planned, Resources, Reviews, Running, Spent, Witness, plan, replan,
+    Findings, Former, Hardware, Measured, Move, Planned, Resources, Reviews, Running, Spent, Witness, plan,
+    replan,
 };
 use tempfile::TempDir;
 
@@ -144,11 +145,11 @@ impl Simulation<'_> {
             let Some(due) = simulation.reviews.take_due() else { continue };
             let findings =
                 Findings { measured: Some(due.measured), patience: due.patience, ..Findings::default() };
-            if let Some(Move { planned, resources, .. }) =
+            if let Some(Move { planned, resources, present_seconds, .. }) =
                 replan(running, &findings, &mut simulation).unwrap()
             {
                 (run.planned, run.resources) = (planned, resources);
-                reviews.moved(true);
+                reviews.moved(Some(present_seconds));
                 moves.push(seconds.len());
             }
         }
@@ -257,6 +258,21 @@ fn a_machine_that_halves_its_speed_is_relieved_after_two_epochs_and_recovers_its
     let speed = |epoch, machine| if machine == 3 && (7..15).contains(&epoch) { 0.5 } else { 1.0 };
     let (seconds, moves) = Simulation::of(40, &speed);
     assert!(moves.len() == 2 && moves[0] == 8 && seconds[8] < 1.2 * seconds[0], "{moves:?} in {seconds:.1?}");
+}
+
+#[test]
+fn a_run_goes_back_to_a_plan_that_was_faster_and_does_not_fall_for_the_same_promise() {
+    let mut run = Run::new(ELEVEN, HARDWARE, |_| ());
+    let former = Former { plan: run.planned.plan.clone(), resources: run.resources.clone(), seconds: 22.0 };
+    run.follow(&run.epoch(slow_m3));
+    let slower = Findings { faster: Some(former.clone()), ..run.epoch(|_| 30.0) };
+    let without_m4 =
+        run.review(&Findings { lost: vec!["m4".into()], ..slower.clone() }, 1000).unwrap().unwrap();
+    assert!(without_m4.reason.starts_with("machine m4 is gone"));
+    assert!(
+        run.follow(&slower).ends_with("took 22.0 s on the plan before") && run.planned.plan == former.plan
+    );
+    assert!(run.stays(&Findings { broken_promise: 0.45, ..run.epoch(slow_m3) }));
 }
 
 #[test]

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use stratum_graph::Dataset;
 use stratum_plan::Cell;
-use stratum_planner::{Due, Findings, Measured, Move, Prediction, Reviews, Running, Spent, Witness};
+use stratum_planner::{Due, Findings, Former, Measured, Move, Prediction, Reviews, Running, Spent, Witness};
 use stratum_protocol::monitor::{Event, Monitor};
 use stratum_protocol::{Epoch, Machine};
 
@@ -39,7 +39,8 @@ pub struct Replanned {
     pub reason: String,
     /// What it saves in an epoch.
     gain: Duration,
-    is_for_speed: bool,
+    /// If it is for speed: the plan that it replaces, and the share of an epoch that it promises to save.
+    replaces: Option<(Former, f64)>,
 }
 
 /// A search for another plan.
@@ -80,12 +81,16 @@ pub struct Replanner {
     /// When the last stall ended.
     resumed: Option<Instant>,
     newcomers: Newcomers,
+    /// What the running plan replaced, and promised.
+    replaced: Option<(Former, f64)>,
+    /// What the last move that failed had promised.
+    broken_promise: f64,
 }
 
 impl Replanner {
     pub fn new(dataset: Arc<Dataset>, client: Arc<Client>) -> Self {
-        let (reviews, review, watch, resumed, newcomers) = Default::default();
-        Self { dataset, client, reviews, review, watch, resumed, newcomers }
+        let (reviews, review, watch, resumed, newcomers, replaced, broken_promise) = Default::default();
+        Self { dataset, client, reviews, review, watch, resumed, newcomers, replaced, broken_promise }
     }
 
     pub fn hear(&mut self, event: &Event) {
@@ -132,7 +137,8 @@ impl Replanner {
             lost.into_iter()
                 .for_each(|machine| self.newcomers.give_up(machine, since.elapsed(), Instant::now()));
         }
-        self.reviews.moved(found.is_for_speed);
+        self.replaced.clone_from(&found.replaces);
+        self.reviews.moved(self.replaced.as_ref().map(|(former, _)| former.seconds));
         Some(*found)
     }
 
@@ -210,8 +216,19 @@ impl Replanner {
         let alive = Vec::from_iter(self.usable(session).into_iter().filter_map(addressed));
         let probes_links = due.as_ref().is_some_and(|due| due.probes_links);
         let findings = match due {
-            Some(Due { measured, link_bound, forgives, patience, .. }) => {
-                Findings { measured: Some(measured), link_bound, forgives, patience, ..Findings::default() }
+            Some(Due { measured, link_bound, has_failed, forgives, patience, .. }) => {
+                let (faster, promise) = self.replaced.take().filter(|_| has_failed).unzip();
+                self.broken_promise = promise.unwrap_or(if forgives { 0.0 } else { self.broken_promise });
+                let (measured, broken_promise) = (Some(measured), self.broken_promise);
+                Findings {
+                    measured,
+                    link_bound,
+                    forgives,
+                    patience,
+                    faster,
+                    broken_promise,
+                    ..Findings::default()
+                }
             }
             None => Findings { measured: self.reviews.latest().cloned(), ..Findings::default() },
         };
@@ -341,12 +358,18 @@ fn review(
         findings,
         scout,
     )?;
-    Ok(found.map(|Move { planned, resources, reason, gain_seconds, is_for_speed }| Replanned {
-        assignment: Assignment::new(subject.clone(), &planned, resources, running.spec.goal),
+    let Some(Move { planned, resources: offered, reason, gain_seconds, present_seconds, is_for_speed }) =
+        found
+    else {
+        return Ok(None);
+    };
+    let former = || Former { plan: plan.clone(), resources: resources.clone(), seconds: present_seconds };
+    Ok(Some(Replanned {
+        assignment: Assignment::new(subject.clone(), &planned, offered, running.spec.goal),
         prediction: planned.prediction,
         reason,
         gain: Duration::from_secs_f64(gain_seconds.max(JUST_SAVED_SECONDS)),
-        is_for_speed,
+        replaces: is_for_speed.then(|| (former(), gain_seconds / present_seconds)),
     }))
 }
 

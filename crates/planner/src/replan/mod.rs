@@ -93,6 +93,17 @@ pub trait Witness: Send {
     fn link_rates(&mut self) -> Option<Vec<f64>>;
 }
 
+/// A plan that a run has left for speed.
+#[derive(Clone, Debug)]
+pub struct Former {
+    /// The plan.
+    pub plan: Plan,
+    /// What it was made for.
+    pub resources: Resources,
+    /// What its last epochs took.
+    pub seconds: f64,
+}
+
 /// What has been learnt since a plan was made.
 #[derive(Clone, Debug, Default)]
 pub struct Findings {
@@ -110,6 +121,10 @@ pub struct Findings {
     pub forgives: bool,
     /// [`Due::patience`].
     pub patience: u32,
+    /// The plan before this one, if this one has turned out slower.
+    pub faster: Option<Former>,
+    /// The share of an epoch that a move promised and did not save. The next must promise that much more.
+    pub broken_promise: f64,
 }
 
 /// A plan to move to.
@@ -123,6 +138,8 @@ pub struct Move {
     pub reason: String,
     /// The seconds that it is expected to save in each epoch.
     pub gain_seconds: f64,
+    /// What an epoch takes without it.
+    pub present_seconds: f64,
     /// Whether that is all that it is for, as no machine has gone or come.
     pub is_for_speed: bool,
 }
@@ -136,6 +153,9 @@ pub fn replan(running: Running, findings: &Findings, witness: &mut impl Witness)
     pool(MOST_THREADS)?.install(|| {
         let graph = &Splits::of(dataset, job.plan.random_tiles)?.starting_from(plan);
         let mut fitter = Fitter { running, graph, programs: Programs::new(model.clone(), &graph.meta, job)? };
+        if let Some(back) = fitter.way_back(findings)? {
+            return Ok(Some(back));
+        }
         let earlier =
             findings.link_bound.as_ref().map_or(resources.clone(), |it| fitter.fit(it, resources, None));
         let (measured, link_rates) = (findings.measured.as_ref(), findings.link_rates.as_deref());
@@ -143,7 +163,30 @@ pub fn replan(running: Running, findings: &Findings, witness: &mut impl Witness)
         let offered = findings.offer(running, &fitted);
 
         let lost = Vec::from_iter(in_use(plan, resources).filter(|it| findings.lost.contains(&it.name)));
-        let planned = match nearest_to_pins(fitter.search(&offered))? {
+        let modelled_seconds = fitter.on(&fitted, plan).epoch_seconds();
+        let mut best = nearest_to_pins(fitter.search(&offered))?;
+        let is_unsure = |it: &Planned| {
+            grid(&it.plan) != grid(plan)
+                && it.prediction.epoch_seconds > (1.0 - LEAST_GAIN) * modelled_seconds
+        };
+        let is_settled = findings.lost.is_empty()
+            && offered.machines.len() == resources.machines.len()
+            && broken_pins(&job.plan, plan, resources) == 0;
+        // Another grid would have to gain more than that, but other sizes need not.
+        if is_settled && best.as_ref().is_some_and(is_unsure) {
+            let (partitions, stages, delta_coding) = grid(plan);
+            let pins = PlanSpec {
+                partitions: Some(partitions),
+                stages: Some(stages),
+                delta_coding: Some(delta_coding),
+                ..job.plan.clone()
+            };
+            best = nearest_to_pins(Search {
+                job: &Job { plan: pins, ..job.clone() },
+                ..fitter.search(&offered)
+            })?;
+        }
+        let planned = match best {
             Some(planned) => planned,
             None if lost.is_empty() => return Ok(None),
             // This explains the refusal.
@@ -152,14 +195,14 @@ pub fn replan(running: Running, findings: &Findings, witness: &mut impl Witness)
         let choice = Choice { running, fitted: &fitted, planned, offered };
         let modelled = Comparison {
             epochs: 0.0,
-            present_seconds: fitter.on(&fitted, plan).epoch_seconds(),
+            present_seconds: modelled_seconds,
             rival_seconds: choice.planned.prediction.epoch_seconds,
         };
         let mut compare = |epochs: &Measured, link_rates: Option<&[f64]>| {
             fitter.compare(epochs, &earlier, link_rates, &choice)
         };
         let first = measured.map_or(modelled, |measured| compare(measured, link_rates));
-        let (terms, motive) = (choice.terms(first.epochs, findings.patience), choice.motive(&lost));
+        let (terms, motive) = (choice.terms(first.epochs, findings), choice.motive(&lost));
         let accepted = match motive {
             Motive::None => None,
             Motive::Need(_) => Some(first),
@@ -203,6 +246,28 @@ impl Fitter<'_> {
 
     fn on(&self, resources: &Resources, plan: &Plan) -> Candidate<'_> {
         Candidate::running(&self.search(self.running.resources), resources, plan)
+    }
+
+    /// The move back to a plan that was faster, if there is one whose machines are all there, and the move repays.
+    fn way_back(&self, findings: &Findings) -> Result<Option<Move>> {
+        let Some((former, measured)) = findings.faster.as_ref().zip(findings.measured.as_ref()) else {
+            return Ok(None);
+        };
+        let (Former { plan, resources, seconds }, present) = (former, self.running.resources);
+        let is_there = |it: &Machine| {
+            present.machines.iter().any(|known| known.name == it.name) && !findings.lost.contains(&it.name)
+        };
+        let planned = Planned::new(&self.search(resources), &self.on(resources, plan), &[])?;
+        let choice = Choice { running: self.running, fitted: present, planned, offered: resources.clone() };
+        let epochs = Comparison {
+            epochs: measured.epochs,
+            present_seconds: measured.seconds,
+            rival_seconds: *seconds,
+        };
+        let (terms, [now, then]) = (choice.terms(0.0, findings), [measured.seconds, *seconds].map(duration));
+        let reason = format!("an epoch takes {now}, and took {then} on the plan before");
+        let is_open = resources.machines.iter().all(is_there) && terms.are_repaid_by(&epochs);
+        Ok(is_open.then(|| choice.take(Motive::Need(reason), epochs, terms)))
     }
 
     /// `resources` with the speeds that explain these epochs, whose bytes the model then expects too.
@@ -272,6 +337,11 @@ fn nearest_to_pins(search: Search) -> Result<Option<Planned>> {
         }
     }
     Ok(None)
+}
+
+/// What two plans must share for the model to err alike on them.
+fn grid(plan: &Plan) -> (u32, u32, bool) {
+    (plan.partitions(), plan.stages(), plan.delta_coding)
 }
 
 /// The machines that have nodes.
@@ -385,8 +455,7 @@ impl Choice<'_> {
     }
 
     /// For a rival that was chosen for so many `epochs`.
-    fn terms(&self, epochs: f64, patience: u32) -> Terms {
-        let grid = |plan: &Plan| (plan.partitions(), plan.stages(), plan.delta_coding);
+    fn terms(&self, epochs: f64, findings: &Findings) -> Terms {
         let is_resized = grid(self.running.plan) == grid(&self.planned.plan);
         let doubt = if is_resized { LEAST_RESIZING_GAIN } else { LEAST_GAIN };
         // A machine that has recovered has the benefit of the doubt.
@@ -396,11 +465,11 @@ impl Choice<'_> {
             (doubt, 0.0)
         };
         Terms {
-            least_gain,
+            least_gain: least_gain + findings.broken_promise,
             credit,
             move_seconds: self.move_seconds(),
             epochs_left: self.running.epochs_left as f64,
-            patience,
+            patience: findings.patience,
         }
     }
 
@@ -415,7 +484,15 @@ impl Choice<'_> {
     /// What has changed, and then the `outcome`.
     fn causes_and(&self, outcome: String) -> String {
         let told = |it: &Change| {
-            format!("{}'s {} at {:.0}% of the usual speed", it.machine, it.what, 100.0 * it.now)
+            let was = (it.then.ln().abs() > it.now.ln().abs())
+                .then(|| format!(", not {:.0}% as planned", 100.0 * it.then));
+            format!(
+                "{}'s {} at {:.0}% of the usual speed{}",
+                it.machine,
+                it.what,
+                100.0 * it.now,
+                was.unwrap_or_default()
+            )
         };
         let (mut causes, added) =
             (Vec::from_iter(self.changes().iter().take(MOST_NAMED).map(told)), self.added());
@@ -508,6 +585,7 @@ impl Choice<'_> {
             resources: self.offered,
             reason,
             gain_seconds: epochs.gain_seconds(),
+            present_seconds: epochs.present_seconds,
             is_for_speed,
         }
     }

@@ -35,6 +35,9 @@ const PROBE_SECONDS: f64 = 2.5;
 /// probed in a lasting spell, once the plan is this many times as old as a probe is long.
 const PROBE_AGE: f64 = 64.0;
 
+/// A move has failed if each of its first so many windows is slower than the plan before by this factor.
+const PROBATION: (u32, f64) = (2, 1.1);
+
 /// A review that is due.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Due {
@@ -42,6 +45,8 @@ pub struct Due {
     pub measured: Measured,
     /// What an earlier spell of this plan saw, if the run then waited for links and does not now.
     pub link_bound: Option<Measured>,
+    /// Whether this plan is slower than the one that the run left for it.
+    pub has_failed: bool,
     /// Whether the links should be probed.
     pub probes_links: bool,
     /// Whether machines that were left out get another chance.
@@ -73,6 +78,8 @@ pub struct Reviews {
     link_bound: Option<Measured>,
     /// How much longer than usual the open window may be for a probe's sake.
     excused_seconds: f64,
+    /// What an epoch took on the plan that was left for speed, while all of this one's have been slower.
+    to_beat: Option<f64>,
     /// This plan's spells, windows and seconds, and how often it has forgiven.
     spells: i32,
     windows: u32,
@@ -91,6 +98,7 @@ impl Reviews {
         }
         let window = self.without_probe(window);
         self.windows += 1;
+        self.to_beat.take_if(|former| window.seconds < PROBATION.1 * *former);
         if self.windows >= SETTLED_WINDOWS * self.patience().max(1) {
             self.moves = 0;
         }
@@ -109,12 +117,16 @@ impl Reviews {
 
     /// Whether a review is due, which ends the trial of the last one's rival.
     pub fn is_due(&self) -> bool {
-        self.spell.as_ref().is_some_and(|spell| spell.windows >= spell.due_at)
+        let has_failed = self.to_beat.is_some() && self.windows >= PROBATION.0;
+        self.spell
+            .as_ref()
+            .is_some_and(|spell| has_failed || self.to_beat.is_none() && spell.windows >= spell.due_at)
     }
 
     /// The review to begin now, if any.
     pub fn take_due(&mut self) -> Option<Due> {
-        let spell = self.spell.as_mut().filter(|spell| spell.windows >= spell.due_at)?;
+        let is_due = self.is_due();
+        let spell = self.spell.as_mut().filter(|_| is_due)?;
         spell.due_at = spell.windows.saturating_mul(REVIEW_GROWTH);
         let (measured, has_lasted) = (spell.mean.clone(), spell.windows > 1);
         let forgives =
@@ -129,7 +141,14 @@ impl Reviews {
         let probes_links = measured.waits_for_links()
             && (has_slowed || has_lasted && self.age_seconds >= PROBE_AGE * PROBE_SECONDS);
         self.excused_seconds = if probes_links { PROBE_SECONDS } else { 0.0 };
-        Some(Due { measured, link_bound, probes_links, forgives, patience: self.patience() })
+        Some(Due {
+            measured,
+            link_bound,
+            has_failed: self.to_beat.take().is_some(),
+            probes_links,
+            forgives,
+            patience: self.patience(),
+        })
     }
 
     /// The present spell's mean epoch.
@@ -143,9 +162,10 @@ impl Reviews {
         self.spell.take_if(|_| cut_short);
     }
 
-    /// Takes note that the run has moved to another plan, for its speed or because machines have gone or come.
-    pub fn moved(&mut self, for_speed: bool) {
-        *self = Self { moves: (self.moves + u32::from(for_speed)).min(12), ..Self::default() };
+    /// Takes note that the run has moved to another plan: `to_beat` some seconds an epoch, or because it had to.
+    pub fn moved(&mut self, to_beat: Option<f64>) {
+        *self =
+            Self { moves: (self.moves + u32::from(to_beat.is_some())).min(12), to_beat, ..Self::default() };
     }
 
     /// A window as it would have been with no probe in it. Otherwise each probe would call for the next.
@@ -212,6 +232,22 @@ mod tests {
     }
 
     #[test]
+    fn a_move_has_failed_if_two_epochs_in_a_row_are_slower_than_before_it() {
+        for (seconds, expected) in [
+            ([62.0, 63.0], [None, Some(true)]),
+            ([62.0, 50.0], [None, Some(false)]),
+            ([45.0, 63.0], [Some(false); 2]),
+        ] {
+            let mut reviews = Reviews::default();
+            reviews.moved(Some(49.0));
+            let mut has_failed = |seconds| {
+                reviews.observe(epoch(seconds)).and_then(|_| reviews.take_due()).map(|due| due.has_failed)
+            };
+            assert_eq!(seconds.map(&mut has_failed), expected);
+        }
+    }
+
+    #[test]
     fn short_epochs_are_judged_in_windows_of_some_seconds() {
         assert_eq!(reviewed_after([0.125; 100]), [32]);
     }
@@ -244,7 +280,7 @@ mod tests {
                 let later = (at + 1..).take_while(|&later| seconds(later - 1) == seconds(at)).map(compared);
                 if let Some(tried) = due.and_then(|due| terms(due.patience).try_out(compared(at), later)) {
                     (is_planned_slow, moves, at) = (!is_planned_slow, moves + 1, at + tried.epochs as usize);
-                    reviews.moved(true);
+                    reviews.moved(Some(20.0));
                 }
                 at += 1;
             }

@@ -7,7 +7,7 @@
 use super::reviews::CHANGE;
 
 /// The least share of an epoch that a move must save, if it changes the grid. The model is no surer than that.
-pub(super) const LEAST_GAIN: f64 = 0.1;
+pub(super) const LEAST_GAIN: f64 = 0.2;
 
 /// The same if it only changes the partitions' sizes, so that the model errs alike on both plans.
 pub(super) const LEAST_RESIZING_GAIN: f64 = 0.04;

@@ -36,6 +36,7 @@ things were when they were written. For how they are now, read the [architecture
 - [partitioning](partitioning.md): partitions that are even first, and then cheap.
 - [planning](planning.md): the planner's search, its memory budget and its cost model.
 - [prices](prices.md): a fitted price for each kind of operation.
+- [time](time.md): an epoch's time on separate machines, and what the probe must measure.
 - [replanning](replanning.md): changing the plan while a run trains.
 - [supply](supply.md): getting the graph to machines that share no file system.
 

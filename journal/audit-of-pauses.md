@@ -12,8 +12,8 @@ checked, and [audit.md](audit.md) has the method and the earlier rounds.
 | 54 | A second victim that hears nothing was never named while another machine was unreachable. | simulation | fixed in 603b57c, but for one limit that protocol.md gives |
 | 55 | A machine that was back with an empty disk, and cut off, answered `status --join` with "stopped, epoch 0" while the run was at epoch 8. | `old_disk_asked_alone`, 44 answers in one run | fixed in 26eaa68 |
 | 56 | **With two machines, a cut of 0.7 to 1.6 s held commits back for 3.8 to 8.7 s more, with no stall told.** Once that made 10.1 s of silence. | job `pair`, with `--pauses --hold 0.8 2.2 --faults cut_machine` | [fixed](pauses.md#a-fetch-that-trickles) |
-| 57 | **`stratum train` panicked** one epoch after a run shrank from 3 x 2 to 2 x 2: index 4 of 4 in `measured`, in `submit/replan.rs`. It seems to have taken a node of the old plan for one of the new. The machines trained on, and the log was silent for 57 s, until the command was typed again. | last round, job `small`, harsh | fixed in 48dcc9b, with no test of its own. Short audits of that build did not show it again. |
-| 58 | A run that had shrunk did not grow back in the 120 s after its machine returned. It did 3 s after `train` was restarted. The wait grows with each move, and this run had made several. | last round, job `shifting` | **open** |
+| 57 | **`stratum train` panicked** one epoch after a run shrank from 3 x 2 to 2 x 2: index 4 of 4 in `measured`, in `submit/replan.rs`. It seems to have taken a node of the old plan for one of the new. The machines trained on, and the log was silent for 57 s, until the command was typed again. | last round, job `small`, harsh | fixed in 48dcc9b, and tested in `submit/replan.rs`. Short audits of that build did not show it again. |
+| 58 | A run that had shrunk did not grow back in the 120 s after its machine returned. It did 3 s after `train` was restarted. The wait grows with each move, and this run had made several. | last round, job `shifting` | [each machine now waits by its own record](replanning.md#taking-a-machine-back) |
 
 ## The runs
 

@@ -17,8 +17,8 @@ Four layers of width 128 on a directed R-MAT graph that no fit used, as 4 x 1 on
 The softmax is attention with a head for each column, and no fit had more than 8 heads. After seeing this table we made an
 edge's factors grow with the power 0.88 of their number. So the last two rows' second figures are no longer unseen.
 
-**Those two rows are now out of date.** Sums with a factor or a scale for each column were vectorised afterwards. A softmax model then took
-less than half the CPU time, and GAT three quarters, so both are now predicted too long. The prices have not been fitted again.
+That table is of older prices. A factor for every column, as in a softmax, has since been vectorised, and has a price of its own. [time.md](time.md) has
+later figures, for separate machines.
 
 ## The problem
 
@@ -27,13 +27,15 @@ Custom layers were predicted 1.4 to 1.8 times off. Every entry-by-entry operatio
 
 ## The fits
 
-Each is of 61 plans on the same machine. Errors are root mean square.
+Each is of 61 or 65 plans on the same machine. Errors are root mean square.
 
 | engine | before the fit | after | what was done with it |
 |---|---|---|---|
 | first 8-bit rows | 22.5% | 14.7% | applied; weighted edges and partial sums got prices of their own |
 | packed exchange | 24.6% | 11.3% | applied by about two thirds, as the first cases ran 30% to 60% slower than ever |
 | encrypted links, faster sums | 17.1% | 11.6% | not applied: the machine was about 10% slower throughout, and one price wanted to grow fivefold |
+| a factor for each column, and a limit for one connection | 21.7% | 12.1% | applied; before these two, a softmax was predicted up to 3.4 times too long |
+| faster sums and packing | 22.3% | 11.2% | not applied: the first ten cases met a busy host, and one price wanted to grow 41-fold. The other 55 were off by 13.2% as they stood, and 19 of 23 custom layers by under 20% |
 
 **The machine drifts by more than the fit's error.** One case on one thread took 0.96, 1.26 and 1.13 s in the three rounds.
 Expect 17%, not 11%.
@@ -56,7 +58,8 @@ reached. Its five plans were predicted within 5% of each other, and the one with
 ## Wrong guesses
 
 - **A small virtual machine has little contention.** One of 4 cores was predicted at 6.3 s and took 9.5. Its cores are threads of a
-  larger, busy processor. Fewer than 8 cores now count as a slice of 8, which takes away a third of that error.
+  larger, busy processor. Fewer than 8 cores were then counted as a slice of 8, which takes away a third of that error.
+  On quieter hosts that made such plans too long by up to 40%, and it is gone again.
 - **Exchanges thin out over twenty steps.** With Adam at 0.01, GCNII 16 x 256 sent 0.89, 0.67 and 0.59 of its bound in its first three
   epochs, and 0.54 by the twenty-third. In int8 it sent 0.83, 0.69, 0.62 and 0.54. The expected bytes now fall within two steps. But
   48 layers on 1.2B edges sent 0.85 and then 0.83, so this is a rough guess, and a running job uses its own count.

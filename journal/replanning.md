@@ -2,7 +2,7 @@
 
 **Decision.** `stratum train` fits the cost model to what its nodes report, plans again on a thread, and moves at a saved
 epoch if that repays. A slow machine gets a smaller partition. Cores and disks are timed as they work; links are
-probed, but only when the epochs say that something has changed.
+probed, but only when the epochs have slowed. A new plan is tried on later epochs before the run moves to it, and a move that fails is undone.
 
 Eleven virtual machines of 4 cores trained GCNII, 256 wide, on a generated graph a quarter of the stand-in's size. Each row is
 one run, in seconds an epoch. The rows are in the order of the builds, and each led to one of the changes below.
@@ -13,9 +13,12 @@ one run, in seconds an epoch. The rows are in the order of the builds, and each 
 | one link, from 1 Gbit/s to half; 8 layers | 8.0 | 14.2, 15.0, 14.5, 14.3 | 9.6 to 10.0 | 1.24 |
 | one link, from 1.2 Gbit/s to half, on a crowded network | 5.8 to 7.6 | 11.9 | 7.8 to 10.7 | 1.4 |
 | **one link, from 500 Mbit/s to half, on a crowded network**; 3 layers | 5.4 to 6.5, mean 6.0 | 10.4, 10.1 | 6.4, 7.1, 6.8, 6.7 | **1.13** |
+| **one machine's cores, to 50%; 8 layers, with trials** | 2.6 to 3.6, mean 3.1 | 3.3, 3.9, 4.4 | 3.2, 3.5, 3.3 | **1.07** |
+| **one link, from 1 Gbit/s to half; 6 layers, with trials** | 3.9 to 4.9, mean 4.4 | 4.8, 7.7, 9.7 | 4.7, 4.6, 4.8 | **1.07** |
 
 The moves took 1 to 5 s from the event to `resumed`, and lost the young epoch under way. Epoch 22 of the second and third rows
-had the same hash, on different plans. Changes since the last row were tested only on imaginary machines and on one host.
+had the same hash, on different plans. In the last two rows the slowdown began within the first epoch listed, and the runs made no other move. The first
+epoch after a move is not listed for the cores: with the move, it took 6.1 s. Going back, and the larger gain that another grid needs, were tested only on imaginary machines.
 
 ## The problem
 
@@ -66,11 +69,30 @@ each later one triples the patience.
 
 ## Why it does not flap
 
-A review needs two windows of epochs that agree within 25%, and takes each machine at the better of its two. A move needs
-a gain of 10%, which the rest of the run must repay twice. Windows triple with each move and shrink only when a plan has
-lasted 32 of them. In the tests a machine that halves and recovers every 2 to 13 epochs causes at most five moves in 200
-epochs. A machine that was given up while it could still be heard, as for a bad disk, is not taken back until four times
-its stall has passed, then sixteen times, and so on.
+At df9e758 a review needed two windows of epochs that agreed, and a move a gain of 10% on those same windows. Three of four runs on real machines then moved
+before anything was slowed. A plan chosen for some epochs fits their noise too, and a slow spell on a shared host is often over in seconds. So now:
+
+- The search uses the first window, and its winner is *tried* on later ones. That also hides the search behind an epoch, so the move comes at a save.
+- The run moves once staying has cost what the move will, as one rents skis. So moves cannot cost more than the slowness did. Alone, that rule took five slow epochs
+  of 4.7 s to meet a machine at 42% of its speed. So a gain of a sixth is taken at once, until the run has moved twice.
+- Each later move triples both the trial's length and that cost. With the cost alone tripled, two unlucky epochs in a row still moved a simulated run.
+- Small lasting differences are found by reviews after 4, 16 and 64 windows, whose means are surer.
+
+In the tests, 100 epochs with 15% of noise and a burst on one machine in twenty cause no move. A machine that halves and recovers every 2 to 13 epochs causes at most
+five in 200. On real machines with nothing slowed by us, one run of 36 epochs moved once, after four epochs in which the host took half of two machines' time. Another
+moved after its third epoch, to undo a size that its first probe had got wrong, and went from 3.5 s to 3.0.
+
+**Wrong guess: probing the links is nearly free.** Each probe cost an epoch of 2 s another 1 to 2 s. That looked like a change, which called for a probe. They are
+now probed only after a slowdown or in an old plan, and the window that a probe falls into is excused its length.
+
+**Wrong guess: a trial is proof.** It is the model that says what the rival would have taken, and on the stand-in job it was [far off](time.md#wrong-guesses). So another grid
+must now promise 20%, and a run goes back if its first two windows after a move are both a tenth slower than those before.
+
+## Taking a machine back
+
+A returning machine used to wait 2 s times the run's patience, which tripled with every move of any kind, and each stall began the wait again. After five
+moves that was 162 s. It now waits by its own record, 32 s at most, and a review that leaves it out is repeated. One that was given up while it could still be heard, as
+for a bad disk, is not taken back until four times its stall has passed, then sixteen times, and so on.
 
 ## Few tiles move
 
@@ -80,12 +102,8 @@ slow about a machine may really have been its partition.
 
 ## Still open
 
-- A plan that turns out slower than the one before is left only if the fitted model finds a better one. The run does not
-  remember what the old plan took.
 - Layers are not shared out by speed. Where a partition's stages are on different machines, it is sized by the slowest.
-- On shared virtual machines, speeds differ and drift by themselves. Three of the four runs moved once before anything was
-  slowed. One of those moves corrected a first plan of 1 x 4 on a single machine, and took the epoch from 9.5 s to 7.5.
-- Tiles of earlier plans stay on a machine's disk, and a new plan does not count them.
+- A single probe of the links often finds one slow that is not, and that machine then starts with a small partition.
 - Emulated machines have no links to measure, and a probe over loopback is skipped.
-- The time left assumes the present pace. Exchanges shrink over the first steps, so a run that waits for links
-  finishes sooner than it first says.
+- The time left expects bytes to fall with the power 0.06 of the step. Five jobs had powers from 0.11 to below zero, and no early epoch told which. After two epochs it was
+  4% and 16% short in two runs on real machines, whose bytes had already fallen and whose single epochs differed by a sixth. The aim of 10% is not met there.

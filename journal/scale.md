@@ -106,7 +106,8 @@ What was done about it is in [crowded-links.md](crowded-links.md).
 ## Still open
 
 - **Mirrors' features are scattered on disk.** A node now reads them once and keeps them in memory, but still fetches
-  them row by row. With 1.2B edges they take 1.6 GB of sparse pages a machine. A spare needed 104 s to take over, about
+  them row by row. Holding them (6577197) took an epoch of one narrow layer with 135,550 mirrors from 2.1 core-seconds to 1.3, 1.6 and 1.6,
+  in three turns with all files cached. With 1.2B edges they take 1.6 GB of sparse pages a machine. A spare needed 104 s to take over, about
   40 s of it for one thread to touch 13 GB of fresh memory.
 - **The first epoch of a generation on 1,000 nodes is slow:** 73 s against 57.5 s, and earlier 94 to 108 s against 68 and 71.
   It moves 11% more bytes, since untrained weights leave fewer zeros. For the rest we suspect that each of its 25,000 connections

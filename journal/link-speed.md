@@ -24,6 +24,9 @@ In whole runs of 6 layers, a window of 256 KiB took 4.57 s, one of 0.9 MiB 3.96 
 half as much as one of its matrices, between 256 KiB and 4 MiB each. A small job then pays little memory, and a large one gets the
 full window. A link carries at most its window in a round trip, so between distant sites it is the limit.
 
+A later trial on 11 machines again found 1 MiB as good as 4. So since d7110e3 windows of over 1 MiB add up to at most 12 MiB, and the links of a
+stand-in job's node take 16 MB in place of 53.
+
 ## The link layer alone
 
 `cargo run --release -p stratum-wire --example throughput` trades frames of 256 KiB among all the machines, with no computing.

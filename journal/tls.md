@@ -13,7 +13,7 @@ The machines' speed drifted by half during a run, so whole runs could not show 3
 epoch, with and without TLS in turn, for 30 epochs of each. The second row is the mean over eight machines. All were AMD EPYC with VAES.
 
 Encryption takes about 0.6 core-seconds for each GB that a node both sends and receives. About half of that is AES-GCM itself, so
-rustls's interface without buffers had little to offer and was not tried. Where links are the limit, cores have that much to spare. A site
+rustls's interface without buffers had little to offer and was not tried. (Both halves have [since been cut](processor-time.md).) Where links are the limit, cores have that much to spare. A site
 whose links outrun its cores will see something nearer the second row.
 
 ## One handshake, not two

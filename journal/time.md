@@ -8,7 +8,7 @@ We compared models on 36 runs, with each run's real bytes and probed rate. They 
 of about 400 MB/s or capped at 1 Gbit/s. They had six graphs, 2 to 20 partitions, both precisions, and epochs of 0.6 to 6 s. The last column is the
 stand-in job on 11 other machines, whose epoch takes 48 s.
 
-| model | root mean square error | within 20% | the stand-in job |
+| model | root mean square error, in logarithms | within 20% | the stand-in job |
 |---|---|---|---|
 | a norm of computing and sending, as before | 64% | 6 | |
 | their sum, with a fitted share of the link | 39% | 20 | |

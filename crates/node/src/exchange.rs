@@ -281,7 +281,7 @@ impl Exchange<'_> {
             return 0;
         }
         let (narrow, wide) = (&mut narrow[..self.width], &mut wide[..self.width]);
-        let (mut packer, mut check) = (Packer::new(frame), 0i64);
+        let (mut packer, mut check) = (self.packer(frame, to), 0i64);
         for (at, list) in due.enumerate() {
             let (terms, request) = (lists.terms(list), requests.of(List::Remote(list)));
             if terms.len() > NARROW_TERMS {
@@ -466,6 +466,13 @@ impl Exchange<'_> {
     /// Whether an owned row's total, with an added self loop, may not fit 32 bits.
     fn is_wide(&self, row: usize) -> bool {
         self.edges.degree(&self.part.vertices[row]) as usize >= NARROW_TERMS
+    }
+
+    /// Begins a frame. Within a host, the last half bit of a value takes longer to save than to send.
+    pub fn packer<'r>(&self, room: &'r mut [u32], to: Partition) -> Packer<'r> {
+        let leaves_host =
+            self.replicas.mesh.replicas[to.index()].as_ref().is_some_and(|peer| peer.leaves_host);
+        Packer::new(room).with_classes(leaves_host || self.references.is_some())
     }
 
     /// How many frames of partial sums a partition is sent.

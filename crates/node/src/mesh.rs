@@ -15,7 +15,9 @@ use anyhow::Result;
 use stratum_base::timeouts::POLL;
 use stratum_base::{NodeId, Partition, Stage};
 use stratum_plan::{LINK_BYTES, STACK_BYTES, TLS_LINK_BYTES};
-use stratum_wire::{Channel, FRAME_OVERHEAD_BYTES, Incoming, Listener, Outgoing, keep_connected};
+use stratum_wire::{
+    Channel, FRAME_OVERHEAD_BYTES, Incoming, Listener, Outgoing, is_this_host, keep_connected,
+};
 
 use crate::cell::Cell;
 use crate::control::Start;
@@ -31,6 +33,8 @@ pub(crate) struct Peer {
     machine: u32,
     /// Whether that is another machine than this node's.
     pub is_remote: bool,
+    /// Whether the link leaves this computer, which that of an emulated machine does not.
+    pub leaves_host: bool,
     pub link: Arc<Channel>,
     bytes_sent: AtomicU64,
 }
@@ -125,7 +129,13 @@ impl Mesh {
                 // grid would queue for so long that the network would look cut.
                 let order = if is_remote { cmp::Ordering::Equal } else { plan.cell_of(node).1.cmp(&stage) };
                 link.wave = order as i8;
-                Peer { machine, is_remote, link: Arc::new(link), bytes_sent: AtomicU64::new(0) }
+                Peer {
+                    machine,
+                    is_remote,
+                    leaves_host: !is_this_host(address.ip()),
+                    link: Arc::new(link),
+                    bytes_sent: AtomicU64::new(0),
+                }
             })
         };
         let beside =

@@ -196,7 +196,7 @@ impl Exchange<'_> {
         self.replicas.all_to_all(
             |to| waiting(to).len().div_ceil(frame_rows),
             |buffers, FrameId { partition, round }| {
-                let (mut packer, first) = (Packer::new(&mut buffers.frame), round * frame_rows);
+                let (mut packer, first) = (self.packer(&mut buffers.frame, partition), round * frame_rows);
                 let totals =
                     waiting(partition)[first..].iter().take(frame_rows).map(|&hub| total(hub as usize));
                 put_totals(&mut packer, sent[partition.index()] + first, totals);

@@ -143,6 +143,7 @@ pub(crate) fn stop_timing(connection: &Connection) {
     let _ = socket.set_keepalive(false).and_then(|()| socket.set_tcp_user_timeout(None));
 }
 
-fn is_this_host(ip: IpAddr) -> bool {
+/// Whether traffic to an address stays within this computer.
+pub fn is_this_host(ip: IpAddr) -> bool {
     std::net::UdpSocket::bind((ip, 0)).is_ok()
 }

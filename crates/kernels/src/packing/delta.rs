@@ -211,7 +211,7 @@ impl<L: Lanes> Stack<'_, L> {
         {
             *out = unsafe { L::load(words).sub(gain.predict(bytes, there)).words() };
         }
-        let choice = Header::choose::<L>(differences, there);
+        let choice = Header::choose::<L>(differences, there, self.classes);
         let bits =
             (HEADER_BITS + NOTE_BITS) as u32 + columns_bits + choice.as_ref().map_or(0, |it| it.size_bits);
         if bits > count(wanted) * (sums.bits + u32::from(sums.signed)) {

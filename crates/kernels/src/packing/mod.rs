@@ -108,7 +108,7 @@ impl Header {
 
     /// The header that makes a piece smallest, unless it is all zeros.
     #[inline(always)]
-    fn choose<L: Lanes>(piece: &[Words], wanted: &Masks) -> Option<Choice> {
+    fn choose<L: Lanes>(piece: &[Words], wanted: &Masks, may_have_classes: bool) -> Option<Choice> {
         // SAFETY: this is inlined into a kernel whose lanes are `L`.
         unsafe {
             let (mut magnitudes, mut signs, mut nonzero) = (L::splat(0), L::splat(0), [0; VECTORS]);
@@ -128,12 +128,13 @@ impl Header {
             let plain = Self { bits, signed, sparse: false, classes: false };
 
             let (low, mut above) = (plain.low(), [0; 2]);
-            for words in piece {
+            for words in if may_have_classes { piece } else { &[] } {
                 let x = zigzag(L::load(words), signed);
                 above[0] += L::bits(x.at_least(L::splat(2 << low))).count_ones();
                 above[1] += L::bits(x.at_least(L::splat(4 << low))).count_ones();
             }
-            let with_classes = |count: u32| count * (2 + low) + above[0] + above[1] * (bits - low - 1);
+            let longer = if may_have_classes { above[0] + above[1] * (bits - low - 1) } else { u32::MAX / 2 };
+            let with_classes = |count: u32| count * (2 + low) + longer;
             let size = |count: u32| with_classes(count).min(count * bits);
             let (dense_bits, sparse_bits) = (size(counts[0]), (LANES * piece.len()) as u32 + size(counts[1]));
             let sparse = sparse_bits < dense_bits;
@@ -150,6 +151,7 @@ struct Stack<'a, L> {
     len: usize,
     held: L,
     held_bits: L,
+    classes: bool,
 }
 
 /// SAFETY, of every block here: it is inlined into a kernel whose lanes are `L`.
@@ -207,7 +209,7 @@ impl<L: Lanes> Stack<'_, L> {
     /// Pushes a piece: its values, their classes, its mask and its header.
     #[inline(always)]
     fn push_piece(&mut self, piece: &[Words], wanted: &Masks) {
-        self.push_chosen(piece, wanted, Header::choose::<L>(piece, wanted));
+        self.push_chosen(piece, wanted, Header::choose::<L>(piece, wanted, self.classes));
     }
 
     #[inline(always)]
@@ -337,6 +339,8 @@ struct Frame<'a> {
     len: usize,
     held: Words,
     held_bits: Words,
+    /// Whether the pieces that are pushed may have classes.
+    classes: bool,
 }
 
 /// What to do to a frame. A note is a small number that goes on top of the piece.
@@ -374,7 +378,7 @@ impl Kernel for Apply<'_, '_> {
         let reference = reference.map(|bytes| bytes.as_chunks_mut().0);
         // SAFETY: these are the kernel's own lanes.
         let (held, held_bits) = unsafe { (V::Lanes::load(&frame.held), V::Lanes::load(&frame.held_bits)) };
-        let mut stack = Stack { words: frame.words, len: frame.len, held, held_bits };
+        let mut stack = Stack { words: frame.words, len: frame.len, held, held_bits, classes: frame.classes };
         match change {
             Change::Push { words, note } => {
                 let (masks, mut padded) = (masks_of(wanted, index, words.len()), None);
@@ -455,7 +459,16 @@ pub struct Packer<'a>(Frame<'a>, Isa);
 impl<'a> Packer<'a> {
     /// Begins at the start of `room`, which [`room_for`] has sized.
     pub fn new(room: &'a mut [u32]) -> Self {
-        Self(Frame { words: room, len: 0, held: [0; LANES], held_bits: [0; LANES] }, Isa::chosen())
+        Self(
+            Frame { words: room, len: 0, held: [0; LANES], held_bits: [0; LANES], classes: true },
+            Isa::chosen(),
+        )
+    }
+
+    /// Allows classes or not. They save half a bit a value, and take a third of both ends' time.
+    pub fn with_classes(mut self, classes: bool) -> Self {
+        self.0.classes = classes;
+        self
     }
 
     #[inline(always)]
@@ -508,7 +521,7 @@ impl<'a> Packer<'a> {
 
     /// Ends the frame, and returns its words.
     pub fn finish(self, checksum: i64) -> &'a [u32] {
-        let Frame { words, len, held, held_bits } = self.0;
+        let Frame { words, len, held, held_bits, .. } = self.0;
         let (lanes, rest) = words[len..].split_at_mut(LANES);
         // A bit above those that a lane holds says how many they are.
         lanes.copy_from_slice(&std::array::from_fn::<_, LANES, _>(|lane| held[lane] | 1 << held_bits[lane]));
@@ -527,7 +540,10 @@ impl<'a> Unpacker<'a> {
         let (rest, lanes) = rest.split_last_chunk::<LANES>()?;
         let held_bits = lanes.map(|lane| (lane | 1).ilog2());
         let (len, held) = (rest.len(), std::array::from_fn(|lane| lanes[lane] & !(1 << held_bits[lane])));
-        Some((Self(Frame { words, len, held, held_bits }, Isa::chosen()), bytemuck::cast(checksum)))
+        Some((
+            Self(Frame { words, len, held, held_bits, classes: true }, Isa::chosen()),
+            bytemuck::cast(checksum),
+        ))
     }
 
     #[inline(always)]
@@ -629,7 +645,8 @@ mod tests {
         for (isa, width) in Isa::all().flat_map(|isa| WIDTHS.map(|width| (isa, width))) {
             let rows = rows(width);
             let put = |packer: &mut Packer| {
-                for (row, wanted) in &rows {
+                for (at, (row, wanted)) in rows.iter().enumerate() {
+                    packer.0.classes = at % 5 > 0;
                     match narrow(row) {
                         Some(row) => packer.put(&row, wanted.as_deref(), None),
                         None => packer.put_wide(row, wanted.as_deref()),

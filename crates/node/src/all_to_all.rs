@@ -209,11 +209,11 @@ impl Turn<'_, '_> {
         }
     }
 
-    /// Receives a packed frame, if one is due. Returns its reader, and the checksum that it carries.
-    pub fn receive_packed(self, room: &mut [u32], is_due: bool) -> Result<Option<(Unpacker<'_>, i64)>> {
-        let words = if is_due { room.len() } else { 0 };
+    /// Receives a packed frame, unless it would have no rows. Returns its reader, and the checksum that it carries.
+    pub fn receive_packed(self, room: &mut [u32], rows: usize) -> Result<Option<(Unpacker<'_>, i64)>> {
+        let words = if rows == 0 { 0 } else { room.len() };
         let frame = Unpacker::new(self.receive_up_to(&mut room[..words])?);
-        ensure!(frame.is_some() || !is_due, "a packed frame lacks its end");
+        ensure!(frame.is_some() || rows == 0, "a packed frame lacks its end");
         Ok(frame)
     }
 }

@@ -3,7 +3,7 @@
 //! 1. Owners learn how large their vertices' terms are, wherever those are summed, and choose the scales.
 //! 2. They send their *requests* to the partitions that sum for them: the scale, and the columns that they want.
 //! 3. Those send integer partial sums, packed, and the owners add them up.
-//! 4. Owners send their hubs' totals to the mirrors, as far as they can in the frames of step 3.
+//! 4. Owners send their hubs' totals to the mirrors.
 
 use std::ops::Range;
 use std::sync::Mutex;
@@ -21,7 +21,6 @@ use crate::collective::{Replicas, split};
 use crate::formulas::Formulated;
 use crate::long_lists::LongSum;
 use crate::messages::Messages;
-use crate::mirrors::{Complete, Copies, Mirrors, Then, put_riders};
 use crate::part::Part;
 use crate::pool::Matrix;
 use crate::references::{Dealt, References, Run};
@@ -118,44 +117,17 @@ impl Exchange<'_> {
     /// Fills `out`, mirrors' rows included. No row of `x` leaves this node. `told` is room for others' wanted columns.
     pub fn run(&self, out: &mut Matrix, scales: &mut Scales, told: &mut [f32]) -> Result<()> {
         let [mut owned, mirrors] = out.sides();
-        let mirrors = Mirrors::new(self.part, mirrors);
-        self.sum_owned(owned.reborrow(), (&mirrors, None), scales, told, |_, _, _, _| Ok(()))?;
+        self.sum_owned(owned.reborrow(), scales, told, |_, _, _| Ok(()))?;
         self.fill_mirrors(owned.rows, mirrors)
     }
 
-    /// Does the same, but gives each run of blocks to `then` as soon as it is finished. `room` is for copies of hubs' rows.
-    pub fn run_fused<'o>(
-        &self,
-        out: &'o mut Matrix,
-        scales: &mut Scales,
-        [told, room]: [&mut [f32]; 2],
-        then: Then<'_, 'o>,
-    ) -> Result<()> {
-        let (copies, [owned, mirrors]) = (Copies::new(self.part, room, out.width), out.sides());
-        let mirrors = Mirrors::new(self.part, mirrors);
-        self.sum_owned(
-            owned,
-            (&mirrors, Some(&copies)),
-            scales,
-            told,
-            |workspace, first, sums, complete| {
-                copies.keep(first, sums.rows);
-                then(workspace, first / self.part.tile_rows, sums)?;
-                complete.into_iter().try_for_each(|(index, block)| then(workspace, index, block))
-            },
-        )?;
-        self.fill_mirrors_from(copies, mirrors, then)
-    }
-
-    /// Fills and seals the owned rows. As each round of them is finished, `then` gets it with the number of its first,
-    /// and the blocks of mirrors that its frames completed.
-    fn sum_owned<'o, 'm>(
+    /// Fills and seals the owned rows. As each round of them is finished, `then` gets it with the number of its first.
+    pub fn sum_owned<'o>(
         &self,
         owned: Blocks<'o>,
-        (mirrors, copies): (&Mirrors<'_, 'm>, Option<&Copies>),
         scales: &mut Scales,
         told: &mut [f32],
-        then: impl Fn(&mut Workspace, usize, Blocks<'o>, Complete<'m>) -> Result<()> + Sync,
+        then: impl Fn(&mut Workspace, usize, Blocks<'o>) -> Result<()> + Sync,
     ) -> Result<()> {
         let (scales_a_row, wanted_words) = (self.scales_a_row(), self.width.div_ceil(32));
         scales.used = self.part.owned_rows() * scales_a_row;
@@ -176,19 +148,12 @@ impl Exchange<'_> {
         let references = references.as_mut().map_or_else(Dealt::default, |it| it.deal(self));
         self.replicas.all_to_all(
             |to| self.rounds_to(to),
-            |buffers, due| self.make_frame(buffers, due, (requests, long, references.sent(due)), copies),
+            |buffers, due| self.make_frame(buffers, due, requests, long, references.sent(due)),
             owned.runs(self.round_tiles).enumerate(),
             |workspace, (round, mut out), turns| {
                 let (first, references) = (round * round_rows, references.received(round));
-                let complete = self.finish_round(
-                    workspace,
-                    first,
-                    &mut out,
-                    (requests, long, references),
-                    mirrors,
-                    turns,
-                )?;
-                then(workspace, first, out, complete)
+                self.finish_round(workspace, first, &mut out, (requests, long, references), turns)?;
+                then(workspace, first, out)
             },
         )?;
         told_wanted.iter().try_for_each(|wanted| wanted.verify("the columns that neighbours want"))?;
@@ -273,8 +238,9 @@ impl Exchange<'_> {
         &self,
         FrameBuffers { frame, narrow, wide }: &mut FrameBuffers,
         due: FrameId,
-        (requests, long, mut references): (&Requests, &[LongSum], Run),
-        copies: Option<&Copies>,
+        requests: &Requests,
+        long: &[LongSum],
+        mut references: Run,
     ) -> usize {
         let (to, lists, due) = (due.partition, &self.routes().remote, self.lists_for(due, self.round_tiles));
         if due.is_empty() {
@@ -292,28 +258,26 @@ impl Exchange<'_> {
                 packer.put(narrow, request.wanted, references.of(at));
             }
         }
-        put_riders(&mut packer, to, copies);
         size_of_val(packer.finish(check))
     }
 
     /// Narrow totals build up in place in `out` if it is float32, and all others aside. Integer sums are exact, so
     /// the totals' checksum must be the sum of their parts', or a bit has flipped on the way.
-    fn finish_round<'m>(
+    fn finish_round(
         &self,
         Workspace { buffers: FrameBuffers { frame, wide, .. }, totals, .. }: &mut Workspace,
         first: usize,
         out: &mut Blocks,
         (requests, long, mut references): (&Requests, &[LongSum], Run),
-        mirrors: &Mirrors<'_, 'm>,
         turns: Turns,
-    ) -> Result<Complete<'m>> {
+    ) -> Result<()> {
         let (routes, width, words) = (self.routes(), self.width, self.types.result.words(self.width));
         let (rows, request) =
             (first..first + out.rows.len() / words, |at| requests.of(List::Local(first + at)));
         let mut wide = wide.chunks_exact_mut(width);
         let mut wide: Vec<_> =
             rows.clone().map(|row| self.is_wide(row).then(|| wide.next()).flatten()).collect();
-        let (mut check, mut complete) = (0i64, Complete::new());
+        let mut check = 0i64;
         let in_place = self.types.result == Type::Float32;
         out.overwrite(words, |at, row| {
             if !in_place {
@@ -328,11 +292,8 @@ impl Exchange<'_> {
         })?;
         let narrow: &mut [i32] = bytemuck::cast_slice_mut(if in_place { out.rows } else { totals });
         for turn in turns {
-            let (from, awaited) = (turn.partition, routes.awaited(turn.partition, rows.clone()));
-            let Some((mut frame, theirs)) = turn.receive_packed(frame, !awaited.is_empty())? else {
-                continue;
-            };
-            mirrors.take(from, &mut frame, &mut complete)?;
+            let awaited = routes.awaited(turn.partition, rows.clone());
+            let Some((mut frame, theirs)) = turn.receive_packed(frame, awaited.len())? else { continue };
             let mut references = references.take(awaited.len());
             for (index, sum) in awaited.iter().enumerate().rev() {
                 scaled::fetch(narrow, awaited[index.saturating_sub(ROWS_AHEAD)].row() - first, width);
@@ -368,7 +329,7 @@ impl Exchange<'_> {
             check == 0 || !(0..rows.len()).all(|at| are_finite(request(at).scales)),
             Corrupt("a sum over neighbours disagrees with the checksums of its parts".into())
         );
-        Ok(complete)
+        Ok(())
     }
 
     /// Sets `sum`, and returns its checksum.

@@ -6,7 +6,6 @@ use anyhow::Result;
 use stratum_kernels::{checksum, maximum, scaled};
 
 use crate::exchange::Exchange;
-use crate::mirrors::Mirrors;
 use crate::pool::Matrix;
 use crate::routes::Lists;
 use crate::seals::ensure_intact;
@@ -72,6 +71,6 @@ impl Exchange<'_> {
                 ensure_intact(checksum::wide(bytemuck::cast_slice(keys)) == check, "a partial maximum")
             },
         )?;
-        self.fill_mirrors(owned.rows, Mirrors::new(self.part, mirrors))
+        self.fill_mirrors(owned.rows, mirrors)
     }
 }

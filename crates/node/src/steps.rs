@@ -20,10 +20,12 @@ use crate::decoder::Pairing;
 use crate::exchange::{Exchange, Scales};
 use crate::formulas::return_messages;
 use crate::messages::Columns;
+use crate::mirrors::HubSums;
 use crate::pass::{Pass, Prediction};
 use crate::pool::Matrix;
-use crate::seals::Guarded;
+use crate::seals::{Blocks, Guarded};
 use crate::timeline::Timeline;
+use crate::workers::Workspace;
 
 /// One run of a routine.
 #[derive(Clone, Copy)]
@@ -310,18 +312,7 @@ impl<'a> Steps<'a> {
         if let Some((exchange, node)) = exchange.and_then(|step| Some((step, step.exchange()?))) {
             let inputs = Vec::from_iter(exchange.read().map(|slot| read[slot]));
             let (slot, out) = sum.expect("it was acquired");
-            let width = out.width;
-            self.exchange(node, &inputs).run_fused(
-                out,
-                scales,
-                [told, hub_sums],
-                &|workspace, first, blocks| {
-                    let count = blocks.seals.len();
-                    let each = blocks.runs(1).map(|block| Held::Exclusive(block.rows, &mut block.seals[0]));
-                    pass.lend(slot, width, each, first);
-                    (first..first + count).try_for_each(|block| pass.run_block(workspace, block))
-                },
-            )?;
+            self.fuse(&self.exchange(node, &inputs), &pass, slot, out, scales, [told, hub_sums])?;
             self.check_finite(node, scales)?;
         } else {
             pass.run(self.replicas, 0..part.blocks())?;
@@ -329,5 +320,29 @@ impl<'a> Steps<'a> {
         pass.collect(self.replicas.workers, sums)?;
         means.read()?;
         packed.verify()
+    }
+
+    fn fuse<'p>(
+        &self,
+        exchange: &Exchange,
+        pass: &Pass<'p>,
+        slot: usize,
+        out: &'p mut Matrix,
+        scales: &mut Scales,
+        [told, hub_sums]: [&mut [f32]; 2],
+    ) -> Result<()> {
+        let (part, width) = (&self.cell.part, out.width);
+        let ([owned, mirrors], hub_sums) = (out.sides(), HubSums::new(exchange, hub_sums, width));
+        let run = |workspace: &mut Workspace, first: usize, blocks: Blocks<'p>| {
+            let count = blocks.seals.len();
+            let each = blocks.runs(1).map(|block| Held::Exclusive(block.rows, &mut block.seals[0]));
+            pass.lend(slot, width, each, first);
+            (first..first + count).try_for_each(|block| pass.run_block(workspace, block))
+        };
+        exchange.sum_owned(owned, scales, told, |workspace, first_row, sums| {
+            hub_sums.keep(first_row, sums.rows);
+            run(workspace, first_row / part.tile_rows, sums)
+        })?;
+        hub_sums.deliver(mirrors, |workspace, index, block| run(workspace, part.tiles.len() + index, block))
     }
 }

@@ -32,9 +32,6 @@ const ROUND_TRIPS: f64 = 8.0;
 /// The share of the probe's processor time for a byte that is taken while a node's threads are awake.
 const PREEMPTING: f64 = 0.5;
 
-/// What a frame says of the hubs' totals in it: three words and a header.
-const TOTALS_NOTE_BYTES: u64 = 13;
-
 /// A batch's seconds, and what they go on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 pub struct Time {
@@ -129,7 +126,7 @@ impl Layout<'_> {
                 let [sums, requests] = [partial, answers].map(|rows| rows.min(peers * most_rounds));
                 let totals = finished.min(finished / self.graph.meta.tile_rows as u64 + peers);
                 let overhead = FRAME_OVERHEAD_BYTES * (2 * sums + 2 * requests + totals)
-                    + (4 * TRAILER_WORDS as u64 + TOTALS_NOTE_BYTES) * (sums + totals);
+                    + 4 * TRAILER_WORDS as u64 * (sums + totals);
                 *bytes += work.exchanges[way] * overhead as f64;
             }
         }

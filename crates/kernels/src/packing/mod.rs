@@ -513,12 +513,6 @@ impl<'a> Packer<'a> {
         }
     }
 
-    /// How many more rows of `width` are sure to fit.
-    pub fn rows_that_fit(&self, width: usize) -> usize {
-        let free = self.0.words.len().saturating_sub(self.0.len + LANES + room_for(0, width));
-        free / (width + width.div_ceil(PIECE))
-    }
-
     /// Ends the frame, and returns its words.
     pub fn finish(self, checksum: i64) -> &'a [u32] {
         let Frame { words, len, held, held_bits, .. } = self.0;

@@ -163,13 +163,16 @@ fn a_channel_stays_within_its_declared_memory() {
         let echo = End::open(right, 1, [1, 0], left.local_addr(), tls);
         let channels = [Arc::new(Channel::new(NodeId(1), address, WINDOW_BYTES, tls))];
         thread::scope(|scope| {
-            scope.spawn(|| echo.recv(&mut payload.clone()).and_then(|_| echo.send(0, &payload)).unwrap());
+            let echoing =
+                scope.spawn(|| echo.recv(&mut payload.clone()).and_then(|_| echo.send(0, &payload)));
             let connecting = || keep_connected(&left, 1, NodeId(0), &channels).unwrap();
             let connecting = scope.spawn(move || allocation_counter::measure(connecting));
             let working = allocation_counter::measure(|| {
                 channels[0].send(0, &payload).unwrap();
                 channels[0].recv(&mut buffer).unwrap();
             });
+            // A send fails if the other end hangs up before it returns, even with all of it delivered.
+            echoing.join().unwrap().unwrap();
             channels[0].close();
             let heap = working.bytes_max + connecting.join().unwrap().bytes_max;
             assert!(heap <= Channel::memory_bytes(tls), "{heap} bytes with tls {tls}");

@@ -2,7 +2,7 @@
 
 **The decision.** In int8, the terms of a gradient's sums have three bits fewer than an activation's, and are dithered. Without dropout,
 owners no longer say which columns they want. An epoch moves 15% fewer bytes, and its gradient is up to twice as far from float32's.
-Activations keep 8 bits, rounded to nearest.
+Activations keep 8 bits, rounded to nearest. The deepest GCNII needs a fifth more epochs for the last 3% of its loss, so the choice is in doubt.
 
 The table is the gradient's distance from float32's, in percent, from the same weights after 30 epochs. The bytes are GCNII's on 4 partitions.
 
@@ -47,7 +47,14 @@ term's multiplier, which every partition computes alike, so no vertex id is need
 gradient's error went from 0.2% to 0.8% at one epoch, and from 1.2% to 2.6% at another. For GCNII 48 x 256 after 178 epochs it went from 0.8% to 1.7%. Hashing
 the destination too should help, but a sender does not know whose sum it makes.
 
-The deepest GCNII ends 2% above float32 in both of its seeds ([docs/precision.md](../docs/precision.md)). Before, a third seed had ended 1.5% below.
+**It probably costs the deepest GCNII some learning,** which the gradient's error had not led us to expect. These are GCNII 48 x 256's least validation loss
+against float32's, and the epochs to come within 3% of that. The other studies in [docs/precision.md](../docs/precision.md) are level.
+
+| seed | float32 | 8 bits, to nearest | 5 bits, dithered |
+|---|---|---|---|
+| 0 | 82 epochs | -1.5%, 86 | |
+| 1 | 88 | -1.0%, 84 | +2.6%, 118 |
+| 2 | 94 | | +1.6%, 106 |
 
 ## Where the processor's time goes
 

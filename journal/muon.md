@@ -55,7 +55,6 @@ Cluster-GCN has two things to tune. Here a dash did not get there in 5 epochs, a
 | | 40 | | | 3 | 2 | **1** | 1 |
 | | 125 | | | 2 | 1 | 1 | |
 
-Neighbour sampling was not run. At 28 layers a sample is the whole graph unless most hops take no neighbours, and PyG's
-loader needs a compiled extension that the tests do not install.
+Neighbour sampling was not tuned. The benchmark samples with NumPy, as PyG's loader needs a compiled extension that the tests do not install.
 
 The rate of 0.01 with 40 steps was chosen for the residual model with Muon because it scored highest after its one epoch.

@@ -1,8 +1,7 @@
 # Five bits for a gradient's terms
 
-**The decision.** In int8, the terms of a gradient's sums have three bits fewer than an activation's, and are dithered. Without dropout,
-owners no longer say which columns they want. An epoch moves 15% fewer bytes, and its gradient is up to twice as far from float32's.
-Activations keep 8 bits, rounded to nearest. The deepest GCNII needs a fifth more epochs for the last 3% of its loss, so the choice is in doubt.
+**The decision.** A gradient's terms keep 8 bits, rounded to nearest. We tried five, dithered, with no mask of wanted columns (4dd3920). An epoch moved 15% fewer
+bytes, but the deepest GCNII then needed a fifth more epochs for the last 3% of its loss, as the table under *Dither* shows.
 
 The table is the gradient's distance from float32's, in percent, from the same weights after 30 epochs. The bytes are GCNII's on 4 partitions.
 

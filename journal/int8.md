@@ -3,7 +3,7 @@
 **The decision.** A row is rounded to the nearest of 255 steps at its source, and each term of a sum is rounded again, to
 its destination's grid. A term has 8 bits below degree 32, one more for each doubling, and 8 more in attention. Totals,
 stashes and hand-offs are 8-bit too. Sums that run through many layers stay float32. Gradients' terms
-[later lost three bits](dithered-gradients.md), and the figures here are from before that.
+were later [tried with three bits fewer](dithered-gradients.md).
 
 The table is the gradient's relative distance from float32's, in percent, from the same weights after 20 epochs
 (`benchmarks/precision.py errors`). Each rival changes one thing. They are at 19fd1e8, chosen by `STRATUM_INT8_RIVALS`.

@@ -73,17 +73,6 @@ pub(crate) fn choose_int8(nodes: &mut [OpNode], forward: usize, embedding: Value
         }
     }
 
-    // A gradient's noise averages out in the weights', where an activation's would tip ReLUs.
-    for node in &mut nodes[forward..] {
-        if matches!(node.op, Op::Aggregate(_)) && node.types.operand == Type::Int8 {
-            node.types.terms = Rounding::Dithered;
-            // To tell which columns a ReLU wants takes as many bits as such short terms would save. With dropout it pays.
-            if node.inputs.get(1).is_some_and(|wanted| wanted.0 < forward) {
-                node.inputs.pop();
-            }
-        }
-    }
-
     let (mut is_stored, mut read_as_floats) = (vec![false; nodes.len()], vec![false; nodes.len()]);
     for (at, node) in nodes.iter().enumerate() {
         for (position, &Value(input)) in node.inputs.iter().enumerate() {

@@ -11,7 +11,7 @@ The stand-in job as 11 x 4 on 11 real machines, from the weights of epoch 16. On
 | **float32, with** | **122** | 60.6 | 245 MB/s |
 | int8, with (45 GB without, in an earlier run) | 34 | 27.2 | 284 MB/s |
 
-Both float32 runs used 75% of what bare TCP carried, so time followed bytes. These figures precede [listed mirrors](mirrors.md) and int8's dithered gradients.
+Both float32 runs used 75% of what bare TCP carried, so time followed bytes. These figures precede [listed mirrors](mirrors.md).
 
 ## The problem
 

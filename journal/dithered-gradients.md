@@ -18,7 +18,7 @@ The table is the gradient's distance from float32's, in percent, from the same w
 | 8 | 3, dithered | 4.2 | 4.3 | 3.1 | 39 | 331 |
 
 A bit saves about 6% in either direction. Forward it nearly doubles the error, which we put down to tipped ReLUs, and dither does not help.
-Backward all is linear, so noise that is right on average mostly cancels in the weights' gradient. The rivals were a switch on
+Backward all is linear, so noise that is right on average mostly cancels in the weights' gradient. In that commit, the rivals are a switch on
 `Rounding::fewer_bits` and on where `model/src/precision.rs` chooses `Rounding::Dithered`. The definition before is that of df9e758.
 
 ## The problem

@@ -94,12 +94,8 @@ fn main() -> std::io::Result<()> {
     time("int8 gradient", 2 * tile * WIDTH, || int8::add_gradient(&mut out, &rows, &w, WIDTH, false));
     let list = Vec::from_iter((0..WIDTH as u32).map(|i| i * 77 % WIDTH as u32));
     let (sources, mut sum) = (Sources { rows: &rows, list: &list }, [0; WIDTH]);
-    for (name, degree, rounding) in [
-        ("int8 gather", 16, int8::Rounding::Nearest),
-        ("int8 gather, dithered", 16, int8::Rounding::Dithered),
-        ("int8 gather for hubs", 1 << 20, int8::Rounding::Nearest),
-    ] {
-        let scale = (Scale::holding(1.0).for_bytes(degree, rounding), rounding);
+    for (name, degree) in [("int8 gather", 16), ("int8 gather for hubs", 1 << 20)] {
+        let scale = Scale::holding(1.0).for_bytes(degree);
         time(name, tile, || {
             (0..WIDTH).step_by(16).for_each(|at| _ = sources.sum_bytes(&mut sum, at..at + 16, scale, None))
         });

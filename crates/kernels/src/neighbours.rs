@@ -6,7 +6,6 @@
 use std::ops::Range;
 
 use crate::checksum;
-use crate::int8::Rounding;
 use crate::isa::{Isa, Kernel, Vector, prefetch, vectorized};
 use crate::packing::Wanted;
 
@@ -47,9 +46,8 @@ impl Scale {
     /// A term takes 8 bits with its sign, and one more each time the degree doubles beyond 32. Otherwise
     /// one large term would round a hub's many small ones to nothing.
     #[inline]
-    pub fn for_bytes(self, degree: u32, rounding: Rounding) -> Self {
-        let coarser =
-            self.0.saturating_add((TERM_BITS - byte_term_bits(degree) + rounding.fewer_bits()) as u8);
+    pub fn for_bytes(self, degree: u32) -> Self {
+        let coarser = self.0.saturating_add((TERM_BITS - byte_term_bits(degree)) as u8);
         Self(coarser.min(u8::MAX - 1).max(self.0))
     }
 

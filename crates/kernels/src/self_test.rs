@@ -8,7 +8,7 @@ use crate::neighbours::{Scale, Sources};
 use crate::random::{Stream, test_numbers};
 use crate::{binned, checksum, dense, entries, int8};
 
-const KNOWN: [u32; 5] = [167444257, 78554942, 3609505821, 3896828167, 3606574821];
+const KNOWN: [u32; 5] = [167444257, 78554942, 3609505821, 3896828167, 3606574793];
 
 const WIDTH: usize = 70;
 
@@ -57,8 +57,12 @@ fn bytes(weights: &[f32]) -> u32 {
     int8::pack(&mut packed, weights, WIDTH, false);
     int8::product(&mut product, &rows, &packed, WIDTH);
     int8::add_gradient(&mut gradient, &rows, &product, WIDTH, false);
-    let (sources, rounding) = (Sources { rows: &rows, list: &[3, 1, 4, 0, 5, 9] }, int8::Rounding::Dithered);
-    sources.sum_bytes(&mut sum, 0..6, (Scale::holding(1.0).for_bytes(6, rounding), rounding), None);
+    Sources { rows: &rows, list: &[3, 1, 4, 0, 5, 9] }.sum_bytes(
+        &mut sum,
+        0..6,
+        Scale::holding(1.0).for_bytes(6),
+        None,
+    );
     checksum::words(&gradient).wrapping_add(checksum::words(&sum))
 }
 

@@ -370,11 +370,9 @@ impl OpNode {
         if self.op.edges().is_some_and(|edges| edges.column_scales) { self.width } else { 1 }
     }
 
-    /// Its width, if it is a sum with one scale a row, which another such sum may then predict. Dithered sums are
-    /// mostly noise, which nothing predicts.
+    /// Its width, if it is a sum with one scale a row, which another such sum may then predict.
     pub fn delta_width(&self) -> Option<usize> {
-        let is_plain = matches!(self.op, Op::Aggregate(edges) if !edges.column_scales);
-        (is_plain && self.types.terms.fewer_bits() == 0).then_some(self.width)
+        matches!(self.op, Op::Aggregate(edges) if !edges.column_scales).then_some(self.width)
     }
 
     /// The 32-bit words in a row of the result.

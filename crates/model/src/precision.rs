@@ -4,7 +4,7 @@
 //! With `precision = "int8"`, products and sums over neighbours round their operand, and a value that outlives
 //! its pass is rounded once for all of its readers. Whatever is not named here stays float32.
 
-use stratum_kernels::int8::{self, Rounding};
+use stratum_kernels::int8;
 
 use crate::balance::{balanced, magnified};
 use crate::messages::Attention;
@@ -44,8 +44,6 @@ pub struct Types {
     pub operand: Type,
     /// What its result is rounded to.
     pub result: Type,
-    /// How it rounds its terms, if it is a sum over neighbours of 8-bit rows.
-    pub terms: Rounding,
 }
 
 impl Types {

@@ -203,7 +203,7 @@ impl Exchange<'_> {
                     for (scale, vertex) in scales.iter_mut().zip(&self.part.vertices[rows]) {
                         let degree = self.edges.degree(vertex);
                         let degree = self.messages.map_or(degree, |it| it.op.rounding_degree(degree));
-                        check += scale.raise(scale.for_bytes(degree, self.types.terms));
+                        check += scale.raise(scale.for_bytes(degree));
                     }
                 }
                 checksum.add(check);
@@ -341,14 +341,7 @@ impl Exchange<'_> {
                 self.column_terms(lists, terms, |terms| terms.add_to(sum, request.scales));
             }
             (true, Type::Float32) => return Sources { rows, list }.sum(sum, terms, scale, request.wanted),
-            (true, Type::Int8) => {
-                return Sources { rows, list }.sum_bytes(
-                    sum,
-                    terms,
-                    (scale, self.types.terms),
-                    request.wanted,
-                );
-            }
+            (true, Type::Int8) => return Sources { rows, list }.sum_bytes(sum, terms, scale, request.wanted),
             (false, _) => self.scaled_sum(sum, lists, terms, scale),
         }
         sums::keep(sum, request.wanted)

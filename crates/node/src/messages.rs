@@ -101,9 +101,7 @@ impl Exchange<'_> {
         sum.fill(0);
         self.each_batch(lists, terms, fetch, |terms, own| match winners {
             Some(winners) => maximum::add_won(sum, terms, [self.x, winners], own[0].to_bits(), scale),
-            None if self.types.operand == Type::Int8 => {
-                terms.add_bytes_to(sum, self.x, (scale, self.types.terms))
-            }
+            None if self.types.operand == Type::Int8 => terms.add_bytes_to(sum, self.x, scale),
             None => terms.add_to(sum, self.x, scale),
         });
     }

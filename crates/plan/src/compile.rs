@@ -292,13 +292,7 @@ impl<'a> Lister<'a> {
             Type::Int8 => (Op::Quantize, Type::Float32),
             Type::Float32 => (Op::Dequantize, Type::Int8),
         };
-        self.helper(
-            op,
-            value,
-            register,
-            self.cut.node(value).width,
-            Types { operand, result, ..Types::default() },
-        )
+        self.helper(op, value, register, self.cut.node(value).width, Types { operand, result })
     }
 
     fn get_as(&mut self, value: Value, wanted: Type) -> Register {

@@ -118,7 +118,6 @@ impl Layout<'_> {
                     * (work.maximum_words[way] * partial as f64 + work.finished_words[way] * finished as f64);
                 let columns = [work.summed_words[way] - work.summed_int8[way], work.summed_int8[way]];
                 *bytes += (columns[0] * bits[0] as f64 + columns[1] * bits[1] as f64) / 8.0;
-                *bytes -= work.spared_bits[way] * partial as f64 / 8.0;
                 *bytes += work.scale_bytes[way] * partial as f64 + work.answered_bytes[way] * answers as f64;
                 let header_bits = 2 * HEADER_BITS as u64 * partial + FLOAT_HEADER_BITS as u64 * finished;
                 *bytes += work.packed_pieces[way] * header_bits as f64 / 8.0;

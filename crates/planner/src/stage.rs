@@ -55,8 +55,6 @@ pub(crate) struct Work {
     pub summed_words: [f64; 2],
     /// Those of the columns whose terms come from 8-bit rows. Attention's keep more bits, and are not among them.
     pub summed_int8: [f64; 2],
-    /// The bits that dithered terms are sure to save a row of those. Rounding up may take one of theirs back.
-    pub spared_bits: [f64; 2],
     /// The columns that delta coding would code, and those of them that have a layer before them in the stage.
     pub delta_words: [f64; 2],
     pub following_words: [f64; 2],
@@ -111,8 +109,6 @@ impl Work {
             } else {
                 let has_short_terms = node.types.operand == Type::Int8 && matches!(node.op, Op::Aggregate(_));
                 self.summed_int8[way] += times * node.width as f64 * f64::from(has_short_terms);
-                let spared = node.types.terms.fewer_bits().saturating_sub(1);
-                self.spared_bits[way] += times * node.width as f64 * f64::from(spared);
                 self.summed_words[way] += times * node.width as f64;
                 self.answered_bytes[way] += times * (node.scales_a_row() + 4 * told) as f64;
                 self.scale_bytes[way] += times * node.scales_a_row() as f64;

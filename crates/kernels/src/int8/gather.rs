@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use super::lanes::{IntegerKernel, Integers};
 use super::row_words;
-use super::terms::{Rounding, SPAN, Shifts, Term};
+use super::terms::{Shifts, Term};
 use crate::isa::{Isa, Prefetcher};
 use crate::neighbours::{Scale, Sources, keep};
 use crate::packing::Wanted;
@@ -22,20 +22,15 @@ const LOOK_AHEAD: usize = 32;
 /// What the terms of a 16-bit sum may add up to.
 const SHORT_ROOM: u32 = i16::MAX as u32;
 
-/// The fewest columns that are summed in 16-bit lanes.
+/// The most columns that are summed at once in 16-bit lanes, and the fewest.
+const SPAN: usize = 256;
 const LEAST_SPAN: usize = 32;
 
 impl Sources<'_> {
     /// [`Sources::sum`], if the rows are 8-bit.
     #[inline(always)]
-    pub fn sum_bytes(
-        self,
-        sum: &mut [i32],
-        terms: Range<usize>,
-        steps: (Scale, Rounding),
-        wanted: Wanted,
-    ) -> i64 {
-        Gather::<false>::new(self, sum.len(), terms.end, &[], steps).set(
+    pub fn sum_bytes(self, sum: &mut [i32], terms: Range<usize>, scale: Scale, wanted: Wanted) -> i64 {
+        Gather::<false>::new(self, sum.len(), terms.end, &[], scale).set(
             Isa::chosen(),
             sum,
             terms.start,
@@ -46,9 +41,9 @@ impl Sources<'_> {
 
 impl Terms<'_> {
     /// [`Terms::add_to`], if the rows are 8-bit.
-    pub fn add_bytes_to(self, sum: &mut [i32], rows: &[f32], steps: (Scale, Rounding)) {
+    pub fn add_bytes_to(self, sum: &mut [i32], rows: &[f32], scale: Scale) {
         let sources = Sources { rows, list: self.sources };
-        Gather::<true>::new(sources, sum.len(), self.sources.len(), self.factors, steps)
+        Gather::<true>::new(sources, sum.len(), self.sources.len(), self.factors, scale)
             .add(Isa::chosen(), sum);
     }
 }
@@ -65,7 +60,6 @@ struct Gather<'a, const SCALED: bool> {
     groups: usize,
     /// What turns a number into steps of the sum.
     to_steps: f32,
-    rounding: Rounding,
     prefetcher: Prefetcher,
 }
 
@@ -92,7 +86,7 @@ impl<'a, const SCALED: bool> Gather<'a, SCALED> {
         width: usize,
         end: usize,
         factors: &'a [f32],
-        (scale, rounding): (Scale, Rounding),
+        scale: Scale,
     ) -> Self {
         assert!(end <= list.len());
         let (words, groups) = (row_words(width), if SCALED { factors.len() / end } else { 1 });
@@ -104,7 +98,6 @@ impl<'a, const SCALED: bool> Gather<'a, SCALED> {
             factors,
             groups,
             to_steps: scale.factor(),
-            rounding,
             prefetcher: Prefetcher::chosen(),
         }
     }
@@ -153,10 +146,7 @@ impl<'a, const SCALED: bool> Gather<'a, SCALED> {
             let sums = rest.sums.split_off_mut(..columns).expect("there are so many");
             let span = &mut Span { sums, ..rest };
             loop {
-                match self.rounding {
-                    Rounding::Nearest => self.add_shorts::<false>(isa, span),
-                    Rounding::Dithered => self.add_shorts::<true>(isa, span),
-                }
+                self.add_shorts(isa, span);
                 if span.next == self.end {
                     break;
                 }
@@ -171,12 +161,12 @@ impl<'a, const SCALED: bool> Gather<'a, SCALED> {
     }
 
     #[inline(always)]
-    fn add_shorts<const DITHERED: bool>(&self, isa: Isa, span: &mut Span) {
+    fn add_shorts(&self, isa: Isa, span: &mut Span) {
         match span.sums.len() {
-            SPAN => isa.run_integers(Shorts::<SCALED, DITHERED, SPAN>(self, span)),
-            128 => isa.run_integers(Shorts::<SCALED, DITHERED, 128>(self, span)),
-            64 => isa.run_integers(Shorts::<SCALED, DITHERED, 64>(self, span)),
-            LEAST_SPAN => isa.run_integers(Shorts::<SCALED, DITHERED, LEAST_SPAN>(self, span)),
+            SPAN => isa.run_integers(Shorts::<SCALED, SPAN>(self, span)),
+            128 => isa.run_integers(Shorts::<SCALED, 128>(self, span)),
+            64 => isa.run_integers(Shorts::<SCALED, 64>(self, span)),
+            LEAST_SPAN => isa.run_integers(Shorts::<SCALED, LEAST_SPAN>(self, span)),
             _ => isa.run_integers(Singly(self, span)),
         }
     }
@@ -186,7 +176,7 @@ impl<'a, const SCALED: bool> Gather<'a, SCALED> {
     /// # Safety
     /// `term` must be before the end.
     #[inline(always)]
-    unsafe fn term(&self, term: usize, group: usize, rounding: Rounding) -> (*const i8, Term) {
+    unsafe fn term(&self, term: usize, group: usize) -> (*const i8, Term) {
         // SAFETY: `new` checked the end, and a row has a word or more.
         let (row, scale) = unsafe {
             let start = *self.list.get_unchecked(term) as usize * self.words;
@@ -195,7 +185,7 @@ impl<'a, const SCALED: bool> Gather<'a, SCALED> {
         let worth = if SCALED { scale * self.factors[term * self.groups + group] } else { scale };
         // A row's scale is never negative, and saying so saves a few instructions.
         let multiplier = if SCALED { worth * self.to_steps } else { (worth * self.to_steps).abs() };
-        (row.cast(), Term::new(multiplier, rounding))
+        (row.cast(), Term::new(multiplier))
     }
 
     /// Asks for so many `columns` of a later term's row, and for its scale.
@@ -210,37 +200,26 @@ impl<'a, const SCALED: bool> Gather<'a, SCALED> {
 }
 
 /// Adds as many terms as 16-bit lanes have room for, to a span of `COLUMNS`.
-struct Shorts<'k, 's, const SCALED: bool, const DITHERED: bool, const COLUMNS: usize>(
-    &'k Gather<'k, SCALED>,
-    &'k mut Span<'s>,
-);
+struct Shorts<'k, 's, const SCALED: bool, const COLUMNS: usize>(&'k Gather<'k, SCALED>, &'k mut Span<'s>);
 
-impl<const SCALED: bool, const DITHERED: bool, const COLUMNS: usize> IntegerKernel
-    for Shorts<'_, '_, SCALED, DITHERED, COLUMNS>
-{
+impl<const SCALED: bool, const COLUMNS: usize> IntegerKernel for Shorts<'_, '_, SCALED, COLUMNS> {
     #[inline(always)]
     fn run<V: Integers>(self) {
         let (Self(gather, span), lanes) = (self, 2 * V::LANES);
-        let rounding = if DITHERED { Rounding::Dithered } else { Rounding::Nearest };
-        // SAFETY: a span has `COLUMNS`, which lie within a row and its noise.
+        // SAFETY: a span has `COLUMNS`, which lie within a row.
         unsafe {
             let (mut registers, mut room, mut next) = ([V::splat(0.0); 8], SHORT_ROOM, span.next);
             let Some(sums) = registers.get_mut(..COLUMNS / lanes) else {
                 unreachable!("a span fits the registers")
             };
             while next < gather.end {
-                let (row, term) = gather.term(next, span.group, rounding);
-                let Shifts { entry, product, bound, .. } = *term.shifts;
+                let (row, term) = gather.term(next, span.group);
+                let Shifts { entry, bound, .. } = *term.shifts;
                 let Some(left) = room.checked_sub(bound) else { break };
                 gather.look_ahead(next, span.column, COLUMNS);
-                let (row, noise) = (row.add(span.column), term.noise(span.column).as_ptr());
+                let row = row.add(span.column);
                 for (i, sum) in sums.iter_mut().enumerate() {
-                    let mut terms = V::short_terms(row.add(i * lanes), entry.into(), term.fraction);
-                    if DITHERED {
-                        terms =
-                            terms.add_shorts(V::load(noise.add(i * lanes).cast())).shr_shorts(product.into());
-                    }
-                    *sum = sum.add_shorts(terms);
+                    *sum = sum.add_shorts(V::short_terms(row.add(i * lanes), entry.into(), term.fraction));
                 }
                 (room, next) = (left, next + 1);
             }
@@ -260,7 +239,7 @@ impl<const SCALED: bool, const DITHERED: bool, const COLUMNS: usize> IntegerKern
     }
 }
 
-/// If the next term is too large for 16-bit lanes, adds it and those after it in 32, up to one that is dithered.
+/// If the next term is too large for 16-bit lanes, adds it and those after it in 32.
 struct Words<'k, 's, const SCALED: bool>(&'k Gather<'k, SCALED>, &'k mut Span<'s>);
 
 impl<const SCALED: bool> IntegerKernel for Words<'_, '_, SCALED> {
@@ -271,8 +250,8 @@ impl<const SCALED: bool> IntegerKernel for Words<'_, '_, SCALED> {
         // SAFETY: a span is whole registers, and lies within a row.
         unsafe {
             for at in first..gather.end {
-                let (row, term) = gather.term(at, span.group, gather.rounding);
-                if term.shifts.product > 0 || at == first && term.shifts.bound <= SHORT_ROOM {
+                let (row, term) = gather.term(at, span.group);
+                if at == first && term.shifts.bound <= SHORT_ROOM {
                     return;
                 }
                 gather.look_ahead(at, span.column, columns);
@@ -302,12 +281,12 @@ impl<const SCALED: bool> IntegerKernel for Singly<'_, '_, SCALED> {
         for at in std::mem::replace(&mut span.next, gather.end)..gather.end {
             // SAFETY: a span lies within a row.
             let (entries, term) = unsafe {
-                let (row, term) = gather.term(at, span.group, gather.rounding);
+                let (row, term) = gather.term(at, span.group);
                 (std::slice::from_raw_parts(row.add(span.column), span.sums.len()), term)
             };
             gather.look_ahead(at, span.column, 1);
-            for ((sum, &entry), &noise) in span.sums.iter_mut().zip(entries).zip(term.noise(span.column)) {
-                *sum = sum.wrapping_add(term.with(entry, noise));
+            for (sum, &entry) in span.sums.iter_mut().zip(entries) {
+                *sum = sum.wrapping_add(term.of(entry));
             }
         }
     }
@@ -320,11 +299,8 @@ mod tests {
     use crate::random::test_numbers;
 
     /// The scales of vertices of every size, whose greatest term is under one.
-    fn scales() -> impl Iterator<Item = (Scale, Rounding)> {
-        let of = |rounding| {
-            (0..24).map(move |bits| (Scale::holding(0.9).for_bytes(1 << bits, rounding), rounding))
-        };
-        of(Rounding::Nearest).chain(of(Rounding::Dithered))
+    fn scales() -> impl Iterator<Item = Scale> {
+        (0..24).map(|bits| Scale::holding(0.9).for_bytes(1 << bits))
     }
 
     #[test]
@@ -333,13 +309,12 @@ mod tests {
         for (groups, channels) in [(1, 1), (4, 1), (3, 7), (2, 50), (1, 256), (1, 1309)] {
             let (width, factors) = (groups * channels, test_numbers(2, 63 * groups));
             let rows = test_rows(3, 20, width);
-            for (isa, (scale, rounding)) in Isa::all().flat_map(|isa| scales().map(move |scale| (isa, scale)))
-            {
+            for (isa, scale) in Isa::all().flat_map(|isa| scales().map(move |scale| (isa, scale))) {
                 let plain = |factor: &dyn Fn(usize, usize) -> f32| {
                     let term = |t: usize, c: usize| {
                         let (entries, multiplier) =
                             parts(rows.chunks(row_words(width)).nth(list[t] as usize).unwrap());
-                        Term::new(multiplier * factor(t, c) * scale.factor(), rounding).of(entries[c], c)
+                        Term::new(multiplier * factor(t, c) * scale.factor()).of(entries[c])
                     };
                     Vec::from_iter((0..width).map(|c| (0..63).map(|t| term(t, c)).sum::<i32>()))
                 };
@@ -349,13 +324,13 @@ mod tests {
                     let counts = |t, c: usize| {
                         t < count && wanted.is_none_or(|bits| bits[c / 32] >> (c % 32) & 1 == 1)
                     };
-                    let check = Gather::<false>::new(sources, width, count, &[], (scale, rounding))
-                        .set(isa, sum, 0, wanted);
+                    let check =
+                        Gather::<false>::new(sources, width, count, &[], scale).set(isa, sum, 0, wanted);
                     assert_eq!(*sum, plain(&|t, c| f32::from(counts(t, c))), "{isa:?} {scale:?}");
                     assert_eq!(check, crate::checksum::narrow(sum));
                 }
                 sum.fill(0);
-                Gather::<true>::new(sources, width, 63, &factors, (scale, rounding)).add(isa, sum);
+                Gather::<true>::new(sources, width, 63, &factors, scale).add(isa, sum);
                 assert_eq!(*sum, plain(&|t, c| factors[t * groups + c / channels]), "{isa:?} {scale:?}");
             }
         }
@@ -368,13 +343,8 @@ mod tests {
         {
             let (mut row, mut sum) = ([0.0; row_words(32)], [0; 32]);
             quantize(&mut row, &[peak; 32], 32);
-            let scale = Scale::holding(bound(parts(&row).1)).for_bytes(1 << bits, Rounding::Nearest);
-            Sources { rows: &row, list: &[0; 63] }.sum_bytes(
-                &mut sum,
-                0..63,
-                (scale, Rounding::Nearest),
-                None,
-            );
+            let scale = Scale::holding(bound(parts(&row).1)).for_bytes(1 << bits);
+            Sources { rows: &row, list: &[0; 63] }.sum_bytes(&mut sum, 0..63, scale, None);
             assert!((sum[0] as f32 * scale.unit() / peak - 63.0).abs() < 0.5, "{peak} {bits}");
         }
     }

@@ -22,8 +22,6 @@ pub(super) trait Integers: Vector {
     unsafe fn short_terms(bytes: *const i8, shift: u32, fraction: i16) -> Self;
     /// `self + other`, in 16-bit lanes.
     unsafe fn add_shorts(self, other: Self) -> Self;
-    /// `self >> bits`, in signed 16-bit lanes.
-    unsafe fn shr_shorts(self, bits: u32) -> Self;
     /// Writes its 16-bit lanes to as many sums, or with `add` adds them.
     unsafe fn put_shorts(self, sums: *mut i32, add: bool);
     /// Zeroes the 16-bit lanes whose bit is clear.
@@ -106,10 +104,6 @@ impl Integers for Plain {
         Self(bytemuck::cast::<[i16; 8], _>(std::array::from_fn(|i| a[i].wrapping_add(b[i]))))
     }
     #[inline(always)]
-    unsafe fn shr_shorts(self, bits: u32) -> Self {
-        Self(bytemuck::cast(bytemuck::cast::<_, [i16; 8]>(self.0).map(|x| x >> bits)))
-    }
-    #[inline(always)]
     unsafe fn put_shorts(self, sums: *mut i32, add: bool) {
         let (sums, shorts): (_, [i16; 8]) =
             (unsafe { &mut *sums.cast::<[i32; 8]>() }, bytemuck::cast(self.0));
@@ -185,15 +179,6 @@ mod x86 {
             }
         }
         #[inline(always)]
-        unsafe fn shr_shorts(self, bits: u32) -> Self {
-            unsafe {
-                _mm512_castsi512_ps(_mm512_sra_epi16(
-                    _mm512_castps_si512(self),
-                    _mm_cvtsi32_si128(bits as i32),
-                ))
-            }
-        }
-        #[inline(always)]
         unsafe fn put_shorts(self, sums: *mut i32, add: bool) {
             unsafe {
                 let shorts = _mm512_castps_si512(self);
@@ -258,15 +243,6 @@ mod x86 {
         unsafe fn add_shorts(self, other: Self) -> Self {
             unsafe {
                 _mm256_castsi256_ps(_mm256_add_epi16(_mm256_castps_si256(self), _mm256_castps_si256(other)))
-            }
-        }
-        #[inline(always)]
-        unsafe fn shr_shorts(self, bits: u32) -> Self {
-            unsafe {
-                _mm256_castsi256_ps(_mm256_sra_epi16(
-                    _mm256_castps_si256(self),
-                    _mm_cvtsi32_si128(bits as i32),
-                ))
             }
         }
         #[inline(always)]

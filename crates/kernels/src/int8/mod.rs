@@ -9,7 +9,7 @@ mod product;
 mod terms;
 
 pub use product::{GROUP_ROWS, MOST_INNER, add_gradient, pack, packed_words, product};
-pub use terms::{Rounding, add_term};
+pub use terms::add_term;
 
 use crate::isa::vectorized;
 use crate::neighbours::Scale;

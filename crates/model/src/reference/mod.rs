@@ -180,7 +180,9 @@ impl<'a> Reference<'a> {
             } else if let Some(edges) = node.op.edges() {
                 let whole = Vec::from_iter(operands.iter().map(|operand| &operand[..]));
                 match node.op {
-                    _ if node.types.operand == Type::Int8 => self.sum_bytes(&mut out, node, &whole, edges)?,
+                    _ if node.types.operand == Type::Int8 => {
+                        self.sum_bytes(&mut out, &node.op, &whole, edges)?
+                    }
                     _ if edges.column_scales => self.sum_columns(&mut out, &node.op, &whole, edges)?,
                     Op::Aggregate(_) => self.aggregate(&mut out, whole[0], edges)?,
                     Op::Maximum(_) => self.maximum(&mut out, whole[0], whole[1], edges)?,
@@ -303,8 +305,7 @@ impl<'a> Reference<'a> {
     }
 
     /// The same two for 8-bit rows, on a scale that is coarser the fewer neighbours a vertex has.
-    fn sum_bytes(&self, out: &mut [f32], node: &OpNode, inputs: &[&[f32]], edges: Edges) -> Result<()> {
-        let (op, rounding) = (&node.op, node.types.terms);
+    fn sum_bytes(&self, out: &mut [f32], op: &Op, inputs: &[&[f32]], edges: Edges) -> Result<()> {
         self.fill_from_neighbours(out, edges, |destination, terms, out| {
             let each_group = |&(u, weight): &(u32, f32)| {
                 let mut factors = vec![weight];
@@ -320,15 +321,14 @@ impl<'a> Reference<'a> {
                 .iter()
                 .flat_map(|((_, multiplier), factors)| factors.iter().map(|f| int8::bound(*multiplier) * f));
             let degree = op.rounding_degree(edges.degree(&self.vertices[destination as usize]));
-            let (scale, mut sums) = (
-                bounds.map(Scale::holding).max().unwrap_or_default().for_bytes(degree, rounding),
-                vec![0; out.len()],
-            );
+            let (scale, mut sums) =
+                (bounds.map(Scale::holding).max().unwrap_or_default().for_bytes(degree), vec![0; out.len()]);
             for ((entries, multiplier), factors) in &terms {
                 let channels = out.len() / factors.len();
-                for (group, (sums, factor)) in sums.chunks_mut(channels).zip(factors).enumerate() {
-                    let first = group * channels;
-                    int8::add_term(sums, (&entries[first..], first), multiplier * factor, (scale, rounding));
+                for ((sums, entries), factor) in
+                    sums.chunks_mut(channels).zip(entries.chunks(channels)).zip(factors)
+                {
+                    int8::add_term(sums, entries, multiplier * factor, scale);
                 }
             }
             out.iter_mut().zip(sums).for_each(|(out, sum)| *out = sum as f32 * scale.unit());

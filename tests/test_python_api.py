@@ -179,6 +179,13 @@ def test_python_tells_what_import_decided_and_what_goes_unused(job, capsys):
     assert "has `edge_weight`" in str(told[0].message) and "2 of the" in str(told[1].message)
 
 
+def test_a_masked_array_is_refused_unless_it_hides_nothing(job):
+    graph = graphs.messy()
+    with pytest.raises(stratum.BadInputError, match="x has masked entries"):
+        stratum.Dataset.from_arrays("bad", **graph | {"x": np.ma.masked_less(graph["x"], 0.5)})
+    stratum.Dataset.from_arrays("good", **graph | {"x": np.ma.masked_invalid(graph["x"])})
+
+
 def test_each_kind_of_failure_has_its_class(job):
     with pytest.raises(stratum.BadInputError, match="edge_index"):
         stratum.Dataset.from_arrays("bad", **graphs.messy() | {"edge_index": [[0], [400]]})

@@ -291,6 +291,11 @@ def _edges_of(adj_t: Any) -> dict[str, Any]:
 
 def _save(path: Path, array: Any) -> None:
     """Writes a `.npy` file. A sparse matrix is made dense only a few rows at a time."""
+    if isinstance(array, np.ma.MaskedArray) and array.mask.any():
+        raise BadInputError(
+            f"{path.stem} has masked entries, and a dataset cannot hold a mask: "
+            "choose their values with `.filled(value)`, or leave them out"
+        )
     if hasattr(array, "detach") and "sparse" in str(array.layout) and array.dim() == 2:
         entries = array.detach().cpu().to_sparse_coo().coalesce()
         if entries.dense_dim():

@@ -4,6 +4,8 @@ import json
 import os
 import shutil
 import signal
+import time
+from itertools import dropwhile
 
 import pytest
 
@@ -96,6 +98,31 @@ def test_a_stall_is_told_while_a_check_waits_for_a_checkpoint(lab):
     running.finish()
     assert [check["same"] for check in job.run.events("recomputed")] == [True]
     assert_no_epoch_inside_a_stall(job.run)
+    assert job.run.history() == lab.reference(job).history()
+
+
+@pytest.mark.parametrize("victim", ["m0", "m2"], ids=["unused by the check", "used by it"])
+def test_a_machine_that_is_away_as_a_check_starts_is_told_of_truly(lab, victim):
+    training = {"epochs": 3, "batches_per_epoch": 300, "recompute_every": 2}
+    job = lab.job(lab.dataset(graphs.messy()), training=training, **grid(3, 1, machines=3))
+    running = lab.start("train", job)
+    running.wait_for("a check", lambda: "again, on" in running.log.read_text())
+    services = job.run.events("service_started")
+    (agent,) = [it["pid"] for it in services if (it["role"], it["machine"]) == ("agent", victim)]
+    os.kill(agent, signal.SIGSTOP)
+    wait_until("the stall", lambda: job.run.events("stalled"), seconds=10)
+    time.sleep(6)
+    news = [event for event in job.run.events() if event["event"] in ("stalled", "resumed")]
+    os.kill(agent, signal.SIGCONT)
+    running.finish()
+    assert "resumed" not in dropwhile("resumed".__eq__, (event["event"] for event in news))
+    hosts = {}
+    for event in job.run.events():
+        if event["event"] == "node_started":
+            assert event["node"] >= 3 or event["machine"] == f"m{event['node']}"
+            hosts[event["node"]] = event["machine"]
+        elif event in news and event["event"] == "stalled":
+            assert {hosts[node] for node in event["unreachable"]} == {victim}
     assert job.run.history() == lab.reference(job).history()
 
 

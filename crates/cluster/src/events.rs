@@ -229,13 +229,20 @@ impl Log {
         }
     }
 
-    /// Announces the processes of a machine whose slot has `nodes`.
-    ///
-    /// One that comes back may load nodes before it learns that they have moved. Those are left out.
-    pub(crate) fn add_processes(&mut self, machine: &Machine, nodes: &[NodeId], processes: &[Started]) {
-        let has_moved = |part| matches!(part, Part::Node(node) if !nodes.contains(&node));
-        for process in processes.iter().filter(|process| !has_moved(process.part)) {
-            self.add(&Event::started(machine, process));
+    /// Announces a machine's services, and those of its nodes that are given a `number`.
+    pub(crate) fn add_processes(
+        &mut self,
+        machine: &Machine,
+        processes: &[Started],
+        mut number: impl FnMut(NodeId) -> Option<NodeId>,
+    ) {
+        for process in processes {
+            let part = match process.part {
+                Part::Node(node) => number(node).map(Part::Node),
+                service => Some(service),
+            };
+            part.into_iter()
+                .for_each(|part| self.add(&Event::started(machine, &Started { part, ..*process })));
         }
     }
 
@@ -294,7 +301,9 @@ mod tests {
         let processes = [Part::Service(Service::Agent), Part::Node(NodeId(0)), Part::Node(NodeId(1))]
             .map(|part| Started { part, pid: 1, address: ([0; 4], 0).into() });
         let (mut log, machine) = (Log::open(&path)?, "a".into());
-        (0..2).for_each(|_| log.add_processes(&machine, &[NodeId(1)], &processes));
+        (0..2).for_each(|_| {
+            log.add_processes(&machine, &processes, |node| (node == NodeId(1)).then_some(node))
+        });
         log.flush()?;
 
         let lines = std::fs::read_to_string(&path)?;

@@ -200,12 +200,7 @@ impl FailureDetector {
                 Some(Part::Coordinator) => without_coordinator.push(machine),
             }
         }
-        let unreachable = match silent[..] {
-            [] => None,
-            [one] => Some(format!("machine {one} is unreachable")),
-            _ => Some(format!("machines {} are unreachable", listed(&silent))),
-        };
-        stalls.extend(unreachable.map(|reason| with_nodes(Stall::new(Cause::Machine, reason), &silent)));
+        stalls.extend(unreachable(spec, placement, &silent));
         stalls.extend(explain_cuts(&cuts).map(|(stall, blamed)| with_nodes(stall, &blamed)));
         // With no etcd there can be no coordinator. If only a few machines miss either, the fault is theirs.
         let (missed, deaf, cause) = match without_etcd[..] {
@@ -221,6 +216,17 @@ impl FailureDetector {
         stalls.sort_by_key(|stall| stall.cause);
         stalls
     }
+}
+
+/// Blames the `silent` machines, if there are any.
+pub(crate) fn unreachable(spec: &RunSpec, placement: &[Machine], silent: &[&Machine]) -> Option<Stall> {
+    let reason = match silent {
+        [] => return None,
+        [one] => format!("machine {one} is unreachable"),
+        _ => format!("machines {} are unreachable", listed(silent)),
+    };
+    let nodes = silent.iter().flat_map(|machine| spec.nodes_on(placement, machine));
+    Some(Stall::new(Cause::Machine, reason).blaming(silent.iter().copied()).naming(nodes.copied()))
 }
 
 /// Blames the machines that are an end of the most cuts. Each cut is a listener and a speaker, and what is not heard.

@@ -22,6 +22,7 @@ pub mod etcd_members;
 mod failure_detector;
 mod message;
 pub mod monitor;
+mod paused;
 mod spec;
 mod stall;
 pub mod store;

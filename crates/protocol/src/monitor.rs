@@ -6,8 +6,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use stratum_base::NodeId;
 use stratum_base::timeouts::{FIRST_ELECTION, LATE, SILENCE};
 
+use crate::paused::PausedRun;
 use crate::{
     Cause, CommitLog, Epoch, Failure, FailureDetector, GenerationId, Goal, Heartbeat, Machine, NodesState,
     Part, Phase, Record, RunSpec, RunState, Stall, Time, listed,
@@ -57,6 +59,8 @@ struct Report {
 #[derive(Debug)]
 pub struct Monitor {
     spec: RunSpec,
+    /// The run that `spec` interrupts, if that is a pass.
+    paused: Option<PausedRun>,
     born: Time,
     detector: FailureDetector,
     commit_log: CommitLog,
@@ -87,6 +91,7 @@ impl Monitor {
         Self {
             placement: spec.machines.clone(),
             spec,
+            paused: None,
             born: now,
             detector: FailureDetector::new(now),
             commit_log: CommitLog::default(),
@@ -110,7 +115,12 @@ impl Monitor {
     pub fn succeed(self, now: Time, spec: RunSpec, told: Told) -> Self {
         let Self { mut detector, commit_log, last_report, .. } = self;
         detector.heartbeats_mut().for_each(forget_assignment);
-        Self { detector, commit_log, last_report, ..Self::new(now, spec, told) }
+        let paused = match (self.spec.goal, spec.goal) {
+            (Goal::Predict(_), Goal::Predict(_)) => self.paused.map(PausedRun::again),
+            (_, Goal::Predict(_)) => Some(PausedRun::new(RunSpec { machines: self.placement, ..self.spec })),
+            _ => None,
+        };
+        Self { detector, commit_log, last_report, paused, ..Self::new(now, spec, told) }
     }
 
     /// etcd has only just been founded, so it and the coordinator get time to start.
@@ -121,6 +131,15 @@ impl Monitor {
     /// Takes in where the nodes last were, for as long as no coordinator says.
     pub fn recall_placement(&mut self, placement: Vec<Machine>) {
         self.placement = placement;
+    }
+
+    /// Notes that `machine` has started a node, and returns the number by which the user is to know that.
+    ///
+    /// A machine may load nodes before it learns that they have moved, or belong to an earlier plan. Those get none.
+    pub fn announce(&mut self, machine: &Machine, node: NodeId) -> Option<NodeId> {
+        let is_current = self.detector.last_heartbeat(machine)?.assignment == self.spec.id
+            && self.spec.host_of(&self.placement, node) == Some(machine);
+        is_current.then(|| self.paused.as_mut().map_or(node, |paused| paused.announce(machine, node)))
     }
 
     /// Takes in an agent's heartbeat.
@@ -215,6 +234,13 @@ impl Monitor {
                 self.ended = true;
                 events.extend(self.run.as_ref().and_then(|run| run.obstacle.clone()).map(Event::Failed));
             }
+            // The pass is done, but the run that it interrupted cannot go on.
+            Phase::Finished if self.paused.is_some() && !self.lasting_causes().is_empty() => {
+                self.tell_stall(now, &mut events);
+                let last = self.commit_log.get(self.saved);
+                self.ended = last.is_some();
+                events.extend(last.cloned().map(Event::Finished));
+            }
             Phase::Finished => {
                 self.tell_resumed(self.running, &mut events);
                 self.tell_epochs(self.saved, &mut events);
@@ -255,7 +281,7 @@ impl Monitor {
             && !self.is_resumed()
             && self.run.as_ref().is_some_and(|run| run.phase != Phase::Finishing);
         self.restarting_since = is_restarting.then(|| self.restarting_since.unwrap_or(now));
-        let obstacle = self.run.as_ref().and_then(|run| run.obstacle.clone());
+        let obstacle = self.run.as_ref().and_then(|run| run.obstacle.clone()).map(|it| self.translate(it));
         let lasting = Stall::merge(self.lasting_causes().into_iter().chain(obstacle.clone()).collect());
         let root = lasting.as_ref().map(|lasting| lasting.cause);
         let way_out = self.advice(now);
@@ -277,7 +303,8 @@ impl Monitor {
         if !is_due {
             return;
         }
-        let mut causes = std::mem::take(&mut self.failures);
+        let failures = std::mem::take(&mut self.failures);
+        let mut causes = Vec::from_iter(failures.into_iter().map(|it| self.translate(it)));
         causes.dedup();
         causes.extend(self.causes(LATE).into_iter().chain(obstacle));
         let mut stall = Stall::merge(causes).unwrap_or_else(|| match self.detector.late(&self.placement) {
@@ -302,6 +329,14 @@ impl Monitor {
             (true, Some(Report { stall, root, advice, saved: self.saved }));
     }
 
+    /// A stall of this assignment, with the numbers by which the user knows the nodes.
+    fn translate(&self, stall: Stall) -> Stall {
+        match &self.paused {
+            Some(paused) => paused.translate(&self.spec, &self.placement, stall),
+            None => stall,
+        }
+    }
+
     /// What has been silent for long enough to stall the run by itself.
     fn lasting_causes(&self) -> Vec<Stall> {
         self.causes(SILENCE)
@@ -309,7 +344,9 @@ impl Monitor {
 
     /// What has been silent for `at_least`, and etcd if most of its members are known to be dead.
     fn causes(&self, at_least: Duration) -> Vec<Stall> {
-        let mut causes = self.detector.diagnose(&self.spec, &self.placement, at_least);
+        let diagnosed = self.detector.diagnose(&self.spec, &self.placement, at_least);
+        let absent = self.paused.as_ref().and_then(|it| it.absent(&self.detector, &self.placement, at_least));
+        let mut causes = Vec::from_iter(diagnosed.into_iter().map(|it| self.translate(it)).chain(absent));
         let members = || self.detector.present().filter_map(|(machine, it)| Some((machine, it.etcd_member?)));
         let dead: Vec<_> =
             members().filter(|(_, is_running)| !is_running).map(|(machine, _)| machine).collect();

@@ -285,13 +285,12 @@ impl<'a> Session<'a> {
     }
 
     fn tell(&mut self, events: &[Event]) {
-        let (assignment, placement) = (self.assignment(), self.placement());
-        if let Some(log) = &mut self.log {
+        if let (Some(log), Some(monitor)) = (&mut self.log, &mut self.monitor) {
             for (machine, status) in &self.statuses {
-                log.add_processes(machine, assignment.spec.nodes_on(&placement, machine), &status.processes);
+                log.add_processes(machine, &status.processes, |node| monitor.announce(machine, node));
             }
             let own = self.etcd.as_ref().and_then(Participant::process);
-            log.add_processes(&SUBMITTER.into(), &[], own.as_slice());
+            log.add_processes(&SUBMITTER.into(), own.as_slice(), |_| None);
             events.iter().filter_map(events::Event::told).for_each(|event| log.add(&event));
             let _ = log.flush();
         }

@@ -9,7 +9,7 @@ use stratum_kernels::packing::{FLOAT_HEADER_BITS, HEADER_BITS, TRAILER_WORDS};
 use stratum_plan::{Counts, Stash, in_flight};
 use stratum_wire::FRAME_OVERHEAD_BYTES;
 
-use crate::delta_coding::{MOST_SAVED_SHARE, SAVED_BITS};
+use crate::delta_coding::{LINK_BOUND, MOST_SAVED_SHARE, SAVED_BITS};
 use crate::layout::{Class, Layout};
 use crate::placement::Allotment;
 use crate::prices::{Bill, CONTENTION, STRAGGLING, Unit};
@@ -144,13 +144,15 @@ impl Layout<'_> {
         })
     }
 
-    /// Whether some node's link takes longer to carry the bits that delta coding saves than its cores to save them.
+    /// Whether some node's link takes much longer than its cores. Until then, bytes that cost the cores to save are a loss.
     pub fn waits_for_links(&self) -> bool {
-        let coding = Bill::of([(Unit::DeltaColumn, 2.0)]).total();
-        let is_slow = |Class { allotment: Allotment { alone, .. }, .. }: &Class| {
-            (alone.exchanged_byte + alone.carried_byte) * SAVED_BITS / 8.0 > alone.flop * coding
-        };
-        self.split.partitions() > 1 && self.classes.iter().any(is_slow)
+        let layers = self.programs.model.layers();
+        let work = self.programs.work(&(0..layers), &vec![Stash::Keep; layers]);
+        self.classes.iter().any(|class| {
+            let [computing, _] = self.own_seconds(class, &work, &class.worst);
+            self.effort(class, &work, &class.worst).exchanged_bytes * class.allotment.alone.exchanged_byte
+                > LINK_BOUND * computing
+        })
     }
 
     /// The bytes that a node sends to the neighbouring stages, and receives from them. A matrix takes a frame

@@ -10,6 +10,10 @@ pub(crate) const SAVED_BITS: f64 = 2.7;
 /// The most of an exchange's bytes that it saves.
 pub(crate) const MOST_SAVED_SHARE: f64 = 0.35;
 
+/// It is tried only if links take this many times as long as the usual machine's cores. The slowest machine sets the
+/// pace, and on shared hosts its cores take nearly that much longer.
+pub(crate) const LINK_BOUND: f64 = 2.0;
+
 /// The share of a model's sums that should resemble the sum before them, because some value reaches both column by
 /// column, as along a residual connection. A product mixes the columns, and dropout scrambles them.
 pub(crate) fn resemblance(model: &Model) -> f64 {

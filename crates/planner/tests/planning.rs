@@ -243,6 +243,23 @@ fn tight_memory_does_not_keep_partitions_from_following_their_machines_speeds() 
     );
 }
 
+#[test]
+fn delta_coding_is_for_slow_links_and_layers_that_resemble_each_other() {
+    let is_chosen = |settings: &str| {
+        let cluster =
+            "cluster.nodes = 22; cluster.machines = 11; cluster.memory = '2GB'; plan.partitions = 11";
+        let job = job(&format!("training.precision = 'int8'; model.dropout = 0.0; {cluster}; {settings}"));
+        let model = Model::new(&job.model, STAND_IN.features, STAND_IN.classes).unwrap();
+        imagine(&job, &model, &STAND_IN, &Resources::imagined(&job, HARDWARE)).unwrap().delta_coding
+    };
+    let slow = "cluster.link_rate = '1Gbit/s'";
+    assert!(is_chosen(slow) && !is_chosen("cluster.link_rate = '10Gbit/s'"));
+    assert!(
+        !is_chosen(&format!("{slow}; model.dropout = 0.5"))
+            && !is_chosen(&format!("{slow}; model.kind = 'sage'"))
+    );
+}
+
 /// Hides the numbers and the budget's items, which are not this crate's to fix.
 fn assert_reads_like(name: &str, text: &str) {
     let filters =

@@ -51,6 +51,7 @@ things were when they were written. For how they are now, read the [architecture
 - [mirrors](mirrors.md): mirrors chosen by what they save, and sums on a third partition.
 - [fewer-bytes](fewer-bytes.md): sending fewer bytes between machines.
 - [delta-coding](delta-coding.md): a partial sum as its difference from the layer before.
+- [waiting](waiting.md): what an epoch on separate machines waits for, with the latest comparison.
 - [scale](scale.md): what broke on leaving one host, and what the network costs.
 
 ## Connections and security

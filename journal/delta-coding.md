@@ -3,21 +3,25 @@
 **Decision.** Where links set the pace and layers resemble each other, a partial sum travels as its difference from the same sum in the
 layer before (`kernels/src/packing/delta.rs`). Both ends keep that in 8 bits. It costs about one matrix of memory, so the planner decides.
 
-The stand-in job as 11 x 4 on 11 real machines, from the weights of epoch 16. One epoch each, and the hashes were equal.
+**It saves a tenth to a third of the bytes. That gains time on slow links, and loses it on fast ones.** The first three rows are the stand-in job on 11 real
+machines of 4 cores, from trained weights. The last two are a twentieth of it from new weights, on a busy host whose loopback was capped. Hashes were equal.
 
-| | GB between machines | seconds | bare TCP just then |
+| | bare TCP, MB/s | GB without, and with | seconds without, and with |
 |---|---|---|---|
-| float32, without | 136 | 61.7 | 266 MB/s |
-| **float32, with** | **122** | 60.6 | 245 MB/s |
-| int8, with (45 GB without, in an earlier run) | 34 | 27.2 | 284 MB/s |
+| float32, one epoch each, before [listed mirrors](mirrors.md) | 266, 245 | 136, 122 | 61.7, 60.6 |
+| float32, switched at each stage's pass for five epochs | not measured | | 51.7, 50.6, give or take 2 |
+| int8, three epochs each | 445 | 39, 29 | **17.1, 19.1** |
+| float32, 4 x 1, median of three epochs | 125, shared by all | 4.2, 3.7 | 34.5, 29.6 |
+| int8, likewise | likewise | 1.6, 1.1 | 17.6, 16.3 |
 
-Both float32 runs used 75% of what bare TCP carried, so time followed bytes. These figures precede [listed mirrors](mirrors.md).
+In the first row both runs used 75% of bare TCP, so there time followed bytes. In the third the cores were the limit ([waiting](waiting.md)). The planner had chosen the coding
+there, since its model credits every saved byte. It now tries it only where the links take twice as long as the cores, which on these machines is below about 300 MB/s.
 
 ## The problem
 
 [Packing](fewer-bytes.md) had left 17 bits a value, nearly all of them mantissa. We had concluded there that the cores were now the limit.
-**That was a wrong guess.** Counted from outside, a machine of 4 cores spent 1.35 on Stratum and 0.9 on its network, and 1.6 were idle.
-Threads had only seemed busy because their cores were being taken away. A byte also costs the network about 4 ns of processor, so saving
+Counted from outside, the usual machine of 4 cores spent 1.35 on Stratum and 0.9 on its network, and 1.6 were idle. So we turned to bytes again.
+**That was half wrong:** an exchange waits for the slowest machine, whose cores are short. A byte also costs the network about 4 ns of processor, so saving
 a bit a value is worth a nanosecond even where cores are short.
 
 ## What predicts a sum
@@ -48,8 +52,7 @@ bound. References need no seals: if the two ends ever differ, the sum disagrees 
 Packing and unpacking a row take about 200 and 175 ns, against 95 and 100 without. That is about what the network's processor time falls by.
 Unrolling the loops for 256 columns made them no faster. The stand-in's nodes spill two layers of eight in place of one, which cost a second in 60.
 
-The planner tries it only if some value reaches two consecutive sums column by column with no dropout between, and if the link is
-slower than the coding. On one host it is off.
+The planner tries it only if some value reaches two consecutive sums column by column, with no dropout between.
 
 ## Counted and left
 

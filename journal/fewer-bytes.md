@@ -14,6 +14,8 @@ The planner's bound is 102% in all four. The stand-in job had 7221172's hashes i
 
 ## What it gives
 
+These figures are of packing alone. [Waiting](waiting.md) has later ones.
+
 `benchmarks/across_machines.py` on 11 virtual machines of 4 cores, in turns, with replanning off. All began from the weights
 of epoch 30, with a new optimizer (7221172 on the first set kept its own). Each cell has two epochs' seconds, and then what bare TCP carried
 before and after them, in MB/s, by its slowest host.

@@ -465,7 +465,7 @@ impl<'a> Packer<'a> {
         )
     }
 
-    /// Allows classes or not. They save half a bit a value, and take a third of both ends' time.
+    /// Allows classes or not. They save half a bit a value, and take a third to a half of each end's time.
     pub fn with_classes(mut self, classes: bool) -> Self {
         self.0.classes = classes;
         self

@@ -15,7 +15,7 @@ the epochs' seconds, and then what bare TCP carried before and after them, in MB
 
 Turns 1 and 2 ran e8d2e80 and turn 3 a63f141, with the planner's own plans and replanning on. None moved. For int8 we pinned
 [delta coding](delta-coding.md) off. The planner had turned it on, which took 20 to 22 s, and at such rates it no longer does.
-From new weights, float32's second and third epochs took 44 and 46 s and 133 GB. One machine of 8 cores and 32 GB took 71 and 73 s in float32, and 23 and 21 s in int8.
+From new weights, float32's second and third epochs took 44 and 46 s and 133 GB. One machine of 8 cores and 32 GB took 71 and 73 s in float32 (77 and 74 at 7221172), and 23 and 21 s in int8.
 So eleven machines, with 5.5 times its cores, are 1.9 times as fast as it in float32, and only 1.3 times in int8.
 
 ## Where the time goes

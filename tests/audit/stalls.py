@@ -104,6 +104,7 @@ def blames_rightly(record: Record) -> Iterator[str]:
         if fault.stall == "must" and fault.healed > deadline and timely:
             since = (f for f in record.faults if fault.began <= f.began <= timely[-1]["time"])
             struck = {node for other in since if _harms_nodes(other) for node in other.nodes}
+            struck |= _ended_nodes(record, fault, timely[-1]["time"])
             innocent = set(timely[-1].get("unreachable", [])) - struck
             if innocent:
                 yield f"{fault}: nodes {sorted(innocent)} are blamed too: {timely[-1]['reason']}"
@@ -191,6 +192,14 @@ def _holds_all_away(fault: Fault) -> bool:
     """Whether each of its nodes is out of reach for the ten seconds."""
     lasts = fault.healed > fault.began + REPORT_SECONDS
     return fault.stall == "must" and lasts and fault.kind not in (*RESTARTED, "corrupt_copies")
+
+
+def _ended_nodes(record: Record, fault: Fault, time: float) -> set[int]:
+    """A machine that is struck between two plans has no live node, and is known by its last."""
+    if fault.nodes:
+        return set()
+    hosts = {e["node"]: e["machine"] for e in record.seen("node_started") if e["time"] <= time}
+    return {node for node, machine in hosts.items() if machine in fault.machines}
 
 
 def _harms_nodes(fault: Fault) -> bool:

@@ -1,7 +1,29 @@
 # The main job's speed
 
-The baseline (7f3bffa) was about twice as fast as PyG. A first round of tuning cut the processor's time by a fifth and
-the epoch's by nothing. A second found out why, and the job now runs at 2.3 to 2.6 times PyG's speed.
+**On one host, float32 is 2.8 times as fast as PyG and up to 6% slower than 7221172, and int8 is 1.6 times as fast as float32.** The
+work for [separate machines](waiting.md) gains nothing here, where links cost only a copy.
+
+| seconds an epoch, in turns | 7221172 | float32 | int8 | PyG |
+|---|---|---|---|---|
+| 32 layers, ef3d3a8 | 44.9, 44.6 | 47.8, 44.2 | 28.9, 28.1 | does not fit |
+| 8 layers, ef3d3a8 | 11.6 | 11.4 | 7.4 | 32.3 |
+| 32 layers, 53497ae | 46.3, 44.6, 43.2 | 46.5, 47.1, 45.5 | 25.6, 26.8, 27.7 | |
+| 8 layers, 53497ae | | 11.3, 10.1, 10.6 | 7.2, 6.7, 7.0 | 30.4, 30.0, 28.8 |
+
+This is `benchmarks/main_job.py --epochs 3` on the full stand-in, on an idle AMD EPYC (Zen 3) with 32 virtual cores and AVX2 alone.
+A figure is the mean of epochs 2 and 3 from new weights; PyG's 32.3 is its second epoch. The plans are the planner's own: 10 x 4 and
+10 x 1 in float32, where the hashes are 7221172's, and 6 x 3 and 5 x 1 in int8. 53497ae still dithered int8's gradients, and
+packed frames within a host as it did those between hosts. Later commits were not timed here.
+
+**The aim of being no slower than 7221172 is missed at 32 layers:** the means are 3% and 4% longer, and four of the five turns were slower.
+
+With VNNI (Zen 5, 8 layers), ef3d3a8 took 30.8 and 36.0 s in float32, and 8.5 and 14.9 s in int8. Other work held that host's load at 30 to 80,
+so these show no ratio. [The page on precision](../docs/precision.md) has figures for VNNI on 8 cores.
+
+## Earlier tuning
+
+The first complete version (7f3bffa) was about twice as fast as PyG. A first round of tuning cut the processor's time by a fifth and
+the epoch's by nothing. A second found out why, and the job then ran at 2.3 to 2.6 times PyG's speed.
 
 ## Side by side with PyG
 

@@ -45,7 +45,9 @@ def cost_only_their_length(record: Record) -> Iterator[str]:
             ),
             default=0,
         )
-        if fault.kind in HOLDING and longest < fault.healed - fault.began - EXTRA_SECONDS:
+        # On real machines the victim may be a spare, which holds nothing up.
+        holds = fault.kind in HOLDING and fault.stall == "must"
+        if holds and longest < fault.healed - fault.began - EXTRA_SECONDS:
             yield f"{fault}: no epoch lasted through it, so one was begun again"
 
 

@@ -86,3 +86,4 @@ things were when they were written. For how they are now, read the [architecture
 - [real-machines](real-machines.md): power losses and partitions on separate machines.
 - [audit](audit.md): the independent audit's method and findings.
 - [audit-of-pauses](audit-of-pauses.md): the audit of the rebuilt control plane, and the review of its tests.
+- [audit-of-the-engine](audit-of-the-engine.md): the audit of delta coding, listed mirrors and split embeddings, on one host and on real machines.

@@ -15,9 +15,9 @@ records of TLS. **No fault gave a wrong hash, lost a saved epoch, saved one in a
 
 | | builds | runs | minutes | faults | epochs | exports | changes of plan | slowest report, s | findings |
 |---|---|---|---|---|---|---|---|---|---|
-| unbroken, float32, with delta coding and 749 listed mirrors | 8aa2658 | 1 | 90 | 365 | 7,989 | 298 | 2 | 5.4 | 63 |
-| harsh, int8, meant to last 52 minutes | 778c683 | 1 | 27 | 102 | 3,740 | 68 | 2 | 5.1 | 59 |
-| short | 8aa2658 to ef3d3a8 | 28 | 185 | 474 | 14,272 | 491 | 50 | 5.9 | 60, 61 |
+| unbroken, float32, with delta coding and 749 listed mirrors | about f544e31 | 1 | 90 | 365 | 7,989 | 298 | 2 | 5.4 | 63 |
+| harsh, int8, meant to last 52 minutes | ca9b150 | 1 | 27 | 102 | 3,740 | 68 | 2 | 5.1 | 59 |
+| short | about f544e31 to ef3d3a8 | 28 | 185 | 474 | 14,272 | 491 | 50 | 5.9 | 60, 61 |
 | short, the last round | 45099d0 | 12 | 81 | 220 | 5,702 | 216 | 15 | 5.2 | 62 |
 | real machines | ef3d3a8 | 4 | 21 each | 68 | 6,198 | 73 | 8 | 6.7 | 60, 63 |
 | real machines, the last round | 45099d0 | 4 | 5 each | 16 | 1,461 | 20 | 4 | 5.3 | none |

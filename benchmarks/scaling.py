@@ -2,7 +2,7 @@
 
     .venv/bin/python benchmarks/scaling.py
 
-scaling.json holds figures from real_machines.py, by curve and by the number of machines offered.
+scaling.json holds figures from real_machines.py, by precision and by the machines offered.
 """
 
 import json
@@ -14,10 +14,10 @@ RESULTS = Path(__file__).with_suffix(".json")
 FIGURE = Path(__file__).parents[1] / "docs/scaling.png"
 
 
-def draw(axes, title: str, points: dict[int, dict], grows: bool) -> None:
+def draw(axes, title: str, points: dict[int, dict]) -> None:
     machines = list(points)
     first = points[machines[0]]["epoch_seconds"]
-    ideal = [first if grows else first * machines[0] / count for count in machines]
+    ideal = [first * machines[0] / count for count in machines]
     measured, predicted = (
         [point[key] for point in points.values()] for key in ("epoch_seconds", "predicted_seconds")
     )
@@ -30,13 +30,13 @@ def draw(axes, title: str, points: dict[int, dict], grows: bool) -> None:
     axes.spines[["top", "right"]].set_visible(False)
 
 
-def print_table(points: dict[int, dict], grows: bool) -> None:
+def print_table(points: dict[int, dict]) -> None:
     print("| machines | grid | epoch | predicted | error | efficiency | GB a link | cut allows |")
     print("|---" * 8 + "|")
     fewest, first = next(iter(points.items()))
     for machines, point in points.items():
         seconds, predicted = point["epoch_seconds"], point["predicted_seconds"]
-        work = 1 if grows else fewest / machines
+        work = fewest / machines
         allowed = work * first["busiest_link_bytes"] / point["busiest_link_bytes"]
         print(
             f"| {machines} | {point['grid']} | {seconds:.1f} s | {predicted:.1f} s "
@@ -47,12 +47,12 @@ def print_table(points: dict[int, dict], grows: bool) -> None:
 
 def main() -> None:
     curves = json.loads(RESULTS.read_text())
-    figure, panels = plt.subplots(1, len(curves), figsize=(11, 3.6), layout="constrained")
+    figure, panels = plt.subplots(1, len(curves), figsize=(9, 3.6), layout="constrained")
     for curve, axes in zip(curves, panels, strict=True):
         points = {int(machines): point for machines, point in curve["points"].items()}
-        draw(axes, curve["title"], points, curve["grows"])
+        draw(axes, curve["title"], points)
         print(f"\n{curve['title']}\n")
-        print_table(points, curve["grows"])
+        print_table(points)
     panels[0].set_ylabel("seconds an epoch")
     panels[0].legend(frameon=False)
     figure.savefig(FIGURE, dpi=110)

@@ -5,7 +5,7 @@ records of TLS. **No fault gave a wrong hash, lost a saved epoch, saved one in a
 
 | | found | how | state |
 |---|---|---|---|
-| 59 | **After a change of plan a run was silent for 122 s, until the audit gave up, and `status` said `training`.** The new assignment had one machine in two slots, so two nodes never started and nothing was late. By its code, `Assignment::readdress` takes changes of slot for swaps, which a chain of them is not. | `thrifty-int8`, harsh, seed 9121, after 102 faults | **open** |
+| 59 | **After a change of plan a run was silent for 122 s, until the audit gave up, and `status` said `training`.** The new assignment had one machine in two slots, so two nodes never started and nothing was late. By its code, `Assignment::readdress` takes changes of slot for swaps, which a chain of them is not. | `thrifty-int8`, harsh, seed 9121, after 102 faults | mended, with a unit test of the same slots, and such an assignment is now refused; **not audited again** |
 | 60 | With all links capped at 6 to 25 Mbit/s, a stall was told that was over within 1.3 s. No work was redone. | once with seed 9124; then 4 times in 26 such spells (9130, 9131); 8 times in one spell on real machines, where four jobs shared the links | **open** |
 | 61 | A machine that was cut off as a recheck began was named by the check's node numbers, which the log had on a healthy machine. | `rechecked-long`, seed 9113, 4 of 8 cuts | fixed in 4a982c0; the same seed then held in 9 of 9 |
 | 62 | A machine that was lost as a recheck began was named after 5 s, but with no nodes. | `rechecked`, harsh, seed 9141 | **open** |

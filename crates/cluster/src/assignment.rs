@@ -197,14 +197,40 @@ impl Assignment {
 
     /// Hands each slot to the machine that `placement` has in it, for an assignment that follows this one.
     pub fn readdress(&mut self, placement: &[Machine]) {
-        let swaps: Vec<_> = self.spec.machines.iter().zip(placement).filter(|(was, is)| was != is).collect();
-        for machine in &mut self.resources.machines {
-            let other = swaps.iter().find_map(|&(was, is)| match &*machine.name {
-                name if name == was.as_str() => Some(is),
-                name => (name == is.as_str()).then_some(was),
-            });
-            machine.name = other.map_or(machine.name.clone(), Machine::to_string);
-        }
+        let names = self.resources.machines.iter_mut().map(|machine| &mut machine.name);
+        rename(names, &self.spec.machines, placement);
         self.spec.machines = placement.to_vec();
+    }
+}
+
+/// Gives each slot's machine the name of the one that has the slot now. An idle machine that has taken a slot gets the
+/// name of one that has none any more, so no name comes twice, even if machines have moved along a chain of slots.
+fn rename<'n>(names: impl Iterator<Item = &'n mut String>, before: &[Machine], now: &[Machine]) {
+    let mut freed = before.iter().filter(|machine| !now.contains(machine));
+    for name in names {
+        let is_named = |machine: &Machine| machine.as_str() == name;
+        let other = match before.iter().position(is_named) {
+            Some(slot) => now.get(slot),
+            None if now.iter().any(is_named) => freed.next(),
+            None => None,
+        };
+        if let Some(other) = other {
+            *name = other.to_string();
+        }
+    }
+}
+
+#[test]
+fn no_machine_is_named_twice_after_any_change_of_slots() {
+    let machines = |names: &str| Vec::from_iter(names.split(' ').map(Machine::from));
+    for (known, before, now, expected) in [
+        ("a b c idle", "a b c", "a new c", "a new c idle"),
+        ("a b c idle", "a b c", "a idle c", "a idle c b"),
+        ("m0 m6 m2 m3", "m0 m6 m2 m3", "m6 m4 m0 m3", "m6 m4 m0 m3"),
+        ("idle a b", "a b", "b idle", "a b idle"),
+    ] {
+        let mut names = Vec::from_iter(known.split(' ').map(String::from));
+        rename(names.iter_mut(), &machines(before), &machines(now));
+        assert_eq!(names.join(" "), expected);
     }
 }

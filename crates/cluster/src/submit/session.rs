@@ -136,6 +136,15 @@ impl<'a> Session<'a> {
 
     /// Issues an assignment that beats all that any agent has, and follows it. Some machine must have been heard.
     pub fn issue(&mut self, mut assignment: Assignment) -> Result<()> {
+        // A machine serves one slot. With two, the other's nodes would never start, and nobody would be late.
+        let machines = &assignment.spec.machines;
+        let is_repeated = |at: &usize| machines[..*at].contains(&machines[*at]);
+        if let Some(at) = (0..machines.len()).find(is_repeated) {
+            anyhow::bail!(
+                "the plan gives {} two slots, which is a bug; run the same command again to resume",
+                machines[at]
+            );
+        }
         let theirs = self.statuses.values().map(|status| status.heartbeat.assignment);
         let ours = self.folder.assignment().map(|earlier| earlier.spec.id);
         let highest = theirs.chain([assignment.spec.id, self.assignment_id()]).chain(ours).max();

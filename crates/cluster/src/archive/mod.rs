@@ -1,6 +1,7 @@
 //! A run's saved epochs as seen from outside, in emulated machines' folders or through real machines' agents.
 
 mod export;
+mod keep;
 mod verify;
 
 use std::collections::BTreeMap;
@@ -18,7 +19,8 @@ use stratum_protocol::{Heartbeat, Machine};
 use stratum_wire::Credentials;
 
 pub use self::export::export;
-pub(crate) use self::export::{digest_of, inherit, keep_locally, latest_saved, record_of};
+pub(crate) use self::export::{digest_of, latest_saved, record_of};
+pub(crate) use self::keep::{inherit, keep_locally};
 pub use self::verify::{Finding, Verification, verify};
 use crate::agent::answer_from_store;
 use crate::assignment::Assignment;

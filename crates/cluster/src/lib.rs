@@ -21,6 +21,7 @@ mod events;
 mod net;
 mod process;
 pub mod run_folder;
+mod sealed_json;
 mod solo;
 pub mod status;
 pub mod submit;

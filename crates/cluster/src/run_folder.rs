@@ -17,8 +17,11 @@
 //! etcd/             the submitter's member of etcd, for a run on fewer than three machines
 //! kept/             the epochs that the run keeps, fetched from real machines before they go
 //! ```
+//!
+//! The JSON files are under a checksum, and each that the run depends on has a second copy, `.NAME.spare`.
 
 use std::fs::{self, File, TryLockError};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
@@ -26,7 +29,7 @@ use anyhow::{Context, Result, bail};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stratum_base::timeouts::{POLL, PROMPT};
-use stratum_base::{BadInput, bad_input, private};
+use stratum_base::{BadInput, Corrupt, bad_input, private};
 use stratum_job::Job;
 use stratum_protocol::Machine;
 use stratum_wire::Credentials;
@@ -34,6 +37,7 @@ use stratum_wire::Credentials;
 use crate::agent::ASSIGNMENT_FILE;
 use crate::assignment::Assignment;
 use crate::disk::{self, store_at};
+use crate::sealed_json::{seal, unseal};
 
 /// The log of events.
 pub const EVENTS: &str = "events.jsonl";
@@ -93,9 +97,9 @@ impl RunFolder {
     /// Fails unless the folder is this user's, and is a run or has nothing in it that could be lost.
     pub(crate) fn check_is_ours(&self) -> Result<()> {
         private::check_owner(&self.0)?;
-        let is_a_run = self.read::<Job>(JOB).is_some()
+        let is_a_run = matches!(self.read::<Job>(JOB), Ok(Some(_)))
             || Credentials::load(&self.path(CREDENTIALS)).is_ok()
-            || self.assignment().is_some();
+            || matches!(self.assignment(), Ok(Some(_)));
         let mut entries = fs::read_dir(&self.0).into_iter().flatten().flatten();
         if let Some(other) = entries.find(|entry| !is_a_run && !may_precede_a_run(entry)) {
             bad_input!(
@@ -145,29 +149,57 @@ impl RunFolder {
             .is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
     }
 
-    /// A JSON file, if it is there and whole.
-    pub fn read<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
-        serde_json::from_slice(&fs::read(self.path(name)).ok()?).ok()
+    /// A JSON file, or `None` if there is none. A damaged one is read from its spare, and else is an error.
+    pub fn read<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+        let path = self.path(name);
+        read_sealed(&path)
+            .or_else(|error| read_sealed(&spare_of(&path)).ok().flatten().map(Some).ok_or(error))
     }
 
-    /// Replaces a JSON file, and leaves it whole even if the power is lost.
+    /// Replaces a JSON file and its spare, and leaves both whole even if the power is lost.
     pub(crate) fn write_durably(&self, name: &str, value: &impl Serialize) -> Result<()> {
-        let path = self.path(name);
-        disk::replace_durably(&path, as_json(value))
+        let (path, bytes) = (self.path(name), seal(value)?);
+        // The spare comes first, so that it is never the older.
+        [&spare_of(&path), &path]
+            .into_iter()
+            .try_for_each(|path| disk::replace_durably(path, |draft| Ok(fs::write(draft, &bytes)?)))
             .with_context(|| format!("cannot write {}", path.display()))
     }
 
-    /// Replaces a JSON file without waiting for the disk. It is for what the agents will tell again.
+    /// Replaces a JSON file without waiting for the disk. It is for what nothing depends on.
     pub(crate) fn write(&self, name: &str, value: &impl Serialize) -> Result<()> {
         let path = self.path(name);
-        disk::replace(&path, as_json(value)).with_context(|| format!("cannot write {}", path.display()))
+        disk::replace(&path, |draft| Ok(fs::write(draft, seal(value)?)?))
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 
     /// What the agents were last given. Emulated machines have it too, should this folder's file be lost.
-    pub(crate) fn assignment(&self) -> Option<Assignment> {
+    pub(crate) fn assignment(&self) -> Result<Option<Assignment>> {
+        let own = self.read(ASSIGNMENT);
+        if matches!(own, Ok(Some(_))) {
+            return own;
+        }
         let from_machine = |name: Machine| store_at(self.machine(name.as_str())).load(ASSIGNMENT_FILE).ok();
-        self.read(ASSIGNMENT).or_else(|| self.machines().into_iter().find_map(from_machine))
+        let theirs = self.machines().into_iter().filter_map(from_machine);
+        let spare = read_sealed(&spare_of(&self.path(ASSIGNMENT))).ok().flatten();
+        theirs.chain(spare).max_by_key(|it: &Assignment| it.spec.id).map_or(own, |found| Ok(Some(found)))
     }
+}
+
+/// Where the second copy of a file is kept.
+fn spare_of(path: &Path) -> PathBuf {
+    path.with_file_name(format!(".{}.spare", path.file_name().unwrap_or_default().display()))
+}
+
+fn read_sealed<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+    let bytes = match fs::read(path) {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+            return Ok(None);
+        }
+        outcome => outcome.with_context(|| format!("cannot read {}", path.display()))?,
+    };
+    let damaged = |why| Corrupt(format!("{} is damaged ({why}); restore it from a backup", path.display()));
+    Ok(Some(unseal(&bytes).map_err(damaged)?))
 }
 
 /// Hidden files, a job file, the output of the command that starts the run, and the lock of a start that was cut
@@ -180,9 +212,4 @@ fn may_precede_a_run(entry: &fs::DirEntry) -> bool {
             .extension()
             .is_some_and(|kind| ["toml", "log", "out", "err"].iter().any(|known| kind == *known))
         || (name == LOCK && entry.metadata().is_ok_and(|found| found.is_file() && found.len() == 0))
-}
-
-/// Fills a draft with `value`.
-fn as_json(value: &impl Serialize) -> impl FnOnce(&Path) -> Result<()> {
-    move |draft| Ok(fs::write(draft, serde_json::to_vec(value)?)?)
 }

@@ -81,12 +81,12 @@ pub fn status(place: &Place) -> Result<Status> {
 
 fn from_log(folder: &RunFolder, followed: bool) -> Result<Status> {
     let state = LogState::read(&folder.path(EVENTS))?;
-    let job = folder.read::<Job>(JOB);
+    let job = folder.read::<Job>(JOB)?;
     // Slurm's machines and a reference also keep their epochs in the run's folder.
     let is_local = job.as_ref().is_none_or(|job| job.cluster.launcher == Launcher::Local);
     let left = job.as_ref().filter(|_| followed).and_then(|job| {
         let (mut forecast, plan) =
-            (Forecast::new(&job.training), folder.read::<Value>(PLAN).unwrap_or_default());
+            (Forecast::new(&job.training), folder.read::<Value>(PLAN).ok().flatten().unwrap_or_default());
         let [link, epoch] = ["link_seconds", "epoch_seconds"].map(|key| plan[key].as_f64());
         forecast.planned(link.zip(epoch).map_or(0.0, |(link, epoch)| link / epoch));
         state.recent.iter().map(|&(epoch, seconds)| forecast.saved(epoch, seconds)).last()

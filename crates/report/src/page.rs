@@ -6,9 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use stratum_cluster::run_folder::{DATASET, JOB, PLAN};
-use stratum_graph::Meta;
-use stratum_job::{Job, Metric};
+use stratum_job::Metric;
 use stratum_model::Objective;
 
 use crate::history::{SCALARS, Saved};
@@ -58,7 +56,7 @@ impl Snapshot<'_> {
         curves.insert("epoch", column(&|saved| Some(saved.epoch as f64)));
         curves.insert("time", column(&|saved| Some(saved.time)));
         // Only these tables: the rest of a job may name buckets and hosts, and pages get passed around.
-        let job: Value = self.run.read(JOB).unwrap_or_default();
+        let job = json!(self.job);
         json!({
             "live": live,
             "name": self.name(),
@@ -67,7 +65,7 @@ impl Snapshot<'_> {
             "job": { "model": job["model"], "optimizer": job["optimizer"], "training": job["training"] },
             "metric": self.metric(),
             "module": self.module(),
-            "plan": self.run.read::<Value>(PLAN),
+            "plan": self.plan,
             "curves": curves,
             "latest": epochs[epochs.len().saturating_sub(LISTED_EPOCHS)..],
             "outages": self.history.outages,
@@ -80,10 +78,7 @@ impl Snapshot<'_> {
 
     /// What the scores measure.
     fn metric(&self) -> Option<Metric> {
-        Some(Objective::metric_for(
-            self.run.read::<Meta>(DATASET)?.labels,
-            &self.run.read::<Job>(JOB)?.training,
-        ))
+        Some(Objective::metric_for(self.dataset.as_ref()?.labels, &self.job.as_ref()?.training))
     }
 
     /// The class of the torch module that the model was traced from.
@@ -92,7 +87,7 @@ impl Snapshot<'_> {
         struct Traced {
             name: String,
         }
-        let graph = self.run.read::<Job>(JOB)?.model.graph?;
+        let graph = self.job.as_ref()?.model.graph.as_ref()?;
         let text = std::fs::read(self.run.path("job/job.model.json")).or_else(|_| std::fs::read(graph));
         Some(serde_json::from_slice::<Traced>(&text.ok()?).ok()?.name)
     }

@@ -8,8 +8,10 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use stratum_base::{NodeId, Partition, Stage, bad_input};
 use stratum_cluster::archive::Place;
-use stratum_cluster::run_folder::{EVENTS, NODES, RunFolder};
+use stratum_cluster::run_folder::{DATASET, EVENTS, JOB, NODES, PLAN, RunFolder};
 use stratum_cluster::status::{State, Status, status};
+use stratum_graph::Meta;
+use stratum_job::Job;
 
 use crate::history::History;
 
@@ -43,6 +45,9 @@ pub struct Snapshot<'a> {
     pub(crate) time: f64,
     pub(crate) status: Status,
     pub(crate) history: &'a History,
+    pub(crate) job: Option<Job>,
+    pub(crate) dataset: Option<Meta>,
+    pub(crate) plan: Option<serde_json::Value>,
     /// Empty for a reference, and before the first epoch.
     pub(crate) nodes: Vec<Node>,
 }
@@ -66,7 +71,10 @@ impl Observer {
         self.history.catch_up()?;
         let (run, history, time) =
             (&self.run, &self.history, SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64());
-        Ok(Snapshot { run, time, status, history, nodes: run.read(NODES).unwrap_or_default() })
+        let (job, dataset, plan) = (run.read(JOB)?, run.read(DATASET)?, run.read(PLAN)?);
+        // This one is not synced, and is written anew every few seconds.
+        let nodes = run.read(NODES).ok().flatten().unwrap_or_default();
+        Ok(Snapshot { run, time, status, history, job, dataset, plan, nodes })
     }
 }
 

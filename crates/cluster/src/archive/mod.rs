@@ -81,7 +81,10 @@ impl Archive {
         if folder.path(KEPT).exists() {
             holders.insert(KEPT.into(), Holder::Folder(folder.path(KEPT)));
         }
-        let roster: Option<Roster> = folder.read(ROSTER);
+        let roster: Option<Roster> = match folder.read(ROSTER) {
+            Err(_) if place.join.is_some() => None,
+            read => read?,
+        };
         if roster.is_some() || place.join.is_some() {
             holders.extend(agents(&folder, roster.unwrap_or_default(), place.join.as_deref())?);
         } else if holders.is_empty() && !folder.path(EVENTS).exists() {

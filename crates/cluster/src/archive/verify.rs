@@ -74,7 +74,7 @@ pub fn verify(place: &Place) -> Result<Verification> {
 /// How many copies the job asks for, as the run's folder says, or else one of `machines`.
 fn copies_promised<'a>(archive: &Archive, mut machines: impl Iterator<Item = &'a Machine>) -> usize {
     let asked = || Some(machines.find_map(|machine| archive.assignment_of(machine))?.subject.job);
-    let job = archive.folder.read::<Job>(JOB).or_else(asked);
+    let job = archive.folder.read::<Job>(JOB).ok().flatten().or_else(asked);
     job.map(|job| job.cluster).unwrap_or_default().copies() as usize
 }
 

@@ -85,7 +85,7 @@ impl Session<'_> {
             self.statuses.first_key_value().context("the machine that had joined is gone again")?;
         self.learn_roster_from(first)?;
         self.linger(RECONNECT, |session| session.statuses.len() >= session.roster().contacts().len())?;
-        let (ours, count) = (self.folder.assignment(), job.cluster.machine_count());
+        let (ours, count) = (self.folder.assignment()?, job.cluster.machine_count());
         let has_assignment =
             |session: &Self| session.statuses.values().any(|it| it.heartbeat.assignment.0 > 0);
         // The first machines to answer may be those with empty disks.

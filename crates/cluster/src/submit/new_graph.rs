@@ -61,7 +61,7 @@ pub(super) fn predict_on(
 ) -> Result<Epoch> {
     let ((folder, Assignment { subject: trained, .. }), location) = (open_run(run)?, located(location)?);
     check_alike(&location, stratum_supply::open(&location, Need::Structure)?.meta(), &trained.dataset)?;
-    let old = folder.read(NAMES).unwrap_or_else(|| Names::of(&trained.job.dataset, &trained.model));
+    let old = folder.read(NAMES)?.unwrap_or_else(|| Names::of(&trained.job.dataset, &trained.model));
     check_names(&location, Names::of(&location, &trained.model), old)?;
     let scratch = crate::disk::scratch_in(&folder.0, ".new-graph-")?;
     let [graph, weights] = ["model.json", "weights.safetensors"].map(|name| scratch.path().join(name));

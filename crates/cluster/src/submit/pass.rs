@@ -31,7 +31,7 @@ pub fn find_run(run: &Path, dataset: Option<String>) -> Result<(RunFolder, Assig
 /// The same, wherever its dataset may be now.
 pub fn open_run(run: &Path) -> Result<(RunFolder, Assignment)> {
     let folder = RunFolder(std::path::absolute(run)?);
-    let Some(assignment) = folder.assignment() else {
+    let Some(assignment) = folder.assignment()? else {
         bad_input!(
             "{} holds no run of `stratum train`; name the folder that the job's `run` does",
             run.display()
@@ -73,7 +73,7 @@ pub fn borrow_machines<'a>(
 /// training goes on without its command, and only on machines that do.
 fn is_wanted(theirs: &Assignment, folder: &RunFolder) -> bool {
     let has_ended = LogState::read(&folder.path(EVENTS)).is_ok_and(|state| state.ending.is_some())
-        && folder.assignment().is_some_and(|ours| ours.spec.id >= theirs.spec.id);
+        && matches!(folder.assignment(), Ok(Some(ours)) if ours.spec.id >= theirs.spec.id);
     matches!(theirs.spec.goal, Goal::Train(_))
         && theirs.subject.job.cluster.launcher.outlives_the_command()
         && !has_ended

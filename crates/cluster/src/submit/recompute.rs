@@ -87,7 +87,7 @@ pub fn recompute(
         let grid = grid.filter_map(|(flag, count)| Some(format!("--{flag}={}", count?)));
         let options = [format!("--recompute={epoch}"), format!("--dataset={}", job.dataset)];
         sbatch::recompute(&job, &folder, options.into_iter().chain(grid).collect(), user)?;
-        return folder.read(&verdict_file).context("the Slurm job left no result");
+        return folder.read(&verdict_file)?.context("the Slurm job left no result");
     }
     let _lock = folder.lock().context("to recompute epochs while a run trains, set `recompute_every`")?;
     let dataset = Arc::new(stratum_supply::open(&job.dataset, Need::Structure)?);

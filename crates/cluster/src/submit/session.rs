@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use stratum_base::timeouts::{LATE, SILENCE};
+use stratum_base::timeouts::{LATE, RECONNECT, SILENCE};
 use stratum_base::{BadInput, lock};
 use stratum_graph::Dataset;
 use stratum_job::{ClusterSpec, Job, Launcher, Ports};
@@ -67,6 +67,8 @@ pub struct Session<'a> {
     pub done: bool,
     /// The machine in each slot of an assignment, as the run's folder has it.
     pub placed: (AssignmentId, Vec<Machine>),
+    /// The roster as the run's folder has it, and when a write that failed may be tried again.
+    saved_roster: (Roster, Time),
     /// Whether the agents may outlive this command, so that the next must know their addresses.
     agents_last: bool,
     credentials: Credentials,
@@ -85,8 +87,13 @@ impl<'a> Session<'a> {
         let credentials = Credentials::create(&folder.path(CREDENTIALS))?;
         let (listener, kept) = (listen(&job.cluster, &credentials)?, store_at(folder.path(KEPT)));
         let agents_last = job.cluster.launcher.outlives_the_command();
-        let roster = folder.read(ROSTER).filter(|_| agents_last).unwrap_or_default();
-        let directory = Directory { roster, ..Directory::default() };
+        let roster: Roster = match folder.read(ROSTER) {
+            _ if !agents_last => Roster::default(),
+            // Agents come back to a port that is fixed, and the roster is then made anew.
+            Err(_) if job.cluster.listen.as_ref().is_some_and(|at| !at.ends_with(":0")) => Roster::default(),
+            read => read?.unwrap_or_default(),
+        };
+        let directory = Directory { roster: roster.clone(), ..Directory::default() };
         let offer = Arc::new(Mutex::new(Offer { directory, ..Offer::default() }));
         let (contact, (deliver, received), offered) =
             (Contact::new(listener.local_addr()), mpsc::channel(), offer.clone());
@@ -110,7 +117,8 @@ impl<'a> Session<'a> {
             etcd: None,
             renewed: (0, None),
             done: false,
-            placed: folder.read(PLACEMENT).unwrap_or_default(),
+            placed: folder.read(PLACEMENT)?.unwrap_or_default(),
+            saved_roster: (roster, Time::ZERO),
             launch: None,
             ports: job.cluster.ports.clone(),
             user,
@@ -146,7 +154,7 @@ impl<'a> Session<'a> {
             );
         }
         let theirs = self.statuses.values().map(|status| status.heartbeat.assignment);
-        let ours = self.folder.assignment().map(|earlier| earlier.spec.id);
+        let ours = self.folder.assignment()?.map(|earlier| earlier.spec.id);
         let highest = theirs.chain([assignment.spec.id, self.assignment_id()]).chain(ours).max();
         assignment.spec.id = highest.unwrap_or_default().next(fastrand::u32(..));
         assignment.spec.reported = Some(self.told().epoch).filter(|&epoch| epoch > 0);
@@ -218,7 +226,7 @@ impl<'a> Session<'a> {
 
     /// Notes in the run's folder that no machine trains any more, so that the next command may found a new etcd.
     pub fn retire_etcd(&self) -> Result<()> {
-        let Some(assignment) = self.folder.assignment() else { return Ok(()) };
+        let Some(assignment) = self.folder.assignment()? else { return Ok(()) };
         self.folder.write_durably(ASSIGNMENT, &Assignment { etcd: None, ..assignment })
     }
 
@@ -271,6 +279,7 @@ impl<'a> Session<'a> {
     pub fn pump(&mut self) -> Result<Vec<Event>> {
         self.write_to_agents();
         gather(&self.received).into_iter().for_each(|received| self.read(received));
+        self.save_roster();
         for note in self.launch.as_mut().map_or(Ok(Vec::new()), Launch::poll)? {
             self.user.note(note);
         }
@@ -396,11 +405,25 @@ impl<'a> Session<'a> {
         self.statuses.insert(from.name.clone(), status);
     }
 
-    /// Lets `change` alter the roster, and saves it if `change` says that it did.
+    /// Lets `change` alter the roster. The next [`Self::pump`] saves it.
     pub fn update_roster(&self, change: impl FnOnce(&mut Roster) -> bool) {
-        let roster = &mut lock(&self.offer).directory.roster;
-        if change(roster) && self.agents_last {
-            self.folder.write(ROSTER, roster).unwrap_or_else(|error| self.user.note(format!("{error:#}")));
+        change(&mut lock(&self.offer).directory.roster);
+    }
+
+    /// The next command may listen on another port, and then finds the agents by this file alone.
+    fn save_roster(&mut self) {
+        let (now, (saved, due)) = (self.clock.now(), &self.saved_roster);
+        if !self.agents_last || now < *due || lock(&self.offer).directory.roster == *saved {
+            return;
+        }
+        let roster = self.roster();
+        match self.folder.write_durably(ROSTER, &roster) {
+            Ok(()) => self.saved_roster = (roster, Time::ZERO),
+            Err(error) => {
+                if std::mem::replace(&mut self.saved_roster.1, now + RECONNECT) == Time::ZERO {
+                    self.user.note(format!("{error:#}"));
+                }
+            }
         }
     }
 }

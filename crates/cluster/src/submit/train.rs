@@ -98,7 +98,7 @@ fn check_folder(folder: &RunFolder, subject: &Subject) -> Result<()> {
     if folder.machine(REFERENCE_MACHINE).exists() {
         bad_input!("{} holds a reference's results; name another `run`", folder.0.display());
     }
-    folder.assignment().map_or(Ok(()), |earlier| subject.check_resumes(&earlier.subject))
+    folder.assignment()?.map_or(Ok(()), |earlier| subject.check_resumes(&earlier.subject))
 }
 
 /// Locks the folder, and checks it again, as another command may have had it meanwhile.

@@ -130,7 +130,7 @@ fn run(request: Request, prepare: impl FnOnce() -> Result<Vec<OsString>>, user: 
                 folder.write_durably(&key_file(verb), &key)?;
                 break sbatch(&name_of(verb), &arguments, cluster, folder)?;
             }
-            Some((theirs, id)) if folder.read(&key_file(theirs)).as_ref() == Some(&key) => {
+            Some((theirs, id)) if folder.read(&key_file(theirs))?.as_ref() == Some(&key) => {
                 user.note(format!("Slurm job {id} already runs this, and is followed from here"));
                 break id;
             }

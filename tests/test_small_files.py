@@ -1,0 +1,51 @@
+"""The small files of a run: a damaged one is rebuilt or is an error, and is never absent."""
+
+import json
+import shutil
+from pathlib import Path
+
+import numpy as np
+
+import graphs
+from harness import grid
+from sites import Site
+
+
+def damage(path: Path, old: bytes, new: bytes) -> None:
+    assert old in (content := path.read_bytes())
+    path.write_bytes(content.replace(old, new))
+
+
+def test_a_changed_digit_changes_no_prediction_and_lets_no_other_job_in(lab):
+    run = lab.train(job := lab.job(lab.dataset(graphs.messy()), **grid(2, 1)))
+    lab.stratum("predict", run, "right.npy")
+    damage(run.folder / "assignment.json", b"0.9", b"0.1")
+    lab.stratum("predict", run, "later.npy")
+    assert np.array_equal(np.load(lab.folder / "right.npy"), np.load(lab.folder / "later.npy"))
+
+    for path in run.folder.glob("*assignment.json*"):
+        damage(path, b'"spec"', b'"spek"')
+    shutil.rmtree(run.folder / "machines")
+    refusal = lab.stratum("train", job.update(optimizer={"lr": 0.05}), code=1).stderr
+    assert "assignment.json is damaged" in refusal
+
+
+def test_files_without_a_checksum_are_read_as_before(lab):
+    run = lab.train(job := lab.job(lab.dataset(graphs.messy()), **grid(2, 1)))
+    for spare in run.folder.glob(".*.spare"):
+        spare.unlink()
+    for path in run.folder.glob("*.json"):
+        path.write_text(json.dumps(json.loads(path.read_text())))
+    lab.stratum("report", run)
+    assert lab.train(job.update(training={"epochs": 8})).latest_epoch() == 8
+
+
+def test_an_emptied_roster_does_not_lose_the_machines(lab):
+    site = Site(lab)
+    site.underway.train.kill()
+    site.underway.train.wait()
+    (site.run.folder / "roster.json").write_bytes(b"")
+    assert json.loads(lab.stratum("status", site.run, "--json").stdout)["state"] != "stopped"
+    (site.run.folder / ".roster.json.spare").write_bytes(b"")
+    assert "roster.json is damaged" in lab.stratum("status", site.run, code=1).stderr
+    assert "roster.json is damaged" in lab.stratum("train", site.underway.job, code=1).stderr

@@ -16,6 +16,7 @@
 //! placement.json    which of them had the slots, when one last changed hands
 //! etcd/             the submitter's member of etcd, for a run on fewer than three machines
 //! kept/             the epochs that the run keeps, fetched from real machines before they go
+//! kept/second/      a second copy of them
 //! ```
 //!
 //! The JSON files are under a checksum, and each that the run depends on has a second copy, `.NAME.spare`.
@@ -60,6 +61,7 @@ pub(crate) const PLACEMENT: &str = "placement.json";
 pub(crate) const ETCD: &str = "etcd";
 pub(crate) const KEPT: &str = "kept";
 pub(crate) const SLURM: &str = "slurm";
+const KEPT_AGAIN: &str = "kept/second";
 const LOCK: &str = "lock";
 
 /// The one machine of a reference's folder.
@@ -77,6 +79,11 @@ impl RunFolder {
 
     pub(crate) fn machine(&self, name: &str) -> PathBuf {
         self.path(MACHINES).join(name)
+    }
+
+    /// The two stores into which the kept epochs are collected, with their names. Either may be missing.
+    pub fn kept(&self) -> [(Machine, PathBuf); 2] {
+        [KEPT, KEPT_AGAIN].map(|name| (name.into(), self.path(name)))
     }
 
     /// The emulated machines that have a folder.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use sha2::{Digest, Sha256};
 use stratum_base::{NodeId, bad_input};
 use stratum_graph::Meta;
 use stratum_job::{BestBy, ClusterSpec, Job, KeepEpochs, ModelSpec, TrainingSpec};
@@ -122,6 +123,12 @@ impl Subject {
             );
         }
         Ok(())
+    }
+
+    /// What the manifests of its checkpoints call it. Jobs that may resume each other's runs have the same.
+    pub fn job_id(&self) -> String {
+        let all = json!([self.identity(), self.model, self.initial]);
+        format!("{:.32x}", Sha256::digest(all.to_string()))
     }
 
     /// The keys that decide the weights. Files count by their contents, not their places.

@@ -264,6 +264,7 @@ mod tests {
         store.receive(1, 0, b"weights")?;
         store.keep(&Manifest {
             epoch: 1,
+            job: None,
             weights_sha256: "w1".into(),
             shards: vec![Checksum::of(b"weights")],
         })?;

@@ -43,6 +43,7 @@ pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> 
         let holders = vec![REFERENCE_MACHINE.into()];
         let record = Record::after(commit_log.latest(), &training, weights_sha256, holders, facts);
         store.record(std::slice::from_ref(&record))?;
+        store.label(&record)?;
         disk::prune(&store, &record)?;
         commit_log.extend([&record]);
         commit_log.forget(CommitLog::RECENT, record.epoch);
@@ -95,7 +96,7 @@ fn store_epoch(store: &Store<Folder>, epoch: u64, model: &Model, reference: &Ref
     let path = store.receive(epoch, 0, &[])?;
     shard::write(&store.0.path(&path), model, &reference.state, true)?;
     let shards = vec![Checksum::of_stream(File::open(store.0.path(&path))?)?];
-    let manifest = Manifest { epoch, weights_sha256: store.0.weights_sha256(&[path])?, shards };
+    let manifest = Manifest { epoch, job: None, weights_sha256: store.0.weights_sha256(&[path])?, shards };
     store.keep(&manifest)?;
     Ok(manifest.weights_sha256)
 }

@@ -161,6 +161,13 @@ impl CommitLog {
         self.0.extend(page.iter().filter(|record| from <= next && record.epoch >= next).cloned());
     }
 
+    /// Puts a record that was missing in its place.
+    pub fn restore(&mut self, record: Record) {
+        if let Err(place) = self.0.binary_search_by_key(&record.epoch, |it| it.epoch) {
+            self.0.insert(place, record);
+        }
+    }
+
     /// Forgets the records before `before`, but for the `recent` latest and those of epochs that are kept.
     pub fn forget(&mut self, recent: u64, before: Epoch) {
         let Some(latest) = self.latest() else { return };

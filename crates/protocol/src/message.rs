@@ -94,12 +94,28 @@ pub struct Stored {
     pub uncommitted: BTreeMap<Epoch, String>,
     /// Epochs of which it has a bad copy.
     pub damaged: BTreeSet<Epoch>,
+    /// Epochs of which it has a copy that gives errors of reading. That is no verdict, and it keeps trying.
+    pub unreadable: BTreeSet<Epoch>,
+    /// Whether such errors have kept it from finding all of its copies and records.
+    pub is_partial: bool,
     /// The last few copies that it has restored, each with the count of all so far.
     pub repaired: Vec<(u64, Epoch)>,
     /// The first epoch of which it has no record.
     pub known: Epoch,
     /// The first epoch of which it has no synced record.
     pub synced: Epoch,
+}
+
+impl Stored {
+    /// The epochs of which it has a copy of any kind.
+    pub fn epochs(&self) -> impl Iterator<Item = Epoch> {
+        self.copies.iter().chain(&self.damaged).chain(&self.unreadable).copied()
+    }
+
+    /// Whether it has a copy of `epoch` of any kind.
+    pub fn has(&self, epoch: Epoch) -> bool {
+        [&self.copies, &self.damaged, &self.unreadable].iter().any(|epochs| epochs.contains(&epoch))
+    }
 }
 
 /// All that is true of a machine. The coordinator and the submitter both get it.

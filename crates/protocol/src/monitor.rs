@@ -196,6 +196,8 @@ impl Monitor {
         }
         if let Some(before) = self.run.replace(run.clone()) {
             let lost = before.coordinator.as_ref().filter(|_| before.coordinator != run.coordinator);
+            // A machine that is silent takes its coordinator with it, and is told of by itself.
+            let lost = lost.filter(|(host, _)| self.detector.unheard_for(host) < LATE);
             if let Some((host, _)) = lost.filter(|_| !self.told.stalled) {
                 let reason = format!("the coordinator on {host} was lost, and another has taken over");
                 self.failures.push(Stall::new(Cause::Process, reason).blaming([host]));

@@ -61,6 +61,7 @@ impl Default for Setup {
 }
 
 #[derive(Clone, Debug, PartialEq)]
+#[allow(clippy::large_enum_variant, reason = "most messages are of the larger kind")]
 pub(crate) enum Message {
     Heartbeat(Heartbeat),
     Directive(Directive),

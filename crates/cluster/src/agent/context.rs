@@ -122,4 +122,8 @@ impl Supply for AgentContext {
     fn weights_sha256(&self, paths: &[String]) -> io::Result<String> {
         self.store.0.weights_sha256(paths)
     }
+
+    fn job(&self) -> Option<String> {
+        self.assignment().map(|assignment| assignment.subject.job_id())
+    }
 }

@@ -104,6 +104,7 @@ mod tests {
             store.receive(epoch, 0, b"weights")?;
             store.keep(&Manifest {
                 epoch,
+                job: None,
                 weights_sha256: "w".into(),
                 shards: vec![Checksum::of(b"weights")],
             })?;

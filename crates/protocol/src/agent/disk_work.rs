@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use stratum_base::NodeId;
 
 use super::{DiskEvent, DiskWork};
-use crate::store::{Checksum, Disk, Manifest, Store};
+use crate::store::{Checksum, Disk, Manifest, Store, is_verdict};
 use crate::{Epoch, GenerationId, Machine, Record, Source};
 
 /// A piece of an epoch, or of the commit log, that another process has.
@@ -29,7 +29,8 @@ impl Wanted {
         checksum: Checksum,
         piece_at: impl FnOnce(u64) -> io::Result<Vec<u8>>,
     ) -> io::Result<Vec<u8>> {
-        let manifest = Manifest { epoch: 0, weights_sha256: String::new(), shards: vec![checksum] };
+        let manifest =
+            Manifest { epoch: 0, job: None, weights_sha256: String::new(), shards: vec![checksum] };
         match self {
             Self::Manifest(0) => Ok(serde_json::to_vec(&manifest)?),
             Self::StoredShard(0, 0, offset) => piece_at(offset),
@@ -54,6 +55,10 @@ pub trait Supply {
     fn ask(&self, holder: Option<&Machine>, wanted: Wanted) -> io::Result<Vec<u8>>;
     /// Hashes the weights in the shards at these paths of the store.
     fn weights_sha256(&self, paths: &[String]) -> io::Result<String>;
+    /// The job whose new epochs are being fetched. A copy of a copy names the same job as that.
+    fn job(&self) -> Option<String> {
+        None
+    }
 }
 
 /// Whose fault a failure is.
@@ -81,9 +86,15 @@ impl DiskWork {
                 Err(error) => Err(Failure::Disk(error)),
             },
             Self::Check(epoch) => match store.check(*epoch) {
-                Ok(manifest) => return DiskEvent::Checked(*epoch, manifest.shards.len()),
+                Ok(manifest) => return DiskEvent::Checked(manifest),
+                Err(error) if is_verdict(&error) => return DiskEvent::Rotten(*epoch),
                 Err(error) => Err(Failure::Data(error)),
             },
+            Self::List => match store.list() {
+                Ok(epochs) => return DiskEvent::Listed(epochs),
+                Err(error) => Err(Failure::Data(error)),
+            },
+            Self::Label(record) => store.label(record).map_err(Failure::Data),
             Self::CheckRecords(synced, holders) => match flaws(store, supply, *synced, holders) {
                 Some(patches) => return DiskEvent::Flawed(patches),
                 None => Ok(()),
@@ -135,8 +146,9 @@ fn fetch<D: Disk>(
     let copy_from = |holder| {
         let manifest =
             supply.ask(holder, Wanted::Manifest(epoch)).and_then(|json| Ok(serde_json::from_slice(&json)?));
-        let Manifest { shards, .. } = manifest.map_err(Failure::Data)?;
-        assemble(store, supply, epoch, shards, |stage, offset| {
+        let Manifest { job, shards, .. } = manifest.map_err(Failure::Data)?;
+        let job = if holder.is_some() { job } else { job.or_else(|| supply.job()) };
+        assemble(store, supply, epoch, job, shards, |stage, offset| {
             supply.ask(holder, Wanted::StoredShard(epoch, stage, offset))
         })
     };
@@ -154,7 +166,7 @@ fn fetch<D: Disk>(
         }
         Source::Outboxes(writers) => {
             let shards = writers.iter().map(|&(.., checksum)| checksum).collect();
-            assemble(store, supply, epoch, shards, |shard, offset| {
+            assemble(store, supply, epoch, supply.job(), shards, |shard, offset| {
                 let (machine, node, _) = &writers[shard];
                 supply.ask(Some(machine), Wanted::FreshShard(generation, epoch, *node, offset))
             })
@@ -167,6 +179,7 @@ fn assemble<D: Disk>(
     store: &Store<D>,
     supply: &impl Supply,
     epoch: Epoch,
+    job: Option<String>,
     shards: Vec<Checksum>,
     get: impl Fn(usize, u64) -> io::Result<Vec<u8>>,
 ) -> Result<String, Failure> {
@@ -180,8 +193,8 @@ fn assemble<D: Disk>(
         });
         paths.push(copied.map(|()| path).map_err(blame)?);
     }
-    let manifest =
-        Manifest { epoch, weights_sha256: supply.weights_sha256(&paths).map_err(Failure::Data)?, shards };
+    let weights_sha256 = supply.weights_sha256(&paths).map_err(Failure::Data)?;
+    let manifest = Manifest { epoch, job, weights_sha256, shards };
     store.keep(&manifest).map_err(Failure::Disk)?;
     Ok(manifest.weights_sha256)
 }

@@ -14,6 +14,8 @@ pub(super) struct LogWriter {
     pub commit_log: CommitLog,
     /// `None` while the file cannot be trusted, and must be mended before anything is added to it.
     synced: Option<Epoch>,
+    /// Whether the file may hold more than has been read of it.
+    pub is_unread: bool,
     writing: bool,
     /// Whether the file has been found damaged since the write under way began.
     distrust_write: bool,
@@ -25,9 +27,10 @@ pub(super) struct LogWriter {
 }
 
 impl LogWriter {
-    pub fn new(commit_log: CommitLog, is_intact: bool) -> Self {
+    pub fn new(commit_log: CommitLog, is_intact: bool, is_unread: bool) -> Self {
         Self {
-            synced: is_intact.then(|| commit_log.next_epoch()),
+            is_unread,
+            synced: (is_intact && !is_unread).then(|| commit_log.next_epoch()),
             commit_log,
             writing: false,
             distrust_write: false,
@@ -47,10 +50,7 @@ impl LogWriter {
         let task = match self.synced {
             _ if self.writing => return None,
             None => {
-                let mut patches = [&std::mem::take(&mut self.patches), self.commit_log.since(0)].concat();
-                patches.sort_by_key(|patch| patch.epoch);
-                patches.dedup_by_key(|patch| patch.epoch);
-                DiskWork::MendRecords(patches)
+                DiskWork::MendRecords([self.commit_log.since(0), &std::mem::take(&mut self.patches)].concat())
             }
             Some(synced) if synced == self.commit_log.next_epoch() => return None,
             Some(synced) => DiskWork::Append(self.commit_log.since(synced).to_vec()),
@@ -87,7 +87,7 @@ impl LogWriter {
             DiskEvent::Mended(on_disk) => {
                 let remembered = std::mem::replace(&mut self.commit_log, on_disk.clone());
                 self.commit_log.extend(remembered.since(on_disk.next_epoch()));
-                (self.writing, self.synced) = (false, Some(on_disk.next_epoch()));
+                (self.writing, self.synced, self.is_unread) = (false, Some(on_disk.next_epoch()), false);
             }
             DiskEvent::Recalled(from, records) => {
                 self.commit_log.adopt(*from, records);

@@ -1,12 +1,13 @@
 //! The machine's disk: what is known to be durable on it, the work that makes more so, and its signs of life.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::mem::{Discriminant, discriminant};
 
 use stratum_base::timeouts::{HEARTBEAT, SCRUB_REST, SILENCE};
 
 use super::Work;
 use super::log_writer::LogWriter;
-use crate::store::Contents;
+use crate::store::{Contents, Manifest};
 use crate::{CommitLog, Directive, Epoch, GenerationId, Machine, Phase, Record, Source, Stored, Time};
 
 /// After each copy the scrubber rests this many times as long as it read, up to [`SCRUB_REST`].
@@ -14,6 +15,9 @@ const REST_PER_READ: u32 = 50;
 
 /// How many of the latest repairs a heartbeat lists.
 const REPAIRS_LISTED: usize = 16;
+
+/// How many copies are labelled, or read again after an error, at a time.
+const AT_ONCE: usize = 16;
 
 /// Work on the store. It may take any time, and pieces may finish in any order.
 #[derive(Clone, Debug, PartialEq)]
@@ -28,6 +32,10 @@ pub enum DiskWork {
     Fetch(Epoch, Source, GenerationId),
     /// Reads a copy through.
     Check(Epoch),
+    /// Finds the copies, if that failed when the agent started.
+    List,
+    /// Lays a record beside its copy.
+    Label(Box<Record>),
     /// Removes a copy.
     Discard(Epoch),
     /// Reads this many records back, and asks these machines for any that are missing.
@@ -45,8 +53,12 @@ pub enum DiskEvent {
     Done(DiskWork),
     /// A fetch is done, and the copy has this `weights_sha256`.
     Fetched(Epoch, String),
-    /// A copy was read through, and has this many shards.
-    Checked(Epoch, usize),
+    /// A copy was read through, and is good.
+    Checked(Manifest),
+    /// A copy fails its checksums, or a part of it is missing.
+    Rotten(Epoch),
+    /// These epochs have a folder.
+    Listed(BTreeSet<Epoch>),
     /// The commit log is mended, and this is what the disk holds.
     Mended(CommitLog),
     /// The commit log's file must be mended, and other machines had these of its missing records.
@@ -63,14 +75,21 @@ pub enum DiskEvent {
 pub(super) struct Storage {
     machine: Machine,
     log: LogWriter,
-    /// The `weights_sha256` of each good copy, and the bad copies. Both are behind the disk.
+    /// The `weights_sha256` of each good copy, the bad copies, and those that could not be read. All are behind the disk.
     copies: BTreeMap<Epoch, String>,
     damaged: BTreeSet<Epoch>,
+    unreadable: BTreeSet<Epoch>,
+    /// Good copies that may not have their record beside them yet.
+    unlabelled: BTreeSet<Epoch>,
+    /// Whether there may be copies that it does not know of, and whether they are being looked for.
+    is_unlisted: bool,
+    is_listing: bool,
     /// Copies that were found bad or missing, and those that have been restored since.
     rotten: BTreeSet<Epoch>,
     repaired: Vec<(u64, Epoch)>,
     busy: BTreeSet<Epoch>,
-    retry_at: BTreeMap<Epoch, Time>,
+    /// By kind of work, so that a fetch that keeps failing does not keep a copy from being read again.
+    retry_at: HashMap<(Epoch, Discriminant<DiskWork>), Time>,
     /// New epochs that could not be fetched: since when, and why.
     unfetched: BTreeMap<Epoch, (Time, String)>,
     /// The copies that have been read through since the nodes last ran, and their numbers of shards.
@@ -88,14 +107,19 @@ pub(super) struct Storage {
 
 impl Storage {
     pub fn new(now: Time, machine: Machine, contents: Contents) -> Self {
-        let Contents { commit_log, commit_log_intact, copies, damaged } = contents;
+        let Contents { commit_log, commit_log_intact, copies, damaged, unreadable, is_partial, .. } =
+            contents;
         let (repaired, busy, retry_at, unfetched, checked, error) = Default::default();
         let mut storage = Self {
             machine,
-            log: LogWriter::new(commit_log, commit_log_intact),
+            log: LogWriter::new(commit_log, commit_log_intact, is_partial),
+            unlabelled: copies.keys().copied().collect(),
             copies,
             rotten: damaged.clone(),
             damaged,
+            unreadable,
+            is_unlisted: is_partial,
+            is_listing: false,
             repaired,
             busy,
             retry_at,
@@ -140,7 +164,7 @@ impl Storage {
     }
 
     fn condemn(&mut self, epoch: Epoch) {
-        if self.copies.remove(&epoch).is_some() {
+        if self.copies.remove(&epoch).is_some() | self.unreadable.remove(&epoch) {
             self.damaged.insert(epoch);
             self.rotten.insert(epoch);
         }
@@ -160,18 +184,32 @@ impl Storage {
     pub fn decide(&mut self, now: Time, directive: Option<&Directive>, work: &mut Vec<Work>) {
         if !self.is_pulsing && now >= self.pulse_at {
             (self.pulse_at, self.is_pulsing) = (now, true);
+            if self.is_unlisted && !std::mem::replace(&mut self.is_listing, true) {
+                work.push(Work::Disk(DiskWork::List));
+            }
             work.push(Work::Disk(if self.error.is_some() { DiskWork::Probe } else { DiskWork::Pulse }));
         }
         if self.error.is_none() {
             work.extend(self.log.write().map(Work::Disk));
         }
+        self.label(now, work);
+        match directive {
+            Some(directive) => self.carry_out(now, directive, work),
+            None => self.unfetched.clear(),
+        }
         self.scrub(now, directive.map_or(&[], |directive| &directive.run.placement), work);
-        let Some(directive @ Directive { tasks, run, .. }) = directive else { return self.unfetched.clear() };
+        for epoch in Vec::from_iter(self.unreadable.iter().rev().take(AT_ONCE).copied()) {
+            self.begin(now, epoch, DiskWork::Check(epoch), work);
+        }
+    }
+
+    fn carry_out(&mut self, now: Time, directive: &Directive, work: &mut Vec<Work>) {
+        let Directive { tasks, run, .. } = directive;
         work.extend(self.log.recall(now, directive).map(Work::Disk));
         for &epoch in &tasks.discard {
-            let present = self.copies.contains_key(&epoch) || self.damaged.contains(&epoch);
-            if present && self.begin(now, epoch, DiskWork::Discard(epoch), work) {
+            if self.has_folder(epoch) && self.begin(now, epoch, DiskWork::Discard(epoch), work) {
                 self.copies.remove(&epoch);
+                self.unreadable.remove(&epoch);
                 self.damaged.insert(epoch);
             }
         }
@@ -193,7 +231,23 @@ impl Storage {
         }
     }
 
+    fn has_folder(&self, epoch: Epoch) -> bool {
+        self.copies.contains_key(&epoch) || self.damaged.contains(&epoch) || self.unreadable.contains(&epoch)
+    }
+
+    /// Lays each synced record beside its copy. A label that cannot be written is done without.
+    fn label(&mut self, now: Time, work: &mut Vec<Work>) {
+        let room = AT_ONCE.saturating_sub(self.busy.len());
+        for epoch in Vec::from_iter(self.unlabelled.range(..self.log.synced()).rev().take(room).copied()) {
+            let record = self.commit_log().get(epoch).filter(|_| self.copies.contains_key(&epoch)).cloned();
+            if record.is_none_or(|record| self.begin(now, epoch, DiskWork::Label(record.into()), work)) {
+                self.unlabelled.remove(&epoch);
+            }
+        }
+    }
+
     /// Reads everything back in turn, so that rot is found while there is still a good copy to repair it from.
+    /// That includes the bad copies, as it may have been the reading that was bad.
     fn scrub(&mut self, now: Time, peers: &[Machine], work: &mut Vec<Work>) {
         if self.busy.contains(&self.scrubbing) || now < self.scrub_at {
             return;
@@ -202,8 +256,11 @@ impl Storage {
             self.scrub_at = now + SCRUB_REST.min(REST_PER_READ * (now - began));
             return;
         }
-        match self.copies.range(..self.scrubbing).next_back() {
-            Some((&epoch, _)) => {
+        let good = self.copies.range(..self.scrubbing).next_back().map(|(epoch, _)| epoch);
+        let others =
+            [&self.damaged, &self.unreadable].map(|epochs| epochs.range(..self.scrubbing).next_back());
+        match others.into_iter().fold(good, Option::max) {
+            Some(&epoch) => {
                 (self.scrubbing, self.scrub_began) = (epoch, Some(now));
                 self.begin(now, epoch, DiskWork::Check(epoch), work);
             }
@@ -214,10 +271,10 @@ impl Storage {
         }
     }
 
-    /// Starts work on a copy, unless other work on it is under way or has just failed.
+    /// Starts work on a copy, unless other work on it is under way, or the same has just failed.
     fn begin(&mut self, now: Time, epoch: Epoch, task: DiskWork, work: &mut Vec<Work>) -> bool {
         self.retry_at.retain(|_, due| now < *due);
-        let begins = !self.retry_at.contains_key(&epoch) && self.busy.insert(epoch);
+        let begins = !self.retry_at.contains_key(&(epoch, discriminant(&task))) && self.busy.insert(epoch);
         work.extend(begins.then_some(Work::Disk(task)));
         begins
     }
@@ -248,19 +305,35 @@ impl Storage {
                 self.error.take_if(|_| task == DiskWork::Probe);
                 (self.pulse_at, self.is_pulsing) = (now + HEARTBEAT, false);
             }
+            DiskEvent::Done(DiskWork::Label(record)) => drop(self.busy.remove(&record.epoch)),
+            DiskEvent::Listed(epochs) => {
+                let unknown = Vec::from_iter(epochs.into_iter().filter(|&epoch| !self.has_folder(epoch)));
+                self.unreadable.extend(unknown);
+                self.is_unlisted = false;
+            }
             DiskEvent::Done(_) | DiskEvent::Mended(_) | DiskEvent::Flawed(_) | DiskEvent::Recalled(..) => {}
             DiskEvent::Fetched(epoch, weights_sha256) => {
                 self.settle(epoch);
                 self.copies.insert(epoch, weights_sha256);
+                self.unlabelled.insert(epoch);
                 self.hold_copies_to_records(epoch);
                 if self.copies.contains_key(&epoch) && self.rotten.remove(&epoch) {
                     self.repaired.push((self.repaired.last().map_or(1, |(count, _)| count + 1), epoch));
                     self.repaired.drain(..self.repaired.len().saturating_sub(REPAIRS_LISTED));
                 }
             }
-            DiskEvent::Checked(epoch, shards) => {
+            DiskEvent::Checked(Manifest { epoch, weights_sha256, shards, .. }) => {
+                self.settle(epoch);
+                self.rotten.remove(&epoch);
+                self.checked.insert(epoch, shards.len());
+                if self.copies.insert(epoch, weights_sha256).is_none() {
+                    self.unlabelled.insert(epoch);
+                    self.hold_copies_to_records(epoch);
+                }
+            }
+            DiskEvent::Rotten(epoch) => {
                 self.busy.remove(&epoch);
-                self.checked.insert(epoch, shards);
+                self.condemn(epoch);
             }
             DiskEvent::Refused(task, why) => {
                 self.error = Some((self.error.take().map_or(now, |(since, _)| since), why));
@@ -269,7 +342,9 @@ impl Storage {
             DiskEvent::Unavailable(task, why) => {
                 self.abandon(now, &task);
                 match task {
-                    DiskWork::Check(epoch) => self.condemn(epoch),
+                    DiskWork::Check(epoch) => {
+                        self.unreadable.extend(self.copies.remove(&epoch).map(|_| epoch));
+                    }
                     DiskWork::Fetch(epoch, Source::Outboxes(_), _) => {
                         self.unfetched.entry(epoch).or_insert((now, why));
                     }
@@ -279,10 +354,11 @@ impl Storage {
         }
     }
 
-    /// A copy has been replaced or removed, so what was known of it no longer holds.
+    /// A copy has been replaced, removed or read through, so what was known of it no longer holds.
     fn settle(&mut self, epoch: Epoch) {
         self.busy.remove(&epoch);
         self.damaged.remove(&epoch);
+        self.unreadable.remove(&epoch);
         self.checked.remove(&epoch);
         self.unfetched.remove(&epoch);
     }
@@ -291,8 +367,10 @@ impl Storage {
         match *task {
             DiskWork::Fetch(epoch, ..) | DiskWork::Check(epoch) | DiskWork::Discard(epoch) => {
                 self.busy.remove(&epoch);
-                self.retry_at.insert(epoch, now + HEARTBEAT);
+                self.retry_at.insert((epoch, discriminant(task)), now + HEARTBEAT);
             }
+            DiskWork::Label(ref record) => drop(self.busy.remove(&record.epoch)),
+            DiskWork::List => self.is_listing = false,
             DiskWork::Probe => (self.pulse_at, self.is_pulsing) = (now + HEARTBEAT, false),
             _ => {}
         }
@@ -310,6 +388,8 @@ impl Storage {
             copies: self.copies.keys().copied().collect(),
             uncommitted: self.copies.range(known..).map(|(&epoch, sum)| (epoch, sum.clone())).collect(),
             damaged: self.damaged.clone(),
+            unreadable: self.unreadable.clone(),
+            is_partial: self.is_unlisted || self.log.is_unread,
             repaired: self.repaired.clone(),
             known,
             synced: self.log.synced(),

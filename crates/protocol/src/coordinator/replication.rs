@@ -20,11 +20,8 @@ impl Coordinator {
             Phase::Preparing { base } => Some(base),
             _ => None,
         };
-        let stored = self
-            .detector
-            .present()
-            .flat_map(|(_, heartbeat)| heartbeat.stored.copies.iter().chain(&heartbeat.stored.damaged));
-        let epochs: BTreeSet<Epoch> = stored.copied().collect();
+        let epochs: BTreeSet<Epoch> =
+            self.detector.present().flat_map(|(_, it)| it.stored.epochs()).collect();
         let safe = self.safe_record().cloned();
         for &epoch in epochs.iter().rev() {
             let holders: Vec<_> = self.holders(epoch).map(|(machine, _)| machine.clone()).collect();
@@ -117,9 +114,7 @@ impl Coordinator {
 
     fn discard_where(&mut self, epoch: Epoch, chosen: impl Fn(&Machine) -> bool) {
         for (machine, heartbeat) in self.detector.present() {
-            if (heartbeat.stored.copies.contains(&epoch) || heartbeat.stored.damaged.contains(&epoch))
-                && chosen(machine)
-            {
+            if heartbeat.stored.has(epoch) && chosen(machine) {
                 self.tasks.entry(machine.clone()).or_default().discard.push(epoch);
             }
         }

@@ -2,7 +2,9 @@
 //!
 //! It grows with the run, so it is only ever read a piece at a time. A bad line leaves a gap and no more: the
 //! latest record says all that a decision needs, so history that is lost must not take later records with it.
+//! The record of an epoch that is still stored comes back from the label beside its copy.
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 
 use super::{Disk, LOG_FILE, Store, checked, seal, unseal};
@@ -27,26 +29,30 @@ impl<D: Disk> Store<D> {
         self.replace(LOG_FILE, |draft| self.0.write(draft, &lines))
     }
 
-    /// Writes the file anew without its bad lines, and with those of `patches` that fill a gap. They must be in
-    /// order. Returns the commit log that it then holds.
+    /// Writes the file anew without its bad lines, with the records of the labels, and with those of `patches` that
+    /// fill a gap. Returns the commit log that it then holds.
     pub fn mend_records(&self, patches: &[Record]) -> io::Result<CommitLog> {
+        let labels = Vec::from_iter(self.epochs().into_iter().filter_map(|epoch| self.label_of(epoch)));
+        let spares = BTreeMap::from_iter(labels.iter().chain(patches).map(|record| (record.epoch, record)));
         let (mut commit_log, mut piece) = (CommitLog::default(), Vec::new());
         self.replace(LOG_FILE, |draft| {
             self.0.write(draft, &[])?;
-            self.walk_records(|record| {
-                let before = |epoch| patches.partition_point(|patch| patch.epoch < epoch);
-                for record in
-                    patches[before(commit_log.next_epoch())..before(record.epoch)].iter().chain([&record])
-                {
-                    piece.extend(seal(record));
-                    remember(&mut commit_log, record);
+            let mut add = |record: Record| {
+                if record.epoch >= commit_log.next_epoch() {
+                    let gap = spares.range(commit_log.next_epoch()..record.epoch).map(|(_, &spare)| spare);
+                    for record in gap.chain([&record]) {
+                        piece.extend(seal(record));
+                        remember(&mut commit_log, record);
+                    }
                 }
                 if piece.len() < PIECE_BYTES {
                     Ok(())
                 } else {
                     self.0.append(draft, &std::mem::take(&mut piece))
                 }
-            })?;
+            };
+            self.walk_records(&mut add)?;
+            labels.last().cloned().map_or(Ok(()), add)?;
             self.0.append(draft, &piece)
         })?;
         Ok(commit_log)
@@ -84,14 +90,25 @@ impl<D: Disk> Store<D> {
         (self.walk_records(note).ok()? && next >= synced).then_some(gaps)
     }
 
-    /// The commit log's good records, and whether the file has nothing else.
-    pub(super) fn commit_log(&self) -> (CommitLog, bool) {
-        let mut commit_log = CommitLog::default();
-        let intact = self.walk_records(|record| {
-            remember(&mut commit_log, &record);
-            Ok(())
-        });
-        (commit_log, intact.unwrap_or(false))
+    /// The good records of the file and of the labels, and whether the file has them all and nothing else.
+    pub(super) fn commit_log(&self) -> (CommitLog, io::Result<bool>) {
+        let read = || {
+            let mut commit_log = CommitLog::default();
+            let intact = self.walk_records(|record| {
+                remember(&mut commit_log, &record);
+                Ok(())
+            });
+            (commit_log, intact)
+        };
+        let first = read();
+        let unrecorded = self.epochs().into_iter().filter(|&epoch| first.0.get(epoch).is_none());
+        let labels = Vec::from_iter(unrecorded.filter_map(|epoch| self.label_of(epoch)));
+        let ends_early = |log: &CommitLog| labels.last().is_some_and(|last| last.epoch >= log.next_epoch());
+        // The file of a store that is in use may have grown meanwhile.
+        let (mut commit_log, intact) = if ends_early(&first.0) { read() } else { first };
+        let intact = intact.map(|intact| intact && !ends_early(&commit_log));
+        labels.into_iter().for_each(|label| commit_log.restore(label));
+        (commit_log, intact)
     }
 
     /// Shows `take` each good record that is later than the last, and returns whether the file has nothing else.

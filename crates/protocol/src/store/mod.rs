@@ -4,12 +4,13 @@
 //! ```text
 //! ledger                               the commit log: one record a line
 //! epochs/000012/manifest               a copy of a checkpoint: the checksums of
-//! epochs/000012/stage-0.safetensors    its shards
+//! epochs/000012/stage-0.safetensors    its shards,
+//! epochs/000012/record                 and once it is committed, its line of the commit log again
 //! incoming/000013/                     a copy on its way
 //! ```
 //!
-//! Everything is checksummed, and whatever fails its check counts as absent. A shard may be larger than the
-//! machine's memory, so it is only ever read, written and sent a piece at a time.
+//! Everything is checksummed, and whatever fails its check counts as absent. An error of reading is no such verdict.
+//! A shard may be larger than the machine's memory, so it is only ever read, written and sent a piece at a time.
 
 mod log_file;
 
@@ -19,7 +20,7 @@ use std::io::{self, ErrorKind, Read};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{CommitLog, Epoch};
+use crate::{CommitLog, Epoch, Record};
 
 const LOG_FILE: &str = "ledger";
 const EPOCHS: &str = "epochs";
@@ -107,6 +108,9 @@ impl Checksum {
 pub struct Manifest {
     /// The epoch.
     pub epoch: Epoch,
+    /// Identifies the job that computed it. Earlier builds did not write this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub job: Option<String>,
     /// Ties the copy to the epoch's record.
     pub weights_sha256: String,
     /// One for each stage of the grid that wrote it, or for each of its nodes if it has learned embeddings.
@@ -130,6 +134,17 @@ pub struct Contents {
     pub copies: BTreeMap<Epoch, String>,
     /// The bad copies.
     pub damaged: BTreeSet<Epoch>,
+    /// The copies that gave an error of reading, and so may be good or bad.
+    pub unreadable: BTreeSet<Epoch>,
+    /// Whether the commit log or the list of copies gave one, so that the store may hold more than this.
+    pub is_partial: bool,
+    /// The jobs that the good copies name.
+    pub jobs: BTreeSet<String>,
+}
+
+/// Whether an error from [`Store::check`] proves the copy bad. Any other may pass.
+pub fn is_verdict(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::NotFound)
 }
 
 /// A machine's durable state. Calls about different epochs or files may run at the same time.
@@ -152,15 +167,18 @@ impl<D: Disk> Store<D> {
 
     /// Reads the store without changing it, checking the newest copies' shards until `budget_bytes` are read.
     pub fn survey(&self, mut budget_bytes: usize) -> Contents {
-        let (commit_log, commit_log_intact) = self.commit_log();
-        let mut contents = Contents { commit_log, commit_log_intact, ..Contents::default() };
-        for epoch in self.epochs().into_iter().rev() {
+        let ((commit_log, intact), epochs) = (self.commit_log(), self.list());
+        let (is_partial, commit_log_intact) = (intact.is_err() || epochs.is_err(), intact.unwrap_or(false));
+        let mut contents = Contents { commit_log, commit_log_intact, is_partial, ..Contents::default() };
+        for epoch in epochs.unwrap_or_default().into_iter().rev() {
             match if budget_bytes > 0 { self.check(epoch) } else { self.manifest(epoch) } {
                 Ok(manifest) => {
                     budget_bytes = budget_bytes.saturating_sub(manifest.bytes());
                     contents.copies.insert(epoch, manifest.weights_sha256);
+                    contents.jobs.extend(manifest.job);
                 }
-                Err(_) if !self.epochs().contains(&epoch) => {}
+                Err(error) if !is_verdict(&error) => drop(contents.unreadable.insert(epoch)),
+                Err(_) if self.list().is_ok_and(|epochs| !epochs.contains(&epoch)) => {}
                 Err(_) => drop(contents.damaged.insert(epoch)),
             }
         }
@@ -169,7 +187,28 @@ impl<D: Disk> Store<D> {
 
     /// The epochs that have a folder, good or bad.
     pub fn epochs(&self) -> BTreeSet<Epoch> {
-        self.0.list(EPOCHS).unwrap_or_default().iter().filter_map(|name| name.parse().ok()).collect()
+        self.list().unwrap_or_default()
+    }
+
+    /// The same, for whoever must tell an empty store from one that cannot be read.
+    pub fn list(&self) -> io::Result<BTreeSet<Epoch>> {
+        match self.0.list(EPOCHS) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(BTreeSet::new()),
+            names => Ok(names?.iter().filter_map(|name| name.parse().ok()).collect()),
+        }
+    }
+
+    /// Lays a record that the commit log has synced beside its copy, from where the log gets it back if its line rots.
+    /// It is a spare, and so is not synced.
+    pub fn label(&self, record: &Record) -> io::Result<()> {
+        match self.label_of(record.epoch) {
+            Some(label) if label == *record => Ok(()),
+            _ => self.0.write(&label_path(record.epoch), &seal(record)),
+        }
+    }
+
+    fn label_of(&self, epoch: Epoch) -> Option<Record> {
+        self.load::<Record>(&label_path(epoch)).ok().filter(|record| record.epoch == epoch)
     }
 
     /// Durably replaces the small file `name`.
@@ -287,6 +326,10 @@ fn shard_in(folder: &str, stage: usize) -> String {
 
 fn manifest_in(folder: &str) -> String {
     format!("{folder}/manifest")
+}
+
+fn label_path(epoch: Epoch) -> String {
+    format!("{}/record", folder(EPOCHS, epoch))
 }
 
 fn bad_checksum(what: &str) -> io::Error {

@@ -1,6 +1,10 @@
 //! What the terminal shows while a job trains: a bar with the loss and the time left, and then the result.
+//!
+//! A thread of its own does the writing, so a terminal that is stopped or gone holds nothing else up.
 
+use std::collections::VecDeque;
 use std::sync::atomic::AtomicBool;
+use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -25,11 +29,45 @@ const LONG_EPOCH_SECONDS: f64 = 5.0;
 /// A stall of 1,000 nodes need not list them all.
 const MOST_NODES_NAMED: usize = 16;
 
+/// Of the lines that a stopped terminal has not taken, the latest so many are kept.
+const MOST_LINES_WAITING: usize = 10_000;
+
 /// The bar, or the lines in its place.
 pub struct Progress {
-    bar: ProgressBar,
+    terminal: Arc<Terminal>,
+    wake: SyncSender<()>,
+    has_bar: bool,
     epochs: u64,
     recent: Mutex<Recent>,
+}
+
+struct Terminal {
+    /// It is held while anything is written.
+    bar: Mutex<ProgressBar>,
+    lines: Mutex<VecDeque<String>>,
+    /// The bar's next position and message.
+    position: Mutex<Option<(u64, String)>>,
+}
+
+impl Terminal {
+    /// Writes all that waits.
+    fn flush(&self) {
+        let bar = lock(&self.bar);
+        let lines = std::mem::take(&mut *lock(&self.lines));
+        lines.iter().for_each(|line| bar.suspend(|| say(line)));
+        let position = lock(&self.position).take();
+        if let Some((epoch, message)) = position {
+            bar.set_message(message);
+            bar.set_position(epoch);
+        }
+    }
+}
+
+impl Drop for Progress {
+    fn drop(&mut self) {
+        self.terminal.flush();
+        lock(&self.terminal.bar).finish_and_clear();
+    }
 }
 
 struct Recent {
@@ -45,7 +83,13 @@ impl Progress {
         let (style, epochs) = (ProgressStyle::with_template("{bar:30} {wide_msg}")?, training.epochs);
         let recent =
             Recent { forecast: Forecast::new(training), saved: None, val_score: None, printed: None };
-        Ok(Self { bar: ProgressBar::new(epochs).with_style(style), epochs, recent: recent.into() })
+        let (bar, (wake, woken)) = (ProgressBar::new(epochs).with_style(style), mpsc::sync_channel(1));
+        let has_bar = !bar.is_hidden();
+        let terminal =
+            Arc::new(Terminal { bar: bar.into(), lines: Mutex::default(), position: Mutex::default() });
+        let shared = terminal.clone();
+        std::thread::Builder::new().spawn(move || woken.iter().for_each(|()| shared.flush()))?;
+        Ok(Self { terminal, wake, has_bar, epochs, recent: recent.into() })
     }
 
     /// Runs `command` with the news shown here, and with signals asking it to end cleanly.
@@ -55,7 +99,9 @@ impl Progress {
         signal_hook::flag::register_conditional_shutdown(SIGINT, 1, stop.clone())?;
         signal_hook::flag::register(SIGINT, stop.clone())?;
         signal_hook::flag::register(SIGTERM, leave.clone())?;
-        command(&User { tell: &|news| self.tell(news), stop: &stop, leave: &leave })
+        let outcome = command(&User { tell: &|news| self.tell(news), stop: &stop, leave: &leave });
+        self.terminal.flush();
+        outcome
     }
 
     fn tell(&self, news: News) {
@@ -82,7 +128,10 @@ impl Progress {
     }
 
     fn say(&self, line: &str) {
-        self.bar.suspend(|| say(line));
+        let lines = &mut *lock(&self.terminal.lines);
+        lines.push_back(line.into());
+        lines.drain(..lines.len().saturating_sub(MOST_LINES_WAITING));
+        let _ = self.wake.try_send(());
     }
 
     /// Moves the bar to an epoch that has been saved.
@@ -98,9 +147,9 @@ impl Progress {
         let val = recent.val_score.map_or(String::new(), |score| format!("  val {score:.4}"));
         let line =
             format!("epoch {epoch}/{}  loss {:.4}{val}{left}", self.epochs, facts.loss.unwrap_or(f64::NAN));
-        if !self.bar.is_hidden() {
-            self.bar.set_message(line);
-            self.bar.set_position(*epoch);
+        if self.has_bar {
+            *lock(&self.terminal.position) = Some((*epoch, line));
+            let _ = self.wake.try_send(());
         } else if recent.printed.is_none_or(|printed| printed.elapsed() >= LINE_EVERY)
             || *epoch == self.epochs
         {
@@ -111,7 +160,7 @@ impl Progress {
 
     /// Prints the result: the last epoch's, and the best one's if that is another.
     pub fn finish(self, commit_log: &CommitLog) {
-        self.bar.finish_and_clear();
+        drop(self);
         let Some(last) = commit_log.latest() else { return };
         let best = last.best_epoch().filter(|&best| best != last.epoch).and_then(|best| commit_log.get(best));
         let best = best.map_or(String::new(), |best| format!("best by validation: {}", summary(best)));

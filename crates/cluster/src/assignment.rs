@@ -19,6 +19,7 @@ use stratum_protocol::store::Checksum;
 use stratum_protocol::{AssignmentId, Goal, Machine, RunSpec, Training};
 
 use crate::etcd::Cluster;
+use crate::verdicts::Verdicts;
 
 /// What is trained, apart from where.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -51,6 +52,13 @@ pub struct Assignment {
     /// The bundled etcd. The run's folder forgets it once the run has ended, and the next command founds another.
     #[serde(default)]
     pub etcd: Option<Cluster>,
+    /// Set if this is an errand, such as a pass. It is the run's own assignment, with the next id, and the machines go
+    /// back to it when the errand is over or its issuer is gone.
+    #[serde(default)]
+    pub resumes: Option<Box<Assignment>>,
+    /// The epochs that were found wrong when they were trained again.
+    #[serde(default)]
+    pub verdicts: Verdicts,
 }
 
 /// The protocol's view of a job's `[training]` table.
@@ -199,7 +207,27 @@ impl Assignment {
             planned_epoch_seconds: planned.prediction.epoch_seconds,
             site_etcd: subject.job.cluster.etcd.is_some(),
         };
-        Self { spec, subject, plan, resources, task: None, etcd: None }
+        Self {
+            spec,
+            subject,
+            plan,
+            resources,
+            task: None,
+            etcd: None,
+            resumes: None,
+            verdicts: Verdicts::default(),
+        }
+    }
+
+    /// The run's own assignment, with its job and goal, whatever errand the machines are on.
+    pub fn standing(&self) -> &Self {
+        self.resumes.as_deref().unwrap_or(self)
+    }
+
+    /// An errand with this one's plan and another `goal`, after which the machines come back to this.
+    pub fn errand(&self, goal: Goal, task: Option<Task>) -> Self {
+        let spec = RunSpec { goal, ..self.spec.clone() };
+        Self { spec, task, resumes: Some(self.standing().clone().into()), ..self.clone() }
     }
 
     /// Hands each slot to the machine that `placement` has in it, for an assignment that follows this one.

@@ -7,15 +7,16 @@ use std::net::SocketAddr;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::mpsc::{self, SyncSender};
+use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
-use stratum_base::NodeId;
+use stratum_base::{NodeId, lock};
 use stratum_protocol::monitor::{self, Told};
 use stratum_protocol::{Epoch, Facts, Machine, Record, Scores, Stall};
 
 use crate::net::{Part, Service, Started};
 use crate::process::{background, unix_time};
-use crate::submit::Recomputed;
+use crate::verdicts::Recomputed;
 
 /// Enough to tell a run's pace.
 const RECENT_EPOCHS: usize = 200;
@@ -54,6 +55,11 @@ pub enum Event {
     },
     /// An epoch was trained again on another plan.
     Recomputed(Recomputed),
+    /// A check that `recompute_every` asks for was not made when it was due.
+    NotRecomputed {
+        epoch: Epoch,
+        reason: String,
+    },
     /// The run has moved to another plan, which goes on from this epoch.
     Replanned {
         epoch: Epoch,
@@ -127,7 +133,7 @@ pub struct LogState {
     pub recomputed: Option<Recomputed>,
     /// The announcement of each process that may still be running.
     processes: HashMap<(Machine, Part), Event>,
-    /// The length of the whole lines.
+    /// The length of the whole lines that were read.
     bytes: u64,
 }
 
@@ -164,7 +170,7 @@ impl LogState {
                 self.recent.drain(..self.recent.len().saturating_sub(RECENT_EPOCHS));
             }
             Event::Replanned { .. } => self.recent.clear(),
-            Event::CopyRepaired { .. } => {}
+            Event::CopyRepaired { .. } | Event::NotRecomputed { .. } => {}
             Event::Recomputed(verdict) => self.recomputed = Some(*verdict),
             Event::Stalled(stall) => self.stalls.push(stall.clone()),
             Event::Resumed { .. } => self.stalls.clear(),
@@ -188,11 +194,34 @@ fn place(event: &Event) -> Option<(Machine, Part)> {
 /// Appends to a log. Lines that a full disk refuses wait their turn, and the run goes on.
 #[derive(Debug)]
 pub struct Log {
-    file: File,
     state: LogState,
-    unwritten: Vec<u8>,
-    /// Wakes the thread that syncs, so that a slow disk holds up no report.
+    tail: Arc<Tail>,
+}
+
+/// The end of a log's file. Another thread may write it, and adding a line then never waits for the disk.
+#[derive(Debug)]
+pub struct Tail {
+    file: File,
+    /// The length of the whole lines. It is held while more are written.
+    bytes: Mutex<u64>,
+    unwritten: Mutex<Vec<u8>>,
+    /// Wakes the thread that syncs, so that a slow disk holds up no line.
     syncs: SyncSender<()>,
+}
+
+impl Tail {
+    /// Writes what has been added.
+    pub fn flush(&self) -> io::Result<()> {
+        let mut bytes = lock(&self.bytes);
+        let lines = lock(&self.unwritten).clone();
+        if !lines.is_empty() {
+            self.file.write_all_at(&lines, *bytes).inspect_err(|_| drop(self.file.set_len(*bytes)))?;
+            *bytes += lines.len() as u64;
+            lock(&self.unwritten).drain(..lines.len());
+            let _ = self.syncs.try_send(());
+        }
+        Ok(())
+    }
 }
 
 impl Log {
@@ -206,7 +235,10 @@ impl Log {
         background("sync", move || {
             folder.sync_all().map(|()| due.iter().for_each(|()| drop(synced.sync_data())))
         });
-        Ok(Self { file, state, unwritten: Vec::new(), syncs })
+        Ok(Self {
+            tail: Arc::new(Tail { file, bytes: state.bytes.into(), unwritten: Mutex::default(), syncs }),
+            state,
+        })
     }
 
     pub fn state(&self) -> &LogState {
@@ -223,8 +255,9 @@ impl Log {
         }
         if place(event).is_none_or(|place| self.state.processes.get(&place) != Some(event)) {
             let line = Line { time: unix_time().as_secs_f64(), event };
-            serde_json::to_writer(&mut self.unwritten, &line).expect("events are plain data");
-            self.unwritten.push(b'\n');
+            let unwritten = &mut *lock(&self.tail.unwritten);
+            serde_json::to_writer(&mut *unwritten, &line).expect("events are plain data");
+            unwritten.push(b'\n');
             self.state.take(event);
         }
     }
@@ -248,21 +281,18 @@ impl Log {
 
     /// Writes what has been added.
     pub fn flush(&mut self) -> io::Result<()> {
-        if self.unwritten.is_empty() {
-            return Ok(());
-        }
-        self.file
-            .write_all_at(&self.unwritten, self.state.bytes)
-            .inspect_err(|_| drop(self.file.set_len(self.state.bytes)))?;
-        self.state.bytes += std::mem::take(&mut self.unwritten).len() as u64;
-        let _ = self.syncs.try_send(());
-        Ok(())
+        self.tail.flush()
+    }
+
+    /// The file's end, if there is something to write to it.
+    pub fn unwritten(&self) -> Option<Arc<Tail>> {
+        (!lock(&self.tail.unwritten).is_empty()).then(|| self.tail.clone())
     }
 }
 
 impl Drop for Log {
     fn drop(&mut self) {
-        let _ = self.file.sync_data();
+        let _ = self.tail.file.sync_data();
     }
 }
 
@@ -283,7 +313,7 @@ mod tests {
         let mut log = Log::open(&path)?;
         [1, 2].iter().for_each(|&epoch| log.add(&saved(epoch)));
         log.flush()?;
-        log.file.set_len(log.state.bytes - 5)?;
+        log.tail.file.set_len(*lock(&log.tail.bytes) - 5)?;
 
         let mut log = Log::open(&path)?;
         assert_eq!(log.state().saved(), Some(1));

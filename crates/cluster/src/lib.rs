@@ -26,5 +26,6 @@ mod solo;
 pub mod status;
 pub mod submit;
 pub mod supervisor;
+mod verdicts;
 
 pub use solo::train_alone;

@@ -9,6 +9,7 @@
 //! nodes.json        what each node used in the latest epoch
 //! trace.json        the timeline, if the job asks for one
 //! assignment.json   what the agents were last given
+//! ids.json          how far the ids of assignments have been reserved
 //! credentials/      what every port of the run asks for
 //! machines/NAME/    an emulated machine's own folder, or the mirror of a Slurm machine's store
 //! slurm/            what the latest batch jobs were given
@@ -38,7 +39,9 @@ use stratum_wire::Credentials;
 use crate::agent::ASSIGNMENT_FILE;
 use crate::assignment::Assignment;
 use crate::disk::{self, store_at};
+use crate::events::LogState;
 use crate::sealed_json::{seal, unseal};
+use crate::verdicts::Verdicts;
 
 /// The log of events.
 pub const EVENTS: &str = "events.jsonl";
@@ -53,6 +56,7 @@ pub const NODES: &str = "nodes.json";
 /// The timeline.
 pub const TRACE: &str = "trace.json";
 pub(crate) const ASSIGNMENT: &str = "assignment.json";
+pub(crate) const IDS: &str = "ids.json";
 pub(crate) const NAMES: &str = "names.json";
 pub(crate) const CREDENTIALS: &str = "credentials";
 pub(crate) const MACHINES: &str = "machines";
@@ -190,6 +194,16 @@ impl RunFolder {
         let theirs = self.machines().into_iter().filter_map(from_machine);
         let spare = read_sealed(&spare_of(&self.path(ASSIGNMENT))).ok().flatten();
         theirs.chain(spare).max_by_key(|it: &Assignment| it.spec.id).map_or(own, |found| Ok(Some(found)))
+    }
+
+    /// The marks on wrong epochs, as far as this folder knows. Earlier builds left them in the log alone.
+    pub(crate) fn verdicts(&self) -> Result<Verdicts> {
+        let mut verdicts = Verdicts::default();
+        if let Some(logged) = LogState::read(&self.path(EVENTS))?.recomputed {
+            verdicts.record(logged);
+        }
+        self.assignment()?.inspect(|assignment| verdicts.update(&assignment.verdicts));
+        Ok(verdicts)
     }
 }
 

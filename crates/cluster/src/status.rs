@@ -113,7 +113,8 @@ fn from_log(folder: &RunFolder, followed: bool) -> Result<Status> {
 fn from_agents(archive: &Archive, logged: &Status) -> Option<Status> {
     let heartbeats = archive.ask_all::<Heartbeat>(Query::Heartbeat, PROMPT);
     let (newest, _) = heartbeats.iter().max_by_key(|(_, heartbeat)| heartbeat.assignment)?;
-    let Assignment { spec, subject, .. } = archive.assignment_of(newest)?;
+    let assignment = archive.assignment_of(newest)?;
+    let Assignment { spec, subject, .. } = assignment.standing();
     // After a loss of power no agent remembers what was declared, but a record is only ever of a committed epoch.
     let recorded =
         || heartbeats.values().filter_map(|heartbeat| heartbeat.stored.synced.checked_sub(1)).max();
@@ -134,9 +135,10 @@ fn from_agents(archive: &Archive, logged: &Status) -> Option<Status> {
         reason,
         emulated: false,
     };
-    Some(match Monitor::snapshot(spec, heartbeats) {
+    Some(match Monitor::snapshot(assignment.spec.clone(), heartbeats) {
         _ if !trains && (epoch >= epochs || logged.state == State::Finished) => status(State::Finished, None),
         _ if !trains => status(State::Stopped, None),
+        (Phase::Finished | Phase::Failed, _) if assignment.resumes.is_some() => status(State::Training, None),
         (Phase::Finished, _) => status(State::Finished, None),
         (Phase::Failed, stall) => status(State::Stopped, stall.map(|stall| stall.reason)),
         (_, Some(stall)) => status(State::Stalled, None).stalled(stall),

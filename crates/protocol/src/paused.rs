@@ -64,7 +64,13 @@ impl PausedRun {
             }
             _ => Vec::new(),
         };
-        let nodes = Vec::from_iter(stall.unreachable.iter().flat_map(known_as));
+        // A machine may have a slot in the pass only to hold copies.
+        let idle = stall
+            .machines
+            .iter()
+            .filter(|it| placement.contains(it) && pass.nodes_on(placement, it).is_empty());
+        let idle = idle.flat_map(|machine| self.run.nodes_on(&self.run.machines, machine)).copied();
+        let nodes = Vec::from_iter(stall.unreachable.iter().flat_map(known_as).chain(idle));
         Stall { unreachable: Vec::new(), reason: self.renumber(&stall.reason), ..stall }.naming(nodes)
     }
 
@@ -132,6 +138,19 @@ mod tests {
     #[test]
     fn a_machine_that_the_check_does_not_use_is_missed() {
         assert_eq!(stall(&mut checking(), &["b"], &[]), (vec![0, 1], "machine a is unreachable".into()));
+    }
+
+    #[test]
+    fn a_machine_that_only_holds_copies_for_the_check_is_named_by_the_runs_nodes() {
+        let pass = RunSpec {
+            id: AssignmentId(3),
+            goal: Goal::Predict(0),
+            slots: vec![vec![NodeId(0)], Vec::new()],
+            machines: vec!["b".into(), "a".into()],
+            ..RunSpec::default()
+        };
+        let mut monitor = checking().succeed(Time::ZERO, pass, Told::default());
+        assert_eq!(stall(&mut monitor, &["b"], &[]), (vec![0, 1], "machine a is unreachable".into()));
     }
 
     #[test]

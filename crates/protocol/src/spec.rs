@@ -40,15 +40,30 @@ impl fmt::Display for Machine {
 
 /// Numbers what users submit, so that the latest wins.
 ///
-/// The high half counts submissions. The low half is random, so two commands never choose the same id.
+/// The high half counts submissions. Each command draws its low half by lot, so two commands never choose the same id.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct AssignmentId(pub u64);
 
 impl AssignmentId {
+    /// The id with these halves.
+    pub fn new(count: u32, tiebreak: u32) -> Self {
+        Self(u64::from(count) << 32 | u64::from(tiebreak))
+    }
+
+    /// The high half.
+    pub fn count(self) -> u32 {
+        (self.0 >> 32) as u32
+    }
+
+    /// The low half.
+    pub fn tiebreak(self) -> u32 {
+        self.0 as u32
+    }
+
     /// An id that beats this one.
     pub fn next(self, tiebreak: u32) -> Self {
-        Self(((self.0 >> 32) + 1) << 32 | u64::from(tiebreak))
+        Self::new(self.count() + 1, tiebreak)
     }
 }
 

@@ -80,6 +80,7 @@ impl Loop {
                 }
                 Message::Follow(follow) => {
                     if follow.assignment >= self.agent.assignment() {
+                        self.agent.on_issuer(now);
                         self.agent.on_reported(follow.reported);
                         *lock(&self.context.submitter) = Some(from.contact.address);
                     }
@@ -136,6 +137,11 @@ impl Loop {
         self.submitters.retain(|_, (heard, _)| now < *heard + IDLE_CONNECTION);
         let newer = self.read_etcd(now);
         self.discover(now, newer);
+        if self.agent.has_lost_issuer(now)
+            && let Some(standing) = self.context.assignment().and_then(|errand| errand.resumes.clone())
+        {
+            self.follow(now, standing.into());
+        }
         let context = &self.context;
         let silence_of = |machine: &_| {
             context.address_of(Some(machine)).map(|address| context.fetcher.silence_of(address))

@@ -1,5 +1,7 @@
 //! From a job to an assignment: finding the machines, measuring them, and planning for them.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result};
 use stratum_base::timeouts::{RECONNECT, SILENCE, STALL_DEADLINE};
 use stratum_base::{Refused, bad_input};
@@ -81,19 +83,15 @@ impl Session<'_> {
             ));
         }
         self.await_machines(1)?;
-        let (first, _) =
-            self.statuses.first_key_value().context("the machine that had joined is gone again")?;
-        self.learn_roster_from(first)?;
+        self.statuses.keys().take(1).try_for_each(|first| self.learn_roster_from(first))?;
         self.linger(RECONNECT, |session| session.statuses.len() >= session.roster().contacts().len())?;
         let (ours, count) = (self.folder.assignment()?, job.cluster.machine_count());
-        let has_assignment =
-            |session: &Self| session.statuses.values().any(|it| it.heartbeat.assignment.0 > 0);
-        // The first machines to answer may be those with empty disks.
-        self.await_until(|session| has_assignment(session) || session.statuses.len() >= count)?;
-        let newest = self.statuses.iter().max_by_key(|(_, status)| status.heartbeat.assignment);
-        let (machine, _) = newest.context("the machine that had joined is gone again")?;
-        let theirs: Option<Assignment> = self.client.json(self.address_of(machine)?, &Query::Assignment)?;
-        let Some(theirs) = theirs else { return Ok(Found { assignment: None, is_live: false }) };
+        let Some(theirs) = self.ask_for_assignment(count)? else {
+            return Ok(Found { assignment: None, is_live: false });
+        };
+        // Whoever sent them on an errand is gone, or is about to be.
+        let theirs = theirs.standing().clone();
+        self.verdicts.update(&theirs.verdicts);
         let is_retired = ours.as_ref().is_some_and(|ours| {
             ours.etcd.is_none()
                 && !ours.spec.site_etcd
@@ -101,6 +99,7 @@ impl Session<'_> {
         });
         // Or they may have old disks.
         let mut assignment = ours.filter(|ours| ours.spec.id > theirs.spec.id).unwrap_or(theirs);
+        self.verdicts.update(&assignment.verdicts);
         let may_be_training = !is_retired && job.cluster.launcher.outlives_the_command();
         if let Some(gone) = new_etcd.filter(|_| may_be_training && !assignment.spec.site_etcd) {
             self.rule_out_a_split(&assignment, gone)?;
@@ -120,6 +119,32 @@ impl Session<'_> {
             self.readdress(&mut assignment);
         }
         Ok(Found { assignment: Some(assignment), is_live })
+    }
+
+    /// The newest assignment that the machines have, of which there should be `count`.
+    fn ask_for_assignment(&mut self, count: usize) -> Result<Option<Assignment>> {
+        let has_assignment =
+            |session: &Self| session.statuses.values().any(|it| it.heartbeat.assignment.0 > 0);
+        loop {
+            // The first machines to answer may be those with empty disks.
+            self.await_until(|session| has_assignment(session) || session.statuses.len() >= count)?;
+            let newest = self.statuses.iter().max_by_key(|(_, status)| status.heartbeat.assignment);
+            let (machine, client) = (newest.context("no machine is wanted")?.0.clone(), self.client.clone());
+            let address = self.address_of(&machine)?;
+            match self.meanwhile(move || Ok(client.json(address, &Query::Assignment)))? {
+                Ok(assignment) => return Ok(assignment),
+                Err(error) => {
+                    self.try_again(format!("machine {machine} does not say what it is doing: {error}"))?
+                }
+            }
+        }
+    }
+
+    /// Tells of trouble that may pass, and gives it a moment to.
+    fn try_again(&mut self, trouble: String) -> Result<()> {
+        self.user.note(format!("{trouble}. That is tried again"));
+        self.linger(RECONNECT, |session| session.user.has_interrupted())?;
+        self.heed_user()
     }
 
     fn learn_roster_from(&self, machine: &Machine) -> Result<()> {
@@ -200,18 +225,36 @@ impl Session<'_> {
     }
 
     /// Waits for the job's number of machines and measures them. Any more are spares.
+    ///
+    /// If one fails, all are measured again, and those that have failed most often give way to the spares.
     pub fn measure_machines(&mut self, job: &Job) -> Result<Resources> {
-        let count = job.cluster.machine_count();
-        self.await_machines(count)?;
-        let machines: Vec<_> = self.statuses.keys().take(count).collect();
-        let addresses =
-            machines.iter().map(|machine| self.address_of(machine)).collect::<Result<Vec<_>>>()?;
-        let probed =
-            probe(&self.client, &addresses, !job.cluster.states_its_links()).into_iter().zip(machines);
-        let named = probed.map(|(hardware, name)| {
-            Ok((name.to_string(), hardware.with_context(|| format!("cannot measure machine {name}"))?))
-        });
-        Ok(Resources::separate(job, named.collect::<Result<_>>()?))
+        let (count, links) = (job.cluster.machine_count(), !job.cluster.states_its_links());
+        let mut failures = BTreeMap::<Machine, u32>::new();
+        loop {
+            self.await_machines(count)?;
+            let mut machines = Vec::from_iter(self.statuses.keys().cloned());
+            machines.sort_by_key(|machine| failures.get(machine).copied());
+            machines.truncate(count);
+            machines.sort();
+            let addresses =
+                machines.iter().map(|machine| self.address_of(machine)).collect::<Result<Vec<_>>>()?;
+            let client = self.client.clone();
+            let probed = self.meanwhile(move || Ok(probe(&client, &addresses, links)))?;
+            let (mut measured, mut trouble) = (Vec::new(), None);
+            for (machine, hardware) in machines.into_iter().zip(probed) {
+                match hardware {
+                    Ok(hardware) => measured.push((machine.to_string(), hardware)),
+                    Err(error) => {
+                        trouble = Some(format!("cannot measure machine {machine}: {error}"));
+                        *failures.entry(machine).or_default() += 1;
+                    }
+                }
+            }
+            match trouble {
+                Some(trouble) => self.try_again(trouble)?,
+                None => return Ok(Resources::separate(job, measured)),
+            }
+        }
     }
 
     /// Names as others all known machines without a slot, as any of them may hold the latest epoch.

@@ -3,6 +3,8 @@
 //! It plans, issues an assignment, starts the agents if it is to, and tells the user what they report. It decides
 //! nothing about saving, so a run on real machines goes on without it.
 
+mod checks;
+mod ids;
 mod initial;
 mod launcher;
 mod machines;
@@ -17,6 +19,7 @@ mod replan;
 mod results;
 mod session;
 mod train;
+mod writer;
 
 use std::sync::atomic::AtomicBool;
 
@@ -25,8 +28,9 @@ use stratum_protocol::monitor::Event;
 
 pub use self::machines::check_machines;
 pub use self::predict::{Question, open_dataset, predict};
-pub use self::recompute::{Recomputed, recompute};
+pub use self::recompute::recompute;
 pub use self::train::{Recovery, train};
+pub use crate::verdicts::Recomputed;
 
 /// What the user should be told.
 #[derive(Debug)]
@@ -41,7 +45,7 @@ pub enum News<'a> {
 
 /// The user's side of a command.
 pub struct User<'a> {
-    /// Gets the news.
+    /// Gets the news. It must not wait for the terminal, as its caller is the one that hears the agents.
     pub tell: &'a (dyn Fn(News) + Sync),
     /// Set to stop the run, as Ctrl-C does.
     pub stop: &'a AtomicBool,
@@ -52,6 +56,11 @@ pub struct User<'a> {
 impl User<'_> {
     fn note(&self, text: impl Into<String>) {
         (self.tell)(News::Note(text.into()));
+    }
+
+    /// As [`stratum_base::warn`], without waiting for the terminal.
+    fn warn(&self, text: impl std::fmt::Display) {
+        self.note(format!("warning: {text}"));
     }
 
     fn has_interrupted(&self) -> bool {

@@ -1,4 +1,8 @@
 //! Work that starts from a saved epoch and saves nothing, on the run's own machines: predicting, and recomputing.
+//!
+//! Such a pass is an *errand*: its assignment carries the run's own, with the next id. The command sends the machines
+//! back to that when it has its results. If it falls silent, they go back by themselves. So no pass can end or park a
+//! run, whoever dies during it.
 
 use std::io::Write;
 use std::net::SocketAddr;
@@ -6,6 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use stratum_base::timeouts::{HEARTBEAT, RECONNECT, REPLACE_AFTER};
 use stratum_base::{NodeId, bad_input};
 use stratum_job::{Job, Launcher};
 use stratum_protocol::monitor::Event;
@@ -31,7 +36,7 @@ pub fn find_run(run: &Path, dataset: Option<String>) -> Result<(RunFolder, Assig
 /// The same, wherever its dataset may be now.
 pub fn open_run(run: &Path) -> Result<(RunFolder, Assignment)> {
     let folder = RunFolder(std::path::absolute(run)?);
-    let Some(assignment) = folder.assignment()? else {
+    let Some(assignment) = folder.assignment()?.map(|found| found.standing().clone()) else {
         bad_input!(
             "{} holds no run of `stratum train`; name the folder that the job's `run` does",
             run.display()
@@ -40,7 +45,7 @@ pub fn open_run(run: &Path) -> Result<(RunFolder, Assignment)> {
     Ok((folder, assignment))
 }
 
-/// Starts or finds the machines of a run that is not training, and returns the assignment as they have it.
+/// Starts or finds the machines of a run that is not training, and returns the assignment that leaves them at rest.
 pub fn borrow_machines<'a>(
     folder: RunFolder,
     mut assignment: Assignment,
@@ -64,6 +69,7 @@ pub fn borrow_machines<'a>(
         }
     }
     assignment.subject.job.dataset = job.dataset.clone();
+    (assignment.spec.goal, assignment.task, assignment.resumes) = (Goal::Rest, None, None);
     Ok((session, assignment))
 }
 
@@ -124,23 +130,59 @@ impl NodeResult {
 }
 
 impl Session<'_> {
-    /// Waits until the nodes have done the work that was issued. A run that trains has better to do than to wait for
-    /// a machine that is lost.
-    pub fn await_pass(&mut self) -> Result<()> {
+    /// Sends the machines on the errand of a `pass`, and waits until the nodes have done it.
+    pub fn run_pass(&mut self, pass: &Assignment) -> Result<()> {
+        self.issue(pass.clone())?;
         loop {
             self.heed_user()?;
-            for event in self.pump()? {
-                match event {
-                    Event::Finished(_) => return Ok(()),
-                    Event::Failed(stall) => bail!(failure(stall)),
-                    _ => {}
-                }
+            self.heed_training()?;
+            self.pump()?;
+            if self.assignment().resumes.is_none() {
+                ensure!(self.log.is_none(), "the machines lost touch with this command, and trained on");
+                self.issue(pass.clone())?;
             }
-            ensure!(
-                self.log.is_none() || self.monitor.iter().all(|it| it.overdue().is_empty()),
-                "a machine is lost"
-            );
+            match &self.ending {
+                Some(Event::Failed(stall)) => bail!(failure(stall.clone())),
+                Some(_) => return Ok(()),
+                None => {}
+            }
         }
+    }
+
+    /// Fails if an errand is held up while the machines could be training. That mends what an errand can only wait for.
+    pub fn heed_training(&mut self) -> Result<()> {
+        let Some((monitor, errand)) = self.monitor.as_ref().zip(self.errand()) else { return Ok(()) };
+        if !matches!(errand.standing().spec.goal, Goal::Train(_)) {
+            return Ok(());
+        }
+        ensure!(monitor.overdue().is_empty(), "a machine is lost");
+        // By then a spare has had its turn.
+        let (patience, now) = (2 * errand.spec.patience(monitor.commit_log()), self.clock.now());
+        let patience = patience.max(REPLACE_AFTER);
+        ensure!(self.stalled_since.is_none_or(|since| now < since + patience), "it was stalled for too long");
+        ensure!(self.files.busy_for() < patience, "the disk of the run's folder hangs");
+        if now >= self.disk_tried_at + HEARTBEAT {
+            self.disk_tried_at = now;
+            let folder = self.folder.0.clone();
+            self.files.put("a sign of life", move || {
+                let _ = tempfile::tempfile_in(&folder).and_then(|mut file| file.write_all(&[0]));
+                Ok(())
+            });
+        }
+        Ok(())
+    }
+
+    /// Sends the machines back to the run's own assignment, if they are on an errand, and gives them a moment to go.
+    pub fn end_errand(&mut self) -> Result<()> {
+        let Some(errand) = self.errand() else { return Ok(()) };
+        self.follow(errand.standing().clone())?;
+        self.await_uptake()
+    }
+
+    /// Waits a moment until the machines have the assignment, as this command may be about to end.
+    pub fn await_uptake(&mut self) -> Result<()> {
+        let id = self.assignment().spec.id;
+        self.linger(RECONNECT, |session| session.statuses.values().all(|it| it.heartbeat.assignment >= id))
     }
 
     /// Where to get what a node has made of that work.

@@ -53,29 +53,34 @@ pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Resul
     let (folder, assignment) = find_run(run, dataset)?;
     let job = assignment.subject.job.clone();
     let epoch = latest_saved(&Place { run: run.into(), join: None }, epoch)?.epoch;
+    folder.verdicts()?.require_trusted(epoch)?;
     if sbatch::is_needed(&job.cluster) {
         return sbatch::predict(&job, &folder, epoch, embeddings, out, user).map(|()| epoch);
     }
     let _lock = folder.lock()?;
     disk::replace_durably(out, |draft| {
         let file = File::create(draft)?;
-        let (mut session, mut assignment) = borrow_machines(folder, assignment, user)?;
-        (assignment.spec.goal, assignment.task) = (Goal::Predict(epoch), Some(Task::Predict { embeddings }));
-        session.issue(assignment)?;
-        session.await_pass()?;
-        gather(&session, embeddings, file)?;
+        let (mut session, assignment) = borrow_machines(folder, assignment, user)?;
+        session.verdicts.require_trusted(epoch)?;
+        session.run_pass(&assignment.errand(Goal::Predict(epoch), Some(Task::Predict { embeddings })))?;
+        gather(&mut session, embeddings, file)?;
+        session.end_errand()?;
         session.give_back_machines()
     })?;
     Ok(epoch)
 }
 
-fn gather(session: &Session, embeddings: bool, file: File) -> Result<()> {
+fn gather(session: &mut Session, embeddings: bool, file: File) -> Result<()> {
     let Assignment { spec, subject, .. } = &*session.assignment();
     let width = subject.model.predicted(embeddings).width;
     let mut rows = Scatter::new(file, subject.dataset.vertices, width)?;
-    spec.slots.iter().flatten().try_for_each(|&node| session.result_of(node)?.copy_into(&mut rows))?;
-    ensure!(rows.missing == 0 && rows.record.is_empty(), "the nodes left out {} vertices", rows.missing);
-    Ok(())
+    let results =
+        spec.slots.iter().flatten().map(|&node| session.result_of(node)).collect::<Result<Vec<_>>>()?;
+    session.meanwhile(move || {
+        results.into_iter().try_for_each(|result| result.copy_into(&mut rows))?;
+        ensure!(rows.missing == 0 && rows.record.is_empty(), "the nodes left out {} vertices", rows.missing);
+        Ok(())
+    })
 }
 
 /// Takes a stream of records, each a `u32` vertex id and its row, and writes each row at its place.

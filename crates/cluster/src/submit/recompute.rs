@@ -4,71 +4,31 @@
 //! processor that is wrong now and then, or a bug that depends on the plan. The run's own machines do the work, so
 //! this serves runs of any size. To the coordinator it is a prediction, and so it can save nothing.
 
-use std::fmt;
 use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use serde::{Deserialize, Serialize};
 use stratum_base::timeouts::RECONNECT;
-use stratum_base::{BadInput, Corrupt, Refused, bad_input, warn};
+use stratum_base::{BadInput, Refused, bad_input};
 use stratum_graph::Dataset;
 use stratum_job::{Job, Launcher, PlanSpec, Stash};
 use stratum_model::shard::Snapshot;
 use stratum_node::control::Task;
-use stratum_protocol::monitor::Monitor;
 use stratum_protocol::{Epoch, Goal, Record};
 use stratum_supply::Need;
 
 use super::User;
+use super::checks::{Agenda, Checks};
 use super::launcher::sbatch;
 use super::machines::plan;
 use super::pass::{borrow_machines, find_run};
 use super::session::Session;
 use crate::archive::{Place, digest_of, latest_saved, record_of};
 use crate::assignment::{Assignment, Subject};
-use crate::disk;
 use crate::run_folder::SLURM;
-
-/// What came of training an epoch again.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Recomputed {
-    /// The epoch.
-    pub epoch: Epoch,
-    /// The saved epoch before it, from which it was trained.
-    pub base: Epoch,
-    /// Whether it came out as it was saved, to the bit.
-    pub same: bool,
-    /// How often it was trained again: twice if the first time differed.
-    pub attempts: u32,
-    /// The grid of the last attempt.
-    pub partitions: u32,
-    /// Likewise.
-    pub stages: u32,
-}
-
-impl fmt::Display for Recomputed {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { epoch, partitions, stages, .. } = self;
-        let outcome = if self.same { "has the same bits" } else { "DIFFERS" };
-        write!(f, "epoch {epoch} {outcome} when it is trained again on {partitions} x {stages} nodes")
-    }
-}
-
-impl Recomputed {
-    /// Fails unless the epoch came out the same.
-    pub fn require_same(&self) -> Result<(), Corrupt> {
-        if self.same {
-            return Ok(());
-        }
-        Err(Corrupt(format!(
-            "{self}, and did on another plan too, so neither it nor any later epoch can be trusted. Test the \
-             machines' memory and processors. To go on, export epoch {} as the `initial_weights` of a new run",
-            self.base
-        )))
-    }
-}
+use crate::verdicts::Recomputed;
+use crate::{disk, events};
 
 /// `stratum verify --recompute`. `pins` choose the other plan, and `dataset` is for one that has moved.
 pub fn recompute(
@@ -103,6 +63,13 @@ pub fn recompute(
         None => another_plan(std::slice::from_ref(&assignment), &dataset)?,
     };
     let verdict = session.recompute(&assignment, &dataset, &record, other)?;
+    if session.verdicts.record(verdict) {
+        session.issue(assignment)?;
+        session.file_assignment();
+        session.await_uptake()?;
+        session.retire_etcd()?;
+    }
+    session.end_errand()?;
     if job.cluster.launcher == Launcher::Slurm && session.folder.path(SLURM).exists() {
         session.folder.write(&verdict_file, &verdict)?;
     }
@@ -126,28 +93,49 @@ fn recomputable(run: &Path, epoch: Epoch) -> Result<Record> {
 }
 
 impl Session<'_> {
-    /// `recompute_every`: pauses the run, and trains the epoch that is due again. Whatever comes of it, `original` is
-    /// left addressed to the machines that last trained, to be issued anew.
-    pub fn pause_to_recompute(
-        &mut self,
-        original: &mut Assignment,
-        dataset: &Arc<Dataset>,
-    ) -> Result<Recomputed> {
-        original.readdress(&self.placement());
-        let planned_for = original.spec.machines.clone();
+    /// `recompute_every`: pauses the run, and trains the epochs that are due again, until one is wrong. Whatever
+    /// comes of it, the machines may be left on an errand.
+    pub fn pause_to_recompute(&mut self, checks: &mut Checks, dataset: &Arc<Dataset>) -> Result<()> {
+        let original = self.as_placed();
         // Planning may take minutes, in which the run trains on.
-        let other = self.plan_another(vec![original.clone()], dataset);
-        original.readdress(&self.placement());
-        ensure!(original.spec.machines == planned_for, "a machine was replaced");
-        let other = other?;
-        self.rest(RECONNECT)?;
-        // Short epochs have run on by now. If they have pushed the one that is due off the disks, the latest is checked.
-        let records = self.monitor.as_ref().map(Monitor::commit_log).context("nothing is followed")?;
-        let latest = records.latest().context("no epoch is saved")?;
-        let due =
-            records.covering(latest.epoch - latest.epoch % original.subject.job.training.recompute_every);
-        let record = due.filter(|due| due.epoch > 0 && latest.keeps(due.first_epoch() - 1)).unwrap_or(latest);
-        self.recompute(original, dataset, &record.clone(), other)
+        let other = self.plan_another(vec![original.clone()], dataset)?;
+        ensure!(original.spec.machines == self.placement(), "a machine was replaced");
+        self.issue(original.errand(Goal::Rest, None))?;
+        self.await_rest(RECONNECT)?;
+        let monitor = self.monitor.as_ref().context("nothing is followed")?;
+        let Agenda { records, mut missed } = checks.agenda(monitor.commit_log());
+        ensure!(!records.is_empty(), "the machines have not told of their epochs");
+        for record in records {
+            let verdict = self.recompute(&original, dataset, &record, other.clone())?;
+            checks.settle(record.epoch);
+            self.tell_missed(
+                &Vec::from_iter(missed.extract_if(.., |due| *due <= record.epoch)),
+                record.epoch,
+            );
+            self.user.note(verdict.to_string());
+            self.record(&events::Event::Recomputed(verdict));
+            if self.verdicts.record(verdict) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn tell_missed(&mut self, missed: &[Epoch], checked: Epoch) {
+        let (epoch, which) = match *missed {
+            [] => return,
+            [only] => (only, "the epoch before it is".into()),
+            [first, .., last] => {
+                (first, format!("the epochs before it and before the others due up to {last} are"))
+            }
+        };
+        self.tell_unchecked(epoch, format!("{which} no longer kept, so epoch {checked} was checked instead"));
+    }
+
+    /// Tells that `epoch` was due to be trained again, and was not.
+    pub fn tell_unchecked(&mut self, epoch: Epoch, reason: String) {
+        self.user.warn(format_args!("the check of epoch {epoch} could not be made: {reason}"));
+        self.record(&events::Event::NotRecomputed { epoch, reason });
     }
 
     fn plan_another(&mut self, used: Vec<Assignment>, dataset: &Arc<Dataset>) -> Result<Assignment> {
@@ -172,17 +160,17 @@ impl Session<'_> {
         loop {
             let attempts = used.len() as u32;
             (other.spec.goal, other.task) = (Goal::Predict(base), Some(Task::Recompute));
+            other.resumes = Some(original.clone().into());
             let training = &mut other.subject.job.training;
             (training.epochs, training.save_every, training.eval_every) = (epoch, epoch, 0);
             let (partitions, stages) = (other.plan.partitions(), other.plan.stages());
             self.user.note(format!("training epoch {epoch} again, on {partitions} x {stages} nodes"));
             self.name_others(&mut other);
-            self.issue(other.clone())?;
-            self.await_pass()?;
+            self.run_pass(&other)?;
             let (sha256, digest) = self.identify_result()?;
             let same = sha256 == record.weights_sha256 && saved_digest.is_none_or(|saved| saved == digest);
             if same && attempts > 1 {
-                warn(format_args!(
+                self.user.warn(format_args!(
                     "epoch {epoch} is right, but one attempt to train it again went wrong; \
                      test the machines' memory and processors"
                 ));
@@ -197,11 +185,11 @@ impl Session<'_> {
 
     /// The hash of the weights that the nodes have just made, and the digest of their whole state.
     fn identify_result(&mut self) -> Result<(String, u64)> {
-        let (assignment, scratch) = (self.assignment(), disk::scratch_in(&self.folder.0, ".weights-")?);
+        let (assignment, folder) = (self.assignment(), self.folder.0.clone());
         let results = assignment.spec.slots.iter().flatten().map(|&node| self.result_of(node));
         let results = results.collect::<Result<Vec<_>>>()?;
         self.meanwhile(move || {
-            let mut paths = Vec::new();
+            let (scratch, mut paths) = (disk::scratch_in(&folder, ".weights-")?, Vec::new());
             for result in results {
                 let path = scratch.path().join(paths.len().to_string());
                 result.copy_into(&mut File::create(&path)?)?;

@@ -26,6 +26,9 @@ use crate::net::{Client, Usage};
 /// before it shrinks onto the survivors.
 const SHRINK_PATIENCE: u32 = 2;
 
+/// How soon a search for the survivors' plan is repeated, if it found none and they are still the same.
+const SEARCH_AGAIN: Duration = Duration::from_secs(20);
+
 /// No move repays with less than this left of a run.
 const LEAST_SECONDS_LEFT: f64 = 5.0;
 
@@ -81,6 +84,10 @@ pub struct Replanner {
     /// When the last stall ended.
     resumed: Option<Instant>,
     newcomers: Newcomers,
+    /// When a plan for the survivors was last looked for, and who they were.
+    search: (Option<Instant>, Vec<Machine>),
+    /// Why the last review failed, if it did.
+    last_complaint: String,
     /// What the running plan replaced, and promised.
     replaced: Option<(Former, f64)>,
     /// What the last move that failed had promised.
@@ -90,10 +97,24 @@ pub struct Replanner {
 impl Replanner {
     pub fn new(dataset: Arc<Dataset>, client: Arc<Client>) -> Self {
         let (reviews, review, watch, resumed, newcomers, replaced, broken_promise) = Default::default();
-        Self { dataset, client, reviews, review, watch, resumed, newcomers, replaced, broken_promise }
+        let (search, last_complaint) = Default::default();
+        Self {
+            dataset,
+            client,
+            reviews,
+            review,
+            watch,
+            resumed,
+            newcomers,
+            search,
+            last_complaint,
+            replaced,
+            broken_promise,
+        }
     }
 
-    pub fn hear(&mut self, event: &Event) {
+    pub fn hear(&mut self, event: &Event, session: &Session) {
+        let is_short = session.monitor.as_ref().is_some_and(|monitor| !monitor.overdue().is_empty());
         if matches!(event, Event::Resumed(_)) {
             self.resumed = Some(Instant::now());
         }
@@ -105,9 +126,16 @@ impl Replanner {
                 saved: (record.epoch, Instant::now()),
                 measured: record.epoch.saturating_sub(1),
             })),
+            // Nodes that keep failing resume each time, so that alone does not make a run whole.
+            (Event::Resumed(_), Watch::Short(..)) if is_short => {}
             (Event::Stalled(_), Watch::Training(_)) | (Event::Resumed(_), _) => self.turn_to(Watch::Waiting),
             _ => {}
         }
+    }
+
+    /// Much may have happened that it was not told of.
+    pub fn start_over(&mut self) {
+        self.turn_to(Watch::Waiting);
     }
 
     /// The assignment to issue now, if any.
@@ -115,9 +143,14 @@ impl Replanner {
         self.review = match std::mem::take(&mut self.review) {
             Review::UnderWay(thread, _) if thread.is_finished() => {
                 let outcome = thread.join().expect("a panic ends the process");
-                let found = outcome
-                    .inspect_err(|error| session.user.note(format!("the run keeps its plan: {error:#}")));
-                found.ok().flatten().map_or(Review::None, |found| Review::Found(found.into()))
+                let complaint =
+                    outcome.as_ref().err().map(|error| format!("the run keeps its plan: {error:#}"));
+                if std::mem::replace(&mut self.last_complaint, complaint.clone().unwrap_or_default())
+                    != self.last_complaint
+                {
+                    complaint.into_iter().for_each(|complaint| session.user.note(complaint));
+                }
+                outcome.ok().flatten().map_or(Review::None, |found| Review::Found(found.into()))
             }
             review => review,
         };
@@ -190,13 +223,29 @@ impl Replanner {
                     Review::Found(_) => {}
                 }
             }
-            Watch::Short(lost, _) if lost == overdue => {}
+            Watch::Short(lost, _) if lost == overdue => {
+                let (usable, now) = (self.usable(session), Instant::now());
+                let is_due = match (&self.review, &self.search) {
+                    (_, (_, searched)) if *searched != usable => !matches!(self.review, Review::UnderWay(..)),
+                    (Review::None, (began, _)) => began.is_none_or(|began| now >= began + SEARCH_AGAIN),
+                    _ => false,
+                };
+                if is_due {
+                    self.search_for_survivors(session);
+                }
+            }
             _ if overdue.is_empty() => {}
             _ => {
                 self.turn_to(Watch::Short(overdue.to_vec(), Instant::now()));
-                self.begin(session, None, 0);
+                self.search_for_survivors(session);
             }
         }
+    }
+
+    /// A search may fail for a reason that passes, and what it finds is only for the machines that were there.
+    fn search_for_survivors(&mut self, session: &Session) {
+        self.search = (Some(Instant::now()), self.usable(session));
+        self.begin(session, None, 0);
     }
 
     /// Whether a run that is short of machines has others that call for a review.
@@ -210,8 +259,7 @@ impl Replanner {
     }
 
     fn begin(&mut self, session: &Session, due: Option<Due>, epochs_left: u64) {
-        let mut running = Assignment::clone(&session.assignment());
-        running.readdress(&session.placement());
+        let running = session.as_placed();
         let addressed = |name: Machine| session.address_of(&name).ok().map(|address| (name, address));
         let alive = Vec::from_iter(self.usable(session).into_iter().filter_map(addressed));
         let probes_links = due.as_ref().is_some_and(|due| due.probes_links);

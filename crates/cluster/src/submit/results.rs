@@ -22,7 +22,8 @@ impl Session<'_> {
         let knows =
             |status: &Status| status.heartbeat.run.as_ref().is_some_and(|run| run.phase == Phase::Finished);
         self.linger(2 * HEARTBEAT, |session| session.statuses.values().all(knows))?;
-        self.write_usage()?;
+        self.write_usage();
+        self.await_files()?;
         self.write_trace()?;
         self.release_machines()
     }
@@ -48,6 +49,7 @@ impl Session<'_> {
         self.linger(2 * HEARTBEAT, |session| session.statuses.is_empty())?;
         if self.assignment().subject.job.cluster.launcher == Launcher::Ray {
             // The machines go back to Ray, and nobody should look for the run there.
+            self.files.flush()?;
             disk::remove(&self.folder.path(ROSTER))?;
             self.retire_etcd()?;
         }
@@ -65,7 +67,7 @@ impl Session<'_> {
     }
 
     /// Writes `nodes.json`, unless no node has finished an epoch.
-    pub fn write_usage(&self) -> Result<()> {
+    pub fn write_usage(&self) {
         let (assignment, placement) = (self.assignment(), self.placement());
         let slots = assignment.spec.slots.iter().zip(&placement);
         let names: BTreeMap<u32, &Machine> = slots
@@ -84,7 +86,10 @@ impl Session<'_> {
         let mut nodes =
             Vec::from_iter(self.usage().into_iter().map(|(machine, usage)| describe(machine, usage)));
         nodes.sort_by_key(|node| node["node"].as_u64());
-        if nodes.is_empty() { Ok(()) } else { self.folder.write(NODES, &nodes) }
+        if !nodes.is_empty() {
+            let folder = self.folder.clone();
+            self.files.put(NODES, move || folder.write(NODES, &nodes));
+        }
     }
 
     /// Writes `trace.json` if the job asks for it, one machine's spans in memory at a time.

@@ -1,7 +1,8 @@
 //! The submitter's line to the agents: its port, their statuses, and the assignment that it has issued.
 //!
 //! Only [`Session::pump`] hears the agents and tells the user, so a stall is told in time only if that is called all
-//! the time. Work that may wait for a machine, or take long, therefore goes through [`Session::meanwhile`].
+//! the time. Work that may wait for a machine, or take long, therefore goes through [`Session::meanwhile`], and
+//! whatever is written to the run's folder through a [`Writer`].
 
 use std::collections::BTreeMap;
 use std::io::{self, Cursor, ErrorKind};
@@ -10,8 +11,9 @@ use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use stratum_base::timeouts::{LATE, RECONNECT, SILENCE};
+use anyhow::{Context, Result, bail};
+use serde::Serialize;
+use stratum_base::timeouts::{HEARTBEAT, LATE, SILENCE};
 use stratum_base::{BadInput, lock};
 use stratum_graph::Dataset;
 use stratum_job::{ClusterSpec, Job, Launcher, Ports};
@@ -21,9 +23,11 @@ use stratum_protocol::store::Store;
 use stratum_protocol::{AssignmentId, Epoch, Goal, Machine, Time};
 use stratum_wire::{Credentials, Listener};
 
+use super::ids::Ids;
 use super::initial::InitialShard;
 use super::launcher::{Launch, Shutdown};
 use super::recall::Recall;
+use super::writer::Writer;
 use super::{News, User};
 use crate::assignment::{Assignment, Subject};
 use crate::disk::{self, Folder, store_at};
@@ -34,7 +38,8 @@ use crate::net::{
     Server, Status, bytes_answer, json_answer, resolve,
 };
 use crate::process::{Clock, gather};
-use crate::run_folder::{ASSIGNMENT, CREDENTIALS, ETCD, KEPT, PLACEMENT, ROSTER, RunFolder};
+use crate::run_folder::{ASSIGNMENT, CREDENTIALS, ETCD, EVENTS, IDS, KEPT, PLACEMENT, ROSTER, RunFolder};
+use crate::verdicts::Verdicts;
 
 /// What agents may ask the submitter for.
 #[derive(Default)]
@@ -57,6 +62,18 @@ pub struct Session<'a> {
     pub log: Option<Log>,
     /// Follows the assignment, once there is one.
     pub monitor: Option<Monitor>,
+    /// How that has ended, if it has. Only the caller knows whether that is the end of the run.
+    pub ending: Option<Event>,
+    /// Since when the run is stalled, under that assignment.
+    pub stalled_since: Option<Time>,
+    /// The marks on wrong epochs, which every assignment carries on.
+    pub verdicts: Verdicts,
+    ids: Ids,
+    /// For the folder's small files, and for the log, which must not wait for their syncs.
+    pub files: Writer,
+    lines: Writer,
+    /// When the folder's disk was last asked for a sign of life.
+    pub disk_tried_at: Time,
     /// The bundled etcd that the next assignment goes on with. With none, that founds a new one.
     pub cluster: Option<Cluster>,
     /// Its own part in etcd, from the first assignment on.
@@ -67,8 +84,6 @@ pub struct Session<'a> {
     pub done: bool,
     /// The machine in each slot of an assignment, as the run's folder has it.
     pub placed: (AssignmentId, Vec<Machine>),
-    /// The roster as the run's folder has it, and when a write that failed may be tried again.
-    saved_roster: (Roster, Time),
     /// Whether the agents may outlive this command, so that the next must know their addresses.
     agents_last: bool,
     credentials: Credentials,
@@ -93,10 +108,12 @@ impl<'a> Session<'a> {
             Err(_) if job.cluster.listen.as_ref().is_some_and(|at| !at.ends_with(":0")) => Roster::default(),
             read => read?.unwrap_or_default(),
         };
-        let directory = Directory { roster: roster.clone(), ..Directory::default() };
+        let directory = Directory { roster, ..Directory::default() };
         let offer = Arc::new(Mutex::new(Offer { directory, ..Offer::default() }));
         let (contact, (deliver, received), offered) =
             (Contact::new(listener.local_addr()), mpsc::channel(), offer.clone());
+        let filed = folder.assignment()?;
+        let ids = Ids::reserve(&folder, filed.as_ref().map(|it| it.spec.id).unwrap_or_default())?;
         // Machines read a bucket for themselves.
         let dataset = Dataset::open(job.dataset.as_ref()).ok();
         Ok(Self {
@@ -113,12 +130,18 @@ impl<'a> Session<'a> {
             clock: Clock::new(),
             log: None,
             monitor: None,
+            ending: None,
+            stalled_since: None,
+            verdicts: folder.verdicts()?,
+            ids,
+            files: Writer::start(),
+            lines: Writer::start(),
+            disk_tried_at: Time::ZERO,
             cluster: None,
             etcd: None,
             renewed: (0, None),
             done: false,
             placed: folder.read(PLACEMENT)?.unwrap_or_default(),
-            saved_roster: (roster, Time::ZERO),
             launch: None,
             ports: job.cluster.ports.clone(),
             user,
@@ -153,18 +176,78 @@ impl<'a> Session<'a> {
                 machines[at]
             );
         }
-        let theirs = self.statuses.values().map(|status| status.heartbeat.assignment);
-        let ours = self.folder.assignment()?.map(|earlier| earlier.spec.id);
-        let highest = theirs.chain([assignment.spec.id, self.assignment_id()]).chain(ours).max();
-        assignment.spec.id = highest.unwrap_or_default().next(fastrand::u32(..));
-        assignment.spec.reported = Some(self.told().epoch).filter(|&epoch| epoch > 0);
+        self.stamp(&mut assignment);
         let founds_etcd = self.cluster.is_none() && !assignment.spec.site_etcd;
         assignment.etcd = match founds_etcd {
             true => Some(self.found_etcd(&assignment)?),
             false => self.cluster.clone().filter(|_| !assignment.spec.site_etcd),
         };
+        if let Some(standing) = &mut assignment.resumes {
+            self.stamp(standing);
+            standing.etcd.clone_from(&assignment.etcd);
+        }
         self.follow(assignment)?;
         self.monitor.iter_mut().filter(|_| founds_etcd).for_each(Monitor::await_first_election);
+        Ok(())
+    }
+
+    /// Gives an assignment the next id, and what is known of the run's epochs by now.
+    fn stamp(&mut self, assignment: &mut Assignment) {
+        let highest = self.highest_heard().max(assignment.spec.id).max(self.assignment_id());
+        assignment.spec.id = self.ids.next(highest);
+        assignment.spec.reported = Some(self.told().epoch).filter(|&epoch| epoch > 0);
+        assignment.verdicts.clone_from(&self.verdicts);
+        if let Some(reservation) = self.ids.take_unfiled() {
+            self.file(IDS, reservation);
+        }
+    }
+
+    fn highest_heard(&self) -> AssignmentId {
+        self.statuses.values().map(|status| status.heartbeat.assignment).max().unwrap_or_default()
+    }
+
+    /// Deals with machines that have gone on to a newer assignment.
+    fn keep_up(&mut self) -> Result<()> {
+        let (heard, Some(ours)) = (self.highest_heard(), lock(&self.offer).assignment.clone()) else {
+            return Ok(());
+        };
+        if heard <= ours.spec.id {
+            Ok(())
+        } else if heard == ours.standing().spec.id {
+            // They took this command for gone, and have given its errand up.
+            self.follow(ours.standing().clone())
+        } else if self.ids.is_of_earlier_command(heard) {
+            // Its last assignment had reached only machines that were away when this command came.
+            self.issue(self.as_placed())
+        } else {
+            bail!("another `stratum` command has taken this run over, so this one stops")
+        }
+    }
+
+    /// What is being followed, addressed to the machines that fill its slots now.
+    pub fn as_placed(&self) -> Assignment {
+        let mut assignment = Assignment::clone(&self.assignment());
+        assignment.readdress(&self.placement());
+        assignment
+    }
+
+    /// Has a file of the run's folder replaced, as soon as the disk allows.
+    pub fn file(&self, name: &'static str, value: impl Serialize + Send + 'static) {
+        let folder = self.folder.clone();
+        self.files.put(name, move || folder.write_durably(name, &value));
+    }
+
+    /// Has the run's own assignment written to its folder.
+    pub fn file_assignment(&self) {
+        self.file(ASSIGNMENT, self.assignment().standing().clone());
+    }
+
+    /// Pumps until the run's folder has taken all that it was given.
+    pub fn await_files(&mut self) -> Result<()> {
+        while !(self.files.is_idle() && self.lines.is_idle()) {
+            self.heed_user()?;
+            self.pump()?;
+        }
         Ok(())
     }
 
@@ -216,7 +299,7 @@ impl<'a> Session<'a> {
         if self.placed.0 == id {
             monitor.recall_placement(self.placed.1.clone());
         }
-        self.monitor = Some(monitor);
+        (self.monitor, self.ending, self.stalled_since) = (Some(monitor), None, None);
         self.cluster.clone_from(&assignment.etcd);
         let offer = &mut *lock(&self.offer);
         (offer.assignment, offer.directory.assignment) = (Some(Arc::new(assignment)), id);
@@ -226,6 +309,7 @@ impl<'a> Session<'a> {
 
     /// Notes in the run's folder that no machine trains any more, so that the next command may found a new etcd.
     pub fn retire_etcd(&self) -> Result<()> {
+        self.files.flush()?;
         let Some(assignment) = self.folder.assignment()? else { return Ok(()) };
         self.folder.write_durably(ASSIGNMENT, &Assignment { etcd: None, ..assignment })
     }
@@ -237,21 +321,37 @@ impl<'a> Session<'a> {
 
     /// Adds to the log. Lines that a full disk refuses wait their turn.
     pub fn record(&mut self, event: &events::Event) {
-        if let Some(log) = &mut self.log {
-            log.add(event);
-            let _ = log.flush();
+        self.log.iter_mut().for_each(|log| log.add(event));
+        self.write_log();
+    }
+
+    fn write_log(&self) {
+        if let Some(tail) = self.log.as_ref().and_then(Log::unwritten) {
+            self.lines.put(EVENTS, move || tail.flush().context("cannot write events.jsonl"));
         }
     }
 
-    /// Ends the log with `event`.
+    /// Ends the log with `event`. A run that has finished waits for room on the disk.
     pub fn close_log(&mut self, event: &events::Event) -> Result<()> {
         self.record(event);
-        self.log.take().map_or(Ok(()), |mut log| log.flush()).context("cannot write events.jsonl")
+        let _synced_when_dropped = self.log.take();
+        while let Err(error) = self.lines.flush() {
+            if !matches!(event, events::Event::Finished { .. }) || self.user.has_interrupted() {
+                return Err(error);
+            }
+            self.linger(HEARTBEAT, |_| false)?;
+        }
+        Ok(())
     }
 
     /// What is being followed.
     pub fn assignment(&self) -> Arc<Assignment> {
         lock(&self.offer).assignment.clone().expect("an assignment has been issued")
+    }
+
+    /// What is being followed, if that is an errand.
+    pub fn errand(&self) -> Option<Arc<Assignment>> {
+        lock(&self.offer).assignment.clone().filter(|assignment| assignment.resumes.is_some())
     }
 
     fn assignment_id(&self) -> AssignmentId {
@@ -275,28 +375,30 @@ impl<'a> Session<'a> {
     }
 
     /// Writes to the agents, waits a moment for their messages, and tells what has happened. It returns
-    /// that too, and only the caller knows whether the end of an assignment is the end of the run.
+    /// that too. It waits for no disk and no terminal.
     pub fn pump(&mut self) -> Result<Vec<Event>> {
         self.write_to_agents();
         gather(&self.received).into_iter().for_each(|received| self.read(received));
-        self.save_roster();
+        for complaint in [self.files.complaint(), self.lines.complaint()].into_iter().flatten() {
+            self.user.note(format!("{complaint}. That is tried again until it succeeds"));
+        }
         for note in self.launch.as_mut().map_or(Ok(Vec::new()), Launch::poll)? {
             self.user.note(note);
         }
-        let (now, id) = (self.clock.now(), self.assignment_id());
+        let now = self.clock.now();
         self.heard.retain(|_, heard| now < *heard + SILENCE);
         self.statuses.retain(|machine, _| self.heard.contains_key(machine));
+        self.keep_up()?;
+        let id = self.assignment_id();
         let Some(monitor) = &mut self.monitor else { return Ok(Vec::new()) };
-        let overtaken = self.statuses.values().any(|status| status.heartbeat.assignment > id);
-        ensure!(!overtaken, "another `stratum` command has taken this run over, so this one stops");
         self.recall.serve(now, monitor, &self.client, &lock(&self.offer).directory.roster);
         let events = monitor.poll(now);
+        let ending = events.iter().find(|event| matches!(event, Event::Finished(_) | Event::Failed(_)));
+        self.ending = ending.cloned().or(self.ending.take());
+        self.stalled_since = monitor.told().stalled.then(|| self.stalled_since.unwrap_or(now));
         if self.agents_last && (self.placed.0, &*self.placed.1) != (id, monitor.placement()) {
             self.placed = (id, monitor.placement().to_vec());
-            // A full disk here is no reason to hold the run up.
-            self.folder
-                .write_durably(PLACEMENT, &self.placed)
-                .unwrap_or_else(|error| self.user.note(format!("{error:#}")));
+            self.file(PLACEMENT, self.placed.clone());
         }
         self.tell(&events);
         Ok(events)
@@ -310,8 +412,8 @@ impl<'a> Session<'a> {
             let own = self.etcd.as_ref().and_then(Participant::process);
             log.add_processes(&SUBMITTER.into(), own.as_slice(), |_| None);
             events.iter().filter_map(events::Event::told).for_each(|event| log.add(&event));
-            let _ = log.flush();
         }
+        self.write_log();
         let is_news = |event: &&Event| self.log.is_some() || matches!(event, Event::Stalled(_));
         events.iter().filter(is_news).for_each(|event| (self.user.tell)(News::Event(event)));
     }
@@ -324,17 +426,23 @@ impl<'a> Session<'a> {
         let thread = std::thread::spawn(work);
         while !thread.is_finished() {
             self.heed_user()?;
+            self.heed_training()?;
             self.pump()?;
         }
         thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     }
 
-    /// Stops the nodes, and waits for at most `patience` until the last epochs are told. Returns whether they are.
+    /// Stops the run, and waits for at most `patience` until the last epochs are told. Returns whether they are.
     pub fn rest(&mut self, patience: Duration) -> Result<bool> {
-        let mut rest = Assignment::clone(&self.assignment());
-        rest.readdress(&self.placement());
+        let mut rest = self.as_placed().standing().clone();
         rest.spec.goal = Goal::Rest;
         self.issue(rest)?;
+        self.file_assignment();
+        self.await_rest(patience)
+    }
+
+    /// Waits for at most `patience` until the nodes have stopped and the last epochs are told.
+    pub fn await_rest(&mut self, patience: Duration) -> Result<bool> {
         let is_over = |session: &Self| session.monitor.as_ref().is_some_and(Monitor::is_over);
         self.linger(patience, is_over).map(|()| is_over(self))
     }
@@ -405,25 +513,12 @@ impl<'a> Session<'a> {
         self.statuses.insert(from.name.clone(), status);
     }
 
-    /// Lets `change` alter the roster. The next [`Self::pump`] saves it.
+    /// Lets `change` alter the roster, and saves it if `change` says that it did. The next command may listen on
+    /// another port, and then finds the agents by that file alone.
     pub fn update_roster(&self, change: impl FnOnce(&mut Roster) -> bool) {
-        change(&mut lock(&self.offer).directory.roster);
-    }
-
-    /// The next command may listen on another port, and then finds the agents by this file alone.
-    fn save_roster(&mut self) {
-        let (now, (saved, due)) = (self.clock.now(), &self.saved_roster);
-        if !self.agents_last || now < *due || lock(&self.offer).directory.roster == *saved {
-            return;
-        }
-        let roster = self.roster();
-        match self.folder.write_durably(ROSTER, &roster) {
-            Ok(()) => self.saved_roster = (roster, Time::ZERO),
-            Err(error) => {
-                if std::mem::replace(&mut self.saved_roster.1, now + RECONNECT) == Time::ZERO {
-                    self.user.note(format!("{error:#}"));
-                }
-            }
+        let roster = &mut lock(&self.offer).directory.roster;
+        if change(roster) && self.agents_last {
+            self.file(ROSTER, roster.clone());
         }
     }
 }
@@ -481,7 +576,10 @@ fn answer(
     match query {
         Query::Assignment => json_answer(&offer.assignment),
         Query::Directory => json_answer(&offer.directory),
-        Query::Kept => json_answer(&kept.survey(0)),
+        Query::Kept => {
+            drop(offer);
+            json_answer(&kept.survey(0))
+        }
         Query::Epoch(wanted) => {
             let initial = offer.initial.clone().filter(|_| InitialShard::has(wanted));
             drop(offer);

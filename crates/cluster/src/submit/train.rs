@@ -9,10 +9,11 @@ use stratum_base::{Corrupt, Diverged, bad_input, warn};
 use stratum_graph::Dataset;
 use stratum_job::{Job, Launcher};
 use stratum_planner::{Prediction, Resources};
-use stratum_protocol::monitor::Event;
+use stratum_protocol::monitor::{Event, Told};
 use stratum_protocol::{Cause, CommitLog, Epoch, Goal, Stall, Time};
 use stratum_supply::Need;
 
+use super::checks::Checks;
 use super::launcher::sbatch;
 use super::machines::{check_machines, emulated_machines, plan};
 use super::new_graph::record_names;
@@ -70,12 +71,23 @@ pub fn train(job: &Job, Recovery { redo_lost, new_etcd, gone }: Recovery, user: 
              epoch {saved}"
         ));
     }
-    let verdict = log.state().recomputed.filter(|_| job.training.recompute_every > 0);
-    verdict.map_or(Ok(()), |verdict| verdict.require_same())?;
+    let earlier = folder.assignment()?;
+    // Machines that may not have heard of a wrong epoch are stopped first.
+    let may_be_training = job.cluster.launcher.outlives_the_command()
+        && earlier
+            .as_ref()
+            .is_some_and(|it| it.etcd.is_some() || (it.spec.site_etcd && log.state().ending.is_none()));
+    if !may_be_training {
+        folder.verdicts()?.require_trusted(Epoch::MAX)?;
+    }
+    let every = job.training.recompute_every;
+    let is_new = earlier.is_none_or(|earlier| earlier.subject.job.training.recompute_every != every);
+    let checked = log.state().recomputed.map_or(0, |verdict| verdict.epoch);
+    let checks = Checks::new(every, is_new, checked, log.state().told.epoch);
     let (mut session, dataset) = (Session::open(job, folder, user)?, Arc::new(dataset));
     session.log = Some(log);
     let replanner = Replanner::new(dataset.clone(), session.client.clone());
-    let mut run = Run { session, dataset, replanner, checked: verdict.map_or(0, |verdict| verdict.epoch) };
+    let mut run = Run { session, dataset, replanner, checks };
     run.session.offer_initial(&subject);
     match planned {
         Some((mut assignment, prediction)) => {
@@ -85,7 +97,7 @@ pub fn train(job: &Job, Recovery { redo_lost, new_etcd, gone }: Recovery, user: 
                 machines.len()
             ));
             run.session.emulate(job, &machines)?;
-            run.issue(assignment, Some(prediction))?;
+            run.begin(assignment, Some(prediction))?;
         }
         None => run.join_real_machines(&subject, goal, new_etcd.then_some(&gone))?,
     }
@@ -111,20 +123,26 @@ struct Run<'a> {
     session: Session<'a>,
     dataset: Arc<Dataset>,
     replanner: Replanner,
-    /// The epoch that was last recomputed, or the latest when that could not be done.
-    checked: Epoch,
+    checks: Checks,
 }
 
 impl Run<'_> {
+    /// Issues the command's first assignment. The folder says what job this is before any machine hears of it.
+    fn begin(&mut self, assignment: Assignment, prediction: Option<Prediction>) -> Result<()> {
+        record_names(&self.session.folder, &assignment.subject)?;
+        self.session.file(JOB, assignment.subject.job.clone());
+        self.issue(assignment, prediction)?;
+        self.session.files.flush()
+    }
+
     fn issue(&mut self, assignment: Assignment, prediction: Option<Prediction>) -> Result<()> {
         if let Some(prediction) = prediction {
             (self.session.user.tell)(News::Planned(&prediction));
-            self.session.folder.write_durably(PLAN, &prediction)?;
+            self.session.file(PLAN, prediction);
         }
-        self.session.folder.write_durably(JOB, &assignment.subject.job)?;
-        record_names(&self.session.folder, &assignment.subject)?;
         self.session.issue(assignment)?;
-        self.session.folder.write_durably(ASSIGNMENT, &self.session.assignment())
+        self.session.file_assignment();
+        Ok(())
     }
 
     /// Follows machines that are already at this job, and gives any others a new assignment.
@@ -136,14 +154,22 @@ impl Run<'_> {
     ) -> Result<()> {
         let found = self.session.find_cluster(&subject.job, new_etcd)?;
         found.assignment.as_ref().map_or(Ok(()), |theirs| subject.check_resumes(&theirs.subject))?;
+        if let Err(wrong) = self.session.verdicts.require_trusted(Epoch::MAX) {
+            let Some(theirs) = found.assignment else { return Err(wrong.into()) };
+            self.session.follow(theirs)?;
+            return Err(self.stop_for_good(wrong));
+        }
         let (mut assignment, prediction) =
             match found.assignment.filter(|theirs| theirs.subject.runs_like(subject)) {
                 Some(theirs) if found.is_live && theirs.spec.goal == goal => {
                     self.session
                         .user
                         .note("the machines are already training this job, and are followed from here");
-                    self.session.folder.write_durably(ASSIGNMENT, &theirs)?;
-                    return self.session.follow(theirs);
+                    // What differs, such as `recompute_every`, is for this command alone.
+                    self.session.follow(Assignment { subject: subject.clone(), ..theirs })?;
+                    self.session.file(JOB, subject.job.clone());
+                    self.session.file_assignment();
+                    return Ok(());
                 }
                 Some(mut theirs) if !self.session.can_grow(&theirs)? => {
                     if found.is_live {
@@ -159,67 +185,60 @@ impl Run<'_> {
             };
         assignment.spec.goal = goal;
         self.session.name_others(&mut assignment);
-        self.issue(assignment, prediction)
+        self.begin(assignment, prediction)
     }
 
     fn follow(&mut self) -> Result<CommitLog> {
         let mut usage_due = Time::ZERO;
         while !self.session.user.has_interrupted() {
-            let events = self.session.pump()?;
-            let recomputes = self.recomputes_after(&events);
-            for event in events {
-                match event {
-                    // A run has not finished until its last check has passed.
-                    Event::Finished(_) if recomputes => {}
-                    Event::Finished(last) => {
-                        self.session.close_log(&events::Event::finished(&last))?;
-                        self.session.retire_etcd()?;
-                        return self.session.collect_results();
-                    }
-                    Event::Failed(stall) => return Err(self.fail(failure(stall))),
-                    event => self.replanner.hear(&event),
+            self.session.pump()?.iter().for_each(|event| self.replanner.hear(event, &self.session));
+            let has_finished = matches!(self.session.ending, Some(Event::Finished(_)));
+            let Told { epoch, stalled, .. } = self.session.told();
+            match self.session.ending.clone() {
+                Some(Event::Failed(stall)) => return Err(self.fail(failure(stall))),
+                // A run has not finished until its last check has passed.
+                _ if !stalled && self.checks.is_due(epoch, has_finished) => self.check(has_finished)?,
+                Some(Event::Finished(last)) => {
+                    self.session.await_files()?;
+                    self.session.close_log(&events::Event::finished(&last))?;
+                    self.session.retire_etcd()?;
+                    return self.session.collect_results();
                 }
+                _ => self.replan()?,
             }
-            if recomputes {
-                self.pause_to_recompute()?;
-            }
-            self.replan()?;
             if self.session.clock.now() >= usage_due {
                 usage_due = self.session.clock.now() + RECONNECT;
-                // The report page can do without, and a full disk is no reason to stop.
-                let _ = self.session.write_usage();
+                self.session.write_usage();
                 give_back_memory();
             }
         }
         self.stop()
     }
 
-    /// Whether `events` save or finish, with an epoch that `recompute_every` asks for still unchecked.
-    fn recomputes_after(&self, events: &[Event]) -> bool {
-        let every = self.session.assignment().subject.job.training.recompute_every;
-        let latest = events.iter().rev().find_map(|event| match event {
-            Event::Saved(record) | Event::Finished(record) => Some(record.epoch),
-            _ => None,
-        });
-        latest.is_some_and(|latest| latest.checked_div(every) > self.checked.checked_div(every))
+    /// Lends the machines to `recompute_every`, and then trains on. A check that cannot be made stays due.
+    fn check(&mut self, has_finished: bool) -> Result<()> {
+        let outcome = self.session.pause_to_recompute(&mut self.checks, &self.dataset);
+        if let Err(wrong) = self.session.verdicts.require_trusted(Epoch::MAX) {
+            return Err(self.stop_for_good(wrong));
+        }
+        if let Some(error) = outcome.err().filter(|_| !self.session.user.has_interrupted()) {
+            self.session.tell_unchecked(self.checks.next_due(), format!("{error:#}"));
+            self.checks.put_off(self.session.told().epoch, has_finished);
+        }
+        self.session.end_errand()?;
+        self.replanner.start_over();
+        self.session.file_assignment();
+        Ok(())
     }
 
-    /// Lends the machines to a recomputation, and then trains on. A check that cannot be made is put off until the next.
-    fn pause_to_recompute(&mut self) -> Result<()> {
-        let mut original = Assignment::clone(&self.session.assignment());
-        match self.session.pause_to_recompute(&mut original, &self.dataset) {
-            Ok(verdict) => {
-                self.checked = verdict.epoch;
-                self.session.user.note(verdict.to_string());
-                self.session.record(&events::Event::Recomputed(verdict));
-                verdict.require_same().map_err(|wrong| self.fail(wrong.into()))?;
-            }
-            Err(error) => {
-                self.checked = self.session.told().epoch;
-                warn(format_args!("the check after epoch {} could not be made: {error:#}", self.checked));
-            }
+    /// Ends the run at an epoch that is `wrong`. The assignment that stops the machines also brings them the mark.
+    fn stop_for_good(&mut self, wrong: Corrupt) -> anyhow::Error {
+        if self.session.rest(SILENCE).is_ok_and(|is_over| is_over) {
+            return self.fail(wrong.into());
         }
-        self.issue(original, None)
+        let _ = self.session.close_log(&events::Event::Failed { reason: wrong.to_string() });
+        self.session.user.note("not all machines are known to have stopped; the same command tries again");
+        wrong.into()
     }
 
     /// Ends the run for this `reason`, which no later trouble may hide.
@@ -272,7 +291,7 @@ impl Run<'_> {
         }
         // Epochs that were saved in the last instant are still told.
         let is_over = self.session.rest(if launcher == Launcher::Local { RECONNECT } else { SILENCE })?;
-        self.session.folder.write_durably(ASSIGNMENT, &self.session.assignment())?;
+        self.session.files.flush()?;
         if is_over {
             self.session.retire_etcd()?;
         }

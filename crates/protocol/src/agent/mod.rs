@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use stratum_base::NodeId;
-use stratum_base::timeouts::{HEARTBEAT, SILENCE};
+use stratum_base::timeouts::{HEARTBEAT, SILENCE, STALL_DEADLINE};
 
 pub use self::disk_work::{Supply, Wanted};
 pub use self::nodes::NodeEvent;
@@ -62,6 +62,8 @@ pub struct Agent {
     saved: Option<Epoch>,
     coordinator_heard: Time,
     etcd_heard: Time,
+    /// When the command that issued the assignment last wrote.
+    issuer_heard: Time,
     etcd_member: Option<bool>,
     etcd_is_changing: bool,
     /// The machines that it waits for an answer from, and since when.
@@ -85,6 +87,7 @@ impl Agent {
             saved: None,
             coordinator_heard: now,
             etcd_heard: now,
+            issuer_heard: now,
             etcd_member: None,
             etcd_is_changing: false,
             awaited: Vec::new(),
@@ -99,7 +102,23 @@ impl Agent {
             self.nodes.keep(now, &[], Duration::ZERO, &mut self.work);
             (self.spec, self.directive, self.coordinator_heard, self.etcd_heard) =
                 (Some(spec), None, now, now);
+            self.issuer_heard = now;
         }
+    }
+
+    /// The command that issued the assignment is still there.
+    pub fn on_issuer(&mut self, now: Time) {
+        self.issuer_heard = now;
+    }
+
+    /// Whether an errand is to be given up, as nobody waits for it any more.
+    ///
+    /// Only the coordinator's machine says so, and the others follow it. One that is merely cut off then ends nothing.
+    pub fn has_lost_issuer(&self, now: Time) -> bool {
+        let coordinator = self.current_directive(now).and_then(|it| it.run.coordinator.as_ref());
+        coordinator.is_some_and(|(host, _)| *host == self.name)
+            && now < self.etcd_heard + SILENCE
+            && now >= self.issuer_heard + STALL_DEADLINE
     }
 
     /// The submitter has told the user that `saved` is saved, so no coordinator may go back behind it in silence.
@@ -190,7 +209,12 @@ impl Agent {
     fn direct_nodes(&mut self, now: Time) {
         let (Some(spec), Some(Directive { run, start, .. })) = (&self.spec, &self.directive) else { return };
         let own = spec.nodes_on(&run.placement, &self.name);
-        let is_over = matches!(run.phase, Phase::Finished | Phase::Failed) || spec.goal == Goal::Rest;
+        let is_over = match spec.goal {
+            Goal::Train(_) => matches!(run.phase, Phase::Finished | Phase::Failed),
+            // The nodes of a pass stay, since only they can tell the next coordinator that it is done.
+            Goal::Predict(_) => run.phase == Phase::Failed,
+            Goal::Rest => true,
+        };
         if is_over || run.phase != Phase::Finishing {
             self.nodes.keep(now, if is_over { &[] } else { own }, self.patience(), &mut self.work);
         }

@@ -3,7 +3,7 @@
 //! A stall alone ends nothing. A generation ends when state is known to be lost, or when a stall has outlasted
 //! `replace_after_seconds` and ending it can help. Each start and each end is one compare-and-swap in etcd.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stratum_base::timeouts::{FIRST_ELECTION, HEARTBEAT, REPLACE_AFTER, SILENCE};
@@ -28,6 +28,8 @@ pub(super) struct Setbacks {
     generations: u32,
     /// The generations that were given up because of their connections.
     cut_off: BTreeSet<u64>,
+    /// The generations that a failed connection has ended: when, and each end that heard with the one that spoke.
+    damaged: BTreeMap<u64, (Time, Vec<(Machine, Machine)>)>,
     /// The first generation whose loss was not finite, and when that showed.
     diverged: Option<(u64, Time)>,
     /// Whether a spare has been tried in place of a machine whose nodes kept failing.
@@ -99,6 +101,12 @@ impl Coordinator {
                 .filter(|failure| failure.serial > then.failures)
                 .map(|failure| failure.stall.clone())
         });
+        let links = failures.clone().filter(|stall| stall.cause == Cause::Network).filter_map(|stall| {
+            let speaker = self.spec.host_of(&generation.placement, *stall.unreachable.first()?)?;
+            Some((stall.machines.first()?.clone(), speaker.clone()))
+        });
+        let links = Some(Vec::from_iter(links)).filter(|links| !links.is_empty());
+        self.setbacks.damaged.extend(links.map(|links| (generation.id, (self.now, links))));
         let disagreement = self.disagreement();
         // A flipped bit can make any number overflow, so an overflow counts only if it is the root.
         let root = failures.chain(disagreement.clone()).min_by_key(|stall| stall.cause);
@@ -144,6 +152,7 @@ impl Coordinator {
         // An agent replaces a frozen process by itself.
         stalls.retain(|stall| matches!(stall.cause, Cause::Machine | Cause::Disk));
         stalls.extend(self.overdue_cuts(patience));
+        stalls.extend(self.overdue_damage(least));
         let hopeless = self.hopeless_failure();
         let is_fatal = |stall: &Stall| !matches!(stall.cause, Cause::Disk | Cause::Dataset);
         let worth_a_swap =
@@ -157,8 +166,11 @@ impl Coordinator {
             let successor = |machine: &Machine| if machine == culprit { spare } else { machine }.clone();
             let placement = self.run.placement.iter().map(successor).collect();
             self.setbacks.is_swapping = hopeless.is_some();
+            self.setbacks.damaged.clear();
             return Some(self.swap(placement, None));
         }
+        // A disk may have room for the probe and none for the work.
+        stalls.extend(self.hopeless_disks());
         if let Some(failure) = hopeless.filter(is_fatal) {
             self.setbacks.fatal =
                 Some(failure.adding(&format!("That happened {MOST_STRIKES} times in a row")));
@@ -166,7 +178,7 @@ impl Coordinator {
         // New connections may do better. For a machine or a disk, the work in hand is kept in case it comes back.
         let (cuts, lost): (Vec<_>, Vec<_>) =
             stalls.into_iter().partition(|stall| stall.cause == Cause::Network);
-        self.run.overdue = lost.into_iter().flat_map(|stall| stall.machines).collect();
+        self.run.overdue = Vec::from_iter(BTreeSet::from_iter(lost.into_iter().flat_map(|it| it.machines)));
         self.end().filter(|_| is_running && (!cuts.is_empty() || self.setbacks.fatal.is_some()))
     }
 
@@ -177,6 +189,31 @@ impl Coordinator {
         cuts.retain(|stall| stall.cause == Cause::Network && self.detector.is_calm_for(SILENCE));
         self.setbacks.cut_off.extend(cuts.first().map(|_| self.run.generation));
         cuts
+    }
+
+    /// Blames the machine that is an end of the most failed connections, once those have ended one generation after
+    /// another for `patience`. Between two, it is the one whose words came damaged.
+    fn overdue_damage(&self, patience: Duration) -> Option<Stall> {
+        let damaged = &self.setbacks.damaged;
+        let ((first, _), (last, _)) = damaged.values().next().zip(damaged.values().next_back())?;
+        let links = || damaged.values().flat_map(|(_, links)| links);
+        let blame = |machine: &&Machine| {
+            let spoke = links().filter(|(_, speaker)| speaker == *machine).count();
+            (spoke + links().filter(|(listener, _)| listener == *machine).count(), spoke)
+        };
+        let is_overdue = damaged.len() >= MOST_STRIKES as usize && *last >= *first + patience;
+        let culprit = self.run.placement.iter().filter(|_| is_overdue).max_by_key(blame)?;
+        Some(
+            Stall::new(Cause::Machine, format!("the connections of {culprit} keep failing"))
+                .blaming([culprit]),
+        )
+    }
+
+    fn hopeless_disks(&self) -> impl Iterator<Item = Stall> {
+        let failures =
+            self.run.placement.iter().filter_map(|it| self.detector.get(it)).flat_map(|it| &it.failures);
+        let hopeless = failures.filter(|it| it.strikes >= MOST_STRIKES && it.stall.cause == Cause::Disk);
+        hopeless.map(|failure| failure.stall.clone())
     }
 
     fn hopeless_failure(&self) -> Option<Stall> {

@@ -1,0 +1,132 @@
+//! Which epochs `recompute_every` has yet to check, and when to try. This decides without I/O.
+//!
+//! A check that could not be made stays due. One that can no longer be made is named, so that it can be told of.
+
+use stratum_protocol::{CommitLog, Epoch, Record};
+
+/// How often a check that keeps failing is tried once the run has no more epochs to train.
+const TRIES_AT_THE_END: u32 = 3;
+
+pub struct Checks {
+    /// The job's `recompute_every`.
+    every: u64,
+    /// Nothing is due up to this epoch.
+    settled: Epoch,
+    /// The next try waits until this epoch is saved.
+    not_before: Epoch,
+    failures: u32,
+    failures_at_the_end: u32,
+}
+
+/// What to do in one pause of the training.
+#[derive(Debug, Default)]
+pub struct Agenda {
+    /// The epochs to train again, in order.
+    pub records: Vec<Record>,
+    /// The epochs that are due, but whose starting points are no longer kept.
+    pub missed: Vec<Epoch>,
+}
+
+impl Checks {
+    /// For a run that has `saved` so many epochs, and was last `checked` at that one. If it has only now been told to
+    /// check so often, it owes no check but the latest.
+    pub fn new(every: u64, is_new: bool, checked: Epoch, saved: Epoch) -> Self {
+        let settled = if is_new { checked.max(saved.saturating_sub(every)) } else { checked };
+        Self { every, settled, not_before: saved + 1, failures: 0, failures_at_the_end: 0 }
+    }
+
+    /// Whether to pause now, with `saved` as the latest epoch.
+    pub fn is_due(&self, saved: Epoch, has_finished: bool) -> bool {
+        let may_try =
+            if has_finished { self.failures_at_the_end < TRIES_AT_THE_END } else { saved >= self.not_before };
+        may_try && saved.checked_div(self.every) > self.settled.checked_div(self.every)
+    }
+
+    /// The first epoch that is due.
+    pub fn next_due(&self) -> Epoch {
+        (self.settled / self.every + 1) * self.every
+    }
+
+    /// All that is due. Short epochs may have pushed the last of those off the disks, and then the latest stands in.
+    pub fn agenda(&self, commit_log: &CommitLog) -> Agenda {
+        let (Some(latest), mut agenda) = (commit_log.latest(), Agenda::default()) else {
+            return Agenda::default();
+        };
+        for due in (self.next_due()..=latest.epoch).step_by(self.every as usize) {
+            match commit_log.covering(due).filter(|record| latest.keeps(record.first_epoch() - 1)) {
+                Some(record) => agenda.records.push(record.clone()),
+                None => agenda.missed.push(due),
+            }
+        }
+        if agenda.missed.last().copied() > agenda.records.last().map(|record| record.epoch) {
+            agenda.records.push(latest.clone());
+        }
+        agenda.records.dedup_by_key(|record| record.epoch);
+        agenda
+    }
+
+    /// All that was due up to `epoch` has been checked, or told of as missed.
+    pub fn settle(&mut self, epoch: Epoch) {
+        (self.settled, self.failures) = (epoch, 0);
+    }
+
+    /// A try has failed. The next comes after one more epoch, and then ever later, so that the run still trains.
+    pub fn put_off(&mut self, saved: Epoch, has_finished: bool) {
+        self.not_before = saved + self.every.min(2u64.saturating_pow(self.failures));
+        self.failures += 1;
+        self.failures_at_the_end += u32::from(has_finished);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_base::Cadence;
+    use stratum_protocol::{Facts, Training};
+
+    use super::*;
+
+    /// The epochs to check and those missed, in a run that has saved up to `latest`.
+    fn agenda(checks: &Checks, save_every: u64, keep: Option<u64>, latest: Epoch) -> [Vec<Epoch>; 2] {
+        let cadence = Cadence { epochs: latest, save_every, eval_every: 0 };
+        let (training, mut log) = (Training { cadence, keep, ..Training::default() }, CommitLog::default());
+        while log.next_epoch() <= latest {
+            log.extend(&[Record::after(
+                log.latest(),
+                &training,
+                String::new(),
+                Vec::new(),
+                Facts::default(),
+            )]);
+        }
+        let Agenda { records, missed } = checks.agenda(&log);
+        [records.iter().map(|record| record.epoch).collect(), missed]
+    }
+
+    #[test]
+    fn every_epoch_that_is_due_is_checked_or_named() {
+        let checks = Checks::new(5, false, 5, 7);
+        assert_eq!(agenda(&checks, 1, None, 22), [vec![10, 15, 20], vec![]]);
+        assert_eq!(agenda(&checks, 1, Some(4), 22), [vec![20], vec![10, 15]]);
+        assert_eq!(agenda(&checks, 1, Some(2), 22), [vec![22], vec![10, 15, 20]]);
+        assert_eq!(agenda(&checks, 16, None, 22), [vec![16, 22], vec![]]);
+    }
+
+    #[test]
+    fn a_run_that_begins_to_check_owes_only_the_latest() {
+        assert_eq!(agenda(&Checks::new(5, true, 0, 21), 1, None, 22), [vec![20], vec![]]);
+        assert!(!Checks::new(0, true, 0, 21).is_due(30, true));
+    }
+
+    #[test]
+    fn a_check_that_fails_stays_due() {
+        let mut checks = Checks::new(5, false, 0, 0);
+        let mut fails =
+            |&saved: &Epoch| checks.is_due(saved, false).then(|| checks.put_off(saved, false)).is_some();
+        assert_eq!(Vec::from_iter((1..25).filter(|saved| fails(saved))), [5, 6, 8, 12, 17, 22]);
+        for _ in 0..TRIES_AT_THE_END {
+            assert!(checks.is_due(24, true));
+            checks.put_off(24, true);
+        }
+        assert!(!checks.is_due(24, true));
+    }
+}

@@ -8,7 +8,7 @@ use stratum_base::timeouts::{ETCD_REQUEST, HEARTBEAT, SILENCE};
 use stratum_protocol::agent::{DiskEvent, DiskWork, Supply, Wanted, Work};
 use stratum_protocol::coordinator::Answer;
 use stratum_protocol::store::{Checksum, Disk, Store, shard_path};
-use stratum_protocol::{Agent, Clock, Coordinator, Epoch, GenerationId, Machine, Time};
+use stratum_protocol::{Agent, Clock, Coordinator, Epoch, GenerationId, Goal, Machine, Time};
 
 use crate::disk::SimulatedDisk;
 use crate::etcd::Leader;
@@ -68,7 +68,7 @@ impl World {
     pub(crate) fn boot(&mut self, index: usize) {
         let (id, host) = (self.next_id(), &mut self.hosts[index]);
         let mut agent = Agent::new(Time::ZERO, host.name.clone(), id, host.store.recover());
-        agent.follow(Time::ZERO, self.spec.clone());
+        agent.follow(Time::ZERO, self.submitter.spec_of(index).clone());
         let (nodes, outbox, disk_work, leader, coordinator) = Default::default();
         let (clock, renew_at) = (Clock::new(self.now), self.now);
         host.up = Some(Up { id, agent, clock, nodes, outbox, disk_work, leader, coordinator, renew_at });
@@ -96,7 +96,9 @@ impl World {
                 Work::Spawn(id) => drop(up.nodes.insert(id, Node::default())),
                 Work::Kill(id) => drop(up.nodes.remove(&id)),
                 Work::Start { generation, base, peers, .. } => {
-                    self.checker.check_start(generation, base)?;
+                    if self.submitter.spec_of(index).goal != Goal::Predict(base) {
+                        self.checker.check_start(generation, base)?;
+                    }
                     let shard = store.0.read(&shard_path(base, 0)).unwrap_or_default();
                     let weights = shard.try_into().map_or(0, u64::from_le_bytes);
                     let heard = || (0..peers.len() as u32).map(|peer| (NodeId(peer), now)).collect();
@@ -157,7 +159,8 @@ impl World {
             return;
         }
         let process = up.coordinator.get_or_insert_with(|| {
-            let coordinator = Coordinator::new(Time::ZERO, name.clone(), id, self.spec.clone());
+            let coordinator =
+                Coordinator::new(Time::ZERO, name.clone(), id, self.submitter.spec_of(index).clone());
             CoordinatorProcess { coordinator, clock: Clock::new(now), frozen_at: None, awaits: None }
         });
         if process.frozen_at.is_some() {

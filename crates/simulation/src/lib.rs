@@ -13,6 +13,7 @@ mod etcd;
 mod faults;
 mod host;
 mod nodes;
+mod submitter;
 mod world;
 
 pub use faults::{Fault, simulate, simulate_saving_every};

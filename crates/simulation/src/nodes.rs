@@ -8,7 +8,7 @@ use stratum_base::NodeId;
 use stratum_base::timeouts::LATE;
 use stratum_protocol::agent::NodeEvent;
 use stratum_protocol::store::Checksum;
-use stratum_protocol::{Epoch, EpochAck, Facts, GenerationId, Time};
+use stratum_protocol::{Epoch, EpochAck, Facts, GenerationId, Goal, Time};
 
 use crate::world::{STAGES, STEP, World};
 
@@ -53,7 +53,9 @@ impl Node {
 impl World {
     /// Lets the node `id` of `host` live for one step, and returns what it says.
     pub(crate) fn step_node(&mut self, host: usize, id: NodeId) -> Vec<NodeEvent> {
-        let (now, epoch_length, node_count) = (self.now, self.setup.epoch, self.spec.node_count());
+        let spec = self.submitter.spec_of(host);
+        let (now, epoch_length, node_count) = (self.now, self.setup.epoch, spec.node_count());
+        let is_pass = matches!(spec.goal, Goal::Predict(_));
         let save_every = self.setup.save_every;
         let generation =
             self.hosts[host].node(id).and_then(|node| node.run.as_ref()).map(|run| run.generation);
@@ -86,7 +88,9 @@ impl World {
             (!std::mem::replace(&mut run.is_connected, true)).then_some(NodeEvent::Connected(generation)),
         );
         run.worked += STEP;
-        if run.worked >= epoch_length {
+        if run.worked >= epoch_length && is_pass {
+            events.push(NodeEvent::Predicted(generation));
+        } else if run.worked >= epoch_length {
             let weights = (0..save_every).fold(run.weights, |weights, _| step(weights));
             (run.epoch, run.weights, run.worked) = (run.epoch + save_every, weights, Duration::ZERO);
             let shard = (id.0 < STAGES).then(|| run.weights.to_le_bytes());

@@ -18,6 +18,7 @@ use crate::checker::Checker;
 use crate::disk::SimulatedDisk;
 use crate::etcd::{Etcd, Leader};
 use crate::host::Host;
+use crate::submitter::Submitter;
 
 pub const STEP: Duration = Duration::from_millis(100);
 
@@ -71,7 +72,9 @@ pub(crate) enum Message {
 #[derive(Debug)]
 pub struct World {
     pub(crate) setup: Setup,
+    /// The assignment that the submitter follows.
     pub(crate) spec: RunSpec,
+    pub(crate) submitter: Submitter,
     pub(crate) now: Time,
     pub(crate) rng: Rng,
     pub(crate) hosts: Vec<Host>,
@@ -121,6 +124,7 @@ impl World {
         etcd.has_no_fence = setup.bug == Some(Bug::MissingFence);
         let (now, cuts, checker, requests, starts, sent, events, ids) = Default::default();
         let mut world = Self {
+            submitter: Submitter::new(&spec, names.len()),
             hosts: names.into_iter().map(host).collect(),
             monitor: Monitor::new(now, spec.clone(), Told::default()),
             rng: Rng::with_seed(setup.seed),
@@ -220,6 +224,7 @@ impl World {
         self.now += STEP;
         let has_quorum = (0..self.hosts.len()).any(|host| self.reaches_etcd(host));
         self.etcd.tick(self.now, has_quorum);
+        self.spread_assignments();
         self.deliver();
         self.watch_generation();
         self.carry_out_requests(has_quorum)?;
@@ -228,11 +233,17 @@ impl World {
                 self.step_host(index)?;
             }
         }
+        if !self.submitter.is_up {
+            return self.check_nothing_saved_is_lost();
+        }
         let dawdles = self.setup.bug == Some(Bug::LateStall)
             && !self.now.as_millis().is_multiple_of(15_000)
             && self.saved() > 0;
         for event in if dawdles { Vec::new() } else { self.monitor.poll(self.now) } {
             self.trace(format_args!("{event:?}"));
+            if self.ends_pass(&event) {
+                continue;
+            }
             self.checker.check_event(self.now, &event, self.setup.save_every)?;
             self.events.push((self.now, event));
         }
@@ -288,7 +299,8 @@ impl World {
             match (&request, &answer) {
                 (Request::Commit(generation, records), Answer::Done) => {
                     let generations = (generation, current.as_ref());
-                    self.checker.check_commit(self.now, generations, records, self.spec.node_count())?;
+                    let nodes = self.submitter.spec(generation.assignment).node_count();
+                    self.checker.check_commit(self.now, generations, records, nodes)?;
                 }
                 (Request::Swap { to, .. }, Answer::Done) => {
                     self.trace(format_args!("{to:?}"));

@@ -56,6 +56,19 @@ impl Checker {
         self.finished.entry(epoch).or_default().entry(generation).or_default().insert(node);
     }
 
+    /// Nodes start again by the submitter's choice, or it has only just come, so the wait for a word begins anew.
+    pub fn excuse_silence(&mut self, now: Time) {
+        self.last_word_at = self.last_word_at.map(|_| now);
+    }
+
+    /// The submitter has come back. It can tell only of what still holds the run up, and only from now on.
+    pub fn note_return(&mut self, now: Time) {
+        self.dead.clear();
+        self.untold_since = None;
+        self.victims.values_mut().for_each(|(since, _)| *since = now);
+        self.excuse_silence(now);
+    }
+
     pub fn note_claim(&mut self, generation: GenerationId) {
         self.floors.insert(generation, self.saved);
     }

@@ -1,0 +1,181 @@
+//! `stratum train`: its assignments and how they spread, its errands, and its own death and return.
+
+use std::collections::BTreeMap;
+
+use stratum_base::NodeId;
+use stratum_protocol::agent::NodeEvent;
+use stratum_protocol::monitor::{Event, Monitor, Told};
+use stratum_protocol::{AssignmentId, Cause, Goal, Machine, RunSpec};
+
+use crate::world::{STAGES, World};
+
+#[derive(Debug)]
+pub struct Submitter {
+    pub is_up: bool,
+    /// Every assignment, and for an errand the one that it resumes.
+    issued: BTreeMap<AssignmentId, (RunSpec, Option<AssignmentId>)>,
+    /// The one that each host has on its disk.
+    held: Vec<AssignmentId>,
+    /// Whether the pass that it follows is done.
+    has_result: bool,
+}
+
+impl Submitter {
+    pub fn new(first: &RunSpec, hosts: usize) -> Self {
+        let issued = [(first.id, (first.clone(), None))].into();
+        Self { is_up: true, issued, held: vec![first.id; hosts], has_result: false }
+    }
+
+    /// The assignment that a host follows.
+    pub fn spec_of(&self, host: usize) -> &RunSpec {
+        self.spec(self.held[host])
+    }
+
+    pub fn spec(&self, id: AssignmentId) -> &RunSpec {
+        &self.issued[&id].0
+    }
+
+    fn resumes(&self, id: AssignmentId) -> Option<AssignmentId> {
+        self.issued[&id].1
+    }
+
+    fn file(&mut self, spec: RunSpec, resumes: Option<RunSpec>) -> AssignmentId {
+        let id = self.issued.keys().last().copied().unwrap_or_default().next(0);
+        self.issued.insert(id, (RunSpec { id, ..spec }, resumes.as_ref().map(|_| id.next(0))));
+        resumes.map(|standing| self.file(standing, None));
+        id
+    }
+}
+
+impl World {
+    /// Kills `stratum train`. Nobody is told anything until it is started again.
+    pub fn kill_train(&mut self) {
+        self.submitter.is_up = false;
+    }
+
+    /// Starts `stratum train` again. It follows the run's own assignment, as the machines have it.
+    pub fn restart_train(&mut self) {
+        let newest = self.submitter.held.iter().copied().max().unwrap_or_default();
+        self.spec = self.submitter.spec(self.submitter.resumes(newest).unwrap_or(newest)).clone();
+        self.monitor = Monitor::new(self.now, self.spec.clone(), self.monitor.told());
+        self.submitter.is_up = true;
+        self.checker.note_return(self.now);
+    }
+
+    /// Moves the run to a plan for these hosts.
+    pub fn change_plan(&mut self, hosts: &[usize]) {
+        let id = self.submitter.file(self.planned_for(hosts), None);
+        self.follow(id);
+    }
+
+    /// Sends the machines on an errand: a pass on these hosts, from the initial weights.
+    pub fn begin_pass(&mut self, hosts: &[usize]) {
+        let standing = RunSpec { machines: self.monitor.placement().to_vec(), ..self.spec.clone() };
+        let pass = RunSpec { goal: Goal::Predict(0), ..self.planned_for(hosts) };
+        let id = self.submitter.file(pass, Some(standing));
+        self.follow(id);
+    }
+
+    /// Whether `stratum train` knows that its pass is done.
+    pub fn has_result(&self) -> bool {
+        self.submitter.has_result
+    }
+
+    /// Sends the machines back from their errand, if they are on one.
+    pub fn end_pass(&mut self) {
+        self.submitter.resumes(self.spec.id).into_iter().for_each(|standing| self.follow(standing));
+    }
+
+    /// The latest epoch that etcd holds, whether or not anybody has been told.
+    pub fn committed(&self) -> u64 {
+        self.etcd.data.records.last().map_or(0, |record| record.epoch)
+    }
+
+    /// The machines that the run would replace if it had a spare.
+    pub fn overdue(&self) -> Vec<String> {
+        self.monitor.overdue().iter().map(Machine::to_string).collect()
+    }
+
+    /// Whether any node runs on `host`.
+    pub fn has_nodes(&self, host: usize) -> bool {
+        self.hosts[host].nodes().next().is_some()
+    }
+
+    /// The first node of `host` gives its generation up if it is at work, naming the first node of `peer` if any.
+    pub fn fail_node(&mut self, host: usize, cause: Cause, peer: Option<usize>) {
+        (self.checker.is_troubled, self.checker.struck_at) = (true, Some(self.now));
+        let peer = peer.and_then(|peer| self.hosts[peer].nodes().next()).map(|(id, _)| id);
+        let Some(up) = &mut self.hosts[host].up else { return };
+        let Some((&id, node)) = up.nodes.iter_mut().next() else { return };
+        let Some(generation) = node.run.as_ref().map(|run| run.generation) else { return };
+        node.leave();
+        let event =
+            NodeEvent::Failed { generation: Some(generation), cause, peer, reason: "it was told to".into() };
+        up.agent.on_node(up.clock.read(self.now), id, event);
+    }
+
+    fn planned_for(&self, hosts: &[usize]) -> RunSpec {
+        let slot = |partition: u32| (0..STAGES).map(|stage| NodeId(partition * STAGES + stage)).collect();
+        let machines = Vec::from_iter(hosts.iter().map(|&host| self.hosts[host].name.clone()));
+        let others = self.hosts.iter().map(|host| host.name.clone()).filter(|name| !machines.contains(name));
+        RunSpec {
+            slots: (0..hosts.len() as u32).map(slot).collect(),
+            others: others.collect(),
+            machines,
+            reported: Some(self.saved()).filter(|&epoch| epoch > 0),
+            ..self.spec.clone()
+        }
+    }
+
+    fn follow(&mut self, id: AssignmentId) {
+        self.spec = self.submitter.spec(id).clone();
+        let earlier =
+            std::mem::replace(&mut self.monitor, Monitor::new(self.now, self.spec.clone(), Told::default()));
+        let told = earlier.told();
+        self.monitor = earlier.succeed(self.now, self.spec.clone(), told);
+        self.submitter.has_result = false;
+        self.checker.excuse_silence(self.now);
+    }
+
+    /// Each agent takes the newest assignment of all that it can reach, and gives up an errand that has no issuer.
+    pub(crate) fn spread_assignments(&mut self) {
+        let hosts = 0..self.hosts.len();
+        for index in hosts.clone() {
+            let (submitter, own) = (&self.submitter, self.submitter.held[index]);
+            let issued =
+                Some(self.spec.id).filter(|_| submitter.is_up && self.connects(index, self.submitter()));
+            let theirs =
+                hosts.clone().filter(|&other| self.connects(index, other)).map(|other| submitter.held[other]);
+            let newest = theirs.chain(issued).max();
+            let host = &mut self.hosts[index];
+            let Some(up) = host.up.as_mut().filter(|_| !host.is_frozen) else { continue };
+            let time = up.clock.read(self.now);
+            if issued >= Some(own) {
+                up.agent.on_issuer(time);
+            }
+            let standing = submitter.resumes(own).filter(|_| up.agent.has_lost_issuer(time));
+            if let Some(id) = newest.max(standing).filter(|&id| id > own) {
+                up.agent.follow(time, submitter.spec(id).clone());
+                (up.coordinator, self.submitter.held[index]) = (None, id);
+            }
+        }
+        let Some(standing) = self.submitter.resumes(self.spec.id).filter(|_| self.submitter.is_up) else {
+            return;
+        };
+        // A pass saves nothing.
+        self.checker.excuse_silence(self.now);
+        if hosts
+            .into_iter()
+            .any(|it| self.submitter.held[it] == standing && self.connects(it, self.submitter()))
+        {
+            self.follow(standing);
+        }
+    }
+
+    /// Takes in an event, if it is only the end of a pass.
+    pub(crate) fn ends_pass(&mut self, event: &Event) -> bool {
+        let ends = matches!((event, self.spec.goal), (Event::Finished(_), Goal::Predict(_)));
+        self.submitter.has_result |= ends;
+        ends
+    }
+}

@@ -16,12 +16,16 @@ _OF_LABELLED = {"y", *(f"{split}_mask" for split in SPLITS)}
 _OF_EDGES = {"edge_index", "edge_weight", "edge_attr", *(f"{it}_edge_index" for it in SPLITS)}
 
 
-def array_of(tensor: Any) -> Array:
-    """A torch tensor, dense and in this process's memory."""
-    return np.asarray(tensor.detach().cpu().to_dense().numpy())
+def array_of(array: Any) -> Array:
+    """Dense, and in main memory. numpy has no bfloat16, and float32 holds each exactly."""
+    is_narrow = any(name in str(getattr(array, "dtype", "")) for name in ("bfloat16", "float8"))
+    if hasattr(array, "detach"):
+        array = array.detach().cpu().to_dense()
+        return np.asarray((array.float() if is_narrow else array).numpy(), order="C")
+    return np.asarray(array, np.float32 if is_narrow else None, order="C")
 
 
-def flatten(data: Any) -> tuple[dict[str, Any], dict[str, list[str]]]:
+def flatten(data: Any) -> tuple[dict[str, Any], dict[str, Any]]:
     """The arrays, and the names of their numbers. The kinds' vertices follow one another."""
     vertices, edges = dict(data.node_items()), dict(data.edge_items())
     paired = [key for key in edges if any(f"{it}_edge_index" in edges[key] for it in SPLITS)]
@@ -59,15 +63,19 @@ def flatten(data: Any) -> tuple[dict[str, Any], dict[str, list[str]]]:
 
     followed = [key for key in edges if "edge_index" in edges[key]]
     arrays: dict[str, Any] = index("edge_index", followed) | {"num_nodes": sum(counts.values())}
-    arrays["x"] = _side_by_side([(it.get("x"), counts[kind]) for kind, it in vertices.items()])
+    arrays["x"], x = side_by_side([(k, it.get("x"), counts[k]) for k, it in vertices.items()])
     stores = [(edges[key], edges[key].edge_index.shape[1]) for key in followed]
     for key, (store, count) in zip(followed, stores, strict=True):
         if any(len(store.get(it, range(count))) != count for it in ("edge_weight", "edge_attr")):
             raise BadInputError(f"the HeteroData's {key} needs a weight or features for each edge")
-    arrays["edge_attr"] = _side_by_side([(it.get("edge_attr"), count) for it, count in stores])
+    types = ["__".join(key) for key in followed]
+    arrays["edge_attr"], edge_attr = side_by_side(
+        [(name, it.get("edge_attr"), n) for name, (it, n) in zip(types, stores, strict=True)]
+    )
     if any("edge_weight" in it for it, _ in stores):
         arrays["edge_weight"] = _stacked([(it.get("edge_weight"), n) for it, n in stores], 1)
-    names = {"node_types": list(counts), "edge_types": ["__".join(key) for key in followed]}
+    names: dict[str, Any] = {"node_types": list(counts), "edge_types": types}
+    names["columns"] = {"x": x, "edge_attr": edge_attr}
     names["ids"] = [
         str(name)
         for kind, store in vertices.items()
@@ -77,7 +85,7 @@ def flatten(data: Any) -> tuple[dict[str, Any], dict[str, list[str]]]:
             else (f"{kind}:{n}" for n in range(counts[kind]))
         )
     ]
-    if len(set(names["ids"])) < len(names["ids"]) or any("\n" in it for it in names["ids"]):
+    if len(set(names["ids"])) < len(names["ids"]) or any({*"\n\r"} & {*it} for it in names["ids"]):
         raise BadInputError(
             "the HeteroData's `ids` must be unique among all kinds, and one line each"
         )
@@ -113,14 +121,20 @@ def _stacked(parts: list[tuple[Any, int]], missing: int) -> Array | None:
     return np.concatenate(rows)
 
 
-def _side_by_side(parts: list[tuple[Any, int]]) -> Array | None:
-    """Each kind's features in columns of its own, so that a matrix has other weights for each."""
+def side_by_side(parts: list[tuple[str, Any, int]]) -> tuple[Array | None, list[dict[str, Any]]]:
+    """Each kind's features in columns of its own, so that a matrix has other weights for each.
+
+    A part is a kind's name, features and number of rows. Also returns who owns how many columns.
+    """
     blocks = [
         np.zeros((count, 0)) if it is None else np.atleast_2d(array_of(it).T).T
-        for it, count in parts
+        for _, it, count in parts
     ]
     rows, columns = (np.cumsum([0, *(block.shape[axis] for block in blocks)]) for axis in (0, 1))
     features = np.zeros((rows[-1], columns[-1]), np.float32)
     for at, block in enumerate(blocks):
         features[rows[at] : rows[at + 1], columns[at] : columns[at + 1]] = block
-    return features if columns[-1] else None
+    spans = [
+        {"owner": part[0], "width": it.shape[1]} for part, it in zip(parts, blocks, strict=True)
+    ]
+    return (features if columns[-1] else None), spans

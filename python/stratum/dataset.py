@@ -1,5 +1,8 @@
 """Datasets: a graph imported once, from any of the forms that researchers keep them in."""
 
+import contextlib
+import copy
+import hashlib
 import json
 import os
 import sys
@@ -13,6 +16,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from stratum import _hetero, _ogb_links
 from stratum._command import PathLike, execute, flags, warn
+from stratum._hetero import array_of
 from stratum.errors import BadInputError
 
 _ARRAYS = (
@@ -20,8 +24,6 @@ _ARRAYS = (
     *(f"{split}_{it}" for it in ("mask", "edge_index", "edge_type") for split in _hetero.SPLITS),
 )
 _NAMES = ("ids", "classes", "edge_types", "node_types", "pair_types")
-# Those that import takes from a folder of arrays, to tell which edges show which pairs.
-_IMPORTED_NAMES = {"edge_types", "pair_types"}
 _PIECE_ENTRIES = 1 << 24
 
 Task = Literal["classes", "multi-label", "regression"]
@@ -55,6 +57,10 @@ class Dataset:
 
     def __init__(self, path: PathLike) -> None:
         self.path = Path(path).absolute()
+        if not self.path.exists() and self.path.with_name(f".{self.path.name}.importing").exists():
+            # The command puts back a dataset that a killed import had set aside.
+            with contextlib.suppress(BadInputError):
+                execute("describe", self.path)
         try:
             self.meta: dict[str, Any] = json.loads((self.path / "meta.json").read_text())
         except (OSError, ValueError) as error:
@@ -64,6 +70,10 @@ class Dataset:
         files = {kind: self.path / f"{kind}.txt" for kind in _NAMES}
         found = {kind: it for kind, it in files.items() if it.exists() and it.stat().st_size}
         self._name_files = {kind: np.memmap(it, mode="r") for kind, it in found.items()}
+        self._name_list: dict[str, Any] = {}
+        with contextlib.suppress(OSError, ValueError):
+            self._name_list = json.loads((self.path / "names.json").read_text())
+        self._run_classes: list[str] | None = None
 
     @classmethod
     def _import(
@@ -115,23 +125,23 @@ class Dataset:
         cls,
         path: PathLike,
         arrays: Mapping[str, Any],
-        names: Mapping[str, list[str]],
+        names: Mapping[str, Any],
         options: ImportOptions,
     ) -> Self:
-        def write_names(folder: PathLike, kinds: set[str]) -> None:
-            for kind in kinds:
-                Path(folder, f"{kind}.txt").write_text("".join(f"{it}\n" for it in names[kind]))
-
         # Beside the dataset, since the system's temporary disk is often small.
         Path(path).parent.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(prefix=".stratum-", dir=Path(path).parent) as source:
             for name, array in arrays.items():
                 if array is not None:
                     _save(Path(source, f"{name}.npy"), array)
-            write_names(source, names.keys() & _IMPORTED_NAMES)
-            cls.from_files(source, path, **options)
-        write_names(path, names.keys() - _IMPORTED_NAMES)
-        return cls(path)
+            # Import takes them from here, so that they appear together with the dataset.
+            (folder := Path(source, ".names")).mkdir()
+            for kind, given in names.items():
+                if kind == "columns":
+                    (folder / "columns.json").write_text(json.dumps(given))
+                else:
+                    (folder / f"{kind}.txt").write_text("".join(f"{it}\n" for it in given), "utf-8")
+            return cls.from_files(source, path, **options)
 
     @classmethod
     def from_pyg(cls, data: Any, path: PathLike, **options: Unpack[ImportOptions]) -> Self:
@@ -161,7 +171,7 @@ class Dataset:
     ) -> Self:
         """Imports a downloaded `ogbn-*` folder, streaming it, or an `ogbl-*` one in memory."""
         if _ogb_links.splits_of(Path(folder)):
-            return cls.from_arrays(path, **_ogb_links.read(Path(folder), split), **options)
+            return cls._import_arrays(path, *_ogb_links.read(Path(folder), split), options)
         return cls._import([folder], path, {"split": split, **options})
 
     @classmethod
@@ -243,7 +253,13 @@ class Dataset:
 
     def classes(self) -> list[str]:
         """The class of each column of the logits, if a table named its classes."""
-        return self._names("classes")
+        return self._names("classes") if self._run_classes is None else self._run_classes
+
+    def _with_classes(self, classes: list[str]) -> Self:
+        """The same as a new graph, whose logits have the columns of the run that predicts on it."""
+        other = copy.copy(self)
+        other._run_classes = classes
+        return other
 
     def edge_types(self) -> list[str]:
         """The name of each `edge_type`, from 0, if a table named them."""
@@ -258,7 +274,17 @@ class Dataset:
         return self._names("pair_types")
 
     def _names(self, kind: str) -> list[str]:
-        return bytes(self._name_files.get(kind, b"")).decode().split("\n")[:-1]
+        text, name = bytes(self._name_files.get(kind, b"")), f"{kind}.txt"
+        listed = self._name_list.get("sha256", {}).get(name)
+        if self.meta.get("lists_names") and (
+            self._name_list.get("fingerprint") != self.fingerprint
+            or listed not in (None, hashlib.sha256(text).hexdigest())
+        ):
+            raise BadInputError(
+                f"the {name} or the names.json that belongs to the dataset at {self.path} is "
+                "missing or has changed; import or copy it again"
+            )
+        return text.decode().removesuffix("\n").split("\n") if text else []
 
     def __fspath__(self) -> str:
         return os.fspath(self.path)
@@ -286,7 +312,7 @@ def _edges_of(adj_t: Any) -> dict[str, Any]:
         entries = adj_t.to_sparse_coo().coalesce()
         (target, source), values = entries.indices(), entries.values()
     weights = {} if values is None or (values == 1).all() else {"edge_weight": values}
-    return {"edge_index": np.stack([_numpy(source), _numpy(target)])} | weights
+    return {"edge_index": np.stack([array_of(source), array_of(target)])} | weights
 
 
 def _save(path: Path, array: Any) -> None:
@@ -301,12 +327,12 @@ def _save(path: Path, array: Any) -> None:
         if entries.dense_dim():
             return _save(path, entries.to_dense())
         rows, columns = entries.indices().numpy()
-        _save_sparse(path, array.shape, rows, columns, _numpy(entries.values()))
+        _save_sparse(path, array.shape, rows, columns, array_of(entries.values()))
     elif hasattr(array, "tocsr"):
         entries = array.tocsr().tocoo()
         _save_sparse(path, array.shape, entries.row, entries.col, entries.data)
     else:
-        np.save(path, _numpy(array))
+        np.save(path, array_of(array))
 
 
 def _save_sparse(path: Path, shape: Sequence[int], rows: Any, columns: Any, values: Any) -> None:
@@ -320,12 +346,3 @@ def _save_sparse(path: Path, shape: Sequence[int], rows: Any, columns: Any, valu
             some = slice(*np.searchsorted(rows, [first, first + step]))
             np.add.at(piece, (rows[some] - first, columns[some]), values[some])
             piece.tofile(file)
-
-
-def _numpy(array: Any) -> NDArray[Any]:
-    """numpy has no bfloat16 of its own, and float32 holds each exactly."""
-    is_narrow = any(name in str(getattr(array, "dtype", "")) for name in ("bfloat16", "float8"))
-    if hasattr(array, "detach"):
-        array = array.detach().cpu().to_dense()
-        return np.asarray((array.float() if is_narrow else array).numpy(), order="C")
-    return np.asarray(array, np.float32 if is_narrow else None, order="C")

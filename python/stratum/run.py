@@ -21,6 +21,8 @@ from stratum.events import Epoch, Event, EventLog
 from stratum.models import built_in
 
 Which = int | Literal["latest", "best"]
+# How a tab within an id is written in a file of questions or answers.
+_TAB = "\N{SYMBOL FOR HORIZONTAL TABULATION}"
 
 
 class Link(NamedTuple):
@@ -162,7 +164,14 @@ class Run:
             path = out or Path(folder, "rows.npy")
             execute("predict", self.path, path, *self._choose(epoch), *options)
             values = np.load(path, mmap_mode="r" if out else None)
+        if new_graph and dataset and (classes := self._classes()):
+            dataset = dataset._with_classes(classes)
         return Predictions(dataset, values)
+
+    def _classes(self) -> list[str]:
+        """The names of the classes that it was trained on, if it has recorded any."""
+        recorded = self._recorded("names") if (self.path / "names.json").exists() else {}
+        return str(recorded.get("classes") or "").split("\n")[:-1]
 
     def score_pairs(
         self, pairs: Iterable[Sequence[str | int]], epoch: Which = "latest"
@@ -184,10 +193,12 @@ class Run:
             asked, out = Path(folder, f"{what}.tsv"), Path(folder, "answers.tsv")
             lines = lines.tolist() if hasattr(lines, "tolist") else lines
             rows = ([line] if isinstance(line, str | int) else line for line in lines)
-            asked.write_text("".join("\t".join(map(str, row)) + "\n" for row in rows))
+            fields = ([str(it).replace("\t", _TAB) for it in row] for row in rows)
+            asked.write_text("".join("\t".join(row) + "\n" for row in fields), "utf-8")
             given = {what: os.fspath(asked), "dataset": os.fspath(self.dataset), **options}
             execute("predict", self.path, out, *self._choose(epoch), *flags(given))
-            return [line.split("\t") for line in out.read_text().split("\n")[:-1]]
+            answers = out.read_text("utf-8").split("\n")[:-1]
+            return [[it.replace(_TAB, "\t") for it in line.split("\t")] for line in answers]
 
     def _scratch(self) -> tempfile.TemporaryDirectory[str]:
         """Beside the run's other files: this host's temporary folder may be small, or in memory."""

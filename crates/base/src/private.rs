@@ -3,16 +3,24 @@
 //! Scratch folders have predictable names in places where anyone may write, such as `/var/tmp`. Whoever makes one
 //! first owns it, and can then read or replace all that is put there. So owners are checked, not only modes.
 
-use std::fs::{self, DirBuilder, Metadata, Permissions};
+use std::ffi::OsStr;
+use std::fs::{self, DirBuilder, File, Metadata, Permissions};
 use std::io::{self, ErrorKind};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
 
 use crate::BadInput;
 
 const OWNER_ONLY: u32 = 0o700;
 const WRITABLE_BY_ALL: u32 = 0o002;
+const WRITABLE_BY_OTHERS: u32 = 0o022;
 const ROOT: u32 = 0;
+/// As in Linux.
+const MOST_LINKS: u32 = 40;
 
 /// Creates a folder, and any missing parents, for this user alone. One that exists is closed to others.
 ///
@@ -53,6 +61,77 @@ pub fn check_not_planted(path: &Path) -> Result<(), BadInput> {
         }
     }
     Ok(())
+}
+
+/// Opens a file, unless a step of the way to it is something that another user has put where others may write.
+///
+/// Each step is opened from the one before and then checked, so nothing can be swapped in between.
+pub fn open_not_planted(path: &Path) -> io::Result<File> {
+    let mut left = Vec::from_iter(std::path::absolute(path)?.iter().rev().map(OsStr::to_owned));
+    let (mut here, mut links) = (open_step(rustix::fs::CWD, "/".as_ref(), OFlags::PATH)?, 0);
+    while let Some(name) = left.pop() {
+        // Only asking for a folder sets off an automount.
+        let flags = if left.is_empty() { OFlags::NONBLOCK } else { OFlags::PATH | OFlags::DIRECTORY };
+        let step = open_step(&here, &name, flags).or_else(|_| open_step(&here, &name, OFlags::PATH))?;
+        let (found, parent) = (step.metadata()?, here.metadata()?);
+        let is_planted =
+            is_foreign(&found) && found.uid() != parent.uid() && parent.mode() & WRITABLE_BY_OTHERS != 0;
+        if is_planted && name != ".." {
+            return Err(io::Error::new(ErrorKind::PermissionDenied, refusal(name.as_ref(), &found)));
+        }
+        if !found.is_symlink() {
+            here = step;
+        } else if links < MOST_LINKS {
+            links += 1;
+            left.extend(target_of(&step)?.iter().rev().map(OsStr::to_owned));
+        } else {
+            return Err(Errno::LOOP.into());
+        }
+    }
+    Ok(here)
+}
+
+/// Where a write to `path` should go. If it is a link, that is followed only while it is the user's own, or of the
+/// owner of its folder.
+pub fn follow_own_links(path: &Path) -> io::Result<PathBuf> {
+    let mut path = PathBuf::from_iter(std::path::absolute(path)?.components());
+    for _ in 0..MOST_LINKS {
+        let Ok(link) = open_step(rustix::fs::CWD, path.as_ref(), OFlags::PATH) else { return Ok(path) };
+        let (found, folder) = (link.metadata()?, path.with_file_name(""));
+        if !found.is_symlink() {
+            return Ok(path);
+        }
+        if is_foreign(&found) && found.uid() != fs::metadata(&folder)?.uid() {
+            return Err(io::Error::new(ErrorKind::PermissionDenied, refusal(&path, &found)));
+        }
+        path = PathBuf::from_iter(folder.join(target_of(&link)?).components());
+    }
+    Err(Errno::LOOP.into())
+}
+
+/// Opens a folder that is no link, is this user's, and in which nobody else may write from now on.
+///
+/// The path that comes with it leads to that very folder for as long as it is open, whatever is renamed.
+pub fn open_own(folder: &Path) -> io::Result<(File, PathBuf)> {
+    let opened = open_step(rustix::fs::CWD, folder.as_ref(), OFlags::DIRECTORY)?;
+    let pinned = PathBuf::from(format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&opened)));
+    let found = opened.metadata()?;
+    if is_foreign(&found) && !gives_our_files_to(&pinned, found.uid()) {
+        return Err(io::Error::new(ErrorKind::PermissionDenied, refusal(folder, &found)));
+    }
+    if found.mode() & WRITABLE_BY_OTHERS != 0 {
+        // A file system without modes refuses this, and has no other users either.
+        let _ = opened.set_permissions(Permissions::from_mode(found.mode() & !WRITABLE_BY_OTHERS));
+    }
+    Ok((opened, pinned))
+}
+
+fn open_step(from: impl std::os::fd::AsFd, name: &OsStr, flags: OFlags) -> io::Result<File> {
+    Ok(rustix::fs::openat(from, name, flags | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?.into())
+}
+
+fn target_of(link: &File) -> io::Result<PathBuf> {
+    Ok(OsStr::from_bytes(rustix::fs::readlinkat(link, "", Vec::new())?.as_bytes()).into())
 }
 
 fn is_foreign(found: &Metadata) -> bool {

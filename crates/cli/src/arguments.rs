@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use clap::builder::{PathBufValueParser, TypedValueParser};
+use stratum_base::private;
 use stratum_cluster::archive::Place;
 
 /// Where a run is.
@@ -37,7 +38,21 @@ pub fn folder() -> impl TypedValueParser<Value = PathBuf> {
     path_unless(Path::is_file, "it is a file; name the run's folder")
 }
 
-/// A file to write.
+/// A file to write. It is replaced as a whole, which suits no pipe or device, and which must not befall a link to it.
+pub fn output() -> impl TypedValueParser<Value = PathBuf> {
+    file().try_map(|path| {
+        if path.exists() && !path.is_file() {
+            return Err("it is a pipe or a device; name a plain file".to_owned());
+        }
+        if path.is_symlink() {
+            private::follow_own_links(&path).map_err(|error| error.to_string())
+        } else {
+            Ok(path)
+        }
+    })
+}
+
+/// A file.
 pub fn file() -> impl TypedValueParser<Value = PathBuf> {
     let is_folder = |path: &Path| path.is_dir() || path.to_string_lossy().ends_with('/');
     path_unless(is_folder, "it is a folder; name the file to write")

@@ -4,7 +4,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
-use std::io::{BufRead, BufReader, Write};
+use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
@@ -55,14 +55,12 @@ impl Scorer {
     }
 }
 
-/// Visits the lines of one of a dataset's files of names, with their numbers. Returns whether there is one.
+/// Visits one of a dataset's files of names, as they are written in questions and answers. Tabs part the fields there, so
+/// one within a name is shown by its symbol. Returns whether there is such a file.
 fn each_name(dataset: &Dataset, file: &str, mut visit: impl FnMut(u32, String)) -> Result<bool> {
-    let Ok(file) = File::open(dataset.folder().join(file)) else { return Ok(false) };
-    BufReader::new(file).split(b'\n').zip(0..).try_for_each(|(name, number)| {
-        visit(number, String::from_utf8(name?)?);
-        anyhow::Ok(())
-    })?;
-    Ok(true)
+    dataset.each_name(file, |number, name| {
+        visit(number, if name.contains('\t') { name.replace('\t', "␉") } else { name })
+    })
 }
 
 /// The numbers of those of `names` that the dataset knows. Where it has no names, numbers below `count` are.
@@ -100,6 +98,7 @@ impl<'a> Questions<'a> {
             pairs.types.into(),
             fields().flat_map(|it| it.skip(ends)).collect(),
         )?;
+        let types = HashMap::from_iter(types.into_iter().filter(|&(_, number)| number < pairs.types));
         let mut all = Vec::new();
         for ((line, fields), number) in lines.iter().zip(1..).filter(|((line, _), _)| !line.is_empty()) {
             if fields.len() != ends + usize::from(pairs.types > 0) {
@@ -124,6 +123,27 @@ impl<'a> Questions<'a> {
             });
         }
         Ok(Self { dataset, all })
+    }
+
+    /// Refuses a question whose type has a row of the decoder's that nothing was learned for, or has no row.
+    pub fn check_types_are_trained(&self) -> Result<()> {
+        let (mut unseen, mut ends) =
+            (HashSet::<usize>::from_iter(self.all.iter().map(|it| it.pair_type)), Vec::new());
+        for tile in (0..self.dataset.meta().tiles()).map(TileId) {
+            if unseen.is_empty() {
+                break;
+            }
+            self.dataset.read_pairs(tile, &mut ends)?;
+            ends.iter()
+                .filter(|end| end.split() == Vertex::TRAIN)
+                .for_each(|end| _ = unseen.remove(&end.pair_type()));
+        }
+        if let Some(Question { line, .. }) = self.all.iter().find(|it| unseen.contains(&it.pair_type)) {
+            bad_input!(
+                "no training pair has the type of {line:?}, so the model has learned nothing about it"
+            );
+        }
+        Ok(())
     }
 
     /// Writes each pair with its score.

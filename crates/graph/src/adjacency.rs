@@ -4,7 +4,6 @@
 //! blocks as well, whose index follows the edges'.
 
 use std::ops::Range;
-use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
@@ -12,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use stratum_base::TileId;
 
 use crate::pairs::PAIRS_FILE;
-use crate::table::{DataFile, checksum};
+use crate::table::{DataFile, Folder, checksum};
 use crate::{Meta, PairEnd};
 
 /// The name of the index inside a dataset's folder.
@@ -130,8 +129,12 @@ pub(crate) struct Adjacency {
 
 impl Adjacency {
     /// Opens every stored direction, and then the pairs if there are any.
-    pub fn open_all(folder: &Path, meta: &Meta, index_checksum: u32) -> Result<Vec<Self>> {
-        let index_file = DataFile::open(folder, INDEX_FILE, index_bytes(meta))?;
+    pub fn open_all(
+        folder: Folder,
+        meta: &Meta,
+        index_file: &DataFile,
+        index_checksum: u32,
+    ) -> Result<Vec<Self>> {
         let (mut hasher, mut all) = (crc32fast::Hasher::new(), Vec::new());
         for (name, entries, file_bytes) in block_files(meta) {
             let mut index = vec![IndexEntry::zeroed(); meta.tiles() as usize];

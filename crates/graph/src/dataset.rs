@@ -1,19 +1,22 @@
 //! Reading a dataset. Nothing is mapped and nothing is cached, so a reader's memory is its own buffers and
 //! 12 bytes a tile.
 
+use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::Read;
+use std::io::{ErrorKind, Read};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use bytemuck::{Pod, cast_slice_mut};
-use stratum_base::{BadInput, TileId, bad_input};
+use stratum_base::{BadInput, TileId, bad_input, private};
 
-use crate::adjacency::Adjacency;
+use crate::adjacency::{Adjacency, INDEX_FILE, index_bytes};
 use crate::meta::{MANIFEST_FILE, MAX_MANIFEST_BYTES, Manifest};
-use crate::table::{DataFile, STACK_ROWS, Table, checksum, salted};
-use crate::{Candidate, Direction, Meta, PairEnd, TileEdges};
+use crate::names::{FromStart, NAME_FILES, NAME_LIST_FILE};
+use crate::table::{DataFile, Folder, STACK_ROWS, Table, checksum, open_at_once, salted};
+use crate::workspace::recover;
+use crate::{Candidate, Direction, Labels, Meta, PairEnd, TileEdges};
 
 /// What is known of a vertex besides its features and label.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -46,6 +49,8 @@ impl Vertex {
 
 /// An open dataset, whole or partial. A read of something absent or damaged fails with
 /// [`stratum_base::Corrupt`]; a range out of bounds or a buffer of the wrong size panics.
+///
+/// All of its files are opened at once, so it stays the same dataset whatever then happens to their names.
 #[derive(Debug)]
 pub struct Dataset {
     folder: PathBuf,
@@ -53,34 +58,67 @@ pub struct Dataset {
     row_salt: u32,
     tables: Vec<DataFile>,
     adjacencies: Vec<Adjacency>,
+    manifest: File,
+    index: DataFile,
+    pub(crate) lists_names: bool,
+    pub(crate) name_files: BTreeMap<&'static str, File>,
 }
 
 impl Dataset {
     /// Opens the dataset in `folder`. One that is absent or cut short is [`BadInput`].
     pub fn open(folder: &Path) -> Result<Self> {
         let place = folder.display();
-        if !folder.join(MANIFEST_FILE).exists() {
+        if !folder.join(MANIFEST_FILE).exists() && !recover(folder) {
             bad_input!("there is no dataset at {place}; make one with `stratum import SOURCE {place}`");
         }
-        Self::open_files(folder).map_err(|error| {
+        Self::open_files(Folder { path: folder, opener: open_at_once }).map_err(|error| {
             BadInput(format!("the dataset at {place} is damaged: {error:#}; import or copy it again")).into()
         })
     }
 
-    fn open_files(folder: &Path) -> Result<Self> {
-        let mut text = Vec::new();
-        File::open(folder.join(MANIFEST_FILE))?.take(MAX_MANIFEST_BYTES).read_to_end(&mut text)?;
-        let Manifest { meta, index_checksum, row_salt, .. } =
-            Manifest::parse(&text).context(MANIFEST_FILE)?;
+    /// The same on a machine where the path is only hoped to be the user's dataset. It fails if another user may have
+    /// put any of the files there.
+    pub fn open_not_planted(folder: &Path) -> Result<Self> {
+        Self::open_files(Folder { path: folder, opener: private::open_not_planted })
+    }
+
+    fn open_files(folder: Folder) -> Result<Self> {
+        let manifest = folder.open(MANIFEST_FILE).context(MANIFEST_FILE)?;
+        let Manifest { meta, index_checksum, row_salt, lists_names, .. } =
+            Manifest::parse(&read_manifest(&manifest)?).context(MANIFEST_FILE)?;
         let open_table = |table: &Table| DataFile::open(folder, table.file_name(), table.file_bytes(&meta));
         let tables = Table::ALL.iter().map(open_table).collect::<Result<_>>()?;
+        let index = DataFile::open(folder, INDEX_FILE, index_bytes(&meta))?;
+        let open_names = |name| match folder.open(name) {
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            opened => Some(opened.map(|file| (name, file)).context(name)),
+        };
         Ok(Self {
-            adjacencies: Adjacency::open_all(folder, &meta, index_checksum)?,
+            adjacencies: Adjacency::open_all(folder, &meta, &index, index_checksum)?,
+            name_files: NAME_FILES
+                .into_iter()
+                .chain([NAME_LIST_FILE])
+                .filter_map(open_names)
+                .collect::<Result<_>>()?,
+            lists_names,
+            manifest,
+            index,
             tables,
             meta,
             row_salt,
-            folder: folder.to_owned(),
+            folder: folder.path.to_owned(),
         })
+    }
+
+    /// The bytes of its manifest.
+    pub(crate) fn manifest(&self) -> Result<Vec<u8>> {
+        read_manifest(&self.manifest)
+    }
+
+    /// The bytes of its index.
+    pub(crate) fn index(&self) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; index_bytes(&self.meta) as usize];
+        self.index.read_at(0, &mut bytes).map(|()| bytes)
     }
 
     /// The dataset's sizes and identity.
@@ -101,7 +139,21 @@ impl Dataset {
 
     /// Reads the ends of pairs at a tile's vertices, reusing `into`. The dataset must have pairs.
     pub fn read_pairs(&self, tile: TileId, into: &mut Vec<PairEnd>) -> Result<()> {
-        self.pair_blocks().read_pairs(tile, into)
+        self.pair_blocks().read_pairs(tile, into)?;
+        let (rows, pairs) = (self.meta.tile_range(tile), self.meta.pairs.as_ref().expect("it has pairs"));
+        let fits = |end: &PairEnd| {
+            rows.contains(&end.vertex)
+                && u64::from(end.partner) < self.meta.vertices
+                && end.pair_type() < pairs.types.max(1) as usize
+                && pairs.has(end.answer(), true)
+        };
+        if into.len() as u64 > pairs.most_tile_ends || !into.iter().all(fits) {
+            return Err(self
+                .pair_blocks()
+                .file()
+                .corrupt(format_args!("tile {tile} has a pair out of range")));
+        }
+        Ok(())
     }
 
     /// Reads the kind and rank of a tile's vertices. The dataset must have pairs.
@@ -179,9 +231,28 @@ impl Dataset {
                 if self.row_checksum(id, row) != stored {
                     return Err(file.corrupt(format_args!("row {id} is missing or fails its checksum")));
                 }
+                if !self.is_in_range(table, row) {
+                    return Err(file.corrupt(format_args!("row {id} has a number out of range")));
+                }
             }
         }
         Ok(())
+    }
+
+    /// Whether the engine may index with a row's numbers. Anyone can make a checksum pass.
+    fn is_in_range(&self, table: Table, row: &[u8]) -> bool {
+        let word = |at: usize| bytemuck::pod_read_unaligned::<u32>(&row[4 * at..][..4]);
+        let Meta { vertices, edges, labels, ref pairs, .. } = self.meta;
+        let has_degrees = || u64::from(word(0)) < vertices && u64::from(word(1).max(word(2))) <= edges;
+        match (table, labels, pairs) {
+            (Table::Vertices, ..) => has_degrees() && word(3) <= word(1).min(word(2)) && word(4) < 8,
+            (Table::Ranking, ..) => has_degrees(),
+            (Table::Labels, Labels::Classes(count), _) => {
+                (0.0..count as f32).contains(&f32::from_bits(word(0)))
+            }
+            (Table::Labels, _, Some(pairs)) => pairs.has(Candidate { kind: word(0), rank: word(1) }, false),
+            _ => true,
+        }
     }
 
     pub(crate) fn row_checksum(&self, id: u32, row: &[u8]) -> u32 {
@@ -195,4 +266,10 @@ impl Dataset {
     pub(crate) fn adjacency(&self, direction: Direction) -> &Adjacency {
         &self.adjacencies[if self.meta.symmetric { 0 } else { direction as usize }]
     }
+}
+
+fn read_manifest(file: &File) -> Result<Vec<u8>> {
+    let mut text = Vec::new();
+    FromStart::new(file).take(MAX_MANIFEST_BYTES).read_to_end(&mut text)?;
+    Ok(text)
 }

@@ -10,6 +10,7 @@ mod import;
 #[cfg(test)]
 mod large_offsets;
 mod meta;
+mod names;
 mod order;
 mod pairs;
 pub mod partial;
@@ -24,9 +25,10 @@ pub use adjacency::{Direction, TileEdges};
 pub use dataset::{Dataset, Vertex};
 pub use generate::{Recipe, generate};
 pub use import::{Observer, Options, Task, import, import_tables};
-pub use meta::{
-    EDGE_TYPES_FILE, FEATURE_COLUMNS_FILE, IDS_FILE, Labels, Meta, NODE_TYPES_FILE, PAIR_TYPES_FILE,
-    Preparation,
+pub use meta::{Labels, Meta, Preparation};
+pub use names::{
+    CLASSES_FILE, Columns, EDGE_TYPES_FILE, FEATURE_COLUMNS_FILE, IDS_FILE, NAME_FILES, NAME_LIST_FILE,
+    NODE_TYPES_FILE, PAIR_TYPES_FILE, Span,
 };
 pub use pairs::{Candidate, PairEnd, Pairs};
 pub use source::{TableFile, Tables};

@@ -14,18 +14,6 @@ use crate::{Direction, PairEnd, Pairs};
 /// The name of the manifest inside a dataset's folder.
 pub(crate) const MANIFEST_FILE: &str = "meta.json";
 
-// The files that give a dataset's numbers their names, one name a line.
-/// The vertices' ids.
-pub const IDS_FILE: &str = "ids.txt";
-/// A table's columns of features. One that holds lists is named once.
-pub const FEATURE_COLUMNS_FILE: &str = "feature_columns.txt";
-/// The types of pair.
-pub const PAIR_TYPES_FILE: &str = "pair_types.txt";
-/// The kinds of vertex.
-pub const NODE_TYPES_FILE: &str = "node_types.txt";
-pub(crate) const CLASSES_FILE: &str = "classes.txt";
-/// The types of edge.
-pub const EDGE_TYPES_FILE: &str = "edge_types.txt";
 /// No manifest is longer.
 pub(crate) const MAX_MANIFEST_BYTES: u64 = 1 << 16;
 /// The most features or outputs that a vertex may have.
@@ -207,7 +195,7 @@ impl Meta {
             && self.edges <= MAX_EDGES / (1 + self.edge_features as u64)
             && self.features <= MAX_WIDTH
             && self.pairs.is_some() == (self.labels == Labels::Links)
-            && self.pairs.as_ref().is_none_or(|it| it.ends <= MAX_EDGES && it.types <= 1 << 16)
+            && self.pairs.as_ref().is_none_or(|it| it.is_possible(self.vertices) && it.ends <= MAX_EDGES)
             && (1..=MAX_WIDTH).contains(&self.labels.outputs())
             && self.tile_rows == Self::tile_rows_for(self.vertices)
             && self.edge_types <= 1 << 16
@@ -228,6 +216,9 @@ pub(crate) struct Manifest {
     /// Mixed into every row's checksum, so that no row of another dataset with the same shape passes.
     #[serde(default)]
     pub row_salt: u32,
+    /// Whether its names are listed in [`NAME_LIST_FILE`](crate::NAME_LIST_FILE), as an older dataset's are not.
+    #[serde(default)]
+    pub lists_names: bool,
     checksum: u32,
 }
 
@@ -239,6 +230,7 @@ impl Manifest {
             meta,
             index_checksum,
             row_salt,
+            lists_names: true,
             checksum: crc32fast::hash(&covered) ^ row_salt,
         }
     }
@@ -249,6 +241,6 @@ impl Manifest {
         let expected = Self::new(read.meta, read.index_checksum, read.row_salt);
         ensure!(read.checksum == expected.checksum, "it fails its checksum");
         ensure!(expected.meta.is_possible(), "its sizes are impossible");
-        Ok(expected)
+        Ok(Self { lists_names: read.lists_names, ..expected })
     }
 }

@@ -30,6 +30,20 @@ pub struct Pairs {
     pub symmetric_but_for_features: bool,
 }
 
+impl Pairs {
+    pub(crate) fn is_possible(&self, vertices: u64) -> bool {
+        self.types <= 1 << 16
+            && self.kinds.len() as u64 <= MAX_KINDS
+            && self.kinds.iter().map(|&size| u64::from(size)).sum::<u64>() <= vertices
+            && self.most_tile_ends.max(self.most_tile_partners) <= self.ends
+    }
+
+    /// Whether the engine may index with a vertex's kind and rank. Only some kinds can be `in_a_pair`.
+    pub(crate) fn has(&self, Candidate { kind, rank }: Candidate, in_a_pair: bool) -> bool {
+        self.kinds.get(kind as usize).is_some_and(|&size| rank < size || size == 0 && !in_a_pair)
+    }
+}
+
 /// A vertex as a possible answer. This is the label of each vertex of a dataset that has pairs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]

@@ -10,10 +10,11 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytemuck::pod_read_unaligned;
 use rustix::fs::{FallocateFlags, SeekFrom};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use stratum_base::{Corrupt, TileId};
 
 use crate::adjacency::{INDEX_FILE, block_files};
@@ -174,20 +175,28 @@ pub trait Origin {
     /// The bytes of one batch of parts, joined. `copy` is the dataset that they are for.
     fn parts(&self, copy: &Dataset, parts: &[Part]) -> Result<Vec<u8>>;
 
-    /// What the dataset there says about itself.
-    fn describe(&self) -> Result<Meta> {
-        parse_meta(&self.header_file(MANIFEST_FILE)?)
+    /// What the dataset there says about itself, and a digest of that which also covers its preparation.
+    fn describe(&self) -> Result<(Meta, String)> {
+        let manifest = self.header_file(MANIFEST_FILE)?;
+        Ok((parse_meta(&manifest)?, format!("{:x}", Sha256::digest(&manifest))))
     }
 }
 
 impl Origin for Dataset {
     fn header_file(&self, name: &str) -> Result<Vec<u8>> {
-        ensure!(HEADER_FILES.contains(&name), "{name} is not a header file");
-        Ok(fs::read(self.folder().join(name))?)
+        match name {
+            MANIFEST_FILE => self.manifest(),
+            INDEX_FILE => self.index(),
+            _ => bail!("{name} is not a header file"),
+        }
     }
 
     fn parts(&self, copy: &Dataset, parts: &[Part]) -> Result<Vec<u8>> {
-        ensure!(copy.meta() == self.meta(), "{} holds another dataset", self.folder().display());
+        ensure!(
+            copy.meta().fingerprint == self.meta().fingerprint,
+            "{} holds another dataset",
+            self.folder().display()
+        );
         Part::check_batch(self, parts)?;
         let mut bytes = Vec::new();
         parts.iter().try_for_each(|part| part.read(self, &mut bytes))?;
@@ -225,7 +234,7 @@ impl Origin for PartialCopy {
     }
 
     fn parts(&self, copy: &Dataset, parts: &[Part]) -> Result<Vec<u8>> {
-        ensure!(copy.meta() == self.dataset.meta(), "it has another dataset");
+        ensure!(copy.meta().fingerprint == self.dataset.meta().fingerprint, "it has another dataset");
         Part::check_batch(copy, parts)?;
         let mut bytes = Vec::new();
         parts.iter().try_for_each(|part| self.read(part, &mut bytes))?;
@@ -355,6 +364,12 @@ fn parse_meta(manifest: &[u8]) -> Result<Meta> {
     Ok(Manifest::parse(manifest).context(MANIFEST_FILE)?.meta)
 }
 
+/// The name and length of each file that parts lie in.
+pub fn data_files(meta: &Meta) -> impl Iterator<Item = (&'static str, u64)> {
+    let tables = Table::ALL.map(|table| (table.file_name(), table.file_bytes(meta)));
+    block_files(meta).map(|(name, _, bytes)| (name, bytes)).chain(tables)
+}
+
 /// Makes the files of a copy that has no parts yet.
 fn create_empty(
     folder: &Path,
@@ -367,8 +382,7 @@ fn create_empty(
         fs::remove_dir_all(folder)?;
     }
     fs::create_dir_all(folder)?;
-    let tables = Table::ALL.map(|table| (table.file_name(), table.file_bytes(meta)));
-    for (name, bytes) in block_files(meta).map(|(name, _, bytes)| (name, bytes)).chain(tables) {
+    for (name, bytes) in data_files(meta) {
         File::create(folder.join(name))?.set_len(bytes)?;
     }
     [(INDEX_FILE, index), (MANIFEST_FILE, manifest)].into_iter().try_for_each(|(name, bytes)| {

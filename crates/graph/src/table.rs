@@ -4,8 +4,9 @@
 //! caller's buffer.
 
 use std::fs::File;
+use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -25,10 +26,29 @@ pub(crate) struct DataFile {
     path: PathBuf,
 }
 
+/// A dataset's folder, and the way to open what is in it.
+#[derive(Clone, Copy)]
+pub(crate) struct Folder<'a> {
+    pub path: &'a Path,
+    pub opener: fn(&Path) -> io::Result<File>,
+}
+
+impl Folder<'_> {
+    pub fn open(self, name: &str) -> io::Result<File> {
+        let file = (self.opener)(&self.path.join(name))?;
+        if file.metadata()?.is_file() { Ok(file) } else { Err(io::Error::other("it is no plain file")) }
+    }
+}
+
+/// Opens a file without waiting for a writer, should it be a pipe.
+pub(crate) fn open_at_once(path: &Path) -> io::Result<File> {
+    File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path)
+}
+
 impl DataFile {
-    pub fn open(folder: &Path, name: &str, expected_bytes: u64) -> Result<Self> {
-        let path = folder.join(name);
-        let file = File::open(&path).with_context(|| format!("cannot open {name}"))?;
+    pub fn open(folder: Folder, name: &str, expected_bytes: u64) -> Result<Self> {
+        let path = folder.path.join(name);
+        let file = folder.open(name).with_context(|| format!("cannot open {name}"))?;
         let bytes = file.metadata()?.len();
         ensure!(bytes == expected_bytes, "{name} has {bytes} bytes instead of {expected_bytes}");
         Ok(Self { file, path })

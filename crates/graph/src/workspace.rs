@@ -2,22 +2,21 @@
 //! threads that together stay within the memory cap.
 
 use std::ffi::OsStr;
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::ops::Range;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
 use rustix::fs::{CWD, RenameFlags};
-use stratum_base::{BadInput, ByteSize, bad_input};
+use stratum_base::{BadInput, ByteSize, bad_input, private, warn};
 
 use crate::Options;
 use crate::adjacency::{Direction, INDEX_FILE};
-use crate::meta::{
-    CLASSES_FILE, EDGE_TYPES_FILE, FEATURE_COLUMNS_FILE, IDS_FILE, MANIFEST_FILE, NODE_TYPES_FILE,
-    PAIR_TYPES_FILE,
-};
+use crate::meta::MANIFEST_FILE;
+use crate::names::{self, NAME_FILES, NAME_LIST_FILE, NameList};
 use crate::pairs::PAIRS_FILE;
 use crate::table::Table;
 
@@ -28,6 +27,8 @@ const BYTES_PER_THREAD: u64 = 120_000_000;
 const BYTES_PER_VERTEX: u64 = 64;
 const MAX_TASK_BYTES: u64 = 256 << 20;
 
+/// Where in the hidden folder a dataset is built.
+const BUILT: &str = "new";
 /// Where in the hidden folder a dataset waits while it has lost its name, and its successor has not yet taken it.
 const SET_ASIDE: &str = "old";
 
@@ -45,7 +46,17 @@ pub(crate) struct Workspace<'a> {
     pub options: &'a Options<'a>,
     /// The size of one task's largest buffer. It follows the memory cap, so no result may depend on it.
     pub task_bytes: u64,
+    hidden: Hidden,
+}
+
+/// The locked folder in which a dataset is built. Dropping it removes it.
+///
+/// Others may be able to write beside it. So it is opened once and checked, and from then on used only through that
+/// handle. Even so, nothing is removed from it that an import would not have written.
+struct Hidden {
+    /// Leads to it by way of `_lock`.
     folder: PathBuf,
+    name: PathBuf,
     destination: PathBuf,
     _lock: File,
 }
@@ -57,7 +68,7 @@ impl<'a> Workspace<'a> {
         options: &'a Options<'a>,
         build: impl FnOnce(&Self) -> Result<T> + Send,
     ) -> Result<T> {
-        let destination = fs::canonicalize(destination).or_else(|_| std::path::absolute(destination))?;
+        let destination = resolve(destination)?;
         check_replaceable(&destination)?;
         let memory_bytes = options.memory_bytes.min(address_space_limit());
         let wanted =
@@ -66,9 +77,9 @@ impl<'a> Workspace<'a> {
         share_one_malloc_arena();
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads as usize).build()?;
 
-        let (folder, lock) = claim_folder(&destination)?;
+        let hidden = Hidden::claim(&destination)?;
         let task_bytes = (memory_bytes / threads / 16).min(MAX_TASK_BYTES);
-        let workspace = Self { options, task_bytes, folder, destination: destination.clone(), _lock: lock };
+        let workspace = Self { options, task_bytes, hidden };
         fs::create_dir(workspace.output())?;
         let built = pool.install(|| build(&workspace))?;
         workspace.publish().with_context(|| format!("cannot write {}", destination.display()))?;
@@ -77,7 +88,7 @@ impl<'a> Workspace<'a> {
 
     /// A file without a name, which vanishes when it is closed.
     pub fn scratch_file(&self) -> Result<File> {
-        tempfile::tempfile_in(&self.folder).context("cannot make a scratch file")
+        tempfile::tempfile_in(&self.hidden.folder).context("cannot make a scratch file")
     }
 
     /// The same for edges that are being sorted or clustered, which take the most room.
@@ -89,7 +100,7 @@ impl<'a> Workspace<'a> {
 
     /// A buffer that becomes a scratch file if it outgrows a task's.
     pub fn spooled_file(&self) -> tempfile::SpooledTempFile {
-        tempfile::spooled_tempfile_in(self.task_bytes as usize, &self.folder)
+        tempfile::spooled_tempfile_in(self.task_bytes as usize, &self.hidden.folder)
     }
 
     /// Creates one of the dataset's files.
@@ -100,6 +111,15 @@ impl<'a> Workspace<'a> {
     /// One of the dataset's files of names, if it has been written.
     pub fn written(&self, name: &str) -> Option<String> {
         fs::read_to_string(self.output().join(name)).ok()
+    }
+
+    /// Lists all the files of names that have been written.
+    pub fn list_names(&self, fingerprint: &str) -> Result<()> {
+        let paths = NAME_FILES.into_iter().map(|name| (name, self.output().join(name)));
+        let digest = |(name, path): (&str, _)| Ok((name.into(), names::digest(&File::open(path)?)?));
+        let sha256 = paths.filter(|(_, path)| path.exists()).map(digest).collect::<Result<_>>()?;
+        let list = serde_json::to_vec_pretty(&NameList { fingerprint: fingerprint.into(), sha256 })?;
+        Ok(io::Write::write_all(&mut self.create(NAME_LIST_FILE)?, &list)?)
     }
 
     /// Tells the user how far a step has come, and fails if they have asked to stop.
@@ -136,11 +156,11 @@ impl<'a> Workspace<'a> {
     }
 
     fn output(&self) -> PathBuf {
-        self.folder.join("new")
+        self.hidden.folder.join(BUILT)
     }
 
     fn publish(&self) -> Result<()> {
-        let (output, destination) = (&self.output(), &self.destination);
+        let (output, destination) = (&self.output(), &self.hidden.destination);
         self.report("syncing to disk", 0, 1)?;
         for entry in fs::read_dir(output)? {
             File::open(entry?.path())?.sync_all()?;
@@ -152,28 +172,98 @@ impl<'a> Workspace<'a> {
         if !destination.exists() {
             fs::rename(output, destination)?;
         } else if rustix::fs::renameat_with(CWD, output, CWD, destination, RenameFlags::EXCHANGE).is_err() {
-            exchange_in_steps(output, destination, &self.folder.join(SET_ASIDE))?;
+            exchange_in_steps(output, destination, &self.hidden.folder.join(SET_ASIDE))?;
         }
         Ok(File::open(parent)?.sync_all()?)
     }
 }
 
-impl Drop for Workspace<'_> {
-    fn drop(&mut self) {
-        // What cannot be removed now is removed by the next import to the same place.
-        let _ = put_back(&self.folder, &self.destination).and_then(|()| fs::remove_dir_all(&self.folder));
+impl Hidden {
+    /// Its name, on the destination's file system.
+    fn name_for(destination: &Path) -> Result<PathBuf> {
+        let base =
+            destination.ancestors().skip(1).find(|folder| folder.exists()).context("it has no parent")?;
+        let name = destination.strip_prefix(base)?.to_string_lossy().replace('/', "-");
+        Ok(base.join(format!(".{name}.importing")))
+    }
+
+    /// Makes and locks it, and clears what a killed import left in it.
+    fn claim(destination: &Path) -> Result<Self> {
+        let name = Self::name_for(destination)?;
+        if let Err(error) = DirBuilder::new().mode(0o700).create(&name)
+            && error.kind() != io::ErrorKind::AlreadyExists
+        {
+            let base = name.parent().unwrap_or(&name).display();
+            bad_input!("cannot write in {base}: {error}; name a folder that you can write to");
+        }
+        let Ok((lock, folder)) = private::open_own(&name) else {
+            bad_input!(
+                "{} is in the way, and is no folder of your own; have it removed, or give the dataset another name",
+                name.display()
+            );
+        };
+        if let Err(fs::TryLockError::WouldBlock) = lock.try_lock() {
+            bad_input!(
+                "another import is writing {}; wait for it, or name another folder",
+                destination.display()
+            );
+        }
+        let hidden = Self { folder, name, destination: destination.into(), _lock: lock };
+        if let Err(error) = hidden.clear() {
+            bad_input!("cannot clear {}: {error}; move what is yours out of it", hidden.name.display());
+        }
+        Ok(hidden)
+    }
+
+    /// Gives a dataset that was set aside its name again, if nothing took its place, and removes the rest.
+    fn clear(&self) -> io::Result<()> {
+        let aside = self.folder.join(SET_ASIDE);
+        if private::open_own(&aside).is_ok() && !self.destination.exists() {
+            fs::rename(&aside, &self.destination)?;
+        }
+        for entry in fs::read_dir(&self.folder)? {
+            let (name, path, kind) = entry.and_then(|it| Ok((it.file_name(), it.path(), it.file_type()?)))?;
+            let is_dataset = name == BUILT || name == SET_ASIDE;
+            if is_dataset && kind.is_dir() {
+                let files = fs::read_dir(&path)?.flatten();
+                files
+                    .filter(|it| is_part_of_a_dataset(&it.file_name()))
+                    .try_for_each(|it| fs::remove_file(it.path()))?;
+                fs::remove_dir(path)?;
+            } else if is_dataset && kind.is_symlink() || name.as_encoded_bytes().starts_with(b".tmp") {
+                fs::remove_file(path)?;
+            }
+        }
+        Ok(())
     }
 }
 
-/// For file systems that cannot exchange two names at once, such as NFS. [`put_back`] undoes half of it.
-fn exchange_in_steps(new: &Path, old: &Path, aside: &Path) -> io::Result<()> {
-    [(old, aside), (new, old), (aside, new)].into_iter().try_for_each(|(from, to)| fs::rename(from, to))
+impl Drop for Hidden {
+    fn drop(&mut self) {
+        // What cannot be removed now is removed by the next import to the same place.
+        let _ = self.clear().and_then(|()| fs::remove_dir(&self.name));
+    }
 }
 
-/// Gives a dataset its name again, if it was set aside in `folder` and nothing took its place.
-fn put_back(folder: &Path, destination: &Path) -> io::Result<()> {
-    let aside = folder.join(SET_ASIDE);
-    if aside.exists() && !destination.exists() { fs::rename(aside, destination) } else { Ok(()) }
+/// Puts back a dataset that a killed import had set aside. Returns whether it is there now.
+pub(crate) fn recover(dataset: &Path) -> bool {
+    let Ok(dataset) = resolve(dataset) else { return false };
+    if Hidden::name_for(&dataset).is_ok_and(|hidden| hidden.join(SET_ASIDE).exists()) {
+        drop(Hidden::claim(&dataset));
+    }
+    dataset.join(MANIFEST_FILE).exists()
+}
+
+/// The folder that a user means. Another user's link must not have a dataset replaced that lies elsewhere.
+fn resolve(given: &Path) -> Result<PathBuf> {
+    let path = private::follow_own_links(given)
+        .map_err(|error| BadInput(format!("cannot use {}: {error}", given.display())))?;
+    Ok(if path.file_name().is_some() { path } else { fs::canonicalize(&path).unwrap_or(path) })
+}
+
+/// For file systems that cannot exchange two names at once, such as NFS. [`Hidden::clear`] undoes half of it.
+fn exchange_in_steps(new: &Path, old: &Path, aside: &Path) -> io::Result<()> {
+    [(old, aside), (new, old), (aside, new)].into_iter().try_for_each(|(from, to)| fs::rename(from, to))
 }
 
 /// Cuts `0..count` into ranges of `size`, the last perhaps shorter.
@@ -208,6 +298,18 @@ pub(crate) fn check_room_for(vertices: u64) -> Result<()> {
     Ok(())
 }
 
+/// Tells the user if the vertices may need more than threads and buffers leave of the memory that was given.
+pub(crate) fn warn_of_memory_for(vertices: u64, options: &Options) {
+    let needed = ByteSize(vertices * BYTES_PER_VERTEX / 2 * 3);
+    if needed.0 > options.memory_bytes {
+        warn(format_args!(
+            "{vertices} vertices may take import beyond --memory {}, as it holds {BYTES_PER_VERTEX} bytes for each \
+             whatever that says; make sure of {needed}, and give that as --memory",
+            ByteSize(options.memory_bytes)
+        ));
+    }
+}
+
 /// Only a dataset or an empty folder is ever replaced. Whatever else a dataset's folder holds, such as a run,
 /// would go with it.
 fn check_replaceable(destination: &Path) -> Result<()> {
@@ -229,41 +331,8 @@ fn check_replaceable(destination: &Path) -> Result<()> {
 fn is_part_of_a_dataset(name: &OsStr) -> bool {
     let edges = [Direction::In, Direction::Out].map(Direction::file_name);
     let tables = Table::ALL.map(Table::file_name);
-    let others = [
-        MANIFEST_FILE,
-        INDEX_FILE,
-        IDS_FILE,
-        FEATURE_COLUMNS_FILE,
-        CLASSES_FILE,
-        EDGE_TYPES_FILE,
-        NODE_TYPES_FILE,
-        PAIR_TYPES_FILE,
-        PAIRS_FILE,
-    ];
-    edges.iter().chain(&tables).chain(&others).any(|own| *own == name)
-}
-
-/// Locks a hidden folder on the destination's file system, and clears what a killed import left in it.
-fn claim_folder(destination: &Path) -> Result<(PathBuf, File)> {
-    let base = destination.ancestors().skip(1).find(|folder| folder.exists()).context("it has no parent")?;
-    let name = destination.strip_prefix(base)?.to_string_lossy().replace('/', "-");
-    let folder = base.join(format!(".{name}.importing"));
-    if let Err(error) = fs::create_dir_all(&folder) {
-        bad_input!("cannot write in {}: {error}; name a folder that you can write to", base.display());
-    }
-    let lock = File::open(&folder)?;
-    if let Err(fs::TryLockError::WouldBlock) = lock.try_lock() {
-        bad_input!(
-            "another import is writing {}; wait for it, or name another folder",
-            destination.display()
-        );
-    }
-    put_back(&folder, destination)?;
-    for entry in fs::read_dir(&folder)? {
-        let path = entry?.path();
-        fs::remove_dir_all(&path).or_else(|_| fs::remove_file(&path))?;
-    }
-    Ok((folder, lock))
+    let others = [MANIFEST_FILE, INDEX_FILE, PAIRS_FILE, NAME_LIST_FILE];
+    edges.iter().chain(&tables).chain(&others).chain(&NAME_FILES).any(|own| *own == name)
 }
 
 fn address_space_limit() -> u64 {
@@ -310,7 +379,8 @@ mod tests {
         let parent = tempfile::tempdir()?;
         let destination = parent.path().join("dataset");
         import(&destination, "first")?;
-        let (folder, _) = claim_folder(&destination)?;
+        let folder = Hidden::name_for(&destination)?;
+        fs::create_dir(&folder)?;
         // With nothing new to rename, it stops after its first step.
         assert!(exchange_in_steps(&folder.join("new"), &destination, &folder.join(SET_ASIDE)).is_err());
         assert!(!destination.exists() && import(&destination, "").is_err());

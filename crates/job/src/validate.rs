@@ -6,6 +6,7 @@ use crate::{Job, KeepEpochs, LrSchedule, OptimizerKind, OptimizerSpec, WeightDec
 
 // Far beyond any real job. They keep a slip of the finger from overflowing a count or filling the memory.
 const MOST_LAYERS: u64 = 10_000;
+const MOST_CHANNELS: u64 = 1 << 24;
 const MOST_EPOCHS: u64 = 1_000_000_000_000;
 const MOST_BATCHES: u64 = 1_000_000;
 const MOST_MACHINES: u64 = 100_000;
@@ -71,6 +72,7 @@ impl Job {
         let model = &self.model;
         within("model.num_layers", model.num_layers as u64, 1, MOST_LAYERS)?;
         at_least_one("model.hidden_channels", Some(model.hidden_channels as u64))?;
+        within("model.hidden_channels", model.hidden_channels as u64, 1, MOST_CHANNELS)?;
         below_one("model.dropout", model.dropout)?;
         require((0.0..=1.0).contains(&model.alpha), "model.alpha", "must be from 0 to 1")?;
         not_negative("model.theta", model.theta)?;

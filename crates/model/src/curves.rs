@@ -222,8 +222,8 @@ impl Area {
     }
 }
 
-/// A metric's mean over the curves that have it, from the areas of all ranges. `split` is 0 for validation.
-pub(crate) fn mean(metric: Metric, areas: &[Areas], split: usize) -> f64 {
+/// A metric's mean over the curves that have it, if any does, from the areas of all ranges. `split` is 0 for validation.
+pub(crate) fn mean(metric: Metric, areas: &[Areas], split: usize) -> Option<f64> {
     let mut totals = BTreeMap::<u128, [u128; 4]>::new();
     for Areas { curve, splits } in areas {
         let (total, more) =
@@ -238,7 +238,7 @@ pub(crate) fn mean(metric: Metric, areas: &[Areas], split: usize) -> f64 {
         };
         (whole > 0).then(|| part as f64 / whole as f64)
     }));
-    each.iter().sum::<f64>() / each.len().max(1) as f64
+    (!each.is_empty()).then(|| each.iter().sum::<f64>() / each.len() as f64)
 }
 
 #[cfg(test)]
@@ -253,8 +253,8 @@ mod tests {
         let scores = [(f64::NEG_INFINITY, false), (-0.0, false), (0.0, true), (f64::INFINITY, true)];
         let areas =
             curves.sweep_all(&mut scores.map(|(score, label)| curves.key(0, score, Vertex::VAL, label)));
-        assert_eq!(mean(Metric::RocAuc, &areas, 0), 3.5 / 4.0);
-        assert!((mean(Metric::AveragePrecision, &areas, 0) - 5.0 / 6.0).abs() < 1e-15);
+        assert_eq!(mean(Metric::RocAuc, &areas, 0), Some(3.5 / 4.0));
+        assert!((mean(Metric::AveragePrecision, &areas, 0).unwrap() - 5.0 / 6.0).abs() < 1e-15);
     }
 
     #[test]

@@ -15,7 +15,8 @@ use crate::objective::{Objective, known};
 use crate::rows::Rows;
 use crate::{Model, diverged};
 
-/// How well some weights do, without dropout. A split with no vertices has no numbers.
+/// How well some weights do, without dropout. A split with no vertices has no numbers, and a metric that is
+/// undefined on a split is absent.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Scores {
     /// The mean loss of the validation vertices.
@@ -36,14 +37,14 @@ impl Scores {
     pub(crate) fn new(
         metrics: &[Metric],
         losses: [Option<f64>; 2],
-        score: impl Fn(Metric, usize) -> f64,
+        score: impl Fn(Metric, usize) -> Option<f64>,
         (model, epoch): (&Model, u64),
     ) -> Result<Self> {
         let finite = losses.iter().flatten().all(|loss| loss.is_finite());
         anyhow::ensure!(finite, diverged(model, "the evaluation's loss", model.layers() - 1, epoch));
         let each = [0, 1].map(|split| {
             let found = metrics.iter().filter(|_| losses[split].is_some());
-            BTreeMap::from_iter(found.map(|&metric| (metric, score(metric, split))))
+            BTreeMap::from_iter(found.filter_map(|&metric| Some((metric, score(metric, split)?))))
         });
         let [val_score, test_score] = each.each_ref().map(|scores| scores.get(&metrics[0]).copied());
         let [val_scores, test_scores] = if metrics.len() > 1 { each } else { Default::default() };
@@ -169,7 +170,7 @@ impl Objective {
     }
 
     /// A metric, from what follows the first three sums of a split's tally.
-    fn score(&self, metric: Metric, labels: f64, blocks: &[Block]) -> f64 {
+    fn score(&self, metric: Metric, labels: f64, blocks: &[Block]) -> Option<f64> {
         let outputs = self.labels.outputs();
         let columns = || (0..outputs).map(|column| [0, 1, 2].map(|i| binned::value(blocks, 3 * column + i)));
         let totals = || [0, 1, 2].map(|i| columns().map(|column| column[i]).sum::<f64>());
@@ -177,7 +178,12 @@ impl Objective {
         let f1 = |[hits, predicted, actual]: [f64; 3]| ratio(2.0 * hits, predicted + actual);
         let mean = |each: Vec<f64>| ratio(each.iter().sum(), each.len() as f64);
         let classes = matches!(self.labels, Labels::Classes(_));
-        match metric {
+        let is_defined = match metric {
+            Metric::F1 | Metric::MacroF1 => totals()[1] + totals()[2] > 0.0,
+            Metric::R2 => labels > outputs as f64,
+            _ => true,
+        };
+        is_defined.then(|| match metric {
             Metric::Accuracy if classes => totals()[0] / labels,
             Metric::Accuracy => {
                 let [hits, predicted, actual] = totals();
@@ -192,7 +198,7 @@ impl Objective {
                 blocks.as_chunks().0.iter().map(|sums| r_squared(sums, labels / outputs as f64)).collect(),
             ),
             other => unreachable!("{other:?} is not counted"),
-        }
+        })
     }
 }
 

@@ -7,15 +7,14 @@
 
 mod bucket;
 mod cache;
+mod download;
 mod request;
 mod shares;
 
-use std::fs::File;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
-use anyhow::{Context, Result};
-use stratum_base::{TileId, is_bucket, private};
-use stratum_graph::partial::{Part, PartialCopy, batches};
+use anyhow::Result;
+use stratum_base::is_bucket;
 use stratum_graph::{Dataset, Meta};
 
 use bucket::Bucket;
@@ -35,7 +34,7 @@ pub enum Need {
 /// What a dataset says of itself. Nothing else of a remote one is read.
 pub fn meta(location: &str) -> Result<Meta> {
     Ok(if is_bucket(location) {
-        Bucket::open(location)?.meta()?
+        Bucket::open(location)?.meta()?.0
     } else {
         Dataset::open(Path::new(location))?.meta().clone()
     })
@@ -43,36 +42,9 @@ pub fn meta(location: &str) -> Result<Meta> {
 
 /// Opens a job's `dataset`. What is needed of a remote one is first copied into the user's cache.
 pub fn open(location: &str, need: Need) -> Result<Dataset> {
-    if !is_bucket(location) {
-        return Dataset::open(Path::new(location));
+    if is_bucket(location) {
+        download::open(&Bucket::open(location)?, need)
+    } else {
+        Dataset::open(Path::new(location))
     }
-    let bucket = Bucket::open(location)?;
-    let meta = bucket.meta()?;
-    let cache = cache_folder();
-    private::create(&cache)
-        .with_context(|| format!("cannot make {}; set XDG_CACHE_HOME", cache.display()))?;
-    // Another command may be starting the same copy.
-    let lock = File::open(&cache)?;
-    lock.lock()?;
-    let folder = cache.join(&meta.fingerprint);
-    // This cache outlives runs, so there is no secret to keep apart from it. Its folder's privacy guards it.
-    let copy = PartialCopy::resume(&folder, &meta.fingerprint, &[])
-        .or_else(|_| PartialCopy::start(&folder, &meta.fingerprint, &[], &bucket))?;
-    drop(lock);
-
-    let mut wanted: Vec<Part> = Part::ranking(&meta, meta.vertices).collect();
-    for tile in (0..meta.tiles()).map(TileId) {
-        match need {
-            Need::Structure => wanted.extend(Part::structure(&meta, tile)),
-            Need::Everything => wanted.extend(Part::tile(&meta, tile)),
-        }
-    }
-    batches(copy.dataset(), &copy.missing(wanted)).try_for_each(|batch| copy.fetch(batch, &bucket))?;
-    Dataset::open(&folder)
-}
-
-fn cache_folder() -> PathBuf {
-    let default = || std::env::home_dir().unwrap_or_else(std::env::temp_dir).join(".cache");
-    let chosen = std::env::var_os("XDG_CACHE_HOME").filter(|path| !path.is_empty());
-    chosen.map_or_else(default, PathBuf::from).join("stratum")
 }

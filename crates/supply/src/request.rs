@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
-use stratum_base::{is_bucket, private};
+use stratum_base::is_bucket;
 use stratum_graph::Dataset;
 use stratum_graph::partial::{Origin, Part, PartialCopy, Unwritable};
 
@@ -157,10 +157,7 @@ impl<'a> Fetcher<'a> {
                 return Ok(Box::new(Bucket::open(location)?));
             }
             // The path is the submitter's. On this machine another user may have put something else there.
-            private::check_not_planted(Path::new(location))?;
-            Ok(Box::new(
-                Dataset::open(Path::new(location)).map_err(|_| anyhow!("it is not on this machine"))?,
-            ))
+            Ok(Box::new(Dataset::open_not_planted(Path::new(location))?))
         });
         opened.as_deref().map_err(|error| anyhow!("{error:#}"))
     }

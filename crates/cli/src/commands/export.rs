@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use stratum_base::say;
 
-use crate::arguments::{RunArgs, file};
+use crate::arguments::{RunArgs, output};
 
 /// Writes a saved epoch's weights as the PyTorch module's `state_dict`.
 #[derive(clap::Args)]
@@ -13,7 +13,7 @@ pub struct Args {
     #[command(flatten)]
     run: RunArgs,
     /// The safetensors file to write.
-    #[arg(value_parser = file())]
+    #[arg(value_parser = output())]
     out: PathBuf,
     /// Epoch 0 is the initial weights [default: the latest saved]
     #[arg(long)]

@@ -11,7 +11,7 @@ use stratum_cluster::submit::{Question, open_dataset, predict};
 use stratum_job::TrainingSpec;
 use stratum_model::{RELATIONS, shard};
 
-use crate::arguments::{file, folder};
+use crate::arguments::{file, folder, output};
 use crate::pairs::{Questions, Scorer};
 use crate::progress::Progress;
 
@@ -23,7 +23,7 @@ pub struct Args {
     #[arg(value_parser = folder())]
     run: PathBuf,
     /// The .npy file to write, or with --pairs or --partners a file of lines.
-    #[arg(value_parser = file())]
+    #[arg(value_parser = output())]
     out: PathBuf,
     /// The epoch whose weights to use [default: the latest saved]
     #[arg(long)]
@@ -76,12 +76,12 @@ fn answer(Args { run, out, pairs, top, .. }: &Args, asked: &Path, question: Ques
     let [rows, weights, draft] =
         ["rows.npy", "weights.safetensors", "draft"].map(|name| scratch.path().join(name));
     let epoch = export(&Place { run: run.clone(), join: None }, &weights, question.epoch)?;
+    let relations = shard::read_exported(&weights, RELATIONS)?;
+    if !relations.is_empty() {
+        questions.check_types_are_trained()?;
+    }
     write_rows(run, &rows, Question { epoch: Some(epoch), ..question })?;
-    let scorer = Scorer {
-        embeddings: File::open(rows)?,
-        width,
-        relations: shard::read_exported(&weights, RELATIONS)?,
-    };
+    let scorer = Scorer { embeddings: File::open(rows)?, width, relations };
     let mut file = BufWriter::new(File::create(&draft)?);
     match pairs {
         Some(_) => questions.score(&scorer, &mut file)?,

@@ -8,6 +8,7 @@ mod ids;
 mod initial;
 mod launcher;
 mod machines;
+mod names;
 mod new_graph;
 mod newcomers;
 mod pass;

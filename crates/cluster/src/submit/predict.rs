@@ -40,7 +40,11 @@ pub struct Question {
 pub fn open_dataset(run: &Path, given: Option<String>) -> Result<(Dataset, usize)> {
     let (_, Assignment { subject, .. }) = find_run(run, given)?;
     let dataset = stratum_supply::open(&subject.job.dataset, Need::Everything)?;
-    ensure!(*dataset.meta() == subject.dataset, "{} is no longer the run's dataset", subject.job.dataset);
+    ensure!(
+        dataset.meta().fingerprint == subject.dataset.fingerprint,
+        "{} is no longer the run's dataset",
+        subject.job.dataset
+    );
     Ok((dataset, subject.model.predicted(false).width))
 }
 

@@ -16,7 +16,7 @@ use stratum_supply::Need;
 use super::checks::Checks;
 use super::launcher::sbatch;
 use super::machines::{check_machines, emulated_machines, plan};
-use super::new_graph::record_names;
+use super::names::record_names;
 use super::replan::{Replanned, Replanner};
 use super::session::Session;
 use super::{News, User};
@@ -129,7 +129,7 @@ struct Run<'a> {
 impl Run<'_> {
     /// Issues the command's first assignment. The folder says what job this is before any machine hears of it.
     fn begin(&mut self, assignment: Assignment, prediction: Option<Prediction>) -> Result<()> {
-        record_names(&self.session.folder, &assignment.subject)?;
+        record_names(&self.session.folder, &self.dataset)?;
         self.session.file(JOB, assignment.subject.job.clone());
         self.issue(assignment, prediction)?;
         self.session.files.flush()

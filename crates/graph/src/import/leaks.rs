@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use stratum_base::warn;
 
 use super::pairs::MEMORY_SHARE;
-use crate::meta::{EDGE_TYPES_FILE, PAIR_TYPES_FILE};
+use crate::names::{EDGE_TYPES_FILE, PAIR_TYPES_FILE};
 use crate::source::{Edge, PAIR_ARRAYS, Source};
 use crate::workspace::{Workspace, ranges};
 
@@ -22,6 +22,8 @@ struct Likeness {
 impl Likeness {
     fn of_edges(workspace: &Workspace, is_typed: bool) -> Self {
         let [edges, pairs] = [EDGE_TYPES_FILE, PAIR_TYPES_FILE].map(|file| workspace.written(file));
+        // A name's number says nothing about a type that was given as a number.
+        let is_typed = is_typed && edges.is_some() == pairs.is_some();
         let named = edges.zip(pairs).map(|(edges, pairs)| {
             let numbers = HashMap::<&str, u32>::from_iter(edges.lines().zip(0..));
             let reverse = |name: &str| {

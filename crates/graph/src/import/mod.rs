@@ -19,7 +19,7 @@ pub(crate) use census::Census;
 pub use labels::Task;
 
 use crate::source::{Source, Tables};
-use crate::workspace::{Workspace, check_room_for};
+use crate::workspace::{Workspace, check_room_for, warn_of_memory_for};
 use crate::{Labels, Meta, Preparation, Progress, Vertex, order};
 
 /// Is told of an import's progress.
@@ -85,15 +85,15 @@ pub(crate) fn import_with(
     options: &Options,
     open: impl FnOnce(&Workspace) -> Result<Source> + Send,
 ) -> Result<Meta> {
-    Workspace::build(destination, options, |workspace| {
-        convert(workspace, Source { undirected: options.undirected, ..open(workspace)? })
-    })
+    Workspace::build(destination, options, |workspace| convert(workspace, open(workspace)?))
 }
 
 fn convert(workspace: &Workspace, mut source: Source) -> Result<Meta> {
     // Everything is checked before the slow work begins.
     source.check_shapes()?;
     check_room_for(source.vertices())?;
+    warn_of_memory_for(source.vertices(), workspace.options);
+    source.undirected = workspace.options.undirected && census::lacks_reverses(workspace, &source)?;
     let pairs = pairs::PairCensus::take(workspace, &source)?;
     let (splits, (labels, has_missing_labels)) = if let Some(pairs) = &pairs {
         source.hidden = pairs.hidden(workspace, &source)?;

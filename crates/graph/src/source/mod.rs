@@ -1,6 +1,7 @@
 //! What import reads. Every kind of source becomes the same arrays on disk, under PyTorch Geometric's names.
 
 mod array;
+mod features;
 mod names;
 mod npy;
 mod ogb;
@@ -9,7 +10,6 @@ mod quotes;
 mod rows;
 mod tables;
 
-use std::io::Write;
 use std::ops::Range;
 use std::path::Path;
 use std::slice;
@@ -21,7 +21,7 @@ pub(crate) use array::{Array, ArrayWriter};
 pub(crate) use pairs::{PAIR_ARRAYS, PairList};
 pub use tables::{TableFile, Tables};
 
-use crate::meta::{EDGE_TYPES_FILE, MAX_EDGE_FEATURES, MAX_VERTICES, MAX_WIDTH, PAIR_TYPES_FILE};
+use crate::meta::{MAX_EDGE_FEATURES, MAX_VERTICES, MAX_WIDTH};
 use crate::workspace::Workspace;
 
 /// The masks' names, in the order of their flags in [`crate::Vertex::split`].
@@ -127,11 +127,7 @@ impl Source {
         source.edge_weight = arrays.find(workspace, "edge_weight")?;
         source.edge_type = arrays.find(workspace, "edge_type")?;
         source.edge_attr = arrays.find(workspace, "edge_attr")?;
-        for name in [EDGE_TYPES_FILE, PAIR_TYPES_FILE] {
-            if let Ok(names) = std::fs::read(path.join(name)) {
-                workspace.create(name)?.write_all(&names)?;
-            }
-        }
+        names::take_from(workspace, path)?;
         Ok(Self { featureless, ..source })
     }
 

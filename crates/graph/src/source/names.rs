@@ -2,14 +2,45 @@
 
 use std::collections::HashMap;
 use std::fs::File;
-use std::io::{BufWriter, Write};
+use std::io::{self, BufRead, BufReader, BufWriter, Write};
+use std::path::Path;
 
 use anyhow::Result;
 use stratum_base::bad_input;
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::npy::open_file;
 use super::rows::Cell;
+use crate::names::{COLUMNS_FILE, EDGE_TYPES_FILE, NAME_FILES, PAIR_TYPES_FILE};
 use crate::workspace::Workspace;
+
+/// Where in a folder of arrays the Python package puts any of a dataset's files of names.
+const ALL_NAMES: &str = ".names";
+
+/// Gives the dataset the names that lie in a folder of arrays, so that they appear together with it.
+pub(super) fn take_from(workspace: &Workspace, source: &Path) -> Result<()> {
+    for name in NAME_FILES {
+        let beside = [EDGE_TYPES_FILE, PAIR_TYPES_FILE].contains(&name).then(|| source.join(name));
+        let Some(path) =
+            beside.into_iter().chain([source.join(ALL_NAMES).join(name)]).find(|it| it.is_file())
+        else {
+            continue;
+        };
+        let (mut given, mut copy) =
+            (BufReader::new(open_file(&path)?), BufWriter::new(workspace.create(name)?));
+        if name == COLUMNS_FILE {
+            io::copy(&mut given, &mut copy)?;
+        }
+        for line in given.lines() {
+            let Ok(line) = line else {
+                bad_input!("{} cannot be read as text; write it in UTF-8", path.display())
+            };
+            writeln!(copy, "{line}")?;
+        }
+        copy.flush()?;
+    }
+    Ok(())
+}
 
 /// Turns a column into numbers: its own, or those of [`Names`]. A mix is refused: one "unknown" among numbers must
 /// not make a class of each.

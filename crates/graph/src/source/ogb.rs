@@ -3,6 +3,7 @@
 //! `raw/` holds the graph, as gzipped CSV or (for the largest) as NumPy archives, and each folder in `split/`
 //! lists the vertices of one way to split it.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -10,11 +11,17 @@ use stratum_base::bad_input;
 
 use super::npy::Arrays;
 use super::rows::{Cell, Rows, Width};
-use super::{Array, ArrayWriter, Source, require_matrix, split_edge_index};
+use super::{Array, ArrayWriter, Source, require_matrix, split_edge_index, warn_of_unused};
 use crate::workspace::Workspace;
 
 const EDGES: &str = "raw/edge.csv.gz";
 const ARCHIVE: &str = "raw/data.npz";
+/// What is read of `raw/` with the edges in an archive, with them in a table, and with either. The counts say nothing new.
+const USED: [&[&str]; 3] = [
+    &["data.npz", "node-label.npz"],
+    &["edge.csv.gz", "node-feat.csv.gz", "node-label.csv.gz"],
+    &["edge-feat.csv.gz", "edge_weight.csv.gz", "num-node-list.csv.gz", "num-edge-list.csv.gz"],
+];
 
 pub(super) fn is_in(folder: &Path) -> bool {
     [EDGES, ARCHIVE].iter().any(|name| folder.join(name).exists())
@@ -34,6 +41,13 @@ pub(super) fn open(workspace: &Workspace, folder: &Path, split: Option<&str>) ->
             .map(|path| read_matrix(workspace, &path))
             .transpose()
     };
+    let (raw, used) =
+        (folder.join("raw"), [USED[usize::from(!folder.join(ARCHIVE).exists())], USED[2]].concat());
+    let files = BTreeSet::from_iter(
+        std::fs::read_dir(&raw)?.flatten().map(|it| it.file_name().display().to_string()),
+    );
+    let others = files.iter().map(String::as_str).filter(|name| !used.contains(name));
+    warn_of_unused(&raw, others, &format!("it reads {}", used.join(", ")));
     let (ends, x, y) = if folder.join(ARCHIVE).exists() {
         let (graph, labels) = (folder.join(ARCHIVE), folder.join("raw/node-label.npz"));
         let mut graph = Arrays::open(&graph)?;
@@ -51,7 +65,8 @@ pub(super) fn open(workspace: &Workspace, folder: &Path, split: Option<&str>) ->
     let x = x.map_or_else(|| Array::zeros(workspace, "the vertices", y.shape[0]), Ok)?;
     let mask = |name| read_mask(workspace, &split.join(format!("{name}.csv.gz")), x.shape[0]).map(Some);
     let masks = [mask("train")?, mask("valid")?, mask("test")?];
-    Ok(Source { untyped_labels: true, featureless, edge_attr, ..Source::new(ends, x, y, masks) })
+    let edge_weight = optional("raw/edge_weight.csv.gz")?;
+    Ok(Source { untyped_labels: true, featureless, edge_attr, edge_weight, ..Source::new(ends, x, y, masks) })
 }
 
 /// The folder of the split that is named, or of the only one.

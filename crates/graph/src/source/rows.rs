@@ -7,6 +7,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use parquet::basic::Repetition;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::Field;
 use stratum_base::{BadInput, bad_input};
@@ -116,6 +117,14 @@ impl Rows {
             (columns, Reader::Csv(Box::new(reader)))
         };
         Ok(Self { path: path.to_owned(), columns, reader })
+    }
+
+    /// Whether a column's type allows more than one value in a cell.
+    pub fn may_hold_lists(&self, at: usize) -> bool {
+        let Reader::Parquet(reader) = &self.reader else { return false };
+        let field = &reader.metadata().file_metadata().schema().get_fields()[at];
+        let info = field.get_basic_info();
+        field.is_group() || info.has_repetition() && info.repetition() == Repetition::REPEATED
     }
 
     /// The position of a column that the option `flag` names.

@@ -6,16 +6,17 @@
 use std::borrow::Cow;
 use std::io::Write;
 use std::path::PathBuf;
-use std::slice;
 
 use anyhow::Result;
 use stratum_base::{bad_input, warn};
 
+use super::features::{Features, side_by_side};
 use super::names::{Coding, Names};
 use super::rows::{Cell, Rows, Width};
 use super::{Array, ArrayWriter, PairList, Source, no_labels, warn_of_unused};
-use crate::meta::{
-    CLASSES_FILE, EDGE_TYPES_FILE, FEATURE_COLUMNS_FILE, IDS_FILE, NODE_TYPES_FILE, PAIR_TYPES_FILE,
+use crate::names::{
+    CLASSES_FILE, COLUMNS_FILE, Columns, EDGE_TYPES_FILE, FEATURE_COLUMNS_FILE, IDS_FILE, NODE_TYPES_FILE,
+    PAIR_TYPES_FILE,
 };
 use crate::workspace::Workspace;
 
@@ -75,12 +76,15 @@ impl Tables {
         let edges = self.edges.iter().map(|table| self.open_links(table)).collect::<Result<Vec<_>>>()?;
         let pairs = self.pairs.iter().map(|table| self.open_links(table)).collect::<Result<Vec<_>>>()?;
         let mut ids = Names::new(workspace, IDS_FILE)?;
-        let Vertices { x, labelled, node_type } = self.read_vertices(workspace, &mut ids)?;
+        let mut columns = Columns::default();
+        let Vertices { x, labelled, node_type } = self.read_vertices(workspace, &mut ids, &mut columns)?;
         let featureless = x.is_none();
         let x = x.map_or_else(|| Array::zeros(workspace, "the vertices", ids.count().into()), Ok)?;
         let (y, masks) =
             labelled.map_or_else(|| no_labels(workspace, &x).map(|y| (y, [None, None, None])), Ok)?;
-        let (ends, [edge_weight, edge_type, edge_attr]) = self.read_edges(workspace, edges, &ids)?;
+        let (ends, [edge_weight, edge_type, edge_attr]) =
+            self.read_edges(workspace, edges, &ids, &mut columns)?;
+        workspace.create(COLUMNS_FILE)?.write_all(&serde_json::to_vec(&columns)?)?;
         let untyped_labels = pairs.is_empty();
         let pairs = self.read_pairs(workspace, pairs, &ids)?;
         ids.finish()?;
@@ -124,7 +128,12 @@ impl Tables {
         Ok(())
     }
 
-    fn read_vertices(&self, workspace: &Workspace, ids: &mut Names) -> Result<Vertices> {
+    fn read_vertices(
+        &self,
+        workspace: &Workspace,
+        ids: &mut Names,
+        columns: &mut Columns,
+    ) -> Result<Vertices> {
         let tables =
             self.vertices.iter().map(|table| Rows::open(&table.path, true)).collect::<Result<Vec<_>>>()?;
         require_somewhere(tables.iter(), &self.feature_columns, "--feature-column")?;
@@ -152,6 +161,8 @@ impl Tables {
                 features.iter().map(|&at| format!("{}\n", qualified(name.as_deref(), &rows.columns[at]))),
             );
             let mut x = Features::new(workspace, &rows, features, kind.is_some())?;
+            // A table with no rows keeps its number too.
+            name.as_deref().map(|name| kind_names.code(Cell::Text(name))).transpose()?;
             rows.for_each(workspace, |cells| {
                 add_id(ids, name.as_deref(), cells[id])?;
                 if let Some(kind) = kind.map(|column| cells[column]).or(name.as_deref().map(Cell::Text)) {
@@ -161,10 +172,11 @@ impl Tables {
                 splits.push(split.map_or(Ok(None), |column| parse_split(cells[column]))?);
                 y.push(&Vec::from_iter(labels.iter().map(|&at| cells[at])))
             })?;
-            blocks.push(x.finish()?);
+            blocks.push(x.finish(workspace, name.as_deref())?);
             has_labels |= is_labelled;
         }
         kind_names.finish()?;
+        columns.x = blocks.iter().flat_map(|block| block.spans.clone()).collect();
         if !feature_names.is_empty() {
             let mut file = workspace.create(FEATURE_COLUMNS_FILE)?;
             file.write_all(feature_names.as_bytes()).and_then(|()| file.sync_all())?;
@@ -177,7 +189,7 @@ impl Tables {
         let labelled = || anyhow::Ok((y.finish(&place("labels"))?, [mask(0)?, mask(1)?, mask(2)?]));
         let has_kinds = !self.pairs.is_empty() && (self.kind_column.is_some() || self.kinds().count() > 0);
         Ok(Vertices {
-            x: side_by_side(workspace, &place("features"), blocks)?,
+            x: side_by_side(workspace, &place("features"), &blocks)?,
             labelled: has_labels.then(labelled).transpose()?,
             node_type: has_kinds.then(|| kinds.finish(&place("node_type"), 1)).transpose()?,
         })
@@ -213,6 +225,7 @@ impl Tables {
         workspace: &Workspace,
         tables: Vec<(Rows, LinkColumns)>,
         ids: &Names,
+        columns: &mut Columns,
     ) -> Result<([Array; 2], [Option<Array>; 3])> {
         let all = || tables.iter().map(|(rows, _)| rows);
         require_somewhere(all(), self.weight_column.as_slice(), "--weight-column")?;
@@ -234,6 +247,7 @@ impl Tables {
                 "the weight column or the type column, or as an edge feature,",
             );
             let mut attr = Features::new(workspace, &rows, features, false)?;
+            links.number_own_type(&mut type_names)?;
             rows.for_each(workspace, |cells| {
                 let [source, target] = self.find_ends(&links, ids, cells)?;
                 sources.extend(&[source]).and(targets.extend(&[target]))?;
@@ -245,8 +259,9 @@ impl Tables {
                     .map_or(Ok(()), |cell| types.extend(&[parse_type(cell, &mut type_names)?]))?;
                 attr.push(cells)
             })?;
-            blocks.push(attr.finish()?);
+            blocks.push(attr.finish(workspace, links.own_type.as_deref())?);
         }
+        columns.edge_attr = blocks.iter().flat_map(|block| block.spans.clone()).collect();
         type_names.finish()?;
         let place = |what: &str| place(&self.edges, what);
         Ok((
@@ -254,7 +269,7 @@ impl Tables {
             [
                 self.weight_column.as_ref().map(|_| weights.finish(&place("weights"), 1)).transpose()?,
                 is_typed.then(|| types.finish(&place("types"), 1)).transpose()?,
-                side_by_side(workspace, &place("features"), blocks)?,
+                side_by_side(workspace, &place("features"), &blocks)?,
             ],
         ))
     }
@@ -278,6 +293,7 @@ impl Tables {
         for (rows, links) in tables {
             let split = rows.column(&self.split_column, "--split-column")?;
             links.warn_of_others(&rows, &[split], "the type column");
+            links.number_own_type(&mut type_names)?;
             rows.for_each(workspace, |cells| {
                 let Some(split) = parse_split(cells[split])? else {
                     bad_input!("a pair has no split; write train, val or test")
@@ -333,6 +349,12 @@ impl LinkColumns<'_> {
         self.type_column.map(|column| cells[column]).or(self.own_type.as_deref().map(Cell::Text))
     }
 
+    /// A table with no rows keeps its number too.
+    fn number_own_type(&self, names: &mut Coding) -> Result<()> {
+        let own = self.own_type.as_deref().filter(|_| self.type_column.is_none());
+        own.map_or(Ok(()), |name| names.code(Cell::Text(name)).map(drop))
+    }
+
     fn warn_of_others(&self, rows: &Rows, used: &[usize], uses: &str) {
         let others = rows.other_columns(&[&self.ends, self.type_column.as_slice(), used].concat());
         let others = others.iter().map(|&at| rows.columns[at].as_str());
@@ -377,33 +399,6 @@ fn place(tables: &[TableFile], what: &str) -> String {
     format!("{} ({what})", paths.join(", "))
 }
 
-/// One table's rows after another's, each with its features in columns of its own, so that a matrix has other weights
-/// for each. A block is a table's number of rows, and their features if it has any.
-fn side_by_side(
-    workspace: &Workspace,
-    place: &str,
-    mut blocks: Vec<(u64, Option<Array>)>,
-) -> Result<Option<Array>> {
-    let width_of = |block: &Option<Array>| block.as_ref().map_or(0, |array| array.width() as usize);
-    let width: usize = blocks.iter().map(|(_, block)| width_of(block)).sum();
-    if width == 0 || blocks.len() == 1 {
-        return Ok(blocks.pop().and_then(|(_, block)| block));
-    }
-    let (mut all, mut first) = (ArrayWriter::new(workspace)?, 0);
-    for (count, block) in &blocks {
-        let (mut row, own) = (vec![0f32; width], width_of(block));
-        for rows in workspace.tasks(*count, 8 * width as u64) {
-            let values = block.as_ref().map_or(Ok(Vec::new()), |it| it.floats(slice::from_ref(&rows)))?;
-            for at in 0..(rows.end - rows.start) as usize {
-                row[first..][..own].copy_from_slice(&values[at * own..][..own]);
-                all.extend(&row)?;
-            }
-        }
-        first += own;
-    }
-    all.finish(place, width).map(Some)
-}
-
 fn add_id(ids: &mut Names, kind: Option<&str>, cell: Cell) -> Result<()> {
     let (name, known) = (cell.text(), ids.count());
     // An empty id is refused whatever its kind.
@@ -437,54 +432,13 @@ fn parse_split(cell: Cell) -> Result<Option<u8>> {
     })
 }
 
-/// Collects the features of each row of one table.
-struct Features {
-    place: String,
-    columns: Vec<(usize, String)>,
-    /// Whether an empty cell counts as 0.
-    fills: bool,
-    values: ArrayWriter<f32>,
-    width: Width,
-    rows: u64,
-}
-
-impl Features {
-    fn new(workspace: &Workspace, rows: &Rows, columns: Vec<usize>, fills: bool) -> Result<Self> {
-        let columns = Vec::from_iter(columns.into_iter().map(|at| (at, rows.columns[at].clone())));
-        let (place, values) = (format!("{} (features)", rows.path.display()), ArrayWriter::new(workspace)?);
-        Ok(Self { place, columns, fills, values, width: Width::default(), rows: 0 })
-    }
-
-    fn push(&mut self, cells: &[Cell]) -> Result<()> {
-        let mut row = Vec::with_capacity(self.width.get() * usize::from(!self.columns.is_empty()));
-        for (at, name) in &self.columns {
-            let (held, cell) = (row.len(), cells[*at]);
-            let cell = if self.fills && matches!(cell, Cell::Empty) { Cell::Text("0") } else { cell };
-            if !cell.push_numbers(&mut row) || !row[held..].iter().all(|value| value.is_finite()) {
-                bad_input!(
-                    "column {name:?} has {:?}, which is no finite number; fill it in, or choose the features \
-                     with --feature-column",
-                    cell.text().chars().take(60).collect::<String>()
-                );
-            }
-        }
-        self.rows += 1;
-        self.width.check("features", row.len())?;
-        self.values.extend(&row)
-    }
-
-    /// How many rows there were, and their features if any column has them.
-    fn finish(self) -> Result<(u64, Option<Array>)> {
-        let array = (!self.columns.is_empty()).then(|| self.values.finish(&self.place, self.width.get()));
-        Ok((self.rows, array.transpose()?))
-    }
-}
-
 /// Collects the labels of each row, with NaN for none.
 struct LabelColumns<'a> {
     classes: Coding<'a>,
     values: ArrayWriter<f32>,
     width: Width,
+    /// Of each of several columns.
+    widths: Vec<Width>,
     /// Unlabelled rows that are not written yet, since only a labelled one tells how long a list is.
     pending_rows: u64,
     has_warned: bool,
@@ -493,26 +447,41 @@ struct LabelColumns<'a> {
 impl<'a> LabelColumns<'a> {
     fn new(workspace: &'a Workspace<'a>) -> Result<Self> {
         let (classes, values) = (Coding::new(workspace, CLASSES_FILE), ArrayWriter::new(workspace)?);
-        Ok(Self { classes, values, width: Width::default(), pending_rows: 0, has_warned: false })
+        Ok(Self {
+            classes,
+            values,
+            width: Width::default(),
+            widths: Vec::new(),
+            pending_rows: 0,
+            has_warned: false,
+        })
     }
 
     fn push(&mut self, cells: &[Cell]) -> Result<()> {
         let mut row = Vec::new();
-        match *cells {
-            [] => return self.push(&[Cell::Empty]),
-            [cell] if cell.says_missing() => {
-                if !matches!(cell, Cell::Empty) && !std::mem::replace(&mut self.has_warned, true) {
-                    warn(format_args!(
-                        "the label {:?} is taken as missing; rename it if it is a class",
-                        cell.text()
-                    ));
+        if let Some(marker) = cells.iter().find(|cell| cell.says_missing() && !matches!(cell, Cell::Empty))
+            && !std::mem::replace(&mut self.has_warned, true)
+        {
+            warn(format_args!(
+                "the label {:?} is taken as missing; rename it if it is a class",
+                marker.text()
+            ));
+        }
+        if cells.iter().all(|cell| cell.says_missing()) {
+            self.pending_rows += 1;
+            return Ok(());
+        }
+        if let [name @ Cell::Text(_)] = *cells {
+            row.push(self.classes.code(name)? as f32);
+        } else {
+            self.widths.resize_with(cells.len(), Width::default);
+            for (&cell, width) in cells.iter().zip(&mut self.widths) {
+                let held = row.len();
+                if !if cell.says_missing() { Cell::Empty } else { cell }.push_numbers(&mut row) {
+                    bad_input!("a label is not a number; only a single column of labels may hold names");
                 }
-                self.pending_rows += 1;
-                return Ok(());
+                width.check("labels", row.len() - held)?;
             }
-            [name @ Cell::Text(_)] => row.push(self.classes.code(name)? as f32),
-            _ if cells.iter().all(|cell| cell.push_numbers(&mut row)) => {}
-            _ => bad_input!("a label is not a number; only a single column of labels may hold names"),
         }
         self.width.check("labels", row.len())?;
         self.write_pending()?;

@@ -9,17 +9,20 @@ mod unused;
 use std::cell::OnceCell;
 
 use anyhow::Result;
-use stratum_base::{BadInput, bad_input, warn};
+use stratum_base::{BadInput, Refused, bad_input, warn};
 use stratum_graph::Meta;
 use stratum_job::{Job, ModelSpec};
 use stratum_kernels::binned::MOST_TERMS;
 
 use crate::builder::Builder;
 use crate::graph::Model;
-use crate::links::Links;
+use crate::links::{Decoder, Links};
 use crate::ops::Value;
 use crate::{Objective, Optimizer};
 pub use ends::RELATIONS;
+
+/// In all versions of the weights. Their bytes, with moments and gradients, can then be counted without overflow.
+const MOST_ENTRIES: f64 = (1u64 << 52) as f64;
 
 /// What a model needs to know of a dataset.
 #[derive(Clone, Copy)]
@@ -69,6 +72,13 @@ impl Model {
             ),
             _ => Self::for_graph(&job.model, meta)?,
         };
+        let entries: f64 =
+            model.parameters.iter().map(|it| it.shape.iter().map(|&axis| axis as f64).product::<f64>()).sum();
+        if entries * (job.training.staleness + 1) as f64 > MOST_ENTRIES {
+            anyhow::bail!(Refused(format!(
+                "the model has {entries:.1e} weights, which no cluster holds: make it smaller"
+            )));
+        }
         if model.loss.is_some() && meta.pairs.is_some() {
             bad_input!("a loss of your own takes labels: for pairs, choose [training] loss");
         }
@@ -107,6 +117,12 @@ impl Model {
         Optimizer::new(&job.optimizer, &model, job.training.batches_per_epoch)?;
         unused::complaints(job, &model, meta).into_iter().for_each(warn);
         Ok(model)
+    }
+
+    /// A trained model as the `graph` of a job of no epochs. Having a decoder marks it as trained, so that it gets no
+    /// other, whether or not the new graph has pairs.
+    pub fn for_new_graph(&self) -> Self {
+        Self { loss: None, decoder: self.decoder.or(Some(Decoder::Dot)), ..self.clone() }
     }
 
     /// The model that `spec` means on a dataset.

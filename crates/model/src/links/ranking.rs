@@ -112,7 +112,7 @@ impl Links {
         let sum = |split: usize, at: usize| exact::value(&tally[split * self.score_blocks() / 2 + at])[0];
         let losses = [0, 1].map(|split| (sum(split, 1) != 0.0).then(|| sum(split, 0) / sum(split, 1)));
         let score = |metric, split| match self.by_rank().position(|it| it == metric) {
-            Some(at) => sum(split, SUMS + at) / sum(split, 1),
+            Some(at) => Some(sum(split, SUMS + at) / sum(split, 1)),
             None => curves::mean(metric, areas, split),
         };
         Scores::new(&self.metrics, losses, score, (model, epoch))

@@ -1,0 +1,8 @@
+# K13: A kill while import swapped folders left no dataset
+
+**Cause:** only the next import put the earlier one back. **Fix:** whoever opens a dataset that is missing does so.
+**Test:** `test_a_dataset_that_a_killed_import_had_set_aside_opens`. It fails without the fix. It lays out what the kill
+leaves, without NFS. **Cost:** none.
+
+The other half has no fix. Damage to a Parquet file without checksums can give another valid file, byte for byte one
+that a user could have written, just as in CSV. Files that have checksums are checked since C14.

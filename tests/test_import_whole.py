@@ -1,0 +1,181 @@
+"""Nothing in a source is dropped, moved or doubled in silence."""
+
+import gzip
+import struct
+import subprocess
+import sys
+
+import numpy as np
+import pyarrow
+import pyarrow.parquet
+import pytest
+
+import graphs
+import stratum
+from test_names import table
+
+pytestmark = pytest.mark.filterwarnings("ignore::stratum.StratumWarning")
+
+PAIRS = np.stack(np.triu_indices(12, 1), 1)
+SPLITS = dict(zip(("train", "valid", "test"), np.split(PAIRS, [50, 58]), strict=True))
+X, WEIGHTS = np.arange(36.0).reshape(12, 3), np.arange(1, 51)
+PLAIN = {"edge": SPLITS["train"], "num-node-list": [12], "node-feat": X}
+
+
+def features(dataset):
+    count = dataset.num_nodes * dataset.num_features
+    return np.fromfile(dataset.path / "features.bin", "<f4", count).reshape(dataset.num_nodes, -1)
+
+
+def test_an_empty_table_keeps_its_number_and_its_columns(lab):
+    vertices = {"drug": table(lab, ["id", *"abc"], []), "gene": table(lab, ["id", "d"], [(0, 7)])}
+    rows = {("gene", "binds", "gene"): [], ("gene", "blocks", "gene"): [(0, 0, "train")]}
+    links = {key: table(lab, ["source", "target", "split"], it) for key, it in rows.items()}
+    dataset = stratum.Dataset.from_tables(vertices, links, lab.fresh("dataset"), pairs=links)
+    assert dataset.node_types() == ["drug", "gene"]
+    assert dataset.edge_types() == dataset.pair_types() == ["__".join(key) for key in rows]
+    assert (dataset.meta["edge_types"], features(dataset).tolist()) == (2, [[0, 0, 0, 7]])
+
+
+def test_each_column_of_lists_has_features_of_its_own(lab):
+    def imported(first, second):
+        columns = {"id": [*"abc"], "kind": [*"pqp"], "first": first, "mass": [8, None, 9]}
+        path = lab.fresh("vertices", ".parquet")
+        pyarrow.parquet.write_table(pyarrow.table(columns | {"second": second}), path)
+        links = table(lab, ["source", "target", "split"], [("a", "b", "train")])
+        options = {"pairs": links, "kind_column": "kind", "keep_order": True}
+        return stratum.Dataset.from_tables(path, links, lab.fresh("dataset"), **options)
+
+    found = features(imported([[1, 2], None, [3, 4]], [None, [5, 6, 7], []]))
+    assert found.tolist() == [[1, 2, 8, 0, 0, 0], [0, 0, 0, 5, 6, 7], [3, 4, 9, 0, 0, 0]]
+    with pytest.raises(stratum.BadInputError, match='row 2: it has 1 features in column "first"'):
+        imported([[1, 2], [3], [3]], [[4], [5, 6], [5, 6]])
+
+
+def test_a_parquet_page_that_fails_its_checksum_is_refused(lab):
+    mass = np.arange(60, dtype="f4") + 0.5
+    columns = {
+        "id": np.arange(60),
+        "mass": mass,
+        "label": np.arange(60) % 3,
+        "split": ["train"] * 60,
+    }
+    options = {"write_page_checksum": True, "use_dictionary": False, "compression": "none"}
+    pyarrow.parquet.write_table(pyarrow.table(columns), path := lab.folder / "v.parquet", **options)
+    command = ["import", path, "dataset", "--edges", table(lab, ["source", "target"], [(0, 1)])]
+    lab.stratum(*command)
+    data = bytearray(path.read_bytes())
+    data[data.index(mass[20:22].tobytes()) + 3] ^= 0x10
+    path.write_bytes(data)
+    assert "damaged" in lab.stratum(*command, code=2).stderr
+
+
+def test_vertices_that_outgrow_the_memory_are_told_of(lab):
+    source = lab.source({"num_nodes": np.array(300_000), "edge_index": PAIRS.T})
+    for memory, is_told in (("20MB", True), ("100MB", False)):
+        done = lab.stratum("import", source, "dataset", "--keep-order", "--memory", memory)
+        assert ("beyond --memory" in done.stderr) == is_told
+
+
+def test_a_missing_label_may_be_spelled_out_in_several_columns(lab):
+    rows = [(0, 1, "NA", "NA", ""), (1, 2, 1, "NA", "train"), (2, 3, 0, 1, "train")]
+    tables = (
+        table(lab, ["id", "x", *"ab", "split"], rows),
+        table(lab, ["source", "target"], [(0, 1)]),
+    )
+    dataset = stratum.Dataset.from_tables(*tables, lab.fresh("dataset"), label_column=[*"ab"])
+    assert (dataset.num_outputs, dataset.meta["has_missing_labels"]) == (2, True)
+
+
+def test_leaks_are_found_between_named_and_numbered_types(lab):
+    rows = [(*pair, 1 + at % 3, "train" if at < 50 else "test") for at, pair in enumerate(PAIRS)]
+    vertices = {"drug": table(lab, ["id"], zip(range(12)))}
+    edges = {("drug", "with", "drug"): table(lab, ["source", "target"], PAIRS)}
+    pairs = {("drug", "with", "drug"): table(lab, ["source", "target", "effect", "split"], rows)}
+    with pytest.warns(stratum.StratumWarning, match="16 of the 16 pairs .* leak into edge_index"):
+        stratum.Dataset.from_tables(
+            vertices, edges, lab.fresh("d"), pairs=pairs, type_column="effect"
+        )
+
+
+def test_undirected_doubles_no_graph_that_has_both_directions(lab):
+    def edges(given, warning):
+        with pytest.warns(stratum.StratumWarning, match=warning):
+            options = {"x": X, "edge_index": given, "undirected": True}
+            return stratum.Dataset.from_arrays(lab.fresh("dataset"), **options).num_edges
+
+    both = np.hstack([PAIRS.T, PAIRS.T[::-1]])
+    assert edges(both, "adds none") == both.shape[1]
+    assert edges(both[:, 1:], "count twice") == 2 * (both.shape[1] - 1)
+
+
+def ogbl(lab, raw, saved=lambda pairs: {"edge": pairs}):
+    torch = pytest.importorskip("torch")
+    (folder := lab.fresh("ogbl")).joinpath("split/time").mkdir(parents=True)
+    for name, rows in raw.items():
+        (folder / "raw" / name).parent.mkdir(parents=True, exist_ok=True)
+        if name == "data":
+            np.savez(folder / "raw/data.npz", **rows)
+        else:
+            np.savetxt(folder / f"raw/{name}.csv.gz", rows, "%s", ",")
+    for name, pairs in SPLITS.items():
+        torch.save(saved(pairs), folder / f"split/time/{name}.pt")
+    return folder
+
+
+def test_an_ogbl_folder_is_used_whole(lab):
+    def meta(*arguments):
+        return stratum.Dataset.from_ogb(ogbl(lab, *arguments), lab.fresh("dataset")).meta
+
+    def collab(pairs):
+        weights = WEIGHTS[: len(pairs)]
+        return {"edge": np.asfortranarray(pairs), "weight": weights.astype(">i4"), "year": weights}
+
+    def biokg(pairs):
+        kinds = {"head_type": ["drug"] * len(pairs), "tail_type": np.full(len(pairs), "gene")}
+        return {"head": pairs[:, 0], "tail": pairs[:, 1], "relation": 0 * pairs[:, 0]} | kinds
+
+    with pytest.warns(stratum.StratumWarning, match="raw/node_year, .*train.pt's year"):
+        found = meta(PLAIN | {"node_year": X[:, 0]}, collab)
+    assert found["weighted"] and found == meta(PLAIN | {"edge_weight": WEIGHTS})
+    attr = np.ones((50, 2))
+    archive = {"edge_index": SPLITS["train"].T, "num_nodes_list": [12], "node_feat": X}
+    found = meta({"data": archive | {"edge_feat": attr}})
+    assert found["edge_features"] == 2 and found == meta(PLAIN | {"edge-feat": attr})
+    with pytest.warns(stratum.StratumWarning, match="raw/edge-feat"):
+        meta(PLAIN | {"edge": SPLITS["train"][::-1], "edge-feat": attr})
+    kinds = {"num-node-dict": [["drug", "gene"], [12, 12]], "node-feat/gene/node-feat": X}
+    assert meta(kinds, biokg)["features"] == 3
+    with pytest.raises(stratum.BadInputError, match="num-node-list"):
+        meta({"node-feat": X})
+
+
+def test_an_ogbn_folder_is_used_whole(lab):
+    folder = graphs.write_ogb(graph := graphs.directed(), lab.fresh("ogbn"))
+    for name in ("edge_weight", "edge_year"):
+        lines = b"2\n" * graph["edge_index"].shape[1]
+        (folder / f"raw/{name}.csv.gz").write_bytes(gzip.compress(lines))
+    with pytest.warns(stratum.StratumWarning, match="ignores edge_year.csv.gz in"):
+        assert stratum.Dataset.from_ogb(folder, lab.fresh("dataset")).meta["weighted"]
+
+
+class Pointer:
+    def __reduce__(self):
+        return np.ndarray, ((1,), "O", struct.pack("<Q", 0x4141_4141_4140))
+
+
+def test_an_ogbl_folder_cannot_forge_objects(lab):
+    script = """
+import sys, numpy, torch, stratum
+torch.serialization.add_safe_globals([numpy.ndarray])
+for folder in sys.argv[1:]:
+    try:
+        stratum.Dataset.from_ogb(folder, "dataset")
+    except stratum.BadInputError:
+        print("refused")
+assert numpy.ndarray in torch.serialization.get_safe_globals()
+"""
+    forged = (Pointer(), np.array([[0, 1]], object))
+    folders = [ogbl(lab, PLAIN, lambda _, edge=it: {"edge": edge}) for it in forged]
+    command = [sys.executable, "-c", script, *folders]
+    assert subprocess.check_output(command, cwd=lab.folder, text=True).split() == ["refused"] * 2

@@ -1,0 +1,130 @@
+"""Whatever others plant where a dataset passes does no harm, and forged numbers cause no panic."""
+
+import json
+import os
+import shutil
+import stat
+import struct
+import zlib
+
+import numpy as np
+import pytest
+
+import graphs
+from harness import grid
+from test_supply import bucket  # noqa: F401
+
+NOBODY = 65534
+as_root = pytest.mark.skipif(os.geteuid() != 0, reason="playing another user needs root")
+
+
+def contents(folder):
+    return {it: it.read_bytes() for it in folder.rglob("*") if it.is_file()}
+
+
+def forge(dataset, name, row: bytes):
+    """Gives every vertex this row of a table, with a good checksum."""
+    meta = json.loads((dataset / "meta.json").read_text())
+    rows = range(meta["vertices"])
+    sums = (max(max(zlib.crc32(row, at), 1) ^ meta["row_salt"], 1) for at in rows)
+    (dataset / name).write_bytes(row * len(rows) + b"".join(struct.pack("<I", it) for it in sums))
+
+
+@pytest.mark.parametrize("how", ["link", "renamed folder", "link inside"])
+def test_import_empties_nothing_that_has_the_name_of_its_hidden_folder(lab, how):
+    source, hidden = lab.source(graphs.directed()), lab.folder / ".data.importing"
+    home = hidden if how == "renamed folder" else lab.fresh("home")
+    (home / "thesis").mkdir(parents=True)
+    (home / "thesis/draft").write_text("years of work")
+    (home / "meta.json").write_text("mine")
+    if how == "link":
+        hidden.symlink_to(home)
+    elif how == "link inside":
+        hidden.mkdir()
+        (hidden / "new").symlink_to(home)
+        (hidden / "old").symlink_to(home)
+    before = contents(home)
+    lab.stratum("import", source, "data", code=2 if how == "link" else 0)
+    assert contents(home) == before
+
+
+@as_root
+def test_import_builds_in_no_folder_of_a_stranger_and_follows_no_link_of_theirs(lab):
+    public, source = lab.planted(".data.importing").parent, lab.source(graphs.messy())
+    assert "in the way" in lab.stratum("import", source, public / "data", code=2).stderr
+    before = contents(other := lab.dataset(graphs.directed()))
+    (public / "link").symlink_to(other)
+    os.lchown(public / "link", NOBODY, NOBODY)
+    assert "another user" in lab.stratum("import", source, public / "link", code=2).stderr
+    assert contents(other) == before
+    os.lchown(public / "link", 0, 0)
+    lab.stratum("import", source, public / "link")
+    assert (public / "link").is_symlink() and contents(other) != before
+
+
+def test_a_dataset_that_a_killed_import_had_set_aside_opens(lab):
+    dataset = lab.dataset(graphs.directed())
+    (hidden := dataset.with_name(f".{dataset.name}.importing")).mkdir()
+    dataset.rename(hidden / "old")
+    lab.stratum("plan", lab.job(dataset))
+    assert not hidden.exists()
+
+
+@pytest.mark.parametrize(
+    ("make", "name", "row"),
+    [
+        (graphs.directed, "labels.bin", struct.pack("<f", 5)),
+        (graphs.directed, "vertices.bin", struct.pack("<5I", 1 << 30, 0, 0, 0, 1)),
+        (graphs.directed, "vertices.bin", struct.pack("<5I", 0, 0, 0, 7, 1)),
+        (graphs.linked, "labels.bin", struct.pack("<2I", 1000, 0)),
+    ],
+    ids=["class", "id", "loops", "kind"],
+)
+def test_a_number_out_of_range_is_caught_whatever_its_checksum(lab, make, name, row):
+    forge(dataset := lab.dataset(make()), name, row)
+    said = lab.start("reference", lab.job(dataset), "--run", "reference").finish(None)
+    assert "out of range" in said and "panicked" not in said
+
+
+def test_a_width_that_overflows_and_a_pipe_in_a_dataset_are_bad_input(lab):
+    dataset = lab.dataset(graphs.directed())
+    lab.stratum("plan", lab.job(dataset, model={"hidden_channels": 2**62}), code=2)
+    (dataset / "labels.bin").unlink()
+    os.mkfifo(dataset / "labels.bin")
+    lab.stratum("plan", lab.job(dataset), code=2)
+
+
+def test_an_output_goes_through_the_users_link_and_replaces_no_pipe(lab):
+    run = lab.reference(lab.job(lab.dataset(graphs.directed())))
+    (target := lab.folder / "target").write_text("stale")
+    (lab.folder / "link").symlink_to(target)
+    lab.stratum("export", run, "link")
+    assert target.read_bytes() != b"stale"
+    os.mkfifo(pipe := lab.folder / "pipe")
+    lab.stratum("export", run, pipe, code=2)
+    assert stat.S_ISFIFO(pipe.lstat().st_mode)
+
+
+@pytest.mark.parametrize("name", ["edges_in.bin", "features.bin"])
+def test_an_object_that_is_cut_short_is_named_before_anything_starts(lab, bucket, name):  # noqa: F811
+    lab.stratum("generate", dataset := bucket / "d", "--vertices=8000", "--features=64")
+    os.truncate(dataset / name, (dataset / name).stat().st_size // 2)
+    job = lab.job("s3://graphs/d", **grid(2, 1))
+    assert name in lab.stratum("train", job, code=2).stderr
+    assert not job.run.folder.exists()
+
+
+@as_root
+def test_a_strangers_copy_in_the_cache_is_not_used(lab, bucket):  # noqa: F811
+    shutil.copytree(dataset := lab.dataset(graphs.directed()), bucket / "d")
+    job = lab.job("s3://graphs/d")
+    expected = lab.reference(job).history()
+    (copy,) = lab.folder.glob("cache-*/stratum/*")
+    # The stranger has their own bucket supply a forgery, which so gets good tags.
+    forge(bucket / "d", "labels.bin", np.float32(0).tobytes())
+    shutil.rmtree(copy)
+    assert lab.reference(job).history() != expected
+    shutil.copy(dataset / "labels.bin", bucket / "d")
+    for path in [copy, *copy.iterdir()]:
+        os.chown(path, NOBODY, NOBODY)
+    assert lab.reference(job).history() == expected

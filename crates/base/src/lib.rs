@@ -3,6 +3,7 @@
 mod cadence;
 pub mod private;
 mod process;
+pub mod progress;
 pub mod timeouts;
 mod units;
 

@@ -11,6 +11,10 @@ pub const LATE: Duration = Duration::from_millis(2500);
 /// How long something may give no sign of life before it is reported as unreachable.
 pub const SILENCE: Duration = Duration::from_secs(5);
 
+/// How long no work may move anywhere before the run is stalled, whatever the cause. It is longer than [`SILENCE`], so
+/// that a cause which is known gets told first.
+pub const STANDSTILL: Duration = Duration::from_secs(7);
+
 /// How long a connection may give no sign of life before another is dialled. TCP doubles its wait after each loss, so
 /// after a cut a new connection moves long before the old one would.
 pub const RECONNECT: Duration = Duration::from_secs(2);
@@ -32,6 +36,9 @@ pub const ETCD_REQUEST: Duration = Duration::from_secs(1);
 
 /// How long a run that has just been submitted may take to start etcd and elect a coordinator.
 pub const FIRST_ELECTION: Duration = Duration::from_secs(30);
+
+/// How long a bucket or a file system may hang before a machine gives it up, if nobody else has its tiles.
+pub const LAST_SUPPLIER: Duration = Duration::from_secs(30);
 
 /// How long a machine may take over an answer that needs no work.
 pub const PROMPT: Duration = Duration::from_secs(3);

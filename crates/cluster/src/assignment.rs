@@ -21,6 +21,9 @@ use stratum_protocol::{AssignmentId, Goal, Machine, RunSpec, Training};
 use crate::etcd::Cluster;
 use crate::verdicts::Verdicts;
 
+/// A longer wait than this century is as good as for ever, and sums of times would overflow.
+const NEVER_SECONDS: u64 = 100 * 365 * 86_400;
+
 /// What is trained, apart from where.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Subject {
@@ -203,7 +206,11 @@ impl Assignment {
             machines,
             others,
             reported: None,
-            replace_after: subject.job.cluster.replace_after_seconds.map(Duration::from_secs),
+            replace_after: subject
+                .job
+                .cluster
+                .replace_after_seconds
+                .map(|seconds| Duration::from_secs(seconds.min(NEVER_SECONDS))),
             planned_epoch_seconds: planned.prediction.epoch_seconds,
             site_etcd: subject.job.cluster.etcd.is_some(),
         };

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use rustix::process::{self as unix, Pid, Signal, WaitOptions};
 use stratum_base::BadInput;
 use stratum_base::timeouts::{HEARTBEAT, POLL};
@@ -46,8 +46,12 @@ fn one_life(options: &Options, stop: &AtomicBool, note: &dyn Fn(String)) -> Resu
     let mut command = Command::new(executable());
     command.args(["agent", "--supervised", &serde_json::to_string(options)?]).process_group(0);
     let (sender, outputs) = mpsc::channel();
-    let agent = Process::spawn(command, None, move |output| drop(sender.send(output)))
-        .context("cannot start an agent")?;
+    let agent = match Process::spawn(command, None, move |output| drop(sender.send(output))) {
+        Ok(agent) => agent,
+        Err(error) => {
+            return Ok(Some(Exit { code: None, killed: false, how: format!("could not start: {error}") }));
+        }
+    };
     // Before its first sign of life an agent may have to restore checkpoints, which takes any time.
     let (mut clock, mut deadline) = (Clock::new(), Time::MAX);
     let exit = 'life: loop {

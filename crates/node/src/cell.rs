@@ -18,7 +18,7 @@ use crate::control::Setup;
 use crate::decoder::Decoder;
 use crate::exchange::Scales;
 use crate::fetch::{Fetcher, Peers};
-use crate::generation::Generation;
+use crate::generation::{Generation, NoDataset};
 use crate::mesh::Mesh;
 use crate::part::Part;
 use crate::pool::Pool;
@@ -78,7 +78,7 @@ impl Cell {
         let (layers, threads) = (plan.layers[stage.index()].clone(), plan.cells[setup.node.index()].threads);
         let program =
             Program::compile(model, &Tape::new(model, training.precision), layers.clone(), &plan.stash);
-        let dataset = Dataset::open(&setup.dataset)?;
+        let dataset = Dataset::open(&setup.dataset).map_err(NoDataset)?;
         let is_same = dataset.meta().fingerprint == setup.fingerprint;
         ensure!(is_same, "{} is no longer the dataset that the run began with", setup.dataset.display());
         let held = MirrorWidths::of(dataset.meta(), &program);

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
+use stratum_base::progress::Pace;
 use stratum_base::{NodeId, Stage};
 use stratum_job::{OptimizerSpec, TrainingSpec};
 use stratum_model::Model;
@@ -150,6 +151,8 @@ pub enum FaultKind {
     Diverged,
     /// Data on this machine failed a check: in memory, spilled, in a shard or in the dataset.
     Corrupt,
+    /// The dataset cannot be opened, as when its file system is away.
+    Dataset,
     /// Anything else, such as a full disk.
     Other,
 }
@@ -158,7 +161,12 @@ pub enum FaultKind {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Report {
     /// Sent twice a second from the first moment, however busy the node is.
-    Heartbeat,
+    Heartbeat {
+        /// What has become of its work since the last.
+        pace: Pace,
+        /// Whether data has moved on its links since then.
+        has_exchanged: bool,
+    },
     /// The tiles are loaded, the budget is allocated, and the node listens here.
     Ready(SocketAddr),
     /// The node has its weights and all its links.

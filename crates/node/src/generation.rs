@@ -24,6 +24,11 @@ pub(crate) struct LinkFailed(pub NodeId, pub String);
 #[error("node {0} hung up")]
 pub(crate) struct HungUp(pub NodeId);
 
+/// The dataset cannot be opened at present.
+#[derive(Debug, thiserror::Error)]
+#[error("{0:#}")]
+pub(crate) struct NoDataset(pub anyhow::Error);
+
 /// The way to the agent.
 #[derive(Clone)]
 pub(crate) struct Reporter(pub Arc<Mutex<dyn Write + Send>>);
@@ -42,6 +47,7 @@ impl Reporter {
             None if error.is::<HungUp>() => FaultKind::HungUp,
             None if error.is::<Diverged>() => FaultKind::Diverged,
             None if error.is::<Corrupt>() => FaultKind::Corrupt,
+            None if error.is::<NoDataset>() => FaultKind::Dataset,
             None => FaultKind::Other,
         };
         self.send(&Report::Fault { generation, kind, reason: format!("{error:#}") });
@@ -112,6 +118,11 @@ impl Generation {
             self.reporter.send(&Report::Unheard { generation: self.number, peers });
         }
         !told.is_empty()
+    }
+
+    /// How many bytes its links have moved.
+    pub fn bytes_moved(&self) -> u64 {
+        lock(&self.links).iter().map(|link| link.bytes_moved()).sum()
     }
 
     /// Ends the generation. Only the first cause is reported, and before any peer sees its link close.

@@ -5,8 +5,8 @@ use std::sync::{Arc, Mutex, Weak, mpsc};
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use stratum_base::lock;
 use stratum_base::timeouts::{HEARTBEAT, POLL};
+use stratum_base::{lock, progress};
 use stratum_plan::STACK_BYTES;
 use stratum_wire::{Credentials, Listener};
 
@@ -33,7 +33,7 @@ pub fn main() -> Result<()> {
         eprintln!("node {panic}");
         std::process::abort()
     }));
-    serve(io::BufReader::new(io::stdin()), io::stdout(), || std::process::exit(0))
+    progress::watched(|| serve(io::BufReader::new(io::stdin()), io::stdout(), || std::process::exit(0)))
 }
 
 /// A node has two sockets for each peer, and the usual soft limit is 1,024.
@@ -119,13 +119,14 @@ fn obey(
 }
 
 fn send_heartbeats(reporter: &Reporter, current: &Weak<Current>) {
-    let mut due = Instant::now();
+    let (mut due, mut bytes_moved) = (Instant::now(), 0);
     while let Some(generation) = current.upgrade().map(|current| lock(&current).clone()) {
         // A run is paused while a peer is unheard, so its return is worth looking for often.
-        let is_waiting = generation.is_some_and(|generation| generation.report_unheard());
+        let is_waiting = generation.as_ref().is_some_and(|generation| generation.report_unheard());
         if Instant::now() >= due {
             due = Instant::now() + HEARTBEAT;
-            reporter.send(&Report::Heartbeat);
+            let before = std::mem::replace(&mut bytes_moved, generation.map_or(0, |it| it.bytes_moved()));
+            reporter.send(&Report::Heartbeat { pace: progress::look(), has_exchanged: bytes_moved > before });
         }
         std::thread::sleep(if is_waiting { POLL } else { HEARTBEAT });
     }

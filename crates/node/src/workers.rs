@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use stratum_base::lock;
+use stratum_base::{lock, progress};
 use stratum_kernels::Pages;
 use stratum_kernels::binned::Block;
 use stratum_plan::{Layout, STACK_BYTES};
@@ -89,6 +89,8 @@ impl Workers {
             }))
         };
         let builder = ThreadPoolBuilder::new().num_threads((threads - 1).max(1)).stack_size(STACK_BYTES);
+        let builder =
+            builder.start_handler(|_| progress::start_watching()).exit_handler(|_| progress::stop_watching());
         Ok(Self {
             pool: builder.thread_name(|index| format!("worker-{index}")).build()?,
             all: (0..threads).map(worker).collect::<Result<_>>()?,
@@ -136,6 +138,7 @@ impl Workers {
                 std::thread::yield_now();
             }
         });
+        progress::note();
         generation.check()
     }
 

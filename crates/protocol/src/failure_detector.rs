@@ -5,6 +5,9 @@
 //! such silences cover [`SILENCE`] of the last [`STALL_DEADLINE`].** One silence of 5 s does that, and so do shorter
 //! ones that follow one another, whichever parts they are of. The stall is over when nothing is late.
 //!
+//! Signs of life say nothing of work. So behind that rule stands a second, for every cause that nobody foresaw: **a run
+//! is also stalled when no work has moved on any machine for [`STANDSTILL`](stratum_base::timeouts::STANDSTILL).**
+//!
 //! The rest of this file finds whom to blame. The coordinator and the submitter each run it on the heartbeats that
 //! they get, so a stall is reported even when it is the coordinator that is lost.
 
@@ -13,7 +16,7 @@ use std::time::Duration;
 
 use stratum_base::timeouts::{LATE, SILENCE, STALL_DEADLINE};
 
-use crate::{Cause, Heartbeat, Machine, Part, RunSpec, Stall, Time, listed};
+use crate::{Cause, Heartbeat, Machine, NodesState, Part, Phase, RunSpec, Stall, Time, listed};
 
 /// The latest heartbeat of each machine, and the silences of the last seconds.
 #[derive(Debug)]
@@ -28,6 +31,8 @@ pub struct FailureDetector {
     process_late_at: BTreeMap<Machine, Time>,
     /// When etcd or the coordinator was last late for most of the machines that were heard.
     outage_at: Time,
+    /// When anything was last late.
+    late_at: Option<Time>,
 }
 
 /// A machine has not heard one of its parts, or with no part, has itself not been heard.
@@ -47,6 +52,7 @@ impl FailureDetector {
             spans: Vec::new(),
             process_late_at: BTreeMap::new(),
             outage_at: Time::ZERO,
+            late_at: None,
         }
     }
 
@@ -82,6 +88,7 @@ impl FailureDetector {
                 began = began.min(earlier);
             }
             self.spans.push((began, now));
+            self.late_at = Some(now);
         }
         self.spans.retain(|&(_, ended)| now < ended + STALL_DEADLINE);
     }
@@ -96,6 +103,31 @@ impl FailureDetector {
     /// Whether etcd and the coordinator have been back for `span`. Machines return from an outage one by one.
     pub fn is_calm_for(&self, span: Duration) -> bool {
         self.now >= self.outage_at + span
+    }
+
+    /// Whether nothing has been late for `span`, so that no silence explains what has happened in it.
+    pub fn is_quiet_for(&self, span: Duration) -> bool {
+        self.late_at.is_none_or(|at| self.now >= at + span)
+    }
+
+    /// How long no work has moved on any machine that is heard.
+    pub fn still_for(&self) -> Duration {
+        self.present().map(|(_, heartbeat)| heartbeat.still_for).min().unwrap_or_default()
+    }
+
+    /// The stall of a run in which no work moves. It blames the machines that are furthest behind.
+    pub fn standstill(&self, spec: &RunSpec, placement: &[Machine]) -> Stall {
+        let lag = |machine| {
+            Some((lag_of(self.get(machine)?, spec, spec.nodes_on(placement, machine).len()), machine))
+        };
+        let lags = Vec::from_iter(placement.iter().filter_map(lag));
+        let Some(worst @ (_, what)) = lags.iter().filter_map(|(lag, _)| *lag).min() else {
+            return Stall::new(Cause::Process, "no work moves, though every machine answers");
+        };
+        let behind = Vec::from_iter(lags.iter().filter(|(lag, _)| *lag == Some(worst)).map(|&(_, it)| it));
+        let nodes = behind.iter().flat_map(|machine| spec.nodes_on(placement, machine));
+        let reason = format!("no work moves: the run waits for {} to {what}", listed(&behind));
+        Stall::new(Cause::Process, reason).naming(nodes.copied()).blaming(behind)
     }
 
     /// The run has made progress, so silences that have ended no longer add up.
@@ -175,6 +207,9 @@ impl FailureDetector {
                         || host.into_iter().chain([machine]).any(|end| were_late.contains(end))
                 }
                 Some(Part::Peer(_) | Part::Etcd | Part::Coordinator) => !were_late.is_empty(),
+                Some(Part::File(_)) => {
+                    self.last_heartbeat(machine).is_some_and(|it| it.silence_of(&Part::Disk) >= LATE)
+                }
                 _ => false,
             };
             let is_hearsay = part.is_some() && self.unheard_for(machine) >= LATE;
@@ -184,6 +219,10 @@ impl FailureDetector {
                 Some(&Part::Node(node)) => {
                     let stall = Stall::new(Cause::Process, format!("node {node} on {machine} is silent"));
                     stalls.push(stall.naming([node]).blaming([machine]));
+                }
+                Some(&Part::File(node)) => {
+                    let reason = format!("node {node} on {machine} waits for a disk or a dataset that hangs");
+                    stalls.push(Stall::new(Cause::Disk, reason).naming([node]).blaming([machine]));
                 }
                 Some(Part::Disk) => {
                     let error = self.last_heartbeat(machine).and_then(|it| it.stored.error.as_ref());
@@ -216,6 +255,20 @@ impl FailureDetector {
         stalls.sort_by_key(|stall| stall.cause);
         stalls
     }
+}
+
+/// The first step of a start that a machine with so many `nodes` has yet to take: its number, and what it is.
+fn lag_of(heartbeat: &Heartbeat, spec: &RunSpec, nodes: usize) -> Option<(usize, &'static str)> {
+    let phase = heartbeat.run.as_ref().map(|run| run.phase);
+    let is_starting = matches!(phase, Some(Phase::Preparing { .. } | Phase::Running { .. }));
+    let steps = [
+        (heartbeat.assignment != spec.id, "fetch the job"),
+        (phase.is_none(), "reach etcd and the coordinator"),
+        (is_starting && heartbeat.addresses.len() < nodes, "fetch tiles and load them"),
+        (is_starting && heartbeat.nodes == NodesState::Preparing, "fetch the saved epoch and its records"),
+        (heartbeat.nodes == NodesState::Connecting, "connect their nodes and load the weights"),
+    ];
+    steps.into_iter().enumerate().find_map(|(number, (is_due, what))| is_due.then_some((number, what)))
 }
 
 /// Blames the `silent` machines, if there are any.

@@ -73,6 +73,8 @@ pub enum Part {
     Node(NodeId),
     /// Its disk.
     Disk,
+    /// A file that one of its nodes reads or writes: of the dataset, or on the machine's disk.
+    File(NodeId),
     /// A node that one of its own has a connection with, and that node's address.
     Link(NodeId, SocketAddr),
     /// A machine from which it is fetching a new checkpoint.
@@ -129,6 +131,12 @@ pub struct Heartbeat {
     pub run: Option<Arc<RunState>>,
     /// What has been silent for a while, and for how long.
     pub silences: Vec<(Part, Duration)>,
+    /// How long no work has moved on the machine, or zero if that is only moments.
+    #[serde(default)]
+    pub still_for: Duration,
+    /// Whether data moves between its nodes and others.
+    #[serde(default)]
+    pub is_exchanging: bool,
     /// Whether its member of etcd is running, if it has one.
     pub etcd_member: Option<bool>,
     /// Whether, as far as it knows, a member of etcd has yet to be replaced or to catch up.
@@ -161,9 +169,11 @@ impl Heartbeat {
         self.run.as_ref().map_or(0, |run| run.generation)
     }
 
-    /// Whether its disk takes writes, and is not late.
+    /// Whether its disk takes writes, and neither that nor a node's file is late.
     pub fn has_sound_disk(&self) -> bool {
-        self.stored.error.is_none() && self.silence_of(&Part::Disk) < LATE
+        let hangs =
+            |(part, length): &(Part, Duration)| matches!(part, Part::Disk | Part::File(_)) && *length >= LATE;
+        self.stored.error.is_none() && !self.silences.iter().any(hangs)
     }
 
     /// How long it has not heard `part`, or zero if that is only moments.

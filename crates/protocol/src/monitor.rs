@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stratum_base::NodeId;
-use stratum_base::timeouts::{FIRST_ELECTION, LATE, SILENCE};
+use stratum_base::timeouts::{FIRST_ELECTION, LATE, SILENCE, STANDSTILL};
 
 use crate::paused::PausedRun;
 use crate::{
@@ -53,6 +53,8 @@ struct Report {
     advice: String,
     /// The latest epoch that was saved by then.
     saved: Epoch,
+    /// When it was last found to hold.
+    at: Time,
 }
 
 /// Follows one assignment at a time.
@@ -72,6 +74,8 @@ pub struct Monitor {
     saved: Epoch,
     /// Until then etcd and the coordinator are not missed, unless they have been heard.
     starting_until: Time,
+    /// When the submitter's own work for the run last moved.
+    moved_at: Time,
     /// Failures and repairs that have been heard of, and not yet told.
     failures: Vec<Stall>,
     repairs: Vec<Event>,
@@ -99,6 +103,7 @@ impl Monitor {
             run,
             saved: 0,
             starting_until: now,
+            moved_at: now,
             failures,
             repairs,
             running,
@@ -128,6 +133,11 @@ impl Monitor {
         self.starting_until = self.born + FIRST_ELECTION;
     }
 
+    /// The submitter's own work has moved, as on the initial weights that the machines wait for.
+    pub fn on_progress(&mut self, now: Time) {
+        self.moved_at = now;
+    }
+
     /// Takes in where the nodes last were, for as long as no coordinator says.
     pub fn recall_placement(&mut self, placement: Vec<Machine>) {
         self.placement = placement;
@@ -151,10 +161,18 @@ impl Monitor {
                 return;
             }
             forget_assignment(&mut heartbeat);
+            heartbeat.still_for = now.saturating_sub(self.born);
+        }
+        // On a crowded network one connection may starve for seconds while others flow, and that is no cut.
+        if heartbeat.is_exchanging {
+            heartbeat
+                .silences
+                .retain(|(part, length)| !matches!(part, Part::Link(..)) || *length >= STANDSTILL);
         }
         if let Some(run) = &heartbeat.run {
             let is_fresh = heartbeat.silence_of(&Part::Coordinator).is_zero();
             self.hear_coordinator(run, is_fresh);
+            self.starting_until = self.starting_until.min(now + LATE);
         } else if now < self.starting_until {
             heartbeat.silences.retain(|(part, _)| !matches!(part, Part::Etcd | Part::Coordinator));
         }
@@ -252,7 +270,7 @@ impl Monitor {
             }
             _ => {
                 self.tell_stall(now, &mut events);
-                if self.may_resume() {
+                if self.may_resume(now) {
                     self.tell_resumed(self.run.as_ref().map(|run| run.generation), &mut events);
                     self.tell_epochs(self.saved, &mut events);
                 }
@@ -288,8 +306,9 @@ impl Monitor {
         let root = lasting.as_ref().map(|lasting| lasting.cause);
         let way_out = self.advice(now);
         let advice = way_out.clone() + obstacle.as_ref().map_or("", |obstacle| &obstacle.reason);
+        let standstill = self.standstill(now).filter(|_| lasting.is_none() && self.failures.is_empty());
         let is_due = match (&self.last_report, lasting) {
-            _ if !self.failures.is_empty() => true,
+            _ if !self.failures.is_empty() || standstill.is_some() => true,
             (None, lasting) => {
                 lasting.is_some()
                     || self.detector.is_stalled()
@@ -309,6 +328,7 @@ impl Monitor {
         let mut causes = Vec::from_iter(failures.into_iter().map(|it| self.translate(it)));
         causes.dedup();
         causes.extend(self.causes(LATE).into_iter().chain(obstacle));
+        causes.extend(standstill.filter(|_| causes.is_empty()));
         let mut stall = Stall::merge(causes).unwrap_or_else(|| match self.detector.late(&self.placement) {
             late if late.is_empty() => Stall::new(Cause::Process, "the nodes are being started again"),
             late => {
@@ -328,7 +348,25 @@ impl Monitor {
             events.push(Event::Stalled(stall.clone()));
         }
         (self.told.stalled, self.last_report) =
-            (true, Some(Report { stall, root, advice, saved: self.saved }));
+            (true, Some(Report { stall, root, advice, saved: self.saved, at: now }));
+    }
+
+    /// The backstop: a run that has not ended, and in which no work moves, is stalled.
+    ///
+    /// A stall that has been told explains that, until its cause has been gone for as long again.
+    fn standstill(&self, now: Time) -> Option<Stall> {
+        let has_ended =
+            self.run.as_ref().is_some_and(|run| matches!(run.phase, Phase::Finished | Phase::Failed));
+        let is_explained =
+            |last: &Report| now < last.at + STANDSTILL || !self.detector.is_quiet_for(STANDSTILL);
+        (self.still_for(now) >= STANDSTILL
+            && !has_ended
+            && !self.last_report.as_ref().is_some_and(is_explained))
+        .then(|| self.translate(self.detector.standstill(&self.spec, &self.placement)))
+    }
+
+    fn still_for(&self, now: Time) -> Duration {
+        self.detector.still_for().min(now.saturating_sub(self.moved_at))
     }
 
     /// A stall of this assignment, with the numbers by which the user knows the nodes.
@@ -433,8 +471,8 @@ impl Monitor {
         self.run.as_ref().filter(|_| self.detector.present().any(is_led)).map_or(&[], |run| &run.overdue)
     }
 
-    /// Whether every node runs and nothing is late. An epoch that was saved meanwhile shows as much.
-    fn may_resume(&self) -> bool {
+    /// Whether every node runs, work moves and nothing is late. An epoch that was saved meanwhile shows as much.
+    fn may_resume(&self, now: Time) -> bool {
         let Some(run) = self.run.as_ref().filter(|run| matches!(run.phase, Phase::Running { .. })) else {
             return false;
         };
@@ -447,7 +485,8 @@ impl Monitor {
         let has_saved = self.last_report.as_ref().is_some_and(|last| self.saved > last.saved);
         let tolerated = if has_saved || !self.told.stalled { SILENCE } else { LATE };
         self.placement.iter().all(is_running)
-            && self.detector.longest_silence(&self.placement) < tolerated
+            && self.detector.longest_silence(&self.placement).max(self.still_for(now)) < tolerated
+            && run.obstacle.is_none()
             && self.lasting_causes().is_empty()
     }
 
@@ -523,12 +562,18 @@ impl Monitor {
     /// How a run stands by one heartbeat from each agent that answers: its phase, and what holds it up.
     pub fn snapshot(spec: RunSpec, heartbeats: BTreeMap<Machine, Heartbeat>) -> (Phase, Option<Stall>) {
         let mut monitor = Self::new(Time::ZERO, spec, Told::default());
-        heartbeats.into_iter().for_each(|(machine, heartbeat)| monitor.hear(SILENCE, &machine, heartbeat));
-        monitor.detector.observe(SILENCE, &monitor.placement);
+        heartbeats.into_iter().for_each(|(machine, it)| monitor.hear(STANDSTILL, &machine, it));
+        monitor.detector.observe(STANDSTILL, &monitor.placement);
         let (phase, obstacle) =
             monitor.run.as_ref().map_or((Phase::Waiting, None), |it| (it.phase, it.obstacle.clone()));
-        let silences = if phase == Phase::Failed { Vec::new() } else { monitor.lasting_causes() };
-        (phase, Stall::merge(silences.into_iter().chain(obstacle).collect()))
+        if phase == Phase::Failed {
+            return (phase, obstacle);
+        }
+        let placed = monitor.placement.iter().filter_map(|machine| monitor.detector.get(machine));
+        let failures = placed.filter(|it| it.nodes == NodesState::Preparing).flat_map(|it| &it.failures);
+        let failing = failures.filter(|failure| failure.strikes > 0).map(|failure| failure.stall.clone());
+        let causes = monitor.lasting_causes().into_iter().chain(obstacle).chain(failing);
+        (phase, Stall::merge(causes.collect()).or_else(|| monitor.standstill(STANDSTILL)))
     }
 }
 

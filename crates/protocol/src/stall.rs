@@ -21,12 +21,19 @@ pub enum Cause {
     Disk,
     /// Nobody who can be reached has the tiles or the initial weights that a machine needs.
     Dataset,
-    /// A node or the coordinator has died or is frozen.
+    /// A node or the coordinator has died or is frozen, or no work moves and nothing shows why.
     Process,
     /// Machines that are well cannot reach each other.
     Network,
-    /// etcd does not answer.
+    /// etcd does not answer, or refuses writes.
     Etcd,
+}
+
+impl Cause {
+    /// Whether a node that fails for this cause is tried again for ever, since the fault is not in what it computes.
+    pub(crate) fn can_pass(self) -> bool {
+        matches!(self, Self::Disk | Self::Dataset)
+    }
 }
 
 /// Something that stops training, and whom it affects.

@@ -22,6 +22,7 @@ pub struct Etcd {
     pub data: Data,
     pub backup: Data,
     pub is_down: bool,
+    pub is_full: bool,
     pub has_no_fence: bool,
     /// Who leads, and under which machine's lease.
     pub leader: Option<(Leader, Machine)>,
@@ -50,6 +51,7 @@ impl Etcd {
     pub fn carry_out(&mut self, from: Leader, token: FencingToken, request: &Request) -> Answer {
         let leads = self.leader.as_ref().is_some_and(|(leader, _)| *leader == from);
         match request {
+            _ if self.is_full => return Answer::Failed,
             Request::Load if leads => {
                 self.data.token = token;
                 return Answer::Loaded(self.data.generation.clone(), self.data.records.clone());

@@ -26,6 +26,10 @@ pub enum Fault {
     Freeze(usize),
     /// The first node of a host is paused.
     FreezeNode(usize),
+    /// The nodes of a host give all their signs of life, and do no work until they start again.
+    Deadlock(usize),
+    /// The nodes that a host starts wait for their tiles.
+    HungTiles(usize),
     /// The first node of a host is killed.
     KillNode(usize),
     /// A bit flips in the weights of a host's first node.
@@ -52,6 +56,8 @@ pub enum Fault {
     Blackout,
     /// etcd does not answer.
     EtcdDown,
+    /// etcd renews leases, and refuses every write.
+    EtcdFull,
     /// etcd does not answer, and comes back with the data that it had at its last such fault, or none.
     OldEtcd,
 }
@@ -139,6 +145,12 @@ impl World {
                     self.hosts.iter_mut().flat_map(|host| &mut host.up).flat_map(|up| &mut up.coordinator);
                 processes.for_each(|process| process.frozen_at = is_on.then_some(self.now));
             }
+            Fault::Deadlock(host) => {
+                let nodes = self.hosts[host].up.iter_mut().flat_map(|up| up.nodes.values_mut());
+                nodes.flat_map(|node| &mut node.run).for_each(|run| run.is_deadlocked = is_on);
+            }
+            Fault::HungTiles(host) => self.hosts[host].tiles_hang = is_on,
+            Fault::EtcdFull => self.etcd.is_full = is_on,
             Fault::HungDisk(host) => self.hosts[host].disk_hangs = is_on,
             Fault::FullDisk(host) => self.hosts[host].store.0.0.borrow_mut().full = is_on,
             Fault::EtcdDown | Fault::OldEtcd => self.etcd.is_down = is_on,

@@ -22,6 +22,7 @@ pub struct Host {
     pub backup: SimulatedDisk,
     pub is_frozen: bool,
     pub disk_hangs: bool,
+    pub tiles_hang: bool,
     pub up: Option<Up>,
 }
 

@@ -5,11 +5,13 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use stratum_base::NodeId;
+use stratum_base::progress::Pace;
 use stratum_base::timeouts::LATE;
 use stratum_protocol::agent::NodeEvent;
 use stratum_protocol::store::Checksum;
 use stratum_protocol::{Epoch, EpochAck, Facts, GenerationId, Goal, Time};
 
+use crate::host::Host;
 use crate::world::{STAGES, STEP, World};
 
 /// How many finished epochs the nodes may be ahead of the last released one.
@@ -41,6 +43,7 @@ pub struct Run {
     pub weights: u64,
     pub worked: Duration,
     pub is_connected: bool,
+    pub is_deadlocked: bool,
     pub heard: BTreeMap<NodeId, Time>,
 }
 
@@ -66,13 +69,19 @@ impl World {
             heard.extend((peer.run.as_ref().map(|run| run.generation) == generation).then_some(peer_id));
             has_peer_left |= Some(peer.left) == generation;
         }
-        let Some(up) = &mut self.hosts[host].up else { return Vec::new() };
+        let runs = self.hosts.iter().flat_map(|host| host.nodes()).flat_map(|(_, node)| &node.run);
+        let is_deadlocked =
+            runs.filter(|run| Some(run.generation) == generation).any(|run| run.is_deadlocked);
+        let Host { up: Some(up), tiles_hang, .. } = &mut self.hosts[host] else { return Vec::new() };
         let Some(node) = up.nodes.get_mut(&id).filter(|node| !node.is_frozen) else { return Vec::new() };
+        if *tiles_hang && !node.is_loaded {
+            return Vec::new();
+        }
         if !std::mem::replace(&mut node.is_loaded, true) {
             return vec![NodeEvent::Ready(SocketAddr::from(([10, 0, 0, host as u8], id.0 as u16)))];
         }
         let (Some(run), Some(generation)) = (&mut node.run, generation) else {
-            return vec![NodeEvent::Alive];
+            return vec![NodeEvent::Alive(Pace::Waiting)];
         };
         if has_peer_left {
             node.leave();
@@ -81,13 +90,17 @@ impl World {
         run.heard.extend(heard.iter().map(|&peer| (peer, now)));
         let unheard = run.heard.iter().filter(|(_, heard)| now >= **heard + LATE).map(|(&peer, _)| peer);
         let mut events = vec![NodeEvent::Unheard(generation, unheard.collect())];
-        if heard.len() < node_count || run.epoch >= run.released + UNSAVED_EPOCHS * save_every {
+        if is_deadlocked
+            || heard.len() < node_count
+            || run.epoch >= run.released + UNSAVED_EPOCHS * save_every
+        {
             return events;
         }
         events.extend(
             (!std::mem::replace(&mut run.is_connected, true)).then_some(NodeEvent::Connected(generation)),
         );
         run.worked += STEP;
+        events.push(NodeEvent::Alive(Pace::Moving));
         if run.worked >= epoch_length && is_pass {
             events.push(NodeEvent::Predicted(generation));
         } else if run.worked >= epoch_length {

@@ -118,6 +118,7 @@ impl World {
             backup: disk(),
             is_frozen: false,
             disk_hangs: false,
+            tiles_hang: false,
             up: None,
         };
         let mut etcd = Etcd::default();

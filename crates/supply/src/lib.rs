@@ -8,6 +8,7 @@
 mod bucket;
 mod cache;
 mod download;
+mod location;
 mod request;
 mod shares;
 

@@ -1,16 +1,16 @@
 //! What machines ask each other for, and whom they ask in turn.
 
 use std::cell::{OnceCell, RefCell};
-use std::path::Path;
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
-use stratum_base::is_bucket;
+use stratum_base::timeouts::{LAST_SUPPLIER, LATE};
 use stratum_graph::Dataset;
 use stratum_graph::partial::{Origin, Part, PartialCopy, Unwritable};
 
-use crate::bucket::Bucket;
+use crate::location::Location;
 
 /// Whoever takes this long to fail is probably gone, and is asked last from then on.
 const SLOW_FAILURE: Duration = Duration::from_secs(2);
@@ -108,13 +108,15 @@ impl Supplier {
 /// Asks suppliers in turn, and remembers which of them are not worth waiting for.
 pub(crate) struct Fetcher<'a> {
     pub sources: Sources<'a>,
-    location: OnceCell<Result<Box<dyn Origin>>>,
+    /// The location is soon given up while there are others to ask, and waited for once it is asked last.
+    hasty: OnceCell<Result<Location>>,
+    patient: OnceCell<Result<Location>>,
     slow: RefCell<Vec<String>>,
 }
 
 impl<'a> Fetcher<'a> {
     pub fn new(sources: Sources<'a>) -> Self {
-        Self { sources, location: Default::default(), slow: Default::default() }
+        Self { sources, hasty: Default::default(), patient: Default::default(), slow: Default::default() }
     }
 
     /// Every other machine, as a last resort.
@@ -129,8 +131,11 @@ impl<'a> Fetcher<'a> {
         attempt: impl Fn(&Supplier, &dyn Origin) -> Result<T>,
     ) -> Result<T> {
         let (mut suppliers, mut failures): (Vec<_>, _) = (suppliers.into_iter().collect(), Vec::new());
-        suppliers.sort_by_key(|supplier| self.slow.borrow().iter().any(|name| name == supplier.name()));
-        for supplier in &suppliers {
+        suppliers.sort_by_key(|supplier| {
+            (self.is_slow(supplier), self.is_slow(supplier) && *supplier == Supplier::Location)
+        });
+        let mut suppliers = VecDeque::from(suppliers);
+        while let Some(supplier) = &suppliers.pop_front() {
             let started = Instant::now();
             let outcome = match supplier {
                 Supplier::Location => self.location().and_then(|origin| attempt(supplier, origin)),
@@ -142,7 +147,8 @@ impl<'a> Fetcher<'a> {
                 Err(error) if error.is::<Unwritable>() => return Err(error),
                 Err(error) => failures.push(format!("{}: {error:#}", supplier.name())),
             }
-            if started.elapsed() > SLOW_FAILURE {
+            if started.elapsed() > SLOW_FAILURE && !self.is_slow(supplier) {
+                suppliers.extend((*supplier == Supplier::Location).then_some(Supplier::Location));
                 self.slow.borrow_mut().push(supplier.name().to_owned());
             }
         }
@@ -150,16 +156,17 @@ impl<'a> Fetcher<'a> {
         Err(Unavailable { location: self.sources.location.to_owned(), failures }.into())
     }
 
-    fn location(&self) -> Result<&dyn Origin> {
-        let location = self.sources.location;
-        let opened = self.location.get_or_init(|| {
-            if is_bucket(location) {
-                return Ok(Box::new(Bucket::open(location)?));
-            }
-            // The path is the submitter's. On this machine another user may have put something else there.
-            Ok(Box::new(Dataset::open_not_planted(Path::new(location))?))
-        });
-        opened.as_deref().map_err(|error| anyhow!("{error:#}"))
+    fn is_slow(&self, supplier: &Supplier) -> bool {
+        self.slow.borrow().iter().any(|name| name == supplier.name())
+    }
+
+    fn location(&self) -> Result<&Location> {
+        let (opened, patience) = match self.is_slow(&Supplier::Location) {
+            false => (&self.hasty, LATE),
+            true => (&self.patient, LAST_SUPPLIER),
+        };
+        let opened = opened.get_or_init(|| Location::open(self.sources.location, patience));
+        opened.as_ref().map_err(|error| anyhow!("{error:#}"))
     }
 }
 

@@ -18,6 +18,7 @@ use std::sync::{Arc, mpsc};
 
 use anyhow::Result;
 use stratum_base::lock;
+use stratum_base::progress::{self, Pace};
 use stratum_base::timeouts::{HEARTBEAT, IDLE_CONNECTION, LATE, SILENCE};
 use stratum_protocol::agent::{DiskEvent, Work};
 use stratum_protocol::{Agent, Epoch, Time};
@@ -65,6 +66,8 @@ struct Loop {
     submitters: HashMap<SocketAddr, (Time, Follow)>,
     discovery: Discovery,
     rounds_due: Time,
+    /// What the machine's member of etcd had read and written, at the last look while it was starting.
+    etcd_bytes: u64,
     keepalive: Keepalive,
     last_complaint: String,
 }
@@ -151,8 +154,12 @@ impl Loop {
             match work {
                 Work::Disk(task) => {
                     let (context, inputs) = (self.context.clone(), self.inputs.clone());
+                    let is_awaited = self.agent.is_awaited(&task);
+                    let run = move || task.run(&context.store, &*context);
                     background("disk", move || {
-                        inputs.send(Input::Disk(task.run(&context.store, &*context))).is_ok()
+                        inputs
+                            .send(Input::Disk(if is_awaited { progress::watched(run) } else { run() }))
+                            .is_ok()
                     });
                 }
                 work => self.nodes.carry_out(work),
@@ -162,6 +169,7 @@ impl Loop {
             self.rounds_due = now + HEARTBEAT;
             self.context.check_still_there()?;
             self.sender.sweep(now);
+            self.look_for_progress(now);
         }
         if let Err(error) = self.coordinator.keep(now, &self.context, self.leader.as_ref()) {
             self.complain(format!("{error:#}"));
@@ -173,12 +181,24 @@ impl Loop {
         Ok(!(self.context.options.exit_when_done && self.submitters.values().any(dismisses)))
     }
 
+    /// A new etcd syncs its files many times before it answers, which on a busy disk takes long and is no stall.
+    fn look_for_progress(&mut self, now: Time) {
+        let starting = self.context.etcd.process().filter(|_| !self.agent.has_found_etcd());
+        let etcd_bytes = starting.map_or(0, |member| progress::disk_bytes_of(member.pid));
+        if (progress::look() == Pace::Moving)
+            | (std::mem::replace(&mut self.etcd_bytes, etcd_bytes) < etcd_bytes)
+        {
+            self.agent.on_progress(now);
+        }
+    }
+
     /// Takes in what etcd has said. Returns the address of someone there who has a newer assignment.
     fn read_etcd(&mut self, now: Time) -> Option<SocketAddr> {
         let context = self.context.clone();
         let mut state = context.etcd.state();
         (state.has_sound_disk, state.patience) =
             (self.agent.has_sound_disk(now), self.agent.patience() - SILENCE);
+        state.is_unled = self.agent.is_unled(now);
         self.leader.clone_from(&state.leader);
         self.agent.on_etcd_members(state.member_runs, state.is_changing(&context.name));
         state.complaints.drain(..).for_each(|complaint| self.complain(complaint));
@@ -214,6 +234,9 @@ impl Loop {
             self.sender.publish(now, leader.coordinator.address, Message::Heartbeat(heartbeat));
         }
         *lock(&self.context.heartbeat) = self.agent.heartbeat(now, Epoch::MAX);
+        if self.context.etcd.state().has_lost_its_name {
+            return;
+        }
         let mut listeners: Vec<_> =
             self.submitters.iter().map(|(&at, (_, follow))| (at, follow.known)).collect();
         if listeners.is_empty() && self.context.join_address != self.context.contact.address {

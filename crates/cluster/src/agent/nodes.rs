@@ -10,6 +10,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use stratum_base::NodeId;
+use stratum_base::progress::{Pace, watched};
 use stratum_base::timeouts::HEARTBEAT;
 use stratum_node::control::{self, EpochDone, FaultKind, Report, Setup, Start, Task};
 use stratum_protocol::agent::{NodeEvent, Work};
@@ -55,7 +56,7 @@ pub struct Nodes {
 impl Nodes {
     pub fn new(context: Arc<AgentContext>, inputs: Sender<super::Input>, niceness: i32) -> Self {
         let ((outbox_tasks, queue), shared) = (mpsc::channel::<OutboxTask>(), context.clone());
-        background("outbox", move || queue.iter().for_each(|outbox_task| outbox_task(&shared)));
+        background("outbox", move || queue.iter().for_each(|outbox_task| watched(|| outbox_task(&shared))));
         let (nodes, running, usage, shown) = Default::default();
         Self { context, inputs, outbox_tasks, nodes, niceness, spawned: 0, running, usage, shown }
     }
@@ -104,9 +105,11 @@ impl Nodes {
         self.spawned += 1;
         self.nodes.insert(node, Node { serial: self.spawned, process: None, address: None });
         let (context, reporter) = (self.context.clone(), self.reporter(node, self.spawned));
-        background("prepare", move || match set_up(&context, &assignment, node, reporter.serial) {
-            Ok(setup) => reporter.send(News::Prepared(Box::new(setup))),
-            Err(error) => reporter.send(News::Event(fault(None, &error))),
+        background("prepare", move || {
+            match watched(|| set_up(&context, &assignment, node, reporter.serial)) {
+                Ok(setup) => reporter.send(News::Prepared(Box::new(setup))),
+                Err(error) => reporter.send(News::Event(fault(None, &error))),
+            }
         });
     }
 
@@ -118,9 +121,9 @@ impl Nodes {
     pub fn take(&mut self, Input(id, serial, news): Input) -> Option<(NodeId, NodeEvent)> {
         let node = self.nodes.get_mut(&id).filter(|node| node.serial == serial)?;
         let event = match news {
-            News::Prepared(setup) => {
-                self.spawn(&setup, serial).map_or_else(|error| fault(None, &error), |()| NodeEvent::Alive)
-            }
+            News::Prepared(setup) => self
+                .spawn(&setup, serial)
+                .map_or_else(|error| fault(None, &error), |()| NodeEvent::Alive(Pace::Waiting)),
             News::Used(usage) => {
                 self.usage.insert(id, usage);
                 return None;
@@ -216,7 +219,12 @@ impl Listener {
         let event = match output {
             Output::Exit(exit) => NodeEvent::Exited { killed: exit.killed, how: exit.how },
             Output::Line(line) => match serde_json::from_str(&line) {
-                Ok(Report::Heartbeat) => NodeEvent::Alive,
+                Ok(Report::Heartbeat { pace, has_exchanged }) => {
+                    if has_exchanged {
+                        self.reporter.send(News::Event(NodeEvent::Exchanged));
+                    }
+                    NodeEvent::Alive(pace)
+                }
                 Ok(Report::Ready(address)) => NodeEvent::Ready(address),
                 Ok(Report::Running { generation }) => {
                     self.epoch_began = Instant::now();
@@ -316,6 +324,7 @@ fn translate(generation: Option<u64>, kind: FaultKind, reason: String) -> NodeEv
         FaultKind::Link(_) => Cause::Network,
         FaultKind::Diverged => Cause::Diverged,
         FaultKind::Corrupt => Cause::Corrupt,
+        FaultKind::Dataset => Cause::Dataset,
         FaultKind::Other if disk_errors.iter().any(|code| reason.contains(&format!("(os error {code})"))) => {
             Cause::Disk
         }

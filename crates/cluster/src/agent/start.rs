@@ -4,7 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, mpsc};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use rustix::process::Resource;
 use serde::{Deserialize, Serialize};
 use stratum_base::timeouts::RECONNECT;
@@ -80,6 +80,7 @@ pub fn run(options: Options) -> Result<()> {
         submitters: Default::default(),
         discovery: Discovery::new(context.clone(), input.clone()),
         rounds_due: now,
+        etcd_bytes: 0,
         keepalive: Keepalive::default(),
         last_complaint: String::new(),
         inputs: input.clone(),
@@ -106,10 +107,12 @@ fn settle(options: Options, input: mpsc::Sender<Input>) -> Result<(AgentContext,
     let name = choose_name(&options, &store)?;
     let mut roster: Roster = store.load(ROSTER_FILE).ok().filter(|_| !options.emulated).unwrap_or_default();
     let last_address = roster.contacts().get(&name).map(|contact| contact.address);
-    let join_address = resolve(&options.join).map_err(|error| {
-        BadInput(format!("cannot resolve --join {}: {error}; give HOST:PORT", options.join))
+    let (join_address, ip) = find_addresses(&options).map_err(|error| match last_address {
+        // The names have served this run before, so the supervisor tries again until they resolve.
+        Some(_) => anyhow!("{error:#}"),
+        None => error,
     })?;
-    let interface = Interface { ip: choose_ip(&options, join_address)?, ports: options.ports.clone() };
+    let interface = Interface { ip, ports: options.ports.clone() };
     let listener = listen(&options, &interface, last_address, &credentials)?;
     let contact = Contact::new(SocketAddr::new(interface.ip, listener.local_addr().port()));
     roster.meet(&name, contact);
@@ -160,6 +163,14 @@ fn choose_name(options: &Options, store: &Store<Folder>) -> Result<Machine> {
         let _ = store.save(NAME_FILE, &name);
     }
     Ok(Machine::from(&*name))
+}
+
+/// The address to join, and the machine's own.
+fn find_addresses(options: &Options) -> Result<(SocketAddr, IpAddr)> {
+    let join_address = resolve(&options.join).map_err(|error| {
+        BadInput(format!("cannot resolve --join {}: {error}; give HOST:PORT", options.join))
+    })?;
+    Ok((join_address, choose_ip(options, join_address)?))
 }
 
 fn choose_ip(options: &Options, join_address: SocketAddr) -> Result<IpAddr> {

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use stratum_base::progress::watched;
 use stratum_base::timeouts::SILENCE;
 use stratum_base::{NodeId, Partition, lock, warn};
 use stratum_plan::Stash;
@@ -36,7 +37,9 @@ pub fn prepare(context: &Arc<AgentContext>, assignment: &Arc<Assignment>, node: 
         let (context, assignment) = (context.clone(), assignment.clone());
         background("spare tiles", move || {
             let spares = shares.spares_on(&assignment.resources.machines[machine as usize].name);
-            spares.into_iter().for_each(|partition| keep_spare(&context, &assignment, &shares, partition));
+            spares
+                .into_iter()
+                .for_each(|partition| watched(|| keep_spare(&context, &assignment, &shares, partition)));
         });
     }
     Ok(folder.to_owned())
@@ -46,7 +49,7 @@ pub fn prepare(context: &Arc<AgentContext>, assignment: &Arc<Assignment>, node: 
 /// machines may need them, if the submitter is gone.
 pub fn remove_old(context: &Arc<AgentContext>, assignment: &Arc<Assignment>, node: NodeId) {
     let (context, assignment) = (context.clone(), assignment.clone());
-    background("old tiles", move || keep_only_needed(&context, &assignment, node));
+    background("old tiles", move || watched(|| keep_only_needed(&context, &assignment, node)));
 }
 
 /// Whether the old tiles may be in the way of the new plan, which counts on their room.
@@ -78,7 +81,7 @@ fn is_current(context: &AgentContext, assignment: &Assignment) -> bool {
 /// Answers another machine's request for tiles.
 pub fn answer(context: &AgentContext, request: &Request) -> Result<Vec<u8>> {
     let assignment = context.assignment().context("it has no job yet")?;
-    context.tile_cache.answer(sources(context, &assignment), request)
+    watched(|| context.tile_cache.answer(sources(context, &assignment), request))
 }
 
 fn keep_spare(context: &AgentContext, assignment: &Assignment, shares: &Shares, partition: Partition) {

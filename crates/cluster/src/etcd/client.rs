@@ -147,6 +147,14 @@ impl Etcd {
         Ok(answer["succeeded"] == true)
     }
 
+    /// Removes a key, if it has this value.
+    pub fn remove_if(&mut self, key: &str, value: &str) -> Result<()> {
+        let compare =
+            json!({ "key": self.key(key), "target": "VALUE", "value": BASE64_STANDARD.encode(value) });
+        let remove = json!({ "request_delete_range": { "key": self.key(key) } });
+        self.call("kv/txn", &json!({ "compare": [compare], "success": [remove] })).map(drop)
+    }
+
     /// Creates the lease with this id.
     pub fn grant(&mut self, lease: i64, life: Duration) -> Result<()> {
         self.call("lease/grant", &json!({ "ID": lease.to_string(), "TTL": life.as_secs() })).map(drop)

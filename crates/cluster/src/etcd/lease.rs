@@ -8,7 +8,7 @@ use std::time::Instant;
 use anyhow::Result;
 use serde_json::{Value, json};
 use stratum_base::lock;
-use stratum_base::timeouts::{HEARTBEAT, POLL, SILENCE};
+use stratum_base::timeouts::{HEARTBEAT, LATE, POLL, SILENCE};
 use stratum_protocol::etcd_members::{Change, Host, Member, next_change};
 use stratum_protocol::{AssignmentId, Machine};
 
@@ -33,6 +33,10 @@ struct Lease<'a> {
     leader_at: Option<Value>,
     registrations_at: Option<Value>,
     leads: bool,
+    /// Since when it has led while most machines heard no coordinator, and when and how often it gave way for that.
+    unheard_since: Option<Instant>,
+    resigned_at: Option<Instant>,
+    resignations: u32,
     /// Each host of a member or of a lease: when it last held its lease, and its member's peer URL.
     hosts: BTreeMap<Machine, (Instant, String)>,
 }
@@ -41,7 +45,20 @@ struct Lease<'a> {
 pub(super) fn keep(shared: &Shared, wake: impl Fn()) {
     let (id, survey_at) = (fastrand::i64(1..), Instant::now());
     let (registered, leader_at, registrations_at, leads, hosts, mut client) = Default::default();
-    let mut lease = Lease { shared, id, registered, survey_at, leader_at, registrations_at, leads, hosts };
+    let (unheard_since, resigned_at) = (None, None);
+    let mut lease = Lease {
+        shared,
+        id,
+        registered,
+        survey_at,
+        leader_at,
+        registrations_at,
+        leads,
+        unheard_since,
+        resigned_at,
+        resignations: 0,
+        hosts,
+    };
     while !lock(&shared.state).is_closed {
         let turn = shared
             .target()
@@ -57,7 +74,8 @@ impl Lease<'_> {
         let wanted = {
             let state = lock(state);
             let member = state.has_sound_disk.then_some(self.shared.addresses);
-            (state.cluster.id, Registration { contact: me.contact, assignment: state.assignment, member })
+            let (assignment, is_unled) = (state.assignment, state.is_unled);
+            (state.cluster.id, Registration { contact: me.contact, assignment, member, is_unled })
         };
         let revision = etcd.renew(self.id)?;
         if revision.is_none() {
@@ -65,7 +83,9 @@ impl Lease<'_> {
             etcd.grant(self.id, SILENCE)?;
         }
         if self.registered.as_ref() != Some(&wanted) {
-            etcd.put_if(&[], &format!("{MEMBERS_PREFIX}{}", me.name), &text(&wanted.1), self.id)?;
+            if !self.register(etcd, &wanted.1)? {
+                return Ok(true);
+            }
             (self.registered, self.survey_at) = (Some(wanted.clone()), Instant::now());
             (self.leader_at, self.registrations_at) = (None, None);
         }
@@ -77,16 +97,64 @@ impl Lease<'_> {
         lock(state).renewals += 1;
         wake();
         let is_due = self.leads || Instant::now() >= self.survey_at;
-        Ok((!is_due || self.survey(etcd, wanted.0, revision)?) && self.leader_at.is_some())
+        let is_settled = !is_due || self.survey(etcd, wanted.0, revision)?;
+        self.resign_if_unheard(etcd)?;
+        Ok(is_settled && self.leader_at.is_some())
+    }
+
+    /// Takes the machine's name, unless a process that started later has it. Returns whether it did.
+    ///
+    /// Two have one name when a machine that was replaced wakes up, or when a disk was cloned.
+    fn register(&mut self, etcd: &mut Etcd, registration: &Registration) -> Result<bool> {
+        let (me, key) = (&self.shared.me, format!("{MEMBERS_PREFIX}{}", self.shared.me.name));
+        let holder = read::<Registration>(etcd, &key)?.map(|holder| holder.contact);
+        let Some(successor) = holder.filter(|holder| holder.started > me.contact.started) else {
+            etcd.put_if(&[], &key, &text(registration), self.id)?;
+            lock(&self.shared.state).has_lost_its_name = false;
+            return Ok(true);
+        };
+        let mut state = lock(&self.shared.state);
+        if !std::mem::replace(&mut state.has_lost_its_name, true) {
+            let address = successor.address;
+            state.complaints.push(format!(
+                "the process at {address} has this name too, and this one waits until it is gone"
+            ));
+        }
+        (state.leader, self.leads) = (None, false);
+        Ok(false)
+    }
+
+    /// A lease needs only calls out. So a machine whose coordinator cannot be called, or does not run, must give way itself.
+    ///
+    /// It holds on for longer each time, or on a network where no machine does better none would lead for long enough.
+    fn resign_if_unheard(&mut self, etcd: &mut Etcd) -> Result<()> {
+        let (leader, is_unheard) = {
+            let state = lock(&self.shared.state);
+            let agents = || state.registrations.iter().filter(|(name, _)| name.as_str() != SUBMITTER);
+            (state.leader.clone(), 2 * agents().filter(|(_, it)| it.is_unled).count() > agents().count())
+        };
+        self.unheard_since =
+            (self.leads && is_unheard).then(|| self.unheard_since.unwrap_or_else(Instant::now));
+        if self.unheard_since.is_some_and(|since| since.elapsed() >= SILENCE * (1 + self.resignations)) {
+            (self.unheard_since, self.resigned_at, self.leader_at) = (None, Some(Instant::now()), None);
+            self.resignations += 1;
+            etcd.remove_if(LEADER_KEY, &text(&leader))?;
+        }
+        Ok(())
     }
 
     /// Takes the leader's key if it is free. Returns who has it, and whether that is this process.
     fn elect(&self, etcd: &mut Etcd) -> Result<(Option<Leader>, bool)> {
         let (me, leader) = (&self.shared.me, read::<Leader>(etcd, LEADER_KEY)?);
-        let Some(address) = lock(&self.shared.state).coordinator else { return Ok((leader, false)) };
+        let stands = self.resigned_at.is_none_or(|at| at.elapsed() >= LATE);
+        let Some(address) = lock(&self.shared.state).coordinator.filter(|_| stands) else {
+            return Ok((leader, false));
+        };
         let candidate = Leader { machine: me.name.clone(), coordinator: Contact { address, ..me.contact } };
-        // A machine has one agent at a time, so the lease of its earlier one need not be waited out.
-        if leader.as_ref().is_some_and(|leader| leader.machine != me.name || *leader == candidate) {
+        // The later of two agents has the machine's name, so the lease of the earlier need not be waited out.
+        let is_earlier_self =
+            |it: &Leader| it.machine == me.name && it.coordinator.started < me.contact.started;
+        if leader.as_ref().is_some_and(|leader| !is_earlier_self(leader)) {
             let leads = leader == Some(candidate);
             return Ok((leader, leads));
         }
@@ -99,10 +167,15 @@ impl Lease<'_> {
     fn survey(&mut self, etcd: &mut Etcd, cluster: AssignmentId, revision: Option<Value>) -> Result<bool> {
         let parse =
             |(name, json): (String, String)| Ok((Machine::from(&*name), serde_json::from_str(&json)?));
-        let registrations = match revision.is_some() && self.registrations_at == revision {
+        let registrations: BTreeMap<_, _> = match revision.is_some() && self.registrations_at == revision {
             true => lock(&self.shared.state).registrations.clone(),
             false => etcd.get_all(MEMBERS_PREFIX)?.into_iter().map(parse).collect::<Result<_>>()?,
         };
+        // The key is gone or another's, if a process of the same name has come or gone.
+        let own = registrations.get(&self.shared.me.name);
+        if self.registered.take_if(|(_, registered)| own != Some(registered)).is_some() {
+            return Ok(false);
+        }
         self.survey_at = Instant::now() + HEARTBEAT * (registrations.len() / MACHINES_PER_HEARTBEAT) as u32;
         let mut members = if etcd.is_bundled() { etcd.members()? } else { Vec::new() };
         let hosts = self.hosts(&registrations, &members);
@@ -145,7 +218,7 @@ impl Lease<'_> {
         self.hosts.retain(|name, (seen, _)| {
             *seen == now || members.iter().any(|it| it.name.as_ref() == Some(name))
         });
-        let recent = self.hosts.iter().filter(|(_, (seen, _))| now <= *seen + patience);
+        let recent = self.hosts.iter().filter(|(_, (seen, _))| now - *seen <= patience);
         let host = |(name, (_, peer_url)): (&Machine, &(Instant, String))| Host {
             name: name.clone(),
             peer_url: peer_url.clone(),

@@ -114,7 +114,7 @@ impl Runner<'_> {
         let (me, now) = (&self.shared.me, self.clock.now());
         let known = {
             let state = lock(&self.shared.state);
-            if state.assignment == Default::default() {
+            if state.assignment == Default::default() || state.has_lost_its_name {
                 return Ok(());
             }
             (state.cluster.clone(), state.members.clone())

@@ -73,6 +73,9 @@ pub struct Registration {
     pub assignment: AssignmentId,
     /// Where its member would listen, unless its disk could not hold one.
     pub member: Option<MemberAddresses>,
+    /// Whether it hears no coordinator. If most do not, the elected one gives way.
+    #[serde(default)]
+    pub is_unled: bool,
 }
 
 /// The elected machine.
@@ -107,6 +110,10 @@ pub struct State {
     pub coordinator: Option<SocketAddr>,
     /// Whether this host could run a member.
     pub has_sound_disk: bool,
+    /// Whether it hears no coordinator, though it needs one.
+    pub is_unled: bool,
+    /// Whether a process that started later holds this one's name. This one then takes no part until that is gone.
+    pub has_lost_its_name: bool,
     /// How long a host that has lost its lease keeps its member.
     pub patience: Duration,
     /// Where others say that the members listen for clients.

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use stratum_base::timeouts::{HEARTBEAT, IDLE_CONNECTION, STALL_DEADLINE};
-use stratum_base::{NodeId, lock};
+use stratum_base::{NodeId, lock, progress};
 use stratum_protocol::agent::Wanted;
 use stratum_wire::{Credentials, Link};
 
@@ -166,7 +166,11 @@ impl Client {
             lock(&self.awaited).remove(&address);
             match frame {
                 (FAILED, why) => return Ok(Err(String::from_utf8_lossy(&why).into())),
-                (_, bytes) => sink.write_all(&bytes)?,
+                (_, bytes) => {
+                    // A short answer may be of a request that fails for ever.
+                    (bytes.len() == CHUNK_BYTES).then(progress::note);
+                    sink.write_all(&bytes)?
+                }
             }
             lock(&self.awaited).insert(address, Instant::now());
             frame = link.recv(CHUNK_BYTES)?;

@@ -11,7 +11,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use stratum_base::NodeId;
-use stratum_base::timeouts::{HEARTBEAT, SILENCE, STALL_DEADLINE};
+use stratum_base::progress::Pace;
+use stratum_base::timeouts::{HEARTBEAT, LATE, SILENCE, STALL_DEADLINE};
 
 pub use self::disk_work::{Supply, Wanted};
 pub use self::nodes::NodeEvent;
@@ -64,6 +65,11 @@ pub struct Agent {
     etcd_heard: Time,
     /// When the command that issued the assignment last wrote.
     issuer_heard: Time,
+    /// Whether etcd has answered under the present assignment.
+    has_found_etcd: bool,
+    /// When work last moved on the machine, and when data last did on its nodes' links.
+    moved_at: Time,
+    exchanged_at: Option<Time>,
     etcd_member: Option<bool>,
     etcd_is_changing: bool,
     /// The machines that it waits for an answer from, and since when.
@@ -88,6 +94,9 @@ impl Agent {
             coordinator_heard: now,
             etcd_heard: now,
             issuer_heard: now,
+            has_found_etcd: false,
+            moved_at: now,
+            exchanged_at: None,
             etcd_member: None,
             etcd_is_changing: false,
             awaited: Vec::new(),
@@ -103,6 +112,7 @@ impl Agent {
             (self.spec, self.directive, self.coordinator_heard, self.etcd_heard) =
                 (Some(spec), None, now, now);
             self.issuer_heard = now;
+            (self.has_found_etcd, self.moved_at) = (false, now);
         }
     }
 
@@ -149,6 +159,9 @@ impl Agent {
             self.nodes.clear_strikes();
         }
         (self.highest_generation, self.saved) = (run.generation, self.saved.max(run.saved));
+        if self.directive.as_ref().is_none_or(|last| last.run.placement != run.placement) {
+            self.moved_at = now;
+        }
         (self.directive, self.coordinator_heard) = (Some(directive), now);
     }
 
@@ -162,17 +175,65 @@ impl Agent {
         if let NodeEvent::Failed { cause: Cause::Disk, reason, .. } = &event {
             self.storage.on(now, DiskEvent::Refused(None, reason.clone()));
         }
+        match event {
+            NodeEvent::Exchanged => (self.moved_at, self.exchanged_at) = (now, Some(now)),
+            NodeEvent::Alive(Pace::Moving)
+            | NodeEvent::Ready(_)
+            | NodeEvent::Connected(_)
+            | NodeEvent::Acked(..)
+            | NodeEvent::Predicted(_) => self.moved_at = now,
+            _ => {}
+        }
         self.nodes.on(now, node, event, &mut self.work);
     }
 
     /// Takes in the outcome of disk work.
     pub fn on_disk(&mut self, now: Time, event: DiskEvent) {
+        let has_moved = match &event {
+            DiskEvent::Fetched(..) | DiskEvent::Recalled(..) => true,
+            DiskEvent::Checked(epoch, _) => self.is_awaited(&DiskWork::Check(*epoch)),
+            DiskEvent::Done(task) => self.is_awaited(task),
+            _ => false,
+        };
+        if has_moved {
+            self.moved_at = now;
+        }
         self.storage.on(now, event);
+    }
+
+    /// Whether the run may be waiting for `task`. The disk's own rounds go on for ever, and so show no progress.
+    pub fn is_awaited(&self, task: &DiskWork) -> bool {
+        match *task {
+            DiskWork::Check(epoch) => {
+                self.directive.as_ref().is_some_and(|it| it.run.phase == Phase::Preparing { base: epoch })
+                    && self.storage.shards_to_start_from(epoch).is_none()
+            }
+            DiskWork::CheckRecords(..) | DiskWork::Probe | DiskWork::Pulse => false,
+            _ => true,
+        }
+    }
+
+    /// The agent's own work has moved: on tiles, on checkpoints, or on founding etcd.
+    pub fn on_progress(&mut self, now: Time) {
+        self.moved_at = now;
+    }
+
+    /// Whether etcd has answered under the present assignment.
+    pub fn has_found_etcd(&self) -> bool {
+        self.has_found_etcd
+    }
+
+    /// Whether it has heard no coordinator for a while.
+    pub fn is_unled(&self, now: Time) -> bool {
+        now >= self.coordinator_heard + SILENCE
     }
 
     /// The machine's lease in etcd has just been renewed.
     pub fn on_lease_renewed(&mut self, now: Time) {
         self.etcd_heard = now;
+        if !std::mem::replace(&mut self.has_found_etcd, true) {
+            self.moved_at = now;
+        }
     }
 
     /// Whether the machine's member of etcd is running, if it has one, and whether any member is being replaced.
@@ -288,6 +349,7 @@ impl Agent {
             let quarters = (now.saturating_sub(since).as_millis() / (HEARTBEAT / 2).as_millis()) as u32;
             (quarters >= 6).then(|| (part, HEARTBEAT / 2 * quarters))
         };
+        let beats_still = (now.saturating_sub(self.moved_at).as_millis() / HEARTBEAT.as_millis()) as u32;
         Heartbeat {
             assignment: self.assignment(),
             incarnation: self.incarnation(),
@@ -298,6 +360,8 @@ impl Agent {
                 .chain(awaited)
                 .filter_map(silence)
                 .collect(),
+            still_for: if beats_still >= 3 { HEARTBEAT * beats_still } else { Duration::ZERO },
+            is_exchanging: self.exchanged_at.is_some_and(|at| now < at + LATE),
             etcd_member: self.etcd_member,
             etcd_is_changing: self.etcd_is_changing,
             nodes: self.nodes_state(),

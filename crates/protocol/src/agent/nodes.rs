@@ -5,16 +5,22 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use stratum_base::NodeId;
+use stratum_base::progress::Pace;
 use stratum_base::timeouts::{HEARTBEAT, LATE, SILENCE};
 
 use super::Work;
 use crate::{Cause, Epoch, EpochAck, Failure, GenerationId, Machine, NodesState, Part, Stall, Time};
 
+/// The pause before a failed node is started again doubles with each strike, so that trouble has time to pass.
+const MOST_DOUBLINGS: u32 = 4;
+
 /// What a node has said or done.
 #[derive(Clone, Debug, PartialEq)]
 pub enum NodeEvent {
-    /// Its process is running.
-    Alive,
+    /// Its process is running, and its work goes at this pace.
+    Alive(Pace),
+    /// Data has moved on its links.
+    Exchanged,
     /// It has loaded, and listens here.
     Ready(SocketAddr),
     /// It has all its connections for this generation.
@@ -51,17 +57,33 @@ pub enum NodeEvent {
 #[derive(Debug, Default)]
 struct Node {
     process: Option<Process>,
-    not_before: Time,
+    /// When its last process was started.
+    started: Option<Time>,
     /// When it was first tried to start the next process.
     wanted_since: Option<Time>,
     strikes: u32,
     failure: Option<Failure>,
 }
 
+impl Node {
+    /// Whether it last failed for want of something that is waited for, however long that takes.
+    fn is_kept_waiting(&self) -> bool {
+        self.failure.as_ref().is_some_and(|failure| failure.stall.cause.can_pass())
+    }
+
+    fn may_start(&self, now: Time) -> bool {
+        let doublings =
+            if self.is_kept_waiting() || self.strikes < 2 { 0 } else { self.strikes.min(MOST_DOUBLINGS) };
+        self.started.is_none_or(|started| now >= started + HEARTBEAT * (1 << doublings))
+    }
+}
+
 #[derive(Debug, Default)]
 struct Process {
     /// `None` while its tiles are still being fetched.
     heard: Option<Time>,
+    /// Since when it has been in one call to a file system.
+    stuck_since: Option<Time>,
     address: Option<SocketAddr>,
     /// How far it is in the running generation.
     state: NodesState,
@@ -104,8 +126,8 @@ impl Nodes {
                     let how = format!("was silent for {} s, and is started again", patience.as_secs());
                     self.restart(id, Cause::Process, &how, false, work);
                 }
-                None if now >= node.not_before => {
-                    (node.process, node.not_before) = (Some(Process::default()), now + HEARTBEAT);
+                None if node.may_start(now) => {
+                    (node.process, node.started) = (Some(Process::default()), Some(now));
                     node.wanted_since.get_or_insert(now);
                     work.push(Work::Spawn(id));
                 }
@@ -120,6 +142,10 @@ impl Nodes {
         process.heard = Some(now);
         let is_current = |generation| self.running.as_ref().is_some_and(|it| it.generation == generation);
         match event {
+            NodeEvent::Alive(Pace::Stuck) => {
+                process.stuck_since = process.stuck_since.or(Some(now.saturating_sub(HEARTBEAT)));
+            }
+            NodeEvent::Alive(_) => process.stuck_since = None,
             NodeEvent::Ready(address) => (process.address, node.wanted_since) = (Some(address), None),
             NodeEvent::Connected(of) if is_current(of) => process.state = NodesState::Running,
             NodeEvent::Predicted(of) if is_current(of) => process.state = NodesState::Done,
@@ -159,7 +185,9 @@ impl Nodes {
     /// Gives up on a node's process. The next starts afresh, and so trusts nothing that this one held.
     pub fn restart(&mut self, id: NodeId, cause: Cause, how: &str, is_strike: bool, work: &mut Vec<Work>) {
         let Some(node) = self.nodes.get_mut(&id) else { return };
-        (node.process, node.strikes) = (None, node.strikes + u32::from(is_strike));
+        // The tries that it has spent waiting are not held against it.
+        let earlier = if node.is_kept_waiting() && !cause.can_pass() { 0 } else { node.strikes };
+        (node.process, node.strikes) = (None, earlier + u32::from(is_strike));
         work.push(Work::Kill(id));
         let stall = Stall::new(cause, format!("node {id} on {} {how}", self.machine));
         self.note_failure(id, Some(stall.naming([id]).blaming([&self.machine])));
@@ -233,7 +261,7 @@ impl Nodes {
         }
     }
 
-    /// When each node, and each peer that is late for one, last gave a sign of life.
+    /// When each node, each file that one waits for, and each peer that is late for one, last gave a sign of life.
     pub fn last_signs(&self) -> impl Iterator<Item = (Part, Time)> {
         let mut peers = BTreeMap::new();
         for (&peer, &since) in self.processes().flat_map(|(_, process)| &process.unheard) {
@@ -243,7 +271,8 @@ impl Nodes {
             Some((Part::Link(peer, *self.running.as_ref()?.peers.get(peer.index())?), since))
         };
         let own = self.processes().filter_map(|(id, process)| Some((Part::Node(id), process.heard?)));
-        own.chain(peers.into_iter().filter_map(link))
+        let files = self.processes().filter_map(|(id, process)| Some((Part::File(id), process.stuck_since?)));
+        own.chain(files).chain(peers.into_iter().filter_map(link))
     }
 
     pub fn addresses(&self) -> Vec<(NodeId, SocketAddr)> {

@@ -154,7 +154,7 @@ impl Coordinator {
         stalls.extend(self.overdue_cuts(patience));
         stalls.extend(self.overdue_damage(least));
         let hopeless = self.hopeless_failure();
-        let is_fatal = |stall: &Stall| !matches!(stall.cause, Cause::Disk | Cause::Dataset);
+        let is_fatal = |stall: &Stall| !stall.cause.can_pass();
         let worth_a_swap =
             |stall: &&Stall| stall.cause != Cause::Dataset && !(is_fatal(stall) && self.setbacks.swapped);
         let culprits =
@@ -182,11 +182,25 @@ impl Coordinator {
         self.end().filter(|_| is_running && (!cuts.is_empty() || self.setbacks.fatal.is_some()))
     }
 
-    /// Connections get longer at each try, or nodes that are only slow to make them would start again for ever.
+    /// Cuts, and a standstill that nothing explains. Both get longer at each try, or nodes that are only slow would start
+    /// again for ever.
     fn overdue_cuts(&mut self, patience: Duration) -> Vec<Stall> {
         let tries = 1 + self.setbacks.cut_off.range(..self.run.generation).count() as u32;
         let mut cuts = self.detector.diagnose(&self.spec, &self.run.placement, patience * tries);
         cuts.retain(|stall| stall.cause == Cause::Network && self.detector.is_calm_for(SILENCE));
+        if self.detector.still_for() >= patience * tries
+            && self.detector.is_quiet_for(patience)
+            && self.refused.is_none()
+            && self.hopeless_failure().is_none()
+            && matches!(self.run.phase, Phase::Preparing { .. } | Phase::Running { .. })
+        {
+            let mut stall = self.detector.standstill(&self.spec, &self.run.placement);
+            // What holds all machines up is the fault of none.
+            if stall.machines.len() == self.run.placement.len() {
+                stall.machines.clear();
+            }
+            cuts.push(Stall { cause: Cause::Network, ..stall });
+        }
         self.setbacks.cut_off.extend(cuts.first().map(|_| self.run.generation));
         cuts
     }

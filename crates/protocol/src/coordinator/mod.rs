@@ -13,12 +13,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stratum_base::timeouts::POLL;
+use stratum_base::timeouts::{LATE, POLL, SILENCE};
 
 use self::generation::Setbacks;
 use crate::{
-    AssignmentId, CommitLog, Directive, Epoch, FailureDetector, GenerationId, Heartbeat, Incarnation,
-    Machine, NodesState, Phase, Record, RunSpec, RunState, Tasks, Time,
+    AssignmentId, Cause, CommitLog, Directive, Epoch, FailureDetector, GenerationId, Heartbeat, Incarnation,
+    Machine, NodesState, Phase, Record, RunSpec, RunState, Stall, Tasks, Time,
 };
 
 /// Who runs. It is the value of one key in etcd, and changes only by compare-and-swap.
@@ -86,6 +86,8 @@ pub struct Coordinator {
     stored: Option<Option<Generation>>,
     request: Option<Request>,
     retry_at: Time,
+    /// When the first and the last of the requests failed that have since anything was written.
+    refused: Option<(Time, Time)>,
     token: FencingToken,
     /// When the generation last changed.
     since: Time,
@@ -120,6 +122,7 @@ impl Coordinator {
             stored: None,
             request: None,
             retry_at: now,
+            refused: None,
             token: (id, 0),
             since: now,
             commit_log: CommitLog::default(),
@@ -145,6 +148,11 @@ impl Coordinator {
 
     /// Takes in the outcome of the last request. After a failure, etcd is read again.
     pub fn answer(&mut self, now: Time, answer: Answer) {
+        match answer {
+            Answer::Failed => self.refused = Some((self.refused.map_or(now, |(first, _)| first), now)),
+            Answer::Done => self.refused = None,
+            Answer::Loaded(..) => {}
+        }
         match (self.request.take(), answer) {
             (_, Answer::Loaded(generation, records)) => {
                 // Whatever comes before etcd's records was declared saved.
@@ -193,6 +201,7 @@ impl Coordinator {
                 self.step(stored)
             }
         };
+        self.tell_of_refusals(now);
         self.commit_log.forget(CommitLog::RECENT, self.run.saved.unwrap_or(0));
         if self.run != *self.told {
             self.run.sequence += 1;
@@ -200,6 +209,18 @@ impl Coordinator {
         }
         let request = request.filter(|_| self.request.is_none() && now >= self.retry_at)?;
         Some((self.token, self.request.insert(request).clone()))
+    }
+
+    /// A lease is renewed without a write, so only the coordinator can tell that etcd answers and takes none.
+    fn tell_of_refusals(&mut self, now: Time) {
+        self.refused.take_if(|&mut (_, last)| now >= last + SILENCE || !self.detector.is_quiet_for(LATE));
+        self.run.obstacle.take_if(|obstacle| obstacle.cause == Cause::Etcd);
+        if self.refused.is_some_and(|(first, last)| last >= first + SILENCE)
+            && self.run.phase != Phase::Failed
+        {
+            let reason = "etcd answers, but refuses the run's writes; its disk may be full, or it may be over its quota";
+            self.run.obstacle = Some(Stall::new(Cause::Etcd, reason));
+        }
     }
 
     /// What to tell each machine that it hears, once it has a generation.

@@ -103,6 +103,12 @@ impl Channel {
         sender.silent_for()
     }
 
+    /// How many bytes have been sent and received.
+    pub fn bytes_moved(&self) -> u64 {
+        let sent = lock(&self.sender).taken;
+        sent + lock(&self.receiver).delivered
+    }
+
     /// Sends as much more of a frame as there is room for, and returns whether that was all of it.
     /// Until it was, no other frame may be begun.
     pub fn try_send(&self, frame: &mut Outgoing, payload: &[u8]) -> io::Result<bool> {

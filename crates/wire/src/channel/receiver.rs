@@ -18,7 +18,7 @@ pub(crate) struct Receiver {
     /// Oldest first. Each holds at least the bytes before the next one's start.
     sources: VecDeque<Source>,
     /// The offset up to which bytes have been given to the caller.
-    delivered: u64,
+    pub delivered: u64,
     /// Which of the sender's dials made the newest source.
     newest_dial: u64,
     /// Whether a heartbeat that would say nothing new is left out.

@@ -24,7 +24,7 @@ const WINDOW_CHECK: Duration = Duration::from_micros(500);
 pub(crate) struct Sender {
     current: Option<Current>,
     /// The offset up to which bytes have been taken from the caller.
-    taken: u64,
+    pub taken: u64,
     /// The last bytes before `taken`, which may have to be sent again. It never outgrows the window.
     unacknowledged: VecDeque<u8>,
     window_bytes: usize,

@@ -1,0 +1,213 @@
+//! Whether a process's work moves. A thread that beats while the work is stuck says nothing, so the kernel is asked.
+//!
+//! Threads that do what the run waits for are *watched*. Work moves while one of them computes, pages, reads or writes,
+//! so no loop needs to say so, and a wait that nobody foresaw shows like any other. Only work that comes in
+//! moments between waits, as over a network, must be [noted](note).
+
+use std::cell::Cell;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Mutex, mpsc};
+use std::thread::{self, ThreadId};
+use std::time::Duration;
+use std::{fs, io};
+
+use serde::{Deserialize, Serialize};
+
+use crate::lock;
+use crate::timeouts::HEARTBEAT;
+
+/// Between two looks, a thread that only polls stays under these.
+const POLLING_FAULTS: u64 = 16;
+const POLLING_BYTES: u64 = 4096;
+const POLLS_PER_TICK: u64 = 5;
+
+/// A thread that does not poll, and is woken this often between two looks, is being sent something.
+const RECEIVING_WAKES: u64 = 16;
+
+static IS_NOTED: AtomicBool = AtomicBool::new(false);
+static WATCHED: Mutex<Vec<(ThreadId, Gauge)>> = Mutex::new(Vec::new());
+
+thread_local! {
+    static IS_WATCHED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// What has become of the work since the last look. Of several threads' paces, the greatest is the process's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Pace {
+    /// There is none, or it waits for something.
+    #[default]
+    Waiting,
+    /// It has moved.
+    Moving,
+    /// A thread has spent all that time in one call to a file system.
+    Stuck,
+}
+
+/// Does `work` with this thread watched.
+pub fn watched<T>(work: impl FnOnce() -> T) -> T {
+    if IS_WATCHED.get() {
+        return work();
+    }
+    start_watching();
+    let outcome = work();
+    stop_watching();
+    outcome
+}
+
+/// Watches this thread from now on.
+pub fn start_watching() {
+    IS_WATCHED.set(true);
+    lock(&WATCHED).push((thread::current().id(), Gauge::of_this_thread()));
+}
+
+/// Watches this thread no longer. It must be called before the thread ends.
+pub fn stop_watching() {
+    IS_WATCHED.set(false);
+    lock(&WATCHED).retain(|(id, _)| *id != thread::current().id());
+}
+
+/// Work has moved, if this thread is watched.
+pub fn note() {
+    if IS_WATCHED.get() && !IS_NOTED.load(Relaxed) {
+        IS_NOTED.store(true, Relaxed);
+    }
+}
+
+/// The process's pace. One thread calls this, once a heartbeat. It never waits for a disk.
+pub fn look() -> Pace {
+    let mut watched = lock(&WATCHED);
+    if IS_NOTED.swap(false, Relaxed) {
+        watched.iter_mut().for_each(|(_, gauge)| gauge.last = None);
+        return Pace::Moving;
+    }
+    watched.iter_mut().map(|(_, gauge)| gauge.look().0).max().unwrap_or_default()
+}
+
+/// Does `work` on another thread, for as long as it moves or receives. After `patience` without either, that thread is
+/// left behind, since a call to a file system that hangs cannot be taken back.
+pub fn unless_hung<T: Send + 'static>(
+    patience: Duration,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> io::Result<T> {
+    let ((to_gauge, gauge), (to_outcome, outcome)) = (mpsc::channel(), mpsc::channel());
+    thread::Builder::new().name("unless hung".into()).stack_size(512 << 10).spawn(move || {
+        let _ = to_gauge.send(Gauge::of_this_thread());
+        let _ = to_outcome.send(work());
+    })?;
+    let (mut gauge, mut still) = (gauge.recv().map_err(io::Error::other)?, Duration::ZERO);
+    while still < patience {
+        match outcome.recv_timeout(HEARTBEAT) {
+            Err(mpsc::RecvTimeoutError::Timeout) => still += HEARTBEAT,
+            outcome => return outcome.map_err(io::Error::other),
+        }
+        if let (Pace::Moving, _) | (_, RECEIVING_WAKES..) = gauge.look() {
+            still = Duration::ZERO;
+            note();
+        }
+    }
+    Err(io::Error::new(io::ErrorKind::TimedOut, format!("it has hung for {} s", patience.as_secs())))
+}
+
+/// How many bytes the process `pid` has read from disks and written to them.
+pub fn disk_bytes_of(pid: u32) -> u64 {
+    let io = fs::read_to_string(format!("/proc/{pid}/io")).unwrap_or_default();
+    ["read_bytes:", "write_bytes:"].iter().filter_map(|name| field(&io, name)).sum()
+}
+
+/// Follows one thread.
+struct Gauge {
+    folder: PathBuf,
+    last: Option<Reading>,
+}
+
+/// What the kernel has counted for a thread.
+#[derive(Clone, Copy)]
+struct Reading {
+    state: char,
+    sleeps: u64,
+    /// Of 10 ms on a processor.
+    ticks: u64,
+    minor_faults: u64,
+    major_faults: u64,
+    file_bytes: u64,
+}
+
+impl Gauge {
+    fn of_this_thread() -> Self {
+        let name = fs::read_link("/proc/thread-self").unwrap_or_default();
+        Self { folder: Path::new("/proc").join(name), last: None }
+    }
+
+    /// The thread's pace, and how often it has slept. Where the kernel does not say, no stall is made up.
+    fn look(&mut self) -> (Pace, u64) {
+        let Some(now) = Reading::of(&self.folder) else { return (Pace::Moving, 0) };
+        let Some(then) = self.last.replace(now) else { return (Pace::Waiting, 0) };
+        let sleeps = now.sleeps - then.sleeps;
+        // One that is ready to run and has not slept is at work, however little of a processor it gets.
+        let has_moved = (now.state == 'R' && sleeps == 0)
+            || now.ticks > then.ticks + 1 + sleeps / POLLS_PER_TICK
+            || now.minor_faults >= then.minor_faults + POLLING_FAULTS
+            || now.major_faults > then.major_faults
+            || now.file_bytes >= then.file_bytes + POLLING_BYTES;
+        match (has_moved, now.state, sleeps) {
+            (true, ..) => (Pace::Moving, sleeps),
+            (false, 'D', 0) => (Pace::Stuck, sleeps),
+            _ => (Pace::Waiting, sleeps),
+        }
+    }
+}
+
+impl Reading {
+    fn of(folder: &Path) -> Option<Self> {
+        let read = |name| fs::read_to_string(folder.join(name)).ok();
+        let (stat, io) = (read("stat")?, read("io").unwrap_or_default());
+        // `man 5 proc_pid_stat` numbers the fields, of which the state is the third.
+        let fields = Vec::from_iter(stat.rsplit_once(") ")?.1.split(' '));
+        let count = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
+        Some(Self {
+            state: fields.first()?.chars().next()?,
+            sleeps: field(&read("status")?, "voluntary_ctxt_switches:")?,
+            ticks: count(14)? + count(15)?,
+            minor_faults: count(10)?,
+            major_faults: count(12)?,
+            file_bytes: ["rchar:", "wchar:"].iter().filter_map(|name| field(&io, name)).sum(),
+        })
+    }
+}
+
+fn field(text: &str, name: &str) -> Option<u64> {
+    text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use super::*;
+    use crate::timeouts::LATE;
+
+    #[test]
+    fn work_is_waited_for_however_long_it_takes() {
+        let began = Instant::now();
+        let compute = move || while began.elapsed() < 2 * LATE {};
+        assert!(unless_hung(LATE, compute).is_ok());
+    }
+
+    #[test]
+    fn work_that_waits_for_ever_is_left_behind() {
+        let (_sender, never) = mpsc::channel::<()>();
+        let error = unless_hung(LATE, move || never.recv()).expect_err("it never ends");
+        assert_eq!(error.kind(), io::ErrorKind::TimedOut);
+    }
+
+    #[test]
+    fn polling_is_no_work() {
+        let mut gauge = Gauge::of_this_thread();
+        let mut pace = || {
+            (0..10).for_each(|_| thread::sleep(Duration::from_millis(10)));
+            gauge.look().0
+        };
+        assert_eq!([pace(), pace(), pace()], [Pace::Waiting; 3]);
+    }
+}

@@ -1,0 +1,115 @@
+"""Runs in which every process gives its signs of life, and no work moves."""
+
+import contextlib
+import ctypes
+import os
+import shutil
+import signal
+import time
+
+import pytest
+
+import graphs
+from faults import Underway, status
+from harness import grid, wait_until
+from sites import MANUAL, Site
+
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
+ANY_KIND_OF_CHILD = 0x40000000
+
+
+@contextlib.contextmanager
+def main_thread_held(pid: int):
+    """Stops one thread, which no part of Stratum foresees. The others go on beating."""
+    ptrace = ctypes.CDLL(None).ptrace
+    if ptrace(PTRACE_SEIZE, pid, None, None) != 0:
+        pytest.skip("processes cannot be traced here")
+    ptrace(PTRACE_INTERRUPT, pid, None, None)
+    os.waitpid(pid, ANY_KIND_OF_CHILD)
+    yield
+    ptrace(PTRACE_DETACH, pid, None, None)
+
+
+def test_a_cause_that_nobody_foresaw_is_told_in_ten_seconds_with_or_without_train(lab):
+    site = Site(lab, replace_after_seconds=600)
+    before = len(site.run.events())
+    with main_thread_held(site.underway.pids("node")[0]):
+        stall = site.underway.wait_for("the stall", lambda: site.run.events("stalled"))[0]
+        assert stall["time"] - site.run.events("epoch_saved")[-1]["time"] < 10
+        assert "no work moves" in stall["reason"]
+        site.underway.train.kill()
+        site.underway.train.wait()
+        assert "no work moves" in status(lab, site.run)["reason"]
+    site.underway = Underway(lab, site.underway.job)
+    site.underway.await_recovery(before)
+    site.underway.conclude()
+
+
+def test_training_goes_on_after_a_second_agent_has_had_a_machines_name(lab):
+    site = Site(lab)
+    first = site.run.address_of("agent", "c")
+    place = ["--credentials", site.credentials, "--dir", lab.fresh("clone"), "--name", "c"]
+    clone = lab.start("agent", "--join", site.address, *place)
+    wait_until("the first to give way", lambda: "this name too" in site.agents["c"].log.read_text())
+    wait_until("the clone to take over", lambda: site.run.address_of("agent", "c") != first)
+    site.underway.save_more(10)
+    clone.terminate()
+    clone.wait()
+    site.underway.save_more(20)
+    site.underway.conclude()
+
+
+def test_machines_whose_path_to_the_dataset_hangs_get_their_tiles_elsewhere(lab):
+    dataset = lab.dataset(graphs.messy())
+    # Each process has its own idea of this path.
+    job = lab.job(f"/proc/self/cwd/{dataset.name}", **grid(2, 1, **MANUAL))
+    train = lab.start("train", job)
+    address = train.join_address()
+    for name in "ab":
+        (home := lab.folder / name).mkdir()
+        (home / dataset.name).mkdir()
+        for file in dataset.iterdir():
+            os.mkfifo(home / dataset.name / file.name)
+        place = ["--credentials", job.run.folder / "credentials", "--dir", home, "--name", name]
+        lab.spawn("env", "--chdir", home, lab.binary, "agent", "--join", address, *place)
+    train.finish()
+
+
+def test_a_dataset_that_is_away_for_a_while_is_waited_for(lab):
+    dataset = lab.dataset(graphs.messy())
+    underway = Underway(lab, lab.job(dataset, **grid(2, 1)))
+    underway.save_more()
+    before = len(underway.run.events())
+    away = dataset.rename(lab.fresh("away"))
+    underway.send(underway.pids("node")[:1], signal.SIGKILL)
+    stalls = lambda: [it for it in underway.run.events("stalled") if it["cause"] == "dataset"]  # noqa: E731
+    underway.wait_for("the stall", stalls)
+    away.rename(dataset)
+    underway.await_recovery(before)
+    underway.conclude()
+
+
+def test_an_agent_that_has_served_the_run_waits_for_a_name_to_resolve(lab):
+    site = Site(lab)
+    site.agents["c"].terminate()
+    site.agents["c"].wait()
+    agent = site.join("c", "no such host:9000")
+    agent.wait_for("its complaint", lambda: "cannot resolve" in agent.log.read_text())
+    time.sleep(2)
+    assert agent.poll() is None
+
+
+def test_a_job_may_ask_never_to_replace_a_machine(lab):
+    job = lab.job(lab.dataset(graphs.messy()), **grid(2, 1, replace_after_seconds=2**63 - 1))
+    assert lab.train(job).latest_epoch() == 6
+
+
+@pytest.mark.skipif(not shutil.which("nft"), reason="a firewall needs nftables")
+def test_a_coordinator_that_cannot_be_called_gives_way(isolated):
+    site = Site(isolated, replace_after_seconds=600)
+    started = [it for it in site.run.events("service_started") if it["role"] == "coordinator"]
+    port = started[-1]["address"].rpartition(":")[2]
+    rules = f"chain input {{ type filter hook input priority 0; tcp dport {port} drop; }}"
+    isolated.run("nft", f"table inet cut {{ {rules}; }}")
+    site.underway.save_more(20)
+    site.underway.conclude()

@@ -45,6 +45,29 @@ def test_a_cause_that_nobody_foresaw_is_told_in_ten_seconds_with_or_without_trai
     site.underway.conclude()
 
 
+def test_a_run_that_waits_for_its_machines_says_so(lab):
+    site = Site(lab)
+    for process in (site.underway.train, *site.agents.values()):
+        process.kill()
+    wait_until("the power to be off", lambda: not lab.processes())
+    before = len(site.run.events())
+    site.underway = Underway(lab, site.underway.job)
+    stall = site.underway.wait_for("the stall", lambda: site.run.events("stalled"))[-1]
+    assert stall["machines"] == list("abc") and status(lab, site.run)["state"] == "stalled"
+    site.agents = {name: site.join(name, site.address) for name in "abc"}
+    site.underway.await_recovery(before)
+    site.underway.conclude()
+
+
+def test_a_command_that_hangs_on_its_dataset_says_so(lab):
+    dataset = lab.dataset(graphs.messy())
+    for file in list(dataset.iterdir()):
+        file.unlink()
+        os.mkfifo(file)
+    train = lab.start("train", lab.job(dataset, **grid(2, 1)))
+    train.wait_for("the stall", lambda: "stalled: no work moves" in train.log.read_text())
+
+
 def test_training_goes_on_after_a_second_agent_has_had_a_machines_name(lab):
     site = Site(lab)
     first = site.run.address_of("agent", "c")
@@ -112,4 +135,5 @@ def test_a_coordinator_that_cannot_be_called_gives_way(isolated):
     rules = f"chain input {{ type filter hook input priority 0; tcp dport {port} drop; }}"
     isolated.run("nft", f"table inet cut {{ {rules}; }}")
     site.underway.save_more(20)
+    isolated.run("nft", "delete table inet cut")
     site.underway.conclude()

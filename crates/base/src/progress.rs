@@ -5,6 +5,7 @@
 //! moments between waits, as over a network, must be [noted](note).
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, mpsc};
@@ -107,6 +108,25 @@ pub fn unless_hung<T: Send + 'static>(
         }
     }
     Err(io::Error::new(io::ErrorKind::TimedOut, format!("it has hung for {} s", patience.as_secs())))
+}
+
+/// Follows all threads of the process but the one that asks, for work that cannot be watched thread by thread.
+#[derive(Default)]
+pub struct OtherThreads(BTreeMap<PathBuf, Gauge>);
+
+impl OtherThreads {
+    /// Whether the work of any has moved since the last call.
+    pub fn have_moved(&mut self) -> bool {
+        let own = Gauge::of_this_thread().folder;
+        let Ok(entries) = fs::read_dir(own.with_file_name("")) else { return true };
+        let (mut before, mut have_moved) = (std::mem::take(&mut self.0), false);
+        for folder in entries.flatten().map(|entry| entry.path()).filter(|folder| *folder != own) {
+            let mut gauge = before.remove(&folder).unwrap_or(Gauge { folder: folder.clone(), last: None });
+            have_moved |= gauge.look().0 == Pace::Moving;
+            self.0.insert(folder, gauge);
+        }
+        have_moved
+    }
 }
 
 /// How many bytes the process `pid` has read from disks and written to them.

@@ -5,6 +5,9 @@ use std::time::Duration;
 /// How often a process gives a sign of life to those that listen for it.
 pub const HEARTBEAT: Duration = Duration::from_millis(500);
 
+/// How often a link between nodes does so while it rests. Its silence counts from when that is due.
+pub const RESTING_HEARTBEAT: Duration = Duration::from_millis(1500);
+
 /// How long a peer may give no sign of life before a node tells its agent.
 pub const LATE: Duration = Duration::from_millis(2500);
 

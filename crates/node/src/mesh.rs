@@ -146,7 +146,7 @@ impl Mesh {
             previous: beside(stage.0.checked_sub(1)),
             next: beside(Some(stage.0 + 1)),
         };
-        // Heartbeats on one link between two machines show a cut. On all, they would crowd out the data of a large grid.
+        // Heartbeats on one link between two machines show a cut. As many on all would crowd out the data of a large grid.
         let stays = |partition| {
             let machine = |stage| plan.cells[plan.node(partition, Stage(stage)).index()].machine;
             stage.0 > 0 && machine(stage.0 - 1) == machine(stage.0)

@@ -147,10 +147,14 @@ impl CommitLog {
     const PAGE: usize = 256;
 
     /// Appends those of `records` that come next, and ignores the rest.
+    ///
+    /// A log may end at an epoch that a run with a new etcd and another `save_every` has since skipped. Both are true of
+    /// the job's one history, so the record that spans the log's end comes next too.
     pub fn extend<'a>(&mut self, records: impl IntoIterator<Item = &'a Record>) {
         for record in records {
-            if record.first_epoch() == self.next_epoch() {
-                self.0.push(record.clone());
+            let next = self.next_epoch();
+            if (record.first_epoch()..=record.epoch).contains(&next) {
+                self.0.push(Record { skipped: record.epoch - next, ..record.clone() });
             }
         }
     }

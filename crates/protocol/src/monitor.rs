@@ -220,6 +220,16 @@ impl Monitor {
                 let reason = format!("the coordinator on {host} was lost, and another has taken over");
                 self.failures.push(Stall::new(Cause::Process, reason).blaming([host]));
             }
+            // A machine may be replaced before its silence has lasted for long enough to be told.
+            for (gone, spare) in before.placement.iter().zip(&run.placement).filter(|(old, new)| old != new) {
+                let nodes = self.spec.nodes_on(&before.placement, gone).iter().copied();
+                let stall = Stall::new(Cause::Machine, format!("machine {gone} is replaced by {spare}"))
+                    .naming(nodes);
+                let is_told = |last: &Report| !self.translate(stall.clone()).names_more_than(&last.stall);
+                if !self.last_report.as_ref().is_some_and(is_told) {
+                    self.failures.push(stall);
+                }
+            }
             let fault = run.fault.as_ref().filter(|_| run.fault != before.fault);
             self.failures.extend(fault.map(|(_, stall)| stall.clone()));
         }

@@ -146,23 +146,29 @@ fn connections_that_are_reset_again_and_again_lose_and_repeat_nothing() {
 }
 
 #[test]
-fn a_resting_channel_sends_nothing_and_shows_a_cut_once_it_has_a_frame() {
+fn a_resting_channel_sends_little_and_still_shows_a_cut() {
     in_a_namespace(|| {
         let ends @ [left, right] = &channel(true);
-        ends.iter().for_each(|end| end.rest_when_idle());
-        let packets = || std::fs::read_to_string("/proc/thread-self/net/dev").unwrap();
+        let packets_in = |span| {
+            let count = || -> u64 {
+                let devices = std::fs::read_to_string("/proc/thread-self/net/dev").unwrap();
+                let counts = devices.split_once("lo:").unwrap().1;
+                counts.split_whitespace().nth(1).unwrap().parse().unwrap()
+            };
+            let before = count();
+            thread::sleep(span);
+            count() - before
+        };
         left.send(1, b"before").unwrap();
         assert_eq!(right.recv(&mut [0; 6]).unwrap(), (1, 6));
-        thread::sleep(LATE);
-        let before = packets();
-        thread::sleep(LATE);
-        assert_eq!(packets(), before);
+        let awake = packets_in(SILENCE);
+        ends.iter().for_each(|end| end.rest_when_idle());
+        assert!(2 * packets_in(SILENCE) < awake);
+        assert!(ends.iter().all(|end| end.silent_for() < LATE), "the rest was counted as silence");
         with_rule("drop", || {
-            thread::sleep(LATE);
+            let shown = wait_until("the cut shows", || ends.iter().all(|end| end.silent_for() >= SILENCE));
+            assert!(shown < SILENCE + LATE);
             left.send(2, b"during").unwrap();
-            assert!(left.silent_for() < LATE, "the rest was counted as silence");
-            wait_until("the cut shows", || left.silent_for() >= SILENCE);
-            assert!(right.silent_for() < LATE);
         });
         assert!(wait_until("it is heard", || left.silent_for() < LATE) < RECOVERY);
         assert_eq!(right.recv(&mut [0; 6]).unwrap(), (2, 6));

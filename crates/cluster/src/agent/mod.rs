@@ -252,6 +252,7 @@ impl Loop {
             let status = Status {
                 heartbeat: self.agent.heartbeat(now, known),
                 etcd: self.context.etcd.addresses(),
+                etcd_folder: self.context.etcd.folder_id(),
                 processes: services.into_iter().flatten().chain(self.nodes.processes()).collect(),
                 usage: self.nodes.usage(now),
             };

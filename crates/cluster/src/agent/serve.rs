@@ -5,6 +5,7 @@ use std::io::{self, Cursor, ErrorKind, Read};
 use std::path::Path;
 
 use stratum_base::lock;
+use stratum_base::progress::watched;
 use stratum_protocol::agent::Wanted;
 use stratum_protocol::store::Store;
 
@@ -27,7 +28,7 @@ pub fn answer(context: &AgentContext, query: Query) -> io::Result<Answer> {
         Query::Predictions(node) => file(&context.outbox.predictions_path(node)),
         Query::Tiles(request) => bytes_answer(super::tiles::answer(context, &request)),
         Query::Trace => file(&context.outbox.trace_path()),
-        Query::Hardware(neighbours) => json_answer(&super::probe::measure(context, &neighbours)?),
+        Query::Hardware(neighbours) => json_answer(&watched(|| super::probe::measure(context, &neighbours))?),
         Query::Filler(bytes) => Ok(Box::new(io::repeat(0).take(bytes))),
         query => answer_from_store(&context.store, query),
     }

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,7 @@ use serde_json::{Value, json};
 use stratum_base::timeouts::ETCD_REQUEST;
 use stratum_job::EtcdSpec;
 use stratum_protocol::etcd_members::Member;
+use stratum_protocol::{AssignmentId, Machine};
 use stratum_wire::Credentials;
 use ureq::tls::{Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConfig, parse_pem};
 
@@ -28,13 +29,16 @@ pub struct Target {
     pub prefix: String,
     /// Whether the agents run it.
     pub is_bundled: bool,
+    /// Which bundled etcd it is. A later one may answer at the same addresses, with the same credentials.
+    pub cluster: AssignmentId,
 }
 
 impl Target {
-    /// The site's own etcd, or else the bundled members that listen at `members`.
+    /// The site's own etcd, or else the members of the bundled `cluster` that listen at `members`.
     pub fn new(
         site: Option<&EtcdSpec>,
         credentials: &Credentials,
+        cluster: AssignmentId,
         members: impl IntoIterator<Item = SocketAddr>,
     ) -> Self {
         let spec = site.cloned().unwrap_or_else(|| {
@@ -42,8 +46,13 @@ impl Target {
             let endpoints = members.into_iter().map(super::url).collect();
             EtcdSpec { endpoints, ca: Some(files.ca), cert: Some(files.cert), key: Some(files.key) }
         });
-        Self { spec, prefix: format!("/stratum/{}/", credentials.id()), is_bundled: site.is_none() }
+        Self { spec, prefix: format!("/stratum/{}/", credentials.id()), is_bundled: site.is_none(), cluster }
     }
+}
+
+/// What etcd calls the member of `cluster` on `host`.
+pub fn member_name(host: &Machine, cluster: AssignmentId) -> String {
+    format!("{host}@{}", cluster.0)
 }
 
 /// A condition of a transaction.
@@ -167,13 +176,25 @@ impl Etcd {
         Ok(is_alive.then(|| answer["result"]["header"]["revision"].clone()))
     }
 
-    /// etcd's members, as a quorum knows them.
+    /// Whether a member answers at all, with or without a quorum.
+    pub fn answers(&mut self) -> bool {
+        self.call("cluster/member/list", &json!({})).is_ok()
+    }
+
+    /// etcd's members, as a quorum knows them. It fails if their names show them to be of another cluster.
     pub fn members(&mut self) -> Result<Vec<Member>> {
         let answer = self.call("cluster/member/list", &json!({ "linearizable": true }))?;
+        let names =
+            answer["members"].as_array().into_iter().flatten().filter_map(|entry| entry["name"].as_str());
+        let own = self.target.cluster.0.to_string();
+        if names.filter_map(|name| name.split_once('@')).any(|(_, cluster)| cluster != own) {
+            self.turn += 1;
+            bail!("another etcd answers there");
+        }
         let member = |entry: &Value| {
             Some(Member {
                 id: entry["ID"].as_str()?.into(),
-                name: entry["name"].as_str().map(Into::into),
+                name: entry["name"].as_str().and_then(|name| name.split('@').next()).map(Into::into),
                 peer_url: entry["peerURLs"][0].as_str()?.into(),
                 client_url: entry["clientURLs"][0].as_str().map(Into::into),
                 is_learner: entry["isLearner"] == true,

@@ -80,6 +80,10 @@ impl Lease<'_> {
         let revision = etcd.renew(self.id)?;
         if revision.is_none() {
             self.registered = None;
+            if etcd.is_bundled() {
+                // In a later etcd this host would be given a vote, and would lose it with its data at the next assignment.
+                etcd.members()?;
+            }
             etcd.grant(self.id, SILENCE)?;
         }
         if self.registered.as_ref() != Some(&wanted) {

@@ -17,12 +17,14 @@ use stratum_base::timeouts::{ETCD_REQUEST, HEARTBEAT, POLL, REPLACE_AFTER};
 use stratum_protocol::Time;
 use stratum_protocol::etcd_members::Member;
 
+use super::client::member_name;
 use super::{Cluster, Etcd, Shared, Target, url};
 use crate::disk::{self, store_at};
 use crate::net::{Interface, Reserved};
 use crate::process::{Clock, Exit, Output, Process, executable};
 
-/// In the member's folder: its ports, the cluster and members that it last knew, and etcd's own files.
+/// In the member's folder: its id, its ports, the cluster and members that it last knew, and etcd's own files.
+const ID_FILE: &str = "id";
 const PORTS_FILE: &str = "ports";
 const CLUSTER_FILE: &str = "cluster";
 const DATA: &str = "data";
@@ -54,6 +56,11 @@ pub(super) fn reserve_ports(dir: &Path, interface: &Interface) -> Result<[Reserv
     Ok([reserve(0)?, reserve(1)?])
 }
 
+/// The folder's id, which is new if the folder is. With it and its ports, a founder is one still after a restart.
+pub(super) fn folder_id(dir: &Path) -> u64 {
+    store_at(dir).load(ID_FILE).unwrap_or_else(|_| fastrand::u64(..))
+}
+
 /// The cluster that the folder belongs to, and its members as last known.
 pub(super) fn remembered(dir: &Path) -> (Cluster, Vec<Member>) {
     store_at(dir).load(CLUSTER_FILE).unwrap_or_default()
@@ -65,9 +72,9 @@ struct Runner<'a> {
     clock: Clock,
     /// What the folder's file says.
     saved: (Cluster, Vec<Member>),
+    is_settled: bool,
     running: Option<Running>,
-    /// The last cluster that it helped to found, and the last learner that it started. Neither is done twice.
-    founded: Cluster,
+    /// The last learner that it started, which is not done twice.
     learner: String,
     started_at: Time,
     not_before: Time,
@@ -84,19 +91,20 @@ struct Running {
 
 /// Keeps the member running until the participant is closed.
 pub(super) fn keep(shared: &Shared, ports: &[Reserved; 2]) {
-    let (saved, (founded, learner, started_at, not_before)) =
-        (remembered(&shared.me.dir), Default::default());
+    let (saved, (learner, started_at, not_before)) = (remembered(&shared.me.dir), Default::default());
     let mut runner = Runner {
         shared,
         ports,
         clock: Clock::new(),
         saved,
+        is_settled: false,
         running: None,
-        founded,
         learner,
         started_at,
         not_before,
     };
+    // A disk that refuses this is told of when a member needs it.
+    let _ = runner.settle();
     let mut last_complaint = String::new();
     while !lock(&shared.state).is_closed {
         let complaint = runner.turn().err().map(|error| format!("{error:#}"));
@@ -125,18 +133,23 @@ impl Runner<'_> {
         }
         let saving = if known == self.saved { Ok(()) } else { self.save(&known) };
         let (cluster, members) = &known;
-        let is_founder = cluster
+        let place = cluster
             .founders
             .iter()
-            .any(|(name, started, _)| (name, *started) == (&me.name, me.contact.started));
+            .position(|founder| *founder == (me.name.clone(), self.shared.folder_id, self.shared.addresses));
+        // Until etcd has listed its members, their ids are unknown. A founder with no data has then promised nothing.
+        let place = place.filter(|_| members.iter().all(|member| member.id.is_empty()) && !self.has_data());
         if self.running.is_some() {
             self.watch(now, members)?;
-        } else if is_founder && self.founded != *cluster {
-            self.founded = cluster.clone();
+        } else if let Some(place) = place {
             // Members that start at the same instant each wait a second for the others to answer a first question.
-            let place = cluster.founders.iter().take_while(|(name, ..)| *name != me.name).count();
-            std::thread::sleep(HEARTBEAT / 4 * place as u32);
-            let founders = cluster.founders.iter().map(|(name, _, at)| format!("{name}={}", url(at.peer)));
+            std::thread::sleep(
+                self.not_before.saturating_sub(now).min(HEARTBEAT).max(HEARTBEAT / 4 * place as u32),
+            );
+            let founders = cluster
+                .founders
+                .iter()
+                .map(|(name, _, at)| format!("{}={}", member_name(name, cluster.id), url(at.peer)));
             self.start(founders.collect(), "new", true)?;
         } else if !members.iter().any(|member| self.is_own(member)) {
             self.stop(None);
@@ -148,19 +161,36 @@ impl Runner<'_> {
         saving
     }
 
+    fn has_data(&self) -> bool {
+        self.shared.me.dir.join(DATA).join("member/wal").exists()
+    }
+
+    fn name(&self) -> String {
+        member_name(&self.shared.me.name, self.saved.0.id)
+    }
+
     fn is_own(&self, member: &Member) -> bool {
         member.name.as_ref() == Some(&self.shared.me.name) || member.peer_url == url(self.ports[0].address)
     }
 
     fn save(&mut self, known: &(Cluster, Vec<Member>)) -> Result<()> {
+        self.saved = known.clone();
+        self.settle()?;
+        store_at(&self.shared.me.dir).save(CLUSTER_FILE, known).context("cannot write etcd's folder")
+    }
+
+    /// Makes the folder, with its id and its ports, unless that is done.
+    fn settle(&mut self) -> Result<()> {
         let (store, ports) =
             (store_at(&self.shared.me.dir), self.ports.each_ref().map(|port| port.address.port()));
-        self.saved = known.clone();
-        disk::create_private(&self.shared.me.dir)?;
-        store
-            .save(PORTS_FILE, &ports)
-            .and_then(|()| store.save(CLUSTER_FILE, known))
-            .context("cannot write etcd's folder")
+        if !self.is_settled {
+            disk::create_private(&self.shared.me.dir)?;
+            let saved =
+                store.save(ID_FILE, &self.shared.folder_id).and_then(|()| store.save(PORTS_FILE, &ports));
+            saved.context("cannot write etcd's folder")?;
+        }
+        self.is_settled = true;
+        Ok(())
     }
 
     fn wipe(&self) -> Result<()> {
@@ -173,7 +203,7 @@ impl Runner<'_> {
         (state.member_pid, state.member_runs) = (None, runs);
     }
 
-    /// Notices a member that has ended, and ends one that stays out of a cluster that works.
+    /// Notices a member that has ended, and ends one that is frozen or stays out of a cluster that works.
     fn watch(&mut self, now: Time, members: &[Member]) -> Result<()> {
         let is_listed = members.iter().any(|member| self.is_own(member));
         let Some(Running { exit, itself, well_at, renewals, .. }) = &mut self.running else { return Ok(()) };
@@ -188,12 +218,13 @@ impl Runner<'_> {
             return Ok(());
         }
         let is_well = itself.members().is_ok();
+        let is_frozen = !is_well && !itself.answers();
         let mut state = lock(&self.shared.state);
         let others_are_well = std::mem::replace(renewals, state.renewals) < state.renewals;
         state.member_runs = is_well.then_some(true).or(state.member_runs);
         self.not_before = now + if state.member_runs == Some(false) { POLL } else { REPLACE_AFTER / 4 };
         drop(state);
-        if is_well || !others_are_well {
+        if is_well || !(others_are_well || is_frozen) {
             *well_at = now;
         } else if now >= *well_at + REPLACE_AFTER {
             self.stop(Some(false));
@@ -210,8 +241,7 @@ impl Runner<'_> {
         let Some(members) = (0..2 * others.len()).find_map(|_| etcd.members().ok()) else {
             let voters = known.iter().filter(|member| !member.is_learner).count();
             let hosts_up = 1 + others.iter().filter(|&&other| is_up(other)).count();
-            let has_data = self.shared.me.dir.join(DATA).join("member/wal").exists();
-            return if has_data && 2 * hosts_up > voters {
+            return if self.has_data() && 2 * hosts_up > voters {
                 self.start(Vec::new(), "existing", false)
             } else {
                 Ok(())
@@ -223,7 +253,7 @@ impl Runner<'_> {
             Some(own) if own.is_learner && own.name.is_none() && own.id != self.learner => {
                 self.learner.clone_from(&own.id);
                 let entry = |member: &Member| match member.peer_url == own_url {
-                    true => format!("{}={own_url}", self.shared.me.name),
+                    true => format!("{}={own_url}", self.name()),
                     false => format!("{}={}", member.id, member.peer_url),
                 };
                 let entries = members.iter().map(entry).collect();
@@ -236,7 +266,7 @@ impl Runner<'_> {
     }
 
     fn client(&self, members: &[SocketAddr]) -> Result<Etcd> {
-        Etcd::new(Target::new(None, &self.shared.me.credentials, members.iter().copied()))
+        Etcd::new(Target::new(None, &self.shared.me.credentials, self.saved.0.id, members.iter().copied()))
     }
 
     /// `members` are `name=url` for a member that has no data yet, and which `is_new`.
@@ -268,9 +298,9 @@ impl Runner<'_> {
             .env_clear()
             .envs(std::env::vars_os().filter(|(name, _)| !name.as_encoded_bytes().starts_with(b"ETCD_")));
         command.current_dir(&me.dir).env("GOMAXPROCS", "2").args(FLAGS.split_whitespace());
-        let own = format!("{}={}", me.name, url(peers.address));
+        let own = format!("{}={}", self.name(), url(peers.address));
         command.args([
-            format!("--name={}", me.name),
+            format!("--name={}", self.name()),
             format!("--data-dir={DATA}"),
             format!("--listen-peer-urls={}", url(peers.bind)),
             format!("--initial-advertise-peer-urls={}", url(peers.address)),

@@ -60,7 +60,7 @@ pub struct MemberAddresses {
 pub struct Cluster {
     /// That of the assignment with which it was founded.
     pub id: AssignmentId,
-    /// The first members: each one's host, when that host's process started, and its addresses.
+    /// The first members: each one's host, the id of its folder, and its addresses.
     pub founders: Vec<(Machine, u64, MemberAddresses)>,
 }
 
@@ -161,6 +161,7 @@ impl State {
 struct Shared {
     me: Identity,
     addresses: MemberAddresses,
+    folder_id: u64,
     state: Mutex<State>,
 }
 
@@ -168,7 +169,14 @@ impl Shared {
     /// The etcd of the assignment in force, once there is one.
     fn target(&self) -> Option<Target> {
         let state = lock(&self.state);
-        let target = || Target::new(state.site.as_ref(), &self.me.credentials, state.endpoints_and_hints());
+        let target = || {
+            Target::new(
+                state.site.as_ref(),
+                &self.me.credentials,
+                state.cluster.id,
+                state.endpoints_and_hints(),
+            )
+        };
         (state.assignment > AssignmentId::default()).then(target)
     }
 }
@@ -186,7 +194,7 @@ impl Participant {
         let addresses = MemberAddresses { peer: ports[0].address, client: ports[1].address };
         let (cluster, members) = member::remembered(&me.dir);
         let state = Mutex::new(State { cluster, members, has_sound_disk: true, ..State::default() });
-        let shared = Arc::new(Shared { me, addresses, state });
+        let shared = Arc::new(Shared { folder_id: member::folder_id(&me.dir), me, addresses, state });
         let (for_lease, for_member) = (shared.clone(), shared.clone());
         let threads = vec![
             background("lease", move || lease::keep(&for_lease, wake)),
@@ -223,6 +231,11 @@ impl Participant {
     /// Where its member would listen.
     pub fn addresses(&self) -> MemberAddresses {
         self.shared.addresses
+    }
+
+    /// Tells its member's folder from the host's earlier and later ones.
+    pub fn folder_id(&self) -> u64 {
+        self.shared.folder_id
     }
 
     /// The etcd to use, once there is an assignment.

@@ -52,6 +52,9 @@ pub struct Status {
     pub heartbeat: Heartbeat,
     /// Where a member of etcd would listen there.
     pub etcd: MemberAddresses,
+    /// Tells that member's folder from the machine's earlier and later ones.
+    #[serde(default)]
+    pub etcd_folder: u64,
     /// Its processes.
     pub processes: Vec<Started>,
     /// Its nodes' latest epochs.

@@ -19,6 +19,7 @@ mod recompute;
 mod replan;
 mod results;
 mod session;
+mod standstill;
 mod train;
 mod writer;
 

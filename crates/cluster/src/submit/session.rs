@@ -13,7 +13,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use serde::Serialize;
-use stratum_base::timeouts::{HEARTBEAT, LATE, SILENCE};
+use stratum_base::progress::{self, Pace};
+use stratum_base::timeouts::{FIRST_ELECTION, HEARTBEAT, LATE, SILENCE};
 use stratum_base::{BadInput, lock};
 use stratum_graph::Dataset;
 use stratum_job::{ClusterSpec, Job, Launcher, Ports};
@@ -27,6 +28,7 @@ use super::ids::Ids;
 use super::initial::InitialShard;
 use super::launcher::{Launch, Shutdown};
 use super::recall::Recall;
+use super::standstill::{Muster, Watchdog};
 use super::writer::Writer;
 use super::{News, User};
 use crate::assignment::{Assignment, Subject};
@@ -68,6 +70,11 @@ pub struct Session<'a> {
     pub stalled_since: Option<Time>,
     /// The marks on wrong epochs, which every assignment carries on.
     pub verdicts: Verdicts,
+    /// Tells of a standstill while the agents are not heard, and `muster` while there is no monitor yet.
+    pub watchdog: Arc<Watchdog>,
+    muster: Muster,
+    /// When the command's own work was last looked at.
+    looked_at: Time,
     ids: Ids,
     /// For the folder's small files, and for the log, which must not wait for their syncs.
     pub files: Writer,
@@ -120,7 +127,7 @@ impl<'a> Session<'a> {
             _server: Server::start(
                 listener,
                 move |message| drop(deliver.send(message)),
-                move |query| answer(&offered, &kept, dataset.as_ref(), query),
+                move |query| progress::watched(|| answer(&offered, &kept, dataset.as_ref(), query)),
             ),
             client: Arc::new(Client::new(credentials.clone())),
             recall: Recall::default(),
@@ -133,6 +140,9 @@ impl<'a> Session<'a> {
             ending: None,
             stalled_since: None,
             verdicts: folder.verdicts()?,
+            watchdog: Arc::default(),
+            muster: Muster::default(),
+            looked_at: Time::ZERO,
             ids,
             files: Writer::start(),
             lines: Writer::start(),
@@ -161,6 +171,10 @@ impl<'a> Session<'a> {
 
     /// Has the job's launcher start agents.
     pub fn launch(&mut self, job: &Job, emulated: &[Machine]) -> Result<()> {
+        // Nothing shows how far a launcher is with agents that are not running yet.
+        if job.cluster.launcher != Launcher::Manual && self.roster().contacts().is_empty() {
+            self.muster.patience = FIRST_ELECTION;
+        }
         self.launch = Some(Launch::start(job, &self.folder, self.contact.address, emulated)?);
         Ok(())
     }
@@ -253,9 +267,8 @@ impl<'a> Session<'a> {
 
     /// Chooses the first members of a new etcd, from the machines that are heard and the submitter itself.
     fn found_etcd(&mut self, assignment: &Assignment) -> Result<Cluster> {
-        let own = (SUBMITTER.into(), self.contact.started, self.join_etcd()?.addresses());
-        let machines =
-            self.statuses.iter().map(|(name, it)| (name.clone(), it.heartbeat.incarnation.agent, it.etcd));
+        let own = (SUBMITTER.into(), self.join_etcd()?.folder_id(), self.join_etcd()?.addresses());
+        let machines = self.statuses.iter().map(|(name, it)| (name.clone(), it.etcd_folder, it.etcd));
         let mut founders: Vec<_> = machines.chain([own]).collect();
         let host = |(name, _, at): &(Machine, _, etcd::MemberAddresses)| Host {
             name: name.clone(),
@@ -390,6 +403,7 @@ impl<'a> Session<'a> {
         self.statuses.retain(|machine, _| self.heard.contains_key(machine));
         self.keep_up()?;
         let id = self.assignment_id();
+        self.watch_progress(now);
         let Some(monitor) = &mut self.monitor else { return Ok(Vec::new()) };
         self.recall.serve(now, monitor, &self.client, &lock(&self.offer).directory.roster);
         let events = monitor.poll(now);
@@ -402,6 +416,27 @@ impl<'a> Session<'a> {
         }
         self.tell(&events);
         Ok(events)
+    }
+
+    fn watch_progress(&mut self, now: Time) {
+        self.watchdog.feed();
+        if now < self.looked_at + HEARTBEAT {
+            return;
+        }
+        self.looked_at = now;
+        let has_moved = progress::look() == Pace::Moving;
+        if let Some(monitor) = &mut self.monitor {
+            has_moved.then(|| monitor.on_progress(now));
+            return;
+        }
+        let (roster, heard) = (self.roster(), Vec::from_iter(self.statuses.keys()));
+        let absent = Vec::from_iter(roster.contacts().keys().filter(|it| !self.statuses.contains_key(it)));
+        let is_busy = self.statuses.values().any(|status| status.heartbeat.still_for.is_zero());
+        if let Some(stall) = self.muster.poll(now, &heard, &absent, has_moved || is_busy) {
+            let event = Event::Stalled(stall);
+            events::Event::told(&event).inspect(|event| self.record(event));
+            (self.user.tell)(News::Event(&event));
+        }
     }
 
     fn tell(&mut self, events: &[Event]) {

@@ -19,6 +19,7 @@ use super::machines::{check_machines, emulated_machines, plan};
 use super::names::record_names;
 use super::replan::{Replanned, Replanner};
 use super::session::Session;
+use super::standstill::Watchdog;
 use super::{News, User};
 use crate::assignment::{Assignment, Subject, training};
 use crate::disk::store_at;
@@ -38,7 +39,20 @@ pub struct Recovery {
 }
 
 /// Trains `job` to its end, and returns its commit log.
-pub fn train(job: &Job, Recovery { redo_lost, new_etcd, gone }: Recovery, user: &User) -> Result<CommitLog> {
+pub fn train(job: &Job, recovery: Recovery, user: &User) -> Result<CommitLog> {
+    match sbatch::is_needed(&job.cluster) {
+        // The job that is submitted runs this command again, and has its own.
+        true => train_under(&Arc::default(), job, recovery, user),
+        false => Watchdog::guard(user, |watchdog| train_under(watchdog, job, recovery, user)),
+    }
+}
+
+fn train_under(
+    watchdog: &Arc<Watchdog>,
+    job: &Job,
+    Recovery { redo_lost, new_etcd, gone }: Recovery,
+    user: &User,
+) -> Result<CommitLog> {
     let dataset = stratum_supply::open(&job.dataset, Need::Structure)?;
     let subject = Subject::new(job, dataset.meta())?;
     let (folder, goal) = (RunFolder(job.run.clone()), Goal::Train(training(job, redo_lost)));
@@ -51,10 +65,12 @@ pub fn train(job: &Job, Recovery { redo_lost, new_etcd, gone }: Recovery, user: 
     }
     // A job that is refused leaves no folder behind, and one that cannot resume is not planned in vain.
     let early_lock = folder.path(EVENTS).exists().then(|| claim(&folder, &subject)).transpose()?;
+    watchdog.log_to(early_lock.as_ref().map(|_| folder.path(EVENTS)));
     let planned = (job.cluster.launcher == Launcher::Local).then(|| -> Result<_> {
         job.cluster.etcd.as_ref().map_or_else(|| crate::etcd::binary().map(drop), |_| Ok(()))?;
         plan(&subject, &dataset, Resources::local(job)?, goal)
     });
+    watchdog.log_to(None);
     let planned = planned.transpose()?;
     let _lock = early_lock.map_or_else(|| claim(&folder, &subject), Ok)?;
     // A job that the machines may yet refuse does not replace one that they have accepted.
@@ -85,7 +101,7 @@ pub fn train(job: &Job, Recovery { redo_lost, new_etcd, gone }: Recovery, user: 
     let checked = log.state().recomputed.map_or(0, |verdict| verdict.epoch);
     let checks = Checks::new(every, is_new, checked, log.state().told.epoch);
     let (mut session, dataset) = (Session::open(job, folder, user)?, Arc::new(dataset));
-    session.log = Some(log);
+    (session.log, session.watchdog) = (Some(log), watchdog.clone());
     let replanner = Replanner::new(dataset.clone(), session.client.clone());
     let mut run = Run { session, dataset, replanner, checks };
     run.session.offer_initial(&subject);

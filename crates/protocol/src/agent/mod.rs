@@ -191,7 +191,7 @@ impl Agent {
     pub fn on_disk(&mut self, now: Time, event: DiskEvent) {
         let has_moved = match &event {
             DiskEvent::Fetched(..) | DiskEvent::Recalled(..) => true,
-            DiskEvent::Checked(epoch, _) => self.is_awaited(&DiskWork::Check(*epoch)),
+            DiskEvent::Checked(manifest) => self.is_awaited(&DiskWork::Check(manifest.epoch)),
             DiskEvent::Done(task) => self.is_awaited(task),
             _ => false,
         };

@@ -68,7 +68,7 @@ impl Channel {
         }
     }
 
-    /// Does without heartbeats while it has nothing to deliver, so a cut shows only once it has. Both ends must agree.
+    /// Has fewer heartbeats while it has nothing to deliver, so a cut shows a little later. Both ends must agree.
     pub fn rest_when_idle(&self) {
         lock(&self.sender).rests = true;
         lock(&self.receiver).rests = true;

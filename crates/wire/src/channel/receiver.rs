@@ -6,6 +6,7 @@ use std::net::Shutdown;
 use std::time::Duration;
 
 use rustix::event::PollFlags;
+use stratum_base::timeouts::{HEARTBEAT, RESTING_HEARTBEAT};
 
 use super::{BUSY, Blocked};
 use crate::Outgoing;
@@ -21,7 +22,7 @@ pub(crate) struct Receiver {
     pub delivered: u64,
     /// Which of the sender's dials made the newest source.
     newest_dial: u64,
-    /// Whether a heartbeat that would say nothing new is left out.
+    /// Whether most heartbeats that would say nothing new are left out.
     pub rests: bool,
 }
 
@@ -33,6 +34,8 @@ struct Source {
     heartbeat: Option<Outgoing>,
     /// The tag of the last heartbeat.
     said: u64,
+    /// The time of those that have been left out since.
+    rested: Duration,
 }
 
 impl Receiver {
@@ -45,15 +48,25 @@ impl Receiver {
         if dial > self.newest_dial {
             self.newest_dial = dial;
             self.sources.retain(|source| source.offset < offset);
-            self.sources.push_back(Source { connection, offset, heartbeat: None, said: BUSY });
+            self.sources.push_back(Source {
+                connection,
+                offset,
+                heartbeat: None,
+                said: BUSY,
+                rested: Duration::ZERO,
+            });
             self.send_heartbeat();
         }
     }
 
     pub fn send_heartbeat(&mut self) {
         let is_busy = self.sources.iter().any(|source| source.connection.has_unread());
-        let Some(Source { connection, offset, heartbeat, said }) = self.sources.back_mut() else { return };
-        if heartbeat.is_none() && (is_busy || !self.rests || said != offset) {
+        let Some(Source { connection, offset, heartbeat, said, rested }) = self.sources.back_mut() else {
+            return;
+        };
+        *rested += HEARTBEAT;
+        if heartbeat.is_none() && (is_busy || !self.rests || said != offset || *rested >= RESTING_HEARTBEAT) {
+            *rested = Duration::ZERO;
             *said = if is_busy { BUSY } else { *offset };
             *heartbeat = Outgoing::new(*said, &[]).ok();
         }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use rustix::event::PollFlags;
 use socket2::SockRef;
-use stratum_base::timeouts::{HANDSHAKE, RECONNECT};
+use stratum_base::timeouts::{HANDSHAKE, HEARTBEAT, RECONNECT, RESTING_HEARTBEAT};
 
 use super::{BUSY, Blocked};
 use crate::Incoming;
@@ -31,7 +31,7 @@ pub(crate) struct Sender {
     /// When a heartbeat last showed that the stream is sound, or else when the peer was first dialled.
     heard: Instant,
     peer: Peer,
-    /// Whether no heartbeat is due while all that was sent has been read.
+    /// Whether fewer heartbeats are due while all that was sent has been read.
     pub rests: bool,
 }
 
@@ -57,6 +57,8 @@ struct Current {
     is_accepted: bool,
     fell_silent: bool,
     heartbeat: Incoming,
+    /// When the last one came.
+    beat_at: Instant,
     /// The greatest offset that a heartbeat has named.
     read: u64,
     /// What had been taken by the last heartbeat, and so should have arrived by the next.
@@ -126,6 +128,7 @@ impl Sender {
             is_accepted: false,
             fell_silent: false,
             heartbeat: Incoming::default(),
+            beat_at: Instant::now(),
             read: start,
             due: self.taken,
         };
@@ -159,16 +162,19 @@ impl Sender {
                 current.since = Instant::now();
                 stop_timing(&current.connection);
             }
-            (current.heartbeat, current.due) = (Incoming::default(), self.taken);
+            (current.heartbeat, current.beat_at, current.due) =
+                (Incoming::default(), Instant::now(), self.taken);
             self.peer = Peer::Present;
         }
         self.rest();
     }
 
-    /// A resting stream's silence counts only from when it next has something to deliver.
+    /// A resting stream's silence does not count the heartbeats that are left out.
     fn rest(&mut self) {
-        if self.rests && self.current.as_ref().is_some_and(|it| it.is_accepted && it.read == self.taken) {
-            self.heard = Instant::now();
+        let resting =
+            self.current.as_ref().filter(|it| self.rests && it.is_accepted && it.read == self.taken);
+        if let Some(current) = resting {
+            self.heard = self.heard.max(Instant::now().min(current.beat_at + RESTING_HEARTBEAT - HEARTBEAT));
         }
     }
 

@@ -52,6 +52,9 @@ pub const IDLE_CONNECTION: Duration = Duration::from_secs(15);
 /// The longest rest between two readings of stored checkpoints, by which rot is found.
 pub const SCRUB_REST: Duration = Duration::from_secs(5);
 
+/// How long a machine may take over a piece of a checkpoint, or over measuring itself, before others are asked.
+pub const ONE_READ: Duration = Duration::from_secs(40);
+
 /// How long a machine may take to read its checkpoints through, when it starts and when it is given back.
 pub const STORE_SCAN: Duration = Duration::from_secs(120);
 

@@ -65,19 +65,13 @@ pub struct Assignment {
 }
 
 /// The protocol's view of a job's `[training]` table.
-pub fn training(job: &Job, redo_lost: bool) -> Training {
+pub fn training(job: &Job) -> Training {
     let keep = match job.training.keep_epochs {
         KeepEpochs::All => None,
         KeepEpochs::Latest(count) => Some(count),
     };
     let best_by_score = job.training.best_by == BestBy::ValScore;
-    Training {
-        cadence: job.training.cadence(),
-        patience: job.training.patience,
-        best_by_score,
-        keep,
-        redo_lost,
-    }
+    Training { cadence: job.training.cadence(), patience: job.training.patience, best_by_score, keep }
 }
 
 /// Identifies the job's file of initial weights as it is now, if it names one that can be read.
@@ -205,6 +199,8 @@ impl Assignment {
             slots,
             machines,
             others,
+            gone: Vec::new(),
+            leave: None,
             reported: None,
             replace_after: subject
                 .job

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io::{self, BufRead, BufReader, Read, Write};
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -13,6 +14,7 @@ use std::time::{Duration, Instant, SystemTime};
 use rustix::process::{self as unix, Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions};
 use serde::Serialize;
 use stratum_base::timeouts::{HEARTBEAT, POLL};
+use stratum_protocol::Location;
 use stratum_protocol::Time;
 
 /// Threads here only wait and parse, and an agent's hundreds of them count against its cap.
@@ -54,6 +56,13 @@ pub fn gather<T>(inputs: &Receiver<T>) -> Vec<T> {
 /// This host's own name.
 pub fn host_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
+/// Which host this is. Names and addresses cannot tell, as one host may have many and two the same.
+pub fn location() -> Option<Location> {
+    let boot_id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.replace('-', "");
+    let network = std::fs::metadata("/proc/self/ns/net").map_or(0, |namespace| namespace.ino());
+    Some(Location { kernel: u64::from_str_radix(boot_id.get(..16)?, 16).ok()?, network })
 }
 
 /// The time since 1970.

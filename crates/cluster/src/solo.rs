@@ -36,7 +36,7 @@ pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> 
     folder.write_durably(DATASET, dataset.meta())?;
     [&store.0.root, &folder.path(EVENTS)].into_iter().try_for_each(|earlier| disk::remove(earlier))?;
     disk::create_private(&store.0.root)?;
-    let (mut log, training) = (Log::open(&folder.path(EVENTS))?, training(job, false));
+    let (mut log, training) = (Log::open(&folder.path(EVENTS))?, training(job));
     let (mut commit_log, mut epoch, mut facts) = (CommitLog::default(), 0, Facts::default());
     loop {
         let weights_sha256 = store_epoch(&store, epoch, &model, &reference)?;

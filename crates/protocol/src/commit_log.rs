@@ -103,9 +103,7 @@ impl Record {
         let best = least(previous.and_then(|previous| previous.best), loss);
         let scheduled_loss = loss.filter(|_| training.cadence.schedules_evaluation(epoch));
         let best_scheduled = least(previous.and_then(|previous| previous.best_scheduled), scheduled_loss);
-        let kept_from =
-            training.keep.map_or(0, |keep| training.cadence.saved_before(epoch, keep.saturating_sub(1)));
-        let kept_from = kept_from.max(previous.map_or(0, |previous| previous.kept_from));
+        let kept_from = training.kept_from(epoch).max(previous.map_or(0, |previous| previous.kept_from));
         Self { epoch, skipped, weights_sha256, machines, facts, best, best_scheduled, kept_from }
     }
 

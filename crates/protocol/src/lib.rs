@@ -9,6 +9,8 @@
 //! |---|---|
 //! | when a run is stalled | `failure_detector.rs` |
 //! | how an epoch is committed | `coordinator/commit.rs` |
+//! | which epoch a run resumes from | `coordinator/base.rs` |
+//! | when a checkpoint is removed | `coordinator/removal.rs` |
 //! | when nodes start again, and when a machine is replaced | `coordinator/generation.rs` |
 //! | what the user is told | `monitor.rs` |
 //!
@@ -33,7 +35,7 @@ pub use commit_log::{CommitLog, Facts, Record, Scores};
 pub use coordinator::Coordinator;
 pub use failure_detector::FailureDetector;
 pub use message::*;
-pub use spec::{AssignmentId, Epoch, Goal, Machine, RunSpec, Training};
+pub use spec::{AssignmentId, Epoch, Goal, Leave, Machine, REDO, RunSpec, Training};
 pub use stall::{Cause, Stall, listed};
 
 /// A reading of a process's own steady clock. Readings of different processes are never compared.

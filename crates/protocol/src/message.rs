@@ -39,6 +39,15 @@ pub struct Incarnation {
     pub failures: u64,
 }
 
+/// The host that a machine is on. Machines that have the same are lost together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Location {
+    /// Identifies the running kernel.
+    pub kernel: u64,
+    /// Identifies the network namespace in it.
+    pub network: u64,
+}
+
 /// A node has died, or has given up on its generation.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Failure {
@@ -127,6 +136,8 @@ pub struct Heartbeat {
     pub assignment: AssignmentId,
     /// What it holds in memory.
     pub incarnation: Incarnation,
+    /// Its host, if it can tell.
+    pub location: Option<Location>,
     /// What a coordinator last said, under that assignment.
     pub run: Option<Arc<RunState>>,
     /// What has been silent for a while, and for how long.
@@ -155,6 +166,8 @@ pub struct Heartbeat {
     pub stored: Stored,
     /// The latest epoch that it knows to have been declared saved.
     pub saved: Option<Epoch>,
+    /// Whether it has that from someone who knew it to be the latest, which no disk can say of itself.
+    pub knows_latest: bool,
     /// The highest generation that it has heard of, under any assignment.
     pub highest_generation: GenerationId,
     /// The records that it remembers from `records_from` on, which the receiver lacks.
@@ -242,6 +255,10 @@ pub struct RunState {
     pub rollback: Option<Rollback>,
     /// The latest epoch that the user may be told is saved.
     pub saved: Option<Epoch>,
+    /// Whether enough has been heard that no later one can have been.
+    pub knows_latest: bool,
+    /// Counts the coordinator's roll calls. A heartbeat that repeats it has answered.
+    pub roll: u64,
 }
 
 impl RunState {
@@ -276,6 +293,8 @@ pub struct Tasks {
 /// All that the coordinator wants of a machine.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Directive {
+    /// The machine that it is for, and that machine's agent. No other obeys it, whoever delivers it.
+    pub to: Option<(Machine, u64)>,
     /// The assignment that the coordinator serves.
     pub assignment: AssignmentId,
     /// The same for every machine.

@@ -80,8 +80,25 @@ pub struct Training {
     pub best_by_score: bool,
     /// How many of the latest saved epochs stay, or `None` for all.
     pub keep: Option<u64>,
-    /// The user's leave to go back to an older epoch, if no copy of the latest is left.
-    pub redo_lost: bool,
+}
+
+impl Training {
+    /// The oldest of the latest epochs that stay once `epoch` is saved.
+    pub fn kept_from(&self, epoch: Epoch) -> Epoch {
+        self.keep.map_or(0, |keep| self.cadence.saved_before(epoch, keep.saturating_sub(1)))
+    }
+}
+
+/// The option by which the user gives a [`Leave`].
+pub const REDO: &str = "--redo-lost-epochs";
+
+/// The user's leave to go back to an older epoch. It covers the loss that they knew of, and no later one.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Leave {
+    /// The latest epoch when it was given.
+    pub up_to: Epoch,
+    /// The machines that they had been told the run was waiting for.
+    pub without: Vec<Machine>,
 }
 
 /// What the nodes are to do.
@@ -113,6 +130,12 @@ pub struct RunSpec {
     pub machines: Vec<Machine>,
     /// Machines without a slot that are known to the run, and so may hold copies.
     pub others: Vec<Machine>,
+    /// Machines that the user has named as gone for good, so that nothing on them is waited for.
+    #[serde(default)]
+    pub gone: Vec<Machine>,
+    /// Set if the run may go back behind a saved epoch.
+    #[serde(default)]
+    pub leave: Option<Leave>,
     /// The latest epoch that the user has been told is saved. The run never silently restarts below it.
     pub reported: Option<Epoch>,
     /// The job's `replace_after_seconds`, if it sets that.
@@ -161,11 +184,6 @@ impl RunSpec {
     /// Whether so many machines could save epochs by themselves. A commit needs one in every slot.
     pub fn could_run_on(&self, machines: usize) -> bool {
         machines >= self.slots.len()
-    }
-
-    /// Whether the user has allowed the run to go back behind an epoch that was saved.
-    pub fn may_redo(&self) -> bool {
-        matches!(self.goal, Goal::Train(training) if training.redo_lost)
     }
 
     /// How many nodes the plan has.

@@ -25,6 +25,7 @@ pub struct State {
     /// The root is the first.
     inodes: Vec<Inode>,
     pub full: bool,
+    pub fails_reads: bool,
     /// The power fails after this many more changes, and all later ones fail.
     pub fuse: Option<u32>,
     pub skips_shard_syncs: bool,
@@ -39,7 +40,14 @@ impl SimulatedDisk {
     pub fn new(skips_shard_syncs: bool) -> Self {
         let root = Content::Folder(BTreeMap::new());
         let inodes = vec![Inode { cached: root.clone(), synced: root }];
-        Self(RefCell::new(State { inodes, full: false, fuse: None, skips_shard_syncs, reads_platter: false }))
+        Self(RefCell::new(State {
+            inodes,
+            full: false,
+            fails_reads: false,
+            fuse: None,
+            skips_shard_syncs,
+            reads_platter: false,
+        }))
     }
 
     /// Each file and folder keeps all of its unsynced changes or none, and a file may be torn instead.
@@ -106,7 +114,13 @@ impl State {
         if self.reads_platter { &self.inodes[at].synced } else { &self.inodes[at].cached }
     }
 
+    fn check_readable(&self, path: &str) -> io::Result<()> {
+        let fails = self.fails_reads && !self.reads_platter && path.starts_with("epochs");
+        if fails { Err(io::Error::other("input/output error")) } else { Ok(()) }
+    }
+
     fn read(&self, path: &str) -> io::Result<Vec<u8>> {
+        self.check_readable(path)?;
         match self.content(self.find(path)?) {
             Content::File(bytes) => Ok(bytes.to_vec()),
             Content::Folder(_) => Err(ErrorKind::IsADirectory.into()),
@@ -114,6 +128,7 @@ impl State {
     }
 
     fn list(&self, path: &str) -> io::Result<Vec<String>> {
+        self.check_readable(path)?;
         match self.content(self.find(path)?) {
             Content::Folder(entries) => Ok(entries.keys().map(|name| name.to_string()).collect()),
             Content::File(_) => Err(ErrorKind::NotADirectory.into()),

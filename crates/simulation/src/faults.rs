@@ -40,6 +40,10 @@ pub enum Fault {
     KillCoordinator,
     /// A host's writes neither fail nor end.
     HungDisk(usize),
+    /// Neither do its reads.
+    HungDevice(usize),
+    /// A host's checkpoints give errors of reading, though no byte changes.
+    ReadErrors(usize),
     /// A host's writes fail.
     FullDisk(usize),
     /// A bit flips in one of a host's files.
@@ -152,6 +156,10 @@ impl World {
             Fault::HungTiles(host) => self.hosts[host].tiles_hang = is_on,
             Fault::EtcdFull => self.etcd.is_full = is_on,
             Fault::HungDisk(host) => self.hosts[host].disk_hangs = is_on,
+            Fault::HungDevice(host) => {
+                (self.hosts[host].disk_hangs, self.hosts[host].reads_hang) = (is_on, is_on)
+            }
+            Fault::ReadErrors(host) => self.hosts[host].store.0.0.borrow_mut().fails_reads = is_on,
             Fault::FullDisk(host) => self.hosts[host].store.0.0.borrow_mut().full = is_on,
             Fault::EtcdDown | Fault::OldEtcd => self.etcd.is_down = is_on,
             _ => {}

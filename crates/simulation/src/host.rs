@@ -8,7 +8,9 @@ use stratum_base::timeouts::{ETCD_REQUEST, HEARTBEAT, SILENCE};
 use stratum_protocol::agent::{DiskEvent, DiskWork, Supply, Wanted, Work};
 use stratum_protocol::coordinator::Answer;
 use stratum_protocol::store::{Checksum, Disk, Store, shard_path};
-use stratum_protocol::{Agent, Clock, Coordinator, Epoch, GenerationId, Goal, Machine, Time};
+use stratum_protocol::{
+    Agent, Clock, Coordinator, Epoch, GenerationId, Goal, Location, Machine, Source, Time,
+};
 
 use crate::disk::SimulatedDisk;
 use crate::etcd::Leader;
@@ -23,6 +25,7 @@ pub struct Host {
     pub is_frozen: bool,
     pub disk_hangs: bool,
     pub tiles_hang: bool,
+    pub reads_hang: bool,
     pub up: Option<Up>,
 }
 
@@ -68,7 +71,9 @@ impl World {
     /// Starts an agent from what is on the disk.
     pub(crate) fn boot(&mut self, index: usize) {
         let (id, host) = (self.next_id(), &mut self.hosts[index]);
-        let mut agent = Agent::new(Time::ZERO, host.name.clone(), id, host.store.recover());
+        let location = Location { kernel: (index / self.setup.machines_per_kernel) as u64, network: 0 };
+        let mut agent =
+            Agent::new(Time::ZERO, host.name.clone(), id, host.store.recover()).at(Some(location));
         agent.follow(Time::ZERO, self.submitter.spec_of(index).clone());
         let (nodes, outbox, disk_work, leader, coordinator) = Default::default();
         let (clock, renew_at) = (Clock::new(self.now), self.now);
@@ -137,9 +142,11 @@ impl World {
 
     /// Pieces of work end in any order, and none while the disk hangs.
     fn do_disk_work(&mut self, index: usize) -> Vec<DiskEvent> {
+        let hung = Vec::from_iter(self.hosts.iter().filter(|it| it.reads_hang).map(|it| it.name.clone()));
+        let waits = |task: &DiskWork| matches!(task, DiskWork::Fetch(_, Source::Copies(from), _) if from.first().is_some_and(|it| hung.contains(it)));
         let host = &mut self.hosts[index];
         let Some(up) = host.up.as_mut().filter(|_| !host.disk_hangs) else { return Vec::new() };
-        let due: Vec<_> = up.disk_work.extract_if(.., |_| self.rng.u8(..4) > 0).collect();
+        let due: Vec<_> = up.disk_work.extract_if(.., |task| self.rng.u8(..4) > 0 && !waits(task)).collect();
         let supply = Neighbours { world: self, index };
         let done: Vec<_> = due.into_iter().map(|task| task.run(&self.hosts[index].store, &supply)).collect();
         if self.hosts[index].store.0.0.borrow().fuse == Some(0) {

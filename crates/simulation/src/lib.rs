@@ -13,6 +13,7 @@ mod etcd;
 mod faults;
 mod host;
 mod nodes;
+mod storage;
 mod submitter;
 mod world;
 

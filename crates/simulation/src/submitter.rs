@@ -68,6 +68,17 @@ impl World {
         self.follow(id);
     }
 
+    /// Issues the run's assignment again, with what the user has typed.
+    pub fn amend(&mut self, change: impl FnOnce(&mut RunSpec)) {
+        let mut spec = RunSpec { machines: self.monitor.placement().to_vec(), ..self.spec.clone() };
+        spec.others =
+            self.hosts.iter().map(|it| it.name.clone()).filter(|it| !spec.machines.contains(it)).collect();
+        change(&mut spec);
+        (self.checker.is_troubled, self.checker.struck_at) = (true, Some(self.now));
+        let id = self.submitter.file(spec, None);
+        self.follow(id);
+    }
+
     /// Sends the machines on an errand: a pass on these hosts, from the initial weights.
     pub fn begin_pass(&mut self, hosts: &[usize]) {
         let standing = RunSpec { machines: self.monitor.placement().to_vec(), ..self.spec.clone() };

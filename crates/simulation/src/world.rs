@@ -32,6 +32,12 @@ pub struct Setup {
     pub machines: usize,
     /// How many more there are.
     pub spares: usize,
+    /// How many of those, at the end, join only after the run was submitted.
+    pub newcomers: usize,
+    /// How many machines in a row share a kernel.
+    pub machines_per_kernel: usize,
+    /// The one epoch that is evaluated, if any, and so is the best.
+    pub best: Option<Epoch>,
     /// How long the nodes take from one saved epoch to the next.
     pub epoch: Duration,
     /// The job's `save_every`.
@@ -51,6 +57,9 @@ impl Default for Setup {
         Self {
             machines: 3,
             spares: 0,
+            newcomers: 0,
+            machines_per_kernel: 1,
+            best: None,
             epoch: HEARTBEAT,
             save_every: 1,
             has_late_requests: false,
@@ -89,7 +98,7 @@ pub struct World {
     pub(crate) starts: BTreeSet<GenerationId>,
     /// The last message of each kind from each host to each other, when it was sent, and whether it is on its way.
     sent: BTreeMap<(usize, usize, bool), (Time, Message, bool)>,
-    events: Vec<(Time, Event)>,
+    pub(crate) events: Vec<(Time, Event)>,
     ids: u64,
 }
 
@@ -107,7 +116,7 @@ impl World {
             stages: STAGES,
             slots: (0..setup.machines as u32).map(slot).collect(),
             machines: names[..setup.machines].to_vec(),
-            others: names[setup.machines..].to_vec(),
+            others: names[setup.machines..names.len() - setup.newcomers].to_vec(),
             planned_epoch_seconds: setup.epoch.as_secs_f64(),
             ..RunSpec::default()
         };
@@ -119,6 +128,7 @@ impl World {
             is_frozen: false,
             disk_hangs: false,
             tiles_hang: false,
+            reads_hang: false,
             up: None,
         };
         let mut etcd = Etcd::default();
@@ -283,7 +293,10 @@ impl World {
                 (Some(up), Message::Directive(directive))
                     if up.leader.is_some_and(|(host, _)| host == from) =>
                 {
-                    up.agent.on_reported(Some(self.monitor.told().epoch).filter(|&epoch| epoch > 0));
+                    if self.submitter.is_up {
+                        up.agent
+                            .on_reported(Some(self.monitor.told().epoch).filter(|&epoch| epoch > 0), true);
+                    }
                     up.agent.obey(up.clock.read(now), directive);
                 }
                 _ => {}

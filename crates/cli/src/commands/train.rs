@@ -17,11 +17,15 @@ pub struct Args {
     /// If no good copy of the latest saved epoch is left, go on from the newest good one.
     #[arg(long)]
     redo_lost_epochs: bool,
+    /// For a batch job, which may be run again: go back only if no later epoch than this has been saved.
+    #[arg(long, hide = true, requires = "redo_lost_epochs")]
+    redo_up_to: Option<u64>,
     /// If most of etcd's members are gone for good, start a new etcd from what the machines' disks hold.
     #[arg(long)]
     new_etcd: bool,
-    /// Machines whose agents you have made sure are not running, for when `--new-etcd` cannot rule out a split.
-    #[arg(long, requires = "new_etcd", value_delimiter = ',', value_name = "MACHINES")]
+    /// Machines whose agents you have made sure are not running. The run no longer waits for what they may hold, and
+    /// `--new-etcd` does not take them for the other side of a split.
+    #[arg(long, value_delimiter = ',', value_name = "MACHINES")]
     gone: Vec<String>,
 }
 
@@ -29,7 +33,8 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let job = Job::load(&args.job)?;
     let progress = Progress::new(&job.training)?;
-    let recovery = Recovery { redo_lost: args.redo_lost_epochs, new_etcd: args.new_etcd, gone: args.gone };
+    let Args { redo_lost_epochs: redo_lost, redo_up_to, new_etcd, gone, .. } = args;
+    let recovery = Recovery { redo_lost, redo_up_to, new_etcd, gone };
     let train = || progress.show(|user| stratum_cluster::submit::train(&job, recovery, user));
     let commit_log = tensorboard::record_during(&job.run, train)?;
     progress.finish(&commit_log);

@@ -110,7 +110,8 @@ impl Supply for AgentContext {
             return self.outbox.piece_of_shard(generation, epoch, node, offset);
         }
         let client = if matches!(wanted, Wanted::FreshShard(..)) { &self.fetcher } else { &self.client };
-        let ask = || client.bytes(self.address_of(holder)?, &Query::Epoch(wanted));
+        let query = holder.into_iter().fold(Query::Epoch(wanted), Query::to);
+        let ask = || client.bytes(self.address_of(holder)?, &query);
         // One more try for a piece costs less than fetching the whole checkpoint again.
         let answer =
             ask().or_else(|error| if error.kind() == ErrorKind::TimedOut { ask() } else { Err(error) });

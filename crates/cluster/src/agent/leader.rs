@@ -4,8 +4,9 @@ use std::process::Command;
 use std::sync::mpsc::Sender;
 
 use anyhow::{Context, Result, ensure};
+use stratum_base::lock;
 use stratum_base::timeouts::{HEARTBEAT, SILENCE};
-use stratum_protocol::{AssignmentId, Time};
+use stratum_protocol::{AssignmentId, Machine, Time};
 
 use super::context::AgentContext;
 use super::{CAP_BYTES, Input};
@@ -72,7 +73,12 @@ impl CoordinatorProcess {
                 let on_output = move |output| drop(inputs.send(Input::Coordinator(serial, output)));
                 let process = Process::spawn(command, Some(CAP_BYTES), on_output)
                     .context("cannot start the coordinator")?;
-                let (spec, credentials) = (assignment.spec.clone(), context.credentials.dir().into());
+                let (mut spec, credentials) = (assignment.spec.clone(), context.credentials.dir().into());
+                // Machines that have joined since the assignment may hold epochs too.
+                let is_new = |it: &Machine| !spec.machines.contains(it) && !spec.others.contains(it);
+                let joined =
+                    Vec::from_iter(lock(&context.roster).contacts().keys().filter(|it| is_new(it)).cloned());
+                spec.others.extend(joined);
                 process.tell(&Briefing { spec, leader: leader.clone(), credentials, bind: self.port.bind });
                 process.tell(&etcd);
                 self.running = Some(Running { process, assignment: assignment.spec.id, etcd, heard: now });

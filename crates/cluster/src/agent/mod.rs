@@ -84,7 +84,7 @@ impl Loop {
                 Message::Follow(follow) => {
                     if follow.assignment >= self.agent.assignment() {
                         self.agent.on_issuer(now);
-                        self.agent.on_reported(follow.reported);
+                        self.agent.on_reported(follow.reported, follow.knows_latest);
                         *lock(&self.context.submitter) = Some(from.contact.address);
                     }
                     self.submitters.insert(from.contact.address, (now, follow));

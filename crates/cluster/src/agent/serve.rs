@@ -3,18 +3,25 @@
 use std::fs::File;
 use std::io::{self, Cursor, ErrorKind, Read};
 use std::path::Path;
+use std::sync::{Arc, mpsc};
+use std::time::Instant;
 
 use stratum_base::lock;
 use stratum_base::progress::watched;
+use stratum_base::timeouts::{LATE, ONE_READ, SILENCE};
+use stratum_protocol::Part;
 use stratum_protocol::agent::Wanted;
 use stratum_protocol::store::Store;
 
 use super::context::AgentContext;
 use crate::disk::Folder;
 use crate::net::{Answer, Directory, Query, bytes_answer, json_answer};
+use crate::process::background;
 
-pub fn answer(context: &AgentContext, query: Query) -> io::Result<Answer> {
+pub fn answer(context: &Arc<AgentContext>, query: Query) -> io::Result<Answer> {
     match query {
+        Query::To(machine, query) if machine == context.name => answer(context, *query),
+        Query::To(machine, _) => Err(io::Error::other(format!("this is {}, not {machine}", context.name))),
         Query::Assignment => json_answer(&context.assignment()),
         Query::Heartbeat => json_answer(&*lock(&context.heartbeat)),
         Query::Directory => {
@@ -28,9 +35,35 @@ pub fn answer(context: &AgentContext, query: Query) -> io::Result<Answer> {
         Query::Predictions(node) => file(&context.outbox.predictions_path(node)),
         Query::Tiles(request) => bytes_answer(super::tiles::answer(context, &request)),
         Query::Trace => file(&context.outbox.trace_path()),
-        Query::Hardware(neighbours) => json_answer(&watched(|| super::probe::measure(context, &neighbours))?),
+        Query::Hardware(neighbours) => unless_the_disk_hangs(context, move |context| {
+            json_answer(&watched(|| super::probe::measure(context, &neighbours))?)
+        }),
+        query @ Query::Epoch(_) => {
+            unless_the_disk_hangs(context, |context| answer_from_store(&context.store, query))
+        }
         Query::Filler(bytes) => Ok(Box::new(io::repeat(0).take(bytes))),
         query => answer_from_store(&context.store, query),
+    }
+}
+
+/// Does `work` that needs the disk for a moment. A caller waits for as long as it is told that work goes on, so once
+/// the disk hangs it is told that instead, and can turn to another machine.
+fn unless_the_disk_hangs(
+    context: &Arc<AgentContext>,
+    work: impl FnOnce(&AgentContext) -> io::Result<Answer> + Send + 'static,
+) -> io::Result<Answer> {
+    let (shared, (done, outcome), began) = (context.clone(), mpsc::channel(), Instant::now());
+    background("answer", move || done.send(work(&shared)).is_ok());
+    loop {
+        if let Ok(answer) = outcome.recv_timeout(LATE) {
+            return answer;
+        }
+        // One file may hang on a disk that still gives its signs of life.
+        let heartbeat = lock(&context.heartbeat);
+        let is_silent = heartbeat.stored.error.is_none() && heartbeat.silence_of(&Part::Disk) >= SILENCE;
+        if is_silent || began.elapsed() >= ONE_READ {
+            return Err(io::Error::other(format!("the disk of {} hangs", context.name)));
+        }
     }
 }
 

@@ -25,7 +25,9 @@ use crate::archive::inherit;
 use crate::disk::{self, Folder};
 use crate::etcd::{Identity, Participant, SUBMITTER};
 use crate::net::{Caller, Client, Contact, Interface, Reserved, Roster, Sender, Server, resolve};
-use crate::process::{Clock, Keepalive, exit_on_panic, gather, host_name, limit_self, take_precedence};
+use crate::process::{
+    Clock, Keepalive, exit_on_panic, gather, host_name, limit_self, location, take_precedence,
+};
 
 const NAME_FILE: &str = "name";
 
@@ -72,7 +74,8 @@ pub fn run(options: Options) -> Result<()> {
     let caller = Caller { name: context.name.clone(), contact: context.contact };
     let mut state = Loop {
         sender: Sender::new(context.credentials.clone(), &caller),
-        agent: Agent::new(now, context.name.clone(), context.contact.started, context.store.recover()),
+        agent: Agent::new(now, context.name.clone(), context.contact.started, context.store.recover())
+            .at(location()),
         nodes: Nodes::new(context.clone(), input.clone(), node_niceness),
         coordinator: CoordinatorProcess::new(coordinator_port, input.clone()),
         leader: None,

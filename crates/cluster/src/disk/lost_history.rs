@@ -51,8 +51,14 @@ impl Site {
         agent.follow(Time::ZERO, spec());
         let run = Arc::new(RunState { generation: 1, placement: spec().machines, ..RunState::default() });
         let tasks = Tasks { recall: vec!["b".into()], ..Tasks::default() };
-        let directive =
-            Directive { assignment: spec().id, run, tasks, known: RECORDS, ..Directive::default() };
+        let directive = Directive {
+            to: Some(("a".into(), 1)),
+            assignment: spec().id,
+            run,
+            tasks,
+            known: RECORDS,
+            ..Directive::default()
+        };
         for now in (0..40).map(|beat| HEARTBEAT * beat) {
             agent.obey(now, directive.clone());
             for work in agent.decide(now) {

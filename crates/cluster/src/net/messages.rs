@@ -41,6 +41,8 @@ pub struct Follow {
     pub known: Epoch,
     /// The last epoch that it has told the user is saved.
     pub reported: Option<Epoch>,
+    /// Whether no later one can have been saved unseen.
+    pub knows_latest: bool,
     /// Whether it has all that it wants of the agents.
     pub done: bool,
 }

@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use stratum_base::timeouts::{HEARTBEAT, IDLE_CONNECTION, STALL_DEADLINE};
 use stratum_base::{NodeId, lock, progress};
+use stratum_protocol::Machine;
 use stratum_protocol::agent::Wanted;
 use stratum_wire::{Credentials, Link};
 
@@ -48,6 +49,16 @@ pub enum Query {
     Hardware(Vec<SocketAddr>),
     /// This many bytes, to time a link with.
     Filler(u64),
+    /// A query that only this machine may answer. All agents show the same certificate, so nothing else proves
+    /// whom a connection has reached.
+    To(Machine, Box<Query>),
+}
+
+impl Query {
+    /// The same query, for `machine` alone.
+    pub fn to(self, machine: &Machine) -> Self {
+        Self::To(machine.clone(), Box::new(self))
+    }
 }
 
 /// The bytes of an answer.

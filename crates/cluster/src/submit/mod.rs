@@ -7,6 +7,7 @@ mod checks;
 mod ids;
 mod initial;
 mod launcher;
+mod losses;
 mod machines;
 mod names;
 mod new_graph;

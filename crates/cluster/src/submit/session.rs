@@ -27,6 +27,7 @@ use stratum_wire::{Credentials, Listener};
 use super::ids::Ids;
 use super::initial::InitialShard;
 use super::launcher::{Launch, Shutdown};
+use super::losses::Losses;
 use super::recall::Recall;
 use super::standstill::{Muster, Watchdog};
 use super::writer::Writer;
@@ -75,6 +76,8 @@ pub struct Session<'a> {
     muster: Muster,
     /// When the command's own work was last looked at.
     looked_at: Time,
+    /// What they also carry of lost machines and epochs.
+    pub losses: Losses,
     ids: Ids,
     /// For the folder's small files, and for the log, which must not wait for their syncs.
     pub files: Writer,
@@ -121,6 +124,7 @@ impl<'a> Session<'a> {
             (Contact::new(listener.local_addr()), mpsc::channel(), offer.clone());
         let filed = folder.assignment()?;
         let ids = Ids::reserve(&folder, filed.as_ref().map(|it| it.spec.id).unwrap_or_default())?;
+        let losses = Losses::new(job, filed.as_ref());
         // Machines read a bucket for themselves.
         let dataset = Dataset::open(job.dataset.as_ref()).ok();
         Ok(Self {
@@ -143,6 +147,7 @@ impl<'a> Session<'a> {
             watchdog: Arc::default(),
             muster: Muster::default(),
             looked_at: Time::ZERO,
+            losses,
             ids,
             files: Writer::start(),
             lines: Writer::start(),
@@ -211,6 +216,7 @@ impl<'a> Session<'a> {
         assignment.spec.id = self.ids.next(highest);
         assignment.spec.reported = Some(self.told().epoch).filter(|&epoch| epoch > 0);
         assignment.verdicts.clone_from(&self.verdicts);
+        self.stamp_losses(&mut assignment.spec);
         if let Some(reservation) = self.ids.take_unfiled() {
             self.file(IDS, reservation);
         }
@@ -314,6 +320,7 @@ impl<'a> Session<'a> {
         }
         (self.monitor, self.ending, self.stalled_since) = (Some(monitor), None, None);
         self.cluster.clone_from(&assignment.etcd);
+        self.losses.leave.clone_from(&assignment.standing().spec.leave);
         let offer = &mut *lock(&self.offer);
         (offer.assignment, offer.directory.assignment) = (Some(Arc::new(assignment)), id);
         offer.directory.etcd.clear();
@@ -415,6 +422,7 @@ impl<'a> Session<'a> {
             self.file(PLACEMENT, self.placed.clone());
         }
         self.tell(&events);
+        self.tell_of_one_host(&events);
         Ok(events)
     }
 
@@ -506,7 +514,9 @@ impl<'a> Session<'a> {
         let (known, reported) = self.monitor.as_ref().map_or((Epoch::MAX, None), |monitor| {
             (monitor.commit_log().next_epoch(), Some(monitor.told().epoch).filter(|&epoch| epoch > 0))
         });
-        let follow = Follow { assignment: self.assignment_id(), known, reported, done: self.done };
+        let knows_latest = self.losses.knows_latest && self.monitor.is_some();
+        let follow =
+            Follow { assignment: self.assignment_id(), known, reported, knows_latest, done: self.done };
         let (placement, has_etcd) =
             (self.placement(), self.renewed.1.is_some_and(|renewed| now < renewed + LATE));
         for (machine, contact) in lock(&self.offer).directory.roster.contacts() {
@@ -544,6 +554,9 @@ impl<'a> Session<'a> {
         let now = self.clock.now();
         self.update_roster(|roster| roster.meet(&from.name, from.contact));
         self.monitor.iter_mut().for_each(|monitor| monitor.hear(now, &from.name, status.heartbeat.clone()));
+        self.losses.gone.remove(&from.name);
+        self.losses.knows_latest |=
+            status.heartbeat.knows_latest && self.told().epoch >= status.heartbeat.saved.unwrap_or(0);
         self.heard.insert(from.name.clone(), now);
         self.statuses.insert(from.name.clone(), status);
     }

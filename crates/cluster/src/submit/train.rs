@@ -10,7 +10,7 @@ use stratum_graph::Dataset;
 use stratum_job::{Job, Launcher};
 use stratum_planner::{Prediction, Resources};
 use stratum_protocol::monitor::{Event, Told};
-use stratum_protocol::{Cause, CommitLog, Epoch, Goal, Stall, Time};
+use stratum_protocol::{Cause, CommitLog, Epoch, Goal, Phase, Stall, Time};
 use stratum_supply::Need;
 
 use super::checks::Checks;
@@ -32,6 +32,8 @@ use crate::run_folder::{ASSIGNMENT, DATASET, EVENTS, JOB, KEPT, PLAN, REFERENCE_
 pub struct Recovery {
     /// To go back to an older epoch, if no good copy of the latest is left.
     pub redo_lost: bool,
+    /// That holds only until the run has saved more than this, for a command that a scheduler may run again.
+    pub redo_up_to: Option<Epoch>,
     /// To found a new etcd, as most of the old one's members are gone for good.
     pub new_etcd: bool,
     /// Machines of which the user has made sure that they are not running.
@@ -50,17 +52,17 @@ pub fn train(job: &Job, recovery: Recovery, user: &User) -> Result<CommitLog> {
 fn train_under(
     watchdog: &Arc<Watchdog>,
     job: &Job,
-    Recovery { redo_lost, new_etcd, gone }: Recovery,
+    mut recovery: Recovery,
     user: &User,
 ) -> Result<CommitLog> {
     let dataset = stratum_supply::open(&job.dataset, Need::Structure)?;
     let subject = Subject::new(job, dataset.meta())?;
-    let (folder, goal) = (RunFolder(job.run.clone()), Goal::Train(training(job, redo_lost)));
+    let (folder, goal) = (RunFolder(job.run.clone()), Goal::Train(training(job)));
     job.cluster.machines.map_or(Ok(()), |machines| check_machines(job, machines as usize))?;
     subject.check_initial_weights()?;
     check_folder(&folder, &subject)?;
     if sbatch::is_needed(&job.cluster) {
-        sbatch::train(&subject, redo_lost, user)?;
+        sbatch::train(&subject, &recovery, user)?;
         return Ok(store_at(folder.path(KEPT)).survey(0).commit_log);
     }
     // A job that is refused leaves no folder behind, and one that cannot resume is not planned in vain.
@@ -96,12 +98,20 @@ fn train_under(
     if !may_be_training {
         folder.verdicts()?.require_trusted(Epoch::MAX)?;
     }
+    recovery.redo_lost &= recovery.redo_up_to.is_none_or(|epoch| log.state().told.epoch <= epoch);
+    // The log has every saved epoch, unless machines may have gone on when a command left them.
+    let knows_latest = earlier.as_ref().is_none_or(|it| {
+        !it.subject.job.cluster.launcher.outlives_the_command()
+            || (it.etcd.is_none() && log.state().ending.is_some())
+    });
     let every = job.training.recompute_every;
     let is_new = earlier.is_none_or(|earlier| earlier.subject.job.training.recompute_every != every);
     let checked = log.state().recomputed.map_or(0, |verdict| verdict.epoch);
     let checks = Checks::new(every, is_new, checked, log.state().told.epoch);
     let (mut session, dataset) = (Session::open(job, folder, user)?, Arc::new(dataset));
     (session.log, session.watchdog) = (Some(log), watchdog.clone());
+    session.losses.knows_latest = knows_latest;
+    session.losses.gone.extend(recovery.gone.iter().map(|name| name.as_str().into()));
     let replanner = Replanner::new(dataset.clone(), session.client.clone());
     let mut run = Run { session, dataset, replanner, checks };
     run.session.offer_initial(&subject);
@@ -113,9 +123,9 @@ fn train_under(
                 machines.len()
             ));
             run.session.emulate(job, &machines)?;
-            run.begin(assignment, Some(prediction))?;
+            run.begin(assignment, Some(prediction), &recovery)?;
         }
-        None => run.join_real_machines(&subject, goal, new_etcd.then_some(&gone))?,
+        None => run.join_real_machines(&subject, goal, &recovery)?,
     }
     run.follow()
 }
@@ -144,7 +154,15 @@ struct Run<'a> {
 
 impl Run<'_> {
     /// Issues the command's first assignment. The folder says what job this is before any machine hears of it.
-    fn begin(&mut self, assignment: Assignment, prediction: Option<Prediction>) -> Result<()> {
+    fn begin(
+        &mut self,
+        assignment: Assignment,
+        prediction: Option<Prediction>,
+        recovery: &Recovery,
+    ) -> Result<()> {
+        if recovery.redo_lost {
+            self.session.give_leave();
+        }
         record_names(&self.session.folder, &self.dataset)?;
         self.session.file(JOB, assignment.subject.job.clone());
         self.issue(assignment, prediction)?;
@@ -162,13 +180,18 @@ impl Run<'_> {
     }
 
     /// Follows machines that are already at this job, and gives any others a new assignment.
-    fn join_real_machines(
-        &mut self,
-        subject: &Subject,
-        goal: Goal,
-        new_etcd: Option<&[String]>,
-    ) -> Result<()> {
-        let found = self.session.find_cluster(&subject.job, new_etcd)?;
+    fn join_real_machines(&mut self, subject: &Subject, goal: Goal, recovery: &Recovery) -> Result<()> {
+        let found = self.session.find_cluster(&subject.job, recovery.new_etcd.then_some(&recovery.gone))?;
+        if found.assignment.is_some() {
+            // A new etcd is founded only once nothing can be training unseen.
+            let is_own = self.session.folder.path(ASSIGNMENT).exists();
+            self.session.losses.knows_latest =
+                (self.session.losses.knows_latest && is_own) || recovery.new_etcd;
+        }
+        let runs = self.session.statuses.values().filter_map(|status| status.heartbeat.run.as_ref());
+        let is_running =
+            runs.max_by_key(|run| run.version()).is_some_and(|it| matches!(it.phase, Phase::Running { .. }));
+        let has_news = !is_running && (recovery.redo_lost || !recovery.gone.is_empty());
         found.assignment.as_ref().map_or(Ok(()), |theirs| subject.check_resumes(&theirs.subject))?;
         if let Err(wrong) = self.session.verdicts.require_trusted(Epoch::MAX) {
             let Some(theirs) = found.assignment else { return Err(wrong.into()) };
@@ -177,7 +200,7 @@ impl Run<'_> {
         }
         let (mut assignment, prediction) =
             match found.assignment.filter(|theirs| theirs.subject.runs_like(subject)) {
-                Some(theirs) if found.is_live && theirs.spec.goal == goal => {
+                Some(theirs) if found.is_live && theirs.spec.goal == goal && !has_news => {
                     self.session
                         .user
                         .note("the machines are already training this job, and are followed from here");
@@ -201,7 +224,7 @@ impl Run<'_> {
             };
         assignment.spec.goal = goal;
         self.session.name_others(&mut assignment);
-        self.begin(assignment, prediction)
+        self.begin(assignment, prediction, recovery)
     }
 
     fn follow(&mut self) -> Result<CommitLog> {

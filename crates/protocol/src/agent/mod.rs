@@ -21,8 +21,8 @@ use self::storage::Storage;
 pub use self::storage::{DiskEvent, DiskWork};
 use crate::store::Contents;
 use crate::{
-    AssignmentId, Cause, CommitLog, Directive, Epoch, GenerationId, Goal, Heartbeat, Incarnation, Machine,
-    NodesState, Part, Phase, RunSpec, Source, Stall, Time,
+    AssignmentId, Cause, CommitLog, Directive, Epoch, GenerationId, Goal, Heartbeat, Incarnation, Location,
+    Machine, NodesState, Part, Phase, RunSpec, Source, Stall, Time,
 };
 
 /// Something for the agent's process to do.
@@ -61,6 +61,8 @@ pub struct Agent {
     directive: Option<Directive>,
     highest_generation: GenerationId,
     saved: Option<Epoch>,
+    knows_latest: bool,
+    location: Option<Location>,
     coordinator_heard: Time,
     etcd_heard: Time,
     /// When the command that issued the assignment last wrote.
@@ -91,6 +93,8 @@ impl Agent {
             directive: None,
             highest_generation: 0,
             saved: None,
+            knows_latest: false,
+            location: None,
             coordinator_heard: now,
             etcd_heard: now,
             issuer_heard: now,
@@ -102,6 +106,11 @@ impl Agent {
             awaited: Vec::new(),
             work: Vec::new(),
         }
+    }
+
+    /// The same agent, knowing which host it is on.
+    pub fn at(self, location: Option<Location>) -> Self {
+        Self { location, ..self }
     }
 
     /// Follows a newer assignment. The nodes of the old one go.
@@ -132,14 +141,17 @@ impl Agent {
     }
 
     /// The submitter has told the user that `saved` is saved, so no coordinator may go back behind it in silence.
-    pub fn on_reported(&mut self, saved: Option<Epoch>) {
+    /// It `knows_latest` if no machine can have trained unseen.
+    pub fn on_reported(&mut self, saved: Option<Epoch>, knows_latest: bool) {
         self.saved = self.saved.max(saved);
+        self.knows_latest |= knows_latest;
     }
 
-    /// Takes in a directive, unless it is about another assignment or an earlier generation.
+    /// Takes in a directive, unless it is for another agent, another assignment or an earlier generation.
     pub fn obey(&mut self, now: Time, directive: Directive) {
         let run = &directive.run;
-        if directive.assignment != self.assignment() || run.generation < self.highest_generation {
+        let is_own = directive.to.as_ref().is_some_and(|(name, id)| (name, *id) == (&self.name, self.id));
+        if !is_own || directive.assignment != self.assignment() || run.generation < self.highest_generation {
             return;
         }
         if run.generation > self.highest_generation {
@@ -158,7 +170,8 @@ impl Agent {
         if self.storage.learn(&directive.records) {
             self.nodes.clear_strikes();
         }
-        (self.highest_generation, self.saved) = (run.generation, self.saved.max(run.saved));
+        self.highest_generation = run.generation;
+        self.on_reported(run.saved, run.knows_latest);
         if self.directive.as_ref().is_none_or(|last| last.run.placement != run.placement) {
             self.moved_at = now;
         }
@@ -371,6 +384,8 @@ impl Agent {
             acks: Vec::new(),
             stored: self.storage.stored(),
             saved: self.saved,
+            knows_latest: self.knows_latest,
+            location: self.location,
             highest_generation: self.highest_generation,
             records: self.commit_log().page(known),
             records_from: known,

@@ -2,22 +2,21 @@
 //!
 //! 1. Every node **acks** it, with a digest of its stage's state. The replicas of each stage must agree.
 //! 2. Enough machines **fetch** all its shards, sync them beside a manifest, and hash the weights. They must agree too.
-//! 3. One etcd transaction **commits** its record. That is guarded by the generation and by every machine's lease,
-//!    and is not even tried while the run is stalled.
-//! 4. The machines that hold it sync the record. It is then **saved**: the user is told, and the nodes are released
-//!    to run further ahead.
+//! 3. Every machine answers a [roll call](super::roll_call), and one etcd transaction **commits** the record. That is
+//!    guarded by the generation and by every machine's lease.
+//! 4. The machines that hold it sync the record, and all answer another roll call. It is then **saved**: the user is
+//!    told, and the nodes are released to run further ahead.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stratum_base::timeouts::{HEARTBEAT, SILENCE};
-
+use super::roll_call::Ripe;
 use super::{Coordinator, Generation, Request};
 use crate::{Cause, Epoch, EpochAck, Facts, Machine, Phase, Record, Source, Stall, Training, listed};
 
 impl Coordinator {
     /// Takes every epoch of the running generation as far as it can go.
     pub(super) fn commit_epochs(&mut self, generation: &Generation, training: &Training) -> Option<Request> {
-        self.declare_saved();
+        self.advance();
         let (mut records, mut has_gap) = (Vec::<Record>::new(), false);
         for epoch in self.acked_epochs() {
             let Some((source, facts)) = self.shards_of(epoch) else { break };
@@ -33,6 +32,16 @@ impl Coordinator {
                 _ => has_gap = true,
             }
         }
+        // One that could not be sent now would have to be confirmed again.
+        let may_send = self.request.is_none() && self.now >= self.retry_at;
+        let copied = records.last().filter(|_| may_send).map_or(0, |last| last.epoch);
+        let Ripe { copied, recorded } = self.confirm(Ripe { copied, recorded: self.last_recorded() });
+        self.run.saved = self.run.saved.max((recorded > 0).then_some(recorded));
+        let released = self.released();
+        if let Phase::Running { released: told, .. } = &mut self.run.phase {
+            *told = released;
+        }
+        records.retain(|record| record.epoch <= copied);
         self.commit(generation, records)
     }
 
@@ -49,42 +58,51 @@ impl Coordinator {
     }
 
     /// etcd is given every record that the disks may not have yet.
-    ///
-    /// Commits stop a little before a stall is reported, so that none falls between `stalled` and `resumed`.
     fn commit(&self, generation: &Generation, new: Vec<Record>) -> Option<Request> {
-        let is_stalled = self.detector.longest_silence(&generation.placement) + 2 * HEARTBEAT >= SILENCE;
         let undeclared = self.commit_log.since(self.run.saved.map_or(0, |saved| saved + 1));
-        (!new.is_empty() && !is_stalled)
+        (!new.is_empty())
             .then(|| Request::Commit(generation.clone(), undeclared.iter().cloned().chain(new).collect()))
     }
 
-    /// Moves the generation past the epochs that are committed and copied, and declares saved those that are durable.
-    fn declare_saved(&mut self) {
+    /// Moves the generation past the epochs that are committed and copied.
+    fn advance(&mut self) {
         // An earlier coordinator may have got further.
         let heartbeats = self.run.placement.iter().filter_map(|machine| self.current(machine));
         self.reached = heartbeats.map(|heartbeat| heartbeat.released).fold(self.reached, Epoch::max);
         let is_through = |&epoch: &Epoch| {
             epoch < self.commit_log.next_epoch() && self.holders(epoch).count() >= self.spec.copies
         };
-        self.reached = self.acked_epochs().into_iter().take_while(is_through).last().unwrap_or(self.reached);
-        let undeclared =
-            self.commit_log.since(self.run.saved.map_or(0, |saved| saved + 1)).iter().map(|it| it.epoch);
-        let saved = undeclared.take_while(|&epoch| epoch <= self.reached && self.is_durable(epoch)).last();
-        self.run.saved = self.run.saved.max(saved);
-        if let Phase::Running { released, .. } = &mut self.run.phase {
-            *released = self.reached.min(self.run.saved.unwrap_or(0));
-        }
+        let ahead = self.acked_epochs().into_iter().filter(|&epoch| epoch > self.reached);
+        self.reached = ahead.take_while(is_through).last().unwrap_or(self.reached);
     }
 
-    /// Whether enough machines have synced both `epoch` and its record.
+    /// The last epoch whose shards may leave the outboxes.
+    pub(super) fn released(&self) -> Epoch {
+        self.reached.min(self.run.saved.unwrap_or(0))
+    }
+
+    /// The last of the epochs that are yet to be declared saved and could be, or zero.
+    fn last_recorded(&self) -> Epoch {
+        let undeclared = self.commit_log.since(self.run.saved.unwrap_or(0) + 1).iter().map(|it| it.epoch);
+        let is_recorded = |&epoch: &Epoch| epoch <= self.reached && self.are_enough(self.recorders(epoch));
+        undeclared.take_while(is_recorded).last().unwrap_or(0)
+    }
+
+    /// The machines that have synced both `epoch` and its record.
+    fn recorders(&self, epoch: Epoch) -> impl Iterator<Item = &Machine> {
+        self.holders(epoch).filter(move |(_, it)| it.stored.synced > epoch).map(|(machine, _)| machine)
+    }
+
+    /// Whether there are enough of those, on whichever hosts.
     pub(super) fn is_durable(&self, epoch: Epoch) -> bool {
-        self.holders(epoch).filter(|(_, heartbeat)| heartbeat.stored.synced > epoch).count()
-            >= self.spec.copies
+        self.recorders(epoch).count() >= self.spec.copies
     }
 
-    /// The epochs that any node has finished, and that the generation has not moved past.
-    fn acked_epochs(&self) -> BTreeSet<Epoch> {
-        self.acks().map(|(_, ack)| ack.epoch).filter(|&epoch| epoch > self.reached).collect()
+    /// The epochs that any node has finished, and that are still in the outboxes. Until it is saved, an epoch that
+    /// loses its copies is fetched from there again.
+    pub(super) fn acked_epochs(&self) -> BTreeSet<Epoch> {
+        let released = self.released();
+        self.acks().map(|(_, ack)| ack.epoch).filter(|&epoch| epoch > released).collect()
     }
 
     fn acks(&self) -> impl Iterator<Item = (&Machine, &EpochAck)> {
@@ -112,7 +130,7 @@ impl Coordinator {
     fn agreed_copies(&self, epoch: Epoch) -> Option<(String, Vec<Machine>)> {
         let sums = self.uncommitted_sums(epoch);
         let (&sum, machines) = sums.first_key_value()?;
-        (sums.len() == 1 && machines.len() >= self.spec.copies).then(|| (sum.clone(), machines.clone()))
+        (sums.len() == 1 && self.are_enough(machines)).then(|| (sum.clone(), machines.clone()))
     }
 
     pub(super) fn uncommitted_sums(&self, epoch: Epoch) -> BTreeMap<&String, Vec<Machine>> {

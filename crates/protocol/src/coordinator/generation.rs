@@ -8,19 +8,15 @@ use std::time::Duration;
 
 use stratum_base::timeouts::{FIRST_ELECTION, HEARTBEAT, REPLACE_AFTER, SILENCE};
 
+use super::roll_call::Ripe;
 use super::{Coordinator, Generation, Request, Start};
-use crate::{
-    Cause, Epoch, Failure, Goal, Heartbeat, Machine, NodesState, Phase, Rollback, Source, Stall, Time, listed,
-};
+use crate::{Cause, Epoch, Failure, Goal, Heartbeat, Machine, NodesState, Phase, Stall, Time};
 
 /// A node that fails by itself this often, with no epoch committed in between, will not do better next time.
 const MOST_STRIKES: u32 = 5;
 
 /// Each generation that ends with nothing committed adds a fifth of a heartbeat to the pause before the next.
 const LONGEST_BACK_OFF: u32 = 20;
-
-const REDO: &str =
-    "`stratum train --redo-lost-epochs` goes back to the newest good one and computes the rest again";
 
 /// What has gone wrong since an epoch was last committed. One bad machine can cause anything once.
 #[derive(Debug, Default)]
@@ -77,7 +73,11 @@ impl Coordinator {
         let from = self.stored.clone().flatten();
         let id =
             from.as_ref().map_or(0, |from| from.id).max(self.highest_heard()).max(self.run.generation) + 1;
-        Request::Swap { from, to: Generation { id, assignment: self.spec.id, placement, start } }
+        let departed = match start {
+            Some(_) => self.absent().cloned().collect(),
+            None => self.departed().to_vec(),
+        };
+        Request::Swap { from, to: Generation { id, assignment: self.spec.id, placement, start, departed } }
     }
 
     /// From here on nothing is committed, and the nodes halt.
@@ -133,9 +133,9 @@ impl Coordinator {
             return None;
         };
         let commit = self.commit_epochs(generation, &training);
-        let is_over =
-            self.commit_log.latest().is_some_and(|last| last.epoch == self.reached && last.ends(&training));
-        if is_over { self.end() } else { commit }
+        let last = self.commit_log.latest().filter(|last| last.ends(&training));
+        let is_over = last.is_some_and(|last| last.epoch == self.released());
+        if is_over || self.is_overtaken(start) { self.end() } else { commit }
     }
 
     /// Gives a spare the slot of a machine that has held the run up for too long, or whose nodes keep failing.
@@ -264,90 +264,31 @@ impl Coordinator {
                 return self.commit_initial(generation);
             }
             (Goal::Predict(epoch), _) => return self.choose_base(epoch).and_then(|base| self.start(base)),
-            (Goal::Train(training), Some(last)) => match self.choose_base(last)? {
-                base if base == last && self.commit_log.latest()?.ends(&training) => self.finish(last),
-                _ if self.commit_log.latest()?.ends(&training) && !training.cadence.saves(last) => {
-                    let reason = format!("the run ended at epoch {last}; to redo it, set `save_every` to 1");
-                    self.fail(Stall::new(Cause::Corrupt, reason));
-                }
-                base => return self.start(base),
-            },
+            (Goal::Train(training), Some(last)) => {
+                let (base, ends) = (self.choose_base(last)?, self.commit_log.latest()?.ends(&training));
+                let goal = self.run.saved.unwrap_or(0).max(last);
+                let refusal = match () {
+                    _ if base == goal && ends => {
+                        self.finish(last);
+                        return None;
+                    }
+                    _ if base < goal && training.cadence.epochs < goal => {
+                        format!(
+                            "the run had saved {goal} epochs; to redo them, set `epochs` to at least {goal}"
+                        )
+                    }
+                    _ if ends && !training.cadence.saves(last) => {
+                        format!("the run ended at epoch {last}; to redo it, set `save_every` to 1")
+                    }
+                    _ => return self.start(base),
+                };
+                self.fail(Stall::new(Cause::Corrupt, refusal));
+            }
         }
         None
     }
 
-    /// Waits until the commit log is as long as that of etcd and of every machine that can be heard.
-    fn learn_commit_log(&mut self) -> Option<()> {
-        let is_here = |machine| self.current(machine).is_some();
-        let has_waited = self.now >= self.born + SILENCE;
-        let placed_are_here = self.run.placement.iter().all(is_here);
-        // With a new etcd, a machine that has no slot any more may be the only one to know the latest epoch.
-        let all_are_here =
-            placed_are_here && (!self.recovered.is_empty() || self.spec.others.iter().all(is_here));
-        let known = self.commit_log.next_epoch();
-        if !(all_are_here || has_waited) || self.detector.present().any(|(_, it)| it.stored.known > known) {
-            return None;
-        }
-        // After a loss of power nobody remembers what was declared saved, and it must not be taken for nothing.
-        self.run.saved = self.run.saved.or_else(|| (1..known).rev().find(|&epoch| self.is_durable(epoch)));
-        match self.run.saved.filter(|&saved| saved >= known) {
-            Some(_) if self.spec.goal == Goal::Rest => None,
-            Some(lost) if !self.spec.may_redo() => self.miss(lost),
-            Some(lost) => {
-                self.run.rollback.get_or_insert(Rollback { lost, base: known.saturating_sub(1) });
-                Some(())
-            }
-            None => Some(()),
-        }
-    }
-
-    /// The `wanted` epoch. Only with the user's leave is it an older one.
-    fn choose_base(&mut self, wanted: Epoch) -> Option<Epoch> {
-        let held =
-            self.detector.present().filter_map(|(_, it)| it.stored.copies.range(..=wanted).next_back()).max();
-        match held.copied() {
-            Some(base) if base == wanted => Some(base),
-            Some(base) if self.spec.may_redo() => {
-                let lost = self.run.rollback.as_ref().map_or(wanted, |earlier| earlier.lost.max(wanted));
-                self.run.rollback = Some(Rollback { lost, base });
-                Some(base)
-            }
-            // With no checkpoint left at all, the submitter still has the initial weights.
-            None if self.spec.may_redo() => {
-                self.assign_copies(0, &Source::Submitter);
-                None
-            }
-            _ => self.miss(wanted),
-        }
-    }
-
-    /// No machine that is here has `epoch`. That is a stall while another might, and else the end of the run.
-    fn miss<T>(&mut self, epoch: Epoch) -> Option<T> {
-        let known = self.run.placement.iter().chain(&self.spec.machines).chain(&self.spec.others);
-        let absent =
-            known.chain(self.detector.known()).filter(|machine| self.detector.get(machine).is_none());
-        let stall = Stall::new(Cause::Machine, "").blaming(absent);
-        if stall.machines.is_empty() {
-            // A heartbeat from before this generation may be out of date.
-            if self.detector.present().all(|(machine, _)| self.current(machine).is_some()) {
-                let reason = format!("every copy of saved epoch {epoch} is lost or corrupt; {REDO}");
-                self.fail(Stall::new(Cause::Corrupt, reason));
-            }
-        } else if self.now >= self.born + SILENCE {
-            let (absent, patience) = (listed(&stall.machines), self.spec.patience(&self.commit_log));
-            let mut reason =
-                format!("no reachable machine has a good copy of saved epoch {epoch}; waiting for {absent}");
-            if self.now >= self.since + patience {
-                reason += &format!(". Only if they are gone for good: {REDO}");
-            }
-            let nodes = stall.machines.iter().flat_map(|it| self.spec.nodes_on(&self.run.placement, it));
-            let nodes: Vec<_> = nodes.copied().collect();
-            self.run.obstacle = Some(Stall { reason, ..stall }.naming(nodes));
-        }
-        None
-    }
-
-    fn fail(&mut self, why: Stall) {
+    pub(super) fn fail(&mut self, why: Stall) {
         (self.run.phase, self.run.obstacle) = (Phase::Failed, Some(why));
     }
 
@@ -364,15 +305,27 @@ impl Coordinator {
         // A run that has resumed should outlive the next loss, so a new member of etcd gets a moment to catch up.
         let is_changing = |machine| self.current(machine).is_some_and(|it| it.etcd_is_changing);
         let awaits_etcd = self.now < self.since + SILENCE && self.run.placement.iter().any(is_changing);
-        if !rested || awaits_etcd || !self.is_durable(base) {
+        if !rested || awaits_etcd || !self.is_durable(base) || !self.declare_between_starts(base) {
             return None;
         }
-        self.run.saved = self.run.saved.max(Some(base));
-        Some(self.swap(self.run.placement.clone(), Some(Start { base, incarnations })))
+        let known = self.commit_log.next_epoch().max(self.run.saved.unwrap_or(0) + 1);
+        Some(self.swap(self.run.placement.clone(), Some(Start { base, known, incarnations })))
+    }
+
+    /// Declares an epoch saved that an earlier generation has committed. Returns whether it is.
+    fn declare_between_starts(&mut self, epoch: Epoch) -> bool {
+        let is_declared = epoch <= self.run.saved.unwrap_or(0)
+            || (self.is_durable(epoch)
+                && self.confirm(Ripe { recorded: epoch, copied: 0 }).recorded == epoch);
+        self.run.saved = self.run.saved.max(is_declared.then_some(epoch));
+        is_declared
     }
 
     /// Declares the goal reached, once the last epoch is durable and the copies are in order.
     fn finish(&mut self, last: Epoch) {
+        if self.spec.goal != Goal::Rest && !self.declare_between_starts(last) {
+            return;
+        }
         self.run.phase = Phase::Finishing;
         self.look_after_copies();
         let is_tidy = std::mem::take(&mut self.tasks).is_empty() || self.spec.goal == Goal::Rest;

@@ -4,9 +4,12 @@
 //! one carries on with the nodes that are running. Each thing that it decides is one etcd transaction, which fails
 //! if it has been deposed.
 
+mod base;
 mod commit;
 mod generation;
+mod removal;
 mod replication;
+mod roll_call;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -16,9 +19,11 @@ use serde::{Deserialize, Serialize};
 use stratum_base::timeouts::{LATE, POLL, SILENCE};
 
 use self::generation::Setbacks;
+use self::replication::Hosts;
+use self::roll_call::RollCall;
 use crate::{
-    AssignmentId, Cause, CommitLog, Directive, Epoch, FailureDetector, GenerationId, Heartbeat, Incarnation,
-    Machine, NodesState, Phase, Record, RunSpec, RunState, Stall, Tasks, Time,
+    AssignmentId, Cause, CommitLog, Directive, Epoch, FailureDetector, GenerationId, Goal, Heartbeat,
+    Incarnation, Machine, NodesState, Phase, Record, RunSpec, RunState, Stall, Tasks, Time,
 };
 
 /// Who runs. It is the value of one key in etcd, and changes only by compare-and-swap.
@@ -32,6 +37,9 @@ pub struct Generation {
     pub placement: Vec<Machine>,
     /// Set if nodes run in it. Otherwise they load and wait.
     pub start: Option<Start>,
+    /// The machines that were silent when nodes last started. They have had no part in what was saved since.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub departed: Vec<Machine>,
 }
 
 /// One start of all nodes.
@@ -39,8 +47,16 @@ pub struct Generation {
 pub struct Start {
     /// The saved epoch that they start from.
     pub base: Epoch,
+    /// The first epoch that was not known to be committed then. It follows `base`, unless lost epochs are redone.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub known: Epoch,
     /// What each slot's machine held in memory. If that changes, state is lost and the generation ends.
     pub incarnations: Vec<Incarnation>,
+}
+
+/// A compare-and-swap compares text, so what an earlier build left out must stay out.
+fn is_zero(epoch: &Epoch) -> bool {
+    *epoch == 0
 }
 
 /// A coordinator's id, and how many of its requests have failed. etcd holds the token of the last [`Request::Load`].
@@ -96,6 +112,8 @@ pub struct Coordinator {
     recovered: Vec<Record>,
     /// The latest epoch of the running generation that is committed and has its copies.
     reached: Epoch,
+    roll_call: RollCall,
+    hosts: Hosts,
     setbacks: Setbacks,
     tasks: BTreeMap<Machine, Tasks>,
     /// The state as it is being worked out, and as it was last told.
@@ -128,6 +146,8 @@ impl Coordinator {
             commit_log: CommitLog::default(),
             recovered: Vec::new(),
             reached: 0,
+            roll_call: RollCall::default(),
+            hosts: Hosts::default(),
             setbacks: Setbacks::default(),
             tasks: BTreeMap::new(),
         }
@@ -142,6 +162,8 @@ impl Coordinator {
         self.commit_log.extend(&self.recovered);
         self.run.saved = self.run.saved.max(heartbeat.saved);
         let earlier = heartbeat.run.as_ref().filter(|run| run.coordinator != self.run.coordinator);
+        self.run.knows_latest |= heartbeat.knows_latest;
+        self.run.rollback = self.run.rollback.take().or_else(|| earlier?.rollback.clone());
         self.run.term = self.run.term.max(earlier.map_or(0, |run| run.term + 1));
         self.detector.hear(now, machine, heartbeat);
     }
@@ -179,6 +201,7 @@ impl Coordinator {
     fn enter(&mut self, now: Time, generation: Option<Generation>) {
         let own = generation.as_ref().filter(|generation| generation.assignment == self.spec.id);
         if let Some(generation) = own.filter(|generation| generation.id != self.run.generation) {
+            self.roll_call = RollCall::default();
             self.setbacks.note_swap(generation.start.is_some());
             (self.run.generation, self.run.placement) = (generation.id, generation.placement.clone());
             (self.since, self.reached) = (now, generation.start.as_ref().map_or(0, |start| start.base));
@@ -198,6 +221,7 @@ impl Coordinator {
             None => Some(Request::Load),
             Some(stored) => {
                 self.tasks.clear();
+                self.hosts = self.find_hosts();
                 self.step(stored)
             }
         };
@@ -228,13 +252,17 @@ impl Coordinator {
         let present = self.detector.present().filter(|_| self.told.generation > 0);
         present.map(|(machine, heartbeat)| {
             let mut tasks = self.tasks.get(machine).cloned().unwrap_or_default();
-            let sources = self.sources_of_records(machine, heartbeat);
+            // An empty disk that took an old history now would have a vote on whether that is the latest.
+            let may_learn = self.run.knows_latest || matches!(self.spec.goal, Goal::Predict(_));
+            let sources =
+                if may_learn { self.sources_of_records(machine, heartbeat) } else { Some(Vec::new()) };
             let records =
                 if sources.is_none() { self.commit_log.page(heartbeat.stored.known) } else { Vec::new() };
             tasks.recall = sources.unwrap_or_default();
             let (assignment, known) = (self.spec.id, self.commit_log.next_epoch());
             let start = self.start_for(machine, heartbeat);
-            (machine, Directive { assignment, run: self.told.clone(), start, tasks, known, records })
+            let to = Some((machine.clone(), heartbeat.incarnation.agent));
+            (machine, Directive { to, assignment, run: self.told.clone(), start, tasks, known, records })
         })
     }
 

@@ -1,11 +1,11 @@
-//! Who holds which epoch: placing new copies, restoring lost ones, and removing old ones.
+//! Who holds which epoch: placing new copies on different hosts, and restoring lost ones.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stratum_base::timeouts::LATE;
 
 use super::Coordinator;
-use crate::{Epoch, Goal, Heartbeat, Machine, Phase, Record, Source};
+use crate::{Epoch, Heartbeat, Location, Machine, Phase, Source};
 
 /// Repairs that one machine is given at a time, so that they do not crowd out new epochs.
 const MOST_FETCHES: usize = 3;
@@ -13,40 +13,84 @@ const MOST_FETCHES: usize = 3;
 /// Holders that one fetch tries.
 const MOST_SOURCES: usize = 3;
 
+/// Which machines would be lost together.
+#[derive(Debug, Default)]
+pub(super) struct Hosts {
+    /// The host of each machine that has told it.
+    of: BTreeMap<Machine, Location>,
+    /// On how many an epoch must be: one for each copy, or all that there are.
+    wanted: usize,
+}
+
+impl Hosts {
+    fn are_one(&self, one: &Machine, other: &Machine) -> bool {
+        self.of.get(one).is_some_and(|host| self.of.get(other) == Some(host))
+    }
+
+    fn count<'a>(&self, machines: impl IntoIterator<Item = &'a Machine>) -> usize {
+        BTreeSet::from_iter(machines.into_iter().map(|machine| self.of.get(machine).ok_or(machine))).len()
+    }
+
+    /// Takes out the first of the `candidates` whose host has the fewest of the `chosen`.
+    pub(super) fn pick(&self, candidates: &mut Vec<Machine>, chosen: &[Machine]) -> Option<Machine> {
+        let neighbours = |at: &usize| chosen.iter().filter(|it| self.are_one(it, &candidates[*at])).count();
+        (0..candidates.len()).min_by_key(neighbours).map(|at| candidates.remove(at))
+    }
+}
+
 impl Coordinator {
     /// Hands out repairs and removals, newest epoch first.
     pub(super) fn look_after_copies(&mut self) {
-        let base = match self.run.phase {
-            Phase::Preparing { base } => Some(base),
-            _ => None,
-        };
         let epochs: BTreeSet<Epoch> =
             self.detector.present().flat_map(|(_, it)| it.stored.epochs()).collect();
-        let safe = self.safe_record().cloned();
+        let keeping = self.keeping();
         for &epoch in epochs.iter().rev() {
-            let holders: Vec<_> = self.holders(epoch).map(|(machine, _)| machine.clone()).collect();
-            let source = Source::Copies(holders.clone());
-            if epoch >= self.commit_log.next_epoch().max(1) {
-                self.settle_uncommitted(epoch, &holders);
-            } else if Some(epoch) == base {
-                let lacking: Vec<_> =
-                    self.run.placement.iter().filter(|machine| !holders.contains(machine)).cloned().collect();
+            let source = self.source_of(epoch);
+            if self.run.phase == (Phase::Preparing { base: epoch }) {
+                let lacks = |machine: &&Machine| self.holders(epoch).all(|(holder, _)| holder != *machine);
+                let lacking = Vec::from_iter(self.run.placement.iter().filter(lacks).cloned());
                 lacking.iter().for_each(|machine| self.order_fetch(machine, epoch, &source));
+            }
+            let is_wanted =
+                epoch < self.commit_log.next_epoch().max(1) && keeping.is_none_or(|it| it.keeps(epoch));
+            if is_wanted && self.holders(epoch).next().is_some() {
                 self.assign_copies(epoch, &source);
-            } else if safe.as_ref().is_some_and(|safe| !safe.keeps(epoch)) {
-                self.discard_where(epoch, |_| true);
-            } else if self.copies_lacking(epoch) == 0 {
-                self.trim(epoch, safe.as_ref());
-            } else if !holders.is_empty() {
-                self.assign_copies(epoch, &source);
+            }
+            for machine in self.removable(epoch, keeping) {
+                self.tasks.entry(machine).or_default().discard.push(epoch);
             }
         }
     }
 
-    /// The latest saved epoch's record, if that epoch has all its copies right now. Else nothing is removed.
-    fn safe_record(&self) -> Option<&Record> {
-        let saved = self.run.saved.filter(|_| !matches!(self.spec.goal, Goal::Predict(_)))?;
-        self.commit_log.get(saved).filter(|_| self.holders(saved).count() >= self.spec.copies)
+    /// The holders of `epoch`. One whose disk may hang is asked only if there is no other.
+    fn source_of(&self, epoch: Epoch) -> Source {
+        let answers = |heartbeat: &Heartbeat| heartbeat.has_sound_disk() || heartbeat.stored.error.is_some();
+        let any_answers = self.holders(epoch).any(|(_, it)| answers(it));
+        let holders = self.holders(epoch).filter(|(_, it)| answers(it) || !any_answers);
+        Source::Copies(holders.map(|(machine, _)| machine.clone()).collect())
+    }
+
+    /// Network namespaces count as hosts, unless the run has more than one kernel to choose from.
+    pub(super) fn find_hosts(&self) -> Hosts {
+        let location =
+            |machine: &Machine| Some((machine.clone(), self.detector.last_heartbeat(machine)?.location?));
+        let mut of = BTreeMap::from_iter(self.detector.known().filter_map(location));
+        if of.values().zip(of.values().skip(1)).any(|(one, next)| one.kernel != next.kernel) {
+            of.values_mut().for_each(|host| host.network = 0);
+        }
+        // A machine with a slot is waited for in any case, until it has been replaced.
+        let counts = |machine: &&Machine| {
+            self.run.placement.contains(machine)
+                || self.detector.get(machine).is_some_and(|it| self.is_dependable(machine, it))
+        };
+        let hosts = Hosts { of, wanted: 0 };
+        Hosts { wanted: hosts.count(self.detector.known().filter(counts)).min(self.spec.copies), ..hosts }
+    }
+
+    /// Whether copies on these machines are as many, and as far apart, as an epoch's must be.
+    pub(super) fn are_enough<'a>(&self, machines: impl IntoIterator<Item = &'a Machine>) -> bool {
+        let machines = Vec::from_iter(machines);
+        machines.len() >= self.spec.copies && self.hosts.count(machines) >= self.hosts.wanted
     }
 
     /// Whether a machine can be given work. The silences of one with no slot raise no stall, so it must have none.
@@ -56,25 +100,33 @@ impl Coordinator {
                 || self.detector.longest_silence(std::slice::from_ref(machine)) < LATE)
     }
 
-    /// A copy does not count if its machine will not take the record that must lie beside it.
-    fn copies_lacking(&self, epoch: Epoch) -> usize {
+    /// The holders of `epoch`, but for those that will not take the record that must lie beside it.
+    pub(super) fn reliable_holders(&self, epoch: Epoch) -> Vec<Machine> {
         let counts =
             |&(machine, it): &(_, &Heartbeat)| self.is_dependable(machine, it) || it.stored.synced > epoch;
-        self.spec.copies.saturating_sub(self.holders(epoch).filter(counts).count())
+        self.holders(epoch).filter(counts).map(|(machine, _)| machine.clone()).collect()
     }
 
-    /// Asks enough sound machines to fetch `epoch` to bring it up to its number of copies.
+    /// Asks enough sound machines to fetch `epoch` to bring it up to its number of copies and of hosts.
     pub(super) fn assign_copies(&mut self, epoch: Epoch, source: &Source) {
-        let lacking = self.copies_lacking(epoch);
+        let mut chosen = self.reliable_holders(epoch);
+        if self.are_enough(&chosen) {
+            return;
+        }
         let sound = self
             .detector
             .present()
             .filter(|(machine, it)| self.is_dependable(machine, it) && !it.stored.copies.contains(&epoch));
-        for machine in self.ranked(epoch, sound.map(|(machine, _)| machine)).iter().take(lacking) {
-            let queued = self.tasks.get(machine).map_or(0, |tasks| tasks.fetch.len());
+        let mut candidates = self.ranked(epoch, sound.map(|(machine, _)| machine));
+        while !self.are_enough(&chosen)
+            && let Some(machine) = self.hosts.pick(&mut candidates, &chosen)
+            && (chosen.len() < self.spec.copies || !chosen.iter().any(|it| self.hosts.are_one(it, &machine)))
+        {
+            let queued = self.tasks.get(&machine).map_or(0, |tasks| tasks.fetch.len());
             if queued < MOST_FETCHES || matches!(source, Source::Outboxes(_)) {
-                self.order_fetch(machine, epoch, source);
+                self.order_fetch(&machine, epoch, source);
             }
+            chosen.push(machine);
         }
     }
 
@@ -86,37 +138,6 @@ impl Coordinator {
                 source => source.clone(),
             };
             fetch.push((epoch, source));
-        }
-    }
-
-    /// Removes bad copies and surplus ones of a kept epoch that has enough.
-    ///
-    /// The ranking is fixed, so however stale the heartbeats are, the best-ranked holders are never told to remove
-    /// theirs. They must know of this generation, or another coordinator might rank them otherwise.
-    fn trim(&mut self, epoch: Epoch, safe: Option<&Record>) {
-        let holders = self.ranked(epoch, self.holders(epoch).map(|(machine, _)| machine));
-        let (keepers, surplus) = holders.split_at(self.spec.copies);
-        if keepers.iter().all(|machine| self.current(machine).is_some()) {
-            let superseded = safe.is_some_and(|safe| epoch < safe.epoch);
-            self.discard_where(epoch, |machine| {
-                if surplus.contains(machine) { superseded } else { !keepers.contains(machine) }
-            });
-        }
-    }
-
-    /// Copies that nobody has committed are left for the generation that gets there, unless they are bad or differ.
-    fn settle_uncommitted(&mut self, epoch: Epoch, holders: &[Machine]) {
-        let differ = self.uncommitted_sums(epoch).len() > 1;
-        if self.run.phase != Phase::Waiting {
-            self.discard_where(epoch, |machine| differ || !holders.contains(machine));
-        }
-    }
-
-    fn discard_where(&mut self, epoch: Epoch, chosen: impl Fn(&Machine) -> bool) {
-        for (machine, heartbeat) in self.detector.present() {
-            if heartbeat.stored.has(epoch) && chosen(machine) {
-                self.tasks.entry(machine.clone()).or_default().discard.push(epoch);
-            }
         }
     }
 
@@ -135,7 +156,11 @@ impl Coordinator {
     /// Machines by their claim to hold `epoch`: those that its record names, those with slots, then by lot.
     ///
     /// The lot differs from epoch to epoch, which spreads the load and the risk.
-    fn ranked<'a>(&self, epoch: Epoch, machines: impl Iterator<Item = &'a Machine>) -> Vec<Machine> {
+    pub(super) fn ranked<'a>(
+        &self,
+        epoch: Epoch,
+        machines: impl Iterator<Item = &'a Machine>,
+    ) -> Vec<Machine> {
         let named = self.commit_log.get(epoch).map_or(&[][..], |record| &record.machines);
         let mut machines: Vec<_> = machines.cloned().collect();
         machines.sort_by_cached_key(|machine| {

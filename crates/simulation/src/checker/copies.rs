@@ -15,9 +15,14 @@ const RECENT_SAVES: u64 = 12;
 
 impl Host {
     /// Whether a right copy would outlive a loss of power now.
-    fn holds(&self, epoch: Epoch) -> bool {
+    pub(crate) fn holds(&self, epoch: Epoch) -> bool {
         let manifest = self.store.0.at_worst(|| self.store.check(epoch));
         manifest.is_ok_and(|it| it.weights_sha256 == weights_at(epoch).to_string())
+    }
+
+    /// The epochs that might, even if the disk gives errors of reading.
+    pub(crate) fn epochs(&self) -> BTreeSet<Epoch> {
+        self.store.0.at_worst(|| self.store.epochs())
     }
 
     /// The last record that would.
@@ -32,7 +37,7 @@ impl World {
     /// Notes what is durable on `host` just now.
     pub(crate) fn look_at_disk(&mut self, index: usize) {
         let host = &self.hosts[index];
-        for epoch in host.store.epochs() {
+        for epoch in host.epochs() {
             let holders = self.checker.durable.entry(epoch).or_default();
             if !holders.contains(&index) && host.holds(epoch) {
                 holders.insert(index);
@@ -46,7 +51,7 @@ impl World {
     /// until harm to a disk has been repaired.
     pub(crate) fn check_nothing_saved_is_lost(&self) -> Result<(), String> {
         let saved = self.checker.saved;
-        let epochs = BTreeSet::from_iter(self.hosts.iter().flat_map(|host| host.store.epochs()));
+        let epochs = BTreeSet::from_iter(self.hosts.iter().flat_map(Host::epochs));
         let needed = COPIES - usize::from(self.checker.lacks_a_copy);
         ensure(saved == 0 || epochs.range(saved..).any(|&epoch| self.copies(epoch) >= needed), || {
             format!("saved epoch {saved} is left on {} machines", self.copies(saved))

@@ -18,16 +18,17 @@ use sha2::{Digest, Sha256};
 use stratum_base::timeouts::{POLL, SCHEDULER_POLL};
 use stratum_base::{BadInput, Corrupt, Diverged, Refused, bad_input};
 use stratum_job::{ClusterSpec, Job, Launcher};
-use stratum_protocol::Epoch;
+use stratum_protocol::{Epoch, REDO};
 use stratum_wire::Credentials;
 
 use super::machines_with_spares;
 use super::slurm::{ask, is_in_allocation};
 use crate::assignment::Subject;
 use crate::disk;
+use crate::events::LogState;
 use crate::process::executable;
-use crate::run_folder::{CREDENTIALS, RunFolder, SLURM};
-use crate::submit::User;
+use crate::run_folder::{CREDENTIALS, EVENTS, RunFolder, SLURM};
+use crate::submit::{Recovery, User};
 
 const TRAIN: &str = "train";
 const PREDICT: &str = "predict";
@@ -39,7 +40,7 @@ pub fn is_needed(cluster: &ClusterSpec) -> bool {
 }
 
 /// Trains in a batch job, and ends as it ends.
-pub fn train(subject: &Subject, redo_lost: bool, user: &User) -> Result<()> {
+pub fn train(subject: &Subject, recovery: &Recovery, user: &User) -> Result<()> {
     let (mut job, folder) = (subject.job.clone(), RunFolder(subject.job.run.clone()));
     let inputs = folder.path(SLURM).join(TRAIN);
     let named =
@@ -47,17 +48,20 @@ pub fn train(subject: &Subject, redo_lost: bool, user: &User) -> Result<()> {
     let files = Vec::from_iter(named.into_iter().filter_map(|(path, name)| {
         Some((std::mem::replace(path.as_mut()?, inputs.join(name)), inputs.join(name)))
     }));
-    let key = key_of(&(Subject { job: job.clone(), ..subject.clone() }, redo_lost))?;
+    let key = key_of(&(Subject { job: job.clone(), ..subject.clone() }, recovery.redo_lost, &recovery.gone))?;
     let prepare = || {
         disk::create_private(&inputs)?;
         for (original, copy) in &files {
             disk::replace_durably(copy, |draft| Ok(fs::copy(original, draft).map(drop)?))?;
         }
         disk::replace_durably(&inputs.join("job.toml"), |draft| Ok(fs::write(draft, job.to_toml()?)?))?;
-        Ok([inputs.join("job.toml").into()]
-            .into_iter()
-            .chain(redo_lost.then(|| "--redo-lost-epochs".into()))
-            .collect())
+        let mut arguments = vec![inputs.join("job.toml").into()];
+        if recovery.redo_lost {
+            let saved = LogState::read(&folder.path(EVENTS))?.told.epoch;
+            arguments.extend([REDO.into(), format!("--redo-up-to={saved}").into()]);
+        }
+        arguments.extend(recovery.gone.iter().map(|machine| format!("--gone={machine}").into()));
+        Ok(arguments)
     };
     run(Request { verb: TRAIN, key, cluster: &job.cluster, folder: &folder }, prepare, user)
 }

@@ -1,0 +1,166 @@
+//! Which epoch a generation starts from.
+//!
+//! It is the latest that was saved, so the coordinator must first know which that is, and then find a copy. Whatever
+//! a machine may know or hold is waited for until it has been read, or the user has named it as gone.
+
+use std::collections::BTreeSet;
+
+use stratum_base::timeouts::{REPLACE_AFTER, SILENCE};
+
+use super::{Coordinator, Start};
+use crate::{Cause, Epoch, Goal, Heartbeat, Machine, REDO, Rollback, Source, Stall, listed};
+
+impl Coordinator {
+    /// Waits until the commit log is as long as that of etcd and of every machine that counts.
+    pub(super) fn learn_commit_log(&mut self) -> Option<()> {
+        let is_here = |machine| self.current(machine).is_some();
+        let has_waited = self.now >= self.born + SILENCE;
+        let placed_are_here = self.run.placement.iter().all(is_here);
+        // With a new etcd, a machine that has no slot any more may be the only one to know the latest epoch.
+        let all_are_here = placed_are_here && (!self.recovered.is_empty() || self.absent().next().is_none());
+        let known = self.commit_log.next_epoch();
+        if !(all_are_here || has_waited) || self.detector.present().any(|(_, it)| it.stored.known > known) {
+            return None;
+        }
+        // A pass is given its epoch.
+        if !self.run.knows_latest && !matches!(self.spec.goal, Goal::Predict(_)) {
+            self.read_enough_disks()?;
+            self.run.knows_latest = true;
+        }
+        // After a loss of power nobody remembers what was declared saved, and it must not be taken for nothing.
+        self.run.saved = self.run.saved.or_else(|| (1..known).rev().find(|&epoch| self.is_durable(epoch)));
+        match self.run.saved.filter(|&saved| saved >= known) {
+            Some(_) if self.spec.goal == Goal::Rest => None,
+            Some(lost) if !self.may_go_back(lost) => self.miss(lost),
+            Some(lost) => {
+                self.run.rollback.get_or_insert(Rollback { lost, base: known.saturating_sub(1) });
+                Some(())
+            }
+            None => Some(()),
+        }
+    }
+
+    /// No process has lived through the last save, and any disk may be old, etcd's too. So every machine is waited for
+    /// as long as before a replacement, and then most. One with an empty disk has no vote.
+    fn read_enough_disks(&mut self) -> Option<()> {
+        let mut unread = self.unread(|it| it.stored.is_partial);
+        unread.retain(|machine| !self.departed().contains(machine));
+        let voters = self.detector.present().filter(|(_, it)| it.stored.known > 0 && !it.stored.is_partial);
+        let voters = voters.count();
+        let are_most = voters > unread.len() || (voters == unread.len() && !self.spec.could_run_on(voters));
+        let has_waited = self.now >= self.born + self.spec.replace_after.unwrap_or(REPLACE_AFTER);
+        if unread.is_empty() || (are_most && has_waited) {
+            return Some(());
+        }
+        let gone = Vec::from_iter(unread.iter().map(Machine::as_str)).join(",");
+        let way_out = format!("`stratum train --gone {gone}` goes on from what the others have");
+        self.wait_for(&unread, "later epochs may have been saved than those that can be read", &way_out);
+        None
+    }
+
+    /// The `wanted` epoch. Only with the user's leave is it an older one.
+    pub(super) fn choose_base(&mut self, wanted: Epoch) -> Option<Epoch> {
+        let held =
+            self.detector.present().filter_map(|(_, it)| it.stored.copies.range(..=wanted).next_back()).max();
+        match held.copied() {
+            Some(base) if base == wanted => Some(base),
+            _ if !self.may_go_back(wanted) => self.miss(wanted),
+            Some(base) => {
+                let lost = self.run.rollback.as_ref().map_or(wanted, |earlier| earlier.lost.max(wanted));
+                self.run.rollback = Some(Rollback { lost, base });
+                Some(base)
+            }
+            // With no checkpoint left at all, the submitter still has the initial weights.
+            None => {
+                self.assign_copies(0, &Source::Submitter);
+                None
+            }
+        }
+    }
+
+    /// Whether the user's leave covers the loss of `epoch`.
+    fn may_go_back(&self, epoch: Epoch) -> bool {
+        let leave = self.spec.leave.as_ref().filter(|_| matches!(self.spec.goal, Goal::Train(_)));
+        leave.filter(|leave| epoch <= leave.up_to).is_some_and(|leave| {
+            let unexcused = self.may_hold(epoch).into_iter().filter(|it| !leave.without.contains(it)).count();
+            // Once the run has gone back, too few machines to hide what it has redone hold nothing up.
+            unexcused < if self.run.rollback.is_some() { self.spec.copies } else { 1 }
+        })
+    }
+
+    /// No machine that is here has `epoch`. That is a stall while another might, and else the end of the run.
+    fn miss<T>(&mut self, epoch: Epoch) -> Option<T> {
+        let unread = self.may_hold(epoch);
+        let way_out =
+            format!("`stratum train {REDO}` goes back to the newest good one and computes the rest again");
+        if !unread.is_empty() {
+            let trouble = format!("no reachable machine has a good copy of saved epoch {epoch}");
+            self.wait_for(&unread, &trouble, &way_out);
+        } else if self.detector.present().all(|(machine, _)| self.current(machine).is_some()) {
+            // A heartbeat from before this generation might have been out of date.
+            let reason = format!("every copy of saved epoch {epoch} is lost or corrupt; {way_out}");
+            self.fail(Stall::new(Cause::Corrupt, reason));
+        }
+        None
+    }
+
+    /// Says whom the run waits for, and after a while how to go on without them.
+    fn wait_for(&mut self, machines: &BTreeSet<Machine>, trouble: &str, way_out: &str) {
+        if self.now < self.born + SILENCE {
+            return;
+        }
+        let is_here = |machine| self.detector.get(machine).is_some();
+        let named = |machine| match is_here(machine) {
+            true => format!("the disk of {machine}, which gives errors of reading"),
+            false => Machine::to_string(machine),
+        };
+        let mut reason = format!("{trouble}; waiting for {}", listed(machines.iter().map(named)));
+        if self.now >= self.since + self.spec.patience(&self.commit_log) {
+            reason += &format!(". Only if they are gone for good: {way_out}");
+        }
+        let cause = if machines.iter().all(is_here) { Cause::Disk } else { Cause::Machine };
+        let nodes = machines.iter().flat_map(|machine| self.spec.nodes_on(&self.run.placement, machine));
+        self.run.obstacle = Some(Stall::new(cause, reason).blaming(machines).naming(nodes.copied()));
+    }
+
+    /// The machines that may have a good copy of `epoch` without saying so.
+    fn may_hold(&self, epoch: Epoch) -> BTreeSet<Machine> {
+        let mut machines = self.unread(|it| it.stored.is_partial || it.stored.unreadable.contains(&epoch));
+        let first_holders = self.commit_log.get(epoch).into_iter().flat_map(|record| &record.machines);
+        machines.extend(first_holders.filter(|machine| self.is_absent(machine)).cloned());
+        machines
+    }
+
+    /// The machines that are absent, and those that are here but `cannot_read`, unless the user has given them up.
+    fn unread(&self, cannot_read: impl Fn(&Heartbeat) -> bool) -> BTreeSet<Machine> {
+        let failing = self.detector.present().filter(|(_, it)| cannot_read(it)).map(|(machine, _)| machine);
+        failing.filter(|machine| !self.spec.gone.contains(machine)).chain(self.absent()).cloned().collect()
+    }
+
+    /// The machines that have ever been of the run, are silent, and were not named as gone.
+    pub(super) fn absent(&self) -> impl Iterator<Item = &Machine> {
+        let named = [&self.run.placement, &self.spec.machines, &self.spec.others].into_iter().flatten();
+        let known = BTreeSet::from_iter(named.chain(self.departed()).chain(self.detector.known()));
+        known.into_iter().filter(|machine| self.is_absent(machine))
+    }
+
+    fn is_absent(&self, machine: &Machine) -> bool {
+        match self.detector.last_heartbeat(machine) {
+            Some(_) => self.detector.get(machine).is_none(),
+            None => !self.spec.gone.contains(machine),
+        }
+    }
+
+    /// The machines that the nodes last started without.
+    pub(super) fn departed(&self) -> &[Machine] {
+        self.stored.iter().flatten().next().map_or(&[], |generation| &generation.departed)
+    }
+
+    /// Whether an epoch has come to light that was saved elsewhere, and that the running nodes have yet to reach.
+    pub(super) fn is_overtaken(&self, start: &Start) -> bool {
+        let latest = self.commit_log.next_epoch().saturating_sub(1).max(self.run.saved.unwrap_or(0));
+        latest >= start.known
+            && self.run.placement.iter().all(|machine| self.current(machine).is_some())
+            && self.acked_epochs().last().unwrap_or(&0).max(&self.reached) < &latest
+    }
+}

@@ -171,8 +171,9 @@ impl Gauge {
             || now.major_faults > then.major_faults
             || now.file_bytes >= then.file_bytes + POLLING_BYTES;
         match (has_moved, now.state, sleeps) {
-            (true, ..) => (Pace::Moving, sleeps),
             (false, 'D', 0) => (Pace::Stuck, sleeps),
+            // A long sync is woken as each piece is done.
+            (true, ..) | (false, 'D', _) => (Pace::Moving, sleeps),
             _ => (Pace::Waiting, sleeps),
         }
     }

@@ -432,15 +432,14 @@ impl<'a> Session<'a> {
             return;
         }
         self.looked_at = now;
-        let has_moved = progress::look() == Pace::Moving;
         if let Some(monitor) = &mut self.monitor {
-            has_moved.then(|| monitor.on_progress(now));
+            (progress::look() == Pace::Moving).then(|| monitor.on_progress(now));
             return;
         }
         let (roster, heard) = (self.roster(), Vec::from_iter(self.statuses.keys()));
         let absent = Vec::from_iter(roster.contacts().keys().filter(|it| !self.statuses.contains_key(it)));
         let is_busy = self.statuses.values().any(|status| status.heartbeat.still_for.is_zero());
-        if let Some(stall) = self.muster.poll(now, &heard, &absent, has_moved || is_busy) {
+        if let Some(stall) = self.muster.poll(now, &heard, &absent, is_busy) {
             let event = Event::Stalled(stall);
             events::Event::told(&event).inspect(|event| self.record(event));
             (self.user.tell)(News::Event(&event));

@@ -75,6 +75,7 @@ impl Watchdog {
 pub struct Muster {
     /// How long it waits in silence.
     pub patience: Duration,
+    threads: OtherThreads,
     moved_at: Time,
     most_heard: usize,
     told: Option<Stall>,
@@ -82,20 +83,27 @@ pub struct Muster {
 
 impl Default for Muster {
     fn default() -> Self {
-        Self { patience: STANDSTILL, moved_at: Time::ZERO, most_heard: 0, told: None }
+        Self {
+            patience: STANDSTILL,
+            threads: OtherThreads::default(),
+            moved_at: Time::ZERO,
+            most_heard: 0,
+            told: None,
+        }
     }
 }
 
 impl Muster {
-    /// The stall to tell now, if there is a new one. A machine that joins is progress, like any work that `has_moved`.
+    /// The stall to tell now, if there is a new one. A machine that joins is progress, like the command's own
+    /// work, and that of a machine which `is_busy`.
     pub fn poll(
         &mut self,
         now: Time,
         heard: &[&Machine],
         absent: &[&Machine],
-        has_moved: bool,
+        is_busy: bool,
     ) -> Option<Stall> {
-        if has_moved || heard.len() > self.most_heard {
+        if is_busy || self.threads.have_moved() || heard.len() > self.most_heard {
             (self.moved_at, self.most_heard) = (now, self.most_heard.max(heard.len()));
         }
         if now < self.moved_at + self.patience {

@@ -1,5 +1,6 @@
 """A run's folder: its history, its saved weights, and its predictions."""
 
+import hashlib
 import html
 import json
 import os
@@ -16,13 +17,22 @@ from numpy.typing import NDArray
 
 from stratum._command import PathLike, execute, flags
 from stratum.dataset import Dataset
-from stratum.errors import BadInputError
+from stratum.errors import BadInputError, StratumError
 from stratum.events import Epoch, Event, EventLog
 from stratum.models import built_in
 
 Which = int | Literal["latest", "best"]
 # How a tab within an id is written in a file of questions or answers.
 _TAB = "\N{SYMBOL FOR HORIZONTAL TABULATION}"
+
+
+def _unsealed(content: bytes) -> Any:
+    """JSON whose last line, if it has one, is 64 bits of its SHA-256 as tabs and spaces."""
+    text = content.rstrip()
+    bits = (byte >> bit & 1 for byte in hashlib.sha256(text).digest()[:8] for bit in range(8))
+    if content[len(text) :] not in (b"", b"\n", b"\n" + bytes(b" \t"[bit] for bit in bits) + b"\n"):
+        raise ValueError("it fails its checksum")
+    return json.loads(text)
 
 
 class Link(NamedTuple):
@@ -72,22 +82,34 @@ class Run:
 
     @property
     def history(self) -> list[Epoch]:
-        """Every saved epoch, in order. `pandas.DataFrame(run.history)` makes a table of it."""
+        """Every saved epoch, in order. `pandas.DataFrame(run.history)` makes a table of it.
+
+        It is the log's, which catches up with machines that went on alone once `train` is back.
+        """
         return [Epoch.from_event(e) for e in self.events() if e["event"] == "epoch_saved"]
 
     @property
     def best(self) -> Epoch:
         """The best of the evaluated epochs, by the job's `best_by`. Its weights are always kept."""
-        evaluated = [epoch for epoch in self.history if epoch.val_loss is not None]
-        if not evaluated:
+        status = self._known_status()
+        if not status["is_best_known"]:
+            raise StratumError(f"the records of {self.path} cannot be read: see `stratum verify`")
+        if (best := status["best"]) is None:
             raise BadInputError(f"{self.path} has no evaluated epoch: set `eval_every` above 0")
-        if self._recorded("job")["training"].get("best_by") == "val_score":
-            return max(evaluated, key=lambda epoch: epoch.val_score or 0.0)
-        return min(evaluated, key=lambda epoch: epoch.val_loss or 0.0)
+        return Epoch.from_event(best)
 
     def status(self) -> dict[str, Any]:
-        """The run's `state`, its latest `epoch`, and who is `unreachable`."""
+        """The run's `state`, its latest `epoch`, its `best`, and who is `unreachable`.
+
+        A stalled run has a `doubt` if machines that cannot be reached may have saved a later epoch.
+        """
         return dict(json.loads(execute("status", self.path, "--json")))
+
+    def _known_status(self) -> dict[str, Any]:
+        status = self.status()
+        if status["doubt"]:
+            raise StratumError(f"{status['doubt']}. Try again, or name an `epoch`")
+        return status
 
     def verify(self, recompute: int | None = None) -> None:
         """Checks every stored copy of every kept epoch, and raises `CorruptError` if one is bad.
@@ -236,15 +258,18 @@ class Run:
 
     def _recorded(self, name: str) -> dict[str, Any]:
         """What the run itself says of its `job` or `dataset`, whatever the caller's say now."""
-        try:
-            return dict(json.loads((self.path / f"{name}.json").read_text()))
-        except (OSError, ValueError) as error:
-            message = f"{self.path} has no record of its {name} ({error}): `train` writes it again"
-            raise BadInputError(message) from None
+        for path in (self.path / f"{name}.json", self.path / f".{name}.json.spare"):
+            try:
+                return dict(_unsealed(path.read_bytes()))
+            except (OSError, ValueError) as error:
+                why = str(error)
+        raise BadInputError(
+            f"{self.path} has no record of its {name} ({why}): `train` writes it again"
+        )
 
     def _number(self, epoch: Which) -> int:
         if epoch == "latest":
-            return int(self.status()["epoch"])
+            return int(self._known_status()["epoch"])
         return self.best.epoch if epoch == "best" else epoch
 
     def _choose(self, epoch: Which) -> list[str]:

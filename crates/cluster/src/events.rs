@@ -131,10 +131,12 @@ pub struct LogState {
     pub ending: Option<Event>,
     /// The latest epoch that was trained again.
     pub recomputed: Option<Recomputed>,
+    /// How long the log was after its last word of progress.
+    pub progress_bytes: u64,
     /// The announcement of each process that may still be running.
     processes: HashMap<(Machine, Part), Event>,
     /// The length of the whole lines that were read.
-    bytes: u64,
+    pub bytes: u64,
 }
 
 impl LogState {
@@ -146,16 +148,24 @@ impl LogState {
             file => BufReader::new(file?),
         };
         while log.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {
-            serde_json::from_slice(&line).iter().for_each(|event| state.take(event));
             state.bytes += line.len() as u64;
+            if let Ok(event) = serde_json::from_slice(&line) {
+                state.take(&event);
+                if matches!(event, Event::EpochSaved { .. } | Event::Resumed { .. }) {
+                    state.progress_bytes = state.bytes;
+                }
+            }
             line.clear();
         }
         Ok(state)
     }
 
-    /// The last epoch in the log, if it has any.
-    pub fn saved(&self) -> Option<Epoch> {
-        Some(self.told.epoch).filter(|&epoch| epoch > 0)
+    /// Where each machine's latest agent listens.
+    pub fn agents(&self) -> impl Iterator<Item = (&Machine, SocketAddr)> {
+        self.processes.values().filter_map(|event| match event {
+            Event::ServiceStarted { role: Service::Agent, machine, address, .. } => Some((machine, *address)),
+            _ => None,
+        })
     }
 
     fn take(&mut self, event: &Event) {
@@ -316,10 +326,10 @@ mod tests {
         log.tail.file.set_len(*lock(&log.tail.bytes) - 5)?;
 
         let mut log = Log::open(&path)?;
-        assert_eq!(log.state().saved(), Some(1));
+        assert_eq!(log.state().told.epoch, 1);
         log.add(&saved(2));
         log.flush()?;
-        assert_eq!(LogState::read(&path)?.saved(), Some(2));
+        assert_eq!(LogState::read(&path)?.told.epoch, 2);
         assert_eq!(std::fs::read_to_string(&path)?.lines().count(), 2);
         Ok(())
     }

@@ -23,7 +23,8 @@
 //! The JSON files are under a checksum, and each that the run depends on has a second copy, `.NAME.spare`.
 
 use std::fs::{self, File, TryLockError};
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
@@ -67,6 +68,7 @@ pub(crate) const KEPT: &str = "kept";
 pub(crate) const SLURM: &str = "slurm";
 const KEPT_AGAIN: &str = "kept/second";
 const LOCK: &str = "lock";
+const TRAINING: &str = ".training";
 
 /// The one machine of a reference's folder.
 pub(crate) const REFERENCE_MACHINE: &str = "reference";
@@ -138,7 +140,7 @@ impl RunFolder {
     /// Creates the folder if need be, and becomes its only writer until the file is dropped.
     pub(crate) fn lock(&self) -> Result<File> {
         self.create()?;
-        let file = File::create(self.path(LOCK)).map_err(|error| self.unwritable(error))?;
+        let file = self.open_lock(LOCK)?;
         let started = Instant::now();
         loop {
             match file.try_lock() {
@@ -154,10 +156,29 @@ impl RunFolder {
         }
     }
 
-    /// Whether a command is running the run from here.
-    pub(crate) fn is_locked(&self) -> bool {
-        File::open(self.path(LOCK))
-            .is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
+    /// Like [`Self::lock`], for a command that trains. A second lock says so, and how long the log was by then.
+    pub(crate) fn lock_to_train(&self) -> Result<[File; 2]> {
+        let lock = self.lock()?;
+        let mut sign = self.open_lock(TRAINING)?;
+        let logged_bytes = fs::metadata(self.path(EVENTS)).map_or(0, |log| log.len());
+        // A full disk must not keep the command from following the run.
+        let _ = write!(sign, "{logged_bytes:20}");
+        sign.lock()?;
+        Ok([lock, sign])
+    }
+
+    /// Never through a link, which could lead to any of the user's files.
+    fn open_lock(&self, name: &str) -> Result<File> {
+        let mut options = File::options();
+        options.write(true).create(true).truncate(false).custom_flags(libc::O_NOFOLLOW);
+        Ok(options.open(self.path(name)).map_err(|error| self.unwritable(error))?)
+    }
+
+    /// While a command trains the run from here, how long the log was when it began.
+    pub(crate) fn follower(&self) -> Option<u64> {
+        let sign = File::open(self.path(TRAINING)).ok()?;
+        let logged_bytes = || std::io::read_to_string(&sign).ok()?.trim().parse().ok();
+        matches!(sign.try_lock_shared(), Err(TryLockError::WouldBlock)).then(|| logged_bytes().unwrap_or(0))
     }
 
     /// A JSON file, or `None` if there is none. A damaged one is read from its spare, and else is an error.

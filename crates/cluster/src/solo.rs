@@ -30,7 +30,7 @@ pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> 
     {
         bad_input!("{} holds a cluster's run; give --run another folder", dir.display());
     }
-    let (_lock, store) = (folder.lock()?, store_at(folder.machine(REFERENCE_MACHINE)));
+    let (_lock, store) = (folder.lock_to_train()?, store_at(folder.machine(REFERENCE_MACHINE)));
     let cluster = ClusterSpec { copies: Some(1), ..ClusterSpec::default() };
     folder.write_durably(JOB, &Job { cluster, ..job.clone() })?;
     folder.write_durably(DATASET, dataset.meta())?;

@@ -1,19 +1,24 @@
-//! How a run stands: by its log while `stratum train` follows it from this folder, and else by its agents.
+//! How a run stands: its state, its latest epoch and its best.
 
-use anyhow::Result;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
 use serde::Serialize;
 use serde_json::Value;
 use stratum_base::NodeId;
+use stratum_base::timeouts::SILENCE;
 use stratum_job::{Job, Launcher};
 use stratum_planner::Forecast;
 use stratum_protocol::monitor::Monitor;
-use stratum_protocol::{Epoch, Goal, Heartbeat, Phase, Stall};
+use stratum_protocol::{
+    AssignmentId, Cause, Epoch, Facts, Goal, Heartbeat, Machine, Phase, Record, RunSpec, Stall,
+};
 
 use crate::archive::{Archive, PROMPT, Place};
-use crate::assignment::Assignment;
+use crate::assignment::training;
 use crate::events::{Event, LogState};
-use crate::net::Query;
-use crate::run_folder::{EVENTS, JOB, PLAN, RunFolder};
+use crate::run_folder::{EVENTS, JOB, PLACEMENT, PLAN};
 
 /// What a run is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -49,8 +54,14 @@ impl State {
 pub struct Status {
     /// What the run is doing.
     pub state: State,
-    /// The latest saved epoch.
+    /// The latest epoch that is known to be saved.
     pub epoch: Epoch,
+    /// Set if a later one may have been saved, and says who cannot be reached.
+    pub doubt: Option<String>,
+    /// The best evaluated epoch up to `epoch`, if there is one and its record can be read.
+    pub best: Option<Best>,
+    /// Whether those records could be read.
+    pub is_best_known: bool,
     /// The job's last epoch.
     pub epochs: Option<Epoch>,
     /// The time that the rest will take at the present pace, while `stratum train` follows the run from here.
@@ -61,93 +72,202 @@ pub struct Status {
     pub reason: Option<String>,
     /// Whether its machines are emulated, so that its copies share one physical host.
     pub emulated: bool,
+    /// Whether the doubt is such that not even a stall can be vouched for.
+    #[serde(skip)]
+    is_guess: bool,
 }
 
-/// Finds out how the run at `place` stands.
-pub fn status(place: &Place) -> Result<Status> {
-    let folder = RunFolder(place.run.clone());
-    let followed = folder.is_locked();
-    let logged = from_log(&folder, followed)?;
-    if followed && place.join.is_none() {
-        return Ok(logged);
-    }
-    let archive = Archive::open(place)?;
-    if place.join.is_some() {
-        archive.require_caught_up()?;
-    }
-    let told_by_agents = archive.is_remote().then(|| from_agents(&archive, &logged)).flatten();
-    Ok(told_by_agents.unwrap_or(logged))
-}
-
-fn from_log(folder: &RunFolder, followed: bool) -> Result<Status> {
-    let state = LogState::read(&folder.path(EVENTS))?;
-    let job = folder.read::<Job>(JOB)?;
-    // Slurm's machines and a reference also keep their epochs in the run's folder.
-    let is_local = job.as_ref().is_none_or(|job| job.cluster.launcher == Launcher::Local);
-    let left = job.as_ref().filter(|_| followed).and_then(|job| {
-        let (mut forecast, plan) =
-            (Forecast::new(&job.training), folder.read::<Value>(PLAN).ok().flatten().unwrap_or_default());
-        let [link, epoch] = ["link_seconds", "epoch_seconds"].map(|key| plan[key].as_f64());
-        forecast.planned(link.zip(epoch).map_or(0.0, |(link, epoch)| link / epoch));
-        state.recent.iter().map(|&(epoch, seconds)| forecast.saved(epoch, seconds)).last()
-    });
-    let status = Status {
-        seconds_left: left,
-        state: if followed { State::Training } else { State::Stopped },
-        epoch: state.told.epoch,
-        epochs: job.map(|job| job.training.epochs),
-        unreachable: Vec::new(),
-        reason: None,
-        emulated: is_local && folder.has_cluster_machines(),
-    };
-    Ok(match (state.ending, state.stalls.last()) {
-        (Some(Event::Finished { .. }), _) => Status { state: State::Finished, ..status },
-        (Some(Event::Failed { reason }), _) => {
-            Status { state: State::Stopped, reason: Some(reason), ..status }
-        }
-        (None, Some(latest)) if followed => status.stalled(latest.clone()),
-        _ => status,
-    })
-}
-
-fn from_agents(archive: &Archive, logged: &Status) -> Option<Status> {
-    let heartbeats = archive.ask_all::<Heartbeat>(Query::Heartbeat, PROMPT);
-    let (newest, _) = heartbeats.iter().max_by_key(|(_, heartbeat)| heartbeat.assignment)?;
-    let assignment = archive.assignment_of(newest)?;
-    let Assignment { spec, subject, .. } = assignment.standing();
-    // After a loss of power no agent remembers what was declared, but a record is only ever of a committed epoch.
-    let recorded =
-        || heartbeats.values().filter_map(|heartbeat| heartbeat.stored.synced.checked_sub(1)).max();
-    let epoch = heartbeats
-        .values()
-        .filter_map(|heartbeat| heartbeat.saved)
-        .max()
-        .or_else(recorded)
-        .unwrap_or(0)
-        .max(logged.epoch);
-    let (trains, epochs) = (matches!(spec.goal, Goal::Train(_)), subject.job.training.epochs);
-    let status = |state, reason| Status {
-        seconds_left: None,
-        state,
-        epoch,
-        epochs: Some(epochs),
-        unreachable: Vec::new(),
-        reason,
-        emulated: false,
-    };
-    Some(match Monitor::snapshot(assignment.spec.clone(), heartbeats) {
-        _ if !trains && (epoch >= epochs || logged.state == State::Finished) => status(State::Finished, None),
-        _ if !trains => status(State::Stopped, None),
-        (Phase::Finished | Phase::Failed, _) if assignment.resumes.is_some() => status(State::Training, None),
-        (Phase::Finished, _) => status(State::Finished, None),
-        (Phase::Failed, stall) => status(State::Stopped, stall.map(|stall| stall.reason)),
-        (_, Some(stall)) => status(State::Stalled, None).stalled(stall),
-        (_, None) => status(State::Training, None),
-    })
+/// The best epoch, as its `epoch_saved` event has it.
+#[derive(Clone, Debug, Serialize)]
+pub struct Best {
+    /// Its number.
+    pub epoch: Epoch,
+    /// What was measured.
+    #[serde(flatten)]
+    pub facts: Facts,
+    /// Identifies its weights.
+    pub weights_sha256: String,
+    /// Who held it when it was saved.
+    pub machines: Vec<Machine>,
 }
 
 impl Status {
-    fn stalled(self, stall: Stall) -> Self {
-        Self { state: State::Stalled, unreachable: stall.unreachable, reason: Some(stall.reason), ..self }
+    /// Fails unless this is how the run is known to stand.
+    pub fn require_known(&self) -> Result<()> {
+        ensure!(
+            !self.is_guess,
+            "{}; try again, or --join another machine",
+            self.doubt.as_deref().unwrap_or_default()
+        );
+        Ok(())
     }
+}
+
+/// Finds out how the run at `place` stands, as far as that can be known.
+pub fn status(place: &Place) -> Result<Status> {
+    let mut archive = Archive::open_until(place, has_heard_the_workers)?;
+    // A stall may have been told meanwhile.
+    if archive.follower.is_some() && !archive.answers.awaited.is_empty() {
+        archive.log = LogState::read(&archive.folder.path(EVENTS))?;
+    }
+    let job = match (archive.folder.read::<Job>(JOB), &archive.assignment) {
+        (Ok(None) | Err(_), Some(assignment)) => Some(assignment.standing().subject.job.clone()),
+        (job, _) => job?,
+    };
+    let latest = archive.record_covering(archive.saved, PROMPT);
+    let best =
+        latest.as_ref().and_then(Record::best_epoch).and_then(|best| archive.record_covering(best, PROMPT));
+    // Without its record, an epoch that is the best could be taken for none.
+    let lacks_record =
+        latest.as_ref().map_or(archive.saved > 0, |it| it.best_epoch().is_some() && best.is_none());
+    let has_ended = latest.zip(job.as_ref()).is_some_and(|(latest, job)| latest.ends(&training(job, false)));
+    let wrong = archive.verdicts().require_trusted(archive.saved).err();
+    let (state, stall) = match state(&archive, has_ended)? {
+        // Only those who know the latest epoch know that the run is over.
+        (State::Finished | State::Stopped | State::Training, _)
+            if !archive.is_latest && archive.follower.is_none() =>
+        {
+            (State::Stalled, None)
+        }
+        (State::Finished | State::Stopped, _) if wrong.is_some() => {
+            (State::Stopped, wrong.map(|wrong| Stall::new(Cause::Corrupt, wrong.to_string())))
+        }
+        known => known,
+    };
+    let doubt = (!archive.is_latest).then(|| archive.doubt());
+    // Slurm's machines and a reference also keep their epochs in the run's folder.
+    let is_local = job.as_ref().is_none_or(|job| job.cluster.launcher == Launcher::Local);
+    Ok(Status {
+        state,
+        epoch: archive.saved,
+        best: best.map(|Record { epoch, facts, weights_sha256, machines, .. }| Best {
+            epoch,
+            facts,
+            weights_sha256,
+            machines,
+        }),
+        epochs: job.as_ref().map(|job| job.training.epochs),
+        seconds_left: job.and_then(|job| seconds_left(&archive, &job)),
+        unreachable: stall.as_ref().map(|stall| stall.unreachable.clone()).unwrap_or_default(),
+        reason: stall.map(|stall| stall.reason).or_else(|| doubt.clone().filter(|_| state == State::Stalled)),
+        emulated: is_local && archive.folder.has_cluster_machines(),
+        is_guess: !archive.is_latest && !is_worth_telling(&archive),
+        is_best_known: !lacks_record,
+        doubt,
+    })
+}
+
+/// Whether a machine that has yet to answer could not change the state.
+fn has_heard_the_workers(archive: &Archive) -> bool {
+    let Archive { answers, log, follower, .. } = archive;
+    let is_heard = |machine| !answers.awaited.contains(machine);
+    answers.awaited.is_empty()
+        || (follower.is_some() && log.told.stalled)
+        || answers.run().is_some_and(|run| run.placement.iter().all(is_heard))
+}
+
+/// Whether a run whose latest epoch is in doubt is still told of, with the last that is known, so that no stall is hidden.
+///
+/// `stratum train` tells of the stall that it sees, and so does this beside it. With no such command, the silent
+/// machines must be too few to go on by themselves. Machines that are just back, perhaps with old disks, prove nothing.
+fn is_worth_telling(archive: &Archive) -> bool {
+    let Some(assignment) = archive.assignment.as_ref().filter(|_| archive.is_home) else { return false };
+    let (stands_still, has_witness) =
+        (!assignment.spec.could_run_on(archive.silent.len()), archive.answers.any_has_caught_up());
+    match archive.follower {
+        Some(began) => {
+            stands_still
+                || has_witness
+                || archive.answers.heartbeats.is_empty()
+                || archive.log.progress_bytes > began
+        }
+        None => stands_still && has_witness,
+    }
+}
+
+/// The state, and why it is stalled or has failed. `has_ended` says whether the latest epoch is the job's last.
+fn state(archive: &Archive, has_ended: bool) -> Result<(State, Option<Stall>)> {
+    let Archive { log, follower, .. } = archive;
+    let failed = |reason: &str| Some(Stall::new(Cause::Process, reason));
+    let at_rest = || match &log.ending {
+        Some(Event::Failed { reason }) => (State::Stopped, failed(reason)),
+        Some(Event::Finished { epoch, .. }) if *epoch == archive.saved => (State::Finished, None),
+        _ => (if has_ended { State::Finished } else { State::Stopped }, None),
+    };
+    // An ending that the present command has not written is an earlier one's.
+    if let Some(began) = *follower {
+        return if log.ending.is_some() && log.bytes > began {
+            Ok(at_rest())
+        } else {
+            followed(archive, began)
+        };
+    }
+    let Some(assignment) = archive.assignment.as_ref().filter(|_| !archive.is_whole) else {
+        return Ok(at_rest());
+    };
+    if !matches!(assignment.standing().spec.goal, Goal::Train(_)) {
+        return Ok(at_rest());
+    }
+    Ok(match snapshot(archive, &assignment.spec, archive.answers.heartbeats.clone()) {
+        (Phase::Finished | Phase::Failed, _) if assignment.resumes.is_some() => (State::Training, None),
+        (Phase::Finished, _) => (State::Finished, None),
+        (Phase::Failed, stall) => (State::Stopped, stall),
+        (_, Some(stall)) => (State::Stalled, Some(stall)),
+        (_, None) => (State::Training, None),
+    })
+}
+
+/// The state of a run that a command follows. Its log is believed while it grows. When it does not, the command may be
+/// suspended or its disk full, and the agents are.
+fn followed(archive: &Archive, began: u64) -> Result<(State, Option<Stall>)> {
+    let told = archive.log.stalls.last().cloned();
+    let by_log = (if told.is_some() { State::Stalled } else { State::Training }, told.clone());
+    let is_starting = archive.log.bytes <= began && archive.is_whole;
+    let Some(assignment) =
+        archive.assignment.as_ref().filter(|_| !is_starting && quiet_for(archive) >= SILENCE)
+    else {
+        return Ok(by_log);
+    };
+    let heartbeats = match archive.keeps_stores_in_folder() {
+        true if told.is_some() => return Ok(by_log),
+        true => archive.ask_announced_agents()?,
+        false => archive.answers.heartbeats.clone(),
+    };
+    // The first election may take long, and a scheduler's machines may not be open to this host at all.
+    let is_under_way = heartbeats.values().any(|it| it.assignment == assignment.spec.id && it.run.is_some());
+    if !is_under_way && archive.silent.is_empty() {
+        return Ok(by_log);
+    }
+    Ok(match snapshot(archive, &assignment.spec, heartbeats) {
+        (Phase::Finished | Phase::Failed, _) => by_log,
+        (_, Some(stall)) => (State::Stalled, told.or(Some(stall))),
+        (Phase::Running { .. }, None) if archive.saved > archive.log.told.epoch => (State::Training, None),
+        (_, None) => by_log,
+    })
+}
+
+fn quiet_for(archive: &Archive) -> Duration {
+    let written = std::fs::metadata(archive.folder.path(EVENTS)).and_then(|log| log.modified());
+    written.ok().and_then(|written| written.elapsed().ok()).unwrap_or_default()
+}
+
+/// What the heartbeats show. Until a coordinator says where the nodes are, the folder does.
+fn snapshot(
+    archive: &Archive,
+    spec: &RunSpec,
+    heartbeats: BTreeMap<Machine, Heartbeat>,
+) -> (Phase, Option<Stall>) {
+    let placed = archive.folder.read::<(AssignmentId, Vec<Machine>)>(PLACEMENT).unwrap_or_default();
+    let machines =
+        placed.filter(|(id, _)| *id == spec.id).map_or_else(|| spec.machines.clone(), |(_, now)| now);
+    Monitor::snapshot(RunSpec { machines, ..spec.clone() }, heartbeats)
+}
+
+fn seconds_left(archive: &Archive, job: &Job) -> Option<f64> {
+    archive.follower?;
+    let (mut forecast, plan) =
+        (Forecast::new(&job.training), archive.folder.read::<Value>(PLAN).ok().flatten().unwrap_or_default());
+    let [link, epoch] = ["link_seconds", "epoch_seconds"].map(|key| plan[key].as_f64());
+    forecast.planned(link.zip(epoch).map_or(0.0, |(link, epoch)| link / epoch));
+    archive.log.recent.iter().map(|&(epoch, seconds)| forecast.saved(epoch, seconds)).last()
 }

@@ -69,6 +69,9 @@ pub fn run(Args { inquiry, again }: Args) -> Result<()> {
         found.silent.iter().try_for_each(|machine| print(format_args!("{machine} does not answer")))?;
     }
     let repair = "`stratum train` restores every epoch that has a good copy left";
-    ensure!(found.problems.is_empty(), Corrupt(format!("{}. {repair}", found.problems.join("; "))));
+    let is_wrong = found.first_wrong.is_some();
+    let all = [&found.problems[..], &found.unchecked].concat().join("; ");
+    ensure!(found.problems.is_empty(), Corrupt(if is_wrong { all } else { format!("{all}. {repair}") }));
+    ensure!(found.unchecked.is_empty(), "the run cannot be verified: {all}");
     Ok(())
 }

@@ -71,7 +71,7 @@ fn unless_the_disk_hangs(
 pub fn answer_from_store(store: &Store<Folder>, query: Query) -> io::Result<Answer> {
     match query {
         Query::Contents(checked) => json_answer(&store.survey(checked)),
-        Query::Epochs => json_answer(&store.epochs()),
+        Query::Epochs => json_answer(&store.list()?),
         Query::Epoch(wanted) => Ok(Box::new(Cursor::new(wanted.read(store)?))),
         _ => Err(ErrorKind::Unsupported.into()),
     }

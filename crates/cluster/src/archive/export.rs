@@ -1,26 +1,25 @@
 //! Getting one saved epoch out of a run.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
 use std::path::Path;
 
-use anyhow::{Context, Error, Result, anyhow, bail};
-use stratum_base::timeouts::POLL;
-use stratum_base::{Corrupt, bad_input};
+use anyhow::{Context, Result, bail, ensure};
+use stratum_base::timeouts::{POLL, STORE_SCAN};
+use stratum_base::{BadInput, Corrupt, bad_input};
 use stratum_model::shard::Snapshot;
 use stratum_protocol::agent::{DiskEvent, DiskWork, Supply, Wanted};
 use stratum_protocol::store::{Contents, Manifest, Store, shard_path};
-use stratum_protocol::{CommitLog, Epoch, Heartbeat, Machine, Record, Source, listed};
+use stratum_protocol::{CommitLog, Epoch, Machine, Record, Source, listed};
 
 use super::{Archive, Holder, PROMPT, Place};
 use crate::disk::{self, Folder, store_at};
-use crate::events::LogState;
 use crate::net::Query;
-use crate::run_folder::EVENTS;
 
 /// A run with short epochs may remove the latest one while it is being read.
-const ATTEMPTS: usize = 20;
+pub(super) const ATTEMPTS: usize = 20;
 
 /// Writes the weights of `epoch`, or of the latest saved one, as a safetensors file. Returns the epoch.
 pub fn export(place: &Place, out: &Path, epoch: Option<Epoch>) -> Result<Epoch> {
@@ -30,18 +29,11 @@ pub fn export(place: &Place, out: &Path, epoch: Option<Epoch>) -> Result<Epoch> 
         bad_input!("cannot write {}: its folder is missing or read-only", out.display());
     };
     let store = store_at(scratch.path());
-    if place.join.is_some() && epoch.is_none() {
-        archive.require_caught_up()?;
-    }
-    let (record, holders) = choose(&archive, epoch)?;
-    let manifest = download(&archive.holders, &record, &holders, &store).or_else(|error| {
-        // Machines answer at different moments, and the log lags. So the copy may be gone, or have come since.
-        let attempts = (0..ATTEMPTS).take_while(|_| epoch.is_none());
-        let mut newer =
-            attempts.map_while(|_| newest_copy(&archive).filter(|&(newest, _)| newest >= record.epoch));
-        let found = newer.find_map(|(newest, holder)| download_if_saved(&archive, newest, holder, &store));
-        found.ok_or_else(|| unless_away(error, &archive, &record))
-    })?;
+    let manifest = match epoch {
+        Some(epoch) => fetch(place, &archive, epoch, &store)?,
+        None => fetch_latest(place, &archive, &store)?,
+    };
+    archive.verdicts().require_trusted(manifest.epoch)?;
     let paths: Vec<_> =
         (0..manifest.shards.len()).map(|stage| store.0.path(shard_path(manifest.epoch, stage))).collect();
     disk::replace_durably(out, |draft| Snapshot::open(&paths)?.export(&File::create(draft)?))
@@ -49,78 +41,92 @@ pub fn export(place: &Place, out: &Path, epoch: Option<Epoch>) -> Result<Epoch> 
     Ok(manifest.epoch)
 }
 
-/// An epoch is not known to be corrupt while a machine that took a copy of it is away.
-fn unless_away(error: Error, archive: &Archive, Record { epoch, machines, .. }: &Record) -> Error {
-    if !error.is::<Corrupt>() {
-        return error;
-    }
-    let present = archive.ask_all::<BTreeSet<Epoch>>(Query::Epochs, PROMPT);
-    let known = archive.silent.iter().chain(archive.holders.keys());
-    let away = Vec::from_iter(known.filter(|it| machines.contains(it) && !present.contains_key(*it)));
-    if away.is_empty() {
-        return error;
-    }
-    anyhow!("no machine that answers has a good copy of epoch {epoch}; try again with {} back", listed(away))
+/// Short epochs are removed sooner than they can be asked for. It then takes the newest copy first, and sees afterwards
+/// whether that was saved.
+fn fetch_latest(place: &Place, archive: &Archive, store: &Store<Folder>) -> Result<Manifest> {
+    let latest = archive.latest()?;
+    fetch(place, archive, latest, store).or_else(|error| {
+        let newest_copy = |_| {
+            let stored = archive.ask_all::<BTreeSet<Epoch>>(Query::Epochs, PROMPT);
+            let newest =
+                stored.into_iter().filter_map(|(holder, epochs)| Some((*epochs.last()?, holder))).max();
+            newest.filter(|(newest, _)| *newest > latest)
+        };
+        let if_saved = |(epoch, holder)| {
+            let fetch = DiskWork::Fetch(epoch, Source::Copies(vec![holder]), 0);
+            let DiskEvent::Fetched(_, sum) = fetch.run(store, &Download::new(&archive.holders, store)) else {
+                return None;
+            };
+            std::thread::sleep(2 * POLL);
+            let later = Archive::open_until(place, |_| true).ok()?;
+            let is_saved =
+                later.saved >= epoch && later.record_covering(epoch, PROMPT)?.weights_sha256 == sum;
+            store.manifest(epoch).ok().filter(|_| is_saved)
+        };
+        // Only an epoch that is no longer kept is the caller's mistake, which this one was not.
+        if !error.is::<BadInput>() {
+            return Err(error);
+        }
+        let found = (0..ATTEMPTS).map_while(newest_copy).find_map(if_saved);
+        found.with_context(|| format!("the run removed epoch {latest} before it could be read; try again"))
+    })
 }
 
-fn newest_copy(archive: &Archive) -> Option<(Epoch, Machine)> {
-    let stored = archive.ask_all::<BTreeSet<Epoch>>(Query::Epochs, PROMPT);
-    stored.into_iter().filter_map(|(holder, epochs)| Some((*epochs.last()?, holder))).max()
-}
-
-/// Short epochs are removed sooner than the commit log is read. So this takes the copy first, and then waits for
-/// it to be saved.
-fn download_if_saved(
-    archive: &Archive,
-    epoch: Epoch,
-    holder: Machine,
-    store: &Store<Folder>,
-) -> Option<Manifest> {
-    let fetch = DiskWork::Fetch(epoch, Source::Copies(vec![holder]), 0);
-    let DiskEvent::Fetched(_, sum) =
-        fetch.run(store, &Download { sources: &archive.holders, into: &store.0 })
-    else {
-        return None;
-    };
-    std::thread::sleep(2 * POLL);
-    let contents = archive.ask_all(Query::Contents(0), PROMPT);
-    let is_saved =
-        declared(archive).ok()? >= Some(epoch) && longest(&contents)?.get(epoch)?.weights_sha256 == sum;
-    store.manifest(epoch).ok().filter(|_| is_saved)
+/// Copies `epoch` into `store`, from the first holder that has it whole.
+fn fetch(place: &Place, archive: &Archive, epoch: Epoch, store: &Store<Folder>) -> Result<Manifest> {
+    let record = saved_record(archive, epoch)?;
+    let mut unread = BTreeSet::from_iter(archive.silent.iter().chain(archive.holders.keys()).cloned());
+    for (holder, epochs) in archive.ask_patiently::<BTreeSet<Epoch>>(Query::Epochs, STORE_SCAN) {
+        if epochs.contains(&epoch) {
+            match download(&archive.holders, &record, std::slice::from_ref(&holder), store) {
+                Err(error) if error.is::<Unread>() => continue,
+                Err(error) if error.is::<Corrupt>() => {}
+                outcome => return outcome,
+            }
+        }
+        unread.remove(&holder);
+    }
+    // The run may have removed it meanwhile.
+    require_kept(Archive::open_until(place, |_| true).as_ref().unwrap_or(archive), epoch)?;
+    ensure!(
+        unread.is_empty(),
+        "no good copy of epoch {epoch} could be read; try again with {} back",
+        listed(&unread)
+    );
+    bail!(Corrupt(format!("no machine has a good copy of epoch {epoch}; see `stratum verify`")))
 }
 
 /// The record of `epoch`, or of the latest saved one, if the run still keeps it.
 pub fn latest_saved(place: &Place, epoch: Option<Epoch>) -> Result<Record> {
-    Ok(choose(&Archive::open(place)?, epoch)?.0)
+    let archive = Archive::open(place)?;
+    let epoch = epoch.map_or_else(|| archive.latest(), Ok)?;
+    let record = saved_record(&archive, epoch)?;
+    require_kept(&archive, epoch)
+        .map(|()| record.clone())
+        .or_else(|error| if holders_of(&archive, epoch).next().is_some() { Ok(record) } else { Err(error) })
 }
 
 /// The record of a saved epoch, even if its shards are no longer kept.
 pub fn record_of(place: &Place, epoch: Epoch) -> Result<Record> {
-    let archive = Archive::open(place)?;
-    let contents = archive.ask_all(Query::Contents(0), PROMPT);
-    let remembered = longest(&contents).and_then(|log| log.get(epoch)).cloned();
-    remembered.map_or_else(|| Ok(choose(&archive, Some(epoch))?.0), Ok)
+    saved_record(&Archive::open(place)?, epoch)
 }
 
 /// The digest of an epoch's whole state, if any machine still has it.
 pub fn digest_of(place: &Place, record: &Record) -> Result<Option<u64>> {
     let (archive, epoch) = (Archive::open(place)?, record.epoch);
-    let holders = holders(&archive.ask_all(Query::Contents(0), PROMPT), record);
-    if holders.is_empty() {
+    if holders_of(&archive, epoch).next().is_none() {
         return Ok(None);
     }
     let scratch = disk::scratch_in(&place.run, ".weights-")?;
     let store = store_at(scratch.path());
-    let stages = 0..download(&archive.holders, record, &holders, &store)?.shards.len();
+    let stages = 0..fetch(place, &archive, epoch, &store)?.shards.len();
     let paths = Vec::from_iter(stages.map(|stage| store.0.path(shard_path(epoch, stage))));
     Ok(Some(Snapshot::open(&paths)?.digest()))
 }
 
-/// The last epoch that the user has been told is saved, by the log or by any agent.
-pub(super) fn declared(archive: &Archive) -> Result<Option<Epoch>> {
-    let heartbeats = archive.ask_all::<Heartbeat>(Query::Heartbeat, PROMPT);
-    let logged = LogState::read(&archive.folder.path(EVENTS))?.saved();
-    Ok(heartbeats.values().map(|heartbeat| heartbeat.saved).fold(logged, Option::max))
+fn holders_of(archive: &Archive, epoch: Epoch) -> impl Iterator<Item = Machine> {
+    let stored = archive.ask_patiently::<BTreeSet<Epoch>>(Query::Epochs, STORE_SCAN);
+    stored.filter_map(move |(holder, epochs)| epochs.contains(&epoch).then_some(holder))
 }
 
 /// The longest commit log, and of those the fullest. They can differ in nothing else.
@@ -131,48 +137,50 @@ pub(super) fn longest(contents: &BTreeMap<Machine, Contents>) -> Option<&CommitL
         .max_by_key(|commit_log| (commit_log.next_epoch(), commit_log.since(0).len()))
 }
 
-fn choose(archive: &Archive, epoch: Option<Epoch>) -> Result<(Record, Vec<Machine>)> {
-    let told = declared(archive)?;
-    let (declared, contents) = (told.unwrap_or(0), archive.ask_all(Query::Contents(0), PROMPT));
-    let recorded = longest(&contents).and_then(|commit_log| Some((commit_log, commit_log.latest()?)));
-    let Some((commit_log, latest)) =
-        recorded.filter(|(_, latest)| latest.epoch >= epoch.unwrap_or(declared).min(declared))
-    else {
-        match declared {
-            0 => bail!("no machine that answers has a saved epoch yet"),
-            _ => bail!(Corrupt(format!(
-                "epoch {declared} was saved, but no machine that answers has its record"
-            ))),
-        }
-    };
-    // The log may be behind a run that has since removed the epoch that the log ends with. And with no log,
-    // after a loss of power, nobody remembers what was declared, which must not be taken for epoch 0.
-    let is_forgotten = told.is_none() && !archive.folder.path(EVENTS).exists();
-    let epoch =
-        epoch.unwrap_or(if is_forgotten || declared < latest.kept_from { latest.epoch } else { declared });
-    if epoch > latest.epoch {
-        bad_input!("epoch {epoch} is not saved; the latest is {}", latest.epoch);
+/// Fails unless `epoch` is known to be saved.
+fn saved_record(archive: &Archive, epoch: Epoch) -> Result<Record> {
+    if epoch > archive.saved {
+        ensure!(archive.is_latest, "epoch {epoch} cannot be found: {}. Try again", archive.doubt());
+        bad_input!("epoch {epoch} is not saved; the latest is {}", archive.saved);
     }
-    if let Some(next) = commit_log.covering(epoch).filter(|next| next.epoch > epoch) {
-        bad_input!(
+    match archive.record_covering(epoch, STORE_SCAN) {
+        Some(record) if record.epoch == epoch => Ok(record),
+        Some(next) => bad_input!(
             "epoch {epoch} was not saved, because of `save_every`; the next that was is {}",
             next.epoch
-        );
+        ),
+        None => {
+            require_kept(archive, epoch)?;
+            let read = archive.ask_all::<Contents>(Query::Contents(0), PROMPT);
+            let is_read = |name: &&Machine| {
+                read.get(name).is_some_and(|it| !it.is_partial && it.commit_log.get(epoch).is_none())
+            };
+            let unread =
+                Vec::from_iter(archive.silent.iter().chain(archive.holders.keys()).filter(|it| !is_read(it)));
+            ensure!(
+                unread.is_empty(),
+                "the record of epoch {epoch} could not be read; try again with {} back",
+                listed(unread)
+            );
+            ensure!(archive.saved > 0, "no machine has a saved epoch yet");
+            bail!(Corrupt(format!("epoch {epoch} was saved, but no machine has its record")))
+        }
     }
-    let found = commit_log.get(epoch).map(|record| (record.clone(), holders(&contents, record)));
-    let Some(found) = found.filter(|(_, holders)| !holders.is_empty() || latest.keeps(epoch)) else {
-        let best = latest
-            .best_epoch()
-            .filter(|&best| best < latest.kept_from)
-            .map(|best| format!("{best} (the best)"));
-        let kept =
-            ["0".into()].into_iter().chain(best).chain([format!("{} to {}", latest.kept_from, latest.epoch)]);
-        bad_input!(
-            "epoch {epoch} is no longer kept; the run has {}. `keep_epochs` says how many stay",
-            listed(kept)
-        );
+}
+
+/// Fails if the run is known to keep `epoch` no more.
+fn require_kept(archive: &Archive, epoch: Epoch) -> Result<()> {
+    let Some(latest) = archive.record_covering(archive.saved, PROMPT).filter(|it| !it.keeps(epoch)) else {
+        return Ok(());
     };
-    Ok(found)
+    let best =
+        latest.best_epoch().filter(|&best| best < latest.kept_from).map(|best| format!("{best} (the best)"));
+    let kept =
+        ["0".into()].into_iter().chain(best).chain([format!("{} to {}", latest.kept_from, latest.epoch)]);
+    bad_input!(
+        "epoch {epoch} is no longer kept; the run has {}. `keep_epochs` says how many stay",
+        listed(kept)
+    )
 }
 
 pub(super) fn holders(contents: &BTreeMap<Machine, Contents>, record: &Record) -> Vec<Machine> {
@@ -188,27 +196,50 @@ pub(super) fn download(
     store: &Store<Folder>,
 ) -> Result<Manifest> {
     let fetch = DiskWork::Fetch(record.epoch, Source::Copies(holders.to_vec()), 0);
-    match fetch.run(store, &Download { sources, into: &store.0 }) {
+    let supply = Download::new(sources, store);
+    match fetch.run(store, &supply) {
         DiskEvent::Fetched(epoch, sum) if sum == record.weights_sha256 => Ok(store.manifest(epoch)?),
         DiskEvent::Refused(_, why) => {
             Err(io::Error::other(why)).context(format!("cannot write to {}", store.0.root.display()))
         }
-        _ => bail!(Corrupt(format!(
-            "no machine that answers has a good copy of epoch {}; see `stratum verify`",
-            record.epoch
-        ))),
+        _ => match supply.unread.take() {
+            Some(why) => bail!(Unread(format!("epoch {} could not be read: {why}", record.epoch))),
+            None => bail!(Corrupt(format!(
+                "no machine that answers has a good copy of epoch {}; see `stratum verify`",
+                record.epoch
+            ))),
+        },
     }
 }
+
+/// A copy could not be had, which says nothing of its bytes.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Unread(String);
 
 struct Download<'a> {
     sources: &'a BTreeMap<Machine, Holder>,
     into: &'a Folder,
+    /// The last failure that was no verdict on a copy.
+    unread: Cell<Option<io::Error>>,
+}
+
+impl<'a> Download<'a> {
+    fn new(sources: &'a BTreeMap<Machine, Holder>, store: &'a Store<Folder>) -> Self {
+        Self { sources, into: &store.0, unread: Cell::new(None) }
+    }
 }
 
 impl Supply for Download<'_> {
     fn ask(&self, holder: Option<&Machine>, wanted: Wanted) -> io::Result<Vec<u8>> {
         let holder = holder.and_then(|name| self.sources.get(name)).ok_or(io::ErrorKind::NotFound)?;
-        holder.bytes(&Query::Epoch(wanted))
+        holder.bytes(&Query::Epoch(wanted)).inspect_err(|error| {
+            // An agent gives its errors as text.
+            let (text, missing) = (error.to_string(), io::Error::from_raw_os_error(libc::ENOENT).to_string());
+            if text != missing && !text.ends_with("fails its checksum") {
+                self.unread.set(Some(io::Error::other(text)));
+            }
+        })
     }
 
     fn weights_sha256(&self, paths: &[String]) -> io::Result<String> {

@@ -1,7 +1,10 @@
-//! A run's saved epochs as seen from outside, in emulated machines' folders or through real machines' agents.
+//! A run as seen from outside, in its folder and through its machines' agents.
+//!
+//! [`Archive::open`] is the one place that works out a run's latest epoch, and whether it can be sure of it.
 
 mod export;
 mod keep;
+mod roll_call;
 mod verify;
 
 use std::collections::BTreeMap;
@@ -11,23 +14,33 @@ use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
-use serde::de::{DeserializeOwned, IgnoredAny};
+use anyhow::{Result, bail, ensure};
+use serde::de::DeserializeOwned;
+use stratum_base::timeouts::LATE;
 pub(crate) use stratum_base::timeouts::PROMPT;
 use stratum_base::{BadInput, bad_input};
-use stratum_protocol::{Heartbeat, Machine};
+use stratum_protocol::agent::Wanted;
+use stratum_protocol::store::{Contents, Store};
+use stratum_protocol::{Epoch, Goal, Heartbeat, Machine, Part, Record, listed};
 use stratum_wire::Credentials;
 
 pub use self::export::export;
 pub(crate) use self::export::{digest_of, latest_saved, record_of};
 pub(crate) use self::keep::{inherit, keep_locally};
+pub(crate) use self::roll_call::Answers;
+use self::roll_call::RollCall;
 pub use self::verify::{Finding, Verification, verify};
 use crate::agent::answer_from_store;
 use crate::assignment::Assignment;
-use crate::disk::store_at;
+use crate::disk::{Folder, store_at};
+use crate::events::LogState;
 use crate::net::{Client, Directory, Query, Roster, resolve};
 use crate::process::background;
-use crate::run_folder::{CREDENTIALS, EVENTS, KEPT, ROSTER, RunFolder};
+use crate::run_folder::{ASSIGNMENT, CREDENTIALS, EVENTS, JOB, MACHINES, ROSTER, RunFolder};
+use crate::verdicts::Verdicts;
+
+/// How many machines are asked at once for what any one of them can give.
+const FEW: usize = 3;
 
 /// Where to find a run.
 #[derive(Clone, Debug)]
@@ -62,44 +75,261 @@ impl Holder {
     }
 }
 
-/// All of a run's holders.
+/// What can be found of a run.
 pub(crate) struct Archive {
     pub folder: RunFolder,
+    /// The stores in the folder, and the agents that have answered.
     pub holders: BTreeMap<Machine, Holder>,
-    /// Machines that did not answer at first. They are not waited for again.
+    /// Machines that have not. They are not waited for again.
     pub silent: Vec<Machine>,
+    pub answers: Answers,
+    /// The newest, of the folder and the agents.
+    pub assignment: Option<Assignment>,
+    /// It is a floor for the latest epoch, and never more, as it may be behind or damaged.
+    pub log: LogState,
+    /// While a command trains the run from this folder, how long the log was when it began.
+    pub follower: Option<u64>,
+    /// Whether the folder is the run's own, and no mere copy of its credentials.
+    pub is_home: bool,
+    /// Whether the folder has all that was saved, as the machines keep their stores in it or were seen to stop.
+    pub is_whole: bool,
+    /// The latest epoch that is known to be saved.
+    pub saved: Epoch,
+    /// Whether no later one can have been announced before the call began.
+    pub is_latest: bool,
 }
 
 impl Archive {
+    /// Finds the run at `place`, and gives each of its machines a moment to answer.
     pub fn open(place: &Place) -> Result<Self> {
-        let folder = RunFolder(place.run.clone());
-        let emulated = folder
-            .machines()
-            .into_iter()
-            .map(|name| (name.clone(), Holder::Folder(folder.machine(name.as_str()))));
-        let mut holders: BTreeMap<_, _> = emulated.collect();
-        if folder.path(KEPT).exists() {
-            holders.insert(KEPT.into(), Holder::Folder(folder.path(KEPT)));
-        }
-        let roster: Option<Roster> = match folder.read(ROSTER) {
+        Self::open_until(place, |archive| archive.answers.awaited.is_empty())
+    }
+
+    /// The same, but once it knows the latest epoch, it waits for more machines only until `has_heard_enough`.
+    pub fn open_until(place: &Place, has_heard_enough: impl Fn(&Self) -> bool) -> Result<Self> {
+        let mut archive = Self::of_folder(RunFolder(place.run.clone()))?;
+        let roster = match archive.folder.read::<Roster>(ROSTER) {
+            _ if archive.keeps_stores_in_folder() => None,
             Err(_) if place.join.is_some() => None,
             read => read?,
         };
         if roster.is_some() || place.join.is_some() {
-            holders.extend(agents(&folder, roster.unwrap_or_default(), place.join.as_deref())?);
-        } else if holders.is_empty() && !folder.path(EVENTS).exists() {
+            archive.call_agents(roster.unwrap_or_default(), place.join.as_deref(), has_heard_enough)?;
+        } else if archive.holders.is_empty() && !archive.folder.path(EVENTS).exists() {
             bad_input!(
                 "{} holds no run; name the folder that the job's `run` does, or add --join",
                 place.run.display()
             );
+        } else {
+            archive.judge();
         }
-        let mut agents = holders.clone();
-        agents.retain(|_, holder| matches!(holder, Holder::Agent(..)));
-        let mut silent: Vec<_> = agents.keys().cloned().collect();
-        ask_at_once::<_, IgnoredAny>(agents, Query::Directory, PROMPT)
-            .for_each(|(name, _)| silent.retain(|other| *other != name));
-        holders.retain(|name, _| !silent.contains(name));
-        Ok(Self { folder, holders, silent })
+        archive.read_own_stores();
+        Ok(archive)
+    }
+
+    fn of_folder(folder: RunFolder) -> Result<Self> {
+        let machines =
+            folder.machines().into_iter().map(|name| (name.clone(), folder.machine(name.as_str())));
+        let stores = machines.chain(folder.kept().into_iter().filter(|(_, dir)| dir.exists()));
+        let holders = stores.map(|(name, dir)| (name, Holder::Folder(dir))).collect();
+        let (follower, log) = (folder.follower(), LogState::read(&folder.path(EVENTS))?);
+        // Saved epochs can be had without it, from stores that are all here or from agents that have it too.
+        let assignment = folder.assignment().unwrap_or_default();
+        let is_home = assignment.is_some() || folder.path(JOB).exists();
+        let (silent, answers, is_whole, saved, is_latest) = Default::default();
+        let mut archive = Self {
+            folder,
+            holders,
+            silent,
+            answers,
+            assignment,
+            log,
+            follower,
+            is_home,
+            is_whole,
+            saved,
+            is_latest,
+        };
+        archive.is_whole = archive.keeps_stores_in_folder() || archive.was_seen_to_stop();
+        Ok(archive)
+    }
+
+    /// Emulated machines and Slurm's do, and they go with the command that started them.
+    pub fn keeps_stores_in_folder(&self) -> bool {
+        let launcher = self.assignment.as_ref().map(|it| it.subject.job.cluster.launcher);
+        self.is_home && launcher.is_some_and(|launcher| !launcher.outlives_the_command())
+    }
+
+    /// A command gives etcd up only once the machines have stopped, and one that is merely interrupted keeps it.
+    fn was_seen_to_stop(&self) -> bool {
+        let has_ended = self.log.ending.is_some();
+        self.assignment.as_ref().is_some_and(|it| it.etcd.is_none() && (has_ended || !it.spec.site_etcd))
+    }
+
+    /// The marks on wrong epochs, by the folder and by the newest assignment.
+    pub fn verdicts(&self) -> Verdicts {
+        let mut verdicts = Verdicts::default();
+        self.log.recomputed.into_iter().for_each(|logged| _ = verdicts.record(logged));
+        self.assignment.iter().for_each(|assignment| verdicts.update(&assignment.standing().verdicts));
+        verdicts
+    }
+
+    fn call_agents(
+        &mut self,
+        mut roster: Roster,
+        join: Option<&str>,
+        has_heard_enough: impl Fn(&Self) -> bool,
+    ) -> Result<()> {
+        let client = self.client()?;
+        if let Some(join) = join {
+            let address =
+                resolve(join).map_err(|error| BadInput(format!("cannot resolve --join {join}: {error}")))?;
+            let known = roster.contacts().values().map(|contact| contact.address).chain([address]);
+            let agents = known.map(|address| ((), Holder::Agent(client.clone(), address)));
+            let Some(((), theirs)) = ask_at_once::<_, Directory>(agents, Query::Directory, PROMPT).next()
+            else {
+                bail!("nobody with this run's credentials answers at {join}");
+            };
+            roster.merge(theirs.roster.contacts());
+        }
+        let agent = |answers: &Answers, name: &Machine| {
+            Some((name.clone(), Holder::Agent(client.clone(), answers.roster.contacts().get(name)?.address)))
+        };
+        let (mut call, mut goes_on) = (RollCall::begin(client.clone(), &roster), true);
+        while goes_on {
+            goes_on = call.listen(PROMPT);
+            self.learn_assignment(&call.answers, |name| agent(&call.answers, name));
+            std::mem::swap(&mut self.answers, &mut call.answers);
+            self.judge();
+            goes_on &= !(self.is_latest && has_heard_enough(self));
+            if goes_on {
+                std::mem::swap(&mut self.answers, &mut call.answers);
+            }
+        }
+        for (name, agent) in self.answers.heartbeats.keys().filter_map(|name| agent(&self.answers, name)) {
+            // An earlier launcher may have left a folder of the same name.
+            let folder = self.holders.insert(name.clone(), agent);
+            self.holders.extend(folder.map(|folder| (Machine::from(&*format!("{MACHINES}/{name}")), folder)));
+        }
+        Ok(())
+    }
+
+    fn client(&self) -> Result<Arc<Client>> {
+        let inside = self.folder.path(CREDENTIALS);
+        let credentials = Credentials::load(if inside.exists() { &inside } else { &self.folder.0 })?;
+        Ok(Arc::new(Client::new(credentials)))
+    }
+
+    /// Fetches the agents' assignment if it is newer, from several, as any one may die meanwhile.
+    fn learn_assignment(&mut self, answers: &Answers, agent: impl Fn(&Machine) -> Option<(Machine, Holder)>) {
+        let ours = self.assignment.as_ref().map(|it| it.spec.id).unwrap_or_default();
+        let newest =
+            answers.heartbeats.values().map(|it| it.assignment).max().filter(|&newest| newest > ours);
+        let ahead = answers.heartbeats.iter().filter(|(_, it)| Some(it.assignment) == newest);
+        let asked = ahead.filter_map(|(name, _)| agent(name)).take(FEW);
+        if let Some((_, theirs)) = ask_at_once::<_, Assignment>(asked, Query::Assignment, PROMPT).next() {
+            self.is_whole &= !matches!(theirs.standing().spec.goal, Goal::Train(_));
+            self.assignment = Some(theirs);
+        }
+    }
+
+    /// Works out the latest epoch from all that has been heard so far.
+    fn judge(&mut self) {
+        let spec = self.assignment.as_ref().map(|assignment| &assignment.spec);
+        let reported = spec.and_then(|spec| spec.reported).unwrap_or(0);
+        self.saved = self.saved.max(self.log.told.epoch).max(reported).max(self.answers.saved());
+        let expects_agents = !self.is_whole || !self.answers.roster.contacts().is_empty();
+        self.silent = if expects_agents { self.answers.silent(spec) } else { Vec::new() };
+        let is_behind = self
+            .answers
+            .heartbeats
+            .values()
+            .any(|it| it.assignment > spec.map(|it| it.id).unwrap_or_default());
+        self.is_latest = match spec {
+            _ if is_behind => false,
+            Some(spec) => self.is_whole || self.answers.are_enough(spec, self.is_home),
+            // Nothing has been issued yet, or this is a reference.
+            None => self.is_home && (self.silent.is_empty() || !self.folder.path(ASSIGNMENT).exists()),
+        };
+    }
+
+    /// Raises the latest epoch to the last record in the folder. A command that trains has a log to fall back on,
+    /// and its disk may hang.
+    fn read_own_stores(&mut self) {
+        let (from, is_in_use, (sender, ends)) = (self.saved, self.follower.is_some(), mpsc::channel());
+        let mut stores = 0;
+        for holder in self.holders.values() {
+            if let Holder::Folder(dir) = holder {
+                let (store, sender) = (store_at(dir), sender.clone());
+                background("read", move || sender.send(last_recorded(&store, from, is_in_use)).is_ok());
+                stores += 1;
+            }
+        }
+        let (began, patience) = (Instant::now(), if is_in_use { PROMPT } else { Duration::MAX });
+        let ends =
+            (0..stores).map_while(|_| ends.recv_timeout(patience.saturating_sub(began.elapsed())).ok());
+        let (ends, were_read): (Vec<_>, Vec<_>) = ends.unzip();
+        self.saved = ends.into_iter().fold(from, Epoch::max);
+        // The log of a command that trains has all that it has announced.
+        if self.keeps_stores_in_folder() && !is_in_use {
+            let copies = self.assignment.as_ref().map_or(1, |assignment| assignment.spec.copies);
+            self.is_latest &= were_read.iter().filter(|was_read| !**was_read).count() < copies;
+        }
+    }
+
+    /// The latest saved epoch, if that can be known.
+    pub fn latest(&self) -> Result<Epoch> {
+        ensure!(self.is_latest, "{}. Try again, or name an epoch with --epoch", self.doubt());
+        Ok(self.saved)
+    }
+
+    /// Why [`Self::saved`] may not be the latest.
+    pub fn doubt(&self) -> String {
+        let lags = !self.answers.heartbeats.is_empty() && !self.answers.any_has_caught_up();
+        if self.keeps_stores_in_folder() {
+            return format!(
+                "the latest saved epoch is not known, as {} gives errors of reading",
+                self.folder.0.display()
+            );
+        }
+        let reasons = [
+            (!self.silent.is_empty()).then(|| format!("{} cannot be reached", listed(&self.silent))),
+            (lags || self.silent.is_empty())
+                .then(|| "the machines that answer have not caught up with the run".into()),
+        ];
+        let floor = match self.saved {
+            0 => String::new(),
+            saved => format!(" (it is {saved} or later)"),
+        };
+        let reasons = Vec::from_iter(reasons.into_iter().flatten()).join(", and ");
+        format!("the latest saved epoch is not known{floor}, as {reasons}")
+    }
+
+    /// The record that stands for `epoch`, which `save_every` may have skipped, if any holder has it.
+    pub fn record_covering(&self, epoch: Epoch, patience: Duration) -> Option<Record> {
+        let began = Instant::now();
+        let ask = |holders: Vec<(Machine, Holder)>, patience| {
+            let pages =
+                ask_at_once::<_, Vec<Record>>(holders, Query::Epoch(Wanted::Records(epoch)), patience);
+            pages.filter_map(|(_, page)| page.into_iter().next()).find(|first| first.first_epoch() <= epoch)
+        };
+        let has_it = |name: &Machine| {
+            self.answers.heartbeats.get(name).is_none_or(|it| it.stored.synced > epoch && !hangs(it))
+        };
+        let likely = self.holders.iter().filter(|(name, _)| has_it(name)).take(FEW);
+        ask(likely.map(|(name, it)| (name.clone(), it.clone())).collect(), patience.min(PROMPT))
+            .or_else(|| {
+                ask(
+                    Vec::from_iter(self.holders.clone()),
+                    patience.min(PROMPT).saturating_sub(began.elapsed()),
+                )
+            })
+            // A store has the records of its copies a second time.
+            .or_else(|| {
+                let mut surveys = self
+                    .ask_patiently::<Contents>(Query::Contents(0), patience.saturating_sub(began.elapsed()));
+                surveys.find_map(|(_, contents)| contents.commit_log.covering(epoch).cloned())
+            })
     }
 
     /// Whether any holder is a real machine.
@@ -116,51 +346,41 @@ impl Archive {
         ask_at_once(self.holders.clone(), query, patience).collect()
     }
 
-    /// With no log at hand, fails unless the agents can know the latest epoch. One may be back with an old disk.
-    pub fn require_caught_up(&self) -> Result<()> {
-        if self.folder.path(EVENTS).exists() {
-            return Ok(());
-        }
-        let heartbeats = self.ask_all::<Heartbeat>(Query::Heartbeat, PROMPT);
-        // What is saved is never read from a disk. It is heard from the coordinator or the submitter.
-        let has_heard = heartbeats.values().any(|heartbeat| heartbeat.saved.is_some());
-        let are_most = || {
-            let newest = heartbeats.iter().max_by_key(|(_, heartbeat)| heartbeat.assignment);
-            let assignment = newest.and_then(|(machine, _)| self.assignment_of(machine));
-            assignment.is_some_and(|it| 2 * heartbeats.len() > it.spec.machines.len())
-        };
-        anyhow::ensure!(
-            has_heard || are_most(),
-            "the machines that answer have not caught up with the run; try again, or join another"
-        );
-        Ok(())
+    /// Answers as they come, of the holders that are slow too. One whose disk is known to hang gets only a moment.
+    fn ask_patiently<T: DeserializeOwned + Send + 'static>(
+        &self,
+        query: Query,
+        patience: Duration,
+    ) -> impl Iterator<Item = (Machine, T)> {
+        let is_hung = |(name, _): &(Machine, Holder)| self.answers.heartbeats.get(name).is_some_and(hangs);
+        let (hung, sound): (Vec<_>, Vec<_>) = self.holders.clone().into_iter().partition(is_hung);
+        let hung = ask_at_once(hung, query.clone(), patience.min(PROMPT));
+        ask_at_once(sound, query, patience).chain(hung)
     }
 
-    /// The assignment that a machine follows.
-    pub fn assignment_of(&self, machine: &Machine) -> Option<Assignment> {
-        self.holders.get(machine)?.json(&Query::Assignment).ok()?
+    /// The heartbeats of the agents that the log has announced, for a run that has no roster.
+    pub fn ask_announced_agents(&self) -> Result<BTreeMap<Machine, Heartbeat>> {
+        let client = self.client()?;
+        let agents = self.log.agents().map(|(name, at)| (name.clone(), Holder::Agent(client.clone(), at)));
+        Ok(ask_at_once(agents, Query::Heartbeat, PROMPT).collect())
     }
 }
 
-/// The run's agents, by the newest roster that any known address gives.
-fn agents(folder: &RunFolder, mut roster: Roster, join: Option<&str>) -> Result<Vec<(Machine, Holder)>> {
-    let inside = folder.path(CREDENTIALS);
-    let credentials = Credentials::load(if inside.exists() { &inside } else { &folder.0 })?;
-    let client = Arc::new(Client::new(credentials.clone()));
-    let agent = |address| Holder::Agent(client.clone(), address);
-    let joined = join.map(|join| {
-        resolve(join).map_err(|error| BadInput(format!("cannot resolve --join {join}: {error}")))
-    });
-    let known = roster.contacts().values().map(|contact| contact.address).chain(joined.transpose()?);
-    let first =
-        ask_at_once::<_, Directory>(known.map(|address| ((), agent(address))), Query::Directory, PROMPT)
-            .next();
-    match (first, join) {
-        (Some(((), newer)), _) => roster = newer.roster,
-        (None, Some(join)) => anyhow::bail!("nobody with this run's credentials answers at {join}"),
-        (None, None) => {}
+fn hangs(heartbeat: &Heartbeat) -> bool {
+    heartbeat.stored.error.is_none() && heartbeat.silence_of(&Part::Disk) >= LATE
+}
+
+/// The epoch of a store's last record, or `from` if that is later, and whether all could be read that may say more.
+/// That is only the end of its commit log.
+fn last_recorded(store: &Store<Folder>, from: Epoch, is_in_use: bool) -> (Epoch, bool) {
+    let next = |last: &Epoch| Some(store.records_from(last + 1).ok()?.last()?.epoch);
+    let last = std::iter::successors(Some(from), next).last().unwrap_or(from);
+    // A later copy was never committed, unless the last line has rotted.
+    if is_in_use || store.list().is_ok_and(|epochs| epochs.last().is_none_or(|&newest| newest <= last)) {
+        return (last, true);
     }
-    Ok(roster.contacts().iter().map(|(name, contact)| (name.clone(), agent(contact.address))).collect())
+    let Contents { commit_log, is_partial, .. } = store.survey(0);
+    (commit_log.latest().map_or(last, |latest| latest.epoch.max(last)), !is_partial)
 }
 
 /// Answers in the order that they come. Those who are late are left behind.

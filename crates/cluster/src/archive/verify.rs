@@ -1,18 +1,19 @@
 //! Reading every stored copy through, and holding each to its record.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use serde::Serialize;
+use stratum_base::timeouts::STORE_SCAN;
 use stratum_job::Job;
 use stratum_protocol::store::Contents;
 use stratum_protocol::{Epoch, Machine, Record, listed};
 
-use super::export::{declared, longest};
-use super::{Archive, PROMPT, Place};
+use super::export::{ATTEMPTS, longest};
+use super::{Archive, Place};
 use crate::net::Query;
-use crate::run_folder::{JOB, KEPT};
+use crate::run_folder::JOB;
 
 /// The copies of one epoch.
 #[derive(Clone, Debug, Serialize)]
@@ -30,52 +31,108 @@ pub struct Finding {
 pub struct Verification {
     /// One for each epoch that the run keeps.
     pub findings: Vec<Finding>,
-    /// Machines that did not answer.
+    /// Machines that did not answer, or could not read their disks.
     pub silent: Vec<Machine>,
-    /// All that is wrong, a sentence each.
+    /// All that is corrupt or lost, a sentence each.
     pub problems: Vec<String>,
+    /// The first epoch that came out otherwise when it was trained again.
+    pub first_wrong: Option<Epoch>,
+    /// All that could not be checked, likewise.
+    pub unchecked: Vec<String>,
 }
 
 /// Checks every copy of every epoch that the run keeps. The run may be training meanwhile.
 pub fn verify(place: &Place) -> Result<Verification> {
-    let archive = Archive::open(place)?;
-    let declared = declared(&archive)?.unwrap_or(0);
+    for _ in 0..ATTEMPTS {
+        if let Some(found) = read_through(&Archive::open(place)?)? {
+            return Ok(found);
+        }
+    }
+    bail!("the run removes its epochs faster than they can be read; raise `keep_epochs`, or stop it first")
+}
+
+/// Gives nothing if the run has removed the latest epoch before it was read, and no later one was read in its place.
+fn read_through(archive: &Archive) -> Result<Option<Verification>> {
     let contents = archive.ask_all::<Contents>(Query::Contents(usize::MAX), Duration::MAX);
     // Epochs that were removed while the copies were being read are no loss.
-    let afterwards = archive.ask_all::<Contents>(Query::Contents(0), PROMPT);
-    let commit_log = longest(&afterwards).or(longest(&contents)).context("no machine of the run answers")?;
-    let silent = archive
-        .holders
-        .keys()
-        .filter(|machine| !contents.contains_key(machine))
-        .chain(&archive.silent)
-        .cloned()
-        .collect();
-    let copies = copies_promised(&archive, contents.keys());
-    let kept = |record: &&Record| {
-        record.epoch <= declared && commit_log.latest().is_some_and(|latest| latest.keeps(record.epoch))
+    let afterwards = BTreeMap::from_iter(archive.ask_patiently::<Contents>(Query::Contents(0), STORE_SCAN));
+    let commit_log =
+        longest(&afterwards).into_iter().chain(longest(&contents)).max_by_key(|log| log.next_epoch());
+    let commit_log = commit_log.context("no machine of the run answers")?;
+    let is_read = |it: &Contents| !it.is_partial && it.unreadable.is_empty();
+    let unread = archive.holders.keys().filter(|machine| !contents.get(machine).is_some_and(is_read));
+    let silent = Vec::from_iter(unread.chain(&archive.silent).cloned());
+    let (promise, saved) = (Promise::of(archive), archive.saved);
+    let keeps = |epoch| commit_log.latest().is_none_or(|latest| latest.keeps(epoch));
+    let examined = commit_log.since(0).iter().map(|record| examine(record, &contents));
+    let is_due = |it: &Finding| it.epoch <= saved && keeps(it.epoch);
+    let stands_in = |it: &Finding| it.epoch >= saved && !keeps(saved) && promise.lacking(it) == 0;
+    let findings = Vec::from_iter(examined.filter(|it| is_due(it) || stands_in(it)));
+
+    let (mut problems, mut unchecked) =
+        (Vec::new(), Vec::from_iter((!archive.is_latest).then(|| archive.doubt())));
+    // What is missing is lost only if everyone was read.
+    let mut missing = |what: String| match &silent[..] {
+        [] => problems.push(what),
+        _ => unchecked.push(format!("{what}, and {} cannot be read", listed(&silent))),
     };
-    let findings: Vec<_> =
-        commit_log.since(0).iter().filter(kept).map(|record| examine(record, &contents)).collect();
-    let given_back = archive.holders.keys().all(|holder| holder.as_str() == KEPT);
-    let needed = if given_back { 0 } else { copies };
-    let mut problems: Vec<_> = findings.iter().filter_map(|finding| problem(finding, needed)).collect();
-    if commit_log.next_epoch() <= declared {
-        problems.push(format!("no machine has the record of saved epoch {declared}"));
+    let best = commit_log.get(saved).and_then(Record::best_epoch).filter(|&best| keeps(best));
+    let needed = BTreeSet::from_iter([0, saved].into_iter().chain(best).filter(|&epoch| keeps(epoch)));
+    for epoch in needed.into_iter().filter(|&epoch| commit_log.get(epoch).is_none() && saved > 0) {
+        missing(format!("no machine that answers has the record of saved epoch {epoch}"));
     }
+    for finding in findings.iter().filter(|it| it.bad.is_empty() && promise.lacking(it) > 0) {
+        let (epoch, has, needs) = (finding.epoch, promise.copies - promise.lacking(finding), promise.copies);
+        missing(format!("epoch {epoch} has {has} of the {needs} good copies that it needs"));
+    }
+    for Finding { epoch, good, bad } in findings.iter().filter(|it| !it.bad.is_empty()) {
+        problems.push(format!("epoch {epoch} is corrupt on {}, and good on {}", listed(bad), listed(good)));
+    }
+    problems.extend(archive.verdicts().require_trusted(saved).err().map(|wrong| wrong.to_string()));
+    let is_torn = |it: &Contents| !it.commit_log_intact && !it.is_partial;
     let torn = |(machine, before): (&Machine, &Contents)| {
-        (!before.commit_log_intact && afterwards.get(machine).is_none_or(|after| !after.commit_log_intact))
+        (is_torn(before) && afterwards.get(machine).is_some_and(is_torn))
             .then(|| format!("the commit log on {machine} is corrupt"))
     };
     problems.extend(contents.iter().filter_map(torn));
-    Ok(Verification { findings, silent, problems })
+    let failing = contents.iter().filter(|(_, it)| !is_read(it));
+    unchecked.extend(failing.map(|(machine, _)| format!("the disk of {machine} gives errors of reading")));
+    if commit_log.latest().is_none() && saved == 0 {
+        unchecked.push("no machine that answers has a saved epoch yet".into());
+    }
+    let first_wrong = archive.verdicts().first_wrong().map(|wrong| wrong.epoch);
+    let has_read_latest = findings.last().is_some_and(|last| last.epoch >= saved);
+    let is_final = has_read_latest || !problems.is_empty() || !unchecked.is_empty();
+    Ok(is_final.then_some(Verification { findings, silent, problems, first_wrong, unchecked }))
 }
 
-/// How many copies the job asks for, as the run's folder says, or else one of `machines`.
-fn copies_promised<'a>(archive: &Archive, mut machines: impl Iterator<Item = &'a Machine>) -> usize {
-    let asked = || Some(machines.find_map(|machine| archive.assignment_of(machine))?.subject.job);
-    let job = archive.folder.read::<Job>(JOB).ok().flatten().or_else(asked);
-    job.map(|job| job.cluster).unwrap_or_default().copies() as usize
+/// The copies that each kept epoch must have.
+struct Promise {
+    copies: usize,
+    /// The holders that count. Others may be on one of those machines, or left by an earlier launcher.
+    holders: BTreeSet<Machine>,
+}
+
+impl Promise {
+    fn of(archive: &Archive) -> Self {
+        let assigned = archive.assignment.as_ref().map(|it| it.standing().subject.job.clone());
+        let job = archive.folder.read::<Job>(JOB).ok().flatten().or(assigned);
+        let cluster = job.map(|job| job.cluster).unwrap_or_default();
+        let (copies, kept) = (cluster.copies() as usize, archive.folder.kept().map(|(name, _)| name));
+        let holders = match archive.assignment.is_none() || archive.keeps_stores_in_folder() {
+            true => archive.holders.keys().filter(|name| !kept.contains(name)).cloned().collect(),
+            // The machines have gone back to their scheduler.
+            false if !archive.is_remote() && archive.silent.is_empty() => {
+                return Self { copies: copies.min(kept.len()), holders: kept.into() };
+            }
+            false => archive.answers.heartbeats.keys().cloned().collect(),
+        };
+        Self { copies, holders }
+    }
+
+    fn lacking(&self, finding: &Finding) -> usize {
+        self.copies.saturating_sub(finding.good.iter().filter(|it| self.holders.contains(it)).count())
+    }
 }
 
 fn examine(record: &Record, contents: &BTreeMap<Machine, Contents>) -> Finding {
@@ -88,19 +145,4 @@ fn examine(record: &Record, contents: &BTreeMap<Machine, Contents>) -> Finding {
         }
     }
     finding
-}
-
-fn problem(Finding { epoch, good, bad }: &Finding, copies: usize) -> Option<String> {
-    // The submitter's folder may be on one of the machines, so its copy is not counted as a further one.
-    let on_machines = good.iter().filter(|holder| holder.as_str() != KEPT).count();
-    match (bad.as_slice(), on_machines < copies) {
-        ([], _) if good.is_empty() && copies == 0 => Some(format!("epoch {epoch} has no copy")),
-        ([], false) => None,
-        ([], true) => Some(format!(
-            "epoch {epoch} has a good copy on {on_machines} of the {copies} machines that it needs"
-        )),
-        (bad, _) => {
-            Some(format!("epoch {epoch} is corrupt on {}, and good on {}", listed(bad), listed(good)))
-        }
-    }
 }

@@ -140,8 +140,8 @@ fn check_folder(folder: &RunFolder, subject: &Subject) -> Result<()> {
 }
 
 /// Locks the folder, and checks it again, as another command may have had it meanwhile.
-fn claim(folder: &RunFolder, subject: &Subject) -> Result<std::fs::File> {
-    let lock = folder.lock()?;
+fn claim(folder: &RunFolder, subject: &Subject) -> Result<[std::fs::File; 2]> {
+    let lock = folder.lock_to_train()?;
     check_folder(folder, subject).map(|()| lock)
 }
 

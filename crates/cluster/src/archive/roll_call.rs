@@ -1,0 +1,246 @@
+//! Asking a run's agents how far it is, and judging whether enough of them have answered to know.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use stratum_base::timeouts::{HEARTBEAT, POLL, SILENCE};
+use stratum_protocol::{Epoch, Heartbeat, Machine, NodesState, Part, Phase, RunSpec, RunState};
+
+use crate::net::{Client, Directory, Query, Roster};
+use crate::process::background;
+
+/// How many agents are asked for their roster. Any one may have an old one.
+const ROSTERS: usize = 8;
+
+/// What the agents have said since the call began.
+#[derive(Debug, Default)]
+pub(crate) struct Answers {
+    /// The latest of each that has answered.
+    pub heartbeats: BTreeMap<Machine, Heartbeat>,
+    /// Those that have heard both etcd and its coordinator since the call began.
+    led: BTreeSet<Machine>,
+    /// Those that have not yet answered or refused.
+    pub awaited: BTreeSet<Machine>,
+    /// Where they all listen.
+    pub roster: Roster,
+}
+
+enum Reply {
+    Roster(Roster),
+    /// With the time at which it was asked for.
+    Heartbeat(Machine, Option<Box<Heartbeat>>, Duration),
+}
+
+/// Asks again and again, and hands over what has come.
+pub(super) struct RollCall {
+    pub answers: Answers,
+    client: Arc<Client>,
+    began: Instant,
+    called: BTreeSet<(Machine, SocketAddr)>,
+    rosters_asked: Arc<AtomicUsize>,
+    channel: (mpsc::Sender<Reply>, mpsc::Receiver<Reply>),
+}
+
+impl RollCall {
+    pub fn begin(client: Arc<Client>, roster: &Roster) -> Self {
+        let (answers, called, rosters_asked) = Default::default();
+        let mut call =
+            Self { answers, client, began: Instant::now(), called, rosters_asked, channel: mpsc::channel() };
+        call.include(roster);
+        call
+    }
+
+    /// Waits a moment for more answers. Returns false once the call has lasted for `patience`.
+    pub fn listen(&mut self, patience: Duration) -> bool {
+        let first = self.channel.1.recv_timeout(POLL).ok();
+        for reply in Vec::from_iter(first.into_iter().chain(self.channel.1.try_iter())) {
+            match reply {
+                Reply::Roster(roster) => self.include(&roster),
+                Reply::Heartbeat(machine, heartbeat, asked) => {
+                    self.answers.awaited.remove(&machine);
+                    heartbeat.into_iter().for_each(|it| self.answers.hear(&machine, *it, asked));
+                }
+            }
+        }
+        self.began.elapsed() < patience
+    }
+
+    fn include(&mut self, roster: &Roster) {
+        self.answers.roster.merge(roster.contacts());
+        // An address belongs to the last agent that had it, or one agent would count as two.
+        let mut contacts = Vec::from_iter(self.answers.roster.contacts().clone());
+        contacts.sort_by_key(|(_, contact)| contact.started);
+        let owners = BTreeMap::from_iter(contacts.into_iter().map(|(name, it)| (it.address, name)));
+        for (address, machine) in owners {
+            if self.called.insert((machine.clone(), address)) {
+                self.answers.awaited.insert(machine.clone());
+                self.keep_asking(machine, address);
+            }
+        }
+    }
+
+    fn keep_asking(&self, machine: Machine, address: SocketAddr) {
+        let (client, began, rosters_asked, replies) =
+            (self.client.clone(), self.began, self.rosters_asked.clone(), self.channel.0.clone());
+        let mut is_new = true;
+        background("ask", move || -> Result<(), mpsc::SendError<Reply>> {
+            loop {
+                let (asked, heartbeat) =
+                    (began.elapsed(), client.json::<Box<Heartbeat>>(address, &Query::Heartbeat));
+                // An agent listens a moment before it has read its disk.
+                let heartbeat = heartbeat.ok().filter(|it| it.incarnation.agent != 0);
+                if heartbeat.is_some()
+                    && std::mem::take(&mut is_new)
+                    && rosters_asked.fetch_add(1, Ordering::Relaxed) < ROSTERS
+                    && let Ok(Directory { roster, .. }) = client.json(address, &Query::Directory)
+                {
+                    replies.send(Reply::Roster(roster))?;
+                }
+                replies.send(Reply::Heartbeat(machine.clone(), heartbeat, asked))?;
+                std::thread::sleep(HEARTBEAT / 2);
+            }
+        });
+    }
+}
+
+impl Answers {
+    /// Takes in a heartbeat that was `asked` for so long after the call began.
+    fn hear(&mut self, machine: &Machine, heartbeat: Heartbeat, asked: Duration) {
+        // A heartbeat rounds its silences down, and leaves out those under one and a half beats.
+        let leaderless = leaderless_for(&heartbeat).max(HEARTBEAT * 5 / 4) + HEARTBEAT / 4;
+        // Until it has left this phase, a coordinator may not have found the end of the commit log.
+        if leaderless <= asked && heartbeat.run.as_ref().is_some_and(|run| run.phase != Phase::Waiting) {
+            self.led.insert(machine.clone());
+        }
+        self.heartbeats.insert(machine.clone(), heartbeat);
+    }
+
+    /// The newest word of any coordinator, under the newest assignment.
+    pub fn run(&self) -> Option<&RunState> {
+        let newest = self.heartbeats.values().map(|it| it.assignment).max()?;
+        let current = self.heartbeats.values().filter(|it| it.assignment == newest);
+        current.filter_map(|it| it.run.as_deref()).max_by_key(|run| run.version())
+    }
+
+    /// The machines that are known and have not answered.
+    pub fn silent(&self, spec: Option<&RunSpec>) -> Vec<Machine> {
+        let assigned = spec.into_iter().flat_map(|spec| spec.machines.iter().chain(&spec.others));
+        let placed = self.run().into_iter().flat_map(|run| &run.placement);
+        let known = BTreeSet::from_iter(self.roster.contacts().keys().chain(assigned).chain(placed));
+        known.into_iter().filter(|machine| !self.heartbeats.contains_key(machine)).cloned().collect()
+    }
+
+    /// Whether any of them has heard a coordinator since it started, and so does not speak from an old disk.
+    pub fn any_has_caught_up(&self) -> bool {
+        self.heartbeats.values().any(has_caught_up)
+    }
+
+    /// The latest epoch that they know to be saved.
+    ///
+    /// That is the latest one declared, if the coordinator's machine answers and nodes run that remember all that it
+    /// declared. Otherwise any epoch that was committed may have been announced, and the run will go on from it.
+    pub fn saved(&self) -> Epoch {
+        let remembers_all = self.run().is_some_and(|run| {
+            let runs = |it: &Heartbeat| it.generation() == run.generation && it.nodes == NodesState::Running;
+            matches!(run.phase, Phase::Running { .. })
+                && run.coordinator.as_ref().is_some_and(|(host, _)| self.heartbeats.contains_key(host))
+                && self.heartbeats.values().any(runs)
+        });
+        let committed = |it: &Heartbeat| it.stored.known.checked_sub(1).filter(|_| !remembers_all);
+        self.heartbeats.values().filter_map(|it| it.saved.max(committed(it))).max().unwrap_or(0)
+    }
+
+    /// Whether no epoch after [`Self::saved`] can have been announced before the call began.
+    ///
+    /// An announced epoch's record is in etcd and on `copies` machines. So it is enough to have heard, since the call
+    /// began, from etcd's coordinator, or from every machine, or from all but fewer than `copies` if those have
+    /// caught up. The last is no proof if the silent ones may have found newcomers and gone on with them. Only
+    /// `stratum train` can give a minority the quorum for that, and `knows_newcomers` says that it has seen none.
+    pub fn are_enough(&self, spec: &RunSpec, knows_newcomers: bool) -> bool {
+        let unread = self.heartbeats.values().filter(|it| it.stored.is_partial).count();
+        let silent = self.silent(Some(spec)).len() + unread;
+        let is_too_soon = |it: &Heartbeat| leaderless_for(it) < spec.patience(&Default::default()) + SILENCE;
+        let are_the_run =
+            knows_newcomers || silent < self.heartbeats.len() || self.heartbeats.values().any(is_too_soon);
+        let has_all_records = !self.heartbeats.is_empty() && self.heartbeats.values().all(has_caught_up);
+        !self.led.is_empty() || silent == 0 || (silent < spec.copies && has_all_records && are_the_run)
+    }
+}
+
+fn has_caught_up(heartbeat: &Heartbeat) -> bool {
+    heartbeat.highest_generation > 0
+}
+
+fn leaderless_for(heartbeat: &Heartbeat) -> Duration {
+    heartbeat.silence_of(&Part::Etcd).max(heartbeat.silence_of(&Part::Coordinator))
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_base::timeouts::PROMPT;
+    use stratum_protocol::Stored;
+
+    use super::*;
+
+    fn spec(machines: &str) -> RunSpec {
+        RunSpec {
+            copies: 2,
+            machines: machines.split(' ').map(Machine::from).collect(),
+            ..RunSpec::default()
+        }
+    }
+
+    /// Just started, from a disk whose last record is of `epoch`.
+    fn restarted(epoch: Epoch) -> Heartbeat {
+        Heartbeat { stored: Stored { known: epoch + 1, ..Stored::default() }, ..Heartbeat::default() }
+    }
+
+    /// Has committed one epoch more than the coordinator on `a` has declared, and last heard of it `seconds` ago.
+    fn training(saved: Epoch, seconds: u64) -> Heartbeat {
+        let (phase, coordinator) = (Phase::Running { base: 0, released: saved }, Some(("a".into(), 1)));
+        Heartbeat {
+            run: Some(RunState { generation: 2, phase, coordinator, ..RunState::default() }.into()),
+            silences: vec![(Part::Etcd, Duration::from_secs(seconds))],
+            nodes: NodesState::Running,
+            saved: Some(saved),
+            highest_generation: 2,
+            ..restarted(saved + 1)
+        }
+    }
+
+    fn latest(machines: &str, asked: Duration, heartbeats: &[(&str, Heartbeat)]) -> Option<Epoch> {
+        let mut answers = Answers::default();
+        heartbeats.iter().for_each(|(name, it)| answers.hear(&(*name).into(), it.clone(), asked));
+        answers.are_enough(&spec(machines), false).then(|| answers.saved())
+    }
+
+    #[test]
+    fn one_machine_is_believed_only_if_it_has_heard_etcd_since_the_call_began() {
+        assert_eq!(latest("a b c", Duration::ZERO, &[("a", training(7, 0))]), None);
+        assert_eq!(latest("a b c", PROMPT, &[("a", training(7, 0))]), Some(7));
+        assert_eq!(latest("a b c", PROMPT, &[("a", training(7, 4))]), None);
+    }
+
+    #[test]
+    fn disks_that_may_be_old_are_believed_only_all_together() {
+        let [a, b, c] = [("a", restarted(3)), ("b", restarted(0)), ("c", restarted(9))];
+        assert_eq!(latest("a b c", PROMPT, &[a.clone(), b.clone()]), None);
+        assert_eq!(latest("a b c", PROMPT, &[a, b, c]), Some(9));
+    }
+
+    #[test]
+    fn a_record_counts_where_nobody_can_remember_that_it_was_announced() {
+        let after_blackout = Heartbeat { nodes: NodesState::Preparing, ..training(7, 0) };
+        assert_eq!(latest("a b c", PROMPT, &[("a", after_blackout)]), Some(8));
+        assert_eq!(latest("a b c", PROMPT, &[("b", training(7, 4)), ("c", training(7, 4))]), Some(8));
+    }
+
+    #[test]
+    fn one_of_a_pair_is_believed_until_it_may_have_been_replaced() {
+        assert_eq!(latest("a b", PROMPT, &[("a", training(7, 10))]), Some(7));
+        assert_eq!(latest("a b", PROMPT, &[("a", training(7, 30))]), None);
+    }
+}

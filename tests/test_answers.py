@@ -1,0 +1,193 @@
+"""What `status`, `export`, `verify` and Python say of a run is true, or they refuse."""
+
+import json
+import re
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+
+import graphs
+import stratum
+from faults import Underway, await_status, status
+from harness import grid, wait_until
+from sites import MANUAL, Site
+
+# Opening a stored epoch's file fails, or is slow, or waits while a file exists.
+SHIM = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <stdarg.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+int open64(const char *path, int flags, ...) {
+    int (*real)(const char *, int, ...) = dlsym(RTLD_NEXT, "open64");
+    va_list rest; va_start(rest, flags); int mode = va_arg(rest, int); va_end(rest);
+    const char *gate = getenv("GATE");
+    if (strstr(path, "/machines/") && strstr(path, "/epochs/")) {
+        if (getenv("FAIL")) return errno = EIO, -1;
+        if (getenv("SLOW")) usleep(700000);
+        if (gate && strstr(path, ".safetensors") && access(gate, F_OK) == 0) {
+            close(real(getenv("WAITS"), 0101, 0600));
+            while (access(gate, F_OK) == 0) usleep(10000);
+        }
+    }
+    return real(path, flags, mode);
+}
+"""
+
+
+@pytest.fixture
+def job(lab):
+    return lab.job(lab.dataset(graphs.messy()), **grid(2, 1))
+
+
+@pytest.fixture
+def shim(lab) -> dict:
+    (lab.folder / "shim.c").write_text(SHIM)
+    lab.run("cc", "-shared", "-fPIC", "-o", "shim.so", "shim.c")
+    return {"LD_PRELOAD": str(lab.folder / "shim.so")}
+
+
+def flip_a_bit(path: Path, at: int = -5) -> None:
+    content = bytearray(path.read_bytes())
+    content[at] ^= 1
+    path.write_bytes(content)
+
+
+def exported(lab, *arguments, env: dict | None = None) -> int:
+    told = lab.stratum("export", arguments[0], lab.fresh("weights"), *arguments[1:], env=env).stderr
+    return int(re.search(r"wrote epoch (\d+)", told)[1])
+
+
+def refusal(lab, command: str, *place, env: dict | None = None) -> str:
+    out = [lab.fresh("weights")] * (command == "export")
+    told = lab.stratum(command, place[0], *out, *place[1:], code=1, env=env).stderr
+    assert "(corrupt)" not in told
+    return told
+
+
+def test_a_damaged_or_lost_log_hides_no_epoch(lab, job):
+    run = lab.train(job)
+    log = run.folder / "events.jsonl"
+    flip_a_bit(log, log.read_bytes().rindex(b"epoch_saved"))
+    assert exported(lab, run) == status(lab, run)["epoch"] == 6
+    log.unlink()
+    assert status(lab, run).items() >= {"state": "finished", "epoch": 6}.items()
+    for shard in run.folder.glob("machines/*/epochs/000006/stage-0.safetensors"):
+        flip_a_bit(shard)
+    assert "epoch 6 is corrupt" in lab.stratum("verify", run, code=1).stderr
+
+
+def test_a_slow_disk_is_waited_for_and_a_failing_one_is_not_corrupt(lab, job, shim):
+    run = lab.train(job.update(training={"keep_epochs": "all"}))
+    assert exported(lab, run, env=shim | {"SLOW": "1"}) == 6
+    for command in ("export", "verify"):
+        refusal(lab, command, run, env=shim | {"FAIL": "1"})
+
+
+def test_an_epoch_that_is_removed_while_it_is_read_is_no_longer_kept(lab, job, shim):
+    run = lab.train(job)
+    (gate := lab.fresh("gate")).touch()
+    waits = lab.fresh("waits")
+    held = shim | {"GATE": str(gate), "WAITS": str(waits)}
+    export = lab.start("export", run, "weights", "--epoch", 5, env=held)
+    export.wait_for("its first read", waits.exists)
+    lab.train(job.update(training={"epochs": 12}))
+    gate.unlink()
+    assert "no longer kept" in export.finish(code=2)
+
+
+def test_a_run_that_went_on_alone_is_known_by_its_machines_or_not_at_all(lab):
+    site = Site(lab)
+    site.underway.train.kill()
+    site.underway.train.wait()
+    logged = site.run.latest_epoch()
+    await_status(lab, logged + 40, site.run)
+    best = stratum.Run(site.run.folder, "", None).best
+    reference = lab.reference(site.underway.job.update(training={"epochs": logged + 40}))
+    assert best.epoch >= reference.events("finished")[0]["best_epoch"]
+
+    # One machine is cut off from the rest, which may be going on without it.
+    holders = [name for name in "abc" if any(lab.folder.glob(f"{name}/*/epochs/000000"))]
+    alone = [site.credentials, "--join", site.agent_address(holders[0])]
+    for name in set("abc") - {holders[0]}:
+        site.agents[name].terminate()
+        site.agents[name].finish()
+    wait_until("etcd to be missed", lambda: status(lab, site.run)["doubt"])
+    stalled = status(lab, site.run)
+    assert stalled["state"] == "stalled" and stalled["epoch"] >= logged + 40
+    for command in ("status", "export", "verify"):
+        assert "cannot be reached" in refusal(lab, command, *alone)
+    assert "not saved" not in refusal(lab, "export", *alone, "--epoch", 1_000_000)
+    assert exported(lab, *alone, "--epoch", 0) == 0
+    with pytest.raises(stratum.StratumError, match="not known"):
+        stratum.Run(site.run.folder, "", None).weights("best")
+
+    site.agents[holders[0]].terminate()
+    site.agents[holders[0]].finish()
+    assert "a, b and c cannot be reached" in refusal(lab, "status", site.run)
+
+
+def test_after_a_blackout_the_disks_are_believed_together_and_never_alone(lab):
+    site = Site(lab)
+    site.underway.train.kill()
+    site.underway.train.wait()
+    await_status(lab, site.run.latest_epoch() + 20, site.run)
+    answered = status(lab, site.run)["epoch"]
+    for agent in site.agents.values():
+        agent.kill()
+    wait_until("the power to be off", lambda: not lab.processes())
+    for etcd in lab.folder.glob("[abc]/*/etcd/data"):
+        shutil.rmtree(etcd)
+    shutil.rmtree(next(lab.folder.glob("a/*/epochs")))
+    next(lab.folder.glob("a/*/ledger")).unlink()
+    for name in "abc":
+        if name == "c":
+            assert "c cannot be reached" in refusal(lab, "export", site.run)
+            refusal(lab, "status", site.run)
+        agent = site.join(name, site.address)
+        agent.wait_for("its port", lambda log=agent.log: "listens at" in log.read_text())
+    assert status(lab, site.run)["epoch"] >= answered
+    assert exported(lab, site.run) >= answered
+    lab.stratum("verify", site.run, code=1)
+
+
+def test_a_finished_run_is_read_from_its_folder_but_not_vouched_for_without_its_machines(lab, job):
+    train = lab.start("train", job.update(cluster=MANUAL))
+    join = ["--join", train.join_address(), "--credentials", job.run.folder / "credentials"]
+    agents = [lab.start("agent", *join, "--name", name, "--dir", lab.fresh(name)) for name in "ab"]
+    train.finish()
+    lab.stratum("verify", job.run)
+    for agent in agents:
+        agent.terminate()
+        agent.finish()
+    assert status(lab, job.run).items() >= {"state": "finished", "epoch": 6, "doubt": None}.items()
+    assert exported(lab, job.run) == 6
+    assert "a and b cannot be read" in refusal(lab, "verify", job.run)
+
+    lab.start("train", job.update(training={"epochs": 9})).join_address()
+    assert status(lab, job.run)["state"] != "finished"
+
+
+@pytest.mark.parametrize("launcher", ["local", "manual"])
+def test_a_stall_is_told_while_train_is_suspended(lab, job, launcher):
+    underway = Site(lab).underway if launcher == "manual" else Underway(lab, job)
+    underway.save_more()
+    underway.train.send_signal(signal.SIGSTOP)
+    [node] = underway.pids(node=0)
+    [frozen] = [process for process in lab.processes() if process.pid == node]
+    frozen.suspend()
+    wait_until("the stall", lambda: 0 in status(lab, underway.run)["unreachable"], 30)
+    assert not underway.run.events("stalled")
+
+
+def test_python_does_not_take_a_damaged_job_for_the_runs(lab, job):
+    run = lab.reference(job)
+    path = run.folder / "job.json"
+    path.write_bytes(path.read_bytes().replace(b'"num_layers":4', b'"num_layers":5'))
+    assert json.loads(path.read_text())["model"]["num_layers"] == 5
+    assert stratum.Run(run.folder, "", None)._recorded("job")["model"]["num_layers"] == 4

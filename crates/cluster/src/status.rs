@@ -120,7 +120,7 @@ pub fn status(place: &Place) -> Result<Status> {
     // Without its record, an epoch that is the best could be taken for none.
     let lacks_record =
         latest.as_ref().map_or(archive.saved > 0, |it| it.best_epoch().is_some() && best.is_none());
-    let has_ended = latest.zip(job.as_ref()).is_some_and(|(latest, job)| latest.ends(&training(job, false)));
+    let has_ended = latest.zip(job.as_ref()).is_some_and(|(latest, job)| latest.ends(&training(job)));
     let wrong = archive.verdicts().require_trusted(archive.saved).err();
     let (state, stall) = match state(&archive, has_ended)? {
         // Only those who know the latest epoch know that the run is over.

@@ -49,26 +49,16 @@ function epochsPerHour({ epoch, time, seconds }) {
   return count ? (3600 * epochs) / (time.at(-1) - time.at(-count) + seconds.at(-count)) : null;
 }
 
-/** The position of the best epoch, or -1. */
-function bestPosition({ val_loss, val_score }, job) {
-  const byScore = job?.training?.best_by === "val_score";
-  const losses = byScore ? val_score.map((score) => score && -score) : val_loss;
-  return losses.reduce(
-    (best, loss, at) => (loss != null && (best < 0 || loss < losses[best]) ? at : best),
-    -1,
-  );
-}
-
 /** For each that the run has, a label, a value and a note. */
 function keyFigures(data) {
   const { status, curves, plan, job, outages, stalled_seconds } = data;
-  const [rate, best] = [epochsPerHour(curves), bestPosition(curves, job)];
+  const [rate, best] = [epochsPerHour(curves), data.best];
   const [peak, traffic] = [curves.peak_node_bytes.at(-1), curves.traffic_bytes.at(-1)];
   const left = status.state === "training" && rate && (3600 * (status.epochs - status.epoch)) / rate;
   return [
     [
       "Saved epochs",
-      status.epoch.toLocaleString("en"),
+      `${status.doubt ? "at least " : ""}${status.epoch.toLocaleString("en")}`,
       `of ${status.epochs?.toLocaleString("en") ?? "?"}${left ? `, ${duration(left)} left` : ""}`,
     ],
     [
@@ -76,10 +66,10 @@ function keyFigures(data) {
       orDash((value) => digits(value, 3))(rate),
       plan && `planned: ${digits(3600 / plan.epoch_seconds, 3)}`,
     ],
-    best >= 0 && [
+    best && [
       `Validation ${metricName(data)}`,
-      number(curves.val_score[best]),
-      `epoch ${curves.epoch[best]}; test ${number(curves.test_score[best])}`,
+      number(best.val_score),
+      `epoch ${best.epoch}; test ${number(best.test_score)}`,
     ],
     peak && [
       "Fullest node",

@@ -47,7 +47,15 @@ impl Snapshot<'_> {
         for state in State::ALL {
             states.with_label_values(&[state.name()]).set(f64::from(state == status.state));
         }
-        metrics.counter("saved_epochs_total", "Epochs saved", status.epoch as f64)?;
+        // A counter that went back would be taken for one that was reset.
+        if status.doubt.is_none() {
+            metrics.counter("saved_epochs_total", "Epochs saved", self.saved_epochs() as f64)?;
+            metrics.gauge(
+                "latest_saved_epoch",
+                "The number of the latest saved epoch",
+                Some(status.epoch as f64),
+            )?;
+        }
         metrics.gauge("target_epochs", "The job's last epoch", status.epochs.map(|epochs| epochs as f64))?;
         let saved_at = epochs.last().map(|saved| saved.time);
         metrics.gauge("last_saved_timestamp_seconds", "When the latest epoch was saved", saved_at)?;

@@ -64,6 +64,7 @@ impl Snapshot<'_> {
             "status": self.status,
             "job": { "model": job["model"], "optimizer": job["optimizer"], "training": job["training"] },
             "metric": self.metric(),
+            "best": self.status.best,
             "module": self.module(),
             "plan": self.plan,
             "curves": curves,

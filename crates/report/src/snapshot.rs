@@ -84,6 +84,19 @@ impl Snapshot<'_> {
         self.run.0.file_name().unwrap_or_default().to_string_lossy().into_owned()
     }
 
+    /// Fails unless this is how the run is known to stand.
+    pub fn require_known(&self) -> Result<()> {
+        self.status.require_known()
+    }
+
+    /// How many epochs were saved, which `save_every` makes fewer than were trained. The log may lack the last ones.
+    pub(crate) fn saved_epochs(&self) -> usize {
+        let (logged, cadence) = (&self.history.epochs, self.job.as_ref().map(|job| job.training.cadence()));
+        let next = |&epoch: &u64| Some(cadence.map_or(epoch + 1, |cadence| cadence.next_saved(epoch)));
+        let later = std::iter::successors(Some(logged.last().map_or(0, |last| last.epoch)), next).skip(1);
+        logged.len() + later.take_while(|&epoch| epoch <= self.status.epoch).count()
+    }
+
     /// Time in all stalls so far. One that was never seen to end counts only while the run is stalled.
     pub(crate) fn stalled_seconds(&self) -> f64 {
         let now = (self.status.state == State::Stalled).then_some(self.time);

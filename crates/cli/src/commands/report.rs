@@ -31,9 +31,9 @@ pub fn run(args: Args) -> Result<()> {
         let server = Server::bind(observer, args.listen)?;
         print(server.url()?)?;
         server.run()
-    } else if args.metrics {
-        print(observer.look()?.metrics()?)
     } else {
-        print(observer.look()?.write_page()?.display())
+        let snapshot = observer.look()?;
+        print(if args.metrics { snapshot.metrics()? } else { snapshot.write_page()?.display().to_string() })?;
+        snapshot.require_known()
     }
 }

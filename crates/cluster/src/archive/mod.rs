@@ -16,8 +16,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use serde::de::DeserializeOwned;
-use stratum_base::timeouts::LATE;
 pub(crate) use stratum_base::timeouts::PROMPT;
+use stratum_base::timeouts::{HEARTBEAT, LATE};
 use stratum_base::{BadInput, bad_input};
 use stratum_protocol::agent::Wanted;
 use stratum_protocol::store::{Contents, Store};
@@ -135,7 +135,7 @@ impl Archive {
         let (follower, log) = (folder.follower(), LogState::read(&folder.path(EVENTS))?);
         // Saved epochs can be had without it, from stores that are all here or from agents that have it too.
         let assignment = folder.assignment().unwrap_or_default();
-        let is_home = assignment.is_some() || folder.path(JOB).exists();
+        let is_home = assignment.is_some() || [JOB, EVENTS].iter().any(|name| folder.path(name).exists());
         let (silent, answers, is_whole, saved, is_latest) = Default::default();
         let mut archive = Self {
             folder,
@@ -346,7 +346,8 @@ impl Archive {
         ask_at_once(self.holders.clone(), query, patience).collect()
     }
 
-    /// Answers as they come, of the holders that are slow too. One whose disk is known to hang gets only a moment.
+    /// The answers that come at once, by name, and then those of holders that are slow. One whose disk is known to hang
+    /// gets only a moment.
     fn ask_patiently<T: DeserializeOwned + Send + 'static>(
         &self,
         query: Query,
@@ -355,7 +356,10 @@ impl Archive {
         let is_hung = |(name, _): &(Machine, Holder)| self.answers.heartbeats.get(name).is_some_and(hangs);
         let (hung, sound): (Vec<_>, Vec<_>) = self.holders.clone().into_iter().partition(is_hung);
         let hung = ask_at_once(hung, query.clone(), patience.min(PROMPT));
-        ask_at_once(sound, query, patience).chain(hung)
+        let mut sound = ask_at_once(sound, query, patience.min(HEARTBEAT));
+        let prompt = BTreeMap::from_iter(sound.by_ref());
+        sound.patience = patience;
+        prompt.into_iter().chain(sound).chain(hung)
     }
 
     /// The heartbeats of the agents that the log has announced, for a run that has no roster.
@@ -384,15 +388,29 @@ fn last_recorded(store: &Store<Folder>, from: Epoch, is_in_use: bool) -> (Epoch,
 }
 
 /// Answers in the order that they come. Those who are late are left behind.
+struct Replies<K, T> {
+    answers: mpsc::Receiver<(K, T)>,
+    asked: Instant,
+    patience: Duration,
+}
+
+impl<K, T> Iterator for Replies<K, T> {
+    type Item = (K, T);
+
+    fn next(&mut self) -> Option<(K, T)> {
+        self.answers.recv_timeout(self.patience.saturating_sub(self.asked.elapsed())).ok()
+    }
+}
+
 fn ask_at_once<K: Send + 'static, T: DeserializeOwned + Send + 'static>(
     holders: impl IntoIterator<Item = (K, Holder)>,
     query: Query,
     patience: Duration,
-) -> impl Iterator<Item = (K, T)> {
-    let ((sender, answers), started) = (mpsc::channel(), Instant::now());
+) -> Replies<K, T> {
+    let ((sender, answers), asked) = (mpsc::channel(), Instant::now());
     for (key, holder) in holders {
         let (sender, query) = (sender.clone(), query.clone());
         background("ask", move || holder.json(&query).is_ok_and(|answer| sender.send((key, answer)).is_ok()));
     }
-    std::iter::from_fn(move || answers.recv_timeout(patience.saturating_sub(started.elapsed())).ok())
+    Replies { answers, asked, patience }
 }

@@ -44,6 +44,8 @@ def _leave_beside(save: Save, run: Path) -> None:
     inside, beside = run / "job" / "job.toml", Path(f"{run}.toml")
     try:
         inside.parent.mkdir(0o700, exist_ok=True)
+        for earlier in ("job.model.json", "job.initial.safetensors"):
+            inside.with_name(earlier).unlink(missing_ok=True)
         text = save(inside).read_text()
         if beside.is_symlink() or (beside.exists() and not _is_untouched(beside)):
             raise FileExistsError("somebody else wrote or changed it")

@@ -108,7 +108,11 @@ class Job:
     decoder: Literal["dot", "distmult", "distmult_reciprocal"] | None = None
 
     def save(self, path: PathLike) -> Path:
-        """Writes the job file, for `stratum train` or a scheduler's script."""
+        """Writes the job file, for `stratum train` or a scheduler's script.
+
+        A module goes beside it, as `NAME.model.json` and `NAME.initial.safetensors`. If another
+        file has such a name, it is left as it is, and the new one's name gets a number.
+        """
         return self._writer()(path)
 
     def _writer(self) -> Callable[[PathLike], Path]:
@@ -138,19 +142,21 @@ class Job:
                 f"`model` is {self.model!r}: pass a `torch.nn.Module`, or a built-in model such as "
                 "`stratum.GCNII(num_layers=32, hidden_channels=64)`"
             )
-        from stratum.tracing import model, module, optimizer
+        from stratum.tracing import guard, model, module, optimizer
 
-        graph = module.GraphShape.of(json.loads(execute("describe", self.dataset)))
+        meta = json.loads(execute("describe", self.dataset))
+        graph = module.GraphShape.of(meta)
         if is_ours:
-            return model.trace(self.model, graph, None, self.loss), _plain(
-                self.optimizer
-            ) | clipping
-        module.materialize(self.model, graph)
-        table = optimizer.table(self.optimizer, self.scheduler, self.model, graph.task == "links")
-        optimized = optimizer.optimized(self.optimizer)
-        return model.trace(
-            self.model, graph, optimized, self.loss, bool(clipping)
-        ), table | clipping
+            learning = guard.Learning(_plain(self.optimizer) | clipping, self.loss)
+        else:
+            module.materialize(self.model, graph)
+            is_links = graph.task == "links"
+            table = _plain(optimizer.table(self.optimizer, self.scheduler, self.model, is_links))
+            learning = guard.Learning(
+                table | clipping, self.loss, self.optimizer, self.scheduler, self.clip_grad_norm
+            )
+        is_float32 = self.training.precision == "float32"
+        return model.trace(self.model, self.dataset, meta, learning, is_float32), learning.table
 
     def _write(self, model: Model | TracedModel, optimizer: dict[str, Any], path: PathLike) -> Path:
         path = Path(path).absolute()

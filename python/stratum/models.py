@@ -3,8 +3,12 @@
 A built-in model is an encoder, `num_layers` graph layers each followed by ReLU, and a head.
 """
 
+import filecmp
+import functools
 import json
-from collections.abc import Mapping, Sequence
+import os
+import tempfile
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field, fields
 from pathlib import Path
 from typing import Any, Literal
@@ -70,10 +74,24 @@ class TracedModel:
 
     def table(self, job_file: Path) -> dict[str, Any]:
         """The model's table in `job_file`, after writing the files that the table names."""
-        graph, weights = (job_file.with_suffix(it) for it in (".model.json", ".safetensors"))
-        graph.write_text(json.dumps(self.operations, default=lambda scalar: scalar.item()))
-        safetensors.numpy.save_file(self.weights, weights)
+        text = json.dumps(self.operations, default=lambda scalar: scalar.item())
+        graph = _beside(job_file, "model", "json", lambda it: it.write_text(text))
+        save = functools.partial(safetensors.numpy.save_file, self.weights)
+        weights = _beside(job_file, "initial", "safetensors", save)
         return {"kind": "custom", "graph": graph, "initial_weights": weights}
+
+
+def _beside(job_file: Path, what: str, suffix: str, write: Callable[[Path], object]) -> Path:
+    """Writes a file under the first of its names that is free, or that has the same bytes."""
+    with tempfile.TemporaryDirectory(prefix=".stratum-", dir=job_file.parent) as folder:
+        write(new := Path(folder, what))
+        path, number = job_file.with_suffix(f".{what}.{suffix}"), 1
+        while os.path.lexists(path):
+            if path.is_file() and filecmp.cmp(path, new, shallow=False):
+                return path
+            number += 1
+            path = job_file.with_suffix(f".{what}-{number}.{suffix}")
+        return new.rename(path)
 
 
 def built_in(table: Mapping[str, Any]) -> Model | None:

@@ -1,10 +1,5 @@
 """The built-in models as PyTorch Geometric modules. It needs torch."""
 
-import copy
-import inspect
-from dataclasses import dataclass
-from typing import Any
-
 import torch
 from torch import Tensor
 from torch.nn import functional
@@ -57,44 +52,6 @@ class Network(torch.nn.Module):
             edges = (edge_index,) if isinstance(conv, SAGEConv) else (edge_index, edge_weight)
             x = functional.relu(conv(*rows, *edges))
         return self.head(self.dropout(x)) if head else x
-
-
-def as_imported(module: Any, normalize_features: bool = False, undirected: bool = False) -> Any:
-    """Makes `module` prepare its arguments as import prepared the graph that it was trained on."""
-    hooks = module._forward_pre_hooks
-    for key in [key for key, hook in hooks.items() if isinstance(hook, _Preparation)]:
-        del hooks[key]
-    if normalize_features or undirected:
-        hook = _Preparation(normalize_features, undirected)
-        module.register_forward_pre_hook(hook, with_kwargs=True)
-    return module
-
-
-@dataclass(frozen=True)
-class _Preparation:
-    normalize_features: bool
-    undirected: bool
-
-    def __call__(self, module: Any, args: Any, kwargs: Any) -> tuple[Any, Any]:
-        call = inspect.signature(module.forward).bind(*args, **kwargs)
-        given: Any = call.arguments
-        if "data" in given:
-            given = call.arguments["data"] = copy.copy(given["data"])
-        if not {*["edge_index"] * self.undirected, *["x"] * self.normalize_features} <= set(
-            given.keys()
-        ):
-            raise BadInputError("name the arguments of the module's `forward` `x` and `edge_index`")
-        if self.normalize_features:
-            sums = given["x"].abs().sum(-1, keepdim=True)
-            given["x"] = given["x"] / sums.masked_fill(sums == 0, 1)
-        if self.undirected:
-            edges = given["edge_index"]
-            no_loop = edges[0] != edges[1]
-            given["edge_index"] = torch.cat([edges, edges[:, no_loop].flip(0)], 1)
-            for name in ("edge_weight", "edge_type", "edge_attr"):
-                if given.get(name) is not None:
-                    given[name] = torch.cat([given[name], given[name][no_loop]])
-        return call.args, call.kwargs
 
 
 def _conv(model: Model, index: int) -> torch.nn.Module:

@@ -139,7 +139,7 @@ class Run:
         import torch
 
         from stratum import pyg
-        from stratum.tracing.model import trained_copy
+        from stratum.tracing import copying
 
         epoch = self._number(epoch)
         state = {name: torch.tensor(array) for name, array in self.weights(epoch).items()}
@@ -155,12 +155,12 @@ class Run:
                 len(state.get("embedding.weight", ())),
             )
             module = pyg.Network(model, *sizes, weighted=dataset["weighted"])
-        module = trained_copy(
-            self._own_module() if module is None else module,
-            state,
-            epoch * job["training"]["batches_per_epoch"],
-        )
-        return pyg.as_imported(module, **dataset.get("preparation", {})).eval()
+        steps = epoch * job["training"]["batches_per_epoch"]
+        if module is not None:
+            return copying.of_given(module, dataset, state, steps, self._operations(job))
+        if not hasattr(self.model, "named_parameters"):
+            raise BadInputError(f"{self.path} {copying.ANOTHER_MODULE}")
+        return copying.of_own(self.model, dataset, state, steps, self._operations(job), self.path)
 
     def predict(
         self,
@@ -241,20 +241,11 @@ class Run:
         style = "width: 100%; height: 900px; border: 0"
         return f'<iframe sandbox="allow-scripts" style="{style}" srcdoc="{page}"></iframe>'
 
-    def _own_module(self) -> Any:
-        """The job's module, which `Job.open` takes on trust, once it is seen to be the run's."""
-        from stratum.tracing.model import signature
-        from stratum.tracing.module import GraphShape
-
-        graphs = [self.path / "job/job.model.json", Path(self._recorded("job")["model"]["graph"])]
-        traced: Any = next((json.loads(it.read_text()) for it in graphs if it.is_file()), {})
-        if hasattr(self.model, "named_parameters"):
-            ours = signature(self.model, GraphShape.of(self._recorded("dataset")))
-            if ours == traced.get("signature", ours):
-                return self.model
-        raise BadInputError(
-            f"{self.path} trained another module than the job's: pass it to `to_pyg`"
-        )
+    def _operations(self, job: dict[str, Any]) -> dict[str, Any]:
+        """What was traced from the run's module, if it had one and the file is still there."""
+        graph = job["model"].get("graph")
+        graphs = [self.path / "job/job.model.json", Path(graph)] if graph else []
+        return next((json.loads(it.read_text()) for it in graphs if it.is_file()), {})
 
     def _recorded(self, name: str) -> dict[str, Any]:
         """What the run itself says of its `job` or `dataset`, whatever the caller's say now."""

@@ -9,6 +9,7 @@ import torch
 import graphs
 import stratum
 from oracle.loop import TorchLoop
+from oracle.plain import Bench
 
 # The graphs are tiny, and tests run side by side.
 torch.set_num_threads(1)
@@ -40,3 +41,8 @@ def twins(imported, tmp_path):
         return run, TorchLoop(run.to_pyg(epoch=0), graph, job)
 
     return start
+
+
+@pytest.fixture
+def bench(tmp_path):
+    return Bench(tmp_path)

@@ -396,7 +396,8 @@ def test_numpys_scalars_are_numbers_like_any_other(imported, tmp_path):
         model = sized(
             lambda x: (number - x).clamp(min=number) + x * number / F.leaky_relu(x, number)
         )
-        job = stratum.Job(imported("messy")[1], tmp_path / "run", model).save(tmp_path / "job.toml")
+        job = stratum.Job(imported("messy")[1], tmp_path / "run", model)
+        job = job.save(tmp_path / f"{type(number).__name__}.toml")
         return job.with_suffix(".model.json").read_text()
 
     assert recorded(np.float32(0.5)) == recorded(0.5)

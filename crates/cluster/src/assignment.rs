@@ -115,7 +115,8 @@ impl Subject {
     pub fn check_resumes(&self, earlier: &Self) -> Result<()> {
         let mut changes = Vec::new();
         differences("", &earlier.identity(), &self.identity(), &mut changes);
-        if changes.is_empty() && earlier.model != self.model {
+        let model = Model { keeps_its_graph: earlier.model.keeps_its_graph, ..self.model.clone() };
+        if changes.is_empty() && earlier.model != model {
             changes.push("the operations of `model.graph` have changed".into());
         } else if changes.is_empty() && earlier.initial != self.initial {
             changes.push("`model.initial_weights` has changed".into());

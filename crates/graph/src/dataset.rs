@@ -132,6 +132,12 @@ impl Dataset {
         edges.end - edges.start
     }
 
+    /// The bytes of the edges into and out of a tile. It reads nothing either.
+    pub fn tile_edge_bytes(&self, tile: TileId) -> u64 {
+        let edges = self.tile_edge_count(tile, Direction::In) + self.tile_edge_count(tile, Direction::Out);
+        edges * self.meta.edge_bytes()
+    }
+
     /// Reads a tile's neighbour lists, reusing the buffers of `into`.
     pub fn read_edges(&self, tile: TileId, direction: Direction, into: &mut TileEdges) -> Result<()> {
         self.adjacency(direction).read(&self.meta, tile, into)

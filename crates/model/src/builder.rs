@@ -31,6 +31,8 @@ impl Builder {
             loss: None,
             decoder: None,
             signature: String::new(),
+            draws: Default::default(),
+            keeps_its_graph: false,
             name: serde::de::IgnoredAny,
         }
     }

@@ -1,12 +1,13 @@
 //! A model: parameters, and a graph of operations from features to outputs.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use stratum_base::bad_input;
 use stratum_graph::Meta;
+use stratum_job::ModelSpec;
 
 use crate::formula::EdgeInput;
 use crate::links::Decoder;
@@ -71,6 +72,12 @@ impl Parameter {
         self.name.strip_prefix(start).is_some_and(|rest| rest.is_empty() || rest.starts_with('.'))
     }
 
+    /// Whether it is taken from the job's `initial_weights`, and not drawn.
+    pub fn is_given_by(&self, spec: &ModelSpec) -> bool {
+        let is_chosen = |parts: &Vec<String>| parts.iter().any(|part| self.is_in(part));
+        spec.initial_weights.is_some() && spec.initial_weights_for.as_ref().is_none_or(is_chosen)
+    }
+
     /// Its rows and columns as a matrix, with all dimensions but the last flattened.
     pub fn as_matrix(&self) -> [usize; 2] {
         self.shape.split_last().map_or([0, 0], |(&columns, rest)| [rest.iter().product(), columns])
@@ -101,6 +108,12 @@ pub struct Model {
     /// The module's class, which only the run's page reads. It is not kept, so a run outlasts a renaming.
     #[serde(default, skip_serializing)]
     pub name: serde::de::IgnoredAny,
+    /// How a traced module's parameters are drawn if the job does not give them. Loading moves these to `init`.
+    #[serde(default, skip_serializing)]
+    pub draws: BTreeMap<String, Init>,
+    /// Whether the module keeps something of the first graph that it meets, which the operations compute anew.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_its_graph: bool,
     /// What scores pairs from the output, on a dataset that has them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub decoder: Option<Decoder>,
@@ -263,7 +276,7 @@ impl Model {
                 factors.len() == widths.len() && widths.iter().all(|&x| x == width)
             }
             (Op::Multiply, &[a, b]) => a == width && a.is_multiple_of(b),
-            (Op::Power | Op::Less | Op::Equal, &[a, b]) => a == width && b == width,
+            (Op::Power | Op::Less | Op::Equal | Op::Quotient, &[a, b]) => a == width && b == width,
             (Op::Select, &[a, b, bits]) => a == width && b == width && bits == width.div_ceil(32),
             (Op::Dropout { chance, .. }, &[x]) => x == width && (0.0..1.0).contains(chance),
             (Op::Map(_) | Op::Detach | Op::Mean | Op::Aggregate(_), &[x]) => x == width,

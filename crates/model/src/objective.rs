@@ -172,7 +172,7 @@ impl Objective {
 
     fn inverse_mass(&self, batch: u64) -> f64 {
         let mass = self.masses[self.share(batch)];
-        if mass > 0.0 { 1.0 / mass } else { 0.0 }
+        if mass != 0.0 { 1.0 / mass } else { 0.0 }
     }
 
     pub(crate) fn gradient(&self, out: &mut [f32], outputs: &[f32], rows: &Rows, batch: u64) -> Result<()> {

@@ -162,6 +162,8 @@ pub enum Op {
     Map(Unary),
     /// `a` to the power `b`.
     Power,
+    /// `a / b`, rounded once, for comparisons that one more rounding would turn. No gradient flows back.
+    Quotient,
     /// 1 where `a < b`, and 0 elsewhere.
     Less,
     /// 1 where `a = b`, and 0 elsewhere.
@@ -310,7 +312,7 @@ impl Op {
         ) || matches!(
             self,
             GroupMax | GroupSum | Spread | Slice(_) | Pad(_) | Concat | Positive | Gate(_) | Detach
-        ) || matches!(self, Fold(_) | Unfold(_))
+        ) || matches!(self, Fold(_) | Unfold(_) | Quotient)
     }
 
     /// Whether a row of the result needs no other vertex's.

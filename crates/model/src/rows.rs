@@ -214,6 +214,7 @@ pub(crate) fn compute_arithmetic(node: &OpNode, out: &mut [f32], inputs: &[&[f32
         Op::Multiply => entries::scale_groups(out, x, inputs[1]),
         &Op::Map(function) => map(out, x, function),
         Op::Power => entries::zip(out, x, inputs[1], libm::powf),
+        Op::Quotient => entries::zip(out, x, inputs[1], |a, b| a / b),
         Op::Less => entries::zip(out, x, inputs[1], |a, b| f32::from(a < b)),
         Op::Equal => entries::zip(out, x, inputs[1], |a, b| f32::from(a == b)),
         Op::Select => signs::select(out, [x, inputs[1]], bytemuck::cast_slice(inputs[2]), width),

@@ -95,7 +95,7 @@ impl<'a> Writer<'a> {
         for node in nodes {
             let passes = !matches!(
                 node.op,
-                Op::Positive | Op::Peak | Op::GroupMax | Op::Less | Op::Equal | Op::Detach
+                Op::Positive | Op::Peak | Op::GroupMax | Op::Less | Op::Equal | Op::Quotient | Op::Detach
             );
             let inherits = passes && node.inputs.iter().any(|input| writer.learned[input.0]);
             let is_given = matches!(node.op, Op::Given(Given::Output) | Op::Edge(EdgeInput::Source(_)));

@@ -27,14 +27,20 @@ pub(crate) fn open(bucket: &Bucket, need: Need) -> Result<Dataset> {
     // This cache outlives runs, so there is no secret to keep apart from it. Its folder's privacy guards it.
     let copy = PartialCopy::resume(&folder, &meta.fingerprint, &[])
         .or_else(|_| PartialCopy::start(&folder, &meta.fingerprint, &[], bucket))?;
-    let dataset = with_names(bucket, &folder)?;
+    let is_whole = !matches!(need, Need::Tiles(..));
+    let dataset = if is_whole { with_names(bucket, &folder)? } else { Dataset::open(&folder)? };
     drop(lock);
 
-    let mut wanted: Vec<Part> = Part::ranking(&meta, meta.vertices).collect();
+    let mut wanted: Vec<Part> = Part::ranking(&meta, meta.vertices).filter(|_| is_whole).collect();
     for tile in (0..meta.tiles()).map(TileId) {
         match need {
             Need::Structure => wanted.extend(Part::structure(&meta, tile)),
             Need::Everything => wanted.extend(Part::tile(&meta, tile)),
+            Need::Tiles(tiles, most_bytes) => {
+                if tiles.contains(&tile) && dataset.tile_edge_bytes(tile) <= most_bytes {
+                    wanted.extend(Part::tile(&meta, tile));
+                }
+            }
         }
     }
     batches(copy.dataset(), &copy.missing(wanted)).try_for_each(|batch| copy.fetch(batch, bucket))?;

@@ -15,7 +15,7 @@ mod shares;
 use std::path::Path;
 
 use anyhow::Result;
-use stratum_base::is_bucket;
+use stratum_base::{TileId, is_bucket};
 use stratum_graph::{Dataset, Meta};
 
 use bucket::Bucket;
@@ -25,11 +25,13 @@ pub use shares::Shares;
 
 /// How much of a remote dataset a command reads itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Need {
+pub enum Need<'a> {
     /// Edges and vertices, to plan.
     Structure,
     /// Features and labels too.
     Everything,
+    /// Only those of these tiles whose edges take at most so many bytes, and no names.
+    Tiles(&'a [TileId], u64),
 }
 
 /// What a dataset says of itself. Nothing else of a remote one is read.

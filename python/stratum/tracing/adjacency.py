@@ -5,6 +5,7 @@ either. So each layer is handed those in its place.
 """
 
 import contextlib
+import functools
 import inspect
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -14,7 +15,7 @@ import torch
 from torch import Tensor
 from torch.nn import Module
 
-from stratum.tracing.refusal import Unsupported
+from stratum.tracing.refusal import Unsupported, is_users_module
 
 _PRODUCTS = (torch.sparse.mm, torch._C._sparse._sparse_mm, torch.spmm, torch.mm, torch.matmul)
 _USES = "Give it to PyG's layers or multiply rows by it, or else take `edge_index`"
@@ -57,6 +58,7 @@ def unpacked(module: Module) -> Iterator[None]:
         for part in module.modules():
             if hasattr(part, "propagate"):
                 hooks.enter_context(part.register_forward_pre_hook(_unpack, with_kwargs=True))
+                hooks.enter_context(part.register_forward_hook(_unfuse, always_call=True))
         yield
 
 
@@ -76,6 +78,18 @@ def _unpack(layer: Any, args: Any, kwargs: Any) -> tuple[Any, Any] | None:
             "a vertex that has a self loop gets no second one, as with `edge_index`; given a "
             "`torch.sparse` `adj_t`, PyG's layers would add it"
         )
+    if skipped := _skipped_step(layer):
+        if is_users_module(layer.propagate.__module__):
+            raise Unsupported(
+                f"{name} has its own `propagate` and `{skipped}`, and `adj_t` reaches only one. "
+                "Take `edge_index`"
+            )
+        vars(layer)["propagate"] = functools.partial(_fused, layer)
+        if recorder:
+            recorder.doubts.add(
+                f"given `adj_t`, PyG never calls {name}'s own `{skipped}`, and neither does "
+                "Stratum; take `edge_index` if it is meant to count"
+            )
     call = signature.bind(*args, **kwargs)
     given, weights = call.arguments, matrix.edge_weight
     given.update({key: matrix.edge_index for key, it in given.items() if it is matrix})
@@ -91,3 +105,36 @@ def _unpack(layer: Any, args: Any, kwargs: Any) -> tuple[Any, Any] | None:
     if weights is not None:
         given["edge_weight"] = weights
     return call.args, call.kwargs
+
+
+def _fusing_class(layer: Any) -> Any:
+    return next(it for it in type(layer).__mro__ if "message_and_aggregate" in vars(it))
+
+
+def _skipped_step(layer: Any) -> str | None:
+    """A step that the user has changed, and that PyG leaves out when it multiplies by a matrix."""
+    for step in ("message", "aggregate") if layer.fuse and not layer.explain else ():
+        usual = getattr(_fusing_class(layer), step)
+        hooks = (getattr(layer, f"_{step}_forward{when}_hooks") for when in ("", "_pre"))
+        if getattr(getattr(layer, step), "__func__", None) is not usual or any(hooks):
+            return step
+    return None
+
+
+def _fused(layer: Any, edge_index: Tensor, size: Any = None, **given: Any) -> Any:
+    """`propagate`, with the steps that the layer's `message_and_aggregate` stands for."""
+    base, (source, target) = _fusing_class(layer), edge_index
+    x = given["x"][0] if isinstance(given["x"], tuple | list) else given["x"]
+    given["x_j"] = x.index_select(layer.node_dim, source)
+
+    def wanted(method: Any) -> list[Any]:
+        return [given.get(name) for name in list(inspect.signature(method).parameters)[1:]]
+
+    messages = base.message(layer, *wanted(base.message))
+    out = base.aggregate(layer, messages, target, dim_size=x.size(layer.node_dim))
+    return layer.update(out, *wanted(layer.update))
+
+
+def _unfuse(layer: Any, *_: Any) -> None:
+    if getattr(vars(layer).get("propagate"), "func", None) is _fused:
+        del vars(layer)["propagate"]

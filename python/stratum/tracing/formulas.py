@@ -13,6 +13,7 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
+from stratum.tracing.bounds import Bounds, bounds
 from stratum.tracing.messages import Ends
 from stratum.tracing.primitives import registrar
 from stratum.tracing.refusal import Unsupported
@@ -84,6 +85,8 @@ def _gelu(x: Tensor, approximate: str = "none") -> Tensor:
 def _divide(a: Any, b: Any, rounding_mode: str | None = None) -> Tensor:
     if rounding_mode:
         raise Unsupported("it rounds a quotient. Use `/`")
+    if hasattr(a, "traced") and not isinstance(b, Tensor) and abs(math.frexp(b)[0]) > 0.5:
+        a.recorder.tensors.ops.divisors[torch.tensor(1 / b, dtype=torch.float32).item()] = float(b)
     return a * _tensor(b).reciprocal() if isinstance(b, Tensor) or b == 0 else a * (1 / b)
 
 
@@ -255,13 +258,32 @@ def _is_class(index: Any) -> bool:
     return _axis(index) is not None and not index.traced.on_edges and index.dtype != torch.bool
 
 
+def _bounds(x: Any) -> Bounds:
+    if not hasattr(x, "traced"):
+        return x.min().item(), x.max().item()
+    ops = x.recorder.tensors.ops
+    return bounds(ops.owners(x.traced.columns), ops.label_bounds)
+
+
+def _from_the_start(index: Tensor, count: int) -> Tensor:
+    """A negative index counts from the end."""
+    may_be_negative = _is_class(index) and _bounds(index)[0] < 0
+    return torch.where(index < 0, index + count, index) if may_be_negative else index
+
+
+def _with_masks(indices: Sequence[Any]) -> list[Any]:
+    """torch takes an index of bytes for a mask."""
+    return [it.bool() if it is not None and it.dtype == torch.uint8 else it for it in indices]
+
+
 @formula("index.Tensor")
 def _index(x: Tensor, indices: Sequence[Any]) -> Tensor:
+    indices = _with_masks(indices)
     given = [(dim, index) for dim, index in enumerate(indices) if index is not None]
     if x.dim() == len(given) == 2 and _axis(x) == 0 and _is_every_vertex(indices[0]):
-        return x.gather(1, indices[1].unsqueeze(1)).squeeze(1)
+        return x.gather(1, _from_the_start(indices[1], x.shape[1]).unsqueeze(1)).squeeze(1)
     if len(given) == 1 and x.dim() == 1 and _axis(x) is None and _is_class(indices[0]):
-        return torch.where(_one_hot(indices[0], len(x)), x, 0).sum(-1)
+        return _entries(x, _from_the_start(indices[0], len(x)))
     if len(given) > 1 or given[0][1].dim() > 1:
         raise Unsupported("it indexes by several tensors at once. Index one dimension at a time")
     ((dim, index),) = given
@@ -275,7 +297,7 @@ def _index(x: Tensor, indices: Sequence[Any]) -> Tensor:
 def _index_put(
     x: Tensor, indices: Sequence[Any], values: Tensor, accumulate: bool = False
 ) -> Tensor:
-    index, *others = indices
+    index, *others = _with_masks(indices)
     if not others and index.dtype == torch.bool and values.numel() == 1 and not accumulate:
         return x.masked_fill(index.view(*index.shape, *[1] * (x.dim() - index.dim())), values)
     if others or _axis(index) is None or not index.traced.on_edges:
@@ -588,6 +610,12 @@ def _index_add(into: Tensor, dim: int, index: Tensor, rows: Tensor, alpha: float
     return into.scatter_add(dim, _like(index, rows, dim), alpha * rows)
 
 
+def _scatter_whole(into: Tensor, dim: int, index: Tensor, rows: Tensor, reduce: str) -> Tensor:
+    if reduce == "mean":
+        raise Unsupported("it rounds a mean of whole numbers. Convert them with `.float()`")
+    return _scatter_reduce(into.float(), dim, index, rows.float(), reduce, False) != 0
+
+
 @formula("scatter_reduce")
 def _scatter_reduce(
     into: Tensor, dim: int, index: Tensor, rows: Tensor, reduce: str, include_self: bool = True
@@ -599,6 +627,8 @@ def _scatter_reduce(
             f"it takes the {reduce} of neighbours with `include_self={include_self}`. Use the "
             "sum, mean, amax or amin, with `include_self=False`"
         )
+    if not rows.is_floating_point() and (reduce == "mean" or rows.dtype == torch.bool):
+        return _scatter_whole(into, dim, index, rows, reduce)
     if reduce == "amax":
         return _call("scatter_max", into, dim, index, rows)
     if reduce == "amin":
@@ -617,6 +647,11 @@ def _one_hot(classes: Tensor, count: int) -> Tensor:
     return classes.unsqueeze(-1) == torch.tensor(range(count))
 
 
+def _entries(x: Tensor, classes: Tensor) -> Tensor:
+    """The entry of `x` for each class, and 0 for one that it lacks."""
+    return torch.where(_one_hot(classes, len(x)), x, 0).sum(-1)
+
+
 @formula("one_hot")
 def _counted_one_hot(classes: Tensor, num_classes: int = -1) -> Tensor:
     if num_classes < 0:
@@ -627,7 +662,7 @@ def _counted_one_hot(classes: Tensor, num_classes: int = -1) -> Tensor:
 @formula("gather")
 def _gather(x: Tensor, dim: int, index: Tensor, sparse_grad: bool = False) -> Tensor:
     if x.dim() == 1 and _axis(x) is None:
-        return x[index]
+        return _entries(x, index) if _is_class(index) else x[index]
     if _axis(index) is None or index.traced.on_edges or _dims(x, [dim]) == [_axis(x)]:
         raise Unsupported("it gathers rows by a tensor. Write `x[index]`, or `x[:, columns]`")
     x, index = x.movedim(dim, -1), index.movedim(dim, -1)
@@ -658,11 +693,12 @@ def _nll_loss(
 ) -> Tensor:
     if logs.dim() != 2 or classes.shape != logs.shape[:1]:
         raise RuntimeError(f"the classes {list(classes.shape)} do not suit {list(logs.shape)}")
-    count, weighted = logs.shape[1], logs if weight is None else logs * weight
+    weighted = logs if weight is None else logs * weight
     losses = -weighted.gather(1, classes.unsqueeze(1)).squeeze(1)
     losses = losses.lerp(-weighted.mean(1), smoothing) if smoothing else losses
-    masses = None if weight is None else weight[classes]
-    if ignore_index in range(count):
+    masses = None if weight is None else weight.gather(0, classes)
+    least, most = _bounds(classes)
+    if least <= ignore_index <= most:
         counts = classes != ignore_index
         losses, masses = losses * counts, counts * (1.0 if masses is None else masses)
     if reduction == 1 and masses is not None:
@@ -700,6 +736,11 @@ def _binary_cross_entropy(p: Tensor, y: Tensor, weight: Any = None, reduction: i
     def log(x: Tensor) -> Tensor:
         return torch.where(x == 0, -100, torch.where(x == 0, 1, x).log())
 
+    if hasattr(p, "traced"):
+        ops = _either(p).recorder.tensors.ops
+        ops.takes_probabilities |= all(
+            it.kind == "given" for it in ops.owners(_either(p).traced.columns)
+        )
     losses = -(y * log(p) + (1 - y) * log(1 - p))
     return _reduced(losses if weight is None else losses * weight, reduction)
 

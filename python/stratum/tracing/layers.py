@@ -12,7 +12,7 @@ from typing import Any
 
 import numpy as np
 
-from stratum.tracing.operations import EXCHANGES, Value
+from stratum.tracing.operations import EXCHANGES, Columns, Operations, Value
 
 
 def needed(roots: Iterable[Value]) -> list[Value]:
@@ -23,6 +23,37 @@ def needed(roots: Iterable[Value]) -> list[Value]:
             found.add(value)
             waiting += value.inputs
     return sorted(found, key=lambda value: value.first_column)
+
+
+def head_input(ops: Operations, output: Value) -> Value | None:
+    """The rows that the last matrix is applied to, if that is done entry by entry.
+
+    It is for a matrix that is computed, as in a normalised head. Each entry of a row then meets
+    several weights, which tells it from a gain.
+    """
+
+    def reads_a_matrix(value: Value) -> bool:
+        names = (name for it in needed([value]) for name in it.parameters)
+        return any(len(ops.shapes[name]) > 1 for name in names)
+
+    def sources(value: Value) -> Columns:
+        if value.kind not in ("concat", "spread"):
+            return value.columns
+        joined = np.concatenate([sources(it) for it in value.inputs])
+        return joined.repeat(value.width // len(joined))
+
+    for value in reversed(needed([output])):
+        if value.kind == "mat_mul" and value.by_vertex:
+            break
+        rows = [it for it in value.inputs if it.by_vertex]
+        if len(rows) != 1 or value.kind not in ("multiply", "combine", "gain", "bias"):
+            continue
+        is_matrix = any(len(ops.shapes[name]) > 1 for name in value.parameters)
+        if is_matrix or any(reads_a_matrix(it) for it in value.inputs if not it.by_vertex):
+            columns = np.array(list(dict.fromkeys(sources(rows[0]))))
+            if len(columns) > 1 and (len(columns) < value.width or output.width == 1):
+                return ops.side_by_side(columns)
+    return None
 
 
 def written(value: Value, inputs: list[int], push: Callable[[Any, list[int], int], int]) -> int:
@@ -68,11 +99,17 @@ def _placed(node: dict[str, Any], layer: int, params: Mapping[str, int]) -> dict
 class Line:
     """Operations in the order in which they run. The output comes last, or a copy of it."""
 
-    def __init__(self, output: Value, means: Mapping[Value, Sequence[str]]) -> None:
-        """`means` are also computed, for the running buffers that are named."""
+    def __init__(
+        self, output: Value, means: Mapping[Value, Sequence[str]], head_input: Value | None
+    ) -> None:
+        """`means` are also computed, for the running buffers that are named.
+
+        So is `head_input`, which is given if the last matrix is applied by no plain product.
+        """
+        self.head_input = head_input
         self.position: dict[Value, int] = {}
         # What is the same for all vertices waits for its first use.
-        for value in needed([output, *means]):
+        for value in needed([output, *means, *filter(None, [head_input])]):
             is_own = value.by_vertex and value.kind != "embedding"
             if is_own or value.kind == "mean" or value is output:
                 self._place(value)
@@ -172,6 +209,7 @@ class Line:
     def embedding(self) -> Value:
         """What the last matrix of weights is applied to."""
         inputs = [value.inputs[0] for value in self.values if value.kind == "mat_mul"]
+        inputs += filter(None, [self.head_input])
         return inputs[-1] if inputs and inputs[-1] not in self.from_data_alone else self.output
 
     def _sibling_sums(self, cuts: Sequence[int]) -> list[list[Value]]:

@@ -15,10 +15,15 @@ from stratum.tracing.module import Call, GraphShape, without_randomness
 from stratum.tracing.operations import Columns, Operations, Value
 from stratum.tracing.recorder import Recorder
 from stratum.tracing.refusal import Unsupported, explained
+from stratum.tracing.state import check_unchanged, kept, settings
 from stratum.tracing.tensors import Tensors, Traced
 
 Loss = Callable[[torch.Tensor, torch.Tensor], torch.Tensor]
 
+LOGITS_WANTED = (
+    "and the metrics take the model's output for logits. Return the logits, and use "
+    "`binary_cross_entropy_with_logits` in a `loss` of your own"
+)
 _NO_MEAN = (
     "it is no mean of each vertex's own loss. Return a loss for each vertex or label, as with "
     "`reduction='none'`, or their `mean()`, or their `sum()` over a sum of the labels' weights"
@@ -36,8 +41,10 @@ class _Average:
 
 def trace(loss: Loss, graph: GraphShape, is_flat: bool) -> dict[str, Any]:
     """`is_flat` says that the model's one output has no dimension of its own."""
-    with explained("`loss`", loss, {}), without_randomness():
-        first, second = (_record(loss, it, is_flat) for it in (graph, graph.larger()))
+    with explained("`loss`", loss, {}), without_randomness(), kept(loss):
+        first, before = _record(loss, graph, is_flat), settings(loss)
+        second = _record(loss, graph.larger(), is_flat)
+        check_unchanged(before, settings(loss))
         if [Call(it, []).outline() for it in first] != [Call(it, []).outline() for it in second]:
             raise Unsupported("it computes with the number of vertices. Use `mean()`")
     output, terms, mass = first
@@ -55,6 +62,8 @@ def _record(loss: Loss, graph: GraphShape, is_flat: bool) -> tuple[Value, Value,
     """The output, the terms and the mass. A constant mass stands for the number of terms."""
     ops = Operations({}, set())
     recorder, is_class = Recorder(Tensors(ops, graph.vertices, 0)), graph.task == "classes"
+    if graph.task != "regression":
+        ops.label_bounds = 0, graph.outputs - 1 if is_class else 1
 
     def given(name: str, width: int, flat: bool, dtype: torch.dtype) -> torch.Tensor:
         columns = ops.record("given", name, [], width).columns.reshape((1,) if flat else (1, width))
@@ -73,6 +82,8 @@ def _record(loss: Loss, graph: GraphShape, is_flat: bool) -> tuple[Value, Value,
         if not isinstance(result, torch.Tensor):
             raise Unsupported(f"it returns a {type(result).__name__}. Return a tensor")
         mean = recorder.tensors.lift(recorder.read(result.mean()))
+    if ops.takes_probabilities and graph.task == "multi_label":
+        raise Unsupported(f"it takes the outputs for probabilities, {LOGITS_WANTED}")
     average = _average(ops, ops.side_by_side(mean.columns.ravel()))
     terms, mass = (ops.side_by_side(it.ravel()) for it in (average.terms, average.mass))
     if average.power or mass.learned or not terms.learned:

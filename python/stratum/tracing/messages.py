@@ -157,6 +157,8 @@ class Messages:
 
     def __init__(self, operations: Operations) -> None:
         self.ops = operations
+        # For each dropout of edges, the end that its rows have gone to.
+        self._dropped_towards: dict[tuple[int, int], int] = {}
 
     def _filled(self, number: float, like: Columns) -> Columns:
         return np.broadcast_to(self.ops.constant(number), like.shape)
@@ -394,6 +396,11 @@ class Messages:
         if term.dropout:
             if not np.array_equal(heads[0], np.arange(len(a))):
                 raise Unsupported("it rearranges attention's heads after dropout. Do so before")
+            if self._dropped_towards.setdefault((ops.call, term.dropout[1]), end) != end:
+                raise Unsupported(
+                    "it sends rows that were dropped out once to both ends of their edges, and "
+                    "each way would get a mask of its own. Call `F.dropout` for each"
+                )
             chance, draws = term.dropout[0], [ops.source("draw", term.dropout[1])]
         argument = {"edges": edges, "slope": score.slope, "dropout": chance}
         sums = []
@@ -409,7 +416,7 @@ class Messages:
         ops, best, seen = self.ops, empty, None
         for edges, content, end, looped in self._with_loops(parts):
             count = self.count(edges, end) if len(parts) > 1 and not looped else None
-            top, is_zero_if_none = self._max_of(content, edges, end, looped)
+            top, is_zero_if_none = self._max_of(content, edges, end, looped, empty)
             if seen is not None:
                 top = ops.where(ops.multiply(seen, ops.binary("less", top, best)), best, top)
             if looped or (is_zero_if_none and ops.number(best) == 0):
@@ -421,11 +428,11 @@ class Messages:
         return best
 
     def _max_of(
-        self, content: Content, edges: EdgeSet, end: int, looped: bool
+        self, content: Content, edges: EdgeSet, end: int, looped: bool, empty: Columns
     ) -> tuple[Columns, bool]:
         ops, on_loops = self.ops, edges.loops in ("only", "added")
 
-        def greatest(x: Columns, weighted: bool = False) -> Columns:
+        def greatest(x: Columns, weighted: bool = False, rival: Columns | None = None) -> Columns:
             def maximum(x: Value) -> Value:
                 names, argument = (
                     ops.record("name", None, [], 1),
@@ -438,18 +445,47 @@ class Messages:
                 x = ops.multiply(x, self.of_edge("weight")) if weighted else x
                 argument = _argument(edges, end, False, looped)
                 return ops.each(lambda x: edge_formulas.send(ops, x, argument, greatest=True), x)
+            if ops.shares_ties and ops.is_learned(x) and not (on_loops or weighted):
+                return self._shared(x, greatest(ops.detach(x)), rival, edges, end, looped)
             return x if on_loops else ops.each(maximum, x)
 
         if not isinstance(content, Score):
             term, *others = self._terms(content)
             x = self.at_end(Sum((replace(term, weighted=False),)), 1 - end)
             if x is not None and not others and not (on_loops and term.weighted):
-                return greatest(x, term.weighted), not on_loops
+                return greatest(x, term.weighted, empty), not on_loops
             content = self.leaky_relu(content, 1.0)
         if ops.by_vertex(content.shifts[1 - end]):
             raise Unsupported(NEEDS_BOTH_ENDS)
         ends = greatest(content.ends[1 - end]), content.ends[end]
         return self._on_loops(replace(content, ends=ends)), False
+
+    def _shared(
+        self,
+        x: Columns,
+        top: Columns,
+        rival: Columns | None,
+        edges: EdgeSet,
+        end: int,
+        looped: bool,
+    ) -> Columns:
+        """`top`, whose gradient is shared by the edges on which `x` equals it.
+
+        They are those that a softmax keeps whose scores are scaled beyond all rounding. torch gives
+        a share to the `rival` too, which is what a vertex without edges would get.
+        """
+        ops, one, zero = self.ops, self._filled(1, x), self._filled(0, x)
+        way = 1 if end else -1
+        ends = ops.scale(ops.detach(x), 2.0**64), ops.scale(top, -(2.0**64))
+        ties = Term((one, one), score=Score((ends[::way][0], ends[::way][1]), 1.0, (zero, zero)))
+        total, count = (
+            self._sum_of(it, edges, end, looped) for it in (ties.with_end(1 - end, x), ties)
+        )
+        count = count if rival is None else ops.add(count, ops.binary("equal", top, rival))
+        nothing = ops.add(total, ops.scale(ops.detach(total), -1))
+        return ops.add(
+            top, ops.multiply(nothing, ops.map("reciprocal", ops.where(count, count, one)))
+        )
 
 
 def _argument(edges: EdgeSet, end: int, weighted: bool, looped: bool = False) -> dict[str, Any]:

@@ -1,76 +1,77 @@
-"""A module as the JSON form of the engine's `Model`, and a run's weights as a module again."""
+"""A module as the JSON form of the engine's `Model`, or the reason why it cannot be."""
 
-import copy
+import inspect
 import itertools
 import math
+import re
 from collections import defaultdict
-from contextlib import AbstractContextManager
+from collections.abc import Iterator, Mapping
+from contextlib import AbstractContextManager, suppress
 from typing import Any
 
+import numpy as np
 import torch
 from torch.nn import Module
 
-from stratum._command import warn
+from stratum._command import PathLike, warn
 from stratum.errors import BadInputError, UnsupportedOperationError
 from stratum.models import TracedModel
+from stratum.tracing import guard
+from stratum.tracing.bounds import bounds
 from stratum.tracing.layers import Line, needed
-from stratum.tracing.loss import Loss
+from stratum.tracing.loss import LOGITS_WANTED
 from stratum.tracing.loss import trace as trace_loss
 from stratum.tracing.module import (
     Call,
     GraphShape,
     as_left_by,
-    caches,
     materialize,
+    may_take_a_matrix,
     record,
     state_of,
 )
 from stratum.tracing.operations import Value
+from stratum.tracing.optimizer import optimized
+from stratum.tracing.prepared import Preparation, preparations
 from stratum.tracing.recorder import Statistic
-from stratum.tracing.refusal import Unsupported, caller, explained
+from stratum.tracing.refusal import Unsupported, caller, definition, explained, is_users_module
+from stratum.tracing.state import names_in
+
+_EARLIER_CALLS = "what it computes depends on earlier calls. Keep no state but parameters"
+_NAMED_AS_A_DECODER = re.compile(r"decod|predictor|scor|link|(^|[._])rel(s|ations?)?([._]|$)")
 
 
 def trace(
     module: Module,
-    graph: GraphShape,
-    optimized: set[int] | None,
-    loss: Loss | None,
-    clips: bool = False,
+    dataset: PathLike,
+    meta: Mapping[str, Any],
+    learning: guard.Learning,
+    is_float32: bool,
 ) -> TracedModel:
-    """`optimized` has the `id`s of the parameters that may be learned, if not all may."""
+    """The module's operations and weights, once they are seen to train as it does in torch."""
+    graph, loss = GraphShape.of(meta), learning.loss
     with _explained(module):
-        _check(module)
+        _check(module, meta)
         materialize(module, graph)
         _check_memory(module)
+        stepped = learning.optimizer and optimized(learning.optimizer)
         learned = {
             name
             for name, tensor in module.named_parameters()
-            if tensor.requires_grad and (optimized is None or id(tensor) in optimized)
+            if tensor.requires_grad and (stepped is None or id(tensor) in stepped)
         }
-        training, evaluation = _steady(module, graph, learned)
-        if not training.output.learned:
-            raise Unsupported("its output depends on no parameter that is being learned")
-        left_out = sorted(training.reached - learned)
-        if any(it.kind in ("dropout", "draw") for it in needed([evaluation.output])):
-            raise Unsupported(
-                "it drops out while it is evaluated too. "
-                "Pass `training=self.training` to `F.dropout`"
-            )
-        if evaluation.statistics:
-            raise Unsupported("it updates running statistics while it is evaluated. Call `eval()`")
-        if graph.task == "multi_label" and _is_sigmoid(evaluation.output):
-            raise Unsupported(
-                "it ends in a sigmoid, and the metrics take its output for logits. Return the "
-                "logits, and use `binary_cross_entropy_with_logits` in a `loss` of your own"
-            )
+        training, evaluation, keeps_its_graph = _steady(module, graph, learned)
+        _check_calls(training, evaluation, graph)
+        if graph.task == "links":
+            _check_has_no_decoder(module, learned, training)
         state = state_of(module)
         weights = {name: it.detach().float().cpu().numpy().copy() for name, it in state.items()}
         written = _written(state, learned, training, evaluation, graph.vertices)
     for doubt in sorted(training.doubts):
         warn(doubt)
-    if clips and left_out:
+    if learning.optimizer and learning.clip_grad_norm and (left_out := training.reached - learned):
         raise UnsupportedOperationError(
-            f"`clip_grad_norm` would count the gradient of `{left_out[0]}`, which `optimizer` "
+            f"`clip_grad_norm` would count the gradient of `{min(left_out)}`, which `optimizer` "
             "neither steps nor clears: give it to `optimizer`, or call `requires_grad_(False)` "
             f"on it{caller()}"
         )
@@ -79,9 +80,77 @@ def trace(
             "a `loss` of your own takes labels: for pairs, choose `Training(loss=)`"
         )
     with as_left_by(training):
-        written["loss"] = None if loss is None else trace_loss(loss, graph, training.is_flat)
-    written["name"] = type(module).__name__
-    return TracedModel(written | {"signature": signature(module, graph)}, weights)
+        rest: dict[str, Any] = {
+            "loss": None if loss is None else trace_loss(loss, graph, training.is_flat)
+        }
+
+    def checked(training: Call) -> guard.Verdict:
+        def program_for(vertices: int) -> dict[str, Any]:
+            return _written(state, learned, training, evaluation, vertices) | rest
+
+        calls = training, evaluation
+        return guard.check_training(module, dataset, meta, learning, learned, calls, program_for)
+
+    verdict = checked(training)
+    if verdict.is_of_gradients_alone and _learns_through_a_maximum(training):
+        with _explained(module):
+            (sharing,) = record(module, graph, learned, True, shares_ties=True)
+        if checked(sharing) != guard.Verdict():
+            warn(
+                f"on a piece of the graph, {type(module).__name__} differs from torch in "
+                f"{verdict.difference or verdict.passing}. Neighbours may tie for a weighted "
+                "maximum or one of `adj_t`; one of them then gets the whole gradient"
+            )
+        elif is_float32:
+            written = _written(state, learned, sharing, evaluation, graph.vertices)
+        verdict = guard.Verdict()
+    _heed(verdict, module)
+    return TracedModel(
+        written
+        | rest
+        | {"name": type(module).__name__, "signature": signature(module, graph)}
+        | {"draws": _draws(weights, written["parameters"]), "keeps_its_graph": keeps_its_graph},
+        weights,
+    )
+
+
+def _heed(verdict: guard.Verdict, module: Module) -> None:
+    name = type(module).__name__
+    if verdict.difference:
+        why = (
+            "Its code goes another way when it is traced, from this line on. Do not ask what kind "
+            "of object a tensor is"
+            if verdict.place
+            else "Write the step that gives this with the operations in docs/models.md"
+        )
+        raise UnsupportedOperationError(
+            f"{name} would not train as it does in torch: on a piece of the graph, the two differ "
+            f"in {verdict.difference}. {why}{verdict.place or definition(module.forward)}"
+        )
+    if verdict.is_news:
+        warn(f"{name} could not be checked against torch on a small graph ({verdict.doubt})")
+
+
+def _learns_through_a_maximum(call: Call) -> bool:
+    return any(it.kind == "maximum" and it.learned for it in needed([call.output]))
+
+
+def _draws(weights: Mapping[str, Any], parameters: list[dict[str, Any]]) -> dict[str, Any]:
+    """For a job that is not given some weights: new ones, as large as the module's own.
+
+    A tensor that is not learned is part of the model, and cannot be drawn.
+    """
+    draws: dict[str, Any] = {}
+    for name, role in ((it["name"], it["role"]) for it in parameters):
+        some = weights[name].ravel()[: 1 << 20].astype(np.float64)
+        if not np.isfinite(some).all():
+            continue
+        is_level = role != "learned" or abs(some.mean()) > 2 * some.std()
+        if (some == some[0]).all() or (role != "frozen" and is_level):
+            draws[name] = {"constant": float(some.mean())}
+        elif role == "learned":
+            draws[name] = {"uniform": math.sqrt(3 * np.square(some).mean())}
+    return draws
 
 
 def signature(module: Module, graph: GraphShape) -> str:
@@ -97,26 +166,19 @@ def _explained(module: Module) -> AbstractContextManager[None]:
     return explained(type(module).__name__, module.forward, names)
 
 
-def trained_copy(module: Module, state: dict[str, torch.Tensor], steps: int) -> Module:
-    """A copy of `module` that holds a run's weights."""
-    copied = copy.deepcopy(
-        module, {id(it): None for part in module.modules() for it in caches(part).values()}
-    )
-    tensors = state_of(copied)
-    shapes = [{name: it.shape for name, it in each.items()} for each in (tensors, state)]
-    if different := sorted({name for name, _ in shapes[0].items() ^ shapes[1].items()}):
-        raise BadInputError(f"the run trained another model: they differ in {', '.join(different)}")
-    with torch.no_grad():
-        for name, tensor in tensors.items():
-            tensor.copy_(state[name])
-        for part in copied.modules():
-            if getattr(part, "num_batches_tracked", None) is not None:
-                part.num_batches_tracked += steps
-    return copied
-
-
-def _check(module: Module) -> None:
+def _check(module: Module, meta: Mapping[str, Any]) -> None:
     """Refuses what changes a gradient or a step without being seen by a trace."""
+    for_all = torch.nn.modules.module
+    if for_all._global_backward_hooks or for_all._global_backward_pre_hooks:
+        raise Unsupported("a backward hook is registered for all modules. Remove it")
+    ours = Preparation(meta["features"], **meta.get("preparation", {}))
+    for option in ("normalize_features", "undirected"):
+        is_done = getattr(ours, option) or (option == "undirected" and meta["symmetric"])
+        if not is_done and any(getattr(it.preparation, option) for it in preparations(module)):
+            warn(
+                f"the module comes from a run whose dataset was imported with `{option}`, and "
+                "this one was not; it will get the graph as this dataset has it"
+            )
     resting = [
         name for name, part in module.named_modules() if module.training and not part.training
     ]
@@ -155,18 +217,72 @@ def _check_memory(module: Module) -> None:
             )
 
 
-def _is_sigmoid(value: Value) -> bool:
-    if value.kind in ("slice", "concat"):
-        return all(map(_is_sigmoid, value.inputs))
-    return (value.kind, value.argument) == ("map", "sigmoid")
+def _check_calls(training: Call, evaluation: Call, graph: GraphShape) -> None:
+    if not training.output.learned:
+        raise Unsupported("its output depends on no parameter that is being learned")
+    if any(it.kind in ("dropout", "draw") for it in needed([evaluation.output])):
+        raise Unsupported(
+            "it drops out while it is evaluated too. Pass `training=self.training` to `F.dropout`"
+        )
+    if evaluation.statistics:
+        raise Unsupported("it updates running statistics while it is evaluated. Call `eval()`")
+    least, most = bounds([evaluation.output])
+    if graph.task == "multi_label" and least > -0.01 and most < 1.01:
+        raise Unsupported(f"it ends in a sigmoid or is otherwise within 0 and 1, {LOGITS_WANTED}")
 
 
-def _steady(module: Module, graph: GraphShape, learned: set[str]) -> tuple[Call, Call]:
-    """A call that trains and one that evaluates, once others have shown that they stand for all."""
+def _check_has_no_decoder(module: Module, learned: set[str], training: Call) -> None:
+    """Only `forward` is trained, so weights with which the user scores pairs would never be."""
+    used = training.reached.union(*(it.parameters for it in needed([training.output])))
+    for name, members, is_evident in _unused(module, "", used):
+        what = f"`forward` does not use `{name}`, so it is never trained"
+        if is_evident and not learned.isdisjoint(members):
+            raise Unsupported(
+                f"{what}: pairs are scored by `Job(decoder=...)`, and not by a decoder of the "
+                "module's own. Remove it, or if it is none, call `requires_grad_(False)` on it"
+            )
+        if is_evident or not learned.isdisjoint(members):
+            warn(f"{what}. If it is a decoder, the run's scores are not its: see `Job(decoder=)`")
+
+
+def _unused(
+    owner: Module, prefix: str, used: frozenset[str]
+) -> Iterator[tuple[str, set[str], bool]]:
+    """The parts that are wholly unused, their parameters, and whether they evidently score pairs.
+
+    A spare norm or graph layer cannot.
+    """
+    others = (
+        it
+        for base in type(owner).__mro__
+        for name, it in vars(base).items()
+        if is_users_module(base.__module__) and inspect.isfunction(it)
+        if not re.search("init|reset|^forward$|^train$", name)
+    )
+    mentioned = {name for it in others for name in names_in(inspect.unwrap(it).__code__)[1]}
+    names = {id(it): prefix + name for name, it in owner.named_parameters()}
+    for name, part in (*owner.named_parameters(recurse=False), *owner.named_children()):
+        inside = part.modules() if isinstance(part, Module) else ()
+        spare = (it for it in inside if hasattr(it, "propagate") or "Norm" in type(it).__name__)
+        tensors = part.parameters() if isinstance(part, Module) else [part]
+        every = {id(it) for it in tensors if it.numel()}
+        members = {names[it] for it in every - {id(p) for it in spare for p in it.parameters()}}
+        if members and used.isdisjoint(map(names.get, every)):
+            is_evident = name in mentioned or _NAMED_AS_A_DECODER.search(name.lower())
+            yield prefix + name, members, bool(is_evident)
+        elif members and isinstance(part, Module):
+            yield from _unused(part, f"{prefix}{name}.", used)
+
+
+def _steady(module: Module, graph: GraphShape, learned: set[str]) -> tuple[Call, Call, bool]:
+    """A call that trains and one that evaluates, once others have shown that they stand for all.
+
+    And whether later calls use something of the first one's graph.
+    """
     training, again, afterwards = record(module, graph, learned, True, True, False)
     (evaluation,) = record(module, graph, learned, False)
     if (again.outline(), afterwards.outline()) != (training.outline(), evaluation.outline()):
-        raise Unsupported("what it computes depends on earlier calls. Keep no state but parameters")
+        raise Unsupported(_EARLIER_CALLS)
     with_and_without = (
         record(module, graph, set(), False, with_gradients=it) for it in (True, False)
     )
@@ -175,13 +291,26 @@ def _steady(module: Module, graph: GraphShape, learned: set[str]) -> tuple[Call,
             "it evaluates one way under `no_grad` and another without. Ask `self.training`, and "
             "not `requires_grad` or `is_grad_enabled`"
         )
-    larger = record(module, graph.larger(), learned, True, False)
-    if [it.outline() for it in larger] != [training.outline(), evaluation.outline()]:
+    outlines = [training.outline(), evaluation.outline()]
+    larger = record(module, graph.larger(), learned, True, False, True, False, with_caches=False)
+    if [it.outline() for it in larger[:2]] != [it.outline() for it in larger[2:]]:
+        raise Unsupported(_EARLIER_CALLS)
+    if [it.outline() for it in larger[:2]] != outlines:
         raise Unsupported(
             "it computes with the number of vertices or edges, as in `x.sum(0) / x.size(0)`, so "
             "it would be wrong on any other graph. Use `mean(0)`, or write the number out"
         )
-    return training, evaluation
+    without_matrix = []
+    with suppress(Unsupported, Exception):
+        if may_take_a_matrix(module):
+            without_matrix = record(module, graph, learned, True, False, with_matrix=False)
+    if without_matrix and [it.outline() for it in without_matrix] != outlines:
+        raise Unsupported(
+            "it computes one thing if it has an `adj_t` and another if not, and a dataset gives "
+            "its edges in either form. Use only the form that you mean"
+        )
+    kept = (it for it in needed([larger[-1].output]) if it.call < len(larger) - 1)
+    return training, evaluation, any(it.by_vertex and it.kind != "embedding" for it in kept)
 
 
 def _written(
@@ -194,9 +323,10 @@ def _written(
     followers: dict[Value, list[str]] = defaultdict(list)
     for statistic in training.statistics:
         followers[statistic.mean].append(statistic.buffer)
-    line, params = Line(training.output, followers), {name: at for at, name in enumerate(state)}
+    params = {name: at for at, name in enumerate(state)}
     is_same = training.outline(without="dropout")[0] == evaluation.outline()[0]
-    second = line if is_same else Line(evaluation.output, {})
+    line = Line(training.output, followers, training.head_input if is_same else None)
+    second = line if is_same else Line(evaluation.output, {}, evaluation.head_input)
     cuts, second_cuts = [], [0]
     for cut in line.cuts():
         if (

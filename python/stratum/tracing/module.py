@@ -4,15 +4,15 @@ import contextlib
 import hashlib
 import inspect
 import itertools
+import os
 import pickle
 import random
 import re
 import sys
+import threading
 import types
-from collections import OrderedDict, defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, replace
-from numbers import Number
 from typing import Any
 
 import numpy as np
@@ -23,19 +23,34 @@ from torch.utils._pytree import tree_leaves
 
 from stratum.errors import BadInputError
 from stratum.tracing import adjacency, relational
-from stratum.tracing.layers import needed
+from stratum.tracing.layers import head_input, needed
 from stratum.tracing.messages import EdgeSet, Ends, Types
 from stratum.tracing.operations import Operations, Value
-from stratum.tracing.recorder import Recorder, Statistic
-from stratum.tracing.refusal import Unsupported
+from stratum.tracing.prepared import unprepare
+from stratum.tracing.recorder import Recorder, StandIn, Statistic
+from stratum.tracing.refusal import Unsupported, is_users
+from stratum.tracing.state import (
+    Snapshot,
+    again,
+    borrowed,
+    check_unchanged,
+    kept,
+    restore,
+    settings,
+    snapshot,
+)
 from stratum.tracing.tensors import Tensors, Traced
 
 # These may go by other names, but for some that say that something else is wanted.
 _FIRST = ("x", "edge_index")
 _MEANS_OTHER = re.compile("adj|weight|attr|type|mask|batch")
 
-# Dictionaries and lists, each with a copy of what it held.
-Snapshot = Sequence[tuple[Any, Any]]
+# Where PyG's `cached=True` keeps things.
+_PYG_CACHES = ("_cached_edge_index", "_cached_adj_t", "_cached_x", "_cached_h")
+_SIZES = (int, tuple, torch.Size)
+_SEEDERS = ("random", "secrets", "numpy")
+_DRAWS = "it draws random numbers with `random` or numpy, and a trace is made once. Use `F.dropout`"
+_LABELS = ("y", "train_mask", "val_mask", "test_mask")
 
 
 @dataclass(frozen=True)
@@ -91,6 +106,9 @@ class Call:
     doubts: frozenset[str] = frozenset()
     # The module's attributes afterwards, among which a loss might look for more terms.
     attributes: Snapshot = ()
+    # See `layers.head_input` and `Operations.shares_ties`.
+    head_input: Value | None = None
+    shares_ties: bool = False
 
     def outline(self, without: str = "") -> list[Any]:
         """Equal for calls that compute the same, once operations of one kind are skipped."""
@@ -111,7 +129,7 @@ def state_of(module: Module) -> dict[str, torch.Tensor]:
     return {name: it for name, it in tensors if it.is_floating_point() and it.numel()}
 
 
-def _tables(module: Module, graph: GraphShape) -> set[int]:
+def tables_of(module: Module, graph: GraphShape) -> set[int]:
     """The `id`s of the embeddings and the user's own matrices that have a row for each vertex."""
     return {
         id(tensor)
@@ -122,44 +140,91 @@ def _tables(module: Module, graph: GraphShape) -> set[int]:
     }
 
 
-def caches(part: Module) -> dict[str, Any]:
-    """What PyG's `cached=True` has kept of some graph."""
-    return {name: kept for name, kept in vars(part).items() if name.startswith("_cached_")}
+def forget_caches(module: Module, graph: GraphShape) -> list[tuple[Module, str]]:
+    """Empties what PyG's layers have kept of some graph. Returns the user's own that it emptied.
 
-
-def _forget_caches(module: Module) -> None:
+    Those are the ones that are named as PyG's are, and have a row for each vertex or edge.
+    """
+    own = []
     for part in module.modules():
-        vars(part).update(dict.fromkeys(caches(part)))
+        for name, held in vars(part).items():
+            if name in _PYG_CACHES and hasattr(part, "propagate"):
+                vars(part)[name] = None
+            elif name.startswith("_cached_"):
+                sizes = (size for it in tree_leaves(held) for size in getattr(it, "shape", ()))
+                if max(sizes, default=0) >= max(min(graph.vertices, graph.edges), 1):
+                    vars(part)[name] = None
+                    own.append((part, name))
+    return own
 
 
 def materialize(module: Module, graph: GraphShape) -> None:
-    """Gives lazy parameters, as of `GCNConv(-1, 16)`, their shapes and first values."""
-    if not any(map(is_lazy, itertools.chain(module.parameters(), module.buffers()))):
+    """Gives lazy parameters, as of `GCNConv(-1, 16)`, their shapes and first values.
+
+    That takes a call on a made-up graph, of which the module keeps nothing else.
+    """
+    lazy = [
+        part
+        for part in module.modules()
+        if any(map(is_lazy, itertools.chain(part.parameters(False), part.buffers(False))))
+    ]
+    if not lazy:
         return
     inputs = {"x": torch.ones(2, graph.features), "edge_index": torch.tensor([[0, 1], [1, 0]])}
-    if _tables(module, graph):
+    if tables_of(module, graph):
         inputs["x"] = torch.ones(graph.vertices, graph.features)
     if not graph.features:
         del inputs["x"]
     inputs |= {"edge_weight": torch.ones(2)} if graph.weighted else {}
     inputs |= {"edge_type": torch.zeros(2, dtype=torch.int64)} if graph.typed else {}
     inputs |= {"edge_attr": torch.ones(2, graph.edge_features)} if graph.edge_features else {}
-    modes = {part: part.training for part in module.modules()}
-    with torch.no_grad():
+
+    def members(part: Module) -> list[str]:
+        return [name for name, it in (part._modules | part._parameters).items() if it is not None]
+
+    before, training = {part: members(part) for part in module.modules()}, module.training
+    # A lazy part draws all of its tensors in that call, also those whose shapes it knew.
+    drawn = [it for part in lazy for it in (*part.parameters(), *part.buffers())]
+    with kept(module), borrowed(module, torch.clone, but=drawn), torch.no_grad():
+        unprepare(module)
         call_with(module.eval(), inputs)
-    for part, mode in modes.items():
-        part.training = mode
-    _forget_caches(module)
+        afterwards = [(dict(vars(part)), dict(part._forward_pre_hooks)) for part in lazy]
+        grown = [it for it in before if members(it) != before[it]]
+        made = again([(it, None) for p in grown for it in (vars(p), p._modules, p._parameters)])
+    # A part that makes its layers in its first call is lazy in its own way.
+    restore(made)
+    for part in grown:
+        part.train(training)
+    # A lazy part has noted its sizes, and dropped the hook that found them.
+    for part, (attributes, hooks) in zip(lazy, afterwards, strict=True):
+        vars(part).update({name: it for name, it in attributes.items() if type(it) in _SIZES})
+        for name in [it for it in vars(part) if it.endswith("_hook") and it not in attributes]:
+            vars(part).pop(name).remove()
+        for key in part._forward_pre_hooks.keys() - hooks.keys():
+            del part._forward_pre_hooks[key]
 
 
-def call_with(module: Module, inputs: dict[str, Any]) -> Any:
-    """Gives `forward` what it names. One that takes `data` gets a PyG `Data`."""
-    matrix = adjacency.Adjacency(inputs["edge_index"], inputs.get("edge_weight"))
+def may_take_a_matrix(module: Module) -> bool:
+    """Whether `forward` is given an `adj_t`, by that name or in `data`."""
+    names = list(inspect.signature(module.forward).parameters)
+    return names[:1] == ["data"] or "adj_t" in names
+
+
+def call_with(module: Module, inputs: dict[str, Any], extras: dict[str, Any] | None = None) -> Any:
+    """Gives `forward` what it names. One that takes `data` gets a PyG `Data`, with `extras` too.
+
+    Their `adj_t` is also given by name.
+    """
+    extras = {"adj_t": _matrix(inputs)} if extras is None else extras
     with adjacency.unpacked(module):
-        return _call_with(module, inputs, matrix)
+        return _call_with(module, inputs, extras)
 
 
-def _call_with(module: Module, inputs: dict[str, Any], matrix: adjacency.Adjacency) -> Any:
+def _matrix(inputs: dict[str, Any]) -> adjacency.Adjacency:
+    return adjacency.Adjacency(inputs["edge_index"], inputs.get("edge_weight"))
+
+
+def _call_with(module: Module, inputs: dict[str, Any], extras: dict[str, Any]) -> Any:
     arguments: list[Any] = []
     kinds, named = inspect.Parameter, {}
     names = inspect.signature(module.forward).parameters
@@ -171,8 +236,8 @@ def _call_with(module: Module, inputs: dict[str, Any], matrix: adjacency.Adjacen
     if parameters[0].name == "data":
         from torch_geometric.data import Data
 
-        return module(Data(**inputs, adj_t=matrix))
-    inputs = inputs | {"adj_t": matrix} if "adj_t" in names else inputs
+        return module(Data(**inputs, **extras))
+    inputs = inputs | {name: extras[name] for name in {"adj_t"} & names.keys() & extras.keys()}
     for at, parameter in enumerate(parameters):
         name, variadic = parameter.name, parameter.kind in (kinds.VAR_POSITIONAL, kinds.VAR_KEYWORD)
         is_required = parameter.default is kinds.empty and not variadic
@@ -204,13 +269,24 @@ def _call_with(module: Module, inputs: dict[str, Any], matrix: adjacency.Adjacen
 
 
 def record(
-    module: Module, graph: GraphShape, learned: set[str], *modes: bool, with_gradients: bool = True
+    module: Module,
+    graph: GraphShape,
+    learned: set[str],
+    *modes: bool,
+    with_gradients: bool = True,
+    with_matrix: bool = True,
+    with_caches: bool = True,
+    shares_ties: bool = False,
 ) -> list[Call]:
-    """Calls the module once for each of `modes`, which say whether it is training."""
+    """Calls the module once for each of `modes`, which say whether it is training.
+
+    Without `with_caches`, PyG's layers forget between the calls what `cached=True` keeps.
+    """
     state = state_of(module)
     ops = Operations({name: tuple(it.shape) for name, it in state.items()}, learned)
+    ops.shares_ties = shares_ties
     recorder = Recorder(Tensors(ops, graph.vertices, graph.edges), with_gradients)
-    tables = _tables(module, graph)
+    tables = tables_of(module, graph)
     bits = {name: it.requires_grad << at for at, (name, it) in enumerate(state.items())}
     for name, tensor in state.items():
         if id(tensor) in tables:
@@ -218,39 +294,62 @@ def record(
             traced = Traced((graph.vertices, tensor.shape[1]), torch.float32, 0, rows)
         else:
             traced = Traced(tuple(tensor.shape), torch.float32, None, ops.parameter(name))
-        recorder.twins[id(tensor)] = recorder.given(traced, reaches=bits[name])
+        twin = recorder.twins[id(tensor)] = recorder.given(traced, reaches=bits[name])
+        # `isinstance` asks a subclass of `Tensor` for this flag.
+        own = {"_is_param": isinstance(tensor, torch.nn.Parameter)} | vars(tensor)
+        twin.__dict__ = own | twin.__dict__
     recorder.watch(it for it in state.values() if it.requires_grad)
     results = []
-    settings: dict[bool, dict[str, Any]] = {}
+    first_settings: dict[bool, dict[str, Any]] = {}
     with _lent(module, recorder), without_randomness(), _plain_pyg():
-        state = state_of(module)
+        state, emptied = state_of(module), forget_caches(module, graph)
         for ops.call, training in enumerate(modes):
             module.train(training)
             ops.draws, recorder.statistics = 0, []
-            inputs = _inputs(recorder.tensors, graph)
+            inputs = {k: recorder.given(it) for k, it in _inputs(recorder.tensors, graph).items()}
+            extras = _labels(recorder, graph) | ({"adj_t": _matrix(inputs)} if with_matrix else {})
             with recorder.recording():
-                output = call_with(
-                    module, {name: recorder.given(it) for name, it in inputs.items()}
-                )
+                output = call_with(module, inputs, extras)
             value = _output(recorder, output, graph)
             reached = frozenset(name for name, bit in bits.items() if bit & output.reaches)
-            afterwards = frozenset(recorder.doubts), _snapshot(_attributes(module))
             results.append(
-                Call(value, recorder.statistics, output.dim() == 1, reached, *afterwards)
-            )
-            now = _settings(module)
-            changed = [
-                name
-                for name, it in settings.setdefault(training, now).items()
-                if now.get(name) != it
-            ]
-            changed += [name for name, it in state_of(module).items() if state.get(name) is not it]
-            if changed:
-                raise Unsupported(
-                    f"`{changed[0]}` changes from call to call, and a trace is made once. Keep it "
-                    "fixed; only BatchNorm's statistics are followed"
+                Call(
+                    *(value, recorder.statistics, output.dim() == 1, reached),
+                    doubts=frozenset(recorder.doubts),
+                    attributes=snapshot(module, with_tensors=False)
+                    if len(modes) > 1 and not ops.call
+                    else (),
+                    head_input=head_input(ops, value),
+                    shares_ties=shares_ties,
                 )
+            )
+            now = settings(module) if modes.count(training) > 1 else {}
+            replaced = (name for name, it in state_of(module).items() if state.get(name) is not it)
+            check_unchanged(first_settings.setdefault(training, now), now, replaced)
+            if training and (unfilled := [it for part, it in emptied if vars(part)[it] is None]):
+                raise Unsupported(
+                    f"`{unfilled[0]}` has a row for each vertex or edge. Put such data into the "
+                    "dataset, or compute it in `forward`"
+                )
+            if not with_caches:
+                forget_caches(module, graph)
     return results
+
+
+def _labels(recorder: Recorder, graph: GraphShape) -> dict[str, StandIn]:
+    """The user's `Data` has them, so a module that asks must find them, and may go no further."""
+    labels = {}
+    for name in _LABELS if graph.task != "links" else ():
+        dtype = (
+            torch.bool if name != "y" else torch.int64 if graph.task == "classes" else torch.float32
+        )
+        shape = (graph.vertices, graph.outputs)[: 1 + dtype.is_floating_point]
+        labels[name] = recorder.given(recorder.tensors.filled(shape, 0, dtype))
+        labels[name].useless = (
+            f"it reads `data.{name}`, which only the loss is given. To use known labels as "
+            "features, add them to `x` before import"
+        )
+    return labels
 
 
 def _inputs(t: Tensors, graph: GraphShape) -> dict[str, Traced]:
@@ -289,58 +388,22 @@ def _output(recorder: Recorder, output: Any, graph: GraphShape) -> Value:
     return recorder.tensors.ops.side_by_side(traced.columns.ravel())
 
 
-def _settings(module: Module) -> dict[str, Any]:
-    """Every number, and every generator of them, that the module keeps outside its weights."""
-    settings = {}
-    for prefix, part in module.named_modules():
-        for name, value in (vars(part) | part._buffers).items():
-            if type(value) is torch.Tensor and value.numel() == 1 and name != "num_batches_tracked":
-                value = value.item()
-            if isinstance(value, random.Random | np.random.Generator | np.random.RandomState):
-                value = hash(pickle.dumps(value))
-            if isinstance(value, Number | list | dict):
-                numbers = [it for it in tree_leaves(value) if isinstance(it, Number)]
-                settings[f"{prefix}.{name}".lstrip(".")] = repr(numbers)
-    return settings
-
-
-def _attributes(module: Module) -> Iterator[Any]:
-    """The dictionaries and lists in which a module may keep things, other than its weights."""
-    for part in module.modules():
-        yield vars(part)
-        for name, value in vars(part).items():
-            is_plain = type(value) in (list, dict, OrderedDict, defaultdict)
-            if is_plain and name not in ("_parameters", "_buffers"):
-                yield value
-
-
-def _snapshot(containers: Iterable[Any]) -> Snapshot:
-    return [(it, it.copy()) for it in containers]
-
-
-def _restore(snapshot: Snapshot) -> None:
-    for container, contents in snapshot:
-        container.clear()
-        (container.extend if isinstance(container, list) else container.update)(contents)
-
-
 @contextlib.contextmanager
 def as_left_by(call: Call) -> Iterator[None]:
     """Meanwhile the module holds what that call stored in it, as it would when a loss is taken."""
-    before = _snapshot(container for container, _ in call.attributes)
+    before = again(call.attributes)
     try:
-        _restore(call.attributes)
+        restore(call.attributes)
         yield
     finally:
-        _restore(before)
+        restore(before)
 
 
 @contextlib.contextmanager
 def _lent(module: Module, recorder: Recorder) -> Iterator[None]:
     """Swaps the module's tensors for stand-ins. A copy would not do: closures hold the original."""
     ops, parts = recorder.tensors.ops, dict(module.named_modules())
-    tables = [it for part in parts.values() for it in (part._parameters, part._buffers)]
-    saved, hooks, entered = _snapshot([*tables, *_attributes(module)]), [], [""]
+    saved, hooks, entered = snapshot(module), [], [""]
 
     def enter(name: str) -> None:
         entered.append(name)
@@ -351,7 +414,7 @@ def _lent(module: Module, recorder: Recorder) -> Iterator[None]:
         ops.module = entered[-1]
 
     try:
-        _forget_caches(module)
+        unprepare(module)
         for name, part in parts.items():
             for table in (part._parameters, part._buffers):
                 for key, tensor in table.items():
@@ -359,12 +422,6 @@ def _lent(module: Module, recorder: Recorder) -> Iterator[None]:
                         table[key] = recorder.twins[id(tensor)]
                     elif key == "num_batches_tracked" and tensor is not None:
                         table[key] = recorder.disposable(tensor.clone())
-            # What `to_pyg` adds repeats import's work, which the dataset has had already.
-            part._forward_pre_hooks = OrderedDict(
-                (key, hook)
-                for key, hook in part._forward_pre_hooks.items()
-                if type(hook).__module__ != "stratum.pyg"
-            )
             if hasattr(part, "propagate"):
                 relational.rewrite(part)
                 label = name or type(part).__name__
@@ -374,7 +431,7 @@ def _lent(module: Module, recorder: Recorder) -> Iterator[None]:
     finally:
         for hook in hooks:
             hook.remove()
-        _restore(saved)
+        restore(saved)
 
 
 @contextlib.contextmanager
@@ -382,13 +439,28 @@ def without_randomness() -> Iterator[None]:
     def generators() -> bytes:
         return pickle.dumps((random.getstate(), np.random.get_state()))
 
-    before = generators()
-    yield
-    if generators() != before:
-        raise Unsupported(
-            "it draws random numbers with `random` or numpy, and a trace is made once. "
-            "Use `F.dropout`"
-        )
+    def entropy(count: int) -> bytes:
+        """An unseeded generator, which no call outlives, comes here for its seed."""
+        frame: Any = sys._getframe(1)
+        while frame and frame.f_globals.get("__name__", "").split(".")[0] in _SEEDERS:
+            frame = frame.f_back
+        if frame and is_users(frame) and threading.get_ident() == thread:
+            raise Unsupported(_DRAWS)
+        return os.urandom(count)
+
+    before, thread = generators(), threading.get_ident()
+    vars(random)["_urandom"] = entropy
+    try:
+        yield
+    finally:
+        vars(random)["_urandom"], is_drawn = os.urandom, generators() != before
+        if is_drawn:
+            for generator, state in zip(
+                (random.setstate, np.random.set_state), pickle.loads(before), strict=True
+            ):
+                generator(state)
+    if is_drawn:
+        raise Unsupported(_DRAWS)
 
 
 @contextlib.contextmanager

@@ -27,8 +27,9 @@ MOST_PIECES = 1024
 _BY_VERTEX = ("features", "type_counts", "embedding", "given", "degree", "name", "draw", "dropout")
 # These have a row for each edge, and so has all that is made from them: see `edge_formulas.py`.
 _BY_EDGE = ("edge", "table", "target", "target_by_type")
+_ENTRY_BY_ENTRY = ("multiply", "combine", "map", "slice", "concat", "spread", "detach", "select")
 EXCHANGES = ("aggregate", "maximum", "attend", "messages")
-_WITHOUT_GRADIENT = ("detach", "positive", "less", "equal", "group_max")
+_WITHOUT_GRADIENT = ("detach", "positive", "less", "equal", "quotient", "group_max")
 
 
 @dataclass(frozen=True, eq=False)
@@ -120,6 +121,12 @@ class Operations:
         self.shapes, self.learned = shapes, learned
         self.values: list[Value] = []
         self.module, self.call, self.draws = "", 0, 0
+        # What a loss's labels lie between, and whether it takes the outputs for probabilities.
+        self.label_bounds, self.takes_probabilities = (-math.inf, math.inf), False
+        # Whether neighbours that tie for a maximum share its gradient, which costs exchanges.
+        self.shares_ties = False
+        # The numbers that were divided by, each under its reciprocal in float32.
+        self.divisors: dict[float, float] = {}
         self._known: dict[tuple[Any, ...], Value] = {}
         self._starts = [0]
 
@@ -281,6 +288,47 @@ class Operations:
     def binary(self, kind: str, a: Columns, b: Columns) -> Columns:
         """`a` to the `power` `b`, or 1 where `a` is `less` than `b`, or `equal`, and else 0."""
         return self.each(lambda a, b: self.record(kind, None, [a, b]), a, b)
+
+    def unrounded(self, x: Columns) -> Columns:
+        """`x` for a comparison: its last few steps divide, where they multiplied by a reciprocal.
+
+        `41 * (1 / 41)` is less than 1. No gradient flows back from what is changed.
+        """
+        small = result = compact(x)
+        for old in self.owners(x):
+            if (new := self._divided(old, 4)) is not old:
+                is_its = (small >= old.first_column) & (small < old.first_column + old.width)
+                result = np.where(is_its, small + new.first_column - old.first_column, result)
+        return x if result is small else np.broadcast_to(result, x.shape)
+
+    def _divided(self, value: Value, steps: int) -> Value:
+        def quotient(*operands: Value) -> Value:
+            wide = (
+                self.side_by_side(it.columns.repeat(value.width // it.width)) for it in operands
+            )
+            return self.record("quotient", None, list(wide))
+
+        if not steps or value.kind not in _ENTRY_BY_ENTRY:
+            return value
+        inputs, argument = [self._divided(it, steps - 1) for it in value.inputs], value.argument
+        for at in (1, 0) if value.kind == "multiply" else ():
+            if divisor := self._reciprocal_of(value.inputs[at]):
+                return quotient(inputs[1 - at], divisor)
+        for at, factor in enumerate(value.argument if value.kind == "combine" else ()):
+            if (by := self.divisors.get(factor)) is not None:
+                inputs[at] = quotient(inputs[at], self.record("constant", by, [], 1))
+                argument = [*argument[:at], 1.0, *argument[at + 1 :]]
+        is_same = tuple(inputs) == value.inputs
+        return value if is_same else self.record(value.kind, argument, inputs, value.width)
+
+    def _reciprocal_of(self, value: Value) -> Value | None:
+        if (value.kind, value.argument) == ("map", "reciprocal"):
+            return value.inputs[0]
+        if value.kind not in ("slice", "concat", "spread"):
+            return None
+        inputs = [it for it in map(self._reciprocal_of, value.inputs) if it]
+        is_all = len(inputs) == len(value.inputs)
+        return self.record(value.kind, value.argument, inputs, value.width) if is_all else None
 
     def _bits(self, x: Value) -> Value:
         return self.record("positive", None, [x], -(-x.width // 32))

@@ -195,7 +195,7 @@ def _embedding(
     if padding_idx != -1 or by_frequency:
         raise Unsupported("an embedding has a `padding_idx` or `scale_grad_by_freq`. Leave it out")
     if table.axis is None:
-        return _index_select(t, table, 0, index)
+        return _view(t, _index_select(t, table, 0, index), (*index.shape, table.shape[1]))
     if isinstance(index, Traced):
         is_every_vertex = index.on_edges and [it for it, _ in index.parts] == [EdgeSet("added")]
     else:
@@ -274,6 +274,13 @@ PRIMITIVES["leaky_relu"] = functools.partial(_bend, 0.01)
 @primitive("where.self")
 def _where(t: Tensors, condition: Any, a: Any, b: Any) -> Traced:
     return t.each(t.ops.where, [condition, a, b], _promoted(t, a, b))
+
+
+@primitive("unrounded")
+def _unrounded(t: Tensors, x: Traced) -> Traced:
+    if not x.on_edges:
+        return replace(x, content=t.ops.unrounded(x.columns))
+    return t.each(t.ops.unrounded, [x], x.dtype, lambda content: content)
 
 
 @primitive("lt")
@@ -423,6 +430,8 @@ def _of_whole_rows(t: Tensors, function: Callable[..., Value], *tensors: Traced)
 @primitive("scatter_add")
 def _scatter_add(t: Tensors, into: Any, dim: int, index: Any, rows: Any) -> Traced:
     into, index, rows = map(t.lift, (into, index, rows))
+    if into.dtype == torch.bool:
+        return _not_equal(t, _scatter_add(t, replace(into, dtype=_FLOAT), dim, index, rows), 0)
     if _is_one_graph(t, index) and into.shape[dim] == 1 and index.shape == rows.shape:
         rows = (
             replace(rows, axis=0, content=t.row(rows, rows.shape, 0)) if rows.axis is None else rows

@@ -6,7 +6,6 @@ alive, so a refusal can name their line. Stand-ins have the real graph's shapes 
 
 import contextlib
 import functools
-import inspect
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import Any, NoReturn
@@ -14,6 +13,7 @@ from typing import Any, NoReturn
 import torch
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves, tree_map
+from torch.utils.checkpoint import CheckpointFunction
 
 from stratum.tracing.edge_count import COUNTS_EDGES, EdgeCount
 from stratum.tracing.formulas import FORMULAS
@@ -36,6 +36,7 @@ _STALE_VIEW = (
 )
 # Operators in place whose overloads are not named as those of their plain forms.
 _RENAMED = {"pow_.Scalar": "pow.Tensor_Scalar", "pow_.Tensor": "pow.Tensor_Tensor"}
+_COMPARISONS = ("lt", "le", "gt", "ge", "eq", "ne")
 _FACTORIES = ("zeros", "ones", "empty", "full")
 # Primitives whose result autograd does not connect to their operands.
 _DISCONNECTED = [
@@ -184,6 +185,8 @@ class Recorder(TorchDispatchMode):
     replaced: set[int] = field(default_factory=set)
     # The storage of parameters, which a constant must not share.
     changing: set[int] = field(default_factory=set)
+    # How many formulas are under way, one within the other.
+    depth: int = 0
 
     def __post_init__(self) -> None:
         super().__init__()
@@ -195,9 +198,38 @@ class Recorder(TorchDispatchMode):
             torch.inference_mode(False),
             torch.set_grad_enabled(self.with_gradients),
             torch._C._AutoDispatchBelowADInplaceOrView(),
+            self._hearing_functions(),
             self,
         ):
             yield
+
+    @contextlib.contextmanager
+    def _hearing_functions(self) -> Iterator[None]:
+        """An `autograd.Function` goes past the dispatcher, and always through this class."""
+        base: Any = torch.autograd.function._SingleLevelFunction
+
+        def apply(function: Any, *args: Any, **kwargs: Any) -> Any:
+            twins = (self.twins.get(id(it), it) for it in args)
+            traced = [it for it in twins if isinstance(it, StandIn)]
+            is_torchs = function.__module__ == CheckpointFunction.__module__
+            if not traced or (is_torchs and function is not CheckpointFunction):
+                return super(base, function).apply(*args, **kwargs)
+            if function is not CheckpointFunction:
+                raise Unsupported(
+                    f"{function.__name__} has a `backward` of its own. Write it with torch's "
+                    "operators, and `detach` where the gradient differs. Stratum recomputes layers "
+                    "by itself"
+                )
+            # No gradient enters a reentrant checkpoint unless one can leave by its arguments.
+            with torch.set_grad_enabled(bool(_reaches(traced, torch.float32))):
+                return args[0](*args[2:])
+
+        base.apply = classmethod(apply)
+        try:
+            yield
+        finally:
+            with contextlib.suppress(AttributeError):
+                del base.apply
 
     def given(self, traced: Traced, lasting: bool = True, reaches: int = 0) -> StandIn:
         """A stand-in for an input, a parameter or a buffer."""
@@ -234,17 +266,34 @@ class Recorder(TorchDispatchMode):
         # torch gives back the very tensor, which matters if that is then changed in place.
         if key == "dropout" and not (args[1] and args[2]):
             return args[0]
+        if name in _COMPARISONS and not (self.depth or in_place):
+            is_float = [isinstance(it, StandIn) and it.dtype.is_floating_point for it in args]
+            args = [
+                self.primitive("unrounded", it) if is_float[at] else it
+                for at, it in enumerate(args)
+            ]
+        is_view = not in_place and operator._schema.returns[0].alias_info is not None
         if key in PRIMITIVES:
-            is_view = not in_place and operator._schema.returns[0].alias_info is not None
             result = self.apply(
                 PRIMITIVES[key], args, kwargs, args[0].memory if is_view else Memory()
             )
         else:
-            with self:
-                result = FORMULAS[key](*args, **kwargs)
+            result = self._by_formula(key, args, kwargs, must_be_new=not (is_view or in_place))
             if key in _ZERO_GRADIENT and isinstance(result, StandIn):
                 result.reaches = _reaches(args, result.dtype)
         return self._overwrite(args[0], result) if in_place else result
+
+    def _by_formula(self, key: str, args: Any, kwargs: Any, must_be_new: bool) -> Any:
+        """A formula with nothing to do may give back its operand, where torch makes a copy."""
+        given = [it.memory for it in tree_leaves((args, kwargs)) if isinstance(it, StandIn)]
+        self.depth += 1
+        try:
+            with self:
+                result = FORMULAS[key](*args, **kwargs)
+                is_old = isinstance(result, StandIn) and any(result.memory is it for it in given)
+                return result.clone() if must_be_new and is_old else result
+        finally:
+            self.depth -= 1
 
     def primitive(self, name: str, *args: Any) -> Any:
         """Applies one of `primitives.py`'s functions that torch has no operator for."""
@@ -252,6 +301,10 @@ class Recorder(TorchDispatchMode):
 
     def track(self, buffer: Any, mean: StandIn, momentum: float, samples: int | None) -> None:
         """Notes that a running statistic follows a mean over all vertices."""
+        if isinstance(buffer, StandIn) and not buffer.memory.lasting:
+            # Only a copy would be updated. Reading that afterwards is refused.
+            buffer.memory.writes += 1
+            return
         ops = self.tensors.ops
         target = ops.side_by_side(self.tensors.lift(self.read(buffer)).columns.ravel())
         columns = self.read(mean).columns.ravel()
@@ -346,7 +399,6 @@ class Recorder(TorchDispatchMode):
         if not isinstance(result, Traced):
             return self.disposable(result)
         if not torch.is_grad_enabled():
-            _refuse_own_backward()
             result = self.tensors.detach(result)
         tensor = StandIn(self, result, memory)
         tensor.reaches = _reaches(operands, result.dtype)
@@ -394,16 +446,3 @@ def _reaches(operands: Any, dtype: torch.dtype) -> int:
 def _by_storage(tree: Any) -> dict[int, torch.Tensor]:
     tensors = [it for it in tree_leaves(tree) if isinstance(it, torch.Tensor)]
     return {it.untyped_storage().data_ptr(): it for it in tensors if it.layout == torch.strided}
-
-
-def _refuse_own_backward() -> None:
-    """Gradients are off under `no_grad`, and also in the `forward` of an `autograd.Function`."""
-    frame = inspect.currentframe()
-    while frame is not None:
-        owner = frame.f_locals.get("cls") if frame.f_code.co_name == "apply" else None
-        if isinstance(owner, type) and issubclass(owner, torch.autograd.Function):
-            raise Unsupported(
-                f"{owner.__name__} has a `backward` of its own. Write it with torch's operators, "
-                "and `detach` where the gradient differs. Stratum recomputes layers by itself"
-            )
-        frame = frame.f_back

@@ -44,35 +44,35 @@ def explained(subject: str, function: Any, module_names: Mapping[int, str]) -> I
 def caller() -> str:
     """The user's line that Stratum is working for."""
     frames = traceback.walk_stack(inspect.currentframe())
-    return next((_quoted(it.f_code, line) for it, line in frames if _is_users(it)), "")
+    return next((quoted(it.f_code, line) for it, line in frames if is_users(it)), "")
 
 
 def is_asked_by_user() -> bool:
     """Whether the function that calls this was called by the user's own code."""
-    return _is_users(sys._getframe(2))
+    return is_users(sys._getframe(2))
 
 
-def _quoted(code: CodeType, line: int) -> str:
+def quoted(code: CodeType, line: int) -> str:
     text = linecache.getline(code.co_filename, line).strip()
     return f'\n  File "{code.co_filename}", line {line}, in {code.co_name}\n    {text}'
 
 
-def _definition(function: Any) -> str:
+def definition(function: Any) -> str:
     """For what only a whole call shows: where the user defined it, or else handed it over."""
     function = inspect.unwrap(function)
     code = getattr(function, "__code__", None)
-    is_own = code and function.__module__.split(".")[0] not in _LIBRARIES
-    return _quoted(code, code.co_firstlineno) if code and is_own else caller()
+    is_own = is_users_module(getattr(function, "__module__", None) or "torch")
+    return quoted(code, code.co_firstlineno) if code and is_own else caller()
 
 
 def _place(error: BaseException, function: Any, module_names: Mapping[int, str]) -> str:
     """The user's innermost line, and PyG's if the trouble is inside it."""
     frames = list(traceback.walk_tb(error.__traceback__))
-    own = [at for at, (frame, _) in enumerate(frames) if _is_users(frame)][-1:]
+    own = [at for at, (frame, _) in enumerate(frames) if is_users(frame)][-1:]
     inside = frames[own[0] + 1 :] if own else frames
     layers = [each for each in inside if _module_of(each[0]).startswith("torch_geometric.nn.")]
-    lines = [] if own else [_definition(function)]
-    lines += [_quoted(it.f_code, line) for it, line in [frames[at] for at in own] + layers[-1:]]
+    lines = [] if own else [definition(function)]
+    lines += [quoted(it.f_code, line) for it, line in [frames[at] for at in own] + layers[-1:]]
     selves = (frame.f_locals.get("self") for frame, _ in reversed(frames))
     named = next((it for it in selves if module_names.get(id(it))), None)
     if named is not None:
@@ -84,6 +84,9 @@ def _module_of(frame: FrameType) -> str:
     return str(frame.f_globals.get("__name__", ""))
 
 
-def _is_users(frame: FrameType) -> bool:
-    module = _module_of(frame)
+def is_users(frame: FrameType) -> bool:
+    return is_users_module(_module_of(frame))
+
+
+def is_users_module(module: str) -> bool:
     return module.split(".")[0] not in _LIBRARIES and not module.endswith(_GENERATED)

@@ -10,7 +10,7 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from stratum.tracing.refusal import Unsupported
+from stratum.tracing.refusal import Unsupported, is_users_module
 
 # With more types than this, a full matrix for each is looked up by the edge too.
 FEW_TYPES = 16
@@ -28,20 +28,20 @@ def rewrite(part: Any) -> None:
             return
     elif type(part).__name__ != "FastRGCNConv":
         return
-    part.forward = types.MethodType(_forward, part)
+    part.forward = types.MethodType(forward, part)
 
 
 def _is_altered(part: Any) -> bool:
     """Whether a hook or a method of the user's takes part in passing messages."""
     steps = ("propagate", "message", "aggregate")
     hooks = (f"_{step}_forward{when}_hooks" for step in steps for when in ("", "_pre"))
-    methods = (getattr(part, name, None) for name in ("forward", *steps[1:], "update"))
-    return any(getattr(part, name, None) for name in hooks) or not all(
-        str(getattr(it, "__module__", "")).startswith("torch_geometric.") for it in methods
+    methods = (getattr(part, name, None) for name in ("forward", *steps, "update"))
+    return any(getattr(part, name, None) for name in hooks) or any(
+        is_users_module(str(getattr(it, "__module__", None))) for it in methods
     )
 
 
-def _forward(conv: Any, x: Any, edge_index: Any, edge_type: Any = None) -> Tensor:
+def forward(conv: Any, x: Any, edge_index: Any, edge_type: Any = None) -> Tensor:
     x, own = x if isinstance(x, tuple) else (x, x)
     if x is None or edge_type is None:
         raise Unsupported("R-GCN needs rows and `edge_type`. Give it an `Embedding`'s `weight`")

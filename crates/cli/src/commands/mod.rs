@@ -10,7 +10,9 @@ mod node;
 mod plan;
 mod predict;
 mod reference;
+mod rehearse;
 mod report;
+mod sample;
 mod status;
 mod train;
 mod verify;
@@ -34,6 +36,10 @@ pub enum Command {
     Node(node::Args),
     #[command(hide = true)]
     Coordinator(coordinator::Args),
+    #[command(hide = true)]
+    Sample(sample::Args),
+    #[command(hide = true)]
+    Rehearse(rehearse::Args),
 }
 
 impl Command {
@@ -54,6 +60,8 @@ impl Command {
             Self::Report(args) => report::run(args),
             Self::Node(args) => node::run(args),
             Self::Coordinator(args) => coordinator::run(args),
+            Self::Sample(args) => sample::run(args),
+            Self::Rehearse(args) => rehearse::run(args),
         }
     }
 }

@@ -72,6 +72,12 @@ pub(super) fn record_names(folder: &RunFolder, dataset: &Dataset) -> Result<()> 
 
 /// Refuses the dataset at `location` if the run's model would misread it.
 pub(super) fn check_new_graph(folder: &RunFolder, trained: &Subject, location: &str) -> Result<()> {
+    if trained.model.keeps_its_graph {
+        bad_input!(
+            "the run's module keeps something of the first graph that it meets, such as the features' mean, and \
+             a run saves only weights: keep that with `register_buffer` before training, or predict in torch"
+        );
+    }
     let dataset = stratum_supply::open(location, Need::Structure)?;
     check_preparation(location, dataset.meta(), &trained.dataset)?;
     let own_dataset = || {

@@ -184,7 +184,24 @@ fn custom(spec: &ModelSpec) -> Result<Model> {
     };
     let refuse = |error: String| BadInput(format!("[model] graph {}: {error}", path.display()));
     let text = std::fs::read_to_string(path).map_err(|error| refuse(error.to_string()))?;
-    Ok(serde_json::from_str(&text).map_err(|error| refuse(error.to_string()))?)
+    let mut model = serde_json::from_str(&text).map_err(|error| refuse(error.to_string()))?;
+    choose_draws(&mut model, spec).map(|()| model)
+}
+
+/// A traced module's `init` only stands in for its weights, so those that the job lacks need a real one.
+fn choose_draws(model: &mut Model, spec: &ModelSpec) -> Result<()> {
+    let (draws, is_traced) = (std::mem::take(&mut model.draws), !model.signature.is_empty());
+    for parameter in model.parameters.iter_mut().filter(|it| is_traced && !it.is_given_by(spec)) {
+        let Some(&init) = draws.get(&parameter.name) else {
+            bad_input!(
+                "[model] graph does not say how to draw {}: take it from `initial_weights`, or set it in the \
+                 module and save the job again",
+                parameter.name
+            );
+        };
+        parameter.init = init;
+    }
+    Ok(())
 }
 
 #[cfg(test)]

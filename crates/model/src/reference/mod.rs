@@ -116,6 +116,19 @@ impl<'a> Reference<'a> {
         Ok(total / self.training.batches_per_epoch as f64)
     }
 
+    /// The outputs and the gradient of the next batch, without its step.
+    pub fn outputs_and_gradient(&self) -> Result<(Vec<f32>, Weights)> {
+        let batch = self.state.version();
+        let weights = self.state.training_weights(self.training.version_used_by(batch))?;
+        self.run(&self.tape.nodes, weights, Some(batch)).map(|it| (it.outputs, it.gradient))
+    }
+
+    /// What the newest weights give for each vertex.
+    pub fn predictions(&self) -> Result<Vec<f32>> {
+        let (tape, weights) = (self.tape.evaluating(), self.state.weights(self.state.version())?);
+        Ok(self.run(&tape.nodes[..tape.forward], weights, None)?.outputs)
+    }
+
     /// Scores the newest weights.
     pub fn evaluate(&self) -> Result<Scores> {
         let tape = self.tape.evaluating();

@@ -17,7 +17,7 @@ use stratum_base::{BadInput, Corrupt, bad_input};
 use stratum_job::Job;
 
 use self::rows::{Parts, RowReader, is_part};
-use crate::graph::{Model, Parameter};
+use crate::graph::Model;
 use crate::ops::Param;
 use crate::state::{MOMENT, NEWEST, ROWS, State, row_digest, seed_of, tensor_hasher, tensor_name};
 use crate::tables::HeldRows;
@@ -214,7 +214,7 @@ impl<'a> Initial<'a> {
         if let Some((file, index)) = self
             .given
             .as_ref()
-            .filter(|_| is_given(parameter, self.job))
+            .filter(|_| parameter.is_given_by(&self.job.model))
             .and_then(|file| Some((file, file.find(&parameter.name)?)))
         {
             return file.stream(index, sink);
@@ -273,18 +273,13 @@ pub fn write_initial(path: &Path, model: &Model, job: &Job) -> Result<()> {
     Initial::open(model, job)?.write(&File::create(path)?)
 }
 
-/// Whether a parameter is taken from the job's `initial_weights`.
-fn is_given(parameter: &Parameter, job: &Job) -> bool {
-    job.model.initial_weights_for.as_ref().is_none_or(|parts| parts.iter().any(|part| parameter.is_in(part)))
-}
-
 fn open_given(path: &Path, model: &Model, job: &Job) -> Result<TensorFile> {
     let (file, parts) = (TensorFile::open(path)?, &job.model.initial_weights_for);
     if let Some(stray) = parts.iter().flatten().find(|part| !model.parameters.iter().any(|it| it.is_in(part)))
     {
         bad_input!("`initial_weights_for` names `{stray}`, which matches no parameter of the model");
     }
-    for wanted in model.parameters.iter().filter(|parameter| is_given(parameter, job)) {
+    for wanted in model.parameters.iter().filter(|parameter| parameter.is_given_by(&job.model)) {
         let (name, shape) = (&wanted.name, &wanted.shape);
         let Some(index) = file.find(name) else {
             // A torch module gives embeddings, and the decoder is added to it.

@@ -1,0 +1,48 @@
+//! `stratum rehearse`, whose numbers Python holds against torch's before a job starts.
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use bytemuck::cast_slice;
+use stratum_base::Diverged;
+use stratum_job::Job;
+use stratum_model::{Model, Reference, Weights};
+use stratum_supply::Need;
+
+/// Takes a job's first steps as the reference does, and writes all that each gives, as files of float32.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The job file.
+    job: PathBuf,
+    /// The folder to write into.
+    out: PathBuf,
+    /// How many epochs to train. It stops sooner if training diverges.
+    #[arg(long)]
+    steps: u64,
+}
+
+/// Runs the command.
+pub fn run(args: Args) -> Result<()> {
+    let job = Job::load(&args.job)?;
+    let dataset = stratum_supply::open(&job.dataset, Need::Everything)?;
+    let model = Model::for_job(&job, dataset.meta())?;
+    let mut reference = Reference::new(&dataset, &model, &job)?;
+    let flat = |weights: &Weights| Vec::from_iter(weights.iter().flat_map(|(_, it)| it).copied());
+    for step in 0..=args.steps {
+        let write =
+            |name, numbers: &[f32]| fs::write(args.out.join(format!("{name}.{step}")), cast_slice(numbers));
+        write("weights", &flat(reference.state.weights(reference.state.version())?))?;
+        write("predictions", &reference.predictions()?)?;
+        if step < args.steps {
+            let (outputs, gradient) = reference.outputs_and_gradient()?;
+            write("outputs", &outputs)?;
+            write("gradient", &flat(&gradient))?;
+            match reference.train_epoch() {
+                Err(error) if error.is::<Diverged>() => break,
+                loss => write("loss", &[loss? as f32])?,
+            }
+        }
+    }
+    Ok(())
+}

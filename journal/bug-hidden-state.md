@@ -1,0 +1,18 @@
+# C24, C25, C26: State and branches that the tracer did not see
+
+**How it showed.** Warm-ups never ended, stochastic depth was frozen, and modules took another branch when traced.
+
+**Cause.** Only a module's own plain attributes were watched, a loss not at all, and stand-ins answered questions
+otherwise than tensors.
+
+**Fix.** `state.py` follows attributes, containers, closures, classes and named globals from the module and the loss.
+What changes between calls is refused, and everything is put back. Stand-ins have their parameters' attributes, a `Data`
+has labels that refuse to be read, and a module that depends on having `adj_t` is refused. `type(x)` cannot be answered,
+and the check against torch refuses it. A replaced `step` and global hooks are refused, and AdamW's groups say whether
+they decouple.
+
+**Test.** `tests/oracle/test_hidden_state.py` and `test_meanings.py::test_code_that_would_run_in_a_step_is_refused`,
+seen to fail without the fix.
+
+**Cost.** A counter that is only for logging is refused wherever it is, as it was in the module itself. The clock,
+files, and objects of other installed packages are not watched.

@@ -1,0 +1,15 @@
+# C1: A module's own link decoder was never trained
+
+**How it showed.** The run reported a ROC-AUC of 0.95, and the module's decoder scored 0.52.
+
+**Cause.** Only `forward` is traced, and what it does not reach was frozen in silence.
+
+**Fix.** On a dataset of pairs, an unused part with weights is refused if it is evidently a decoder: by its name, or
+because another of the module's methods uses it. Any other unused part, but for norms and graph layers, gets a warning,
+since a spare layer trains rightly. Training such decoders was never promised.
+
+**Test.** `tests/oracle/test_meanings.py::test_a_decoder_that_would_never_be_trained_is_refused`, seen to fail without
+the fix.
+
+**Cost.** A second head that another method uses must be frozen. A decoder with an unusual name that only the script
+calls is warned of, not refused.

@@ -1,0 +1,259 @@
+"""A run's weights as a module again, which takes a graph as import got it."""
+
+import contextlib
+import copy
+import functools
+import inspect
+import sys
+import types
+from collections import defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import torch
+from torch.nn import Module
+
+from stratum._command import warn
+from stratum.errors import BadInputError, UnsupportedOperationError
+from stratum.tracing import guard, relational
+from stratum.tracing.adjacency import Adjacency
+from stratum.tracing.messages import EdgeSet, Ends
+from stratum.tracing.model import signature
+from stratum.tracing.module import GraphShape, forget_caches, record, state_of
+from stratum.tracing.prepared import USUAL_ROLES, Preparation, Prepared, Role, Roles, unprepare
+from stratum.tracing.recorder import StandIn
+from stratum.tracing.refusal import Unsupported, definition
+from stratum.tracing.state import kept, names_in, reachable
+
+ANOTHER_MODULE = "trained another module than the job's: pass it to `to_pyg`"
+
+State = dict[str, torch.Tensor]
+
+
+def of_own(
+    module: Module,
+    meta: dict[str, Any],
+    state: State,
+    steps: int,
+    program: dict[str, Any],
+    run: Path,
+) -> Module:
+    """The job's module, which `Job.open` takes on trust, once it is seen to be the run's."""
+    ours = signature(module, GraphShape.of(meta))
+    is_same = ours == program.get("signature", ours)
+    try:
+        copied, verdict = _checked_copy(module, meta, state, steps, program)
+    except BadInputError:
+        if is_same:
+            raise
+        raise BadInputError(f"{run} {ANOTHER_MODULE}") from None
+    # Another version of Stratum may have traced the same module into other operations.
+    if not is_same and verdict != guard.Verdict():
+        raise BadInputError(f"{run} {ANOTHER_MODULE}")
+    if verdict.difference:
+        raise UnsupportedOperationError(
+            f"a copy of {type(module).__name__} differs from the run's model in "
+            f"{verdict.difference}. It may reach its layers through a global variable: go through "
+            f"`self`, or load `weights()` into the module itself{definition(module.forward)}"
+        )
+    return copied
+
+
+def of_given(
+    module: Module, meta: dict[str, Any], state: State, steps: int, program: dict[str, Any]
+) -> Module:
+    """A module that the user has chosen, which may be meant to compute something else."""
+    copied, verdict = _checked_copy(module, meta, state, steps, program)
+    if verdict.difference:
+        warn(f"{type(module).__name__} differs from the run's model in {verdict.difference}")
+    return copied
+
+
+def _checked_copy(
+    module: Module, meta: dict[str, Any], state: State, steps: int, program: dict[str, Any]
+) -> tuple[Module, guard.Verdict]:
+    graph = GraphShape.of(meta)
+    preparation = Preparation(graph.features, **meta.get("preparation", {}))
+    copied = _as_imported(_trained_copy(module, graph, state, steps), graph, preparation).eval()
+    return copied, guard.check_copy(copied, meta, program) if program else guard.Verdict()
+
+
+def _trained_copy(
+    module: Module, graph: GraphShape, state: dict[str, torch.Tensor], steps: int
+) -> Module:
+    """A copy of `module` that holds a run's weights."""
+    with kept(module):
+        forget_caches(module, graph)
+        unprepare(module)
+        copied = _with_its_functions(module)
+    tensors = state_of(copied)
+    shapes = [{name: it.shape for name, it in each.items()} for each in (tensors, state)]
+    if different := sorted({name for name, _ in shapes[0].items() ^ shapes[1].items()}):
+        raise BadInputError(f"the run trained another model: they differ in {', '.join(different)}")
+    with torch.no_grad():
+        for name, tensor in tensors.items():
+            tensor.copy_(state[name])
+        for part in copied.modules():
+            if getattr(part, "num_batches_tracked", None) is not None:
+                part.num_batches_tracked += steps
+    return copied
+
+
+def _with_its_functions(module: Module) -> Module:
+    """`deepcopy` shares functions, so a lambda or a hook would go on using the original."""
+    own = {id(it) for it in (*module.modules(), *module.parameters(), *module.buffers())}
+
+    def leads_back(thing: Any) -> bool:
+        return any(id(it) in own for _, it in reachable(thing, into_classes=False))
+
+    memo: dict[int, Any] = {}
+    functions: list[Any] = []
+    cells: dict[int, tuple[Any, Any]] = {}
+    for _, thing in reachable(module, into_classes=False):
+        if isinstance(thing, torch.Tensor) and not thing.is_leaf:
+            memo[id(thing)] = thing.detach().clone()
+        elif isinstance(thing, types.FunctionType) and leads_back(thing):
+            functions.append(thing)
+            for cell in thing.__closure__ or ():
+                with contextlib.suppress(ValueError):
+                    if leads_back(cell.cell_contents):
+                        cells.setdefault(id(cell), (cell, types.CellType()))
+            closure = tuple(cells.get(id(it), (it, it))[1] for it in thing.__closure__ or ())
+            named = (thing.__globals__.get(it) for it in names_in(thing.__code__)[0])
+            space = dict(thing.__globals__) if any(map(leads_back, named)) else thing.__globals__
+            memo[id(thing)] = types.FunctionType(thing.__code__, space, None, None, closure)
+    copied = copy.deepcopy(module, memo)
+
+    def twin(thing: Any) -> Any:
+        return copy.deepcopy(thing, memo) if leads_back(thing) else thing
+
+    for old, new in cells.values():
+        new.cell_contents = twin(old.cell_contents)
+    for old in functions:
+        new = memo[id(old)]
+        for label in functools.WRAPPER_ASSIGNMENTS:
+            setattr(new, label, getattr(old, label))
+        for name in ("__defaults__", "__kwdefaults__", "__dict__"):
+            setattr(new, name, twin(getattr(old, name)))
+        if new.__globals__ is not old.__globals__:
+            for name in new.__globals__.keys() & names_in(old.__code__)[0]:
+                new.__globals__[name] = twin(old.__globals__[name])
+    return copied
+
+
+def _as_imported(module: Module, graph: GraphShape, preparation: Preparation) -> Module:
+    """Makes every way into `module` prepare its arguments as import prepared the graph.
+
+    A trace shows which methods of which parts get the features or the edges themselves. A method
+    that the trace does not meet, such as `inference`, is judged by its arguments' names.
+    """
+    if not (preparation.normalize_features or preparation.undirected):
+        return module
+    seen = _roles_in_a_call(module, graph)
+    for part in module.modules():
+        if part is not module and (id(part), "forward") not in seen:
+            continue
+        usual = USUAL_ROLES | seen.get((id(part), "forward"), {})
+        for name in _methods(part):
+            names = _positional_names(getattr(part, name))
+            roles = seen.get((id(part), name))
+            if roles is None and _takes_a_graph(names, usual, graph):
+                roles = usual
+            if roles:
+                roles = {key: it for key, it in USUAL_ROLES.items() if it == "edges"} | roles
+                has_hooks = name == "forward" and (part._forward_pre_hooks or part._forward_hooks)
+                for way in [name, "_call_impl"] if has_hooks else [name]:
+                    own = vars(part).get(way)
+                    vars(part)[way] = Prepared(part, way, preparation, roles, names, own)
+    if "forward" not in vars(module) or not isinstance(module.forward, Prepared):
+        raise BadInputError("name the arguments of the module's `forward` `x` and `edge_index`")
+    return module
+
+
+def _takes_a_graph(names: list[str], roles: Roles, graph: GraphShape) -> bool:
+    """`decode(z, edge_index)` takes none: those are embeddings and pairs."""
+    taken = [roles.get(it) for it in names]
+    has_both = "graph" in taken and ("x" in taken or not graph.features)
+    return bool(taken and taken[0] and (has_both or "data" in taken))
+
+
+def _methods(part: Module) -> Iterator[str]:
+    """Its public ones, but for those that every module or every message-passing layer has."""
+    bases = (it for it in type(part).__mro__ if it.__name__ not in ("Module", "MessagePassing"))
+    for name in {"forward", *(name for base in bases for name in vars(base))}:
+        is_function = inspect.isfunction(inspect.getattr_static(type(part), name, None))
+        is_step = name in _STEPS_OF_PASSING and hasattr(part, "propagate")
+        if is_function and not (name.startswith("_") or is_step):
+            yield name
+
+
+_STEPS_OF_PASSING = (
+    *("propagate", "message", "aggregate", "message_and_aggregate", "update"),
+    *("edge_updater", "edge_update"),
+)
+
+
+def _positional_names(method: Any) -> list[str]:
+    parameters = inspect.signature(method).parameters.values()
+    return [it.name for it in parameters if it.kind <= it.POSITIONAL_OR_KEYWORD]
+
+
+def _roles_in_a_call(module: Module, graph: GraphShape) -> dict[tuple[int, str], Roles]:
+    """By a part's `id` and a method's name, what each of the method's calls was given."""
+    methods: dict[tuple[int, Any], str] = {}
+    for part in module.modules():
+        methods[id(part), relational.forward.__code__] = "forward"
+        for name in _methods(part):
+            methods[id(part), getattr(inspect.unwrap(getattr(part, name)), "__code__", None)] = name
+    codes, calls = {code for _, code in methods}, defaultdict(list)
+
+    def listen(frame: Any, event: str, _: Any) -> None:
+        if event != "call" or frame.f_code not in codes:
+            return
+        names, more, named, values = inspect.getargvalues(frame)
+        part = id(values[names[0]]) if names else 0
+        if name := methods.get((part, frame.f_code)):
+            given = {it: values[it] for it in names[1:]} | values.get(named, {})  # type: ignore[arg-type]
+            given |= dict(enumerate(values.get(more, ())))  # type: ignore[arg-type]
+            calls[part, name].append({key: _role(it, graph) for key, it in given.items()})
+
+    before = sys.getprofile()
+    sys.setprofile(listen)
+    try:
+        record(module, graph, set(), False)
+    except (Unsupported, Exception):
+        # A module that the user hands to `to_pyg` need not be one that can be traced.
+        return {}
+    finally:
+        sys.setprofile(before)
+    return {
+        method: {
+            key: role
+            for key, role in each[0].items()
+            if role and all(it.get(key) == role for it in each)
+        }
+        for method, each in calls.items()
+    }
+
+
+def _role(argument: Any, graph: GraphShape) -> Role | None:
+    if isinstance(argument, Adjacency):
+        return "graph"
+    if type(argument).__module__.startswith("torch_geometric.data"):
+        return "data"
+    if isinstance(argument, tuple):
+        return "x" if {_role(it, graph) for it in argument} == {"x"} else None
+    if not isinstance(argument, StandIn) or argument.traced.axis is None:
+        return None
+    traced = argument.traced
+    if not traced.on_edges:
+        first = argument.recorder.tensors.ops.owner(int(traced.columns.flat[0]))
+        is_whole = np.array_equal(traced.columns, first.columns[None])
+        return "x" if first.kind == "features" and is_whole else None
+    if [edges for edges, _ in traced.parts] != [EdgeSet()]:
+        return None
+    if isinstance(traced.parts[0][1], Ends):
+        return "graph" if traced.shape == (2, graph.edges) else None
+    return "edges" if traced.axis == 0 else None

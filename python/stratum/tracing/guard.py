@@ -1,0 +1,389 @@
+"""Holds a traced program against the user's real module, loss and optimizer, on a small graph.
+
+No list of what to refuse is complete, and this catches what the list lacks. The engine takes a few
+steps. Before each, torch is given the engine's weights, and its optimizer the engine's gradient, so
+that no rounding grows from step to step. A result counts as different only if it is much further
+from torch's than torch's own moves when its inputs change in their last digits.
+"""
+
+import contextlib
+import functools
+import itertools
+import random
+import sys
+import warnings
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass, replace
+from typing import Any
+
+import numpy as np
+import torch
+from torch.nn import Module, functional
+from torch.utils._python_dispatch import TorchDispatchMode
+
+from stratum._command import PathLike
+from stratum.errors import BadInputError, StratumError
+from stratum.tracing import piece
+from stratum.tracing.module import (
+    Call,
+    GraphShape,
+    call_with,
+    forget_caches,
+    may_take_a_matrix,
+    record,
+    state_of,
+    tables_of,
+)
+from stratum.tracing.piece import Arrays
+from stratum.tracing.prepared import sparse_matrix, unprepare
+from stratum.tracing.refusal import Unsupported, is_users, quoted
+from stratum.tracing.state import borrowed, kept
+
+STEPS = 3
+# A graph that is small enough keeps its number of vertices, which a model may have written out.
+VERTICES, MOST_VERTICES, MOST_WITH_A_TABLE = 509, 1024, 8192
+# Results may differ by this share of their size, plus some times what a shaking moves them by.
+TOLERANCE, SHAKING, SHAKES, TIMES_THE_SHAKING = 1e-4, 1e-6, 4, 10
+# A gradient that is zero but for rounding is measured by this share of the largest.
+LEAST_SHARE = 0.03
+
+_OUTPUTS, _PREDICTIONS = "the outputs in training", "the outputs in evaluation"
+_GRADIENT = "the gradient of "
+
+
+@dataclass(frozen=True)
+class Verdict:
+    """With neither a `difference` nor a `doubt`, the two agree."""
+
+    # The first result that differs, and the user's line at which torch first goes another way.
+    difference: str = ""
+    place: str = ""
+    # Why nothing could be compared, and whether that is news to the user.
+    doubt: str = ""
+    is_news: bool = False
+    # A result that differs in only a few of the steps.
+    passing: str = ""
+
+    @property
+    def is_of_gradients_alone(self) -> bool:
+        return (self.difference or self.passing).startswith(_GRADIENT)
+
+
+@dataclass(frozen=True)
+class Learning:
+    """How a job trains its module. Without torch's `optimizer`, steps are not compared."""
+
+    table: dict[str, Any]
+    loss: Callable[..., Any] | None = None
+    optimizer: Any = None
+    scheduler: Any = None
+    clip_grad_norm: float | None = None
+
+
+class _Undecided(BaseException):
+    """torch did something that the engine cannot be made to repeat."""
+
+
+class _KeepingAll(TorchDispatchMode):
+    """torch's dropout draws a mask and divides it by the chance of keeping. This makes that 1."""
+
+    def __torch_dispatch__(self, operator: Any, _: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if operator is torch.ops.aten.bernoulli_.float:
+            return args[0].fill_(args[1] if len(args) > 1 else 0.5)
+        return operator(*args, **kwargs or {})
+
+
+class _Twin:
+    """The user's module in torch, on a piece."""
+
+    def __init__(self, module: Module, arrays: Arrays, task: str, is_flat: bool = False) -> None:
+        self.module, self.state, self.task = module, state_of(module), task
+        dtype = next((it.dtype for it in self.state.values()), torch.float32)
+        made = {name: torch.tensor(it) for name, it in arrays.items() if name != "num_nodes"}
+        self.inputs = {k: it.to(dtype) if it.is_floating_point() else it for k, it in made.items()}
+        self.extras = {it: self.inputs.pop(it) for it in made if it == "y" or it.endswith("mask")}
+        self.y, self.mask = self.extras["y"], self.extras["train_mask"]
+        self.y = self.y.flatten() if is_flat else self.y
+        self.ones = torch.ones(arrays["edge_index"].shape[1], dtype=dtype)
+
+    def weights(self) -> Arrays:
+        return {name: _array(it).astype("f4") for name, it in self.state.items()}
+
+    def load(self, weights: Arrays, shake: Callable[[Any], Any] = lambda it: it) -> None:
+        for name, tensor in self.state.items():
+            tensor.grad, tensor.data = None, shake(torch.tensor(weights[name], dtype=tensor.dtype))
+
+    def call(self, training: bool, shake: Callable[[Any], Any] = lambda it: it) -> torch.Tensor:
+        inputs = {name: shake(it.clone()) for name, it in self.inputs.items()}
+        extras = dict(self.extras)
+        if may_take_a_matrix(self.module):
+            values = inputs.get("edge_weight", self.ones)
+            extras["adj_t"] = sparse_matrix(inputs["edge_index"].flip(0), values, len(self.y))
+        self.module.train(training)
+        with torch.set_grad_enabled(training):
+            return call_with(self.module, inputs, extras)
+
+    def predict(self, weights: Arrays, seed: int) -> Arrays:
+        self.load(weights, _shaker(seed))
+        return {_PREDICTIONS: _array(self.call(False, _shaker(seed and -seed)))}
+
+    def train(self, weights: Arrays, loss: Any, learned: set[str], seed: int) -> Arrays:
+        """In the order in which they are made. A `seed` other than 0 shakes all inputs."""
+        self.load(weights, _shaker(seed))
+        with _KeepingAll(), torch.enable_grad():
+            outputs = self.call(True, _shaker(seed and -seed))
+            results = {_OUTPUTS: _array(outputs)}
+            # `checkpoint` updates statistics again on the way back, and is ignored.
+            results |= {f"`{k}`": _array(it) for k, it in self.state.items() if k not in learned}
+            value = (loss or self._usual_loss)(outputs[self.mask], self.y[self.mask]).mean()
+            value.backward()
+        gradients = {
+            f"{_GRADIENT}`{name}`": np.zeros(it.shape) if it.grad is None else _array(it.grad)
+            for name, it in reversed(self.state.items())
+            if name in learned
+        }
+        self.reached = {name for name in learned if self.state[name].grad is not None}
+        return results | {"the loss": _array(value)} | self.predict(weights, seed) | gradients
+
+    def _usual_loss(self, outputs: torch.Tensor, y: torch.Tensor) -> torch.Tensor:
+        if self.task == "classes":
+            return functional.cross_entropy(outputs.reshape(len(y), -1), y)
+        is_binary = self.task == "multi_label"
+        loss = functional.binary_cross_entropy_with_logits if is_binary else functional.mse_loss
+        return loss(outputs, y.to(outputs.dtype))
+
+    def step(self, learning: Learning, weights: Arrays, gradient: Arrays) -> Arrays:
+        self.load(weights)
+        for name in self.reached:
+            self.state[name].grad = torch.tensor(gradient[name], dtype=self.state[name].dtype)
+        if learning.clip_grad_norm:
+            torch.nn.utils.clip_grad_norm_(self.state.values(), learning.clip_grad_norm)
+        learning.optimizer.step()
+        if learning.scheduler is not None:
+            learning.scheduler.step()
+        return {name: _array(it) for name, it in self.state.items()}
+
+
+def _array(tensor: torch.Tensor) -> np.ndarray[Any, Any]:
+    return np.array(tensor.detach().to_dense().double().numpy())
+
+
+def _shaker(seed: int) -> Callable[[torch.Tensor], torch.Tensor]:
+    generator = torch.Generator().manual_seed(seed)
+
+    def shake(x: torch.Tensor) -> torch.Tensor:
+        if not seed or not x.is_floating_point():
+            return x
+        return x * (1 + SHAKING * torch.randn(x.shape, generator=generator, dtype=x.dtype))
+
+    return shake
+
+
+def _size(x: Any) -> float:
+    return float(np.linalg.norm(np.ravel(x)))
+
+
+def _differences(ours: Arrays, in_torch: Callable[[int], Arrays]) -> dict[str, float]:
+    """Those results that differ, each with its distance as a share of its size."""
+    theirs = in_torch(0)
+    if not all(np.isfinite(it).all() for each in (ours, theirs) for it in each.values()):
+        raise _Undecided("its numbers are not finite there")
+    sizes = {name: _size(it) for name, it in theirs.items()}
+    largest = max((it for name, it in sizes.items() if name.startswith(_GRADIENT)), default=0)
+    gaps = {}
+    for name, it in theirs.items():
+        size = max(sizes[name], LEAST_SHARE * largest * name.startswith(_GRADIENT), 1e-30)
+        if (gap := _size(ours[name].ravel() - it.ravel())) > TOLERANCE * size:
+            gaps[name] = gap - TOLERANCE * size, gap / size
+    for seed in range(1, SHAKES + 1):
+        shaken = in_torch(seed) if gaps else {}
+        moves = {name: _size(shaken[name] - theirs[name]) for name in gaps}
+        gaps = {name: it for name, it in gaps.items() if it[0] > TIMES_THE_SHAKING * moves[name]}
+    return {name: share for name, (_, share) in gaps.items()}
+
+
+def _step_differences(before: Arrays, ours: Arrays, theirs: Arrays) -> dict[str, float]:
+    found = {}
+    for name, it in theirs.items():
+        gap, move = _size(ours[name] - it), _size(it - before[name])
+        if gap > 10 * TOLERANCE * move + SHAKING * _size(it):
+            found[f"the optimizer's step of `{name}`"] = gap / max(move, gap)
+    return found
+
+
+@contextlib.contextmanager
+def _on_a_piece(module: Module, graph: GraphShape, *others: Any) -> Iterator[int]:
+    """Lends the module and `others` for a graph of as many vertices as this gives."""
+    has_tables = bool(tables_of(module, graph))
+    is_small = graph.vertices <= (MOST_WITH_A_TABLE if has_tables else MOST_VERTICES)
+    vertices = graph.vertices if is_small else VERTICES
+
+    def copy(tensor: torch.Tensor) -> torch.Tensor:
+        is_table = has_tables and tensor.shape[:1] == (graph.vertices,)
+        tensor = (tensor[:vertices] if is_table else tensor).to("cpu", copy=True)
+        return tensor.float() if tensor.dtype in (torch.float16, torch.bfloat16) else tensor
+
+    everything, draws = [module, *others], (random.getstate(), np.random.get_state())
+    with (
+        torch.inference_mode(False),
+        torch.random.fork_rng([]),
+        warnings.catch_warnings(),
+        np.errstate(all="ignore"),
+        kept(module),
+        kept(others),
+        borrowed(everything, copy),
+    ):
+        warnings.simplefilter("ignore")
+        forget_caches(module, graph)
+        for part in module.modules() if has_tables else ():
+            counts = (k for k, it in vars(part).items() if type(it) is int and it == graph.vertices)
+            vars(part).update(dict.fromkeys(list(counts), vertices))
+        try:
+            yield vertices
+        finally:
+            random.setstate(draws[0])
+            np.random.set_state(draws[1])
+
+
+def _judged(compare: Callable[[], Verdict], graph: GraphShape) -> Verdict:
+    try:
+        return compare()
+    except (_Undecided, BadInputError) as error:
+        # What is wrong with the job itself, the command that gets it will say.
+        return Verdict(doubt=str(error))
+    except (Exception, Unsupported) as error:
+        # What fails in torch on a graph of the real size has no result there to be held against.
+        is_news = isinstance(error, StratumError | OSError) or graph.vertices > MOST_VERTICES
+        return Verdict(doubt=f"{type(error).__name__}: {error}", is_news=is_news)
+
+
+def _task(graph: GraphShape) -> str:
+    """A decoder is Stratum's own, so embeddings are drawn towards random targets instead."""
+    return "regression" if graph.task == "links" else graph.task
+
+
+def check_training(
+    module: Module,
+    dataset: PathLike,
+    meta: Mapping[str, Any],
+    learning: Learning,
+    learned: set[str],
+    calls: tuple[Call, Call],
+    program_for: Callable[[int], Mapping[str, Any]],
+) -> Verdict:
+    """`calls` train and evaluate, and `program_for` writes them for a number of vertices."""
+    graph, (training, _) = GraphShape.of(meta), calls
+    task, others = _task(graph), (learning.loss, learning.optimizer, learning.scheduler)
+
+    def compare() -> Verdict:
+        with _on_a_piece(module, graph, *others) as vertices:
+            unprepare(module)
+            arrays = piece.sampled(dataset, meta, vertices)
+            width, simple = training.output.width, may_take_a_matrix(module)
+            arrays = piece.finished(arrays, meta, task, width, simple)
+            twin = _Twin(module, arrays, task, training.is_flat)
+            options, program = {"task": task.replace("_", "-")}, program_for(vertices)
+            # Steps are then only taken to leave the first weights, which may be zeros.
+            table = learning.table if learning.optimizer else {"kind": "adam", "lr": 0.01}
+            told = piece.rehearsed(program, twin.weights(), arrays, options, table, STEPS)
+            with kept(module):
+                difference, is_lasting = _first_difference(twin, learning, learned, told)
+            if not is_lasting:
+                return Verdict(passing=difference)
+            edges = arrays["edge_index"].shape[1]
+            small = replace(graph, vertices=vertices, table_rows=vertices, edges=edges)
+            again = record(module, small, learned, True, False, shares_ties=training.shares_ties)
+            if [it.outline() for it in again] != [it.outline() for it in calls]:
+                raise _Undecided("it computes something else on a small graph")
+            return Verdict(difference, _parting(twin, small, _PREDICTIONS not in difference))
+
+    return _judged(compare, graph)
+
+
+def _first_difference(
+    twin: _Twin, learning: Learning, learned: set[str], told: list[dict[str, Any]]
+) -> tuple[str, bool]:
+    """And whether most steps have one. In just one, a rounding may have crossed a kink."""
+    each: list[dict[str, float]] = []
+    for now, after in itertools.pairwise(told):
+        weights = now["weights"]
+        ours = {_OUTPUTS: now["outputs"], _PREDICTIONS: now["predictions"], "the loss": now["loss"]}
+        ours |= {f"`{name}`": it for name, it in after["weights"].items() if name not in learned}
+        ours |= {f"{_GRADIENT}`{name}`": now["gradient"][name] for name in learned}
+        try:
+            found = _differences(
+                ours, functools.partial(twin.train, weights, learning.loss, learned)
+            )
+        except _Undecided:
+            break
+        if learning.optimizer is not None:
+            stepped = twin.step(learning, weights, now["gradient"])
+            stepped = {name: it for name, it in stepped.items() if name in learned}
+            found |= _step_differences(weights, after["weights"], stepped)
+        each.append(found)
+    if not each:
+        raise _Undecided("its numbers are not finite there")
+    if not any(each):
+        return "", False
+    step, found = next((at, it) for at, it in enumerate(each, 1) if it)
+    name = next(iter(found))
+    return f"{name} {_by(found[name])} in step {step}", sum(map(bool, each)) > len(each) / 2
+
+
+def _by(share: float) -> str:
+    return f"by {100 * share:.2g}%" if share < 0.995 else "entirely"
+
+
+def _parting(twin: _Twin, graph: GraphShape, training: bool) -> str:
+    """The user's line after which their code goes one way in torch, and another in a trace."""
+    with kept(twin.module):
+        real = _steps_of(lambda: twin.call(training))
+    traced = _steps_of(lambda: record(twin.module, graph, set(), training))
+    shared = {it[0] for it in real} & {it[0] for it in traced}
+    real, traced = ([it for it in steps if it[0] in shared] for steps in (real, traced))
+    unlike = (at for at, (a, b) in enumerate(zip(real, traced, strict=False)) if a != b)
+    at = next(unlike, 0)
+    return quoted(*real[at - 1][:2]) if at else ""
+
+
+def _steps_of(run: Callable[[], Any]) -> list[tuple[Any, int, int]]:
+    steps = []
+
+    def listen(frame: Any, event: str, _: Any) -> Any:
+        if event == "opcode" and frame.f_lineno:
+            steps.append((frame.f_code, frame.f_lineno, frame.f_lasti))
+        frame.f_trace_opcodes = is_users(frame)
+        return listen if frame.f_trace_opcodes else None
+
+    before = sys.gettrace()
+    sys.settrace(listen)
+    try:
+        run()
+    finally:
+        sys.settrace(before)
+    return steps
+
+
+def check_copy(module: Module, meta: Mapping[str, Any], program: Mapping[str, Any]) -> Verdict:
+    """Whether what `to_pyg` returns predicts as the run's `program` does.
+
+    The graph is made up, since the run's may be out of reach by now.
+    """
+    graph = GraphShape.of(meta)
+
+    def compare() -> Verdict:
+        with _on_a_piece(module, graph) as vertices:
+            width, simple = program["nodes"][-1]["width"], may_take_a_matrix(module)
+            arrays = piece.finished(
+                piece.made_up(meta, vertices), meta, "regression", width, simple
+            )
+            twin, options = _Twin(module, arrays, "regression"), meta.get("preparation", {})
+            weights, options = twin.weights(), {"task": "regression", **options}
+            if weights.keys() != {it["name"] for it in program["parameters"]}:
+                raise _Undecided("the record of the run's operations is another module's")
+            (told,) = piece.rehearsed({**program, "loss": None}, weights, arrays, options, {}, 0)
+            ours = {_PREDICTIONS: told["predictions"]}
+            found = _differences(ours, functools.partial(twin.predict, weights))
+            return Verdict(" ".join(f"{name} {_by(it)}" for name, it in found.items()))
+
+    return _judged(compare, graph)

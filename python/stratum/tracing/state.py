@@ -1,0 +1,308 @@
+"""All that the user's code can keep between calls: to see it change, to put it back, to copy it.
+
+It is found by following attributes, containers, closures, classes and the globals that are named.
+"""
+
+import argparse
+import contextlib
+import dis
+import functools
+import inspect
+import operator
+import pickle
+import random
+import sys
+import types
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from numbers import Number
+from typing import Any
+
+import numpy as np
+import torch
+from torch.nn import Module
+from torch.nn.parameter import is_lazy
+
+from stratum.tracing.refusal import Unsupported, is_users_module
+
+# Anything larger is data, and no counter.
+_MOST_ENTRIES = 10_000
+_CONTAINERS = (dict, list, set, deque)
+_GENERATORS = (random.Random, np.random.Generator, np.random.RandomState)
+_LIBRARY_HOLDERS = (
+    *(Module, types.SimpleNamespace, argparse.Namespace),
+    *(torch.optim.Optimizer, torch.optim.lr_scheduler.LRScheduler),
+)
+_TENSOR_TABLES = ("_parameters", "_buffers")
+_EMPTY = object()
+
+# Things that can change, each with a copy of what it held.
+Snapshot = Sequence[tuple[Any, Any]]
+
+
+@dataclass(frozen=True, eq=False)
+class _Slot:
+    """A place for one value: a global, a closure's cell, a class's attribute or a slot."""
+
+    owner: Any
+    name: str
+
+    def get(self) -> Any:
+        if isinstance(self.owner, dict):
+            return self.owner.get(self.name, _EMPTY)
+        if isinstance(self.owner, type):
+            return vars(self.owner).get(self.name, _EMPTY)
+        with contextlib.suppress(AttributeError, ValueError):
+            return getattr(self.owner, self.name)
+        return _EMPTY
+
+    def set(self, value: Any) -> None:
+        is_dict = isinstance(self.owner, dict)
+        if value is _EMPTY:
+            (operator.delitem if is_dict else delattr)(self.owner, self.name)
+        else:
+            (operator.setitem if is_dict else setattr)(self.owner, self.name, value)
+
+
+@functools.lru_cache(4096)
+def names_in(code: types.CodeType) -> tuple[tuple[str, ...], tuple[str, ...]]:
+    """The globals that some code names, and all the names of globals and attributes in it."""
+    own = [it.argval for it in dis.get_instructions(code) if it.opname.endswith("_GLOBAL")]
+    every = list(code.co_names)
+    for inner in (names_in(it) for it in code.co_consts if isinstance(it, types.CodeType)):
+        own, every = [*own, *inner[0]], [*every, *inner[1]]
+    return tuple(dict.fromkeys(own)), tuple(dict.fromkeys(every))
+
+
+class _Walk:
+    def __init__(self, root: Any, into_classes: bool) -> None:
+        self.package = str(getattr(root, "__module__", "")).partition(".")[0]
+        self.into_classes, self.is_own = into_classes, functools.cache(self._is_own)
+
+    def _is_own(self, module: Any) -> bool:
+        """The state of other installed packages, such as a progress bar's, is not the model's."""
+        file = str(getattr(sys.modules.get(module), "__file__", ""))
+        is_foreign = "-packages" in file and module.partition(".")[0] != self.package
+        return is_users_module(str(module)) and not is_foreign
+
+    def is_holder(self, thing: Any) -> bool:
+        is_open = isinstance(thing, _LIBRARY_HOLDERS) or self.is_own(type(thing).__module__)
+        return is_open and not isinstance(thing, type | torch.Tensor)
+
+    def within(self, path: str, thing: Any) -> Iterator[tuple[str, Any]]:
+        if isinstance(thing, _Slot):
+            yield path, thing.get()
+        elif isinstance(thing, (*_CONTAINERS, tuple)):
+            if len(thing) <= _MOST_ENTRIES:
+                entries = thing.items() if isinstance(thing, dict) else enumerate(thing)
+                for key, it in list(entries):
+                    if not isinstance(it, Number | str):
+                        yield f"{path}[{key if isinstance(key, int | str) else id(key)!r}]", it
+        elif isinstance(thing, types.FunctionType):
+            yield from self._within_function(path, thing)
+        elif isinstance(thing, functools.partial):
+            yield from ((f"{path}.{it}", getattr(thing, it)) for it in ("func", "args", "keywords"))
+        elif isinstance(thing, staticmethod | classmethod | property):
+            yield path, thing.fget if isinstance(thing, property) else thing.__func__
+        elif isinstance(thing, type):
+            for base in thing.__mro__ if self.into_classes else ():
+                for name in list(vars(base)) if self.is_own(base.__module__) else ():
+                    yield f"{base.__name__}.{name}", _Slot(base, name)
+        elif inspect.isroutine(thing):
+            yield path, getattr(thing, "__func__", None)
+            yield path, getattr(thing, "__self__", None)
+        if self.is_holder(thing):
+            yield from self._within_holder(f"{path}." if path else "", thing)
+
+    def _within_holder(self, prefix: str, thing: Any) -> Iterator[tuple[str, Any]]:
+        for name, value in list(getattr(thing, "__dict__", {}).items()):
+            if isinstance(thing, Module) and name in (*_TENSOR_TABLES, "_modules"):
+                yield from ((prefix + key, it) for key, it in value.items())
+            else:
+                yield f"{prefix}{name}", value
+        if self.is_own(type(thing).__module__):
+            yield "", type(thing)
+            for base in (it for it in type(thing).__mro__ if "__slots__" in vars(it)):
+                slots = (k for k, it in vars(base).items() if inspect.ismemberdescriptor(it))
+                yield from ((prefix + name, _Slot(thing, name)) for name in slots)
+
+    def _within_function(self, path: str, function: Any) -> Iterator[tuple[str, Any]]:
+        code, prefix = function.__code__, f"{path or function.__name__}."
+        for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
+            yield prefix + name, _Slot(cell, "cell_contents")
+        for name in ("__defaults__", "__kwdefaults__", "__dict__"):
+            yield prefix + name, getattr(function, name)
+        if not self.is_own(function.__globals__.get("__name__")):
+            return
+        named, attributes = names_in(code)
+        for name in named:
+            yield name, _Slot(function.__globals__, name)
+            found = function.__globals__.get(name)
+            if self.into_classes and inspect.ismodule(found) and self.is_own(found.__name__):
+                inside = (it for it in attributes if it in vars(found))
+                yield from ((f"{name}.{it}", _Slot(vars(found), it)) for it in inside)
+
+    def __call__(self, root: Any) -> Iterator[tuple[str, Any]]:
+        seen, waiting = {}, deque([("", root)])
+        while waiting:
+            path, thing = waiting.popleft()
+            if isinstance(thing, Number | torch.Tensor):
+                yield path, thing
+            elif thing is not None and not isinstance(thing, str) and id(thing) not in seen:
+                seen[id(thing)] = thing
+                yield path, thing
+                if type(thing).__module__ not in ("builtins", "collections") or thing:
+                    waiting += self.within(path, thing)
+
+
+def reachable(root: Any, into_classes: bool = True) -> Iterator[tuple[str, Any]]:
+    """What `root` leads to, each with a name for it. The nearest come first."""
+    return _Walk(root, into_classes)(root)
+
+
+# Seeing it change.
+
+
+def settings(root: Any) -> dict[str, Any]:
+    """Every number, and every source of them, that `root` keeps outside its weights."""
+    found = ((path, _reading(thing)) for path, thing in reachable(root))
+    return {
+        path: it for path, it in found if it is not None and "num_batches_tracked" not in path[-19:]
+    }
+
+
+def _reading(thing: Any) -> Any:
+    if isinstance(thing, Number):
+        return repr(thing)
+    if isinstance(thing, (*_CONTAINERS, tuple)):
+        entries = thing.values() if isinstance(thing, dict) else thing
+        is_small = len(thing) <= _MOST_ENTRIES
+        return repr([it for it in entries if isinstance(it, Number)]) if is_small else len(thing)
+    if type(thing) is torch.Tensor and thing.layout == torch.strided:
+        return repr(thing.tolist()) if thing.numel() <= _MOST_ENTRIES else None
+    if isinstance(thing, types.GeneratorType):
+        frame = thing.gi_frame
+        return frame and (frame.f_lasti, [_reading(it) for it in frame.f_locals.values()])
+    is_iterator = isinstance(thing, Iterator) and type(thing).__module__ in _ITERATOR_MODULES
+    if is_iterator or isinstance(thing, _GENERATORS) or _is_small_array(thing):
+        with contextlib.suppress(Exception):
+            return pickle.dumps(thing)
+        return repr(thing), operator.length_hint(thing)
+    return None
+
+
+_ITERATOR_MODULES = ("builtins", "itertools")
+
+
+def _is_small_array(thing: Any) -> bool:
+    is_array = type(thing) is np.ndarray and thing.dtype != object
+    return is_array and thing.size <= _MOST_ENTRIES and thing.flags.writeable
+
+
+def check_unchanged(before: dict[str, Any], now: dict[str, Any], more: Iterable[str] = ()) -> None:
+    """Refuses `settings` that two calls left unlike, and any `more` that are known to change."""
+    if changed := [*(name for name, it in before.items() if now.get(name, it) != it), *more]:
+        raise Unsupported(
+            f"`{changed[0]}` changes from call to call, and a trace is made once. Keep it fixed, "
+            "and draw random numbers with `F.dropout`; only BatchNorm's statistics are followed"
+        )
+
+
+# Putting it back.
+
+
+def snapshot(root: Any, with_tensors: bool = True) -> Snapshot:
+    """`with_tensors` also notes which tensors are a module's parameters and buffers."""
+    walk, changeable = _Walk(root, True), []
+    for _, thing in walk(root):
+        if isinstance(thing, (_Slot, *_GENERATORS)) or _is_small_array(thing):
+            changeable += [thing] * (not isinstance(thing, random.SystemRandom))
+        elif isinstance(thing, _CONTAINERS) and len(thing) <= _MOST_ENTRIES:
+            changeable.append(thing)
+        if walk.is_holder(thing) and hasattr(thing, "__dict__"):
+            changeable.append(vars(thing))
+        if isinstance(thing, Module):
+            changeable += [vars(thing)[it] for it in ("_modules", *_TENSOR_TABLES * with_tensors)]
+    return again([(it, None) for it in changeable])
+
+
+def again(earlier: Snapshot) -> Snapshot:
+    """What the same things hold now."""
+    return [(thing, _contents(thing)) for thing, _ in earlier]
+
+
+def _contents(thing: Any) -> Any:
+    if isinstance(thing, _CONTAINERS):
+        return [*thing, *thing.values()] if isinstance(thing, dict) else list(thing)
+    if isinstance(thing, _Slot):
+        return thing.get()
+    if isinstance(thing, np.ndarray):
+        return thing.copy()
+    if isinstance(thing, np.random.Generator):
+        return thing.bit_generator.state
+    return thing.getstate() if isinstance(thing, random.Random) else thing.get_state(legacy=False)
+
+
+def restore(earlier: Snapshot) -> None:
+    for thing, held in earlier:
+        if isinstance(thing, _CONTAINERS):
+            _refill(thing, held)
+        elif isinstance(thing, _Slot):
+            if thing.get() is not held:
+                thing.set(held)
+        elif isinstance(thing, np.ndarray):
+            thing[...] = held
+        elif isinstance(thing, np.random.Generator):
+            thing.bit_generator.state = held
+        else:
+            (thing.setstate if isinstance(thing, random.Random) else thing.set_state)(held)
+
+
+def _refill(container: Any, held: list[Any]) -> None:
+    now = _contents(container)
+    if len(now) == len(held) and all(map(operator.is_, now, held)):
+        return
+    container.clear()
+    if isinstance(container, dict):
+        for key, value in zip(held[: len(held) // 2], held[len(held) // 2 :], strict=True):
+            container[key] = value
+    else:
+        (container.update if isinstance(container, set) else container.extend)(held)
+
+
+@contextlib.contextmanager
+def kept(root: Any) -> Iterator[None]:
+    """Afterwards all that `root` leads to is as it was, but for the numbers in tensors."""
+    before = snapshot(root)
+    try:
+        yield
+    finally:
+        restore(before)
+
+
+@contextlib.contextmanager
+def borrowed(
+    root: Any, copy: Callable[[torch.Tensor], torch.Tensor], but: Iterable[torch.Tensor] = ()
+) -> Iterator[None]:
+    """Meanwhile a module's tensors, and other small ones, hold a `copy` and have no gradient.
+
+    They stay the same objects, since optimizers and closures hold them too.
+    """
+    tensors = {}
+    for _, thing in reachable(root):
+        own = [*thing.parameters(False), *thing.buffers(False)] if isinstance(thing, Module) else []
+        is_small = type(thing) is torch.Tensor and thing.numel() <= _MOST_ENTRIES
+        for it in [thing] if is_small else own:
+            if not (is_lazy(it) or it.is_inference()) and it.is_leaf and it.layout == torch.strided:
+                tensors[id(it)] = it, it.data, it.grad
+    for it in but:
+        tensors.pop(id(it), None)
+    try:
+        for tensor, data, _ in tensors.values():
+            tensor.grad, tensor.data = None, copy(data)
+        yield
+    finally:
+        for tensor, data, gradient in tensors.values():
+            tensor.grad, tensor.data = None, data
+            tensor.grad = gradient

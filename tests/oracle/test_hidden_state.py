@@ -1,0 +1,148 @@
+"""What a module or a loss keeps between calls is found wherever it is, and left as it was."""
+
+import itertools
+import random
+import types
+from functools import partial
+
+import numpy as np
+import pytest
+import torch
+import torch_geometric.nn as pyg
+from torch import nn
+from torch.nn import functional as F
+
+import graphs
+from graphs import CLASSES, FEATURES
+from oracle.plain import WIDTH, around
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+
+STEPS, DICE = 0, np.random.default_rng(0)
+
+
+def count_globally():
+    global STEPS
+    STEPS += 1
+    return STEPS
+
+
+def count_in_a_closure():
+    steps = 0
+
+    def count():
+        nonlocal steps
+        steps += 1
+        return steps
+
+    return count
+
+
+class Counter:
+    __slots__ = ("steps",)
+    shared = 0
+
+    def __init__(self):
+        self.steps = 0
+
+    def count(self):
+        self.steps += 1
+        return self.steps
+
+    def count_in_the_class(self):
+        Counter.shared += 1
+        return Counter.shared
+
+
+def count_in(holder):
+    holder.steps += 1
+    return holder.steps
+
+
+def count_by_default(steps=[0]):  # noqa: B006
+    steps[0] += 1
+    return steps[0]
+
+
+# Each gives numbers below 100 for a long time.
+SOURCES = {
+    "a global": lambda: count_globally,
+    "a closure": count_in_a_closure,
+    "a slot": lambda: Counter().count,
+    "a class": lambda: Counter().count_in_the_class,
+    "a namespace": lambda: partial(count_in, types.SimpleNamespace(steps=0)),
+    "an array": lambda: partial(count_in, types.SimpleNamespace(steps=np.zeros(1))),
+    "a default": lambda: count_by_default,
+    "an iterator": lambda: partial(next, itertools.count()),
+    "a generator": lambda: partial(next, (it for it in range(1000))),
+    "a script's dice": lambda: lambda: DICE.random(),
+    "a method of dice": lambda: random.Random(0).random,
+    "unseeded dice": lambda: lambda: np.random.default_rng().random(),
+    "the system's dice": lambda: lambda: random.SystemRandom().random(),
+}
+
+
+@pytest.mark.parametrize("user", ["module", "loss"])
+@pytest.mark.parametrize("name", SOURCES)
+def test_a_number_that_changes_from_call_to_call_is_refused(bench, name, user):
+    source, before = SOURCES[name](), (STEPS, Counter.shared, DICE.bit_generator.state)
+    if user == "module":
+        bench.assert_refused("`F.dropout`", around(lambda m, h, g: h if source() < 100 else -h))
+    else:
+        bench.assert_refused(
+            "`F.dropout`",
+            around(lambda m, h, g: h),
+            loss=lambda z, y: F.cross_entropy(z if source() < 100 else -z, y),
+        )
+    assert before == (STEPS, Counter.shared, DICE.bit_generator.state)
+
+
+def tagged():
+    alpha = nn.Parameter(torch.full((1,), -1.0))
+    alpha.multiplier = 3.0
+    return alpha
+
+
+QUESTIONS = {
+    "is it a parameter": lambda m, h, g: h * (m.alpha if isinstance(m.alpha, nn.Parameter) else 2),
+    "its attribute": lambda m, h, g: h * m.alpha * getattr(m.alpha, "multiplier", 1.0),
+    "named as a cache": lambda m, h, g: h if m._cached_shift is None else h - m._cached_shift,
+}
+
+
+@pytest.mark.parametrize("name", QUESTIONS)
+def test_a_module_gets_the_answers_that_torch_would_give(bench, name):
+    shift = partial(torch.ones, WIDTH)
+    bench.assert_trains_as_in_torch(around(QUESTIONS[name], alpha=tagged, _cached_shift=shift))
+
+
+class FromData(nn.Module):
+    def __init__(self, arguments):
+        super().__init__()
+        self.arguments, self.conv = arguments, pyg.GCNConv(FEATURES, CLASSES)
+
+    def forward(self, data):
+        return self.conv(*self.arguments(data))
+
+
+def test_what_a_data_may_or_may_not_hold_decides_nothing(bench):
+    def either(data):
+        return data.x, data.adj_t if "adj_t" in data else data.edge_index
+
+    def labelled(data):
+        return data.x if data.y is None else data.x * data.train_mask[:, None], data.edge_index
+
+    bench.assert_trains_as_in_torch(partial(FromData, lambda data: (data.x, data.edge_index)))
+    bench.assert_refused("either form", partial(FromData, either), graphs.weighted())
+    bench.assert_refused("`data.train_mask`", partial(FromData, labelled))
+
+
+def test_weights_set_in_a_first_call_are_not_set_from_a_made_up_graph(bench):
+    def first_call(m, h, g):
+        if not m.is_set:
+            m.first.bias.data.sub_(h.detach().mean(0))
+            m.is_set = True
+        return m.lazy(h)
+
+    make = around(first_call, is_set=bool, lazy=partial(nn.LazyLinear, WIDTH))
+    bench.assert_refused("in place", make)

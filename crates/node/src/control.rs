@@ -79,6 +79,8 @@ pub struct Start {
 /// From the agent to the node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Order {
+    /// Asks for a [`Report::Present`] with the same numbers, at once.
+    Roll(u64, u64),
     /// Abandons any generation under way, and begins this one.
     Start(Start),
     /// Abandons the generation under way. Tiles stay loaded.
@@ -160,6 +162,8 @@ pub enum FaultKind {
 /// From the node to the agent.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Report {
+    /// Answers an [`Order::Roll`].
+    Present(u64, u64),
     /// Sent twice a second from the first moment, however busy the node is.
     Heartbeat {
         /// What has become of its work since the last.

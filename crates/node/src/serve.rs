@@ -105,6 +105,9 @@ fn obey(
     reporter: &Reporter,
     starts: &mpsc::Sender<(Start, Arc<Generation>)>,
 ) {
+    if let Order::Roll(caller, count) = order {
+        return reporter.send(&Report::Present(caller, count));
+    }
     let mut current = lock(current);
     if let Order::Saved(epoch) = order {
         return current.iter().for_each(|generation| generation.saved.raise(epoch));

@@ -15,6 +15,9 @@ use crate::{AssignmentId, Epoch, Facts, Machine, Record, Stall};
 /// Counts the starts and the ends of the nodes' work. etcd holds the current one.
 pub type GenerationId = u64;
 
+/// A coordinator's id, and how often it has called the roll.
+pub type Roll = (u64, u64);
+
 /// A node's word that it has finished an epoch.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct EpochAck {
@@ -162,6 +165,8 @@ pub struct Heartbeat {
     pub released: Epoch,
     /// For the epochs after that.
     pub acks: Vec<EpochAck>,
+    /// The last roll call that it and all its nodes have answered.
+    pub roll: Roll,
     /// What is on its disk.
     pub stored: Stored,
     /// The latest epoch that it knows to have been declared saved.
@@ -257,8 +262,6 @@ pub struct RunState {
     pub saved: Option<Epoch>,
     /// Whether enough has been heard that no later one can have been.
     pub knows_latest: bool,
-    /// Counts the coordinator's roll calls. A heartbeat that repeats it has answered.
-    pub roll: u64,
 }
 
 impl RunState {
@@ -301,6 +304,8 @@ pub struct Directive {
     pub run: Arc<RunState>,
     /// Until the machine has started its nodes: the incarnation that may do so, and every node's address by id.
     pub start: Option<(Incarnation, Vec<SocketAddr>)>,
+    /// The latest roll call, if it has a slot.
+    pub roll: Roll,
     /// Its part in keeping copies.
     pub tasks: Tasks,
     /// The first epoch of which the coordinator has no record.

@@ -9,7 +9,7 @@ use stratum_base::progress::Pace;
 use stratum_base::timeouts::LATE;
 use stratum_protocol::agent::NodeEvent;
 use stratum_protocol::store::Checksum;
-use stratum_protocol::{Epoch, EpochAck, Facts, GenerationId, Goal, Time};
+use stratum_protocol::{Epoch, EpochAck, Facts, GenerationId, Goal, Roll, Time};
 
 use crate::host::Host;
 use crate::world::{STAGES, STEP, World};
@@ -31,6 +31,8 @@ pub struct Node {
     pub is_loaded: bool,
     pub is_frozen: bool,
     pub run: Option<Run>,
+    /// The roll call that it has yet to answer.
+    pub roll: Option<Roll>,
     /// The last generation that it left, which its peers learn from their connections.
     pub left: GenerationId,
 }
@@ -90,6 +92,7 @@ impl World {
         run.heard.extend(heard.iter().map(|&peer| (peer, now)));
         let unheard = run.heard.iter().filter(|(_, heard)| now >= **heard + LATE).map(|(&peer, _)| peer);
         let mut events = vec![NodeEvent::Unheard(generation, unheard.collect())];
+        events.extend(node.roll.take().map(NodeEvent::Present));
         if is_deadlocked
             || heard.len() < node_count
             || run.epoch >= run.released + UNSAVED_EPOCHS * save_every

@@ -202,23 +202,23 @@ fn leave_to_go_back_covers_no_later_epoch_and_no_machine_that_the_user_was_not_s
 }
 
 #[test]
-fn nothing_is_committed_or_saved_later_than_a_round_trip_after_a_machine_is_lost() -> Outcome {
-    for (tenths, held_up) in
-        (0..10).flat_map(|it| [FreezeCoordinator, HungDisk(0), HungDisk(1)].map(|by| (it, by)))
-    {
-        let mut world = training(Setup { machines: 6, ..Setup::default() })?;
-        world.run(seconds(f64::from(tenths) / 10.0))?;
-        // That leaves epochs in hand.
-        world.strike(held_up);
-        world.run(seconds(1.5))?;
-        world.strike(Unplug(5));
-        world.run(seconds(0.5))?;
-        let before = (world.committed(), world.declared());
-        world.heal(held_up);
-        world.run(seconds(12.0))?;
-        assert_eq!((world.committed(), world.declared()), before, "{held_up:?} at {tenths}");
-        world.heal(Unplug(5));
-        goes_on(&mut world)?;
+fn nothing_is_committed_or_saved_later_than_a_round_trip_after_a_machine_or_a_node_is_lost() -> Outcome {
+    for (tenths, lost) in (0..10).flat_map(|it| [Unplug(5), FreezeNode(4)].map(|lost| (it, lost))) {
+        for held_up in [FreezeCoordinator, HungDisk(0), HungDisk(1)] {
+            let mut world = training(Setup { machines: 6, ..Setup::default() })?;
+            world.run(seconds(f64::from(tenths) / 10.0))?;
+            // That leaves epochs in hand.
+            world.strike(held_up);
+            world.run(seconds(1.5))?;
+            world.strike(lost);
+            world.run(seconds(0.5))?;
+            let before = (world.committed(), world.declared());
+            world.heal(held_up);
+            world.run(seconds(12.0))?;
+            assert_eq!((world.committed(), world.declared()), before, "{held_up:?}, {lost:?} at {tenths}");
+            world.heal(lost);
+            goes_on(&mut world)?;
+        }
     }
     Ok(())
 }

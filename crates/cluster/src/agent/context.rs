@@ -5,11 +5,12 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Result, ensure};
 use stratum_base::lock;
-use stratum_protocol::agent::{Supply, Wanted};
+use stratum_protocol::agent::{DiskEvent, DiskWork, Supply, Wanted};
 use stratum_protocol::store::Store;
 use stratum_protocol::{Heartbeat, Machine, listed};
 use stratum_supply::TileCache;
@@ -26,6 +27,9 @@ use crate::process::background;
 /// With these two files, real machines carry on after a loss of power without the submitter.
 pub const ASSIGNMENT_FILE: &str = "assignment";
 pub const ROSTER_FILE: &str = "roster";
+
+/// The machine whose folder this is.
+pub const NAME_FILE: &str = "name";
 
 pub struct AgentContext {
     pub options: Options,
@@ -45,6 +49,9 @@ pub struct AgentContext {
     pub dir: PathBuf,
     /// The folder itself, locked.
     pub folder_lock: File,
+    /// Whether the folder has taken this machine's name, and whether it has since been found to have another.
+    pub owns_folder: bool,
+    pub is_ousted: AtomicBool,
     /// Held while the roster or the assignment is written.
     pub saving: Mutex<()>,
     pub roster: Mutex<Roster>,
@@ -83,12 +90,22 @@ impl AgentContext {
         }
     }
 
+    /// Does disk work. With each sign of life it also looks whether an agent of another host has taken the folder.
+    pub fn carry_out(&self, task: DiskWork) -> DiskEvent {
+        if task == DiskWork::Pulse && self.owns_folder {
+            let is_ousted = self.store.load::<Machine>(NAME_FILE).is_ok_and(|owner| owner != self.name);
+            self.is_ousted.store(is_ousted, Ordering::Relaxed);
+        }
+        task.run(&self.store, self)
+    }
+
     /// Fails if the folder was wiped or swapped. The next agent then starts from what is really there.
     pub fn check_still_there(&self) -> Result<()> {
         let (held, dir) = (self.folder_lock.metadata()?, &self.dir);
         let same = fs::metadata(dir).is_ok_and(|found| found.ino() == held.ino());
         ensure!(same && self.outbox.exists(), "{} was wiped or replaced", dir.display());
         ensure!(!self.store.0.has_lost_its_mirror(), "the mirror of {} was wiped", dir.display());
+        ensure!(!self.is_ousted.load(Ordering::Relaxed), "another machine has taken {}", dir.display());
         Ok(())
     }
 

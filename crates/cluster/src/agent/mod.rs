@@ -155,7 +155,7 @@ impl Loop {
                 Work::Disk(task) => {
                     let (context, inputs) = (self.context.clone(), self.inputs.clone());
                     let is_awaited = self.agent.is_awaited(&task);
-                    let run = move || task.run(&context.store, &*context);
+                    let run = move || context.carry_out(task);
                     background("disk", move || {
                         inputs
                             .send(Input::Disk(if is_awaited { progress::watched(run) } else { run() }))

@@ -89,6 +89,10 @@ impl Nodes {
                 self.tell_all(&control::Order::Halt, Epoch::MAX);
             }
             Work::Release(epoch) => self.tell_all(&control::Order::Saved(epoch), epoch),
+            Work::CallRoll((caller, count)) => {
+                let processes = self.nodes.values().flat_map(|node| &node.process);
+                processes.for_each(|process| process.tell(&control::Order::Roll(caller, count)));
+            }
             Work::Disk(_) => unreachable!("the loop does disk work itself"),
         }
     }
@@ -225,6 +229,7 @@ impl Listener {
                     }
                     NodeEvent::Alive(pace)
                 }
+                Ok(Report::Present(caller, count)) => NodeEvent::Present((caller, count)),
                 Ok(Report::Ready(address)) => NodeEvent::Ready(address),
                 Ok(Report::Running { generation }) => {
                     self.epoch_began = Instant::now();

@@ -7,15 +7,15 @@ use std::sync::{Arc, Mutex, mpsc};
 use anyhow::{Context, Result, anyhow};
 use rustix::process::Resource;
 use serde::{Deserialize, Serialize};
-use stratum_base::timeouts::RECONNECT;
+use stratum_base::timeouts::{LATE, RECONNECT};
 use stratum_base::{BadInput, bad_input};
 use stratum_job::Ports;
-use stratum_protocol::store::Store;
+use stratum_protocol::store::{PULSE_FILE, Store};
 use stratum_protocol::{Agent, Machine, Time};
 use stratum_supply::TileCache;
 use stratum_wire::{Credentials, Listener};
 
-use super::context::{ASSIGNMENT_FILE, AgentContext, ROSTER_FILE};
+use super::context::{ASSIGNMENT_FILE, AgentContext, NAME_FILE, ROSTER_FILE};
 use super::discovery::Discovery;
 use super::leader::CoordinatorProcess;
 use super::nodes::Nodes;
@@ -28,8 +28,6 @@ use crate::net::{Caller, Client, Contact, Interface, Reserved, Roster, Sender, S
 use crate::process::{
     Clock, Keepalive, exit_on_panic, gather, host_name, limit_self, location, take_precedence,
 };
-
-const NAME_FILE: &str = "name";
 
 /// How to run an agent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -138,6 +136,8 @@ fn settle(options: Options, input: mpsc::Sender<Input>) -> Result<(AgentContext,
         submitter: Mutex::default(),
         heartbeat: Mutex::default(),
         saving: Mutex::default(),
+        owns_folder: store.load::<Machine>(NAME_FILE).is_ok_and(|owner| owner == name),
+        is_ousted: false.into(),
         options,
         name,
         contact,
@@ -162,10 +162,26 @@ fn choose_name(options: &Options, store: &Store<Folder>) -> Result<Machine> {
         bad_input!("\"{name}\" stands for `stratum train` itself; give the machine another --name");
     }
     if !options.emulated && remembered.as_ref() != Some(&name) {
+        if let Some(other) = remembered.filter(|_| is_in_use(store)) {
+            bad_input!(
+                "machine {other} is using {}, so the copies of the two would share one disk; give each agent a --dir \
+                 on its host's own",
+                store.0.root.display()
+            );
+        }
         // A disk that refuses this is reported as soon as the run needs it.
         let _ = store.save(NAME_FILE, &name);
     }
     Ok(Machine::from(&*name))
+}
+
+/// Whether another agent writes to the store. On some shared file systems, each host has locks of its own.
+fn is_in_use(store: &Store<Folder>) -> bool {
+    let pulse =
+        || std::fs::File::open(store.0.path(PULSE_FILE)).and_then(|it| it.metadata()?.modified()).ok();
+    let before = pulse();
+    std::thread::sleep(LATE);
+    pulse() != before
 }
 
 /// The address to join, and the machine's own.

@@ -22,7 +22,7 @@ pub use self::storage::{DiskEvent, DiskWork};
 use crate::store::Contents;
 use crate::{
     AssignmentId, Cause, CommitLog, Directive, Epoch, GenerationId, Goal, Heartbeat, Incarnation, Location,
-    Machine, NodesState, Part, Phase, RunSpec, Source, Stall, Time,
+    Machine, NodesState, Part, Phase, Roll, RunSpec, Source, Stall, Time,
 };
 
 /// Something for the agent's process to do.
@@ -47,6 +47,8 @@ pub enum Work {
     Halt,
     /// Lets the nodes run on, and takes the shards up to this epoch out of the outbox.
     Release(Epoch),
+    /// Asks all the machine's nodes for a [`NodeEvent::Present`].
+    CallRoll(Roll),
     /// To be answered by a [`DiskEvent`].
     Disk(DiskWork),
 }
@@ -281,7 +283,9 @@ impl Agent {
     }
 
     fn direct_nodes(&mut self, now: Time) {
-        let (Some(spec), Some(Directive { run, start, .. })) = (&self.spec, &self.directive) else { return };
+        let (Some(spec), Some(Directive { run, start, roll, .. })) = (&self.spec, &self.directive) else {
+            return;
+        };
         let own = spec.nodes_on(&run.placement, &self.name);
         let is_over = match spec.goal {
             Goal::Train(_) => matches!(run.phase, Phase::Finished | Phase::Failed),
@@ -292,6 +296,7 @@ impl Agent {
         if is_over || run.phase != Phase::Finishing {
             self.nodes.keep(now, if is_over { &[] } else { own }, self.patience(), &mut self.work);
         }
+        self.nodes.call_roll(*roll, &mut self.work);
         let Phase::Running { base, released } = run.phase else { return };
         if let Some((incarnation, peers)) = start
             && *incarnation == self.incarnation()
@@ -346,7 +351,7 @@ impl Agent {
     /// Its heartbeat for the coordinator.
     pub fn heartbeat_for_coordinator(&self, now: Time) -> Heartbeat {
         let known = self.directive.as_ref().map_or(Epoch::MAX, |directive| directive.known);
-        Heartbeat { acks: self.nodes.acks(), ..self.heartbeat(now, known) }
+        Heartbeat { acks: self.nodes.acks(), roll: self.nodes.answered, ..self.heartbeat(now, known) }
     }
 
     /// Its heartbeat for a listener who has no record of `known` and later epochs.
@@ -382,6 +387,7 @@ impl Agent {
             failures: self.nodes.latest_failures(),
             released: self.nodes.released(),
             acks: Vec::new(),
+            roll: Roll::default(),
             stored: self.storage.stored(),
             saved: self.saved,
             knows_latest: self.knows_latest,

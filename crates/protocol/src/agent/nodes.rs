@@ -9,7 +9,7 @@ use stratum_base::progress::Pace;
 use stratum_base::timeouts::{HEARTBEAT, LATE, SILENCE};
 
 use super::Work;
-use crate::{Cause, Epoch, EpochAck, Failure, GenerationId, Machine, NodesState, Part, Stall, Time};
+use crate::{Cause, Epoch, EpochAck, Failure, GenerationId, Machine, NodesState, Part, Roll, Stall, Time};
 
 /// The pause before a failed node is started again doubles with each strike, so that trouble has time to pass.
 const MOST_DOUBLINGS: u32 = 4;
@@ -21,6 +21,8 @@ pub enum NodeEvent {
     Alive(Pace),
     /// Data has moved on its links.
     Exchanged,
+    /// It answers this roll call.
+    Present(Roll),
     /// It has loaded, and listens here.
     Ready(SocketAddr),
     /// It has all its connections for this generation.
@@ -85,6 +87,7 @@ struct Process {
     /// Since when it has been in one call to a file system.
     stuck_since: Option<Time>,
     address: Option<SocketAddr>,
+    answered: Roll,
     /// How far it is in the running generation.
     state: NodesState,
     /// The peers that it does not hear, and since when.
@@ -106,11 +109,21 @@ pub(super) struct Nodes {
     running: Option<Running>,
     /// How many failures there have been.
     pub failures: u64,
+    /// The latest roll call, and the latest that all have answered.
+    called: Roll,
+    pub answered: Roll,
 }
 
 impl Nodes {
     pub fn new(machine: Machine) -> Self {
-        Self { machine, nodes: BTreeMap::new(), running: None, failures: 0 }
+        Self {
+            machine,
+            nodes: BTreeMap::new(),
+            running: None,
+            failures: 0,
+            called: Roll::default(),
+            answered: Roll::default(),
+        }
     }
 
     /// Starts the `wanted` nodes that have no process, and kills all others and those that are silent for `patience`.
@@ -147,6 +160,7 @@ impl Nodes {
             }
             NodeEvent::Alive(_) => process.stuck_since = None,
             NodeEvent::Ready(address) => (process.address, node.wanted_since) = (Some(address), None),
+            NodeEvent::Present(roll) => process.answered = roll,
             NodeEvent::Connected(of) if is_current(of) => process.state = NodesState::Running,
             NodeEvent::Predicted(of) if is_current(of) => process.state = NodesState::Done,
             NodeEvent::Unheard(of, peers) if is_current(of) => {
@@ -231,6 +245,16 @@ impl Nodes {
         if self.running.take().is_some() {
             self.processes_mut().for_each(|process| (process.state, process.unheard) = Default::default());
             work.push(Work::Halt);
+        }
+    }
+
+    /// Passes a new roll call on. Between two starts the agent answers alone.
+    pub fn call_roll(&mut self, roll: Roll, work: &mut Vec<Work>) {
+        if std::mem::replace(&mut self.called, roll) != roll && self.running.is_some() {
+            work.push(Work::CallRoll(roll));
+        }
+        if self.running.is_none() || self.processes().all(|(_, process)| process.answered == roll) {
+            self.answered = roll;
         }
     }
 

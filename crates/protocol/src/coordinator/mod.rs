@@ -113,6 +113,7 @@ pub struct Coordinator {
     /// The latest epoch of the running generation that is committed and has its copies.
     reached: Epoch,
     roll_call: RollCall,
+    rolls_called: u64,
     hosts: Hosts,
     setbacks: Setbacks,
     tasks: BTreeMap<Machine, Tasks>,
@@ -147,6 +148,7 @@ impl Coordinator {
             recovered: Vec::new(),
             reached: 0,
             roll_call: RollCall::default(),
+            rolls_called: 0,
             hosts: Hosts::default(),
             setbacks: Setbacks::default(),
             tasks: BTreeMap::new(),
@@ -262,7 +264,11 @@ impl Coordinator {
             let (assignment, known) = (self.spec.id, self.commit_log.next_epoch());
             let start = self.start_for(machine, heartbeat);
             let to = Some((machine.clone(), heartbeat.incarnation.agent));
-            (machine, Directive { to, assignment, run: self.told.clone(), start, tasks, known, records })
+            let roll = if self.told.placement.contains(machine) { self.roll() } else { Default::default() };
+            (
+                machine,
+                Directive { to, roll, assignment, run: self.told.clone(), start, tasks, known, records },
+            )
         })
     }
 

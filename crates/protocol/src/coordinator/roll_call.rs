@@ -1,8 +1,8 @@
 //! Hearing every machine afresh before an epoch is committed, and again before it is declared saved.
 //!
-//! The coordinator raises [`RunState::roll`](crate::RunState::roll), and each agent's next heartbeat repeats it. So
-//! the machine was there after the epoch was ripe. It may be lost just after it has answered: no message can say
-//! anything of the time that it is under way, so that window is a round trip and cannot be closed.
+//! A directive carries a new [`Roll`], which the agent passes to its nodes and repeats once all have. So they were
+//! there after the epoch was ripe. One may be lost just after it has answered: no message can say anything of the
+//! time that it is under way, so that window is a round trip and cannot be closed.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use std::time::Duration;
 use stratum_base::timeouts::{HEARTBEAT, LATE, SILENCE};
 
 use super::Coordinator;
-use crate::{Epoch, Heartbeat, Machine, Time};
+use crate::{Epoch, Heartbeat, Machine, Roll, Time};
 
 /// The last epochs that wait for nothing but a roll call, or zero.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -49,18 +49,19 @@ impl Coordinator {
             }
         }
         if confirmed != ripe {
-            self.run.roll += 1;
+            self.rolls_called += 1;
             self.roll_call.open = Some((self.now, ripe, self.run.placement.iter().cloned().collect()));
         }
         confirmed
     }
 
-    /// A machine does not count as there while a node, a link, its disk or its lease is late.
+    /// The latest roll call.
+    pub(super) fn roll(&self) -> Roll {
+        (self.token.0, self.rolls_called)
+    }
+
+    /// A machine does not count as there while a link, its disk or its lease is late.
     fn is_answer(&self, heartbeat: &Heartbeat) -> bool {
-        heartbeat
-            .run
-            .as_ref()
-            .is_some_and(|run| (&run.coordinator, run.roll) == (&self.run.coordinator, self.run.roll))
-            && heartbeat.silences.iter().all(|(_, length)| *length < LATE)
+        heartbeat.roll == self.roll() && heartbeat.silences.iter().all(|(_, length)| *length < LATE)
     }
 }

@@ -27,6 +27,9 @@ const EPOCHS: &str = "epochs";
 const INCOMING: &str = "incoming";
 const ROOT: &str = "";
 
+/// The file that a running agent writes twice a second.
+pub const PULSE_FILE: &str = "pulse";
+
 /// The most of a shard that is in memory at once.
 pub const PIECE_BYTES: usize = 4 << 20;
 
@@ -285,7 +288,7 @@ impl<D: Disk> Store<D> {
 
     /// Returns once the disk has synced a byte, or has refused to. Either shows that it does not hang.
     pub fn pulse(&self) {
-        let _ = self.0.write("pulse", b".").and_then(|()| self.0.sync("pulse"));
+        let _ = self.0.write(PULSE_FILE, b".").and_then(|()| self.0.sync(PULSE_FILE));
     }
 
     /// Finds out whether the disk takes one more copy, as large as the newest.

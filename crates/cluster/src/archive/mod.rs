@@ -193,7 +193,7 @@ impl Archive {
             roster.merge(theirs.roster.contacts());
         }
         let agent = |answers: &Answers, name: &Machine| {
-            Some((name.clone(), Holder::Agent(client.clone(), answers.roster.contacts().get(name)?.address)))
+            Some((name.clone(), Holder::Agent(client.to(name), answers.roster.contacts().get(name)?.address)))
         };
         let (mut call, mut goes_on) = (RollCall::begin(client.clone(), &roster), true);
         while goes_on {
@@ -365,7 +365,7 @@ impl Archive {
     /// The heartbeats of the agents that the log has announced, for a run that has no roster.
     pub fn ask_announced_agents(&self) -> Result<BTreeMap<Machine, Heartbeat>> {
         let client = self.client()?;
-        let agents = self.log.agents().map(|(name, at)| (name.clone(), Holder::Agent(client.clone(), at)));
+        let agents = self.log.agents().map(|(name, at)| (name.clone(), Holder::Agent(client.to(name), at)));
         Ok(ask_at_once(agents, Query::Heartbeat, PROMPT).collect())
     }
 }

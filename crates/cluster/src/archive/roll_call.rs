@@ -84,7 +84,7 @@ impl RollCall {
 
     fn keep_asking(&self, machine: Machine, address: SocketAddr) {
         let (client, began, rosters_asked, replies) =
-            (self.client.clone(), self.began, self.rosters_asked.clone(), self.channel.0.clone());
+            (self.client.to(&machine), self.began, self.rosters_asked.clone(), self.channel.0.clone());
         let mut is_new = true;
         background("ask", move || -> Result<(), mpsc::SendError<Reply>> {
             loop {

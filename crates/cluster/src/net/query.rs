@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::io::{self, Cursor, ErrorKind, Read, Write};
 use std::net::SocketAddr;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use serde::de::DeserializeOwned;
@@ -110,6 +110,8 @@ fn while_working<T>(link: &Link, work: impl FnOnce() -> T) -> T {
 /// Asks queries. Links are reused, since short epochs would otherwise use up the host's ports.
 pub struct Client {
     credentials: Credentials,
+    /// The only machine that may answer, if there is one.
+    addressee: Option<Machine>,
     /// How long it waits for a connection, or for the next frame.
     timeout: Duration,
     /// Since when each address that owes an answer has sent nothing.
@@ -128,7 +130,13 @@ impl Client {
     /// A client that gives up on a server that has been silent for `timeout`.
     pub fn with_timeout(credentials: Credentials, timeout: Duration) -> Self {
         let (awaited, under_way, idle) = Default::default();
-        Self { credentials, timeout, awaited, under_way, idle }
+        Self { credentials, addressee: None, timeout, awaited, under_way, idle }
+    }
+
+    /// Another client, all of whose queries are for `machine` alone.
+    pub fn to(&self, machine: &Machine) -> Arc<Self> {
+        let client = Self::with_timeout(self.credentials.clone(), self.timeout);
+        Arc::new(Self { addressee: Some(machine.clone()), ..client })
     }
 
     /// How long queries to `address` have gone without a sign of life, failed ones included.
@@ -164,7 +172,7 @@ impl Client {
         query: &Query,
         sink: &mut impl Write,
     ) -> io::Result<Result<(), String>> {
-        let query = serde_json::to_vec(query)?;
+        let query = serde_json::to_vec(&self.addressee.iter().fold(query.clone(), Query::to))?;
         lock(&self.awaited).entry(address).or_insert_with(Instant::now);
         let begin = |link: Link| {
             link.send(0, &query)?;

@@ -123,7 +123,7 @@ pub struct NodeResult {
 impl NodeResult {
     pub fn copy_into(self, into: &mut impl Write) -> Result<()> {
         let Self { client, address, machine, node } = self;
-        client.stream(address, &Query::Predictions(node), into).with_context(|| {
+        client.stream(address, &Query::Predictions(node).to(&machine), into).with_context(|| {
             format!("cannot get the result of node {node} from {machine}; run the command again")
         })
     }

@@ -1,18 +1,21 @@
 """The Ray launcher: reserves machines of a Ray cluster, and keeps an agent running on each.
 
-`stratum train` runs this module, with a `Request` as JSON in its one argument, and shows the user
-each line that it prints. A line on stdin ends it, and says what becomes of the reservation.
+`stratum train` runs this module, with a `Request` as JSON in its one argument. Each line on stdin
+is a `Search`, or else the last word, which says what becomes of the reservation. Nothing else
+ever releases one. Each line on stdout is JSON for the command, or else a note for the user.
 
 The reservation is a placement group with a bundle on each machine, and an actor in each bundle.
-All are detached, so they outlive the submitter, and Ray itself moves a lost machine's to another.
+Those of a run that trains are detached, so they outlive the submitter, and Ray itself moves a lost
+machine's to another.
 """
 
 import contextlib
 import ctypes
+import functools
 import json
 import os
+import queue
 import re
-import select
 import shutil
 import signal
 import socket
@@ -28,83 +31,136 @@ from typing import Any
 
 try:
     import ray
-    from ray.util import get_placement_group, placement_group, remove_placement_group
-    from ray.util.scheduling_strategies import PlacementGroupSchedulingStrategy
+    from ray.util import (
+        get_placement_group,
+        placement_group,
+        placement_group_table,
+        remove_placement_group,
+    )
+    from ray.util.scheduling_strategies import (
+        NodeAffinitySchedulingStrategy,
+        PlacementGroupSchedulingStrategy,
+    )
 except ImportError:
     sys.exit(f"{sys.executable} lacks Ray; install it with `pip install ray`")
 
 NAMESPACE = "stratum"
 PR_SET_PDEATHSIG = 1
 ANSWER_SECONDS = 3
+DISK_SECONDS = 30
+PIECE_BYTES = 4 << 20
+HOST = re.compile(r"[0-9a-f][0-9a-f.:]*")
+STORED_FILE = re.compile(r"ledger|epochs/(\d+)/(manifest|record|stage-\d+\.safetensors)")
 
 
 @dataclass
 class Request:
     """What to reserve, and how to start an agent there."""
 
-    reservation: str
+    run_id: str
     machines: list[str]
-    restoring: list[str]
+    # Whether the machines will save epochs. If not, a new reservation goes with this process.
+    lasting: bool
     cores: int | None
     memory_bytes: int | None
     binary: str
     credentials: str
+    # Has a folder for each host that has served the run, for what is fetched from it later.
+    hosts: str
     scratch: str
     host: str | None
     port: int
     ports: str | None
 
+    @property
+    def reservation(self) -> str:
+        return f"stratum-{self.run_id}"
+
+
+@dataclass
+class Search:
+    """The epochs to look for on hosts that have left the run: those that are kept, and not held."""
+
+    held: list[int]
+    kept_from: int
+    best: int | None
+
+    def wants(self, epoch: int) -> bool:
+        return epoch not in self.held and (epoch >= self.kept_from or epoch in (0, self.best))
+
 
 class Machine:
-    """The actor that holds a machine for as long as its agent lives."""
+    """The actor that holds a machine, and keeps its agent running until that is dismissed.
+
+    Ray never restarts an actor whose constructor has raised, so all that can fail is in a thread.
+    """
 
     def __init__(self, request: Request, name: str, secrets: dict[str, bytes]) -> None:
-        self.born = time.time()
-        ip = ray.util.get_node_ip_address()
-        # By address, since several Ray nodes may share a host or the scratch folder.
-        folder = Path(request.scratch, ip)
-        _create_private(folder)
-        self.credentials = tempfile.TemporaryDirectory(dir=folder)
-        for file, secret in secrets.items():
-            Path(self.credentials.name, file).touch(0o600)
-            Path(self.credentials.name, file).write_bytes(secret)
-
-        replaces = ray.get_runtime_context().was_current_actor_reconstructed
-        join = (replaces and _oldest_agent(request, name)) or f"{request.host}:{request.port}"
-        command = [
-            shutil.which(request.binary) or "stratum",
-            *("agent", "--exit-when-done", "--join", join, "--name", name, "--dir", str(folder)),
-            *("--credentials", self.credentials.name, "--advertise", ip),
-            *(["--ports", request.ports] if request.ports else []),
-            *(["--inherit"] if name in request.restoring and not replaces else []),
-        ]
-        self.agent = subprocess.Popen(
-            command, stderr=subprocess.PIPE, text=True, preexec_fn=_die_with_parent
-        )
+        self.request, self.name, self.secrets = request, name, secrets
+        self.born, self.ip = time.time(), ray.util.get_node_ip_address()
+        self.replaces = ray.get_runtime_context().was_current_actor_reconstructed
+        self.submitter = f"{request.host}:{request.port}"
+        self.command: str | None = None
         self.address: str | None = None
-        self.last_line = ""
-        self.has_spoken = threading.Event()
-        threading.Thread(target=self._follow_agent, daemon=True).start()
+        self.trouble: str | None = None
+        self.is_wanted = threading.Event()
+        self.is_wanted.set()
+        threading.Thread(target=self._keep_agent, daemon=True).start()
 
-    def introduce(self) -> tuple[float, str]:
-        """When this machine's agent began, and where it listens."""
-        self.has_spoken.wait()
-        if self.address is None:
-            raise RuntimeError(self.last_line)
-        return self.born, self.address
+    def introduce(self) -> dict[str, Any]:
+        """When this machine began, and where its agent listens or why it has none."""
+        return {"born": self.born, "ip": self.ip, "address": self.address, "trouble": self.trouble}
 
-    def _follow_agent(self) -> None:
-        for line in self.agent.stderr or ():
-            self.last_line = line
-            print(line, end="", file=sys.stderr)
-            if found := re.search(r"listens at (\S+),", line):
-                self.address = found[1]
-            self.has_spoken.set()
-        dismissed = self.agent.wait() == 0
-        self.credentials.cleanup()
-        if not dismissed:
-            time.sleep(1)
-            os._exit(1)  # Ray then starts the actor again.
+    def attend(self, command: str, submitter: str) -> dict[str, Any]:
+        """The same. A new command gets an agent, even if the last one has dismissed it."""
+        if command != self.command:
+            self.command, self.submitter = command, submitter
+            self.is_wanted.set()
+        return self.introduce()
+
+    def _keep_agent(self) -> None:
+        while self.is_wanted.wait():
+            try:
+                self._run_agent()
+                self.is_wanted.clear()
+            except Exception as error:
+                self.trouble = str(error)
+                time.sleep(1)
+            self.address, self.replaces = None, True
+
+    def _run_agent(self) -> None:
+        request = self.request
+        # By address, since several Ray nodes may share a host or the scratch folder.
+        folder = Path(request.scratch, self.ip)
+        _create_private(folder)
+        with tempfile.TemporaryDirectory(dir=folder) as credentials:
+            for file, secret in self.secrets.items():
+                Path(credentials, file).touch(0o600)
+                Path(credentials, file).write_bytes(secret)
+            join = (self.replaces and _oldest_agent(request, self.name)) or self.submitter
+            command = [
+                shutil.which(request.binary) or "stratum",
+                *("agent", "--exit-when-done", "--join", join, "--name", self.name),
+                *("--dir", str(folder), "--credentials", credentials, "--advertise", self.ip),
+                *(["--ports", request.ports] if request.ports else []),
+            ]
+            agent = subprocess.Popen(
+                command,
+                stderr=subprocess.PIPE,
+                text=True,
+                errors="replace",
+                preexec_fn=_die_with_parent,
+            )
+            line = ""
+            for line in agent.stderr or ():
+                with contextlib.suppress(OSError):  # The disk of Ray's logs may be full.
+                    print(line, end="", file=sys.stderr)
+                if found := re.search(r"listens at (\S+),", line):
+                    self.address, self.trouble = found[1], None
+                elif self.address is None:
+                    self.trouble = line.strip()
+            if agent.wait() != 0:
+                raise RuntimeError(line.strip() or f"the agent ended with {agent.returncode}")
 
 
 def _create_private(folder: Path) -> None:
@@ -122,18 +178,100 @@ def _die_with_parent() -> None:
     ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGTERM)
 
 
+def _actors(request: Request) -> dict[str, Any]:
+    """The reservation's living actors, by their machines' names."""
+    prefix, actors = f"{request.reservation}-", {}
+    for name in ray.util.list_named_actors():
+        if name.startswith(prefix):
+            with contextlib.suppress(ValueError):  # It has just died.
+                actors[name.removeprefix(prefix)] = ray.get_actor(name)
+    return actors
+
+
+def _answers(asked: dict[str, Any], seconds: float) -> dict[str, Any]:
+    """The results of those calls that succeed in time."""
+    calls, answers = list(asked.values()), {}
+    ready = set(ray.wait(calls, num_returns=len(calls), timeout=seconds)[0]) if calls else set()
+    for key, call in asked.items():
+        with contextlib.suppress(ray.exceptions.RayError):
+            if call in ready:
+                answers[key] = ray.get(call, timeout=seconds)
+    return answers
+
+
 def _oldest_agent(request: Request, newcomer: str) -> str | None:
     """Whom a replacement joins, since the submitter may be gone or at another address by now."""
-    others = {f"{request.reservation}-{name}" for name in request.machines if name != newcomer}
-    names = others.intersection(ray.util.list_named_actors())
-    asked = [ray.get_actor(name).introduce.remote() for name in names]
-    if not asked:
-        return None
-    answers = []
-    for answer in ray.wait(asked, num_returns=len(asked), timeout=ANSWER_SECONDS)[0]:
-        with contextlib.suppress(ray.exceptions.RayError):
-            answers.append(ray.get(answer))
-    return min(answers)[1] if answers else None
+    asked = {
+        name: it.introduce.remote() for name, it in _actors(request).items() if name != newcomer
+    }
+    living = [it for it in _answers(asked, ANSWER_SECONDS).values() if it["address"]]
+    return min(living, key=lambda it: it["born"])["address"] if living else None
+
+
+def _stores_here(request: Request) -> dict[str, list[str]]:
+    """The files of the run's stores on this host, by the address under which each was made."""
+    stores = {}
+    for store in Path(request.scratch).glob(f"*/{request.run_id}"):
+        if all(it.lstat().st_uid == os.geteuid() for it in (store, store.parent)):
+            files = [*store.glob("epochs/*/*"), *store.glob("ledger")]
+            stores[store.parent.name] = [str(file.relative_to(store)) for file in files]
+    return stores
+
+
+def _piece(path: Path, offset: int) -> bytes:
+    with path.open("rb") as file:
+        file.seek(offset)
+        return file.read(PIECE_BYTES)
+
+
+@functools.cache
+def _on(node: str, function: Any) -> Any:
+    """A task for one node, which needs none of its processors to be free."""
+    place = NodeAffinitySchedulingStrategy(node, soft=False)
+    return ray.remote(function).options(num_cpus=0, max_retries=0, scheduling_strategy=place)
+
+
+def _folder_in(root: Path, *names: str) -> Path:
+    """Creates it if need be. A run's folder may be from elsewhere, so no link is followed."""
+    for folder in (root.joinpath(*names[:count]) for count in range(len(names) + 1)):
+        folder.mkdir(0o700, exist_ok=True)
+        if folder.is_symlink():
+            raise PermissionError(f"{folder} is a link")
+    return folder
+
+
+def _fetch(request: Request, search: Search, node: str, host: str, files: list[str]) -> None:
+    """Copies a store's commit log and wanted epochs. The command checks them, as any other copy."""
+    found = [match for file in files if (match := STORED_FILE.fullmatch(file))]
+    for file in [Path(it[0]) for it in found if it[1] is None or search.wants(int(it[1]))]:
+        source = Path(request.scratch, host, request.run_id, file)
+        folder = _folder_in(Path(request.hosts), host, *file.parent.parts)
+        with tempfile.TemporaryDirectory(dir=folder) as drafts:
+            with Path(drafts, file.name).open("wb") as draft:
+                read, piece = _on(node, _piece).remote, None
+                while piece is None or len(piece) == PIECE_BYTES:
+                    draft.write(piece := ray.get(read(source, draft.tell()), timeout=DISK_SECONDS))
+            Path(drafts, file.name).replace(folder / file.name)
+
+
+def _search(request: Request, search: Search, members: set[str]) -> list[str]:
+    """Fetches from the hosts that have left the run. Returns those that could not be read."""
+    nodes = {
+        node["NodeID"]: node["NodeManagerAddress"]
+        for node in ray.nodes()
+        if node["Alive"] and node["Resources"].get("CPU")
+    }
+    asked = {node: _on(node, _stores_here).remote(request) for node in nodes}
+    answers, read, unread = _answers(asked, DISK_SECONDS), set(members), set()
+    for node, stores in answers.items():
+        for host in filter(HOST.fullmatch, stores.keys() - read):
+            try:
+                _fetch(request, search, node, host, stores[host])
+                read.add(host)
+            except (OSError, ray.exceptions.RayError):
+                unread.add(host)
+    served = {folder.name for folder in Path(request.hosts).glob("*")}
+    return sorted((served - {nodes[node] for node in answers} | unread) - read)
 
 
 def _bundle(request: Request) -> dict[str, float]:
@@ -150,56 +288,118 @@ def _own_host() -> str:
         return probe.getsockname()[0]
 
 
-def _release(request: Request, group: Any) -> None:
-    # Ray would keep trying to restart actors whose group is gone, and their names would stay taken.
-    for name in ray.util.list_named_actors():
-        if name.startswith(request.reservation):
-            ray.kill(ray.get_actor(name))
-    remove_placement_group(group)
+class Reservation:
+    """The run's machines, for as long as one command uses them."""
 
+    def __init__(self, request: Request) -> None:
+        self.request, self.command = request, os.urandom(8).hex()
+        self.members: dict[str, dict[str, Any]] = {}
+        self.said: dict[str, str] = {}
+        self.noted: set[str] = set()
+        # An actor that is not detached lives only as long as the handle that made it.
+        self.handles: dict[str, Any] = {}
+        self._find_or_reserve()
 
-def _running_reservation(request: Request) -> Any:
-    """The run's reservation from an earlier command, unless it is of no use to this one."""
-    try:
-        group = get_placement_group(request.reservation)
-    except ValueError:
-        return None
-    if f"{request.reservation}-{request.machines[0]}" not in ray.util.list_named_actors():
-        _release(request, group)
-        return None
-    if group.bundle_count < len(request.machines):
-        sys.exit(f"the run holds {group.bundle_count} machines; stop it before asking for more")
-    return group
+    def _find_or_reserve(self) -> None:
+        request = self.request
+        self.lifetime: str | None = "detached"
+        self.since, self.has_started = time.monotonic(), False
+        try:
+            self.group = get_placement_group(request.reservation)
+            # One that never had a machine holds nothing.
+            self.is_new = not _actors(request) and not Path(request.hosts).exists()
+        except ValueError:
+            self.is_new, self.lifetime = True, "detached" if request.lasting else None
+            bundles = [_bundle(request)] * len(request.machines)
+            self.group = placement_group(
+                bundles, "STRICT_SPREAD", request.reservation, lifetime=self.lifetime
+            )
+        if (count := self.group.bundle_count) < len(request.machines):
+            sys.exit(f"the run holds {count} machines; stop it before asking for more")
 
+    def say(self, topic: str, line: str) -> None:
+        """Prints what is news."""
+        if self.said.get(topic) != line:
+            self.said[topic] = line
+            _print(line)
 
-def _start_agents(request: Request, group: Any) -> None:
-    request.host = request.host or _own_host()
-    secrets = {file.name: file.read_bytes() for file in Path(request.credentials).iterdir()}
-    actors = [
-        ray.remote(Machine)
-        .options(
+    def tend(self) -> None:
+        """Starts the actors that are missing, and tells how the machines are."""
+        request, state = self.request, placement_group_table(self.group)["state"]
+        actors, count = _actors(request), len(request.machines)
+        if state == "REMOVED":  # It was an earlier command's, and has gone with that.
+            if not actors:
+                self._find_or_reserve()
+            return
+        if state == "CREATED":
+            for index, name in enumerate(request.machines):
+                actors[name] = actors.get(name) or self._start_actor(index, name)
+        elif not actors and time.monotonic() > self.since + ANSWER_SECONDS:
+            free = self.group.bundle_specs[0]
+            self.say("wait", f"waiting for Ray to find {count} machines, each with {free} free")
+        submitter = f"{request.host}:{request.port}"
+        asked = {name: it.attend.remote(self.command, submitter) for name, it in actors.items()}
+        self.members = _answers(asked, 1)
+        agents = {name: it["address"] for name, it in self.members.items() if it["address"]}
+        self.say("agents", json.dumps({"agents": agents}, sort_keys=True))
+        for name, member in self.members.items():
+            if self.lifetime and member["ip"] not in self.noted:
+                with contextlib.suppress(OSError):
+                    _folder_in(Path(request.hosts), member["ip"])
+                    self.noted.add(member["ip"])
+            if trouble := member["trouble"]:
+                why = f"machine {name} cannot start an agent on {member['ip']}: {trouble}"
+                is_fatal = self.is_new and not self.has_started
+                self.say(name, json.dumps({"failure": why}) if is_fatal else why)
+        if len(agents) >= count and not self.has_started:
+            self.has_started = True
+            if self.is_new:
+                _print(f"Ray has reserved {count} machines as {request.reservation}")
+
+    def _start_actor(self, index: int, name: str) -> Any:
+        request = self.request
+        secrets = {file.name: file.read_bytes() for file in Path(request.credentials).iterdir()}
+        actor = ray.remote(Machine).options(
             name=f"{request.reservation}-{name}",
-            lifetime="detached",
+            get_if_exists=True,
+            lifetime=self.lifetime,
             max_restarts=-1,
-            max_task_retries=-1,
             num_cpus=0,
-            scheduling_strategy=PlacementGroupSchedulingStrategy(group, index),
+            scheduling_strategy=PlacementGroupSchedulingStrategy(self.group, index),
         )
-        .remote(request, name, secrets)
-        for index, name in enumerate(request.machines)
-    ]
-    # Raises if a machine cannot start an agent at all.
-    ray.get([actor.introduce.remote() for actor in actors])
+        self.handles[name] = actor.remote(request, name, secrets)
+        return self.handles[name]
+
+    def serve(self, searches: "queue.Queue[Search]") -> None:
+        """Answers one search after another."""
+        while search := searches.get():
+            try:
+                members = {it["ip"] for it in self.members.values() if it["address"]}
+                absent = _search(self.request, search, members)
+            except Exception as error:
+                absent = [f"Ray ({error})"]
+            _print(json.dumps({"absent": absent}))
+
+    def settle(self, word: str) -> None:
+        """Releases the machines if all that they hold has been collected, or they hold nothing."""
+        if word == "done" or (self.is_new and (word == "unused" or not self.request.lasting)):
+            # Ray would keep trying to restart actors whose group is gone, under their names.
+            for actor in _actors(self.request).values():
+                ray.kill(actor)
+            remove_placement_group(self.group)
 
 
-def _await_machines(group: Any, count: int) -> bool:
-    """Whether Ray has granted them before the submitter has lost interest."""
-    if not group.wait(ANSWER_SECONDS):
-        print(f"waiting for Ray to find {count} machines, each with {group.bundle_specs[0]} free")
-    while not group.wait(1):
-        if select.select([sys.stdin], [], [], 0)[0]:
-            return False
-    return True
+def _print(line: str) -> None:
+    """In one write, as two threads print."""
+    sys.stdout.write(f"{line}\n")
+
+
+def _read_orders(searches: "queue.Queue[Search]", last_word: "queue.Queue[str]") -> None:
+    for order in map(json.loads, sys.stdin):
+        if isinstance(order, str):
+            return last_word.put(order)
+        searches.put(Search(**order))
+    return last_word.put("leave")
 
 
 def main(request: Request) -> None:
@@ -209,23 +409,18 @@ def main(request: Request) -> None:
         log_to_driver=False,
         logging_level="ERROR",
     )
-    group, releasing_words = _running_reservation(request), {"done"}
-    if group is None:
-        bundles = [_bundle(request)] * len(request.machines)
-        group = placement_group(bundles, "STRICT_SPREAD", request.reservation, lifetime="detached")
-        releasing_words.add("unused")
-        started = False
-        try:
-            if not _await_machines(group, len(bundles)):
-                return
-            _start_agents(request, group)
-            started = True
-        finally:
-            if not started:
-                _release(request, group)
-        print(f"Ray has reserved {len(bundles)} machines as {request.reservation}")
-    if sys.stdin.readline().strip('"\n') in releasing_words:
-        _release(request, group)
+    request.host = request.host or _own_host()
+    reservation = Reservation(request)
+    searches: queue.Queue[Search] = queue.Queue()
+    last_word: queue.Queue[str] = queue.Queue()
+    threading.Thread(target=_read_orders, args=(searches, last_word), daemon=True).start()
+    threading.Thread(target=reservation.serve, args=(searches,), daemon=True).start()
+    while True:
+        with contextlib.suppress(queue.Empty):
+            return reservation.settle(last_word.get(timeout=2 if reservation.has_started else 0.2))
+        # Ray's own trouble must not end a command whose machines are training.
+        with contextlib.suppress(ray.exceptions.RayError):
+            reservation.tend()
 
 
 if __name__ == "__main__":

@@ -39,6 +39,13 @@ pub fn background<T: Send + 'static>(name: &str, work: impl FnOnce() -> T + Send
         .expect("cannot start a thread")
 }
 
+/// What `work` gives, unless it takes longer than `patience`. It is then left behind.
+pub fn within<T: Send + 'static>(patience: Duration, work: impl FnOnce() -> T + Send + 'static) -> Option<T> {
+    let (sender, outcome) = mpsc::channel();
+    background("within", move || sender.send(work()).is_ok());
+    outcome.recv_timeout(patience).ok()
+}
+
 /// Makes a panic in any thread end the process, whose parent then starts a whole one.
 pub fn exit_on_panic() {
     let report = std::panic::take_hook();

@@ -18,6 +18,7 @@
 //! etcd/             the submitter's member of etcd, for a run on fewer than three machines
 //! kept/             the epochs that the run keeps, fetched from real machines before they go
 //! kept/second/      a second copy of them
+//! ray/HOST/         a host that has served the run under Ray, and what was fetched from it after it had left
 //! ```
 //!
 //! The JSON files are under a checksum, and each that the run depends on has a second copy, `.NAME.spare`.
@@ -32,7 +33,7 @@ use anyhow::{Context, Result, bail};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stratum_base::timeouts::{POLL, PROMPT};
-use stratum_base::{BadInput, Corrupt, bad_input, private};
+use stratum_base::{BadInput, Corrupt, bad_input, private, warn};
 use stratum_job::Job;
 use stratum_protocol::Machine;
 use stratum_wire::Credentials;
@@ -66,6 +67,7 @@ pub(crate) const PLACEMENT: &str = "placement.json";
 pub(crate) const ETCD: &str = "etcd";
 pub(crate) const KEPT: &str = "kept";
 pub(crate) const SLURM: &str = "slurm";
+pub(crate) const RAY: &str = "ray";
 const KEPT_AGAIN: &str = "kept/second";
 const LOCK: &str = "lock";
 const TRAINING: &str = ".training";
@@ -92,9 +94,20 @@ impl RunFolder {
         [KEPT, KEPT_AGAIN].map(|name| (name.into(), self.path(name)))
     }
 
+    /// Every store in the folder, whichever launcher has written it.
+    pub(crate) fn stores(&self) -> Vec<(Machine, PathBuf)> {
+        let within = |parent| self.folders_in(parent).into_iter().map(move |name| format!("{parent}/{name}"));
+        let others = within(MACHINES).chain(within(RAY)).map(|name| (name.as_str().into(), self.path(name)));
+        self.kept().into_iter().chain(others).collect()
+    }
+
     /// The emulated machines that have a folder.
     pub(crate) fn machines(&self) -> Vec<Machine> {
-        let entries = fs::read_dir(self.path(MACHINES)).into_iter().flatten().flatten();
+        self.folders_in(MACHINES)
+    }
+
+    fn folders_in(&self, parent: &str) -> Vec<Machine> {
+        let entries = fs::read_dir(self.path(parent)).into_iter().flatten().flatten();
         let folders = entries.filter(|entry| entry.path().is_dir());
         let mut names: Vec<_> =
             folders.map(|entry| Machine::from(&*entry.file_name().to_string_lossy())).collect();
@@ -142,9 +155,18 @@ impl RunFolder {
         self.create()?;
         let file = self.open_lock(LOCK)?;
         let started = Instant::now();
+        let is_requeued = std::env::var("SLURM_RESTART_COUNT").is_ok_and(|count| count != "0");
         loop {
             match file.try_lock() {
                 Err(TryLockError::WouldBlock) if started.elapsed() < PROMPT => std::thread::sleep(POLL),
+                // Nobody would start this job again, and Slurm ends its earlier self as soon as it reaches that host.
+                Err(TryLockError::WouldBlock) if is_requeued => {
+                    warn(format_args!(
+                        "waiting for this job's earlier host to let go of {}",
+                        self.0.display()
+                    ));
+                    return Ok(file.lock().map(|()| file)?);
+                }
                 Err(TryLockError::WouldBlock) => {
                     bail!(
                         "another `stratum` command is already running {}; wait for it, or stop it first",
@@ -203,6 +225,12 @@ impl RunFolder {
         let path = self.path(name);
         disk::replace(&path, |draft| Ok(fs::write(draft, seal(value)?)?))
             .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Removes a JSON file and its spare.
+    pub(crate) fn remove(&self, name: &str) -> Result<()> {
+        let path = self.path(name);
+        Ok([&path, &spare_of(&path)].into_iter().try_for_each(|path| disk::remove(path))?)
     }
 
     /// What the agents were last given. Emulated machines have it too, should this folder's file be lost.

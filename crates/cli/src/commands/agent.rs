@@ -40,8 +40,8 @@ pub struct Args {
     /// Exit once `stratum train` has finished or is stopped, instead of staying to serve the saved epochs.
     #[arg(long)]
     exit_when_done: bool,
-    /// Begin with the epochs that `stratum train` kept, for a stopped run whose machines are gone.
-    #[arg(long)]
+    /// Has no effect: any agent is given the epochs that the run's folder has and the machines lack.
+    #[arg(long, hide = true)]
     inherit: bool,
     /// Be the agent itself, with these options as JSON, and not its supervisor.
     #[arg(long, hide = true)]
@@ -50,7 +50,7 @@ pub struct Args {
 
 /// Runs the command.
 pub fn run(args: Args) -> Result<()> {
-    let Args { name, advertise, port, ports, exit_when_done, inherit, .. } = args;
+    let Args { name, advertise, port, ports, exit_when_done, .. } = args;
     let (Some(join), Some(credentials), Some(dir)) = (args.join, args.credentials, args.dir) else {
         return agent::run(serde_json::from_str(&args.supervised.unwrap_or_default())?);
     };
@@ -66,7 +66,6 @@ pub fn run(args: Args) -> Result<()> {
         port,
         ports,
         exit_when_done,
-        inherit,
         emulated: false,
     };
     let stop = interruption()?;

@@ -20,7 +20,7 @@ use super::Options;
 use super::outbox::Outbox;
 use crate::assignment::Assignment;
 use crate::disk::Folder;
-use crate::etcd::Participant;
+use crate::etcd::{Participant, SUBMITTER};
 use crate::net::{Client, Contact, Interface, Query, Roster};
 use crate::process::background;
 
@@ -121,6 +121,7 @@ impl AgentContext {
 
 impl Supply for AgentContext {
     fn ask(&self, holder: Option<&Machine>, wanted: Wanted) -> io::Result<Vec<u8>> {
+        let holder = holder.filter(|name| name.as_str() != SUBMITTER);
         if let (Wanted::FreshShard(generation, epoch, node, offset), true) =
             (wanted, holder == Some(&self.name))
         {

@@ -150,6 +150,12 @@ impl Loop {
             context.address_of(Some(machine)).map(|address| context.fetcher.silence_of(address))
         };
         self.agent.watch_sources(now, |machine| silence_of(machine).unwrap_or_default());
+        for (&address, (_, follow)) in self.submitters.iter().filter(|(_, (heard, _))| now < *heard + LATE) {
+            if let Some(inheritance) = &follow.inheritance {
+                *lock(&context.submitter) = Some(address);
+                self.agent.inherit(now, inheritance);
+            }
+        }
         for work in self.agent.decide(now) {
             match work {
                 Work::Disk(task) => {

@@ -21,7 +21,6 @@ use super::leader::CoordinatorProcess;
 use super::nodes::Nodes;
 use super::outbox::Outbox;
 use super::{CAP_BYTES, Input, Loop, serve};
-use crate::archive::inherit;
 use crate::disk::{self, Folder};
 use crate::etcd::{Identity, Participant, SUBMITTER};
 use crate::net::{Caller, Client, Contact, Interface, Reserved, Roster, Sender, Server, resolve};
@@ -50,8 +49,6 @@ pub struct Options {
     pub ports: Option<Ports>,
     /// Whether to exit once the submitter is done, instead of staying to serve copies and later orders.
     pub exit_when_done: bool,
-    /// Whether to begin by copying the epochs that the submitter has kept from earlier machines.
-    pub inherit: bool,
     /// Whether the machine is emulated by the submitter, and so lives and dies with it.
     pub emulated: bool,
 }
@@ -64,10 +61,6 @@ pub fn run(options: Options) -> Result<()> {
     let node_niceness = take_precedence();
     let (input, inputs) = mpsc::channel();
     let (context, listener, coordinator_port) = settle(options, input.clone())?;
-    if context.options.inherit {
-        // Should this fail, the run waits for a machine that has the epoch, and says so.
-        let _ = inherit(&context.credentials, context.join_address, &context.store);
-    }
     let (context, now) = (Arc::new(context), Time::ZERO);
     let caller = Caller { name: context.name.clone(), contact: context.contact };
     let mut state = Loop {

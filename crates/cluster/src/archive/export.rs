@@ -183,13 +183,8 @@ fn require_kept(archive: &Archive, epoch: Epoch) -> Result<()> {
     )
 }
 
-pub(super) fn holders(contents: &BTreeMap<Machine, Contents>, record: &Record) -> Vec<Machine> {
-    let holds = |contents: &Contents| contents.copies.get(&record.epoch) == Some(&record.weights_sha256);
-    contents.iter().filter(|(_, contents)| holds(contents)).map(|(machine, _)| machine.clone()).collect()
-}
-
 /// Fetches an epoch the way that an agent repairs one, and holds it to its record.
-pub(super) fn download(
+fn download(
     sources: &BTreeMap<Machine, Holder>,
     record: &Record,
     holders: &[Machine],

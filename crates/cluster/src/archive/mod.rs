@@ -26,7 +26,7 @@ use stratum_wire::Credentials;
 
 pub use self::export::export;
 pub(crate) use self::export::{digest_of, latest_saved, record_of};
-pub(crate) use self::keep::{inherit, keep_locally};
+pub(crate) use self::keep::{Collected, Collection, records_from};
 pub(crate) use self::roll_call::Answers;
 use self::roll_call::RollCall;
 pub use self::verify::{Finding, Verification, verify};

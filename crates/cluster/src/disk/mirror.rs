@@ -2,16 +2,24 @@
 //!
 //! A Slurm job that is requeued may get none of its machines back, and gets no time to fetch from them. So all that
 //! such a machine stores is also written to its mirror before it counts as stored, and whichever host next takes the
-//! machine's name starts from there. Nothing is read from the mirror while the agent runs.
+//! machine's name starts from there. While the agent runs, the mirror is read only to find rot in it.
 
+use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Instant;
 
-use stratum_protocol::store::{Store, shard_path};
+use stratum_base::timeouts::SCRUB_REST;
+use stratum_protocol::Epoch;
+use stratum_protocol::store::{Checksum, Store, shard_path};
 
-use super::{Folder, create_private, store_at};
+use super::{Folder, create_private, piece_at, store_at};
+use crate::process::background;
+
+/// After reading a mirrored copy back, an agent rests this many times as long.
+const REST_PER_READ: u32 = 200;
 
 /// Where a store is mirrored.
 #[derive(Debug)]
@@ -40,19 +48,14 @@ impl Mirror {
 pub fn mirrored(own: &Path, mirror: &Path) -> io::Result<Store<Folder>> {
     create_private(mirror)?;
     let sides = [mirror, own].map(store_at);
-    let [ahead, behind] = match sides.each_ref().map(|side| side.survey(0).commit_log.next_epoch()) {
-        [mirrored, own] if mirrored < own => [&sides[1], &sides[0]],
-        _ => sides.each_ref(),
+    let standing = |side: &Store<Folder>| {
+        let found = side.survey(0);
+        (found.commit_log.next_epoch(), found.commit_log_intact)
     };
+    let [ahead, behind] =
+        if standing(&sides[0]) < standing(&sides[1]) { [&sides[1], &sides[0]] } else { sides.each_ref() };
     // Checkpoints come first, so that no record is ever without its own.
-    let epochs = &ahead.epochs() | &behind.epochs();
-    let newest = ahead.survey(0).commit_log.latest().map(|record| record.epoch);
-    for epoch in epochs {
-        // A run may keep thousands. Older ones that both sides have are left to the agent's scrubber.
-        let manifests = sides.each_ref().map(|side| side.manifest(epoch).ok());
-        if Some(epoch) < newest && manifests[0] == manifests[1] {
-            continue;
-        }
+    for epoch in &ahead.epochs() | &behind.epochs() {
         let good = sides.each_ref().map(|side| side.check(epoch).ok());
         let Some((source, manifest)) =
             sides.iter().zip(&good).find_map(|(side, it)| Some((side, it.as_ref()?)))
@@ -60,18 +63,63 @@ pub fn mirrored(own: &Path, mirror: &Path) -> io::Result<Store<Folder>> {
             continue;
         };
         for (side, _) in sides.iter().zip(&good).filter(|(_, found)| found.as_ref() != Some(manifest)) {
-            for stage in 0..manifest.shards.len() {
-                std::fs::copy(
-                    source.0.path(shard_path(epoch, stage)),
-                    side.0.path(side.receive(epoch, stage, &[])?),
-                )?;
+            for (stage, checksum) in manifest.shards.iter().enumerate() {
+                let copy = side.0.path(side.receive(epoch, stage, &[])?);
+                copy_shard(&source.0.path(shard_path(epoch, stage)), &copy, *checksum)?;
             }
             side.keep(manifest)?;
         }
     }
     copy_files(&ahead.0.root, &behind.0.root)?;
-    let mirror = Mirror { folder: mirror.into(), is_lost: false.into() };
-    Ok(Store(Folder { root: own.into(), mirror: Some(Arc::new(mirror)) }))
+    let mirror = Arc::new(Mirror { folder: mirror.into(), is_lost: false.into() });
+    let watched = Arc::downgrade(&mirror);
+    background("mirror", move || scrub(&sides, &watched));
+    Ok(Store(Folder { root: own.into(), mirror: Some(mirror) }))
+}
+
+/// Reads one mirrored copy after another back, for as long as the store is open. The file system serves a whole site,
+/// so it mostly rests.
+fn scrub([mirror, own]: &[Store<Folder>; 2], watched: &Weak<Mirror>) {
+    let (mut epoch, mut rest) = (Epoch::MAX, SCRUB_REST);
+    loop {
+        std::thread::sleep(rest);
+        let (Some(watched), began) = (watched.upgrade(), Instant::now()) else { return };
+        let epochs = own.epochs();
+        epoch = epochs.range(..epoch).next_back().or(epochs.last()).copied().unwrap_or(Epoch::MAX);
+        // Any other error is left for the next turn.
+        if let Ok(false) = mend(own, mirror, epoch) {
+            watched.is_lost.store(true, Ordering::Relaxed);
+        }
+        rest = SCRUB_REST.max(REST_PER_READ * began.elapsed());
+    }
+}
+
+/// Replaces the mirror's bad shards of `epoch`, each in one step. Returns false if its manifest is damaged, which
+/// only opening the store again mends.
+fn mend(own: &Store<Folder>, mirror: &Store<Folder>, epoch: Epoch) -> io::Result<bool> {
+    let manifest = own.manifest(epoch)?;
+    match mirror.manifest(epoch) {
+        Ok(found) if found == manifest => {}
+        // Otherwise the copy is on its way in or out.
+        found => return Ok(!found.is_err_and(|error| error.kind() == io::ErrorKind::InvalidData)),
+    }
+    for (stage, checksum) in manifest.shards.iter().enumerate() {
+        let path = shard_path(epoch, stage);
+        if checksum.verify(&path, |offset| mirror.piece_of_shard(epoch, stage, offset)).is_err() {
+            let draft = mirror.0.path("shard.new");
+            copy_shard(&own.0.path(&path), &draft, *checksum)?;
+            File::open(&draft)?.sync_all()?;
+            std::fs::rename(&draft, mirror.0.path(&path))?;
+        }
+    }
+    Ok(true)
+}
+
+/// Fails unless what was written has the `checksum`.
+fn copy_shard(from: &Path, to: &Path, checksum: Checksum) -> io::Result<()> {
+    std::fs::copy(from, to)?;
+    let copy = File::open(to)?;
+    checksum.verify(&to.to_string_lossy(), |offset| piece_at(&copy, offset))
 }
 
 /// Copies the commit log and the store's other files that lie directly in its folder.
@@ -88,7 +136,7 @@ fn copy_files(from: &Path, to: &Path) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use stratum_protocol::store::{Checksum, Manifest};
+    use stratum_protocol::store::Manifest;
     use stratum_protocol::{Facts, Record};
 
     use super::*;
@@ -121,6 +169,13 @@ mod tests {
         open()?;
         std::fs::write(own.join(shard_path(2, 0)), "rot")?;
         open()?;
+        // An older epoch and the log rot in the mirror, first between two agents and then under one.
+        std::fs::write(mirror.join(shard_path(1, 0)), "rot")?;
+        let log = std::fs::read(mirror.join("ledger"))?;
+        std::fs::write(mirror.join("ledger"), [b"x", &log[1..]].concat())?;
+        open()?;
+        std::fs::write(mirror.join(shard_path(0, 0)), "rot")?;
+        assert!(mend(&store_at(&own), &store_at(&mirror), 0)?);
         for found in [&own, &mirror].map(|side| store_at(side).survey(usize::MAX)) {
             assert_eq!((found.copies.len(), found.commit_log.since(0).len()), (3, 3));
         }

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use stratum_base::NodeId;
+use stratum_protocol::agent::Inheritance;
 use stratum_protocol::{AssignmentId, Directive, Epoch, Heartbeat, Machine};
 
 use super::{Contact, Roster};
@@ -45,6 +46,8 @@ pub struct Follow {
     pub knows_latest: bool,
     /// Whether it has all that it wants of the agents.
     pub done: bool,
+    /// What this machine is to fetch from it.
+    pub inheritance: Option<Inheritance>,
 }
 
 /// A machine, as the submitter sees it.

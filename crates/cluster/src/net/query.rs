@@ -35,8 +35,6 @@ pub enum Query {
     Contents(usize),
     /// The epochs that have a folder in the store.
     Epochs,
-    /// The contents of the submitter's own store of the last epochs.
-    Kept,
     /// A piece of an epoch.
     Epoch(Wanted),
     /// A piece of the dataset.

@@ -4,6 +4,7 @@
 //! nothing about saving, so a run on real machines goes on without it.
 
 mod checks;
+mod give_back;
 mod ids;
 mod initial;
 mod launcher;
@@ -18,6 +19,7 @@ mod probe;
 mod recall;
 mod recompute;
 mod replan;
+mod restore;
 mod results;
 mod session;
 mod standstill;

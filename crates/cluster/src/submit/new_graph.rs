@@ -10,6 +10,7 @@ use anyhow::Result;
 use stratum_job::{ClusterSpec, Job, Launcher, ModelSpec, TrainingSpec};
 use stratum_protocol::Epoch;
 
+use super::launcher::sbatch;
 use super::names::check_new_graph;
 use super::pass::{located, open_run};
 use super::{Question, User, predict, train};
@@ -45,7 +46,10 @@ pub(super) fn predict_on(
         // Random embeddings are drawn from the seed.
         training: TrainingSpec { epochs: 0, precision, seed, ..TrainingSpec::default() },
         // Agents that were started by hand belong to the trained run.
-        cluster: if cluster.launcher == Launcher::Manual { ClusterSpec::default() } else { cluster.clone() },
+        cluster: match cluster.launcher {
+            Launcher::Manual => ClusterSpec::default(),
+            _ => sbatch::distrust(cluster, user),
+        },
         plan: Default::default(),
     };
     train(&job, Default::default(), user)?;

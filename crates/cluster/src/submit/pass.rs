@@ -191,10 +191,4 @@ impl Session<'_> {
         let machine = assignment.spec.host_of(&placement, node).context("a node has no machine")?.clone();
         Ok(NodeResult { client: self.client.clone(), address: self.address_of(&machine)?, machine, node })
     }
-
-    /// Lets go of machines that [`borrow_machines`] gave.
-    pub fn give_back_machines(&mut self) -> Result<()> {
-        let is_local = self.assignment().subject.job.cluster.launcher == Launcher::Local;
-        if is_local { Ok(()) } else { self.dismiss_agents() }
-    }
 }

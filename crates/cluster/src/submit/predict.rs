@@ -69,7 +69,8 @@ pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Resul
         session.run_pass(&assignment.errand(Goal::Predict(epoch), Some(Task::Predict { embeddings })))?;
         gather(&mut session, embeddings, file)?;
         session.end_errand()?;
-        session.give_back_machines()
+        session.try_to_give_back_machines();
+        Ok(())
     })?;
     Ok(epoch)
 }

@@ -73,7 +73,8 @@ pub fn recompute(
     if job.cluster.launcher == Launcher::Slurm && session.folder.path(SLURM).exists() {
         session.folder.write(&verdict_file, &verdict)?;
     }
-    session.give_back_machines().map(|()| verdict)
+    session.try_to_give_back_machines();
+    Ok(verdict)
 }
 
 /// The record of `epoch`, if that is saved and the saved epoch before it is still kept.

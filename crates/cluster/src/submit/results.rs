@@ -1,4 +1,4 @@
-//! What the submitter gathers into the run's folder: nodes' usage, the timeline, and the last epochs.
+//! What the submitter gathers into the run's folder: nodes' usage, and the timeline.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -7,14 +7,12 @@ use std::io::{BufWriter, Write};
 use anyhow::Result;
 use serde_json::json;
 use stratum_base::timeouts::HEARTBEAT;
-use stratum_job::Launcher;
-use stratum_protocol::{CommitLog, Machine, Phase, listed};
+use stratum_protocol::{CommitLog, Machine, Phase};
 
 use super::session::Session;
-use crate::archive::{Place, keep_locally};
 use crate::disk;
 use crate::net::{Query, Status, Usage};
-use crate::run_folder::{NODES, ROSTER, TRACE};
+use crate::run_folder::{NODES, TRACE};
 
 impl Session<'_> {
     /// Gathers all that a finished run leaves, lets the agents go, and returns the records.
@@ -25,35 +23,8 @@ impl Session<'_> {
         self.write_usage();
         self.await_files()?;
         self.write_trace()?;
-        self.release_machines()
-    }
-
-    /// Fetches the epochs that must outlast real machines, lets their agents go, and returns the records.
-    pub fn release_machines(&mut self) -> Result<CommitLog> {
-        let commit_log =
-            self.monitor.as_ref().map(|monitor| monitor.commit_log().clone()).unwrap_or_default();
-        if self.assignment().subject.job.cluster.launcher != Launcher::Local {
-            let missing = keep_locally(&Place { run: self.folder.0.clone(), join: None }, &commit_log)?;
-            if !missing.is_empty() {
-                let epochs = listed(missing);
-                self.user.note(format!("no machine that answers has a copy of these older epochs: {epochs}"));
-            }
-            self.dismiss_agents()?;
-        }
-        Ok(commit_log)
-    }
-
-    /// Tells real machines that the submitter is done. Agents that were asked to exit then do.
-    pub fn dismiss_agents(&mut self) -> Result<()> {
-        self.done = true;
-        self.linger(2 * HEARTBEAT, |session| session.statuses.is_empty())?;
-        if self.assignment().subject.job.cluster.launcher == Launcher::Ray {
-            // The machines go back to Ray, and nobody should look for the run there.
-            self.files.flush()?;
-            disk::remove(&self.folder.path(ROSTER))?;
-            self.retire_etcd()?;
-        }
-        Ok(())
+        self.give_back_machines()?;
+        Ok(self.monitor.as_ref().map(|monitor| monitor.commit_log().clone()).unwrap_or_default())
     }
 
     /// The latest epoch of each of the assignment's nodes that has finished one, with its machine.

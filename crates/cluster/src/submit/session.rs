@@ -20,20 +20,20 @@ use stratum_graph::Dataset;
 use stratum_job::{ClusterSpec, Job, Launcher, Ports};
 use stratum_protocol::etcd_members::{self, Host};
 use stratum_protocol::monitor::{Event, Monitor, Told};
-use stratum_protocol::store::Store;
 use stratum_protocol::{AssignmentId, Epoch, Goal, Machine, Time};
 use stratum_wire::{Credentials, Listener};
 
 use super::ids::Ids;
 use super::initial::InitialShard;
-use super::launcher::{Launch, Shutdown};
+use super::launcher::{FormerHosts, Launch, Shutdown};
 use super::losses::Losses;
 use super::recall::Recall;
+use super::restore::{Estate, Restorer};
 use super::standstill::{Muster, Watchdog};
 use super::writer::Writer;
 use super::{News, User};
 use crate::assignment::{Assignment, Subject};
-use crate::disk::{self, Folder, store_at};
+use crate::disk;
 use crate::etcd::{self, Cluster, Identity, Participant, SUBMITTER};
 use crate::events::{self, Log};
 use crate::net::{
@@ -41,7 +41,7 @@ use crate::net::{
     Server, Status, bytes_answer, json_answer, resolve,
 };
 use crate::process::{Clock, gather};
-use crate::run_folder::{ASSIGNMENT, CREDENTIALS, ETCD, EVENTS, IDS, KEPT, PLACEMENT, ROSTER, RunFolder};
+use crate::run_folder::{ASSIGNMENT, CREDENTIALS, ETCD, EVENTS, IDS, PLACEMENT, ROSTER, RunFolder};
 use crate::verdicts::Verdicts;
 
 /// What agents may ask the submitter for.
@@ -49,6 +49,7 @@ use crate::verdicts::Verdicts;
 struct Offer {
     assignment: Option<Arc<Assignment>>,
     initial: Option<Arc<InitialShard>>,
+    estate: Arc<Estate>,
     directory: Directory,
 }
 
@@ -90,8 +91,11 @@ pub struct Session<'a> {
     pub etcd: Option<Participant>,
     /// How often its lease has been renewed, and when it last was.
     renewed: (u64, Option<Time>),
-    /// Set once the agents are no longer needed.
+    /// Set by [`Self::give_back_machines`] alone, once the agents are no longer needed.
     pub done: bool,
+    /// The machines whose older epochs this very command may give up. Those of earlier commands may be back.
+    pub given_up: Vec<String>,
+    pub restorer: Restorer,
     /// The machine in each slot of an assignment, as the run's folder has it.
     pub placed: (AssignmentId, Vec<Machine>),
     /// Whether the agents may outlive this command, so that the next must know their addresses.
@@ -110,7 +114,7 @@ impl<'a> Session<'a> {
     /// Makes the run's credentials if it has none, and listens.
     pub fn open(job: &Job, folder: RunFolder, user: &'a User<'a>) -> Result<Self> {
         let credentials = Credentials::create(&folder.path(CREDENTIALS))?;
-        let (listener, kept) = (listen(&job.cluster, &credentials)?, store_at(folder.path(KEPT)));
+        let listener = listen(&job.cluster, &credentials)?;
         let agents_last = job.cluster.launcher.outlives_the_command();
         let roster: Roster = match folder.read(ROSTER) {
             _ if !agents_last => Roster::default(),
@@ -118,6 +122,7 @@ impl<'a> Session<'a> {
             Err(_) if job.cluster.listen.as_ref().is_some_and(|at| !at.ends_with(":0")) => Roster::default(),
             read => read?.unwrap_or_default(),
         };
+        let restorer = Restorer::new(job.cluster.launcher, !roster.contacts().is_empty());
         let directory = Directory { roster, ..Directory::default() };
         let offer = Arc::new(Mutex::new(Offer { directory, ..Offer::default() }));
         let (contact, (deliver, received), offered) =
@@ -131,7 +136,7 @@ impl<'a> Session<'a> {
             _server: Server::start(
                 listener,
                 move |message| drop(deliver.send(message)),
-                move |query| progress::watched(|| answer(&offered, &kept, dataset.as_ref(), query)),
+                move |query| progress::watched(|| answer(&offered, dataset.as_ref(), query)),
             ),
             client: Arc::new(Client::new(credentials.clone())),
             recall: Recall::default(),
@@ -156,6 +161,8 @@ impl<'a> Session<'a> {
             etcd: None,
             renewed: (0, None),
             done: false,
+            given_up: Vec::new(),
+            restorer,
             placed: folder.read(PLACEMENT)?.unwrap_or_default(),
             launch: None,
             ports: job.cluster.ports.clone(),
@@ -180,8 +187,40 @@ impl<'a> Session<'a> {
         if job.cluster.launcher != Launcher::Manual && self.roster().contacts().is_empty() {
             self.muster.patience = FIRST_ELECTION;
         }
-        self.launch = Some(Launch::start(job, &self.folder, self.contact.address, emulated)?);
+        let is_lasting = self.log.is_some() && job.training.epochs > 0;
+        if job.cluster.launcher == Launcher::Ray && !is_lasting && self.roster().contacts().is_empty() {
+            self.agents_last = false;
+        }
+        self.launch = Some(Launch::start(job, &self.folder, self.contact.address, emulated, is_lasting)?);
         Ok(())
+    }
+
+    /// Offers what the run's folder has and the machines lack.
+    pub fn offer_estate(&self, estate: Estate) {
+        lock(&self.offer).estate = Arc::new(estate);
+    }
+
+    /// The way to hosts that the scheduler has taken from the run.
+    pub fn former_hosts(&self) -> FormerHosts {
+        self.launch.as_ref().map(|launch| launch.former_hosts.clone()).unwrap_or_default()
+    }
+
+    /// Leaves no address of the agents for the next command.
+    pub fn forget_roster(&mut self) -> Result<()> {
+        self.agents_last = false;
+        self.files.flush()?;
+        self.folder.remove(ROSTER)
+    }
+
+    /// The scheduler knows where its agents are, even if the roster is lost or all of them have moved.
+    fn meet_launched_agents(&self) {
+        let launched = self.launch.iter().flat_map(|launch| &launch.agents);
+        for (name, &address) in launched.filter(|(name, _)| !self.heard.contains_key(name)) {
+            self.update_roster(|roster| {
+                roster.contacts().get(name).is_none_or(|known| known.address != address)
+                    && roster.meet(name, Contact { address, started: 0 })
+            });
+        }
     }
 
     /// Issues an assignment that beats all that any agent has, and follows it. Some machine must have been heard.
@@ -195,6 +234,7 @@ impl<'a> Session<'a> {
                 machines[at]
             );
         }
+        self.restore_once(&assignment.spec)?;
         self.stamp(&mut assignment);
         let founds_etcd = self.cluster.is_none() && !assignment.spec.site_etcd;
         assignment.etcd = match founds_etcd {
@@ -408,6 +448,8 @@ impl<'a> Session<'a> {
         let now = self.clock.now();
         self.heard.retain(|_, heard| now < *heard + SILENCE);
         self.statuses.retain(|machine, _| self.heard.contains_key(machine));
+        self.meet_launched_agents();
+        self.serve_restorer();
         self.keep_up()?;
         let id = self.assignment_id();
         self.watch_progress(now);
@@ -514,8 +556,14 @@ impl<'a> Session<'a> {
             (monitor.commit_log().next_epoch(), Some(monitor.told().epoch).filter(|&epoch| epoch > 0))
         });
         let knows_latest = self.losses.knows_latest && self.monitor.is_some();
-        let follow =
-            Follow { assignment: self.assignment_id(), known, reported, knows_latest, done: self.done };
+        let follow = Follow {
+            assignment: self.assignment_id(),
+            known,
+            reported,
+            knows_latest,
+            done: self.done,
+            inheritance: None,
+        };
         let (placement, has_etcd) =
             (self.placement(), self.renewed.1.is_some_and(|renewed| now < renewed + LATE));
         for (machine, contact) in lock(&self.offer).directory.roster.contacts() {
@@ -524,7 +572,8 @@ impl<'a> Session<'a> {
                 || registered.contains(machine)
                 || placement.contains(machine)
             {
-                self.sender.publish(now, contact.address, Message::Follow(follow.clone()));
+                let follow = Follow { inheritance: self.restorer.order_for(machine), ..follow.clone() };
+                self.sender.publish(now, contact.address, Message::Follow(follow));
             }
         }
         self.sender.sweep(now);
@@ -610,12 +659,7 @@ fn listen(cluster: &ClusterSpec, credentials: &Credentials) -> Result<Listener> 
     }
 }
 
-fn answer(
-    offer: &Mutex<Offer>,
-    kept: &Store<Folder>,
-    dataset: Option<&Dataset>,
-    query: Query,
-) -> io::Result<Answer> {
+fn answer(offer: &Mutex<Offer>, dataset: Option<&Dataset>, query: Query) -> io::Result<Answer> {
     if let (Query::Tiles(request), Some(dataset)) = (&query, dataset) {
         return bytes_answer(request.answer_from(dataset));
     }
@@ -623,15 +667,12 @@ fn answer(
     match query {
         Query::Assignment => json_answer(&offer.assignment),
         Query::Directory => json_answer(&offer.directory),
-        Query::Kept => {
-            drop(offer);
-            json_answer(&kept.survey(0))
-        }
         Query::Epoch(wanted) => {
             let initial = offer.initial.clone().filter(|_| InitialShard::has(wanted));
+            let estate = offer.estate.clone();
             drop(offer);
-            let bytes = initial.map_or_else(|| wanted.read(kept), |initial| initial.answer(wanted))?;
-            Ok(Box::new(Cursor::new(bytes)))
+            let bytes = estate.answer(wanted).or_else(|| Some(initial?.answer(wanted)));
+            Ok(Box::new(Cursor::new(bytes.ok_or(ErrorKind::NotFound)??)))
         }
         _ => Err(ErrorKind::Unsupported.into()),
     }

@@ -14,6 +14,7 @@ use stratum_protocol::{Cause, CommitLog, Epoch, Goal, Phase, Stall, Time};
 use stratum_supply::Need;
 
 use super::checks::Checks;
+use super::give_back::leave_earlier_machines;
 use super::launcher::sbatch;
 use super::machines::{check_machines, emulated_machines, plan};
 use super::names::record_names;
@@ -75,6 +76,7 @@ fn train_under(
     watchdog.log_to(None);
     let planned = planned.transpose()?;
     let _lock = early_lock.map_or_else(|| claim(&folder, &subject), Ok)?;
+    leave_earlier_machines(&folder, job, &recovery, user)?;
     // A job that the machines may yet refuse does not replace one that they have accepted.
     if !folder.path(ASSIGNMENT).exists() {
         folder.write_durably(JOB, job)?;
@@ -111,6 +113,7 @@ fn train_under(
     let (mut session, dataset) = (Session::open(job, folder, user)?, Arc::new(dataset));
     (session.log, session.watchdog) = (Some(log), watchdog.clone());
     session.losses.knows_latest = knows_latest;
+    session.given_up.clone_from(&recovery.gone);
     session.losses.gone.extend(recovery.gone.iter().map(|name| name.as_str().into()));
     let replanner = Replanner::new(dataset.clone(), session.client.clone());
     let mut run = Run { session, dataset, replanner, checks };
@@ -234,6 +237,8 @@ impl Run<'_> {
             let has_finished = matches!(self.session.ending, Some(Event::Finished(_)));
             let Told { epoch, stalled, .. } = self.session.told();
             match self.session.ending.clone() {
+                Some(Event::Failed(stall))
+                    if stall.cause == Cause::Corrupt && self.go_on_from_folder()? => {}
                 Some(Event::Failed(stall)) => return Err(self.fail(failure(stall))),
                 // A run has not finished until its last check has passed.
                 _ if !stalled && self.checks.is_due(epoch, has_finished) => self.check(has_finished)?,
@@ -252,6 +257,17 @@ impl Run<'_> {
             }
         }
         self.stop()
+    }
+
+    /// Starts again if the epoch that the machines have lost can be had from the run's folder, and tells whether so.
+    fn go_on_from_folder(&mut self) -> Result<bool> {
+        let mut again = self.session.as_placed();
+        let is_restored = self.session.restore(&again.spec)?;
+        if is_restored {
+            self.session.name_others(&mut again);
+            self.issue(again, None)?;
+        }
+        Ok(is_restored)
     }
 
     /// Lends the machines to `recompute_every`, and then trains on. A check that cannot be made stays due.
@@ -282,10 +298,9 @@ impl Run<'_> {
 
     /// Ends the run for this `reason`, which no later trouble may hide.
     fn fail(&mut self, reason: anyhow::Error) -> anyhow::Error {
-        let saved = self.session.told().epoch;
         let _ = self.session.close_log(&events::Event::Failed { reason: reason.to_string() });
         let _ = self.session.retire_etcd();
-        self.release_machines(saved);
+        self.session.try_to_give_back_machines();
         reason
     }
 
@@ -306,20 +321,6 @@ impl Run<'_> {
         self.issue(assignment, Some(prediction))
     }
 
-    /// For a run that ends early, whose own reason must not be hidden by trouble here.
-    fn release_machines(&mut self, saved: Epoch) {
-        let known = self.session.monitor.as_ref().map_or(0, |monitor| monitor.commit_log().next_epoch());
-        let released = match saved >= known.max(1) {
-            true => Err(anyhow!("none of them has told of epoch {saved}")),
-            false => self.session.release_machines(),
-        };
-        if let Err(error) = released {
-            self.session
-                .user
-                .note(format!("the machines are left running, with the saved epochs: {error:#}"));
-        }
-    }
-
     fn stop(&mut self) -> Result<CommitLog> {
         let assignment = self.session.assignment();
         let launcher = assignment.subject.job.cluster.launcher;
@@ -338,7 +339,7 @@ impl Run<'_> {
         self.session.close_log(&events::Event::Stopped { epoch })?;
         self.session.write_trace()?;
         if launcher.outlives_the_command() {
-            self.release_machines(epoch);
+            self.session.try_to_give_back_machines();
         }
         Err(anyhow!("interrupted after epoch {epoch}; the same command resumes the run"))
     }

@@ -3,7 +3,7 @@
 use stratum_base::timeouts::HEARTBEAT;
 
 use super::{DiskEvent, DiskWork};
-use crate::{CommitLog, Directive, Epoch, Machine, Record, Time};
+use crate::{CommitLog, Epoch, Machine, Record, Time};
 
 /// How many machines one check asks for the records that are missing here.
 const ASKED_FOR_GAPS: usize = 3;
@@ -66,11 +66,11 @@ impl LogWriter {
         Some(DiskWork::CheckRecords(self.synced.filter(|&synced| synced > 0)?, turn.cloned().collect()))
     }
 
-    /// Asks for the next records that the coordinator no longer remembers, once the last are on the disk.
-    pub fn recall(&mut self, now: Time, Directive { tasks, known, .. }: &Directive) -> Option<DiskWork> {
+    /// Asks for the next records before `known`, once the last are on the disk.
+    pub fn recall(&mut self, now: Time, known: Epoch, holders: &[Machine]) -> Option<DiskWork> {
         let next = self.synced.filter(|&synced| synced == self.commit_log.next_epoch())?;
-        self.recall_at.take_if(|due| now >= *due && next < *known && !tasks.recall.is_empty())?;
-        Some(DiskWork::Recall(next, tasks.recall.clone()))
+        self.recall_at.take_if(|due| now >= *due && next < known && !holders.is_empty())?;
+        Some(DiskWork::Recall(next, holders.to_vec()))
     }
 
     /// Takes in the outcome of work, if that was its own.

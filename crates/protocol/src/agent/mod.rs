@@ -10,6 +10,7 @@ mod storage;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use stratum_base::NodeId;
 use stratum_base::progress::Pace;
 use stratum_base::timeouts::{HEARTBEAT, LATE, SILENCE, STALL_DEADLINE};
@@ -51,6 +52,17 @@ pub enum Work {
     CallRoll(Roll),
     /// To be answered by a [`DiskEvent`].
     Disk(DiskWork),
+}
+
+/// What a machine is to fetch from a store outside the cluster, because no machine has it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Inheritance {
+    /// Whom to ask.
+    pub from: Machine,
+    /// The records before this epoch.
+    pub known: Epoch,
+    /// These checkpoints, the most wanted first.
+    pub epochs: Vec<Epoch>,
 }
 
 /// The decisions of one machine.
@@ -178,6 +190,11 @@ impl Agent {
             self.moved_at = now;
         }
         (self.directive, self.coordinator_heard) = (Some(directive), now);
+    }
+
+    /// Goes on fetching an inheritance, which needs neither an assignment nor a coordinator. Call it before each decision.
+    pub fn inherit(&mut self, now: Time, inheritance: &Inheritance) {
+        self.storage.inherit(now, inheritance, &mut self.work);
     }
 
     fn halt(&mut self) {

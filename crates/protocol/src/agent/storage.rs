@@ -5,8 +5,8 @@ use std::mem::{Discriminant, discriminant};
 
 use stratum_base::timeouts::{HEARTBEAT, SCRUB_REST, SILENCE};
 
-use super::Work;
 use super::log_writer::LogWriter;
+use super::{Inheritance, Work};
 use crate::store::{Contents, Manifest};
 use crate::{CommitLog, Directive, Epoch, GenerationId, Machine, Phase, Record, Source, Stored, Time};
 
@@ -18,6 +18,9 @@ const REPAIRS_LISTED: usize = 16;
 
 /// How many copies are labelled, or read again after an error, at a time.
 const AT_ONCE: usize = 16;
+
+/// How many inherited checkpoints are fetched at a time.
+const INHERITED_AT_ONCE: usize = 3;
 
 /// Work on the store. It may take any time, and pieces may finish in any order.
 #[derive(Clone, Debug, PartialEq)]
@@ -205,7 +208,7 @@ impl Storage {
 
     fn carry_out(&mut self, now: Time, directive: &Directive, work: &mut Vec<Work>) {
         let Directive { tasks, run, .. } = directive;
-        work.extend(self.log.recall(now, directive).map(Work::Disk));
+        work.extend(self.log.recall(now, directive.known, &tasks.recall).map(Work::Disk));
         for &epoch in &tasks.discard {
             if self.has_folder(epoch) && self.begin(now, epoch, DiskWork::Discard(epoch), work) {
                 self.copies.remove(&epoch);
@@ -243,6 +246,24 @@ impl Storage {
             if record.is_none_or(|record| self.begin(now, epoch, DiskWork::Label(record.into()), work)) {
                 self.unlabelled.remove(&epoch);
             }
+        }
+    }
+
+    /// Fetches the records, and a few of the checkpoints at a time.
+    pub fn inherit(
+        &mut self,
+        now: Time,
+        Inheritance { from, known, epochs }: &Inheritance,
+        work: &mut Vec<Work>,
+    ) {
+        if self.error.is_some() {
+            return;
+        }
+        self.forget(*known);
+        work.extend(self.log.recall(now, *known, std::slice::from_ref(from)).map(Work::Disk));
+        let lacking = epochs.iter().filter(|epoch| !self.copies.contains_key(epoch));
+        for &epoch in Vec::from_iter(lacking.take(INHERITED_AT_ONCE)) {
+            self.begin(now, epoch, DiskWork::Fetch(epoch, Source::Copies(vec![from.clone()]), 0), work);
         }
     }
 

@@ -210,7 +210,8 @@ impl<D: Disk> Store<D> {
         }
     }
 
-    fn label_of(&self, epoch: Epoch) -> Option<Record> {
+    /// The record that lies beside a copy, if it is whole.
+    pub fn label_of(&self, epoch: Epoch) -> Option<Record> {
         self.load::<Record>(&label_path(epoch)).ok().filter(|record| record.epoch == epoch)
     }
 

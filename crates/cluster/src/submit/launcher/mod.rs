@@ -4,6 +4,7 @@ mod ray;
 pub mod sbatch;
 mod slurm;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
@@ -13,10 +14,10 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use serde::Serialize;
 use stratum_job::{ClusterSpec, Job, Launcher};
-use stratum_protocol::Machine;
+use stratum_protocol::{Epoch, Machine, Record};
 
 use crate::agent::Options;
 use crate::process::background;
@@ -43,7 +44,52 @@ pub struct Launch {
     handle: LaunchHandle,
     /// Each keeps agents running until the shutdown, and ends early only if it cannot.
     threads: Vec<JoinHandle<Result<()>>>,
-    notes: Receiver<String>,
+    reports: Receiver<Report>,
+    pub former_hosts: FormerHosts,
+    /// Where the scheduler last said that agents listen.
+    pub agents: BTreeMap<Machine, SocketAddr>,
+}
+
+/// What a launcher tells the command.
+enum Report {
+    Note(String),
+    Agents(BTreeMap<Machine, SocketAddr>),
+    Failure(String),
+}
+
+/// The epochs to look for: those that are kept, and not `held`.
+#[derive(Serialize)]
+pub struct Search {
+    held: BTreeSet<Epoch>,
+    kept_from: Epoch,
+    best: Option<Epoch>,
+}
+
+impl Search {
+    /// With no `latest` record, any epoch may be a kept one.
+    pub fn new(held: BTreeSet<Epoch>, latest: Option<&Record>) -> Self {
+        Self {
+            held,
+            kept_from: latest.map_or(0, |it| it.kept_from),
+            best: latest.and_then(Record::best_epoch),
+        }
+    }
+}
+
+type SearchRequest = (Search, Sender<Vec<String>>);
+
+/// The way to hosts that have served the run, and whose place a scheduler has given to others.
+#[derive(Clone, Default)]
+pub struct FormerHosts(Option<Sender<SearchRequest>>);
+
+impl FormerHosts {
+    /// Fetches what they have into the run's folder, which takes any time, and returns those that cannot be read.
+    /// `None` under a launcher that cannot look.
+    pub fn search(&self, search: Search) -> Option<Vec<String>> {
+        let (reply, absent) = mpsc::channel();
+        self.0.as_ref()?.send((search, reply)).ok()?;
+        absent.recv().ok()
+    }
 }
 
 /// A launcher's line to the command.
@@ -51,12 +97,16 @@ pub struct Launch {
 struct LaunchHandle {
     stop: Arc<AtomicBool>,
     shutdown: Arc<OnceLock<Shutdown>>,
-    notes: Sender<String>,
+    reports: Sender<Report>,
 }
 
 impl LaunchHandle {
     fn note(&self, note: String) {
-        let _ = self.notes.send(note);
+        self.report(Report::Note(note));
+    }
+
+    fn report(&self, report: Report) {
+        let _ = self.reports.send(report);
     }
 
     fn shutdown(&self) -> Option<Shutdown> {
@@ -71,17 +121,14 @@ struct Site {
     folder: RunFolder,
     /// Where the submitter listens.
     address: SocketAddr,
+    /// Whether the machines will save epochs, and so should outlive the command if they can.
+    is_lasting: bool,
 }
 
 impl Site {
     /// A scheduler's machines are named by their place, so a replacement is the same machine with an empty disk.
     fn machines(&self) -> Vec<Machine> {
         (0..machines_with_spares(&self.cluster)).map(|index| Machine::from(&*format!("m{index}"))).collect()
-    }
-
-    /// The machines that start with the epochs that the run's folder has kept.
-    fn restoring(&self) -> Vec<Machine> {
-        self.machines().into_iter().take(self.cluster.copies() as usize).collect()
     }
 
     fn credentials(&self) -> PathBuf {
@@ -113,15 +160,31 @@ fn apart(mut command: Command) -> Command {
 
 impl Launch {
     /// Starts agents that join `address`. Emulated machines are named by the caller.
-    pub fn start(job: &Job, folder: &RunFolder, address: SocketAddr, emulated: &[Machine]) -> Result<Self> {
-        let (sender, notes) = mpsc::channel();
-        let handle = LaunchHandle { stop: Arc::default(), shutdown: Arc::default(), notes: sender };
-        let mut launch = Self { handle, threads: Vec::new(), notes };
-        let site = Site { cluster: job.cluster.clone(), folder: folder.clone(), address };
+    pub fn start(
+        job: &Job,
+        folder: &RunFolder,
+        address: SocketAddr,
+        emulated: &[Machine],
+        is_lasting: bool,
+    ) -> Result<Self> {
+        let (sender, reports) = mpsc::channel();
+        let handle = LaunchHandle { stop: Arc::default(), shutdown: Arc::default(), reports: sender };
+        let mut launch = Self {
+            handle,
+            threads: Vec::new(),
+            reports,
+            former_hosts: FormerHosts(None),
+            agents: BTreeMap::new(),
+        };
+        let site = Site { cluster: job.cluster.clone(), folder: folder.clone(), address, is_lasting };
         match job.cluster.launcher {
             Launcher::Local => emulated.iter().for_each(|name| launch.emulate(&site, name)),
             Launcher::Manual => {}
-            Launcher::Ray => launch.keep(move |handle| ray::keep_machines(&site, handle)),
+            Launcher::Ray => {
+                let (sender, searches) = mpsc::channel();
+                launch.former_hosts = FormerHosts(Some(sender));
+                launch.keep(move |handle| ray::keep_machines(&site, &searches, handle));
+            }
             Launcher::Slurm => {
                 let hosts = slurm::hosts(&site.cluster)?;
                 for (name, host) in site.machines().into_iter().zip(hosts) {
@@ -144,7 +207,6 @@ impl Launch {
             port: None,
             ports: site.cluster.ports.clone(),
             exit_when_done: false,
-            inherit: false,
             emulated: true,
         };
         self.keep(move |handle| {
@@ -167,7 +229,15 @@ impl Launch {
         for ended in self.threads.extract_if(.., |thread| thread.is_finished()) {
             ended.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
         }
-        Ok(self.notes.try_iter().collect())
+        let mut notes = Vec::new();
+        for report in self.reports.try_iter() {
+            match report {
+                Report::Note(note) => notes.push(note),
+                Report::Agents(agents) => self.agents = agents,
+                Report::Failure(why) => bail!(why),
+            }
+        }
+        Ok(notes)
     }
 
     /// Stops the agents that cannot outlive this command, and settles with the scheduler for the others.

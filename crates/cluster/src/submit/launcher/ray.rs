@@ -1,43 +1,71 @@
 //! The Ray launcher. Ray is driven from Python, so the work is in `python/stratum/_ray.py`.
 
-use std::path::PathBuf;
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::path::{PathBuf, absolute};
 use std::process::Command;
-use std::sync::mpsc;
+use std::sync::mpsc::{self, Receiver};
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
 use serde_json::json;
 use stratum_base::timeouts::SCHEDULER_PATIENCE;
+use stratum_protocol::Machine;
 use stratum_wire::Credentials;
 
-use super::{LaunchHandle, Site};
+use super::{LaunchHandle, Report, SearchRequest, Site};
 use crate::process::{Output, Process, executable, gather};
+use crate::run_folder::RAY;
+
+/// A line from Python. Any other is a note for the user.
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Line {
+    /// Where the agents listen.
+    Agents(BTreeMap<Machine, SocketAddr>),
+    /// A search is over, and these hosts that have served the run could not be read.
+    Absent(Vec<String>),
+    /// A machine of a new reservation cannot start an agent.
+    Failure(String),
+}
 
 /// Reserves machines, or finds the run's reservation, and settles it when the command ends.
-pub fn keep_machines(site: &Site, handle: &LaunchHandle) -> Result<()> {
+pub fn keep_machines(site: &Site, searches: &Receiver<SearchRequest>, handle: &LaunchHandle) -> Result<()> {
     let request = json!({
-        "reservation": format!("stratum-{}", Credentials::load(&site.credentials())?.id()),
+        "run_id": Credentials::load(&site.credentials())?.id(),
         "machines": site.machines(),
-        "restoring": site.restoring(),
+        "lasting": site.is_lasting,
         "cores": site.cluster.cores,
         "memory_bytes": site.cluster.machine_memory,
         "binary": executable(),
-        "credentials": site.credentials(),
+        "credentials": absolute(site.credentials())?,
+        "hosts": absolute(site.folder.path(RAY))?,
         "scratch": site.scratch(),
         "host": site.host(),
         "port": site.address.port(),
         "ports": site.cluster.ports,
     });
-    let mut command = Command::new(python());
-    command.args(["-u", "-m", "stratum._ray", &request.to_string()]);
+    let mut command = Command::new(python()?);
+    // Python looks for modules in its current directory, and Ray has every worker look in that of the driver.
+    command.current_dir("/").args(["-P", "-u", "-m", "stratum._ray", &request.to_string()]);
     let (sender, outputs) = mpsc::channel();
     let launcher = Process::spawn(super::apart(command), None, move |output| drop(sender.send(output)))
         .context("the Ray launcher needs Python, with `pip install stratum[ray]`")?;
-    let mut told: Option<Instant> = None;
+    let (mut told, mut searchers): (Option<Instant>, _) = (None, VecDeque::new());
     while told.is_none_or(|told| told.elapsed() < SCHEDULER_PATIENCE) {
+        for (search, reply) in searches.try_iter() {
+            launcher.tell(&search);
+            searchers.push_back(reply);
+        }
         for output in gather(&outputs) {
             match output {
-                Output::Line(line) => handle.note(line),
+                Output::Line(line) => match serde_json::from_str(&line) {
+                    Ok(Line::Agents(addresses)) => handle.report(Report::Agents(addresses)),
+                    Ok(Line::Absent(hosts)) => drop(searchers.pop_front().map(|reply| reply.send(hosts))),
+                    Ok(Line::Failure(why)) => handle.report(Report::Failure(why)),
+                    Err(_) => handle.note(line),
+                },
                 Output::Exit(exit) => {
                     ensure!(told.is_some(), "the Ray launcher {}", exit.how);
                     return Ok(());
@@ -53,7 +81,8 @@ pub fn keep_machines(site: &Site, handle: &LaunchHandle) -> Result<()> {
 }
 
 /// The Python that this binary was installed for, unless `STRATUM_PYTHON` names another.
-fn python() -> PathBuf {
+fn python() -> Result<PathBuf> {
     let beside = Some(executable().with_file_name("python3")).filter(|python| python.exists());
-    std::env::var_os("STRATUM_PYTHON").map(PathBuf::from).or(beside).unwrap_or("python3".into())
+    let python = std::env::var_os("STRATUM_PYTHON").map(PathBuf::from).or(beside).unwrap_or("python3".into());
+    Ok(if python.components().count() > 1 { absolute(python)? } else { python })
 }

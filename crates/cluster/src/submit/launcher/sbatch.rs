@@ -3,9 +3,9 @@
 //! A batch job may start days later, and again whenever it is requeued. So it reads its own copy of the job and
 //! writes its result under `RUN/slurm/`, which all machines see, and it is followed only by the request that made it.
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader};
+use std::io::{self, BufRead, BufReader};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::process::Command;
@@ -33,6 +33,59 @@ use crate::submit::{Recovery, User};
 const TRAIN: &str = "train";
 const PREDICT: &str = "predict";
 const VERIFY: &str = "verify";
+
+/// The options of `sbatch` that only say which machines a job gets, for how long, and on whose account. Each takes a value.
+#[rustfmt::skip]
+const HARMLESS_OPTIONS: &[&str] = &[
+    "--account", "-A", "--begin", "-b", "--comment", "--constraint", "-C", "--core-spec", "-S", "--cores-per-socket",
+    "--cpus-per-task", "-c", "--deadline", "--distribution", "-m", "--exclude", "-x", "--gpus", "-G", "--gpus-per-node",
+    "--gres", "--hint", "--licenses", "-L", "--mail-type", "--mem", "--mem-per-cpu", "--mincpus", "--network",
+    "--nodelist", "-w", "--nodes", "-N", "--ntasks", "-n", "--ntasks-per-node", "--partition", "-p", "--prefer",
+    "--priority", "--qos", "-q", "--reservation", "--signal", "--sockets-per-node", "--switches", "--threads-per-core",
+    "--time", "-t", "--time-min", "--tmp", "--wckey",
+];
+
+/// The same of those that take none, or take it only after `=`.
+#[rustfmt::skip]
+const HARMLESS_FLAGS: &[&str] = &[
+    "--contiguous", "--exclusive", "--nice", "--no-kill", "--no-requeue", "--overcommit", "--oversubscribe", "--requeue",
+    "--spread-job", "--use-min-nodes",
+];
+
+/// A `[cluster]` table that comes from a run's folder, and not from the user's own job file.
+///
+/// Anybody may have made that folder, and `sbatch` has many ways to name a script, a variable or a file to write.
+pub fn distrust(cluster: &ClusterSpec, user: &User) -> ClusterSpec {
+    let (sbatch, others) = part_harmless(&cluster.sbatch);
+    if !others.is_empty() && is_needed(cluster) {
+        user.note(format!(
+            "these options of `sbatch` are not taken from a run's folder: {others:?}. If they are needed, run this \
+             command in a batch script of your own"
+        ));
+    }
+    ClusterSpec { sbatch, ..cluster.clone() }
+}
+
+/// The harmless options, each as one word so that none can be taken for a script, and all other words.
+fn part_harmless(words: &[String]) -> (Vec<String>, Vec<&String>) {
+    let (mut harmless, mut others, mut words) = (Vec::new(), Vec::new(), words.iter());
+    while let Some(word) = words.next() {
+        let is_long = word.starts_with("--");
+        let name = if is_long { word.split('=').next() } else { word.get(..2) }.unwrap_or_default();
+        if name == word && HARMLESS_OPTIONS.contains(&name) {
+            let value = words.next().filter(|value| !value.is_empty());
+            harmless.extend(value.map(|value| format!("{name}{}{value}", if is_long { "=" } else { "" })));
+        } else if HARMLESS_OPTIONS.contains(&name)
+            || HARMLESS_FLAGS.contains(&name)
+            || ["--export=ALL", "--export=NONE"].contains(&word.as_str())
+        {
+            harmless.push(word.clone());
+        } else {
+            others.push(word);
+        }
+    }
+    (harmless, others)
+}
 
 /// Whether this command must be handed to Slurm, since it is not in an allocation yet.
 pub fn is_needed(cluster: &ClusterSpec) -> bool {
@@ -66,7 +119,7 @@ pub fn train(subject: &Subject, recovery: &Recovery, user: &User) -> Result<()> 
     run(Request { verb: TRAIN, key, cluster: &job.cluster, folder: &folder }, prepare, user)
 }
 
-/// Predicts in a batch job, and then moves the rows to `out`, which the job's machines need not see.
+/// Predicts in a batch job, and then copies the rows to `out`, which the job's machines need not see.
 pub fn predict(
     job: &Job,
     folder: &RunFolder,
@@ -82,17 +135,38 @@ pub fn predict(
         let options = options.into_iter().chain(embeddings.then(|| "--embeddings".into()));
         Ok([&folder.0, &rows].into_iter().map(OsString::from).chain(options.map(OsString::from)).collect())
     };
+    // Several commands may follow one job, and the last of them removes its rows.
+    let followers = lock_file(folder, &format!("{key}.lock"))?;
+    followers.lock_shared()?;
     disk::replace_durably(out, |draft| {
-        run(Request { verb: PREDICT, key, cluster: &job.cluster, folder }, prepare, user)?;
-        fs::rename(&rows, draft)
-            .or_else(|_| fs::copy(&rows, draft).and_then(|_| fs::remove_file(&rows)))
-            .with_context(|| format!("cannot move {} to {}", rows.display(), out.display()))
-    })
+        run(Request { verb: PREDICT, key, cluster: &distrust(&job.cluster, user), folder }, prepare, user)?;
+        let copied = io::copy(&mut File::open(&rows)?, &mut File::create(draft)?);
+        copied.map(drop).with_context(|| format!("cannot copy {} to {}", rows.display(), out.display()))
+    })?;
+    followers.unlock()?;
+    if followers.try_lock().is_ok() {
+        disk::remove(&rows)?;
+    }
+    Ok(())
+}
+
+/// Opens a file of `RUN/slurm/` to lock it. No link is followed, neither to it nor to what a batch job will write.
+fn lock_file(folder: &RunFolder, name: &str) -> Result<File> {
+    folder.create()?;
+    let is_written = |name: &OsStr| name == SLURM || name.as_bytes().starts_with(b"slurm-");
+    let top = fs::read_dir(&folder.0)?.flatten().filter(|entry| is_written(&entry.file_name()));
+    let mut entries = top.chain(fs::read_dir(folder.path(SLURM)).into_iter().flatten().flatten());
+    if let Some(link) = entries.find(|entry| entry.path().is_symlink()) {
+        bad_input!("{} is a link, through which a batch job would write; remove it", link.path().display());
+    }
+    disk::create_private(&folder.path(SLURM))?;
+    Ok(File::create(folder.path(SLURM).join(name))?)
 }
 
 /// Runs `stratum verify --recompute` in a batch job, with further `options`.
 pub fn recompute(job: &Job, folder: &RunFolder, options: Vec<String>, user: &User) -> Result<()> {
-    let request = Request { verb: VERIFY, key: key_of(&options)?, cluster: &job.cluster, folder };
+    let cluster = &distrust(&job.cluster, user);
+    let request = Request { verb: VERIFY, key: key_of(&options)?, cluster, folder };
     let arguments = [folder.0.clone().into()].into_iter().chain(options.into_iter().map(OsString::from));
     run(request, || Ok(arguments.collect()), user)
 }
@@ -117,13 +191,12 @@ fn run(request: Request, prepare: impl FnOnce() -> Result<Vec<OsString>>, user: 
     let Request { verb, key, cluster, folder } = request;
     folder.create()?;
     let run_id = Credentials::create(&folder.path(CREDENTIALS))?.id();
-    disk::create_private(&folder.path(SLURM))?;
     let name_of = |verb: &str| format!("stratum-{verb}-{run_id}");
     let key_file = |verb: &str| format!("{SLURM}/{verb}.json");
     let mut awaited = None;
     let id = loop {
         // Held from the look at the queue to the submission.
-        let lock = File::create(folder.path(SLURM).join("lock"))?;
+        let lock = lock_file(folder, "lock")?;
         lock.lock()?;
         let queued = [TRAIN, PREDICT, VERIFY]
             .into_iter()
@@ -176,6 +249,9 @@ fn follow(id: &str, log: &Path, user: &User) -> Result<()> {
         match state {
             State::Ended(0) => return Ok(()),
             State::Ended(code) => return Err(relay.failure(id, code)),
+            // A job that is being requeued may pass through such a state.
+            State::Struck(end) if end != last_state => last_state = end,
+            State::Struck(end) => bail!("Slurm job {id} ended as {end}; the same command resumes the run"),
             State::Queued(state) if state != last_state => {
                 user.note(format!("Slurm job {id} is {state}"));
                 last_state = state;
@@ -197,17 +273,23 @@ fn sbatch(name: &str, arguments: &[OsString], cluster: &ClusterSpec, folder: &Ru
         "--output=/dev/null",
     ]);
     command.args(["--nodes", &machines_with_spares(cluster).to_string()]);
-    command.arg("--error").arg(folder.path("slurm-%j.log"));
+    // Slurm replaces what follows a `%` in this name, and nothing at all if the name has a backslash.
+    let place = folder.0.as_os_str().as_bytes();
+    let pattern = place.split(|&byte| byte == b'%').collect::<Vec<_>>().join(&b"%%"[..]);
+    let redirection = if place.contains(&b'\\') {
+        [&b" 2>>"[..], &shlex::bytes::try_quote(place)?, b"/slurm-$SLURM_JOB_ID.log"].concat()
+    } else {
+        command.arg("--error").arg(Path::new(OsStr::from_bytes(&pattern)).join("slurm-%j.log"));
+        Vec::new()
+    };
     command.arg(cluster.cores.map_or("--exclusive".into(), |cores| format!("--cpus-per-task={cores}")));
     command.arg(format!("--mem={}M", cluster.machine_memory.map_or(0, |size| size.0.div_ceil(1 << 20))));
     // Without a spare, the way to replace a lost machine is to let Slurm requeue the job.
     command.args((cluster.spares > 0).then_some("--no-kill"));
     let words = [executable().as_os_str()].into_iter().chain(arguments.iter().map(OsString::as_os_str));
-    let script = [&b"exec "[..], &shlex::bytes::try_join(words.map(OsStrExt::as_bytes))?].concat();
-    command
-        .args(&cluster.sbatch)
-        .args(["--job-name", name, "--wrap"])
-        .arg(std::ffi::OsStr::from_bytes(&script));
+    let script =
+        [&b"exec "[..], &shlex::bytes::try_join(words.map(OsStrExt::as_bytes))?, &redirection].concat();
+    command.args(&cluster.sbatch).args(["--job-name", name, "--wrap"]).arg(OsStr::from_bytes(&script));
     let answer = ask(&mut command)?;
     Ok(answer.split(';').next().unwrap_or_default().to_owned())
 }
@@ -217,6 +299,8 @@ enum State {
     Queued(String),
     /// With this exit code.
     Ended(i32),
+    /// Ended by Slurm, with this word.
+    Struck(String),
     /// The controller was not asked or does not answer, which its jobs outlive.
     Unknown,
 }
@@ -235,6 +319,7 @@ fn state_of(id: &str) -> Result<State> {
         [end @ ("CANCELLED" | "TIMEOUT" | "DEADLINE" | "OUT_OF_MEMORY" | "BOOT_FAIL"), ..] => {
             bail!("Slurm job {id} ended as {end}; the same command resumes the run")
         }
+        [end @ ("NODE_FAIL" | "PREEMPTED" | "REVOKED"), ..] => State::Struck(end.into()),
         [state, _, "None", ..] => State::Queued(state.to_lowercase()),
         [state, _, reason, ..] => State::Queued(format!("{} ({reason})", state.to_lowercase())),
         _ => State::Unknown,
@@ -279,4 +364,30 @@ impl Relay {
             _ => anyhow!(message),
         }
     }
+}
+
+#[test]
+fn only_options_that_choose_machines_are_taken_from_a_runs_folder() {
+    let kept = |line: &str| part_harmless(&Vec::from_iter(line.split(' ').map(String::from))).0.join(" ");
+    assert_eq!(
+        kept("-p long --time 3-0 -Alab --qos=x --exclusive"),
+        "-plong --time=3-0 -Alab --qos=x --exclusive"
+    );
+    for planted in [
+        "run/notes.txt",
+        "-- run/notes.txt",
+        ": run/notes.txt",
+        "--export=ALL,LD_PRELOAD=run/a.so",
+        "--export-file run/a",
+        "--out=.profile",
+        "-e .profile",
+        "-Hoprofile",
+        "--wrap id",
+        "--container=run",
+        "--partition",
+        "-p  run/notes.txt",
+    ] {
+        assert_eq!(kept(planted), "", "{planted}");
+    }
+    assert_eq!(kept("--exclusive run/notes.txt"), "--exclusive");
 }

@@ -72,7 +72,6 @@ fn step(site: &Site, host: &str, name: &Machine) -> Command {
     command.arg("--credentials").arg(site.credentials()).arg("--dir").arg(site.scratch().join(name.as_str()));
     command.arg("--mirror").arg(site.folder.machine(name.as_str()));
     command.args(site.cluster.ports.clone().map(|ports| format!("--ports={}", String::from(ports))));
-    command.args(site.restoring().contains(name).then_some("--inherit"));
     apart(command)
 }
 

@@ -1,0 +1,148 @@
+//! The one place where machines are let go, which is only after the run's folder has all that they keep.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail};
+use stratum_base::bad_input;
+use stratum_base::timeouts::{HEARTBEAT, SILENCE};
+use stratum_job::{Job, Launcher};
+use stratum_protocol::{Epoch, listed};
+
+use super::launcher::Search;
+use super::session::Session;
+use super::{Recovery, User};
+use crate::archive::{Archive, Collected, Collection, Holder, Place};
+use crate::disk::{self, store_at};
+use crate::events::LogState;
+use crate::process::background;
+use crate::run_folder::{EVENTS, RAY, ROSTER, RunFolder};
+
+impl Session<'_> {
+    /// Collects the kept epochs as two copies, reads them back, and only then lets real machines go.
+    ///
+    /// Otherwise the machines are kept. That is a failure if the latest epoch is what they are kept for.
+    pub fn give_back_machines(&mut self) -> Result<()> {
+        let launcher = self.assignment().subject.job.cluster.launcher;
+        if launcher == Launcher::Local {
+            return Ok(());
+        }
+        let fate = match launcher {
+            Launcher::Slurm => "the saved epochs stay in the machines' mirrors",
+            _ => "the machines are left running, with the saved epochs",
+        };
+        let again =
+            "run `stratum train` with the run's job again, and stop it with Ctrl-C if it is not to go on";
+        let Collected { latest, missing, awaited, .. } = match self.collect(launcher) {
+            Ok(collected) => collected,
+            Err(error) => bail!("{fate}: {error:#}. Once that is mended, {again}"),
+        };
+        let epochs = listed(&missing);
+        let lacks_latest = missing.last().is_some_and(|&last| latest.is_none_or(|it| it.epoch == last));
+        if !awaited.is_empty() {
+            let names = Vec::from_iter(awaited.iter().map(|machine| machine.as_str())).join(",");
+            let why = format!(
+                "{fate}: no good copy of these epochs could be had: {epochs}. One may be on {}. When that answers, \
+                 {again}",
+                listed(&awaited)
+            );
+            if lacks_latest {
+                bail!(why);
+            }
+            self.user.note(format!("{why}. To give those epochs up, add `--gone {names}`"));
+            return Ok(());
+        } else if lacks_latest {
+            bail!("{fate}: no machine has a good copy of these epochs: {epochs}");
+        } else if !missing.is_empty() {
+            self.user.note(format!("no machine that answers has a copy of these older epochs: {epochs}"));
+        }
+        if launcher == Launcher::Ray {
+            // Nobody should look for the run on Ray's machines from here on, even if this command is cut short.
+            self.retire_etcd()?;
+            self.forget_roster()?;
+            disk::remove(&self.folder.path(RAY))?;
+        }
+        self.done = true;
+        self.linger(2 * HEARTBEAT, |session| session.statuses.is_empty())
+    }
+
+    /// The same, for a command whose own outcome must not be hidden by trouble here.
+    pub fn try_to_give_back_machines(&mut self) {
+        self.give_back_machines().unwrap_or_else(|error| self.user.note(format!("{error:#}")));
+    }
+
+    fn collect(&mut self, launcher: Launcher) -> Result<Collected> {
+        // A Slurm machine has nothing that its mirror lacks, and cannot be kept.
+        let is_asked = |name: &_| match launcher {
+            Launcher::Slurm => self.statuses.contains_key(name),
+            _ => !self.given_up.contains(&name.to_string()) || self.statuses.contains_key(name),
+        };
+        let roster = self.roster();
+        let agents = roster.contacts().iter().filter(|(name, _)| is_asked(name));
+        let agents = agents.map(|(name, it)| (name.clone(), Holder::Agent(self.client.to(name), it.address)));
+        let heartbeats = self.statuses.values().map(|status| &status.heartbeat);
+        let theirs = heartbeats.flat_map(|it| it.saved.into_iter().chain(it.stored.synced.checked_sub(1)));
+        let collection = Collection {
+            folder: self.folder.clone(),
+            agents: BTreeMap::from_iter(agents),
+            commit_log: self.monitor.as_ref().map(|it| it.commit_log().clone()).unwrap_or_default(),
+            at_least: theirs.fold(announced(&self.folder)?, Epoch::max),
+        };
+        let former_hosts = self.former_hosts();
+        let thread = background("collect", move || {
+            let first = collection.run()?;
+            let search = Search::new(first.epochs.clone(), first.latest.as_ref());
+            let has_searched = !first.missing.is_empty() && former_hosts.search(search).is_some();
+            if has_searched { collection.run() } else { Ok(first) }
+        });
+        // The user's first Ctrl-C is what has led here, so it is not heeded. A second ends the process.
+        while !thread.is_finished() {
+            self.pump()?;
+        }
+        let mut collected = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+        collected.awaited.retain(|machine| !self.given_up.contains(&machine.to_string()));
+        Ok(collected)
+    }
+}
+
+/// The last epoch that the run's log tells of.
+pub fn announced(folder: &RunFolder) -> Result<Epoch> {
+    Ok(LogState::read(&folder.path(EVENTS))?.told.epoch)
+}
+
+/// Before a run moves to another launcher: stops the machines that it has, collects from them, and lets them go.
+pub fn leave_earlier_machines(folder: &RunFolder, job: &Job, recovery: &Recovery, user: &User) -> Result<()> {
+    let Some(earlier) = folder.assignment()?.map(|assignment| assignment.subject.job) else { return Ok(()) };
+    let launcher = earlier.cluster.launcher;
+    if launcher == job.cluster.launcher || !launcher.outlives_the_command() || !folder.path(ROSTER).exists() {
+        return Ok(());
+    }
+    if Archive::open(&Place { run: folder.0.clone(), join: None })?.is_remote() {
+        user.note(
+            "the job names another launcher, so the run's machines are stopped and collected from first",
+        );
+        let mut session = Session::open(&earlier, folder.clone(), user)?;
+        session.given_up.clone_from(&recovery.gone);
+        if let Some(theirs) = session.find_cluster(&earlier, None)?.assignment {
+            session.follow(theirs)?;
+            session.rest(SILENCE)?;
+            session.give_back_machines()?;
+            if !session.done {
+                bail!("the run stays with its earlier machines until all that they keep is collected");
+            }
+            session.retire_etcd()?;
+        }
+        return session.forget_roster();
+    }
+    let saved = announced(folder)?;
+    let is_here = saved == 0 || folder.stores().iter().any(|(_, it)| store_at(it).epochs().contains(&saved));
+    if is_here || recovery.redo_lost {
+        folder.remove(ROSTER)?;
+    } else if !job.cluster.launcher.outlives_the_command() {
+        bad_input!(
+            "saved epoch {saved} is only on the machines of the run's earlier launcher, and none of them answers. \
+             Start their agents, or run the job as it was, and stop it with Ctrl-C. Only if they are gone for good, \
+             add --redo-lost-epochs"
+        );
+    }
+    Ok(())
+}

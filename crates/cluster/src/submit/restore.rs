@@ -1,0 +1,319 @@
+//! Handing the machines what the run's folder has and they lack.
+//!
+//! A resumed run may have none of its earlier machines, fewer of them, or those of another launcher. So before its first
+//! assignment, and in every stall, the submitter looks through the stores in the run's folder for kept epochs that no
+//! machine has, and has one machine fetch each. The coordinator makes the second copy, as after any loss.
+//!
+//! It goes in rounds. Each reads the copies afresh and chooses other machines, so no passing error is final.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::thread::JoinHandle;
+
+use anyhow::Result;
+use stratum_base::timeouts::{SILENCE, STORE_SCAN};
+use stratum_job::Launcher;
+use stratum_protocol::agent::{Inheritance, Wanted};
+use stratum_protocol::store::is_verdict;
+use stratum_protocol::{Epoch, Goal, Machine, Record, RunSpec, Time, listed};
+
+use super::give_back::announced;
+use super::launcher::{FormerHosts, Search};
+use super::session::Session;
+use crate::archive::{Holder, records_from};
+use crate::disk::store_at;
+use crate::etcd::SUBMITTER;
+use crate::net::{Query, Status};
+use crate::process::background;
+use crate::run_folder::{MACHINES, RunFolder};
+
+/// For so many rounds a start also waits for the epochs that it does not need.
+const ROUNDS_FOR_ALL: u32 = 3;
+
+/// What the run's folder has to give.
+#[derive(Clone, Default)]
+pub struct Estate {
+    stores: Vec<Holder>,
+    /// The epoch after the folder's last record.
+    known: Epoch,
+    /// The epochs that no machine has, each with a store in which it has been read through.
+    copies: BTreeMap<Epoch, Holder>,
+    /// The epoch that the machines are to start from, if any is saved.
+    needed: Option<Epoch>,
+    latest: Option<Record>,
+    /// What could not be read, and so may have the `needed` epoch, if nothing else does.
+    awaited: Vec<String>,
+}
+
+impl Estate {
+    /// The answer to a machine that inherits, unless it asks for something that is not on offer.
+    pub fn answer(&self, wanted: Wanted) -> Option<io::Result<Vec<u8>>> {
+        match wanted {
+            Wanted::Records(epoch) => {
+                let last = || Some(vec![self.latest.clone().filter(|latest| latest.epoch >= epoch)?]);
+                Some(Ok(serde_json::to_vec(&records_from(&self.stores, epoch).or_else(last)?).ok()?))
+            }
+            Wanted::Manifest(epoch) | Wanted::StoredShard(epoch, ..) => {
+                Some(self.copies.get(&epoch)?.bytes(&Query::Epoch(wanted)))
+            }
+            _ => None,
+        }
+    }
+}
+
+/// The state of the rounds.
+#[derive(Default)]
+pub struct Restorer {
+    /// The machines that are to have slots, and what they are to do, while a start waits for this.
+    starting: Option<RunSpec>,
+    /// Whether a start has.
+    has_run: bool,
+    /// Whether the machines of an earlier command were never given back, and may have more than anybody here knows.
+    is_unsettled: bool,
+    has_emulated_machines: bool,
+    looking: Option<JoinHandle<Estate>>,
+    rounds: u32,
+    due: Time,
+    /// What the latest round found, and what each machine is to fetch of it.
+    estate: Option<Estate>,
+    orders: BTreeMap<Machine, Inheritance>,
+    /// Whether the needed epoch has been offered since the last start.
+    has_offered_needed: bool,
+    last_note: String,
+}
+
+impl Restorer {
+    pub fn new(launcher: Launcher, is_unsettled: bool) -> Self {
+        Self { is_unsettled, has_emulated_machines: launcher == Launcher::Local, ..Self::default() }
+    }
+
+    /// What `machine` is to fetch from the submitter.
+    pub fn order_for(&self, machine: &Machine) -> Option<Inheritance> {
+        self.orders.get(machine).cloned()
+    }
+}
+
+impl Session<'_> {
+    /// Before the command's first assignment, waits until the machines have all that the run's folder can give.
+    pub fn restore_once(&mut self, spec: &RunSpec) -> Result<()> {
+        if spec.goal != Goal::Rest && !self.restorer.has_run {
+            self.restore(spec)?;
+        }
+        Ok(())
+    }
+
+    /// The same at any time. Returns whether the epoch to start from has come from the folder since the last start.
+    pub fn restore(&mut self, spec: &RunSpec) -> Result<bool> {
+        let restorer = &mut self.restorer;
+        (restorer.starting, restorer.has_run) = (Some(spec.clone()), true);
+        (restorer.looking, restorer.estate, restorer.rounds, restorer.due) = Default::default();
+        while !self.is_restored() {
+            self.heed_user()?;
+            self.pump()?;
+        }
+        self.restorer.starting = None;
+        Ok(std::mem::take(&mut self.restorer.has_offered_needed))
+    }
+
+    fn is_restored(&self) -> bool {
+        let Some(estate) = &self.restorer.estate else { return false };
+        let (held, synced) = holdings(&self.statuses);
+        let is_awaited = |epoch: &Epoch| {
+            !held.contains(epoch) && (self.restorer.rounds <= ROUNDS_FOR_ALL || Some(*epoch) == estate.needed)
+        };
+        let may_come = estate.needed.is_some_and(|it| !held.contains(&it)) && !estate.awaited.is_empty();
+        synced >= estate.known
+            && !estate.copies.keys().any(is_awaited)
+            && (!may_come || self.losses.leave.is_some())
+    }
+
+    /// Starts a round if one is due, and gives the orders that come of it. It never waits.
+    pub(super) fn serve_restorer(&mut self) {
+        let now = self.clock.now();
+        if let Some(thread) = self.restorer.looking.take_if(|thread| thread.is_finished()) {
+            let estate = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+            self.restorer.due = now + STORE_SCAN.min(SILENCE * (1 << self.restorer.rounds.min(8)));
+            self.restorer.rounds += 1;
+            self.bequeath(estate);
+        }
+        let (held, synced) = holdings(&self.statuses);
+        let is_stalled = self.monitor.as_ref().is_some_and(|monitor| monitor.told().stalled);
+        let restorer = &mut self.restorer;
+        restorer.orders.retain(|_, order| {
+            order.epochs.retain(|epoch| !held.contains(epoch));
+            !order.epochs.is_empty() || order.known > synced
+        });
+        if restorer.starting.is_none() && !is_stalled && restorer.orders.is_empty() {
+            (restorer.rounds, restorer.due) = Default::default();
+        } else if restorer.looking.is_none() && now >= restorer.due && !self.statuses.is_empty() {
+            let inquiry = self.inquiry(held, synced);
+            self.restorer.looking = Some(background("restore", move || inquiry.look()));
+        }
+    }
+
+    fn inquiry(&self, held: BTreeSet<Epoch>, synced: Epoch) -> Inquiry {
+        let ahead = self.statuses.iter().filter(|(_, it)| it.heartbeat.stored.synced == synced).take(3);
+        let ahead = ahead.filter_map(|(name, _)| self.address_of(name).ok());
+        let goal = self.restorer.starting.as_ref().map(|spec| spec.goal);
+        Inquiry {
+            folder: self.folder.clone(),
+            has_emulated_machines: self.restorer.has_emulated_machines,
+            is_unsettled: self.restorer.is_unsettled && goal.is_some() && self.restorer.rounds == 0,
+            former_hosts: self.former_hosts(),
+            latest: self.monitor.as_ref().and_then(|monitor| monitor.commit_log().latest().cloned()),
+            ahead: ahead.map(|address| Holder::Agent(self.client.clone(), address)).collect(),
+            base: if let Some(Goal::Predict(epoch)) = goal { Some(epoch) } else { None },
+            told: self.log.is_some().then(|| self.told().epoch),
+            held,
+            synced,
+        }
+    }
+
+    /// Deals the epochs out to machines with sound disks, and if possible with slots, since those are waited for.
+    fn bequeath(&mut self, estate: Estate) {
+        let slots = self.restorer.starting.as_ref().map_or(self.placement(), |spec| spec.machines.clone());
+        let sound =
+            self.statuses.iter().filter(|(_, it)| it.heartbeat.has_sound_disk()).map(|(name, _)| name);
+        let mut heirs = Vec::from_iter(sound.cloned());
+        if heirs.iter().any(|heir| slots.contains(heir)) && self.restorer.rounds <= ROUNDS_FOR_ALL {
+            heirs.retain(|heir| slots.contains(heir));
+        }
+        let known = if estate.known > holdings(&self.statuses).1 { estate.known } else { 0 };
+        let restorer = &mut self.restorer;
+        restorer.orders.clear();
+        let mut turns = heirs.iter().cycle().skip(restorer.rounds as usize - 1);
+        // The first turn is for the records alone, which may be all that is lacking.
+        for epoch in [None].into_iter().chain(estate.copies.keys().rev().copied().map(Some)) {
+            let Some(heir) = turns.next() else { break };
+            let new = Inheritance { from: SUBMITTER.into(), known, epochs: Vec::new() };
+            restorer.orders.entry(heir.clone()).or_insert(new).epochs.extend(epoch);
+        }
+        restorer.has_offered_needed |= estate.needed.is_some_and(|it| estate.copies.contains_key(&it));
+        let note = match (estate.copies.keys().next_back(), estate.needed) {
+            (_, Some(needed)) if !estate.awaited.is_empty() && restorer.starting.is_some() => format!(
+                "no good copy of saved epoch {needed} is in reach; waiting for {}. Only if that is gone for good: \
+                 `stratum train --redo-lost-epochs` goes back to the newest good one",
+                listed(&estate.awaited)
+            ),
+            (Some(_), _) if heirs.is_empty() => {
+                "waiting for a machine whose disk takes the saved epochs".into()
+            }
+            (Some(newest), _) => {
+                format!("the machines get saved epochs, up to {newest}, from the run's folder")
+            }
+            _ => String::new(),
+        };
+        if std::mem::replace(&mut restorer.last_note, note.clone()) != note && !note.is_empty() {
+            self.user.note(note);
+        }
+        self.offer_estate(estate.clone());
+        self.restorer.estate = Some(estate);
+    }
+}
+
+/// The epochs that some machine has, and the epoch after the last record that one has synced.
+fn holdings(statuses: &BTreeMap<Machine, Status>) -> (BTreeSet<Epoch>, Epoch) {
+    let stored = || statuses.values().map(|status| &status.heartbeat.stored);
+    (stored().flat_map(|it| &it.copies).copied().collect(), stored().map(|it| it.synced).max().unwrap_or(0))
+}
+
+/// One round's look at the folder, which takes any time.
+struct Inquiry {
+    folder: RunFolder,
+    /// If so, `RUN/machines/` is their disks, and is theirs alone to read.
+    has_emulated_machines: bool,
+    is_unsettled: bool,
+    former_hosts: FormerHosts,
+    held: BTreeSet<Epoch>,
+    synced: Epoch,
+    /// The last record that the submitter has, and some machines that have the last of all.
+    latest: Option<Record>,
+    ahead: Vec<Holder>,
+    /// The epoch that a pass is to start from.
+    base: Option<Epoch>,
+    /// The last epoch that the user has been told of, if the command has the log.
+    told: Option<Epoch>,
+}
+
+impl Inquiry {
+    fn look(self) -> Estate {
+        let mut estate = self.in_folder();
+        let had = |estate: &Estate| &self.held | &estate.copies.keys().copied().collect();
+        let vital = estate.latest.iter().flat_map(|latest| latest.best_epoch().into_iter().chain([0]));
+        let held = had(&estate);
+        if (self.is_unsettled || vital.chain(estate.needed).any(|epoch| !held.contains(&epoch)))
+            && let Some(absent) = self.former_hosts.search(Search::new(held, estate.latest.as_ref()))
+        {
+            estate = self.in_folder();
+            estate.awaited.extend(absent);
+        }
+        if estate.needed.is_none_or(|needed| had(&estate).contains(&needed)) {
+            estate.awaited.clear();
+        }
+        estate
+    }
+
+    fn in_folder(&self) -> Estate {
+        let mut paths = Vec::from_iter(self.folder.stores().into_iter().map(|(_, path)| path));
+        paths.retain(|path| !(self.has_emulated_machines && path.starts_with(self.folder.path(MACHINES))));
+        let stores = Vec::from_iter(paths.iter().cloned().map(Holder::Folder));
+        let told = self.told.unwrap_or_else(|| announced(&self.folder).unwrap_or(0));
+        let mut estate = Estate { stores, latest: self.latest.clone(), ..Estate::default() };
+        let mut unread = BTreeSet::new();
+        let mut note_error = |path: &std::path::Path, error: io::Error| {
+            if !is_verdict(&error) {
+                unread.insert(format!("{} ({error})", path.display()));
+            }
+        };
+        let mut newest: Option<Record> = None;
+        for path in &paths {
+            loop {
+                let next = newest.as_ref().map_or(self.synced.saturating_sub(1), |newest| newest.epoch + 1);
+                match store_at(path).records_from(next) {
+                    Ok(mut page) => newest = page.pop(),
+                    Err(error) => break note_error(path, error),
+                }
+            }
+        }
+        // The last line of every log may have rotted.
+        let labels = paths.iter().map(store_at).filter_map(|it| it.label_of(*it.epochs().last()?));
+        let newest = labels.chain(newest).filter(|it| it.epoch + 1 >= self.synced).max_by_key(|it| it.epoch);
+        estate.known = newest.as_ref().map_or(0, |newest| newest.epoch + 1);
+        let mut lacking = BTreeMap::<Epoch, Vec<_>>::new();
+        for path in &paths {
+            (&store_at(path).epochs() - &self.held)
+                .into_iter()
+                .for_each(|it| lacking.entry(it).or_default().push(path));
+        }
+        let is_ahead = newest.is_none() && !lacking.is_empty();
+        let theirs = self
+            .synced
+            .checked_sub(1)
+            .filter(|_| is_ahead)
+            .and_then(|it| records_from(&self.ahead, it)?.pop());
+        estate.latest = [estate.latest, newest, theirs].into_iter().flatten().max_by_key(|it| it.epoch);
+        let last = estate.latest.as_ref().map(|latest| latest.epoch).max((told > 0).then_some(told));
+        estate.needed = self.base.or(last);
+        for (&epoch, paths) in lacking.iter().rev().filter(|(epoch, _)| Some(**epoch) <= last) {
+            // An epoch that is past keeping still serves a run that must go back, if nothing newer is left.
+            let is_newest = estate.copies.is_empty() && self.held.last() < Some(&epoch);
+            if !is_newest
+                && Some(epoch) != self.base
+                && estate.latest.as_ref().is_some_and(|it| !it.keeps(epoch))
+            {
+                continue;
+            }
+            let page = records_from(&estate.stores, epoch).unwrap_or_default();
+            let record = page.first().filter(|record| record.epoch == epoch);
+            let good = paths.iter().find(|path| match store_at(path).check(epoch) {
+                Ok(manifest) => record.is_none_or(|record| record.weights_sha256 == manifest.weights_sha256),
+                Err(error) => {
+                    note_error(path, error);
+                    false
+                }
+            });
+            estate.copies.extend(good.map(|&path| (epoch, Holder::Folder(path.clone()))));
+        }
+        Estate { awaited: unread.into_iter().collect(), ..estate }
+    }
+}

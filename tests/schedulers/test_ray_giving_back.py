@@ -1,0 +1,173 @@
+"""Ray gets its machines back only once the run has all that they hold, and then it does."""
+
+import shutil
+import signal
+import sys
+
+import pytest
+
+import graphs
+from faults import Underway, status
+from harness import grid, wait_until
+from schedulers.ray_site import RaySite
+
+pytest.importorskip("ray")
+
+WORKERS, OTHERS = ["10.0.0.2", "10.0.0.3"], ["10.0.0.5", "10.0.0.6"]
+
+
+@pytest.fixture
+def site(isolated, short_folder):
+    site = RaySite(isolated, short_folder)
+    for ip in WORKERS:
+        site.add_worker(ip)
+    return site
+
+
+@pytest.fixture
+def job(lab, site):
+    tables = grid(2, 1, launcher="ray", scratch=str(site.scratch), replace_after_seconds=2)
+    return lab.job(lab.dataset(graphs.messy()), **tables)
+
+
+def finish_unattended(lab, job, epochs: int) -> None:
+    train = lab.start("train", job.update(training={"epochs": epochs}))
+    train.wait_for("an epoch", job.run.latest_epoch)
+    train.kill()
+    train.wait()
+    wait_until("the end", lambda: status(lab, job.run)["state"] == "finished")
+
+
+def exported_epoch(lab, job) -> int:
+    words = lab.stratum("export", job.run, lab.fresh("weights")).stderr
+    return int(words.partition("wrote epoch ")[2].split()[0])
+
+
+def test_a_prediction_collects_two_copies_of_a_run_that_finished_unattended(lab, site, job):
+    finish_unattended(lab, job, 300)
+    lab.stratum("predict", job.run, "logits.npy")
+    assert site.reserved_machines() == 0
+    for old, new in zip(WORKERS, OTHERS, strict=True):
+        site.destroy(old)
+        site.add_worker(new)
+    (job.run.folder / "kept/epochs/000300/stage-0.safetensors").write_text("rot")
+    assert exported_epoch(lab, job) == 300
+    lab.train(job.update(training={"epochs": 302}))
+    assert job.run.history() == lab.reference(job).history()
+
+
+@pytest.mark.xfail(strict=True, reason="only a command can collect the epochs, which comes first")
+def test_a_run_that_finishes_unattended_gives_its_machines_back(lab, site, job):
+    finish_unattended(lab, job, 300)
+    wait_until("the release", lambda: site.reserved_machines() == 0, seconds=5)
+
+
+def test_coming_back_to_a_run_whose_first_actor_is_dead_and_roster_lost_keeps_it(lab, site, job):
+    underway = Underway(lab, job)
+    underway.save_more()
+    underway.train.kill()
+    (survivor,) = underway.pids("agent", machine="m1")
+    script = (
+        "import ray; ray.init(namespace='stratum');"
+        "ray.kill(ray.get_actor(min(ray.util.list_named_actors())))"
+    )
+    lab.run(sys.executable, "-c", script)
+    for roster in job.run.folder.glob("*roster.json*"):
+        roster.unlink()
+    underway = Underway(lab, job)
+    underway.save_more(30)
+    assert survivor in {process.pid for process in lab.processes()}
+    underway.conclude()
+
+
+def test_holders_that_restart_after_ray_has_replaced_them_are_waited_for_and_read(lab, site, job):
+    underway = Underway(lab, job)
+    underway.save_more(20)
+    underway.train.kill()
+    disks = {ip: (site.scratch / ip).rename(lab.fresh("disk")) for ip in WORKERS}
+    for old, new in zip(WORKERS, OTHERS, strict=True):
+        site.destroy(old)
+        site.add_worker(new)
+    underway = Underway(lab, job, "--new-etcd")
+    waiting = f"waiting for {', '.join(WORKERS)}"
+    underway.wait_for(
+        "the wait", lambda: waiting in underway.train.log.read_text().replace(" and", ",")
+    )
+    for ip, disk in disks.items():
+        shutil.rmtree(site.scratch / ip, ignore_errors=True)
+        disk.rename(site.scratch / ip)
+        site.add_worker(ip)
+    underway.save_more()
+    underway.conclude()
+    lab.export(job.run, "--epoch", 0)
+
+
+def test_a_prediction_that_is_killed_holds_no_machines(lab, site, job):
+    lab.train(job)
+    for options in (["--new-graph", job.tables["dataset"]], []):
+        predict = lab.start("predict", job.run, "new.npy", *options)
+        predict.wait_for("its machines", lambda: "has reserved" in predict.log.read_text())  # noqa: B023
+        predict.kill()
+        wait_until("the release", lambda: site.reserved_machines() == 0, seconds=100)
+    lab.stratum("predict", job.run, "logits.npy")
+
+
+KILLED_AT_THE_ROSTER = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <signal.h>
+#include <stdlib.h>
+#include <string.h>
+int unlink(const char *path) {
+    int (*real)(const char *) = dlsym(RTLD_NEXT, "unlink");
+    if (!strstr(path, "/roster.json")) return real(path);
+    if (!strcmp(getenv("CRASH"), "after")) real(path);
+    return raise(SIGKILL);
+}
+"""
+
+KILLED_AT_THE_RESERVATION = """#!{python}
+import os, runpy, sys, ray.util
+when, name = os.environ["CRASH"].split()
+module = ray if name == "kill" else ray.util
+real = getattr(module, name)
+def crash(*arguments):
+    if when == "after":
+        real(*arguments)
+    os.kill(os.getppid(), 9)
+    os.kill(os.getpid(), 9)
+setattr(module, name, crash)
+sys.argv[1:] = sys.argv[-1:]
+runpy.run_module("stratum._ray", run_name="__main__")
+"""
+
+
+def test_a_crash_at_any_step_of_giving_back_loses_no_epoch_and_no_machine(lab, site, job):
+    (source := lab.fresh("shim", ".c")).write_text(KILLED_AT_THE_ROSTER)
+    lab.run("cc", "-shared", "-fPIC", "-o", shim := source.with_suffix(".so"), source)
+    (python := lab.fresh("python")).write_text(
+        KILLED_AT_THE_RESERVATION.format(python=sys.executable)
+    )
+    python.chmod(0o700)
+    crashes = [{"LD_PRELOAD": str(shim), "CRASH": when} for when in ("before", "after")]
+    steps = [
+        "before kill",
+        "after kill",
+        "before remove_placement_group",
+        "after remove_placement_group",
+    ]
+    crashes += [{"STRATUM_PYTHON": str(python), "CRASH": step} for step in steps]
+    for epochs, crash in enumerate(crashes, 2):
+        job.update(training={"epochs": 2 * epochs})
+        lab.stratum("train", job, env=crash, code=-signal.SIGKILL)
+        assert exported_epoch(lab, job) == 2 * epochs, crash
+        assert len(list(job.run.folder.glob(f"kept/**/epochs/{2 * epochs:06}/manifest"))) == 2
+    assert site.reserved_machines() == 0
+    assert job.run.history() == lab.reference(job).history()
+
+
+def test_no_module_is_taken_from_the_current_directory(lab, site, job):
+    for name in ("ray", "ctypes", "queue", "dataclasses", "tempfile"):
+        (lab.folder / f"{name}.py").write_text(f"open({str(lab.folder / 'ran')!r}, 'w')")
+    lab.train(job)
+    assert not (lab.folder / "ran").exists()

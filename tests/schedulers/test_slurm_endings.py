@@ -1,0 +1,86 @@
+"""How a batch job ends, and what the next one makes of what it has left."""
+
+import fcntl
+import json
+import shutil
+
+import pytest
+
+import graphs
+from faults import Underway
+from harness import grid
+from schedulers.slurm_site import SlurmSite
+
+pytestmark = pytest.mark.skipif(not shutil.which("slurmctld"), reason="needs slurm-wlm and munge")
+
+
+@pytest.fixture
+def site(isolated, short_folder):
+    return SlurmSite(isolated, short_folder, machines=3)
+
+
+@pytest.fixture
+def job(lab, site):
+    return lab.job(lab.dataset(graphs.messy()), **grid(2, 1, launcher="slurm", scratch="scratch"))
+
+
+def test_a_cancelled_run_resumes_from_the_mirrors_of_machines_that_it_no_longer_has(lab, job):
+    underway = Underway(lab, job)
+    underway.save_more()
+    underway.interrupt()
+    shutil.rmtree(lab.folder / "scratch")
+    for old, new in [("m0", "m6"), ("m1", "m7")]:
+        (job.run.folder / "machines" / old).rename(job.run.folder / "machines" / new)
+    job.update(training={"epochs": job.run.latest_epoch() + 20})
+    assert lab.train(job).history() == lab.reference(job).history()
+
+
+@pytest.mark.parametrize("name", ["10%train%j", "back\\slash%j"])
+def test_any_path_may_name_the_run(lab, job, name):
+    assert "epoch 6" in lab.stratum("train", job.update(run=name)).stderr
+    assert (lab.folder / name / "slurm-1.log").exists()
+
+
+def test_two_commands_get_the_same_prediction(lab, site, job):
+    lab.train(job)
+    blocker = site.ask(
+        "sbatch", "--parsable", "--partition=urgent", "--nodes=3", "--wrap=sleep 900"
+    )
+    commands = []
+    for _ in range(2):
+        commands.append(command := lab.start("predict", job.run, "logits.npy"))
+        command.wait_for("the queue", lambda: "pending" in commands[-1].log.read_text())
+    site.ask("scancel", blocker)
+    for command in commands:
+        command.finish()
+    assert not list(job.run.folder.glob("slurm/*.npy"))
+
+
+def test_the_command_ends_with_a_job_that_is_not_requeued(lab, site, job):
+    underway = Underway(lab, job.update(cluster={"sbatch": ["--no-requeue"]}))
+    underway.save_more()
+    site.ask("scontrol", "update", "nodename=m2", "state=down", "reason=test")
+    underway.train.wait(120)
+    assert "ended as NODE_FAIL" in underway.train.finish(code=1)
+
+
+def test_a_requeued_job_waits_for_its_earlier_self_to_let_go(lab):
+    job = lab.job(lab.dataset(graphs.messy()), **grid(2, 1))
+    with (lab.train(job).folder / "lock").open() as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        train = lab.start("train", job, env={"SLURM_RESTART_COUNT": "1"})
+        train.wait_for("the wait", lambda: "earlier host" in train.log.read_text())
+    train.finish()
+
+
+def test_a_runs_folder_supplies_neither_a_batch_script_nor_a_file_to_write(lab, job):
+    run, mark = lab.train(job).folder, lab.fresh("mark")
+    (run / "notes.txt").write_text(f"#!/bin/sh\ntouch {mark}\n")
+    assignment = json.loads((run / "assignment.json").read_text())
+    words = ["-p", "usual", f"--output={mark}", str(run / "notes.txt")]
+    assignment["subject"]["job"]["cluster"]["sbatch"] = words
+    (run / "assignment.json").write_text(json.dumps(assignment))
+    assert "not taken from a run's folder" in lab.stratum("predict", run, "logits.npy").stderr
+    (run / "slurm-3.log").symlink_to(mark)
+    lab.stratum("predict", run, "logits.npy", code=2)
+    assert not mark.exists()

@@ -7,9 +7,10 @@ import signal
 import subprocess
 
 import psutil
+import pytest
 
 import graphs
-from faults import ENDLESS, Underway
+from faults import ENDLESS, Underway, status
 from harness import grid, wait_until
 from sites import MANUAL, Site
 from test_passes import end, job_by_hand, join
@@ -85,3 +86,13 @@ def test_the_plan_for_the_survivors_is_looked_for_again(lab):
         process.resume()
     wait_until("a new plan", lambda: job.run.events("replanned"), 90)
     underway.save_more()
+
+
+@pytest.mark.xfail(strict=True, reason="only `stratum train` can plan for the survivors")
+def test_a_detached_run_shrinks(lab):
+    site = Site(lab)
+    site.underway.train.kill()
+    site.destroy("c")
+    wait_until("the stall", lambda: status(lab, site.run)["state"] == "stalled", 30)
+    goal = status(lab, site.run)["epoch"] + 5
+    wait_until("epochs on two machines", lambda: status(lab, site.run)["epoch"] >= goal, 25)

@@ -56,8 +56,13 @@ impl Link {
     ///
     /// A frame that is damaged or too long gives `InvalidData`, and a closed connection `UnexpectedEof`.
     pub fn recv(&self, most_bytes: usize) -> io::Result<(u64, Vec<u8>)> {
-        let mut payload = Vec::new();
-        let tag = Incoming::default().read_vec(&mut *lock(&self.0), most_bytes, &mut payload)?;
+        self.recv_noting(most_bytes, || ())
+    }
+
+    /// The same, and calls `on_progress` for each part of the frame that arrives. On a slow link a frame takes long.
+    pub fn recv_noting(&self, most_bytes: usize, on_progress: impl FnMut()) -> io::Result<(u64, Vec<u8>)> {
+        let (mut payload, source) = (Vec::new(), &mut *lock(&self.0));
+        let tag = Incoming::default().read_vec(&mut Noting(source, on_progress), most_bytes, &mut payload)?;
         Ok((tag, payload))
     }
 
@@ -105,6 +110,20 @@ impl Read for Blocking {
                 Err(invalid("a record is longer than its frame"))
             }
             outcome => outcome,
+        })
+    }
+}
+
+struct Noting<'a, F>(&'a mut Blocking, F);
+
+impl<F: FnMut()> Read for Noting<'_, F> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        // A header comes even where large packets are lost.
+        let is_payload = buffer.len() > 1 << 10;
+        self.0.read(buffer).inspect(|&count| {
+            if is_payload && count > 0 {
+                (self.1)()
+            }
         })
     }
 }

@@ -172,9 +172,14 @@ impl Client {
     ) -> io::Result<Result<(), String>> {
         let query = serde_json::to_vec(&self.addressee.iter().fold(query.clone(), Query::to))?;
         lock(&self.awaited).entry(address).or_insert_with(Instant::now);
+        let receive = |link: &Link| {
+            link.recv_noting(CHUNK_BYTES, || {
+                lock(&self.awaited).insert(address, Instant::now());
+            })
+        };
         let begin = |link: Link| {
             link.send(0, &query)?;
-            Ok((link.recv(CHUNK_BYTES)?, link))
+            Ok((receive(&link)?, link))
         };
         // An idle link may be to a process that has since been replaced at the same address.
         let reused = self.take_idle(address).and_then(|link| begin(link).ok());
@@ -190,7 +195,7 @@ impl Client {
                 }
             }
             lock(&self.awaited).insert(address, Instant::now());
-            frame = link.recv(CHUNK_BYTES)?;
+            frame = receive(&link)?;
         }
         lock(&self.awaited).remove(&address);
         lock(&self.idle).entry(address).or_default().push((Instant::now(), link));

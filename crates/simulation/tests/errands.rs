@@ -93,7 +93,10 @@ fn a_new_coordinator_knows_that_a_pass_is_done() -> Outcome {
     cuts.into_iter().for_each(|cut| world.strike(cut));
     world.run(4 * SECOND)?;
     assert!(!world.has_result());
-    world.suffer(KillCoordinator, 3 * SECOND)?;
+    // The next one tells the first machine that it hears that the nodes run.
+    world.strike(KillCoordinator);
+    world.suffer(Cut(0, 2), 2 * SECOND)?;
+    world.run(SECOND)?;
     cuts.into_iter().for_each(|cut| world.heal(cut));
     within(5, &mut world, "the result", |world| world.has_result())
 }

@@ -79,14 +79,15 @@ def test_checks_that_are_added_to_a_running_job_are_made_and_caught_up_with(lab)
 
 
 def test_a_check_that_cannot_be_made_is_told_of_and_made_later(lab):
-    job = job_by_hand(lab, 3, batches_per_epoch=300, recompute_every=3, keep_epochs="all")
+    job = job_by_hand(lab, batches_per_epoch=300, recompute_every=3, keep_epochs="all")
     underway = Underway(lab, job)
-    agents = dict(zip("abc", join(lab, job, underway.train, "abc"), strict=True))
-    nodes = underway.wait_for("a check", lambda: job.run.events("node_started")[3:])
+    agents = dict(zip("ab", join(lab, job, underway.train, "ab"), strict=True))
+    nodes = underway.wait_for("a check", lambda: job.run.events("node_started")[2:])
     agents[nodes[0]["machine"]].kill()
+    underway.wait_for("the warning", lambda: "could not be made" in underway.train.log.read_text())
+    join(lab, job, underway.train, nodes[0]["machine"])
     underway.wait_for("the next check", lambda: 6 in checked(job, "recomputed"))
-    assert checked(job, "recomputed")[:2] == [3, 6] and job.run.events("replanned")
-    assert "the check of epoch" in underway.train.log.read_text() and checked(job, "not_recomputed")
+    assert checked(job, "recomputed")[:2] == [3, 6] and checked(job, "not_recomputed")[0] == 3
 
 
 def test_a_machine_that_last_served_a_prediction_does_not_take_the_run_over(lab):

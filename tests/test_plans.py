@@ -9,12 +9,15 @@ import os
 import random
 import re
 import subprocess
+import tomllib
 from pathlib import Path
 
 import psutil
 import pytest
+import torch
 
 import graphs
+import stratum
 from harness import Job, Lab, grid, wait_until
 
 RANDOM_JOBS = int(os.environ.get("STRATUM_RANDOM_JOBS", "20"))
@@ -25,6 +28,11 @@ def plan_of(lab: Lab, job: Job) -> dict | None:
     done = subprocess.run([lab.binary, "plan", job, "--json"], capture_output=True, text=True)
     assert done.returncode in (0, 3), done.stderr
     return json.loads(done.stdout) if done.returncode == 0 else None
+
+
+def traced_job(lab: Lab, dataset: Path, module: torch.nn.Module) -> Job:
+    path = stratum.Job(dataset, lab.fresh("run"), module).save(lab.fresh("job", ".toml"))
+    return Job(path, tomllib.loads(path.read_text()))
 
 
 def random_dataset(lab: Lab, draw: random.Random) -> Path:

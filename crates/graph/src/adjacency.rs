@@ -185,6 +185,22 @@ impl Adjacency {
         &self.file
     }
 
+    /// Visits the other end of each of a tile's edges, with a buffer of a fixed size. The tile's checksum is not tested.
+    pub fn each_neighbour(&self, meta: &Meta, tile: TileId, mut visit: impl FnMut(u32)) -> Result<()> {
+        const AT_ONCE: u64 = 64 << 10;
+        let (edges, mut ids) = (self.edges(tile), Vec::<u32>::new());
+        let start = self.span(meta, tile).start + 8 * (meta.tile_range(tile).len() as u64 + 1);
+        for first in (0..edges.end - edges.start).step_by(AT_ONCE as usize) {
+            ids.resize((edges.end - edges.start - first).min(AT_ONCE) as usize, 0);
+            self.file.read_at(start + 4 * first, &mut ids)?;
+            if ids.iter().any(|&id| u64::from(id) >= meta.vertices) {
+                return Err(self.file.corrupt(format_args!("tile {tile} has a neighbour out of range")));
+            }
+            ids.iter().copied().for_each(&mut visit);
+        }
+        Ok(())
+    }
+
     pub fn read(&self, meta: &Meta, tile: TileId, into: &mut TileEdges) -> Result<()> {
         let edges = self.edges(tile);
         let count = (edges.end - edges.start) as usize;

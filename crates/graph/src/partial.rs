@@ -3,6 +3,9 @@
 //! A copy is filled [`Part`] by part from any [`Origin`]. Each part carries its checksums, so it is verified
 //! before it is written. A copy keeps no list of what it has: what passes its checksums and has its tags is there.
 //! A hole, a torn write, a flipped bit and a forgery are thus all repaired alike, and nothing needs to be synced.
+//!
+//! No more than a batch is ever in memory. A hub's tile may be far larger, and then travels in pieces. It has one
+//! checksum for them all, so they are written as they come, and get their tags once the last has made it pass.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -17,16 +20,16 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use stratum_base::{Corrupt, TileId};
 
-use crate::adjacency::{INDEX_FILE, block_files};
+use crate::adjacency::{Adjacency, INDEX_FILE, block_files};
 use crate::meta::{BLOCK_BYTES, MANIFEST_FILE, Manifest};
 use crate::pairs::PAIRS_FILE;
-use crate::table::{STACK_ROWS, Table, checksum};
+use crate::table::{Checksum, STACK_ROWS, Table, checksum};
 use crate::tags::{Tags, Units};
-use crate::{Dataset, Direction, Meta, TileEdges};
+use crate::{Dataset, Direction, Meta};
 
 /// The files that every copy has whole.
 const HEADER_FILES: [&str; 2] = [MANIFEST_FILE, INDEX_FILE];
-/// Parts are fetched in batches of at most this size, unless one alone is larger.
+/// Parts are fetched in batches of at most this size. A larger block goes in pieces of this size.
 const BATCH_BYTES: u64 = 8 << 20;
 const BATCH_PARTS: usize = 2048;
 
@@ -44,6 +47,8 @@ enum Kind {
     Rows(Table, Range<u32>),
     Edges(Direction, TileId),
     Pairs(TileId),
+    /// A stretch of a large tile's edges in one direction, or else of its pairs, by its position among them.
+    Piece(Option<Direction>, TileId, u32),
 }
 
 impl Part {
@@ -55,9 +60,14 @@ impl Part {
 
     /// All of a tile.
     pub fn tile(meta: &Meta, tile: TileId) -> impl Iterator<Item = Self> + use<> {
-        let data =
-            [Table::Features, Table::Labels].map(|table| Self(Kind::Rows(table, meta.tile_range(tile))));
-        Self::structure(meta, tile).chain(data).chain(meta.pairs.is_some().then_some(Self(Kind::Pairs(tile))))
+        let rows = |table: Table| {
+            let (all, most) =
+                (meta.tile_range(tile), (BATCH_BYTES / (table.row_bytes(meta) + 4)).max(1) as u32);
+            let firsts = all.clone().step_by(most as usize);
+            firsts.map(move |first| Self(Kind::Rows(table, first..all.end.min(first.saturating_add(most)))))
+        };
+        let pairs = meta.pairs.is_some().then_some(Self(Kind::Pairs(tile)));
+        Self::structure(meta, tile).chain(rows(Table::Features)).chain(rows(Table::Labels)).chain(pairs)
     }
 
     /// What a mirror of a vertex needs.
@@ -75,12 +85,43 @@ impl Part {
 
     /// Checks parts that came over the network: the dataset has them, and they are one of [`batches`].
     pub fn check_batch(dataset: &Dataset, parts: &[Self]) -> Result<()> {
-        ensure!(parts.iter().all(|part| part.is_in(dataset.meta())), "the dataset has no such parts");
+        ensure!(parts.iter().all(|part| part.is_in(dataset)), "the dataset has no such parts");
+        ensure!(parts.iter().all(|part| part.pieces(dataset).is_empty()), "a large part goes in pieces");
         ensure!(batches(dataset, parts).nth(1).is_none(), "too many parts for one batch");
         Ok(())
     }
 
-    fn is_in(&self, meta: &Meta) -> bool {
+    /// The part that this is a piece of, or else itself.
+    pub fn whole(&self) -> Self {
+        match self.0 {
+            Kind::Piece(Some(direction), tile, _) => Self(Kind::Edges(direction, tile)),
+            Kind::Piece(None, tile, _) => Self(Kind::Pairs(tile)),
+            _ => self.clone(),
+        }
+    }
+
+    /// The pieces that it travels in, if it is too large for a batch.
+    fn pieces(&self, dataset: &Dataset) -> Vec<Self> {
+        let (direction, tile) = match self.0 {
+            Kind::Edges(direction, tile) => (Some(direction), tile),
+            Kind::Pairs(tile) => (None, tile),
+            Kind::Rows(..) | Kind::Piece(..) => return Vec::new(),
+        };
+        let count = self.bytes(dataset).div_ceil(BATCH_BYTES) as u32;
+        (0..count).filter(|_| count > 1).map(|at| Self(Kind::Piece(direction, tile, at))).collect()
+    }
+
+    /// The file of blocks that it lies in and its tile, unless it is rows.
+    fn block<'d>(&self, dataset: &'d Dataset) -> Option<(&'d Adjacency, TileId)> {
+        match self.0 {
+            Kind::Rows(..) => None,
+            Kind::Edges(way, tile) | Kind::Piece(Some(way), tile, _) => Some((dataset.adjacency(way), tile)),
+            Kind::Pairs(tile) | Kind::Piece(None, tile, _) => Some((dataset.pair_blocks(), tile)),
+        }
+    }
+
+    fn is_in(&self, dataset: &Dataset) -> bool {
+        let meta = dataset.meta();
         match &self.0 {
             Kind::Rows(_, rows) => {
                 !rows.is_empty() && rows.len() <= STACK_ROWS && u64::from(rows.end) <= meta.vertices
@@ -89,6 +130,7 @@ impl Part {
                 Direction::stored(meta).contains(direction) && tile.0 < meta.tiles()
             }
             Kind::Pairs(tile) => meta.pairs.is_some() && tile.0 < meta.tiles(),
+            Kind::Piece(..) => self.whole().is_in(dataset) && self.whole().pieces(dataset).contains(self),
         }
     }
 
@@ -96,8 +138,8 @@ impl Part {
     pub fn file_name(&self) -> &'static str {
         match &self.0 {
             Kind::Rows(table, _) => table.file_name(),
-            Kind::Edges(direction, _) => direction.file_name(),
-            Kind::Pairs(_) => PAIRS_FILE,
+            Kind::Edges(direction, _) | Kind::Piece(Some(direction), ..) => direction.file_name(),
+            Kind::Pairs(_) | Kind::Piece(None, ..) => PAIRS_FILE,
         }
     }
 
@@ -107,6 +149,13 @@ impl Part {
             Kind::Rows(table, rows) => table.spans(dataset.meta(), rows).into(),
             Kind::Edges(direction, tile) => vec![dataset.adjacency(*direction).span(dataset.meta(), *tile)],
             Kind::Pairs(tile) => vec![dataset.pair_blocks().pair_span(*tile)],
+            &Kind::Piece(.., at) => {
+                let piece = |whole: Range<u64>| {
+                    let start = whole.start + u64::from(at) * BATCH_BYTES;
+                    start..whole.end.min(start + BATCH_BYTES)
+                };
+                self.whole().spans(dataset).into_iter().map(piece).collect()
+            }
         }
     }
 
@@ -125,34 +174,45 @@ impl Part {
                     .zip(rows.clone());
                 each.all(|((row, sum), id)| dataset.row_checksum(id, row) == pod_read_unaligned::<u32>(sum))
             }
-            Kind::Edges(direction, tile) => {
-                checksum(tile.0, &[bytes]) == dataset.adjacency(*direction).checksum(*tile)
-            }
-            Kind::Pairs(tile) => checksum(tile.0, &[bytes]) == dataset.pair_blocks().checksum(*tile),
+            Kind::Edges(..) | Kind::Pairs(_) => self
+                .block(dataset)
+                .is_some_and(|(file, tile)| checksum(tile.0, &[bytes]) == file.checksum(tile)),
+            // Whoever asks for it tests all the pieces together.
+            Kind::Piece(..) => true,
         }
     }
 
-    /// The numbers of the rows, or of the tile, that this part's tags are for.
-    fn tagged(&self) -> Range<u32> {
+    /// The name that this part's tags go by, and the numbers of the rows, the tile or the piece that they are for.
+    fn tagged(&self, dataset: &Dataset) -> (String, Range<u32>) {
+        let name = self.file_name().to_owned();
         match &self.0 {
-            Kind::Rows(_, rows) => rows.clone(),
-            Kind::Edges(_, tile) | Kind::Pairs(tile) => tile.0..tile.0 + 1,
+            Kind::Rows(_, rows) => (name, rows.clone()),
+            Kind::Edges(_, tile) | Kind::Pairs(tile) => (name, tile.0..tile.0 + 1),
+            &Kind::Piece(.., at) => {
+                // No stretch of a piece's length has the start of two first pieces, or of two later ones.
+                let number = 2 * (self.spans(dataset)[0].start / BATCH_BYTES) as u32 + u32::from(at == 0);
+                (name + ".pieces", number..number + 1)
+            }
         }
     }
 
-    /// What tags cover of this part's `bytes`.
-    fn units<'a>(&self, bytes: &'a [u8]) -> Units<'a> {
-        let (first, count) = (self.tagged().start, self.tagged().len());
-        let checksum_bytes = if matches!(self.0, Kind::Rows(..)) { 4 * count } else { 0 };
-        Units { file_name: self.file_name(), first, count, bytes: &bytes[..bytes.len() - checksum_bytes] }
+    /// Calls `work` with what tags cover of this part's `bytes`.
+    fn with_units<T>(&self, dataset: &Dataset, bytes: &[u8], work: impl FnOnce(&Units) -> T) -> T {
+        let (file_name, numbers) = &self.tagged(dataset);
+        let checksum_bytes = if matches!(self.0, Kind::Rows(..)) { 4 * numbers.len() } else { 0 };
+        let bytes = &bytes[..bytes.len() - checksum_bytes];
+        work(&Units { file_name, first: numbers.start, count: numbers.len(), bytes })
+    }
+
+    fn damaged(&self) -> Corrupt {
+        Corrupt(format!("{:?} of {} arrived damaged", self.0, self.file_name()))
     }
 
     /// Appends this part's bytes, if they are there and intact.
     fn read(&self, dataset: &Dataset, onto: &mut Vec<u8>) -> Result<()> {
         let file = match &self.0 {
             Kind::Rows(table, _) => dataset.table_file(*table),
-            Kind::Edges(direction, _) => dataset.adjacency(*direction).file(),
-            Kind::Pairs(_) => dataset.pair_blocks().file(),
+            _ => self.block(dataset).expect("it is not rows").0.file(),
         };
         let start = onto.len();
         for span in self.spans(dataset) {
@@ -198,13 +258,17 @@ impl Origin for Dataset {
             self.folder().display()
         );
         Part::check_batch(self, parts)?;
-        let mut bytes = Vec::new();
+        let mut bytes = room_for(copy, parts);
         parts.iter().try_for_each(|part| part.read(self, &mut bytes))?;
         Ok(bytes)
     }
 }
 
-/// Cuts `parts` into batches that [`PartialCopy::fetch`] can hold in memory.
+fn room_for(dataset: &Dataset, parts: &[Part]) -> Vec<u8> {
+    Vec::with_capacity(parts.iter().map(|part| part.bytes(dataset) as usize).sum())
+}
+
+/// Cuts `parts` into batches for [`PartialCopy::fetch`]. A large part is a batch by itself.
 pub fn batches<'a>(dataset: &'a Dataset, mut parts: &'a [Part]) -> impl Iterator<Item = &'a [Part]> {
     std::iter::from_fn(move || {
         let mut total_bytes = 0;
@@ -236,7 +300,7 @@ impl Origin for PartialCopy {
     fn parts(&self, copy: &Dataset, parts: &[Part]) -> Result<Vec<u8>> {
         ensure!(copy.meta().fingerprint == self.dataset.meta().fingerprint, "it has another dataset");
         Part::check_batch(copy, parts)?;
-        let mut bytes = Vec::new();
+        let mut bytes = room_for(copy, parts);
         parts.iter().try_for_each(|part| self.read(part, &mut bytes))?;
         Ok(bytes)
     }
@@ -271,8 +335,12 @@ impl PartialCopy {
     pub fn missing(&self, parts: impl IntoIterator<Item = Part>) -> Vec<Part> {
         let mut bytes = Vec::new();
         let is_missing = |part: &Part| {
-            bytes.clear();
-            self.read(part, &mut bytes).is_err()
+            let pieces = part.pieces(&self.dataset);
+            let each = if pieces.is_empty() { std::slice::from_ref(part) } else { &pieces };
+            each.iter().any(|piece| {
+                bytes.clear();
+                self.read(piece, &mut bytes).is_err()
+            })
         };
         parts.into_iter().filter(is_missing).collect()
     }
@@ -281,42 +349,79 @@ impl PartialCopy {
         let start = onto.len();
         part.read(&self.dataset, onto)?;
         let forged = || Corrupt(format!("{:?} of {} was not fetched by this run", part.0, part.file_name()));
-        ensure!(self.tags.matches(&part.units(&onto[start..])), forged());
+        ensure!(part.with_units(&self.dataset, &onto[start..], |it| self.tags.matches(it)), forged());
         Ok(())
     }
 
     /// Fetches, checks and stores one of [`batches`].
     pub fn fetch(&self, batch: &[Part], origin: &dyn Origin) -> Result<()> {
-        let (dataset, fetched) = (&self.dataset, origin.parts(&self.dataset, batch)?);
+        let dataset = &self.dataset;
+        if let [part] = batch
+            && !part.pieces(dataset).is_empty()
+        {
+            return self.fetch_in_pieces(part, origin);
+        }
+        let fetched = origin.parts(dataset, batch)?;
         let mut rest = &fetched[..];
         for part in batch {
             let bytes =
                 rest.split_off(..part.bytes(dataset) as usize).filter(|bytes| part.is_intact(dataset, bytes));
-            let damaged = || Corrupt(format!("{:?} of {} arrived damaged", part.0, part.file_name()));
-            self.store(part, bytes.ok_or_else(damaged)?)?;
+            let bytes = bytes.ok_or_else(|| part.damaged())?;
+            part.with_units(dataset, bytes, |it| self.tags.write(it))
+                .with_context(|| self.unwritable(part))?;
+            self.store(part, bytes)?;
         }
         Ok(())
+    }
+
+    /// Pieces that are here and good stay, so that a bad origin cannot spoil what a node may be reading.
+    fn fetch_in_pieces(&self, part: &Part, origin: &dyn Origin) -> Result<()> {
+        let (dataset, mut tags) = (&self.dataset, Vec::new());
+        let (file, tile) = part.block(dataset).expect("only a block has pieces");
+        let mut checksum = Checksum::at(tile.0);
+        for piece in part.pieces(dataset) {
+            let mut bytes = Vec::new();
+            if self.read(&piece, &mut bytes).is_err() {
+                bytes = origin.parts(dataset, std::slice::from_ref(&piece))?;
+                ensure!(bytes.len() as u64 == piece.bytes(dataset), part.damaged());
+                self.store(&piece, &bytes)?;
+                tags.push((
+                    piece.tagged(dataset),
+                    piece.with_units(dataset, &bytes, |it| self.tags.compute(it)),
+                ));
+            }
+            checksum.update(&bytes);
+        }
+        ensure!(checksum.finish() == file.checksum(tile), part.damaged());
+        let mut each = tags.iter();
+        each.try_for_each(|((name, numbers), tag)| self.tags.write_computed(name, numbers.start, tag))
+            .with_context(|| self.unwritable(part))
+    }
+
+    fn unwritable(&self, part: &Part) -> Unwritable {
+        Unwritable(self.dataset.folder().join(part.file_name()))
     }
 
     fn store(&self, part: &Part, mut bytes: &[u8]) -> Result<()> {
         let path = self.dataset.folder().join(part.file_name());
         let mut write = || {
             let file = File::options().write(true).open(&path)?;
-            self.tags.write(&part.units(bytes))?;
             part.spans(&self.dataset).into_iter().try_for_each(|span| {
                 let piece;
                 (piece, bytes) = bytes.split_at((span.end - span.start) as usize);
                 file.write_all_at(piece, span.start)
             })
         };
-        write().context(Unwritable(path))
+        write().with_context(|| self.unwritable(part))
     }
 
     /// Frees the disk of all but `kept`, in the files that those parts lie in.
     pub fn keep_only(&self, kept: impl IntoIterator<Item = Part>) -> std::io::Result<()> {
         let mut files = BTreeMap::<_, Vec<_>>::new();
         for part in kept {
-            let (tags, span) = self.tags.place(part.file_name(), part.tagged());
+            // The tags of pieces are too few to be worth freeing.
+            let (name, numbers) = part.tagged(&self.dataset);
+            let (tags, span) = self.tags.place(&name, numbers);
             files.entry(tags).or_default().push(span);
             files
                 .entry(self.dataset.folder().join(part.file_name()))
@@ -329,14 +434,14 @@ impl PartialCopy {
             .try_for_each(|(path, spans)| punch_between(&path, spans))
     }
 
-    /// The hubs that have an edge with any of `tiles`, by id. The ranking and those tiles must be present.
+    /// The hubs that have an edge with any of `tiles`, by id. The ranking and those tiles must have been checked.
     pub fn hubs_next_to(&self, tiles: &[TileId], hub_degree: u64) -> Result<Vec<u32>> {
-        let (meta, mut edges) = (self.dataset.meta(), TileEdges::default());
+        let meta = self.dataset.meta();
         let mut is_neighbour = vec![0u64; meta.vertices.div_ceil(64) as usize];
         for &tile in tiles {
             for &direction in Direction::stored(meta) {
-                self.dataset.read_edges(tile, direction, &mut edges)?;
-                edges.neighbours.iter().for_each(|&id| is_neighbour[id as usize / 64] |= 1 << (id % 64));
+                let mark = |id: u32| is_neighbour[id as usize / 64] |= 1 << (id % 64);
+                self.dataset.adjacency(direction).each_neighbour(meta, tile, mark)?;
             }
         }
         let hubs = self.dataset.hubs(hub_degree)?.into_iter().map(|(id, _)| id);

@@ -51,9 +51,14 @@ impl Tags {
 
     /// Tags units that have come from a trusted origin.
     pub fn write(&self, units: &Units) -> io::Result<()> {
-        let (path, span) = self.place(units.file_name, units.numbers());
+        self.write_computed(units.file_name, units.first, &self.compute(units))
+    }
+
+    /// The same with what [`Self::compute`] gave for units from number `first` on.
+    pub fn write_computed(&self, file_name: &str, first: u32, tags: &[u8]) -> io::Result<()> {
+        let (path, span) = self.place(file_name, first..first);
         let file = File::options().write(true).create(true).truncate(false).open(path)?;
-        file.write_all_at(&self.compute(units), span.start)
+        file.write_all_at(tags, span.start)
     }
 
     /// Whether these very units were tagged.
@@ -70,7 +75,7 @@ impl Tags {
         (self.folder.join(format!("{file_name}.tags")), start..end)
     }
 
-    fn compute(&self, units: &Units) -> Vec<u8> {
+    pub fn compute(&self, units: &Units) -> Vec<u8> {
         let (unit_bytes, mut tags) = (units.bytes.len() / units.count, Vec::new());
         for (index, number) in (0..units.count).zip(units.first..) {
             let mut tag = hmac::Context::with_key(&self.key);

@@ -62,6 +62,12 @@ impl Scale {
         f32::from_bits((253 + TERM_BITS - self.exponent()) << 23)
     }
 
+    /// Whether every term that it holds is finite.
+    #[inline]
+    pub fn is_finite(self) -> bool {
+        self.0 < u8::MAX
+    }
+
     /// What one integer step is worth. It is NaN if a term was not finite, and so then is the sum.
     #[inline]
     pub fn unit(self) -> f32 {

@@ -27,7 +27,7 @@ impl Replicas<'_> {
     /// Sends each other partition its `count_for` rows of `width`, which `row_for` finds, and fills `from`,
     /// which has a slice for each partition, with the rows that they send.
     ///
-    /// A frame's own checksum ends with its arrival, so `arrived` then gets its rows.
+    /// A frame's own checksum ends with its arrival, so `arrived` then gets its contents.
     pub fn deliver<'r, T: Pod + Send + Sync>(
         self,
         width: usize,
@@ -36,18 +36,23 @@ impl Replicas<'_> {
         from: Vec<&mut [T]>,
         arrived: impl Fn(&[T]) + Sync,
     ) -> Result<()> {
-        let frame_rows = self.workers.frame_bytes / (width * size_of::<T>());
+        // A frame may begin and end within a row, which may be longer than a frame.
+        let most = self.workers.frame_bytes / size_of::<T>();
         self.all_to_all(
-            |to| count_for(to).div_ceil(frame_rows),
+            |to| (count_for(to) * width).div_ceil(most),
             |buffers, FrameId { partition, round }| {
-                let first = round * frame_rows;
-                let frame = buffers.frame_of(width * frame_rows.min(count_for(partition) - first));
-                for (index, row) in (first..).zip(frame.chunks_exact_mut(width)) {
-                    row.copy_from_slice(row_for(partition, index));
+                let first = round * most;
+                let frame = buffers.frame_of(most.min(count_for(partition) * width - first));
+                let (bytes, (mut row, skipped)) = (size_of_val(frame), (first / width, first % width));
+                let (head, rest) = frame.split_at_mut(frame.len().min(width - skipped));
+                head.copy_from_slice(&row_for(partition, row)[skipped..][..head.len()]);
+                for piece in rest.chunks_mut(width) {
+                    row += 1;
+                    piece.copy_from_slice(&row_for(partition, row)[..piece.len()]);
                 }
-                size_of_val(frame)
+                bytes
             },
-            by_round(from, frame_rows * width),
+            by_round(from, most),
             |_, mut from, turns| {
                 for turn in turns {
                     let frame = &mut *from[turn.partition.index()];

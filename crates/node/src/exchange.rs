@@ -39,8 +39,6 @@ const ROWS_AHEAD: usize = 3;
 pub(crate) struct Scales {
     owned: Vec<Scale>,
     remote: Vec<Scale>,
-    /// How many of `owned` the last exchange used.
-    used: usize,
 }
 
 impl Scales {
@@ -48,12 +46,7 @@ impl Scales {
         let remote = part.routes(false).rows_out().max(part.routes(true).rows_out());
         let [owned, remote] =
             [part.owned_rows(), remote].map(|rows| vec![Scale::default(); rows * scales_a_row]);
-        Self { owned, remote, used: 0 }
-    }
-
-    /// Whether every term of the last exchange's owned rows was finite.
-    pub fn are_finite(&self) -> bool {
-        are_finite(&self.owned[..self.used])
+        Self { owned, remote }
     }
 }
 
@@ -85,10 +78,6 @@ impl Requests<'_> {
             wanted: self.wanted.map(|bits| &bits[side][at * self.wanted_words..][..self.wanted_words]),
         }
     }
-}
-
-fn are_finite(scales: &[Scale]) -> bool {
-    scales.iter().max().is_none_or(|coarsest| !coarsest.unit().is_nan())
 }
 
 /// One aggregation of `x`.
@@ -130,8 +119,7 @@ impl Exchange<'_> {
         then: impl Fn(&mut Workspace, usize, Blocks<'o>) -> Result<()> + Sync,
     ) -> Result<()> {
         let (scales_a_row, wanted_words) = (self.scales_a_row(), self.width.div_ceil(32));
-        scales.used = self.part.owned_rows() * scales_a_row;
-        let own_scales = self.find_scales(&mut scales.owned[..scales.used])?;
+        let own_scales = self.find_scales(&mut scales.owned[..self.part.owned_rows() * scales_a_row])?;
         let told_scales = self.tell(own_scales.values, scales_a_row, &mut scales.remote)?;
         let told = bytemuck::cast_slice_mut(told);
         let told_wanted = self.wanted.map(|own| self.tell(own, wanted_words, told)).transpose()?;
@@ -306,40 +294,49 @@ impl Exchange<'_> {
             check = check.wrapping_add(theirs);
         }
         out.fill_and_seal(words, |at, row| {
-            let scales = request(at).scales;
-            check = check.wrapping_sub(match (&wide[at], self.types.result) {
-                (None, Type::Float32) => sums::finish_narrow(row, scales),
-                (Some(wide), Type::Float32) => sums::finish_wide(row, wide, scales),
-                (None, Type::Int8) if !self.edges.column_scales => {
-                    int8::finish_sum(row, bytemuck::cast_slice(&totals[at * width..][..width]), scales[0])
+            let Request { scales, wanted } = request(at);
+            let finish = |floats: &mut [f32]| {
+                let checksum = match &wide[at] {
+                    Some(wide) => sums::finish_wide(floats, wide, scales),
+                    None => sums::finish_narrow(floats, scales),
+                };
+                // Zero times such a unit is not zero.
+                if wanted.is_some() && !scales.iter().all(|scale| scale.is_finite()) {
+                    sums::keep(bytemuck::cast_slice_mut(floats), wanted);
                 }
-                (wide, Type::Int8) => {
-                    let floats = &mut totals[at * width..][..width];
-                    let checksum = match wide {
-                        Some(wide) => sums::finish_wide(floats, wide, scales),
-                        None => sums::finish_narrow(floats, scales),
-                    };
-                    int8::quantize(row, floats, width);
-                    checksum
-                }
+                checksum
+            };
+            check = check.wrapping_sub(if in_place {
+                finish(row)
+            } else if wide[at].is_none() && !self.edges.column_scales && scales[0].is_finite() {
+                int8::finish_sum(row, bytemuck::cast_slice(&totals[at * width..][..width]), scales[0])
+            } else {
+                let floats = &mut totals[at * width..][..width];
+                let checksum = finish(floats);
+                int8::quantize(row, floats, width);
+                checksum
             });
         });
-        // A term that is not finite overflows its bits. It is reported as what it is, after the exchange.
         ensure!(
-            check == 0 || !(0..rows.len()).all(|at| are_finite(request(at).scales)),
+            check == 0,
             Corrupt("a sum over neighbours disagrees with the checksums of its parts".into())
         );
         Ok(())
     }
 
     /// Sets `sum`, and returns its checksum.
+    ///
+    /// A term that is not finite would overflow its bits. Its scale alone makes the result NaN, so the sum is zero.
     fn narrow_sum(&self, sum: &mut [i32], lists: &Lists, terms: Range<usize>, request: Request) -> i64 {
         let (rows, list, scale) = (self.x, &lists.sources[..], request.scales[0]);
         match (self.is_plain(), self.types.operand) {
             _ if self.edges.column_scales => {
                 sum.fill(0);
                 self.column_terms(lists, terms, |terms| terms.add_to(sum, request.scales));
+                let each = sum.iter_mut().zip(request.scales);
+                each.for_each(|(sum, scale)| *sum = if scale.is_finite() { *sum } else { 0 });
             }
+            _ if !scale.is_finite() => sum.fill(0),
             (true, Type::Float32) => return Sources { rows, list }.sum(sum, terms, scale, request.wanted),
             (true, Type::Int8) => return Sources { rows, list }.sum_bytes(sum, terms, scale, request.wanted),
             (false, _) => self.scaled_sum(sum, lists, terms, scale),

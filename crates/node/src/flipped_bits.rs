@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
-use stratum_base::{Corrupt, Diverged, NodeId, Partition, lock};
+use stratum_base::{Corrupt, NodeId, Partition, lock};
 use stratum_graph::testing;
 use stratum_job::Job;
 use stratum_model::{Model, shard};
@@ -132,10 +132,19 @@ fn a_bit_flipped_in_any_input_of_any_exchange_is_caught_within_its_batch() -> Re
 fn an_overflow_that_a_flipped_bit_caused_is_traced_to_it() -> Result<()> {
     let folder = tempfile::tempdir()?;
     let (cell, mut memory) = lone_cell(folder.path(), "gcn", Stash::Keep)?;
-    let generation = Generation::new(1, Reporter(Arc::new(Mutex::new(std::io::sink()))));
+    let reports = Arc::new(Mutex::new(Vec::new()));
+    let generation = Generation::new(1, Reporter(reports.clone()));
     // The second input of an exchange is its rows' peaks.
-    let error = run_flipping(&cell, &mut memory, &generation, 1, |_| f32::INFINITY.to_bits()).unwrap_err();
-    assert!(error.is::<Diverged>(), "{error}");
+    generation
+        .fail(&run_flipping(&cell, &mut memory, &generation, 1, |_| f32::INFINITY.to_bits()).unwrap_err());
+    let report = serde_json::from_slice(&lock(&reports))?;
+    assert!(matches!(report, Report::Fault { kind: FaultKind::Corrupt, .. }));
+
+    // Another node may fail first, and leave an exchange's input here unchecked.
+    let mut matrix = cell.pool.take(stratum_plan::Shape::whole(1)).expect("it is free");
+    matrix.sides().iter_mut().for_each(|side| side.fill_and_seal(1, |_, row| row.fill(1.0)));
+    (matrix.rows[0], matrix.unchecked) = (f32::INFINITY, true);
+    drop(matrix);
     assert!(cell.verify_after_failure(&memory).unwrap_err().is::<Corrupt>());
     cell.verify_after_failure(&memory)
 }

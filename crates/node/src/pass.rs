@@ -11,7 +11,7 @@ use stratum_base::lock;
 use stratum_kernels::binned;
 use stratum_model::means::{self, Means};
 use stratum_model::rows::{self, Context, Rows};
-use stratum_plan::{Instruction, Room, Step, Work};
+use stratum_plan::{Instruction, PREDICTED_WORDS, Room, Step, Work};
 
 use crate::block::{Block, BlockRef, Held};
 use crate::collective::{Replicas, split};
@@ -31,13 +31,24 @@ pub(crate) struct Prediction {
 impl Prediction {
     fn write(&self, first_row: usize, rows: &Rows, values: &[f32]) -> io::Result<()> {
         let Some(file) = &self.file else { return Ok(()) };
-        let mut records = Vec::with_capacity(values.len() + rows.vertices.len());
-        for (vertex, row) in rows.vertices.iter().zip(values.chunks(values.len() / rows.vertices.len())) {
-            records.push(vertex.original_id);
-            records.extend_from_slice(bytemuck::cast_slice(row));
+        let (width, mut words) = (values.len() / rows.vertices.len(), Vec::with_capacity(PREDICTED_WORDS));
+        let mut offset = (4 * first_row * (1 + width)) as u64;
+        let mut flush = |words: &mut Vec<u32>| {
+            file.write_all_at(bytemuck::cast_slice(words), offset)?;
+            offset += 4 * words.len() as u64;
+            words.clear();
+            io::Result::Ok(())
+        };
+        for (vertex, row) in rows.vertices.iter().zip(values.chunks(width)) {
+            let row = bytemuck::cast_slice(row).chunks(PREDICTED_WORDS);
+            for piece in std::iter::once(&[vertex.original_id][..]).chain(row) {
+                if words.len() + piece.len() > PREDICTED_WORDS {
+                    flush(&mut words)?;
+                }
+                words.extend_from_slice(piece);
+            }
         }
-        let record_bytes = 4 * records.len() / rows.vertices.len();
-        file.write_all_at(bytemuck::cast_slice(&records), (first_row * record_bytes) as u64)
+        flush(&mut words)
     }
 }
 

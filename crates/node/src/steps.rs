@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use stratum_model::formula::Bound;
 use stratum_model::links::Decoder;
 use stratum_model::rows::Context;
-use stratum_model::{Op, OpNode, State, Weights, diverged};
+use stratum_model::{Op, OpNode, State, Weights};
 use stratum_plan::{Instruction, Room, Routine, Step, Work};
 
 use crate::block::Held;
@@ -158,12 +158,6 @@ impl<'a> Steps<'a> {
         }
     }
 
-    fn check_finite(&self, node: &OpNode, scales: &Scales) -> Result<()> {
-        let what = if self.run.name == "backward" { "a gradient" } else { "an activation" };
-        ensure!(scales.are_finite(), diverged(&self.cell.setup.model, what, node.layer, self.run.epoch));
-        Ok(())
-    }
-
     fn exchange_alone(
         &self,
         node: &OpNode,
@@ -196,8 +190,7 @@ impl<'a> Steps<'a> {
             (other, _) => unreachable!("{other:?} is no exchange"),
         }
         slots[output] = Some(out);
-        // A maximum makes no scales, and those left here may be from a generation that failed.
-        if node.op.is_maximum() { Ok(()) } else { self.check_finite(node, scales) }
+        Ok(())
     }
 
     fn return_messages(&self, step: &Step, slots: &mut Slots, memory: &mut Memory) -> Result<()> {
@@ -313,7 +306,6 @@ impl<'a> Steps<'a> {
             let inputs = Vec::from_iter(exchange.read().map(|slot| read[slot]));
             let (slot, out) = sum.expect("it was acquired");
             self.fuse(&self.exchange(node, &inputs), &pass, slot, out, scales, [told, hub_sums])?;
-            self.check_finite(node, scales)?;
         } else {
             pass.run(self.replicas, 0..part.blocks())?;
         }

@@ -180,6 +180,8 @@ enum Case {
     Tables,
     /// Messages that read their edges' features and types, some of them on long lists.
     Formulas,
+    /// Sums whose terms are not all finite, which the model then cleans.
+    NotFinite,
 }
 
 /// Several hubs have many thousands of repeated edges, and the greatest has little but loops.
@@ -231,6 +233,7 @@ fn check(seed: u64, case: Case, precision: Precision, folder: &Path) -> Result<(
     let mut graph = match case {
         Case::Strips | Case::CustomStrips => graph_of_full_tiles(dice, seed),
         Case::LongLists => graph_of_long_lists(seed),
+        Case::NotFinite if seed % 4 == 3 => graph_of_long_lists(seed),
         Case::Formulas => {
             let mut graph = InMemoryGraph::awkward(seed);
             // Enough for a long list, and for a tile whose edges go back in two pieces.
@@ -240,7 +243,7 @@ fn check(seed: u64, case: Case, precision: Precision, folder: &Path) -> Result<(
             graph.edge_weights = graph.edges.iter().map(|edge| 0.5 + (edge.0 % 3) as f32).collect();
             graph.typed(3).with_edge_features(dice.pick(&[1, 5]), seed)
         }
-        Case::BuiltIn | Case::Custom | Case::Tables => InMemoryGraph::awkward(seed),
+        Case::BuiltIn | Case::Custom | Case::Tables | Case::NotFinite => InMemoryGraph::awkward(seed),
         Case::Links => InMemoryGraph::awkward(seed).linked(dice.pick(&[1, 3]), dice.pick(&[1, 3]), seed),
     };
     if is_custom {
@@ -273,6 +276,7 @@ fn check(seed: u64, case: Case, precision: Precision, folder: &Path) -> Result<(
     let model = match case {
         Case::CustomStrips => custom::wide_model(dice, dataset.meta()),
         Case::Formulas => custom::formulas::random_model(dice, dataset.meta()),
+        Case::NotFinite => custom::cleaning_model(dice, dataset.meta()),
         _ if is_custom => custom::random_model(dice, dataset.meta()),
         _ => Model::for_job(&job, dataset.meta())?,
     };
@@ -401,4 +405,9 @@ fn so_it_does_for_messages_by_formula() {
 #[test]
 fn so_it_does_for_hubs_with_long_lists() {
     check_many(Case::LongLists, 8);
+}
+
+#[test]
+fn so_it_does_for_sums_that_are_not_finite_and_are_cleaned_afterwards() {
+    check_many(Case::NotFinite, 12);
 }

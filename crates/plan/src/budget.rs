@@ -14,7 +14,7 @@ use stratum_model::{Model, Objective, Op, OpNode, Optimizer, Packed, State, Type
 
 use crate::fetching::Fetching;
 use crate::grid::{Counts, Plan};
-use crate::program::{Matrices, Program, Routine, Shape, Step};
+use crate::program::{Matrices, Program, Routine, Shape, Step, held_bytes};
 use crate::room::Room;
 use crate::schedule::in_flight;
 
@@ -56,6 +56,15 @@ const ROUND_WORDS_A_PARTITION: usize = 4 << 10;
 
 /// The words of a matrix in one frame of a hand-off: few enough to be checksummed and copied while in cache.
 pub const HANDOFF_WORDS: usize = 64 << 10;
+
+/// The words of predictions that a thread gathers for one write, however wide their rows are.
+pub const PREDICTED_WORDS: usize = 8 << 10;
+
+/// What a thread notes of each instruction and each strip of a pass, in lists that may be half empty.
+const NOTE_BYTES: usize = 192;
+
+/// A node holds its program twice. Compiling it takes as much as three more, which the allocator may keep.
+const PROGRAM_COPIES: u64 = 5;
 
 /// What a pass notes of one block of one matrix, in a list that may be half empty.
 const LOAN_BYTES: usize = 128;
@@ -436,11 +445,14 @@ impl Demand<'_> {
         let labels = 4 * self.meta.tile_rows * self.meta.labels.outputs()
             + loss
             + layout.tally_blocks * size_of::<Block>();
+        let steps = self.program.routines().into_iter().flat_map(|routine| &routine.steps);
+        let notes = steps.map(|step| NOTE_BYTES * (step.instructions.len() + step.scratch.len())).max();
         words.map(|words| Pages::<f32>::bytes_for(words as u64)).iter().sum::<u64>()
             + Pages::<i64>::bytes_for(layout.wide_sums as u64)
             + Pages::<i64>::bytes_for(layout.widest_exchange as u64)
             + 2 * Pages::<i32>::bytes_for(layout.widest_exchange as u64)
             + Pages::<Block>::bytes_for(layout.pass_blocks as u64)
+            + (4 * PREDICTED_WORDS + notes.unwrap_or(0)) as u64
             + (STACK_BYTES + (32 << 10) + labels + 16 * layout.round_tiles * self.meta.tile_rows) as u64
     }
 
@@ -488,7 +500,10 @@ impl Demand<'_> {
     /// The model, its tape, the program and the plan, as parsed and as JSON.
     fn description_bytes(&self) -> u64 {
         let nodes = u64::from(self.partitions) * u64::from(self.stages);
-        4096 * self.model.nodes.len() as u64
+        // As text, a number takes several times its own bytes.
+        let each = self.model.nodes.iter().chain(&self.model.evaluation).map(|it| 4096 + 12 * held_bytes(it));
+        each.sum::<u64>()
+            + PROGRAM_COPIES * self.program.bytes()
             + 1024 * nodes
             + 32 * u64::from(self.meta.tiles())
             + 8 * self.listed_mirrors
@@ -501,6 +516,6 @@ pub fn delegated_edge_words(meta: &Meta) -> usize {
 }
 
 /// What the allocator takes for a block: large ones get whole pages.
-fn heap_bytes(bytes: u64) -> u64 {
+pub(crate) fn heap_bytes(bytes: u64) -> u64 {
     if bytes < 64 << 10 { bytes + 32 } else { (bytes + 32).next_multiple_of(4096) }
 }

@@ -314,18 +314,38 @@ impl<'a> Lister<'a> {
         self.cut.is_free(value) || self.restored_index(value).is_some()
     }
 
-    fn get(&mut self, value: Value) -> Register {
-        let passes = self.passes(value);
-        if let Some(&register) = if passes { &self.passing } else { &self.lasting }.get(&value) {
-            return register;
+    fn at_hand(&self, value: Value) -> Option<Register> {
+        if self.passes(value) { &self.passing } else { &self.lasting }.get(&value).copied()
+    }
+
+    /// An input that must be listed before `value` is. Those that may take an exchange come first, so that passing
+    /// ones need not outlive it.
+    fn awaited_by(&self, value: Value) -> Option<Value> {
+        let is_computed = self.restored_index(value).is_none() && !self.cut.is_own_mean(value);
+        let mut inputs = self.cut.node(value).inputs.iter().copied().filter(|_| is_computed);
+        inputs.find(|&it| (self.cut.ambient[value.0] || !self.passes(it)) && self.at_hand(it).is_none())
+    }
+
+    /// The way back to what is saved may be as long as the model, so it is kept in a list and not on the stack.
+    fn get(&mut self, wanted: Value) -> Register {
+        let mut way = vec![wanted];
+        loop {
+            if let Some(register) = self.at_hand(wanted) {
+                return register;
+            }
+            let value = way[way.len() - 1];
+            if let Some(input) = self.awaited_by(value) {
+                way.push(input);
+                continue;
+            }
+            let register = match self.restored_index(value) {
+                Some(index) => self.listing.push(Work::Unspill(index), vec![], self.cut.node(value).words()),
+                None if self.cut.is_own_mean(value) => self.mean(value),
+                None => self.compute(value),
+            };
+            if self.passes(value) { &mut self.passing } else { &mut self.lasting }.insert(value, register);
+            way.pop();
         }
-        let register = match self.restored_index(value) {
-            Some(index) => self.listing.push(Work::Unspill(index), vec![], self.cut.node(value).words()),
-            None if self.cut.is_own_mean(value) => self.mean(value),
-            None => self.compute(value),
-        };
-        if passes { &mut self.passing } else { &mut self.lasting }.insert(value, register);
-        register
     }
 
     fn mean(&mut self, value: Value) -> Register {
@@ -351,12 +371,6 @@ impl<'a> Lister<'a> {
 
     fn compute(&mut self, value: Value) -> Register {
         let node = self.cut.node(value);
-        // Inputs that may take an exchange come first, so that passing ones need not outlive it.
-        for &input in &node.inputs {
-            if !self.passes(input) {
-                self.get(input);
-            }
-        }
         if let (Op::Multiply, Type::Int8, &[rows, factors]) = (&node.op, node.types.result, &node.inputs[..])
             && (self.cut.node(rows).types.result, self.cut.node(factors).width) == (Type::Int8, 1)
         {
@@ -426,6 +440,16 @@ mod tests {
             assert_eq!(needs("gcnii", layers, |_| Stash::Keep), (10, 16));
         }
         assert_eq!(needs("gcn", 9..17, |_| Stash::Keep), (9, 16));
+    }
+
+    #[test]
+    fn the_deepest_model_is_recomputed_on_a_small_stack() {
+        let spec = ModelSpec { kind: "gcnii".into(), num_layers: 3000, ..ModelSpec::default() };
+        let model = Model::new(&spec, 100, 7).unwrap();
+        let (tape, stash) = (Tape::new(&model, Precision::Float32), vec![Stash::Recompute; model.layers()]);
+        let compile = move || Program::compile(&model, &tape, 0..model.layers(), &stash);
+        let thread = std::thread::Builder::new().stack_size(crate::STACK_BYTES).spawn(compile).unwrap();
+        assert_eq!(thread.join().unwrap().backward.exchanges().count(), 2 * 3000);
     }
 
     #[test]

@@ -82,7 +82,7 @@ impl Demand<'_> {
         let Some(links) = self.links() else { return 0 };
         let (own_rows, [rows, packed]) = (self.counts.tiles * self.meta.tile_rows as u64, links.pool_words());
         // A query's known answers and their scores, and each buffer's last page.
-        let lists = 32 * self.meta.pairs.as_ref().map_or(0, |it| it.most_tile_partners) + (64 << 10);
+        let lists = 40 * self.meta.pairs.as_ref().map_or(0, |it| it.most_tile_partners) + (64 << 10);
         self.threads as u64 * (links.tile_bytes() + lists)
             + (4 * (rows + packed) + 48 * rows / links.width) as u64
             + Pages::<f32>::bytes_for(own_rows * links.normalizers() as u64)

@@ -13,7 +13,7 @@ mod schedule;
 
 pub use budget::{
     Budget, DISK_BLOCK_BYTES, Demand, HANDOFF_WORDS, LINK_BYTES, Layout, MOST_LONG_LISTS, MirrorWidths,
-    STACK_BYTES, TLS_LINK_BYTES, Workload, delegated_edge_words,
+    PREDICTED_WORDS, STACK_BYTES, TLS_LINK_BYTES, Workload, delegated_edge_words,
 };
 pub use fetching::Fetching;
 pub use grid::{Cell, Counts, Flow, Plan};

@@ -11,6 +11,8 @@ use std::collections::BTreeMap;
 
 use stratum_model::{Op, OpNode, Value};
 
+use crate::budget::heap_bytes;
+
 /// Where a value lives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Place {
@@ -259,6 +261,21 @@ impl Program {
         [&self.forward, &self.backward, &self.evaluate]
     }
 
+    /// The memory that a copy of it takes. That may be far more than the model's, since every pass lists anew
+    /// whatever follows from the dataset alone.
+    pub(crate) fn bytes(&self) -> u64 {
+        let of_step = |Step { acquire, instructions, scratch, release }: &Step| {
+            let places = instructions.iter().map(|instruction| list_bytes(&instruction.inputs));
+            let lists = [acquire, scratch, release].map(|list| list_bytes(list));
+            places.chain(lists).sum::<u64>() + list_bytes(instructions)
+        };
+        let of_routine = |Routine { slots, steps, .. }: &Routine| {
+            let each = steps.iter().map(|step| of_step(step) + step.nodes().map(held_bytes).sum::<u64>());
+            each.sum::<u64>() + list_bytes(steps) + 3 * list_bytes(slots)
+        };
+        self.routines().into_iter().map(of_routine).sum()
+    }
+
     /// Whether it needs no more matrices of any width than `other`, and can fuse as many steps.
     pub(crate) fn is_as_lean_as(&self, other: &Self) -> bool {
         [false, true].into_iter().all(|overlap| {
@@ -286,6 +303,20 @@ impl Program {
         }
         sum(std::iter::repeat_n(stash, in_flight - 1).chain([most(moments)]))
     }
+}
+
+fn list_bytes<T>(list: &[T]) -> u64 {
+    if list.is_empty() { 0 } else { heap_bytes(size_of_val(list) as u64) }
+}
+
+/// The memory that an operation's lists take: its inputs, its numbers, and its formula.
+pub(crate) fn held_bytes(node: &OpNode) -> u64 {
+    let inner = |nodes: &[OpNode]| list_bytes(nodes) + nodes.iter().map(held_bytes).sum::<u64>();
+    list_bytes(&node.inputs)
+        + match &node.op {
+            Op::Constants(numbers) | Op::Combine(numbers) => list_bytes(numbers),
+            op => op.formula().map_or(0, |it| heap_bytes(size_of_val(it) as u64) + inner(&it.nodes)),
+        }
 }
 
 fn fold(all: impl IntoIterator<Item = Matrices>, join: fn(usize, usize) -> usize) -> Matrices {

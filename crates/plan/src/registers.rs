@@ -149,6 +149,7 @@ impl Allocator<'_> {
                 }
             }
         }
+        step.instructions.shrink_to_fit();
         step.release = free.iter().filter_map(|(place, _)| place.slot()).collect();
         step
     }

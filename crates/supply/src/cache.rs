@@ -127,7 +127,9 @@ impl TileCache {
                 let copy = self.open(&fetcher)?;
                 Part::check_batch(copy.dataset(), parts)?;
                 request.answer_from_copy(&copy).or_else(|_| {
-                    self.fetch_batch(&copy, &fetcher, parts, Supplier::WHOLE)?;
+                    let wanted = Vec::from_iter(parts.iter().map(Part::whole));
+                    batches(copy.dataset(), &wanted)
+                        .try_for_each(|batch| self.fetch_batch(&copy, &fetcher, batch, Supplier::WHOLE))?;
                     request.answer_from_copy(&copy)
                 })
             }

@@ -64,7 +64,9 @@ impl Links {
                     let known = [false, true].map(|is_tail| {
                         let known =
                             ends.iter().filter(|end| ranks && (self.undirected || end.is_tail() == is_tail));
-                        let slots = BTreeSet::from_iter(known.filter_map(|end| pool.slot(end.answer())));
+                        // One at a time, since `from_iter` would first list every repeat of a pair.
+                        let mut slots = BTreeSet::new();
+                        known.filter_map(|end| pool.slot(end.answer())).for_each(|it| _ = slots.insert(it));
                         Vec::from_iter(slots.iter().map(|slot| scores[slot - pool.slots(kind).start]))
                     });
                     for (end, score) in scored().filter(|_| ranks) {

@@ -27,6 +27,41 @@ pub fn wide_model(dice: &mut Dice, meta: &Meta) -> Model {
     }
 }
 
+/// Each layer sums rows of which a few are not finite, whole or in part, and puts zeros in the place of the NaNs.
+/// A sum of trained values lies between any two, which delta coding would code against them.
+pub fn cleaning_model(dice: &mut Dice, meta: &Meta) -> Model {
+    let (width, mut net) = (dice.pick(&[5, 16, 70]), Builder::default());
+    let edges =
+        Edges { reversed: false, loops: Loops::Keep, weighted: false, edge_type: None, column_scales: false };
+    net.begin_layer("encoder");
+    let x = net.push(Op::Features, &[], meta.features);
+    let mut hidden = net.linear(x, "", width);
+    for layer in 0..2 + dice.below(3) {
+        net.begin_layer(&format!("convs.{layer}"));
+        let columns = dice.pick(&[1, width]);
+        let [noise, rows] = [columns, width].map(|width| net.push(Op::Random, &[], width));
+        let mut noise = net.map(Unary::Sin, noise);
+        noise = net.map(Unary::Shift(dice.pick(&[0.0, 0.9])), noise);
+        if dice.below(2) == 0 {
+            noise = net.map(Unary::AtLeast(0.0), noise);
+        }
+        let factors = net.map(Unary::Log, noise);
+        let terms = net.multiply(rows, factors);
+        let sums = net.aggregate(terms, edges);
+        let is_number = net.apply(Op::Equal, &[sums, sums]);
+        let bits = net.push(Op::Positive, &[is_number], width.div_ceil(32));
+        let zeros = net.push(Op::Constant(0.0), &[], width);
+        let cleaned = net.apply(Op::Select, &[sums, zeros, bits]);
+        let cleaned = net.linear(cleaned, "cleaned.", width);
+        let sums = net.aggregate(hidden, edges);
+        let both = net.combine(&[(0.1, sums), (1.0, cleaned)]);
+        hidden = net.map(Unary::Tanh, both);
+    }
+    net.begin_layer("head");
+    net.linear(hidden, "", meta.labels.outputs());
+    net.finish(hidden)
+}
+
 fn with_head_widths(dice: &mut Dice, meta: &Meta, head_widths: &[usize]) -> Model {
     let (heads, mut net) = (dice.pick(&[1, 3]), Builder::default());
     let width = heads * dice.pick(head_widths);

@@ -6,7 +6,7 @@
 One pause makes all the checks whose starting epochs are still kept. Each check that fails or can no longer be made gives a warning and a `not_recomputed` event.
 
 **Tests.** The unit tests of `checks.rs`, and in `test_passes.py` `test_a_check_that_cannot_be_made_is_told_of_and_made_later` and
-`test_checks_that_are_added_to_a_running_job_are_made_and_caught_up_with`. SEED_K5
+`test_checks_that_are_added_to_a_running_job_are_made_and_caught_up_with`. Both fail without the fix.
 
 **Cost.** A `train` that comes back may have many checks to make, if `keep_epochs` is large.
 

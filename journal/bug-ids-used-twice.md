@@ -10,6 +10,6 @@ and absent machines remembered them.
 of plan. The counter never starts below the clock's seconds, which covers a file that is lost, a folder from a backup, and the folders of earlier builds.
 
 **Tests.** `test_a_machine_that_last_served_a_prediction_does_not_take_the_run_over` and `test_the_sites_etcd_does_not_hold_a_prediction_against_the_next_command` in
-`test_passes.py`, and a unit test in `ids.rs`. SEED_IDS
+`test_passes.py`, and a unit test in `ids.rs`. The first two fail without the fix; the second is then a toss of a coin in each of its three rounds.
 
 **Cost.** Four syncs for each command.

@@ -189,6 +189,7 @@ class Job:
         redo_lost_epochs: bool = False,
         new_etcd: bool = False,
         gone: Sequence[str] = (),
+        salvage: PathLike | None = None,
     ) -> Run:
         """Trains on the cluster, or resumes the run if it exists.
 
@@ -196,13 +197,15 @@ class Job:
         `StopTraining`. If every copy of the latest epoch is bad, this raises unless
         `redo_lost_epochs` allows going back. `new_etcd` lets a run go on that has lost most of
         etcd's members for good, and `gone` names machines that are surely not running, if it asks
-        for that. The job file is left beside the run as `<run>.toml`, unless one of your own is
-        there.
+        for that. `salvage` names a run in which a recomputation has found a wrong epoch, and this
+        new one begins with the epochs before that. The job file is left beside the run as
+        `<run>.toml`, unless one of your own is there.
         """
         watcher = Watcher(self.training.epochs, progress, on_epoch, on_stall)
         options = flags(
             {"redo_lost_epochs": redo_lost_epochs, "new_etcd": new_etcd, "gone": list(gone)}
         )
+        options += flags({"salvage": salvage and os.path.abspath(salvage)})
         with drafted(self._writer(), Path(self.run)) as (job_file, on_poll):
             watcher.follow(Path(self.run), on_poll, "train", job_file, *options)
         return self.open()

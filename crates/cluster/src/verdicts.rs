@@ -39,9 +39,9 @@ impl Recomputed {
         let Self { epoch, base, same: false, .. } = self else { return Ok(()) };
         Err(Corrupt(format!(
             "{self}, and did on another plan too, so neither it nor any later epoch can be trusted. Test the \
-             machines' memory and processors. To go on from epoch {base}, run `stratum export RUN good.safetensors \
-             --epoch {base}`, and train with a new `run` and that file as `initial_weights` under [model]. If the \
-             check was at fault, `stratum verify RUN --recompute {epoch}` clears the epoch once it comes out the same"
+             machines' memory and processors. To go on from epoch {base}, give the job a new `run`, and train it \
+             with `--salvage OLD_RUN`. If the check was at fault, `stratum verify RUN --recompute {epoch}` clears the \
+             epoch once it comes out the same"
         )))
     }
 }

@@ -73,7 +73,12 @@ fn fetch_latest(place: &Place, archive: &Archive, store: &Store<Folder>) -> Resu
 }
 
 /// Copies `epoch` into `store`, from the first holder that has it whole.
-fn fetch(place: &Place, archive: &Archive, epoch: Epoch, store: &Store<Folder>) -> Result<Manifest> {
+pub(super) fn fetch(
+    place: &Place,
+    archive: &Archive,
+    epoch: Epoch,
+    store: &Store<Folder>,
+) -> Result<Manifest> {
     let record = saved_record(archive, epoch)?;
     let mut unread = BTreeSet::from_iter(archive.silent.iter().chain(archive.holders.keys()).cloned());
     for (holder, epochs) in archive.ask_patiently::<BTreeSet<Epoch>>(Query::Epochs, STORE_SCAN) {
@@ -138,7 +143,7 @@ pub(super) fn longest(contents: &BTreeMap<Machine, Contents>) -> Option<&CommitL
 }
 
 /// Fails unless `epoch` is known to be saved.
-fn saved_record(archive: &Archive, epoch: Epoch) -> Result<Record> {
+pub(super) fn saved_record(archive: &Archive, epoch: Epoch) -> Result<Record> {
     if epoch > archive.saved {
         ensure!(archive.is_latest, "epoch {epoch} cannot be found: {}. Try again", archive.doubt());
         bad_input!("epoch {epoch} is not saved; the latest is {}", archive.saved);

@@ -5,6 +5,7 @@
 mod export;
 mod keep;
 mod roll_call;
+mod salvage;
 mod verify;
 
 use std::collections::BTreeMap;
@@ -29,6 +30,7 @@ pub(crate) use self::export::{digest_of, latest_saved, record_of};
 pub(crate) use self::keep::{Collected, Collection, records_from};
 pub(crate) use self::roll_call::Answers;
 use self::roll_call::RollCall;
+pub(crate) use self::salvage::Salvage;
 pub use self::verify::{Finding, Verification, verify};
 use crate::agent::answer_from_store;
 use crate::assignment::Assignment;

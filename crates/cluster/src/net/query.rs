@@ -231,12 +231,45 @@ impl Client {
 
 #[cfg(test)]
 mod tests {
-    use std::net::Ipv4Addr;
+    use std::net::{Ipv4Addr, Shutdown, TcpListener, TcpStream};
     use std::thread;
 
     use stratum_wire::Listener;
 
     use super::*;
+
+    #[test]
+    fn a_frame_that_comes_slowly_is_no_silence() -> anyhow::Result<()> {
+        let folder = tempfile::tempdir()?;
+        let credentials = Credentials::create(&folder.path().join("credentials"))?;
+        let listener = Listener::bind((Ipv4Addr::LOCALHOST, 0).into(), credentials.clone())?;
+        let (narrow, client) = (TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?, Client::new(credentials));
+        let address = narrow.local_addr()?;
+        thread::scope(|scope| {
+            scope.spawn(|| client.bytes(address, &Query::Directory));
+            let (near, far) = (narrow.accept()?.0, TcpStream::connect(listener.local_addr())?);
+            let (mut from, mut to) = (near.try_clone()?, far.try_clone()?);
+            scope.spawn(move || io::copy(&mut from, &mut to));
+            scope.spawn(|| -> anyhow::Result<_> {
+                let (link, _) = listener.accept(STALL_DEADLINE)?.expect("a caller");
+                link.recv(CHUNK_BYTES)?;
+                Ok(link.send(DATA, &vec![0; CHUNK_BYTES])?)
+            });
+            let pass_on = |bytes| io::copy(&mut (&far).take(bytes), &mut &near);
+            pass_on(CHUNK_BYTES as u64 / 4)?;
+            thread::sleep(HEARTBEAT);
+            let since = Instant::now();
+            pass_on(CHUNK_BYTES as u64 / 4)?;
+            let is_heard = || client.silence_of(address) <= since.elapsed();
+            while !is_heard() && since.elapsed() < STALL_DEADLINE / 2 {
+                thread::sleep(HEARTBEAT / 50);
+            }
+            let was_heard = is_heard();
+            [near, far].iter().for_each(|end| drop(end.shutdown(Shutdown::Both)));
+            anyhow::ensure!(was_heard, "half of the frame has come, and is no sign of life");
+            Ok(())
+        })
+    }
 
     #[test]
     fn a_query_that_ends_does_not_hide_one_that_is_stuck() -> anyhow::Result<()> {

@@ -1,9 +1,10 @@
 //! `stratum train`: begin or resume a run, and follow it to its end.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use stratum_base::timeouts::{RECONNECT, SILENCE};
 use stratum_base::{Corrupt, Diverged, bad_input, warn};
 use stratum_graph::Dataset;
@@ -22,8 +23,9 @@ use super::replan::{Replanned, Replanner};
 use super::session::Session;
 use super::standstill::Watchdog;
 use super::{News, User};
+use crate::archive::{Place, Salvage};
 use crate::assignment::{Assignment, Subject, training};
-use crate::disk::store_at;
+use crate::disk::{self, store_at};
 use crate::events::{self, Log};
 use crate::process::give_back_memory;
 use crate::run_folder::{ASSIGNMENT, DATASET, EVENTS, JOB, KEPT, PLAN, REFERENCE_MACHINE, RunFolder};
@@ -39,6 +41,8 @@ pub struct Recovery {
     pub new_etcd: bool,
     /// Machines of which the user has made sure that they are not running.
     pub gone: Vec<String>,
+    /// A run with a wrong epoch, whose earlier epochs this new one begins with.
+    pub salvage: Option<PathBuf>,
 }
 
 /// Trains `job` to its end, and returns its commit log.
@@ -62,6 +66,7 @@ fn train_under(
     job.cluster.machines.map_or(Ok(()), |machines| check_machines(job, machines as usize))?;
     subject.check_initial_weights()?;
     check_folder(&folder, &subject)?;
+    let salvaged = recovery.salvage.take().map_or(Ok(0), |old| salvage(old, &folder, &subject, user))?;
     if sbatch::is_needed(&job.cluster) {
         sbatch::train(&subject, &recovery, user)?;
         return Ok(store_at(folder.path(KEPT)).survey(0).commit_log);
@@ -109,7 +114,7 @@ fn train_under(
     let every = job.training.recompute_every;
     let is_new = earlier.is_none_or(|earlier| earlier.subject.job.training.recompute_every != every);
     let checked = log.state().recomputed.map_or(0, |verdict| verdict.epoch);
-    let checks = Checks::new(every, is_new, checked, log.state().told.epoch);
+    let checks = Checks::new(every, is_new, checked.max(salvaged), log.state().told.epoch.max(salvaged));
     let (mut session, dataset) = (Session::open(job, folder, user)?, Arc::new(dataset));
     (session.log, session.watchdog) = (Some(log), watchdog.clone());
     session.losses.knows_latest = knows_latest;
@@ -131,6 +136,25 @@ fn train_under(
         None => run.join_real_machines(&subject, goal, &recovery)?,
     }
     run.follow()
+}
+
+/// Begins a new run with the good epochs of the `old` one, and returns the last. A run that has begun is left alone, so
+/// that the same command resumes it.
+fn salvage(old: PathBuf, folder: &RunFolder, subject: &Subject, user: &User) -> Result<Epoch> {
+    let has_begun = || [KEPT, ASSIGNMENT].iter().any(|name| folder.path(name).exists());
+    if has_begun() {
+        return Ok(0);
+    }
+    let salvage = Salvage::open(Place { run: old.clone(), join: None }, subject)?;
+    let _lock = claim(folder, subject)?;
+    ensure!(!has_begun(), "another `stratum` command has begun this run meanwhile");
+    folder.write_durably(JOB, &subject.job)?;
+    let draft = disk::scratch_in(&folder.0, ".weights-")?;
+    salvage.copy_into(&store_at(draft.path()))?;
+    std::fs::rename(draft.path(), folder.path(KEPT))?;
+    std::fs::File::open(&folder.0)?.sync_all()?;
+    user.note(format!("the run goes on after epoch {} of {}", salvage.epoch, old.display()));
+    Ok(salvage.epoch)
 }
 
 /// Fails unless the folder is free, or the run in it is this job's.

@@ -114,12 +114,17 @@ def test_names_that_are_lost_or_changed_are_never_taken_for_none(lab, bucket):  
 def test_a_hetero_datas_names_appear_with_it(lab):
     data = hetero()
     data["gene"].val_mask = data["gene"].train_mask
-    data["drug"].x = data["drug"].x.bfloat16()
     with warnings.catch_warnings(), pytest.raises(stratum.StratumWarning, match="overlap"):
         warnings.simplefilter("error", stratum.StratumWarning)
         stratum.Dataset.from_pyg(data, path := lab.fresh("dataset"))
     dataset = stratum.Dataset(path)
     assert (dataset.ids()[0], dataset.node_types()) == ("drug:0", ["drug", "gene"])
+
+
+def test_a_hetero_data_may_hold_bfloat16(lab):
+    data = hetero()
+    data["drug"].x = data["drug"].x.bfloat16()
+    assert stratum.Dataset.from_pyg(data, lab.fresh("dataset")).num_features == 5
 
 
 def test_a_new_graphs_logits_have_the_runs_classes(lab):

@@ -79,7 +79,8 @@ class TorchLoop:
     @torch.no_grad()
     def _delayed(self):
         """The batch's version, or with `predict_weights`, k more steps like its last one."""
-        k = self.job.training.staleness
+        # A forecast reads the version before its own too, and that one may be `staleness` old.
+        k = max(self.job.training.staleness - self.job.optimizer.predict_weights, 0)
         self.versions.append(copy.deepcopy(self.module))
         before, used = (self.versions[-min(age, len(self.versions))] for age in (k + 2, k + 1))
         delayed = copy.deepcopy(used)

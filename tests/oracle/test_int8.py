@@ -38,7 +38,7 @@ def errors_of(name, copies, tmp_path) -> tuple[dict[str, float], TorchLoop]:
 
 
 @pytest.mark.parametrize("copies", MOST_ERROR_BY_COPIES)
-@pytest.mark.parametrize("name", sorted(set(CASES) - {"sharp_gat"}))
+@pytest.mark.parametrize("name", sorted(CASES))
 def test_each_layers_gradient_is_near_float64s(tmp_path, name, copies):
     errors, _ = errors_of(name, copies, tmp_path)
     assert max(errors.values()) <= MOST_ERROR_BY_COPIES[copies], errors

@@ -121,6 +121,14 @@ impl Subject {
         } else if changes.is_empty() && earlier.initial != self.initial {
             changes.push("`model.initial_weights` has changed".into());
         }
+        if self.job.optimizer.predict_weights
+            && earlier.job.training.staleness == self.job.training.staleness + 1
+        {
+            changes.push(
+                "`staleness` counts the older version that `predict_weights` reads, which it once did not"
+                    .into(),
+            );
+        }
         if !changes.is_empty() {
             bad_input!(
                 "the run in {} was begun with another job: {}. Change that back, or name a new `run`",
@@ -146,7 +154,7 @@ impl Subject {
             "optimizer": optimizer,
             "training": {
                 "batches_per_epoch": training.batches_per_epoch,
-                "staleness": training.staleness,
+                "staleness": self.job.staleness_bound(),
                 "precision": training.precision,
                 "seed": training.seed,
                 "class_weights": training.class_weights,

@@ -113,8 +113,6 @@ impl Event {
 /// The protocol's form of an evaluation.
 pub fn scores(scores: stratum_model::Scores) -> Scores {
     let stratum_model::Scores { val_loss, val_score, test_score, val_scores, test_scores } = scores;
-    let [val_scores, test_scores] = [val_scores, test_scores]
-        .map(|all| all.into_iter().map(|(metric, score)| (metric.to_string(), score)).collect());
     Scores { val_loss, val_score, test_score, val_scores, test_scores }
 }
 

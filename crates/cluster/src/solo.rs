@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use stratum_base::{ByteSize, Refused, bad_input, peak_resident_bytes};
-use stratum_job::{ClusterSpec, Job, Precision, TrainingSpec};
+use stratum_job::{ClusterSpec, Job, Precision};
 use stratum_model::{Model, Reference, shard};
 use stratum_protocol::store::{Checksum, Manifest, Store};
 use stratum_protocol::{CommitLog, Facts, Record};
@@ -57,7 +57,7 @@ pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> 
         }
         log.flush()?;
         epoch = training.cadence.next_saved(record.epoch);
-        facts = train_epochs(&mut reference, &job.training, record.epoch, epoch)?;
+        facts = train_epochs(&mut reference, job, record.epoch, epoch)?;
     }
 }
 
@@ -76,8 +76,8 @@ fn check_memory(model: &Model, precision: Precision, vertices: u64) -> Result<()
 }
 
 /// Trains from the saved epoch `base` to `epoch`.
-fn train_epochs(reference: &mut Reference, training: &TrainingSpec, base: u64, epoch: u64) -> Result<Facts> {
-    let started = Instant::now();
+fn train_epochs(reference: &mut Reference, job: &Job, base: u64, epoch: u64) -> Result<Facts> {
+    let (started, training) = (Instant::now(), &job.training);
     (base + 1..epoch).try_for_each(|_| reference.train_epoch().map(drop))?;
     let loss = Some(reference.train_epoch()?);
     let last_batch = epoch * training.batches_per_epoch - 1;
@@ -87,7 +87,7 @@ fn train_epochs(reference: &mut Reference, training: &TrainingSpec, base: u64, e
         scores,
         seconds: started.elapsed().as_secs_f64() / (epoch - base) as f64,
         peak_node_bytes: peak_resident_bytes()?,
-        staleness_seen: last_batch - training.version_used_by(last_batch),
+        staleness_seen: training.oldest_age(last_batch, &job.optimizer),
         ..Facts::default()
     })
 }

@@ -362,6 +362,11 @@ impl Metric {
         self == Self::Mrr || self.hits_at().is_some()
     }
 
+    /// What it is reported as. A rank within a sample is another and a far better number than the rank among all.
+    pub fn name(self, is_sampled: bool) -> String {
+        format!("{}{self}", if is_sampled && self.ranks() { "sampled_" } else { "" })
+    }
+
     /// Whether it is the area under a curve, which takes all scores in their order.
     pub fn has_curves(self) -> bool {
         matches!(self, Self::RocAuc | Self::AveragePrecision)
@@ -404,7 +409,8 @@ pub struct TrainingSpec {
     pub epochs: u64,
     /// Optimizer steps in an epoch, each on its share of the training vertices.
     pub batches_per_epoch: u64,
-    /// Batch `t` uses version `max(0, t - staleness)` of the weights.
+    /// Batch `t` uses version `max(0, t - staleness)` of the weights. A forecast also reads the version before that, so
+    /// with `predict_weights` this is one less than the job file says: see [`Job::staleness_bound`](crate::Job::staleness_bound).
     pub staleness: u64,
     /// How rows are held. At either precision, every plan gives the same bits.
     pub precision: Precision,
@@ -487,5 +493,15 @@ impl TrainingSpec {
     /// The version of the weights that `batch` uses, forward and backward.
     pub fn version_used_by(&self, batch: u64) -> u64 {
         batch.saturating_sub(self.staleness)
+    }
+
+    /// The most vertices of a kind that an answer is ranked among.
+    pub fn most_ranked(&self) -> u32 {
+        self.eval_negatives.unwrap_or(20_000)
+    }
+
+    /// How many versions behind a batch the oldest weights are that go into those it trains on.
+    pub fn oldest_age(&self, batch: u64, optimizer: &OptimizerSpec) -> u64 {
+        batch.min(self.staleness + u64::from(optimizer.predict_weights && self.staleness > 0))
     }
 }

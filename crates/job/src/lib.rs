@@ -42,6 +42,11 @@ impl Job {
         stratum_base::is_bucket(&self.dataset)
     }
 
+    /// The most versions by which any weights that a batch reads are behind it: the job file's `staleness`.
+    pub fn staleness_bound(&self) -> u64 {
+        self.training.oldest_age(u64::MAX, &self.optimizer)
+    }
+
     /// Whether tiles that only one machine needs are also cached on a second. A bucket outlives any machine.
     pub fn keeps_spare_tiles(&self) -> bool {
         self.cluster.spare_tiles.unwrap_or(!self.reads_a_bucket())

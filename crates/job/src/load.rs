@@ -7,7 +7,7 @@ use anyhow::Result;
 use stratum_base::{BadInput, bad_input};
 use toml::de::DeTable;
 
-use crate::Job;
+use crate::{Job, TrainingSpec};
 
 const TABLES: [&str; 5] = ["model", "optimizer", "training", "cluster", "plan"];
 
@@ -31,14 +31,19 @@ impl Job {
             toml::from_str(text).map_err(|error| source.complain(error.span(), &explain(error.message())))?;
         job.optimizer.fill_in_for_muon(|key| source.find(&format!("optimizer.{key}")).is_some());
         match job.first_mistake() {
-            None => Ok(job),
+            None => {
+                job.training.staleness =
+                    job.training.staleness.saturating_sub(job.optimizer.predict_weights.into());
+                Ok(job)
+            }
             Some(mistake) => Err(source.complain(source.find(mistake.key), &mistake.to_string())),
         }
     }
 
     /// The text of a job file that means this job.
     pub fn to_toml(&self) -> Result<String> {
-        Ok(toml::to_string(self)?)
+        let training = TrainingSpec { staleness: self.staleness_bound(), ..self.training.clone() };
+        Ok(toml::to_string(&Job { training, ..self.clone() })?)
     }
 
     fn resolve_paths(&mut self, folder: &Path) {

@@ -12,8 +12,9 @@
 use stratum_job::{AdjustLr, OptimizerKind, OptimizerSpec};
 use stratum_kernels::dense;
 
+use crate::formula::EdgeInput;
 use crate::graph::{Model, Parameter};
-use crate::ops::{Op, OpNode, Param};
+use crate::ops::{Op, Param};
 
 /// By [`Param`], whether Muon steps it.
 pub(crate) fn matrices(spec: &OptimizerSpec, model: &Model) -> Vec<bool> {
@@ -28,21 +29,55 @@ pub(crate) fn matrices(spec: &OptimizerSpec, model: &Model) -> Vec<bool> {
     }
 }
 
+/// The operations in order, with those of each message before the sum that they go into, and each one's inputs.
+fn unfolded(model: &Model) -> Vec<(&Op, Vec<usize>)> {
+    let (mut all, mut places) = (Vec::new(), Vec::<usize>::new());
+    for node in &model.nodes {
+        let (mut inputs, first) =
+            (Vec::from_iter(node.inputs.iter().map(|input| places[input.0])), all.len());
+        for inner in node.with_inner().skip(1) {
+            let outer = match inner.op {
+                Op::Edge(EdgeInput::Source(_)) => inputs.first(),
+                Op::Edge(EdgeInput::Target(_) | EdgeInput::TargetByType(_)) => inputs.get(1),
+                _ => None,
+            };
+            all.push((
+                &inner.op,
+                inner.inputs.iter().map(|input| first + input.0).chain(outer.copied()).collect(),
+            ));
+        }
+        if all.len() > first {
+            inputs = vec![all.len() - 1];
+        }
+        places.push(all.len());
+        all.push((&node.op, inputs));
+    }
+    all
+}
+
 /// A matrix is hidden if each product with it has another product before it, and another after.
 fn hidden_matrices(model: &Model) -> Vec<bool> {
-    let is_product = |node: &OpNode| matches!(node.op, Op::MatMul { .. });
-    let (mut follows, mut precedes) = (vec![false; model.nodes.len()], vec![false; model.nodes.len()]);
-    for (at, node) in model.nodes.iter().enumerate() {
-        follows[at] = node.inputs.iter().any(|input| follows[input.0] || is_product(&model.nodes[input.0]));
+    let nodes = unfolded(model);
+    let is_table = |&at: &usize| matches!(nodes[at].0, Op::Edge(EdgeInput::Table(_)));
+    // The matrix that an edge's type chooses is multiplied entry by entry, and then summed.
+    let is_product = |at: usize| match &nodes[at] {
+        (Op::Fold(_) | Op::GroupSum, inputs) => {
+            matches!(&nodes[inputs[0]], (Op::Multiply, factors) if factors.iter().any(is_table))
+        }
+        (op, _) => matches!(op, Op::MatMul { .. }),
+    };
+    let (mut follows, mut precedes) = (vec![false; nodes.len()], vec![false; nodes.len()]);
+    for (at, (_, inputs)) in nodes.iter().enumerate() {
+        follows[at] = inputs.iter().any(|&input| follows[input] || is_product(input));
     }
-    for (at, node) in model.nodes.iter().enumerate().rev() {
-        let leads_to_one = precedes[at] || is_product(node);
-        node.inputs.iter().for_each(|input| precedes[input.0] |= leads_to_one);
+    for (at, (_, inputs)) in nodes.iter().enumerate().rev() {
+        let leads_to_one = precedes[at] || is_product(at);
+        inputs.iter().for_each(|&input| precedes[input] |= leads_to_one);
     }
     let mut hidden = vec![None; model.parameters.len()];
-    for (at, node) in model.nodes.iter().enumerate() {
-        if let Some(Param(param)) = node.op.parameter() {
-            *hidden[param].get_or_insert(true) &= is_product(node) && follows[at] && precedes[at];
+    for (at, (op, _)) in nodes.iter().enumerate() {
+        if let Some(Param(param)) = op.parameter() {
+            *hidden[param].get_or_insert(true) &= is_product(at) && follows[at] && precedes[at];
         }
     }
     hidden

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 use stratum_base::{Corrupt, bad_input};
-use stratum_graph::{Labels, Vertex};
+use stratum_graph::{Labels, Meta, Vertex};
 use stratum_job::{Metric, TrainingSpec};
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::checksum;
@@ -56,6 +56,16 @@ impl Objective {
         let first = Self::metric_for(labels, training);
         let more = BTreeSet::from_iter(training.metrics.as_deref().unwrap_or(usual).iter().copied());
         [first].into_iter().chain(more.into_iter().filter(|&it| it != first)).collect()
+    }
+
+    /// Whether some kind of vertex is too large for answers to be ranked among all of it.
+    pub fn samples_ranks(meta: &Meta, training: &TrainingSpec) -> bool {
+        meta.pairs.iter().flat_map(|pairs| &pairs.kinds).any(|&size| size > training.most_ranked())
+    }
+
+    /// What the job's `val_score` and `test_score` are called.
+    pub fn name_of(meta: &Meta, training: &TrainingSpec) -> String {
+        Self::metric_for(meta.labels, training).name(Self::samples_ranks(meta, training))
     }
 
     /// Refuses a metric or class weights that do not suit the labels.
@@ -165,9 +175,11 @@ impl Objective {
         Ok(())
     }
 
-    /// The loss of `batch`, from that of all tiles. A batch that takes no vertex has a loss of zero.
+    /// The loss of `batch`, from that of all tiles. A batch that takes no vertex has none, so the others' are
+    /// scaled to make the mean over all of an epoch's batches the mean over those.
     pub fn mean_loss(&self, batch: u64, loss: &[Block]) -> f64 {
-        binned::value(loss, 0) * self.inverse_mass(batch)
+        let counted = self.masses.iter().filter(|&&mass| mass > 0.0).count().max(1);
+        binned::value(loss, 0) * self.inverse_mass(batch) * (self.masses.len() as f64 / counted as f64)
     }
 
     fn inverse_mass(&self, batch: u64) -> f64 {

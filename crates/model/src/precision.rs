@@ -57,14 +57,18 @@ impl Types {
 pub(crate) fn choose_int8(nodes: &mut [OpNode], forward: usize, embedding: Value) {
     let (head, learned) = (nodes[forward - 1].layer, learned(nodes));
     // A dataset's own columns may be in any units, and the head's results are what users get.
-    let may_round = |node: &OpNode| node.layer != head && node.inputs.first().is_some_and(|x| learned[x.0]);
+    let scored = goes_into_scores(&nodes[..forward]);
+    let is_exact = |at: usize, node: &OpNode| node.layer == head || at < forward && scored[at];
+    let may_round =
+        |at, node: &OpNode| !is_exact(at, node) && node.inputs.first().is_some_and(|x| learned[x.0]);
     for at in 0..nodes.len() {
-        nodes[at].types.operand = Type::int8_if(may_round(&nodes[at]) && is_wide_product(&nodes[at], nodes));
+        nodes[at].types.operand =
+            Type::int8_if(may_round(at, &nodes[at]) && is_wide_product(&nodes[at], nodes));
     }
 
     let for_products = only_for_products(nodes);
-    for (node, &for_products) in nodes.iter_mut().zip(&for_products) {
-        let may = may_round(node) && node.width >= LEAST_COLUMNS;
+    for (at, (node, &for_products)) in nodes.iter_mut().zip(&for_products).enumerate() {
+        let may = may_round(at, node) && node.width >= LEAST_COLUMNS;
         if let Op::Aggregate(edges) | Op::Attend(Attention { edges, .. }) = &mut node.op {
             edges.column_scales &= !(may && for_products);
             node.types.operand = Type::int8_if(may && !edges.column_scales);
@@ -89,8 +93,21 @@ pub(crate) fn choose_int8(nodes: &mut [OpNode], forward: usize, embedding: Value
             is_sum || is_rescaled || is_stored[at] && (!read_as_floats[at] || bears_it && !residual[at]);
         let is_fetched_for = matches!(node.op, Op::MessagesGradient(_) | Op::Embedding(_));
         node.types.result =
-            Type::int8_if(pays && !is_fetched_for && learned[at] && node.layer != head && at != embedding.0);
+            Type::int8_if(pays && !is_fetched_for && learned[at] && !is_exact(at, node) && at != embedding.0);
     }
+}
+
+/// For each of the model's values, whether attention's scores depend on it. An error in a score is a factor in a weight,
+/// and scores may grow to any size, so nothing before them bears rounding.
+fn goes_into_scores(nodes: &[OpNode]) -> Vec<bool> {
+    let mut scored = vec![false; nodes.len()];
+    for (at, node) in nodes.iter().enumerate().rev() {
+        let is_softmax = node.with_inner().skip(1).any(|inner| inner.op == Op::Map(Unary::Exp));
+        for (position, input) in node.inputs.iter().enumerate() {
+            scored[input.0] |= scored[at] || is_softmax || matches!(node.op, Op::Attend(_)) && position > 0;
+        }
+    }
+    scored
 }
 
 /// For each value, whether it depends on a parameter.

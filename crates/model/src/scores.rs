@@ -25,17 +25,17 @@ pub struct Scores {
     pub val_score: Option<f64>,
     /// The job's metric on the test vertices.
     pub test_score: Option<f64>,
-    /// If the job has several metrics, each of them on the validation vertices.
-    pub val_scores: BTreeMap<Metric, f64>,
+    /// If the job has several metrics, each of them on the validation vertices, by [`Metric::name`].
+    pub val_scores: BTreeMap<String, f64>,
     /// And on the test vertices.
-    pub test_scores: BTreeMap<Metric, f64>,
+    pub test_scores: BTreeMap<String, f64>,
 }
 
 impl Scores {
     /// `losses` has the mean loss of each split that is not empty, and `score` gives a metric of such a split.
     /// The losses must be finite.
     pub(crate) fn new(
-        metrics: &[Metric],
+        (metrics, is_sampled): (&[Metric], bool),
         losses: [Option<f64>; 2],
         score: impl Fn(Metric, usize) -> Option<f64>,
         (model, epoch): (&Model, u64),
@@ -44,9 +44,12 @@ impl Scores {
         anyhow::ensure!(finite, diverged(model, "the evaluation's loss", model.layers() - 1, epoch));
         let each = [0, 1].map(|split| {
             let found = metrics.iter().filter(|_| losses[split].is_some());
-            BTreeMap::from_iter(found.filter_map(|&metric| Some((metric, score(metric, split)?))))
+            BTreeMap::from_iter(
+                found.filter_map(|&metric| Some((metric.name(is_sampled), score(metric, split)?))),
+            )
         });
-        let [val_score, test_score] = each.each_ref().map(|scores| scores.get(&metrics[0]).copied());
+        let [val_score, test_score] =
+            each.each_ref().map(|scores| scores.get(&metrics[0].name(is_sampled)).copied());
         let [val_scores, test_scores] = if metrics.len() > 1 { each } else { Default::default() };
         Ok(Self { val_loss: losses[0], val_score, test_score, val_scores, test_scores })
     }
@@ -166,7 +169,7 @@ impl Objective {
             true => curves::mean(metric, areas, split),
             false => self.score(metric, exact::value(&tallies[split][2])[0], &tallies[split][3..]),
         };
-        Scores::new(&self.metrics, losses, score, (model, epoch))
+        Scores::new((&self.metrics, false), losses, score, (model, epoch))
     }
 
     /// A metric, from what follows the first three sums of a split's tally.

@@ -241,7 +241,8 @@ impl<'a> Trainer<'a> {
     ) -> Result<Run<'a>> {
         let (version, epoch) =
             (self.cell.setup.training.version_used_by(batch), self.cell.optimizer.epoch_of(batch));
-        self.record(epoch, |done| done.oldest_version_age = done.oldest_version_age.max(batch - version))?;
+        let age = self.cell.setup.training.oldest_age(batch, &self.cell.setup.optimizer);
+        self.record(epoch, |done| done.oldest_version_age = done.oldest_version_age.max(age))?;
         Ok(Run { routine, name, version, batch: Some(batch), epoch, prediction: None })
     }
 

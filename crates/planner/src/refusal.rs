@@ -113,7 +113,7 @@ impl Knob {
             }
             Self::Staleness => {
                 job.training.staleness -= steps;
-                format!("[training] staleness = {}", job.training.staleness)
+                format!("[training] staleness = {}", job.staleness_bound())
             }
             Self::Precision => {
                 job.training.precision = Precision::Int8;

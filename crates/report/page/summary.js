@@ -11,7 +11,13 @@ const METRICS = {
 const MODELS = { gcn: "GCN", gcnii: "GCNII", sage: "GraphSAGE" };
 const OPTIMIZERS = { adam: "Adam", adamw: "AdamW", muon: "Muon", sgd: "SGD" };
 
-const metricName = ({ metric }) => METRICS[metric] ?? metric?.replace("hits", "Hits") ?? "score";
+// A forecast reads one version more than the pipeline is deep.
+const stalenessBound = ({ training, optimizer }) =>
+  training.staleness + (optimizer?.predict_weights && training.staleness > 0 ? 1 : 0);
+const metricName = ({ metric }) =>
+  metric?.startsWith("sampled_")
+    ? `sampled ${metricName({ metric: metric.replace("sampled_", "") })}`
+    : (METRICS[metric] ?? metric?.replace("hits", "Hits") ?? "score");
 const capitalised = (text) => text[0].toUpperCase() + text.slice(1);
 
 function modelName({ job: { model }, module }) {
@@ -29,7 +35,7 @@ function drawHeading(data) {
     model && modelName(data),
     optimizer && `${OPTIMIZERS[optimizer.kind] ?? optimizer.kind} at ${optimizer.lr}`,
     training?.precision,
-    training && `staleness ${training.staleness}`,
+    training && `staleness ${stalenessBound(job)}`,
     plan && `${counted(plan.partitions, "partition")} × ${counted(plan.stages, "stage")}`,
     plan && counted(plan.machines, status.emulated ? "emulated machine" : "machine"),
   ];
@@ -84,7 +90,7 @@ function keyFigures(data) {
     job.training?.staleness > 0 && [
       "Oldest weights used",
       counted(greatest(curves.staleness_seen), "step"),
-      `the job allows ${job.training.staleness}`,
+      `the job allows ${stalenessBound(job)}`,
     ],
     ["Stalls", `${outages.length}`, stalled_seconds && `${duration(stalled_seconds)} in all`],
   ].filter(Boolean);

@@ -6,7 +6,6 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use stratum_job::Metric;
 use stratum_model::Objective;
 
 use crate::history::{SCALARS, Saved};
@@ -78,8 +77,8 @@ impl Snapshot<'_> {
     }
 
     /// What the scores measure.
-    fn metric(&self) -> Option<Metric> {
-        Some(Objective::metric_for(self.dataset.as_ref()?.labels, &self.job.as_ref()?.training))
+    fn metric(&self) -> Option<String> {
+        Some(Objective::name_of(self.dataset.as_ref()?, &self.job.as_ref()?.training))
     }
 
     /// The class of the torch module that the model was traced from.

@@ -5,8 +5,8 @@ use stratum_job::{Job, ModelSpec, OptimizerKind};
 
 use crate::formula::EdgeInput;
 use crate::graph::Model;
-use crate::muon;
 use crate::ops::{Edges, Op, OpNode};
+use crate::{Objective, muon};
 
 /// A line for each thing that `model` leaves unused.
 pub(super) fn complaints(job: &Job, model: &Model, meta: &Meta) -> Vec<String> {
@@ -60,6 +60,20 @@ pub(super) fn complaints(job: &Job, model: &Model, meta: &Meta) -> Vec<String> {
     }
     if job.optimizer.kind == OptimizerKind::Muon && !muon::matrices(&job.optimizer, model).contains(&true) {
         lines.push("this model has no hidden matrix for Muon, so AdamW steps all of it".into());
+    }
+    let training = &job.training;
+    let ranks = Objective::metrics_for(meta.labels, training).into_iter().find(|metric| metric.ranks());
+    if let Some(metric) = ranks.filter(|_| Objective::samples_ranks(meta, training))
+        && meta.val + meta.test > 0
+        && training.eval_every.min(training.epochs) > 0
+    {
+        lines.push(format!(
+            "answers are ranked within a sample of {} vertices, which flatters them, so the scores are {} and the like; \
+             for the true {metric}, set [training] eval_negatives = {}",
+            training.most_ranked(),
+            metric.name(true),
+            meta.pairs.iter().flat_map(|pairs| &pairs.kinds).max().unwrap_or(&0)
+        ));
     }
     lines
 }

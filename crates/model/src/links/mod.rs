@@ -60,6 +60,8 @@ pub struct Links {
     kinds: Vec<u32>,
     /// The most negatives of each kind in training, and in evaluation.
     negatives: [usize; 2],
+    /// Whether answers are ranked among only some of their kind.
+    is_sampled: bool,
     most_tile_ends: usize,
     /// Whether a known pair also rules out its reverse when answers are ranked.
     undirected: bool,
@@ -137,8 +139,8 @@ impl Links {
                 Decoder::DistMult(param) => model.parameters[param.0].shape[0],
             },
             kinds: pairs.kinds.clone(),
-            negatives: [training.negatives.unwrap_or(256), training.eval_negatives.unwrap_or(20_000)]
-                .map(|it| it as usize),
+            negatives: [training.negatives.unwrap_or(256), training.most_ranked()].map(|it| it as usize),
+            is_sampled: Objective::samples_ranks(meta, training),
             most_tile_ends: pairs.most_tile_ends as usize,
             undirected: meta.symmetric || pairs.symmetric_but_for_features,
             stream: Stream::new(training.seed).split(Purpose::Links as u64),

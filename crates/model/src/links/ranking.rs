@@ -117,6 +117,6 @@ impl Links {
             Some(at) => Some(sum(split, SUMS + at) / sum(split, 1)),
             None => curves::mean(metric, areas, split),
         };
-        Scores::new(&self.metrics, losses, score, (model, epoch))
+        Scores::new((&self.metrics, self.is_sampled), losses, score, (model, epoch))
     }
 }

@@ -56,6 +56,8 @@ CASES = [(k, remedy) for k in STALENESS for remedy in REMEDIES if k > 0 or remed
 
 
 def job_for(task: Task, dataset: Path, remedy: str, **training) -> dict:
+    # Remedies are compared at one depth of pipeline, and a forecast reads one version more.
+    training["staleness"] += "predict_weights" in REMEDIES[remedy]
     model = {"num_layers": task.layers, "hidden_channels": task.width, "dropout": task.dropout}
     return {
         "dataset": str(dataset.resolve()),

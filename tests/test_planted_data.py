@@ -128,3 +128,12 @@ def test_a_strangers_copy_in_the_cache_is_not_used(lab, bucket):  # noqa: F811
     for path in [copy, *copy.iterdir()]:
         os.chown(path, NOBODY, NOBODY)
     assert lab.reference(job).history() == expected
+
+
+@pytest.mark.xfail(strict=True, reason="tiles are held to checksums, and not to the fingerprint")
+def test_labels_that_are_forged_in_the_dataset_itself_are_not_trained_on(lab):
+    job = lab.job(dataset := lab.dataset(graphs.directed()), training={"epochs": 1})
+    expected = lab.reference(job).history()
+    forge(dataset, "labels.bin", np.float32(0).tobytes())
+    lab.start("train", job).finish(None)
+    assert job.run.history() in ([], expected)

@@ -66,3 +66,16 @@ def test_a_forecast_reads_no_version_beyond_the_staleness(lab, staleness):
         assert newest_age == staleness - 1
         oldest_age = staleness if newest_age else 0
         assert [it["staleness_seen"] for it in epochs] == [min(t, oldest_age) for t in range(6)]
+
+
+def test_no_true_pair_is_taken_for_a_negative(lab):
+    """Two cliques, whose features tell them apart. Half of all pairs are true."""
+    side = np.arange(60) % 2
+    pairs = np.random.default_rng(0).permutation(np.argwhere(side[:, None] == side)).T
+    graph = {"x": np.eye(2)[side], "edge_index": pairs[:, :0]}
+    dataset = lab.dataset(
+        graph | {"train_edge_index": pairs[:, 300:], "val_edge_index": pairs[:, :300]}
+    )
+    job = lab.job(dataset, training={"epochs": 40, "metric": "roc_auc"}, **grid(3, 1))
+    runs = lab.reference(job), lab.train(job)
+    assert [it.events("epoch_saved")[-1]["val_score"] for it in runs] == [1, 1]

@@ -296,6 +296,26 @@ class Dataset:
         )
 
 
+def hidden_pairs(location: PathLike, meta: Mapping[str, Any]) -> dict[str, NDArray[np.int64]]:
+    """Under this name, the pairs whose edges `disjoint_train_ratio` left out of a run's dataset."""
+    # An older dataset shows it only by having pairs that are in no split.
+    has_spare_pairs = meta["pairs"]["ends"] > 2 * (meta["train"] + meta["val"] + meta["test"])
+    if not (has_spare_pairs or meta.get("preparation", {}).get("disjoint")):
+        return {}
+    with contextlib.suppress(BadInputError, OSError):
+        if (dataset := Dataset(location)).fingerprint == meta["fingerprint"]:
+            ids = np.fromfile(dataset.path / "vertices.bin", "<u4", 5 * dataset.num_nodes)[::5]
+            ends = np.memmap(dataset.path / "pairs.bin", "<u4", "r").reshape(-1, 4)
+            # The lowest byte of an end's second word is 1 for the head of a pair that is learned.
+            learned = ends[ends[:, 1] & 0xFF == 1]
+            return {"hidden_pairs": ids[learned[:, [0, 2]].T].astype(np.int64)}
+    warn(
+        f"{location} is no folder with the run's dataset, so the module cannot leave out the edges "
+        "that `disjoint_train_ratio` did, and its embeddings will differ from `predict`'s"
+    )
+    return {}
+
+
 def _named(tables: Tables) -> list[str]:
     """Tables as the command line names them."""
     if not isinstance(tables, Mapping):

@@ -16,7 +16,7 @@ import safetensors.numpy
 from numpy.typing import NDArray
 
 from stratum._command import PathLike, execute, flags
-from stratum.dataset import Dataset
+from stratum.dataset import Dataset, hidden_pairs
 from stratum.errors import BadInputError, StratumError
 from stratum.events import Epoch, Event, EventLog
 from stratum.models import built_in
@@ -133,7 +133,8 @@ class Run:
         """The trained model as a torch module, in evaluation mode.
 
         It is a copy of the job's module, or of `module`; a built-in model is made of PyG's layers.
-        Give it the arrays as import got them: it repeats `normalize_features` and `undirected`.
+        Give it the arrays as import got them: it repeats `normalize_features` and `undirected`,
+        and on the run's own graph `disjoint_train_ratio`.
         For link prediction it gives the embeddings; DistMult's `decoder.weight` is in `weights()`.
         """
         import torch
@@ -146,6 +147,7 @@ class Run:
         dataset, job = self._recorded("dataset"), self._recorded("job")
         if "pairs" in dataset:
             state.pop("decoder.weight", None)
+            dataset = dataset | hidden_pairs(self.dataset, dataset)
         if module is None and (model := built_in(job["model"])):
             if model.embeddings == "random":
                 raise BadInputError("torch cannot draw the run's random embeddings: use `predict`")

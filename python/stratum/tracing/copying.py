@@ -75,7 +75,14 @@ def _checked_copy(
     module: Module, meta: dict[str, Any], state: State, steps: int, program: dict[str, Any]
 ) -> tuple[Module, guard.Verdict]:
     graph = GraphShape.of(meta)
-    preparation = Preparation(graph.features, **meta.get("preparation", {}))
+    done = meta.get("preparation", {})
+    preparation = Preparation(
+        graph.features,
+        done.get("normalize_features", False),
+        done.get("undirected", False),
+        torch.tensor(meta["hidden_pairs"]) if "hidden_pairs" in meta else None,
+        meta["edges"],
+    )
     copied = _as_imported(_trained_copy(module, graph, state, steps), graph, preparation).eval()
     return copied, guard.check_copy(copied, meta, program) if program else guard.Verdict()
 
@@ -149,7 +156,9 @@ def _as_imported(module: Module, graph: GraphShape, preparation: Preparation) ->
     A trace shows which methods of which parts get the features or the edges themselves. A method
     that the trace does not meet, such as `inference`, is judged by its arguments' names.
     """
-    if not (preparation.normalize_features or preparation.undirected):
+    if not (
+        preparation.normalize_features or preparation.undirected or preparation.hidden is not None
+    ):
         return module
     seen = _roles_in_a_call(module, graph)
     for part in module.modules():

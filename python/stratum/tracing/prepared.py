@@ -40,6 +40,10 @@ class Preparation:
     features: int
     normalize_features: bool = False
     undirected: bool = False
+    hidden: Tensor | None = field(default=None, repr=False)
+    """The pairs whose edges it left out, as `[2, pairs]`."""
+    edges: int = 0
+    """How many edges that left. It tells the run's own graph from any other."""
 
     def apply(self, given: dict[Any, Any], roles: Roles) -> dict[Any, Any]:
         """Those of the arguments that change."""
@@ -52,10 +56,29 @@ class Preparation:
                     made[key][name] = it
             elif role == "x" and self.normalize_features:
                 made[key] = tree_map(self._normalized, value)
-            elif role == "graph" and self.undirected:
+            elif role == "graph":
                 rows = {name: it for name, it in given.items() if roles.get(name) == "edges"}
-                made |= _both_ways(key, value, rows)
+                made |= self._without_hidden(key, value, rows)
+                if self.undirected:
+                    rows = {name: made.get(name, it) for name, it in rows.items()}
+                    made |= _both_ways(key, made.get(key, value), rows)
         return made
+
+    def _without_hidden(self, key: Any, graph: Any, rows: dict[Any, Any]) -> dict[Any, Any]:
+        if self.hidden is None or not isinstance(graph, Tensor):
+            return {}
+        if graph.layout != torch.strided:
+            entries = graph.to_sparse_coo().coalesce()
+            left = self._without_hidden("ends", entries.indices(), {"values": entries.values()})
+            return left and {key: sparse_matrix(left["ends"], left["values"], len(graph))}
+        ends = (it.to(graph.device).long() for it in (graph, self.hidden))
+        kept = ~torch.isin(*(it.amin(0) << 32 | it.amax(0) for it in ends))
+        reverses = kept & (graph[0] != graph[1]) & self.undirected
+        if kept.all() or kept.sum() + reverses.sum() != self.edges:
+            return {}
+        each = {name: it for name, it in rows.items() if isinstance(it, Tensor) and it.dim()}
+        each = {name: it[kept] for name, it in each.items() if len(it) == len(kept)}
+        return {key: graph[:, kept]} | each
 
     def _normalized(self, x: Any) -> Any:
         if not isinstance(x, Tensor) or x.shape[-1:] != (self.features,):

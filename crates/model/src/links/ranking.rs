@@ -2,9 +2,11 @@
 //!
 //! For MRR and Hits@k each end's answer is ranked in the pool, less the other answers that the dataset knows. A tie
 //! counts as half a place. For ROC-AUC and average precision each pair is set against one random pair of the same
-//! type and kinds, and the result is the mean over types.
+//! type and kinds that the dataset lacks, and the result is the mean over types. That rival's head is from the pair's own
+//! tile, since only there is it known which pairs are true.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Mutex;
 
 use anyhow::Result;
@@ -22,6 +24,9 @@ use crate::{Model, Scores};
 
 /// A split's tally starts with these exact sums: the loss and the ends. One for each metric of ranks follows.
 const SUMS: usize = 2;
+
+/// A pair gets no rival if so many draws are all true pairs.
+const MOST_DRAWS: u32 = 64;
 
 fn split_of(end: &PairEnd) -> usize {
     usize::from(end.split() == Vertex::TEST)
@@ -91,22 +96,49 @@ impl Links {
     }
 
     /// Gives `take` the keys of each of a tile's validation and test pairs and of its rival, if the job has curves.
-    pub fn add_keys(&self, tile: &Tile, decoding: Decoding, mut take: impl FnMut(&[Key])) {
-        let (Decoding { weights, pool, rows }, mut query) = (decoding, vec![0.0; self.width]);
-        for end in
-            tile.ends.iter().filter(|end| !self.curves.is_empty() && is_held_out(end) && !end.is_tail())
-        {
-            let stream = pair_stream(self.stream.split(3), tile.own(end), end);
-            let strangers = [(0, tile.own(end).kind), (1, end.answer().kind)].map(|(draw, kind)| {
-                let slots = pool.slots(kind as usize);
-                pool.row(slots.start + stream.bits(draw) as usize % slots.len())
-            });
-            let pairs = [([end.vertex, end.partner].map(|it| rows(it)[0]), true), (strangers, false)];
-            take(&pairs.map(|([head, tail], is_true)| {
-                self.query(&mut query, head, end.pair_type(), weights);
-                self.curves.key(end.pair_type(), scoring::dot(&query, tail).into(), end.split(), is_true)
-            }));
+    pub fn add_keys(&self, tile: &mut Tile, decoding: Decoding, mut take: impl FnMut(&[Key])) {
+        let is_asked = |end: &&PairEnd| is_held_out(end) && !end.is_tail();
+        if self.curves.is_empty() || !tile.ends.iter().any(|end| is_asked(&end)) {
+            return;
         }
+        let (Decoding { weights, pool, rows }, mut query) = (decoding, vec![0.0; self.width]);
+        // Sorted for looking pairs up, in place, as a hub's tile has no room for an index.
+        let known_as = |end: &PairEnd| {
+            (
+                end.vertex,
+                end.pair_type(),
+                pool.slot(end.answer()).filter(|_| self.undirected || !end.is_tail()),
+            )
+        };
+        tile.ends.sort_unstable_by_key(known_as);
+        let mut by_kind = Vec::from_iter(tile.candidates.iter().map(|it| it.kind).zip(tile.first_vertex..));
+        by_kind.sort_unstable();
+        for end in tile.ends.iter().filter(is_asked) {
+            let (stream, kind) = (pair_stream(self.stream.split(3), tile.own(end), end), tile.own(end).kind);
+            let heads = by_kind.partition_point(|it| it.0 < kind)..by_kind.partition_point(|it| it.0 <= kind);
+            let pick =
+                |among: Range<usize>, draw: u32| among.start + stream.bits(draw) as usize % among.len();
+            let rival = (0..MOST_DRAWS)
+                .map(|draw| {
+                    (
+                        by_kind[pick(heads.clone(), 2 * draw)].1,
+                        pick(pool.slots(end.answer().kind as usize), 2 * draw + 1),
+                    )
+                })
+                .find(|&(head, slot)| {
+                    tile.ends.binary_search_by_key(&(head, end.pair_type(), Some(slot)), known_as).is_err()
+                });
+            let mut key = |head: u32, tail: &[f32], is_true| {
+                self.query(&mut query, rows(head)[0], end.pair_type(), weights);
+                self.curves.key(end.pair_type(), scoring::dot(&query, tail).into(), end.split(), is_true)
+            };
+            let own = key(end.vertex, rows(end.partner)[0], true);
+            match rival {
+                Some((head, slot)) => take(&[own, key(head, pool.row(slot), false)]),
+                None => take(&[own]),
+            }
+        }
+        tile.ends.sort_unstable_by_key(|&end| bytemuck::cast::<_, [u32; 4]>(end));
     }
 
     /// The scores of an epoch, from the tally of all tiles and the areas of all keys.

@@ -1,0 +1,33 @@
+"""`to_pyg()` leaves out the edges that `disjoint_train_ratio` did, on the run's own graph."""
+
+import numpy as np
+import pytest
+import torch
+
+import graphs
+import stratum
+
+pytestmark = pytest.mark.filterwarnings("ignore::stratum.StratumWarning")
+
+
+@pytest.mark.parametrize(("ratio", "undirected"), [(0.3, False), (0.3, True), (1.0, False)])
+def test_to_pyg_gives_the_embeddings_that_predict_does(tmp_path, ratio, undirected):
+    graph = graphs.linked(types=0, kinds=1)
+    graph["edge_weight"] = np.linspace(1, 2, graph.pop("edge_type").size, dtype="f4")
+    # PyG keeps any one of a vertex's loops, so they weigh the same.
+    graph["edge_weight"][np.equal(*graph["edge_index"])] = 1
+    options = {"disjoint_train_ratio": ratio, "undirected": undirected}
+    dataset = stratum.Dataset.from_arrays(tmp_path / "data", **graph, **options)
+    training = stratum.Training(epochs=2)
+    run = stratum.Job(dataset, tmp_path / "run", stratum.GCN(2, 8), training=training).train(
+        progress=False
+    )
+    x, edges, weights = (torch.tensor(graph[it]) for it in ("x", "edge_index", "edge_weight"))
+    module = run.to_pyg()
+    np.testing.assert_allclose(module(x, edges, weights).detach(), run.predict().values, atol=1e-5)
+
+    fewer = {"x": x, "edge_index": edges[:, :1000], "edge_weight": weights[:1000]}
+    other = stratum.Dataset.from_arrays(tmp_path / "other", **fewer, undirected=undirected)
+    np.testing.assert_allclose(
+        module(**fewer).detach(), run.predict(new_graph=other).values, atol=1e-5
+    )

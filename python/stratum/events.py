@@ -30,6 +30,8 @@ class Epoch:
     staleness_seen: int = 0
     val_scores: dict[str, float] = dataclasses.field(default_factory=dict)
     test_scores: dict[str, float] = dataclasses.field(default_factory=dict)
+    metric: str | None = None
+    """What `val_score` and `test_score` are. A run may be resumed with another."""
 
     @classmethod
     def from_event(cls, event: Event) -> Self:

@@ -170,7 +170,7 @@ impl Progress {
 }
 
 fn summary(record: &Record) -> String {
-    let Scores { val_loss, val_score, test_score, ref val_scores, ref test_scores } = record.facts.scores;
+    let Scores { val_loss, val_score, test_score, ref val_scores, ref test_scores, .. } = record.facts.scores;
     let numbers = [
         ("loss", record.facts.loss),
         ("val loss", val_loss),

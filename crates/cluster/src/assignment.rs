@@ -18,6 +18,7 @@ use stratum_planner::{Planned, Resources};
 use stratum_protocol::store::Checksum;
 use stratum_protocol::{AssignmentId, Goal, Machine, RunSpec, Training};
 
+use crate::arithmetic::Arithmetic;
 use crate::etcd::Cluster;
 use crate::verdicts::Verdicts;
 
@@ -35,6 +36,9 @@ pub struct Subject {
     pub dataset: Meta,
     /// Of the file of initial weights, if the job names one.
     pub initial: Option<Checksum>,
+    /// How the build that trains it computes it. Earlier builds did not say.
+    #[serde(default)]
+    pub arithmetic: Option<Arithmetic>,
 }
 
 /// A job, planned and addressed to machines. Agents pass on the one with the highest id.
@@ -83,7 +87,7 @@ impl Subject {
     /// Holds no weights yet, since a model that is too large must be refused before any are made.
     pub fn new(job: &Job, dataset: &Meta) -> Result<Self> {
         let (model, initial) = (Model::for_job(job, dataset)?, checksum_of_initial_weights(job));
-        Ok(Self { job: job.clone(), model, dataset: dataset.clone(), initial })
+        Ok(Self { job: job.clone(), model, dataset: dataset.clone(), initial, arithmetic: None })
     }
 
     /// Fails unless the job's initial weights, if it names any, are this model's.
@@ -136,7 +140,7 @@ impl Subject {
                 changes.join("; ")
             );
         }
-        Ok(())
+        Arithmetic::require_same(self.arithmetic.as_ref(), earlier.arithmetic.as_ref(), &self.job.run)
     }
 
     /// What the manifests of its checkpoints call it. Jobs that may resume each other's runs have the same.

@@ -13,6 +13,7 @@
 
 pub mod agent;
 pub mod archive;
+mod arithmetic;
 mod assignment;
 pub mod coordinator;
 mod disk;

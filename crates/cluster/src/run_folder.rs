@@ -134,6 +134,29 @@ impl RunFolder {
                 other.file_name().display()
             );
         }
+        self.check_has_no_links()
+    }
+
+    /// A copy of a run comes with its links, and commands write and remove files in all of these places.
+    fn check_has_no_links(&self) -> Result<()> {
+        let is_written = |name: &str| {
+            [EVENTS, LOCK, TRAINING, MACHINES, KEPT, ETCD, SLURM, "salvaged"].contains(&name)
+                || name.starts_with("slurm-")
+                || (name == CREDENTIALS && Credentials::load(&self.path(name)).is_err())
+        };
+        let entries = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten();
+        let mut left =
+            Vec::from_iter(entries(&self.0).filter(|it| is_written(&it.file_name().to_string_lossy())));
+        while let Some(entry) = left.pop() {
+            match entry.file_type() {
+                Ok(kind) if kind.is_symlink() => bad_input!(
+                    "{} is a link, and Stratum writes through no link in a run's folder; put what it names in its place",
+                    entry.path().display()
+                ),
+                Ok(kind) if kind.is_dir() => left.extend(entries(&entry.path())),
+                _ => {}
+            }
+        }
         Ok(())
     }
 
@@ -189,11 +212,9 @@ impl RunFolder {
         Ok([lock, sign])
     }
 
-    /// Never through a link, which could lead to any of the user's files.
     fn open_lock(&self, name: &str) -> Result<File> {
-        let mut options = File::options();
-        options.write(true).create(true).truncate(false).custom_flags(libc::O_NOFOLLOW);
-        Ok(options.open(self.path(name)).map_err(|error| self.unwritable(error))?)
+        let opened = open_own(&self.path(name), File::options().write(true).create(true));
+        Ok(opened.map_err(|error| self.unwritable(error))?)
     }
 
     /// While a command trains the run from here, how long the log was when it began.
@@ -222,8 +243,13 @@ impl RunFolder {
 
     /// Replaces a JSON file without waiting for the disk. It is for what nothing depends on.
     pub(crate) fn write(&self, name: &str, value: &impl Serialize) -> Result<()> {
+        self.replace(name, &seal(value)?)
+    }
+
+    /// The same for any file. A link of that name is replaced, and not followed.
+    pub fn replace(&self, name: &str, bytes: &[u8]) -> Result<()> {
         let path = self.path(name);
-        disk::replace(&path, |draft| Ok(fs::write(draft, seal(value)?)?))
+        disk::replace(&path, |draft| Ok(fs::write(draft, bytes)?))
             .with_context(|| format!("cannot write {}", path.display()))
     }
 
@@ -235,6 +261,22 @@ impl RunFolder {
 
     /// What the agents were last given. Emulated machines have it too, should this folder's file be lost.
     pub(crate) fn assignment(&self) -> Result<Option<Assignment>> {
+        let found = self.find_assignment()?;
+        // Their names become those of folders.
+        let is_a_path = |name: &&str| ["", ".", ".."].contains(name) || name.contains('/');
+        for Assignment { spec, resources, .. } in found.iter().flat_map(|it| [it, it.standing()]) {
+            let names = spec.machines.iter().chain(&spec.others).map(Machine::as_str);
+            if let Some(name) = names.chain(resources.machines.iter().map(|it| &*it.name)).find(is_a_path) {
+                bad_input!(
+                    "{} names a machine \"{name}\", which no run has",
+                    self.path(ASSIGNMENT).display()
+                );
+            }
+        }
+        Ok(found)
+    }
+
+    fn find_assignment(&self) -> Result<Option<Assignment>> {
         let own = self.read(ASSIGNMENT);
         if matches!(own, Ok(Some(_))) {
             return own;
@@ -254,6 +296,11 @@ impl RunFolder {
         self.assignment()?.inspect(|assignment| verdicts.update(&assignment.verdicts));
         Ok(verdicts)
     }
+}
+
+/// Opens a file of a run's folder, but never through a link, which could lead to any of the user's files.
+pub fn open_own(path: &Path, options: &mut fs::OpenOptions) -> std::io::Result<File> {
+    options.custom_flags(libc::O_NOFOLLOW).open(path)
 }
 
 /// Where the second copy of a file is kept.

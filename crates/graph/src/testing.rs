@@ -1,4 +1,4 @@
-//! Small datasets for tests, in this crate and in those that read datasets. They go through the real import.
+//! Small datasets, for tests and for the trial of a build's arithmetic. They go through the real import.
 
 use std::path::Path;
 
@@ -139,6 +139,14 @@ impl InMemoryGraph {
         Self { pairs, node_types, labels: Labels::Links, y: vec![0.0; 2 * vertices as usize], ..self }
     }
 
+    /// Imports it into `folder`, which is new, empty or a dataset, and opens it.
+    pub fn import(&self, folder: &Path) -> Result<Dataset> {
+        let task = Task::of(self.labels);
+        let options = Options { task, keep_order: self.keep_order, threads: Some(1), ..Options::default() };
+        import_with(folder, &options, |workspace| self.source(workspace))?;
+        Dataset::open(folder)
+    }
+
     fn source(&self, workspace: &Workspace) -> Result<Source> {
         let ids = |name: &str, ids: Vec<u32>| ArrayWriter::array_of(workspace, name, &ids, 1);
         let floats =
@@ -180,10 +188,7 @@ impl InMemoryGraph {
 /// # Panics
 /// If the graph is not valid.
 pub fn dataset(folder: &Path, graph: &InMemoryGraph) -> Dataset {
-    let task = Task::of(graph.labels);
-    let options = Options { task, keep_order: graph.keep_order, threads: Some(1), ..Options::default() };
-    import_with(folder, &options, |workspace| graph.source(workspace)).expect("the graph is valid");
-    Dataset::open(folder).expect("what was just imported opens")
+    graph.import(folder).expect("the graph is valid")
 }
 
 /// Imports [`InMemoryGraph::awkward`] into `folder` and opens it.

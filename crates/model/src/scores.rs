@@ -21,7 +21,9 @@ use crate::{Model, diverged};
 pub struct Scores {
     /// The mean loss of the validation vertices.
     pub val_loss: Option<f64>,
-    /// The job's metric on them.
+    /// The name of the job's metric, which may change when the run resumes.
+    pub metric: Option<String>,
+    /// That metric on the validation vertices.
     pub val_score: Option<f64>,
     /// The job's metric on the test vertices.
     pub test_score: Option<f64>,
@@ -51,7 +53,14 @@ impl Scores {
         let [val_score, test_score] =
             each.each_ref().map(|scores| scores.get(&metrics[0].name(is_sampled)).copied());
         let [val_scores, test_scores] = if metrics.len() > 1 { each } else { Default::default() };
-        Ok(Self { val_loss: losses[0], val_score, test_score, val_scores, test_scores })
+        Ok(Self {
+            val_loss: losses[0],
+            metric: Some(metrics[0].name(is_sampled)),
+            val_score,
+            test_score,
+            val_scores,
+            test_scores,
+        })
     }
 }
 

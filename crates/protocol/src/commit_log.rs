@@ -13,6 +13,9 @@ pub struct Scores {
     /// The loss on the validation vertices.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub val_loss: Option<f64>,
+    /// The name of the job's metric at the time. Earlier builds did not record it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub metric: Option<String>,
     /// The job's metric on the validation vertices.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub val_score: Option<f64>,
@@ -25,6 +28,22 @@ pub struct Scores {
     /// And on the test vertices.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub test_scores: BTreeMap<String, f64>,
+}
+
+impl Scores {
+    /// The same, with `val_score` and `test_score` as `metric` has them, or absent if it was not measured.
+    pub fn by(&self, metric: &str) -> Self {
+        let is_its_own = self.metric.as_ref().map_or(self.val_scores.is_empty(), |own| own == metric);
+        // Earlier builds did not mark sampled ranks either.
+        let name = if self.metric.is_some() { metric } else { metric.trim_start_matches("sampled_") };
+        let [val_score, test_score] = match is_its_own {
+            true => [self.val_score, self.test_score],
+            false => {
+                [&self.val_scores, &self.test_scores].map(|all| all.get(name).or(all.get(metric)).copied())
+            }
+        };
+        Self { metric: Some(metric.into()), val_score, test_score, ..self.clone() }
+    }
 }
 
 /// What was measured while an epoch trained.

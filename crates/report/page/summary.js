@@ -58,7 +58,7 @@ function epochsPerHour({ epoch, time, seconds }) {
 /** For each that the run has, a label, a value and a note. */
 function keyFigures(data) {
   const { status, curves, plan, job, outages, stalled_seconds } = data;
-  const [rate, best] = [epochsPerHour(curves), data.best];
+  const [rate, best] = [epochsPerHour(curves), data.headline];
   const [peak, traffic] = [curves.peak_node_bytes.at(-1), curves.traffic_bytes.at(-1)];
   const left = status.state === "training" && rate && (3600 * (status.epochs - status.epoch)) / rate;
   return [

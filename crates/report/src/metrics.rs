@@ -68,7 +68,7 @@ impl Snapshot<'_> {
         )?;
         SCALARS.iter().try_for_each(|scalar| {
             let help = format!("{}, in the latest epoch that has one", scalar.meaning);
-            let latest = epochs.iter().rev().find_map(|saved| (scalar.of)(&saved.facts));
+            let latest = epochs.iter().rev().find_map(|saved| (scalar.of)(&self.as_now(&saved.facts)));
             metrics.gauge(&format!("epoch_{}", scalar.name), &help, latest)
         })
     }

@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use serde::Deserialize;
 use serde_json::{Value, json};
+use stratum_cluster::status::Best;
 use stratum_model::Objective;
+use stratum_protocol::Facts;
 
 use crate::history::{SCALARS, Saved};
 use crate::snapshot::Snapshot;
@@ -31,10 +33,8 @@ const LISTED_EPOCHS: usize = 8;
 impl Snapshot<'_> {
     /// Writes `report.html` in the run's folder, and returns its path.
     pub fn write_page(&self) -> Result<PathBuf> {
-        let path = self.run.path("report.html");
-        std::fs::write(&path, self.page(false))
-            .with_context(|| format!("cannot write {}", path.display()))?;
-        Ok(path)
+        self.run.replace("report.html", self.page(false).as_bytes())?;
+        Ok(self.run.path("report.html"))
     }
 
     /// A `live` page keeps asking its server for [`Self::data`].
@@ -50,8 +50,10 @@ impl Snapshot<'_> {
     pub(crate) fn data(&self, live: bool) -> Value {
         let epochs = &self.history.epochs;
         let column = |of: &dyn Fn(&Saved) -> Option<f64>| Vec::from_iter(epochs.iter().map(of));
-        let mut curves: BTreeMap<_, _> =
-            SCALARS.iter().map(|scalar| (scalar.name, column(&|saved| (scalar.of)(&saved.facts)))).collect();
+        let mut curves: BTreeMap<_, _> = SCALARS
+            .iter()
+            .map(|scalar| (scalar.name, column(&|saved| (scalar.of)(&self.as_now(&saved.facts)))))
+            .collect();
         curves.insert("epoch", column(&|saved| Some(saved.epoch as f64)));
         curves.insert("time", column(&|saved| Some(saved.time)));
         // Only these tables: the rest of a job may name buckets and hosts, and pages get passed around.
@@ -63,7 +65,7 @@ impl Snapshot<'_> {
             "status": self.status,
             "job": { "model": job["model"], "optimizer": job["optimizer"], "training": job["training"] },
             "metric": self.metric(),
-            "best": self.status.best,
+            "headline": self.status.best.clone().map(|best| Best { facts: self.as_now(&best.facts), ..best }),
             "module": self.module(),
             "plan": self.plan,
             "curves": curves,
@@ -74,6 +76,12 @@ impl Snapshot<'_> {
             "traffic": self.traffic(),
             "spans": latest_spans(self.run),
         })
+    }
+
+    /// A run may be resumed with another metric, and all its scores are then shown by that one.
+    pub(crate) fn as_now(&self, facts: &Facts) -> Facts {
+        let by_metric = self.metric().map(|metric| facts.scores.by(&metric));
+        Facts { scores: by_metric.unwrap_or_else(|| facts.scores.clone()), ..*facts }
     }
 
     /// What the scores measure.

@@ -16,6 +16,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use serde::Deserialize;
 use stratum_base::lock;
+use stratum_cluster::run_folder::open_own;
 use subtle::ConstantTimeEq;
 
 use crate::snapshot::{Observer, Snapshot};
@@ -107,7 +108,8 @@ fn token(run: &Path, path: &Path) -> Result<String> {
         write!(draft, "{:032x}", u128::from_le_bytes(secret))?;
         draft.persist(path)?;
     }
-    let token = std::fs::read_to_string(path)?.trim().to_owned();
+    let token =
+        std::io::read_to_string(open_own(path, std::fs::File::options().read(true))?)?.trim().to_owned();
     ensure!(token.len() >= 2 * TOKEN_BYTES, "the token is too short; remove the file to get a new one");
     Ok(token)
 }

@@ -3,7 +3,7 @@
 //! The file is a function of `events.jsonl` alone. A resumed run writes the same bytes over it and goes on, so
 //! no epoch appears twice and a TensorBoard that is reading never notices.
 
-use std::fs::{self, OpenOptions};
+use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -12,6 +12,7 @@ use std::time::Duration;
 use anyhow::Result;
 use prost::Message;
 use stratum_base::say;
+use stratum_cluster::run_folder::open_own;
 
 use crate::history::{History, SCALARS, Saved};
 
@@ -69,13 +70,22 @@ struct EventFile {
     history: History,
     /// When the first epoch was saved, and up to which epoch and byte the file is written.
     began: Option<f64>,
+    /// The first that the log names. What is written stays, so a later metric gets curves of its own.
+    metric: Option<String>,
     epoch: u64,
     bytes: u64,
 }
 
 impl EventFile {
     fn new(run: &Path) -> Self {
-        Self { folder: run.join("tensorboard"), history: History::new(run), began: None, epoch: 0, bytes: 0 }
+        Self {
+            folder: run.join("tensorboard"),
+            history: History::new(run),
+            began: None,
+            metric: None,
+            epoch: 0,
+            bytes: 0,
+        }
     }
 
     fn catch_up(&mut self) -> Result<()> {
@@ -89,25 +99,25 @@ impl EventFile {
         let Some((first, last)) = new.first().zip(new.last()) else { return Ok(()) };
         let (wall_time, file_version) = (*self.began.get_or_insert(first.time), Some("brain.Event:2".into()));
         let header = (self.bytes == 0).then_some(Event { wall_time, file_version, ..Event::default() });
-        let records: Vec<u8> = header.into_iter().chain(new.iter().map(event)).flat_map(record).collect();
+        self.metric = self.metric.take().or_else(|| new.iter().find_map(|it| it.facts.scores.metric.clone()));
+        let events = new.iter().map(|saved| event(saved, self.metric.as_ref()));
+        let records: Vec<u8> = header.into_iter().chain(events).flat_map(record).collect();
 
         fs::create_dir_all(&self.folder)?;
         let path = self.folder.join(format!("events.out.tfevents.{wall_time:.0}.stratum"));
-        OpenOptions::new()
-            .write(true)
-            .create(true)
-            .truncate(false)
-            .open(path)?
-            .write_all_at(&records, self.bytes)?;
+        open_own(&path, fs::File::options().write(true).create(true))?.write_all_at(&records, self.bytes)?;
         (self.epoch, self.bytes) = (last.epoch, self.bytes + records.len() as u64);
         self.history.epochs = Vec::new();
         Ok(())
     }
 }
 
-fn event(saved: &Saved) -> Event {
+fn event(saved: &Saved, first_metric: Option<&String>) -> Event {
+    let other_metric = saved.facts.scores.metric.as_ref().filter(|&metric| Some(metric) != first_metric);
     let value = SCALARS.iter().filter_map(|scalar| {
-        Some(Value { tag: scalar.tag.into(), simple_value: Some((scalar.of)(&saved.facts)? as f32) })
+        let suffix = other_metric.filter(|_| scalar.tag.starts_with("score/"));
+        let tag = suffix.map_or(scalar.tag.into(), |metric| format!("{}/{metric}", scalar.tag));
+        Some(Value { tag, simple_value: Some((scalar.of)(&saved.facts)? as f32) })
     });
     let summary = Some(Summary { value: value.collect() });
     Event { wall_time: saved.time, step: saved.epoch, file_version: None, summary }

@@ -147,7 +147,8 @@ fn settle(options: Options, input: mpsc::Sender<Input>) -> Result<(AgentContext,
 fn choose_name(options: &Options, store: &Store<Folder>) -> Result<Machine> {
     let remembered = store.load::<String>(NAME_FILE).ok();
     let name = options.name.clone().or(remembered.clone()).unwrap_or_else(host_name);
-    if name.is_empty() || !name.chars().all(|letter| letter.is_ascii_alphanumeric() || "-_.".contains(letter))
+    if name.trim_matches('.').is_empty()
+        || !name.chars().all(|letter| letter.is_ascii_alphanumeric() || "-_.".contains(letter))
     {
         bad_input!("\"{name}\" cannot name a machine; give --name only letters, digits, '-', '_' and '.'");
     }

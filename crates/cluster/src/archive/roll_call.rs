@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use stratum_base::timeouts::{HEARTBEAT, POLL, SILENCE};
 use stratum_protocol::{Epoch, Heartbeat, Machine, NodesState, Part, Phase, RunSpec, RunState};
 
-use crate::net::{Client, Directory, Query, Roster};
+use crate::net::{Client, Contact, Directory, Query, Roster};
 use crate::process::background;
 
 /// How many agents are asked for their roster. Any one may have an old one.
@@ -70,11 +70,7 @@ impl RollCall {
 
     fn include(&mut self, roster: &Roster) {
         self.answers.roster.merge(roster.contacts());
-        // An address belongs to the last agent that had it, or one agent would count as two.
-        let mut contacts = Vec::from_iter(self.answers.roster.contacts().clone());
-        contacts.sort_by_key(|(_, contact)| contact.started);
-        let owners = BTreeMap::from_iter(contacts.into_iter().map(|(name, it)| (it.address, name)));
-        for (address, machine) in owners {
+        for (machine, Contact { address, .. }) in self.answers.roster.contacts().clone() {
             if self.called.insert((machine.clone(), address)) {
                 self.answers.awaited.insert(machine.clone());
                 self.keep_asking(machine, address);
@@ -89,7 +85,7 @@ impl RollCall {
         background("ask", move || -> Result<(), mpsc::SendError<Reply>> {
             loop {
                 let (asked, heartbeat) =
-                    (began.elapsed(), client.json::<Box<Heartbeat>>(address, &Query::Heartbeat));
+                    (began.elapsed(), client.json::<Box<Heartbeat>>(address, &Query::Heartbeat.to(&machine)));
                 // An agent listens a moment before it has read its disk.
                 let heartbeat = heartbeat.ok().filter(|it| it.incarnation.agent != 0);
                 if heartbeat.is_some()
@@ -111,8 +107,7 @@ impl Answers {
     fn hear(&mut self, machine: &Machine, heartbeat: Heartbeat, asked: Duration) {
         // A heartbeat rounds its silences down, and leaves out those under one and a half beats.
         let leaderless = leaderless_for(&heartbeat).max(HEARTBEAT * 5 / 4) + HEARTBEAT / 4;
-        // Until it has left this phase, a coordinator may not have found the end of the commit log.
-        if leaderless <= asked && heartbeat.run.as_ref().is_some_and(|run| run.phase != Phase::Waiting) {
+        if leaderless <= asked && heartbeat.run.as_ref().is_some_and(|run| run.knows_latest) {
             self.led.insert(machine.clone());
         }
         self.heartbeats.insert(machine.clone(), heartbeat);
@@ -125,12 +120,13 @@ impl Answers {
         current.filter_map(|it| it.run.as_deref()).max_by_key(|run| run.version())
     }
 
-    /// The machines that are known and have not answered.
+    /// The machines that are known and have not answered, but for those that the user has named as gone.
     pub fn silent(&self, spec: Option<&RunSpec>) -> Vec<Machine> {
         let assigned = spec.into_iter().flat_map(|spec| spec.machines.iter().chain(&spec.others));
         let placed = self.run().into_iter().flat_map(|run| &run.placement);
         let known = BTreeSet::from_iter(self.roster.contacts().keys().chain(assigned).chain(placed));
-        known.into_iter().filter(|machine| !self.heartbeats.contains_key(machine)).cloned().collect()
+        let is_gone = |machine| spec.is_some_and(|spec| spec.gone.contains(machine));
+        known.into_iter().filter(|it| !self.heartbeats.contains_key(it) && !is_gone(*it)).cloned().collect()
     }
 
     /// Whether any of them has heard a coordinator since it started, and so does not speak from an old disk.
@@ -140,14 +136,12 @@ impl Answers {
 
     /// The latest epoch that they know to be saved.
     ///
-    /// That is the latest one declared, if the coordinator's machine answers and nodes run that remember all that it
-    /// declared. Otherwise any epoch that was committed may have been announced, and the run will go on from it.
+    /// While nodes run, their agents remember all that was declared saved. Once they have stopped, any epoch that was
+    /// committed may have been announced, and the run will go on from it.
     pub fn saved(&self) -> Epoch {
         let remembers_all = self.run().is_some_and(|run| {
             let runs = |it: &Heartbeat| it.generation() == run.generation && it.nodes == NodesState::Running;
-            matches!(run.phase, Phase::Running { .. })
-                && run.coordinator.as_ref().is_some_and(|(host, _)| self.heartbeats.contains_key(host))
-                && self.heartbeats.values().any(runs)
+            matches!(run.phase, Phase::Running { .. }) && self.heartbeats.values().any(runs)
         });
         let committed = |it: &Heartbeat| it.stored.known.checked_sub(1).filter(|_| !remembers_all);
         self.heartbeats.values().filter_map(|it| it.saved.max(committed(it))).max().unwrap_or(0)
@@ -171,7 +165,7 @@ impl Answers {
 }
 
 fn has_caught_up(heartbeat: &Heartbeat) -> bool {
-    heartbeat.highest_generation > 0
+    heartbeat.knows_latest && heartbeat.highest_generation > 0
 }
 
 fn leaderless_for(heartbeat: &Heartbeat) -> Duration {
@@ -198,15 +192,16 @@ mod tests {
         Heartbeat { stored: Stored { known: epoch + 1, ..Stored::default() }, ..Heartbeat::default() }
     }
 
-    /// Has committed one epoch more than the coordinator on `a` has declared, and last heard of it `seconds` ago.
+    /// Has committed one epoch more than the coordinator has declared, and last heard of it `seconds` ago.
     fn training(saved: Epoch, seconds: u64) -> Heartbeat {
-        let (phase, coordinator) = (Phase::Running { base: 0, released: saved }, Some(("a".into(), 1)));
+        let phase = Phase::Running { base: 0, released: saved };
         Heartbeat {
-            run: Some(RunState { generation: 2, phase, coordinator, ..RunState::default() }.into()),
+            run: Some(RunState { generation: 2, phase, knows_latest: true, ..RunState::default() }.into()),
             silences: vec![(Part::Etcd, Duration::from_secs(seconds))],
             nodes: NodesState::Running,
             saved: Some(saved),
             highest_generation: 2,
+            knows_latest: true,
             ..restarted(saved + 1)
         }
     }
@@ -235,7 +230,7 @@ mod tests {
     fn a_record_counts_where_nobody_can_remember_that_it_was_announced() {
         let after_blackout = Heartbeat { nodes: NodesState::Preparing, ..training(7, 0) };
         assert_eq!(latest("a b c", PROMPT, &[("a", after_blackout)]), Some(8));
-        assert_eq!(latest("a b c", PROMPT, &[("b", training(7, 4)), ("c", training(7, 4))]), Some(8));
+        assert_eq!(latest("a b c", PROMPT, &[("b", training(7, 4)), ("c", training(7, 4))]), Some(7));
     }
 
     #[test]

@@ -25,6 +25,7 @@ use super::machines::plan;
 use super::pass::{borrow_machines, find_run};
 use super::session::Session;
 use crate::archive::{Place, digest_of, latest_saved, record_of};
+use crate::arithmetic::Arithmetic;
 use crate::assignment::{Assignment, Subject};
 use crate::run_folder::SLURM;
 use crate::verdicts::Recomputed;
@@ -42,6 +43,10 @@ pub fn recompute(
     let job = assignment.subject.job.clone();
     let verdict_file = format!("{SLURM}/recomputed.json");
     let record = recomputable(run, epoch)?;
+    // Under other arithmetic a sound epoch would differ, and be marked as wrong.
+    let (now, earlier) = (Arithmetic::of(&assignment.subject), assignment.subject.arithmetic.as_ref());
+    Arithmetic::require_same(now.as_ref(), earlier, run)?;
+    Arithmetic::warn_unless_comparable(now.as_ref(), earlier);
     if sbatch::is_needed(&job.cluster) {
         let grid = pins.iter().flat_map(|pins| [("partitions", pins.partitions), ("stages", pins.stages)]);
         let grid = grid.filter_map(|(flag, count)| Some(format!("--{flag}={}", count?)));

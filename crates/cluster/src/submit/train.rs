@@ -24,6 +24,7 @@ use super::session::Session;
 use super::standstill::Watchdog;
 use super::{News, User};
 use crate::archive::{Place, Salvage};
+use crate::arithmetic::Arithmetic;
 use crate::assignment::{Assignment, Subject, training};
 use crate::disk::{self, store_at};
 use crate::events::{self, Log};
@@ -61,10 +62,11 @@ fn train_under(
     user: &User,
 ) -> Result<CommitLog> {
     let dataset = stratum_supply::open(&job.dataset, Need::Structure)?;
-    let subject = Subject::new(job, dataset.meta())?;
+    let mut subject = Subject::new(job, dataset.meta())?;
     let (folder, goal) = (RunFolder(job.run.clone()), Goal::Train(training(job)));
     job.cluster.machines.map_or(Ok(()), |machines| check_machines(job, machines as usize))?;
     subject.check_initial_weights()?;
+    subject.arithmetic = Arithmetic::of(&subject);
     check_folder(&folder, &subject)?;
     let salvaged = recovery.salvage.take().map_or(Ok(0), |old| salvage(old, &folder, &subject, user))?;
     if sbatch::is_needed(&job.cluster) {
@@ -97,6 +99,9 @@ fn train_under(
         ));
     }
     let earlier = folder.assignment()?;
+    if let Some(Assignment { subject: earlier, .. }) = &earlier {
+        Arithmetic::warn_unless_comparable(subject.arithmetic.as_ref(), earlier.arithmetic.as_ref());
+    }
     // Machines that may not have heard of a wrong epoch are stopped first.
     let may_be_training = job.cluster.launcher.outlives_the_command()
         && earlier

@@ -1,0 +1,134 @@
+//! Tells whether this build computes a job as the build that began its run did.
+//!
+//! A number that is raised by hand gets forgotten, and would stop every run for a change that touches few. So the job
+//! is trained for a few steps on a tiny fixed graph, and the weights are hashed.
+
+use std::path::Path;
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use stratum_base::{bad_input, warn};
+use stratum_graph::testing::InMemoryGraph;
+use stratum_graph::{Labels, Meta};
+use stratum_job::{Job, ModelSpec, TrainingSpec};
+use stratum_model::shard::{self, Snapshot};
+use stratum_model::{Model, Reference};
+
+use crate::assignment::Subject;
+
+const VERTICES: u32 = 96;
+
+/// The most weights, and the most columns of all its matrices, of a user's model that is itself tried.
+const MOST_ENTRIES: usize = 1 << 20;
+const MOST_COLUMNS: usize = 1 << 16;
+
+/// What a build made of a trial.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Arithmetic {
+    /// Only equal trials can be compared. A trial that is changed needs a new name.
+    trial: String,
+    weights_sha256: String,
+}
+
+impl Arithmetic {
+    /// Tries a small copy of a built-in model, or the user's own if that is small. Any other model has a stand-in,
+    /// with the job's precision and optimizer. Gives nothing if there is no room for the graph.
+    pub fn of(subject: &Subject) -> Option<Self> {
+        let Subject { job, model, dataset, .. } = subject;
+        let scratch = tempfile::Builder::new().prefix("stratum-").tempdir().ok()?;
+        let small = |model: &ModelSpec| ModelSpec {
+            num_layers: model.num_layers.min(3),
+            hidden_channels: model.hidden_channels.min(24),
+            initial_weights: None,
+            initial_weights_for: None,
+            ..model.clone()
+        };
+        let trial = |name: &str, job: &Job, graph: InMemoryGraph, own| {
+            let weights_sha256 = train(job, &graph, own, &scratch.path().join(name)).ok()?;
+            Some(Self { trial: name.into(), weights_sha256 })
+        };
+        let is_small = model.tables().is_empty()
+            && model.parameters.iter().map(|it| it.entries()).sum::<usize>() <= MOST_ENTRIES
+            && model.nodes.iter().map(|it| it.width).sum::<usize>() <= MOST_COLUMNS;
+        let own = match job.model.graph {
+            None => {
+                let job = Job { model: small(&job.model), ..job.clone() };
+                trial("built-in", &job, graph_like(dataset, dataset.features.min(13)), None)
+            }
+            Some(_) if is_small => trial("own", job, graph_like(dataset, dataset.features), Some(model)),
+            Some(_) => None,
+        };
+        own.or_else(|| {
+            let model = small(&ModelSpec { kind: "gcnii".into(), dropout: 0.3, ..ModelSpec::default() });
+            let TrainingSpec { precision, staleness, .. } = job.training;
+            let training = TrainingSpec { precision, staleness, ..TrainingSpec::default() };
+            trial("stand-in", &Job { model, training, ..job.clone() }, graph(13, Labels::Classes(5)), None)
+        })
+    }
+
+    /// Refuses to compute on from epochs that a build with other arithmetic has saved in `run`.
+    pub fn require_same(now: Option<&Self>, earlier: Option<&Self>, run: &Path) -> Result<()> {
+        if now.zip(earlier).is_some_and(|(now, earlier)| now.trial == earlier.trial && now != earlier) {
+            bad_input!(
+                "the run in {} was begun by a build of Stratum that computes this job otherwise, so it would match \
+                 neither build's reference. Go on with that build, or export the weights and give them to a new \
+                 `run` as `initial_weights`",
+                run.display()
+            );
+        }
+        Ok(())
+    }
+
+    /// Says so if [`Self::require_same`] cannot tell.
+    pub fn warn_unless_comparable(now: Option<&Self>, earlier: Option<&Self>) {
+        if now.zip(earlier).is_none_or(|(now, earlier)| now.trial != earlier.trial) {
+            warn(format_args!(
+                "it cannot be checked that this build computes the job as the one that began the run did; \
+                 \"Before you upgrade\" in the changelog lists the jobs whose bits have changed"
+            ));
+        }
+    }
+}
+
+fn graph(features: usize, labels: Labels) -> InMemoryGraph {
+    let neighbours =
+        |from: u32| [(from, (from * 7 + 1) % VERTICES), (from, (from * from + 2) % VERTICES), (from, 3)];
+    InMemoryGraph::with_edges(VERTICES, (0..VERTICES).flat_map(neighbours).collect(), features, labels, 0)
+}
+
+/// A graph that has all that a model may read of the real one.
+fn graph_like(real: &Meta, features: usize) -> InMemoryGraph {
+    let mut graph = graph(features, real.labels).with_edge_features(real.edge_features, 0);
+    if real.weighted {
+        graph = graph.weighted(0);
+    }
+    if real.edge_types > 0 {
+        graph = graph.typed(real.edge_types.min(u16::MAX.into()) as u16);
+    }
+    match &real.pairs {
+        Some(pairs) => graph.linked(pairs.types.max(1), 1, 0),
+        None => graph,
+    }
+}
+
+/// The hash of the weights after a few steps, some of them on stale weights if the job's are.
+fn train(job: &Job, graph: &InMemoryGraph, own: Option<&Model>, folder: &Path) -> Result<String> {
+    let TrainingSpec { precision, seed, loss, staleness, negatives, ref class_weights, .. } = job.training;
+    let training = TrainingSpec {
+        batches_per_epoch: 2,
+        staleness: staleness.min(1),
+        negatives: negatives.map(|negatives| negatives.min(16)),
+        class_weights: class_weights.clone(),
+        precision,
+        seed,
+        loss,
+        ..TrainingSpec::default()
+    };
+    let (job, dataset) = (Job { training, ..job.clone() }, graph.import(folder)?);
+    let model = own.map_or_else(|| Model::for_job(&job, dataset.meta()), |own| Ok(own.clone()))?;
+    let mut reference = Reference::new(&dataset, &model, &job)?;
+    (0..2).try_for_each(|_| reference.train_epoch().map(drop))?;
+    let weights = folder.with_extension("safetensors");
+    shard::write(&weights, &model, &reference.state, true)?;
+    Snapshot::open(&[weights])?.sha256()
+}

@@ -1,0 +1,83 @@
+"""A run's folder is input: it may be a copy, a stranger's, or another build's."""
+
+import json
+import shutil
+
+import pytest
+
+import graphs
+from harness import Run, grid
+
+
+@pytest.fixture
+def job(lab):
+    return lab.job(lab.dataset(graphs.messy()), **grid(2, 1))
+
+
+def edit_assignment(run: Run, change) -> None:
+    assignment = json.loads((run.folder / "assignment.json").read_text())
+    change(assignment)
+    (run.folder / "assignment.json").write_text(json.dumps(assignment))
+
+
+def test_no_link_and_no_name_leads_out_of_the_folder(lab, job):
+    original, home = lab.train(job), lab.fresh("home")
+    files = [home / name for name in ("thesis", "outbox/letter", "incoming/letter", "etcd/notes")]
+    for path in files:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text("mine")
+
+    def copy_with(link: str | None, target=home) -> Run:
+        run = Run(shutil.copytree(original, lab.fresh("copy")))
+        if link:
+            shutil.rmtree(run.folder / link, ignore_errors=True)
+            (run.folder / link).unlink(missing_ok=True)
+            (run.folder / link).symlink_to(target)
+        return run
+
+    lab.stratum("report", copy_with("report.html", files[0]))
+    lab.stratum("report", copy_with("report.token", files[0]), "--serve", code=1)
+    for link, target in [
+        ("lock", files[0]),
+        ("machines/m9", home),
+        ("machines/m0/pulse", files[0]),
+        ("machines", home),
+    ]:
+        assert "link" in lab.stratum("predict", copy_with(link, target), "rows.npy", code=2).stderr
+    edit_assignment(
+        run := copy_with(None), lambda it: it["spec"]["others"].append(f"../../{home.name}")
+    )
+    lab.stratum("predict", run, "rows.npy", code=2)
+    assert sorted(path for path in home.rglob("*") if path.is_file()) == sorted(files)
+    assert all(path.read_text() == "mine" for path in files)
+
+
+def test_a_run_does_not_resume_in_silence_under_other_arithmetic(lab, job):
+    run = lab.train(job)
+    same = lab.stratum("train", job.update(training={"epochs": 7, "eval_every": 1}))
+    assert "this build" not in same.stderr
+
+    edit_assignment(run, lambda it: it["subject"]["arithmetic"].update(weights_sha256="other"))
+    job.update(training={"epochs": 8})
+    for command in (["train", job], ["verify", run, "--recompute", 7]):
+        assert "computes this job otherwise" in lab.stratum(*command, code=2).stderr
+    lab.export(run)
+
+    # Earlier builds recorded nothing.
+    edit_assignment(run, lambda it: it["subject"].pop("arithmetic"))
+    assert "it cannot be checked" in lab.stratum("train", job).stderr
+    assert run.latest_epoch() == 8
+
+
+def test_the_trial_of_arithmetic_goes_through_what_the_job_uses(lab):
+    dataset, found = lab.dataset(graphs.messy()), []
+    for tables in (
+        {},
+        {"training": {"precision": "int8"}},
+        {"optimizer": {"kind": "sgd"}},
+        {"model": {"kind": "sage"}},
+    ):
+        run = lab.train(lab.job(dataset, **tables).update(training={"epochs": 1}))
+        found.append(json.loads((run.folder / "assignment.json").read_text())["subject"])
+    assert {it["arithmetic"]["trial"] for it in found} == {"built-in"}
+    assert len({it["arithmetic"]["weights_sha256"] for it in found}) == len(found)

@@ -1,0 +1,14 @@
+# B3: `verify` passed a run whose every copy was corrupt
+
+**How it showed.** With the log lost or the agents restarted it read only epoch 0, and with all machines gone one copy was enough
+(`saving/verify_passes_bad_run.py`, `clients/verify_passes_corrupt_run_after_blackout.py`).
+
+**Cause.** It judged epochs up to the last that anyone remembered declaring, and took silent machines for ones that were given back.
+
+**Fix.** It takes the latest epoch from the one reader (see B4), and fails if that is in doubt. It must read that epoch or a later one, and
+tries again if the run removed it first. Copies in `kept/` count only once the run was seen to end and has no machines. What cannot be read
+is reported as `unchecked`, with exit code 1, and is not called corrupt.
+
+**Tests.** In `test_answers.py`: `a_damaged_or_lost_log`, `after_a_blackout` and `a_finished_run_is_read_from_its_folder`.
+
+**Cost.** `verify` now fails on a finished run whose hand-started agents have been stopped, as it cannot see two machines' copies.

@@ -138,7 +138,7 @@ impl RunFolder {
     }
 
     /// A copy of a run comes with its links, and commands write and remove files in all of these places.
-    fn check_has_no_links(&self) -> Result<()> {
+    pub(crate) fn check_has_no_links(&self) -> Result<()> {
         let is_written = |name: &str| {
             [EVENTS, LOCK, TRAINING, MACHINES, KEPT, ETCD, SLURM, "salvaged"].contains(&name)
                 || name.starts_with("slurm-")

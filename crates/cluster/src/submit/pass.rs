@@ -36,6 +36,7 @@ pub fn find_run(run: &Path, dataset: Option<String>) -> Result<(RunFolder, Assig
 /// The same, wherever its dataset may be now.
 pub fn open_run(run: &Path) -> Result<(RunFolder, Assignment)> {
     let folder = RunFolder(std::path::absolute(run)?);
+    folder.check_has_no_links()?;
     let Some(assignment) = folder.assignment()?.map(|found| found.standing().clone()) else {
         bad_input!(
             "{} holds no run of `stratum train`; name the folder that the job's `run` does",

@@ -6,9 +6,9 @@
 **Cause.** It judged epochs up to the last that anyone remembered declaring, and took silent machines for ones that were given back.
 
 **Fix.** It takes the latest epoch from the one reader (see B4), and fails if that is in doubt. It must read that epoch or a later one, and
-tries again if the run removed it first. Copies in `kept/` count only once the run was seen to end and has no machines. What cannot be read
+tries again if the run removed it first. Copies in `kept/` count only once the run was seen to end and its machines were given back, to Ray or by `--exit-when-done`. What cannot be read
 is reported as `unchecked`, with exit code 1, and is not called corrupt.
 
 **Tests.** In `test_answers.py`: `a_damaged_or_lost_log`, `after_a_blackout` and `a_finished_run_is_read_from_its_folder`.
 
-**Cost.** `verify` now fails on a finished run whose hand-started agents have been stopped, as it cannot see two machines' copies.
+**Cost.** `verify` now fails on a finished run whose agents were stopped by hand, as it cannot see two machines' copies.

@@ -15,6 +15,7 @@
 //! slurm/            what the latest batch jobs were given
 //! roster.json       real machines' addresses
 //! placement.json    which of them had the slots, when one last changed hands
+//! dismissed.json    the assignment after which agents that were started by hand were told to end
 //! etcd/             the submitter's member of etcd, for a run on fewer than three machines
 //! kept/             the epochs that the run keeps, fetched from real machines before they go
 //! kept/second/      a second copy of them
@@ -59,6 +60,7 @@ pub const NODES: &str = "nodes.json";
 pub const TRACE: &str = "trace.json";
 pub(crate) const ASSIGNMENT: &str = "assignment.json";
 pub(crate) const IDS: &str = "ids.json";
+pub(crate) const DISMISSED: &str = "dismissed.json";
 pub(crate) const NAMES: &str = "names.json";
 pub(crate) const CREDENTIALS: &str = "credentials";
 pub(crate) const MACHINES: &str = "machines";
@@ -140,7 +142,7 @@ impl RunFolder {
     /// A copy of a run comes with its links, and commands write and remove files in all of these places.
     pub(crate) fn check_has_no_links(&self) -> Result<()> {
         let is_written = |name: &str| {
-            [EVENTS, LOCK, TRAINING, MACHINES, KEPT, ETCD, SLURM, "salvaged"].contains(&name)
+            [EVENTS, LOCK, TRAINING, MACHINES, KEPT, ETCD, SLURM, RAY, "salvaged"].contains(&name)
                 || name.starts_with("slurm-")
                 || (name == CREDENTIALS && Credentials::load(&self.path(name)).is_err())
         };

@@ -261,6 +261,7 @@ impl Loop {
                 etcd_folder: self.context.etcd.folder_id(),
                 processes: services.into_iter().flatten().chain(self.nodes.processes()).collect(),
                 usage: self.nodes.usage(now),
+                exits_when_done: self.context.options.exit_when_done,
             };
             self.sender.publish(now, address, Message::Status(status));
         }

@@ -8,12 +8,12 @@ use serde::Serialize;
 use stratum_base::timeouts::STORE_SCAN;
 use stratum_job::Job;
 use stratum_protocol::store::Contents;
-use stratum_protocol::{Epoch, Machine, Record, listed};
+use stratum_protocol::{AssignmentId, Epoch, Machine, Record, listed};
 
 use super::export::{ATTEMPTS, longest};
 use super::{Archive, Place};
 use crate::net::Query;
-use crate::run_folder::JOB;
+use crate::run_folder::{DISMISSED, JOB};
 
 /// The copies of one epoch.
 #[derive(Clone, Debug, Serialize)]
@@ -121,8 +121,7 @@ impl Promise {
         let (copies, kept) = (cluster.copies() as usize, archive.folder.kept().map(|(name, _)| name));
         let holders = match archive.assignment.is_none() || archive.keeps_stores_in_folder() {
             true => archive.holders.keys().filter(|name| !kept.contains(name)).cloned().collect(),
-            // The machines have gone back to their scheduler.
-            false if !archive.is_remote() && archive.silent.is_empty() => {
+            false if is_given_back(archive) => {
                 return Self { copies: copies.min(kept.len()), holders: kept.into() };
             }
             false => archive.answers.heartbeats.keys().cloned().collect(),
@@ -133,6 +132,14 @@ impl Promise {
     fn lacking(&self, finding: &Finding) -> usize {
         self.copies.saturating_sub(finding.good.iter().filter(|it| self.holders.contains(it)).count())
     }
+}
+
+/// Whether the machines have gone back to their scheduler or were told to end, which leaves the run to its folder.
+fn is_given_back(archive: &Archive) -> bool {
+    let dismissed_after = archive.folder.read::<AssignmentId>(DISMISSED).unwrap_or_default();
+    let was_dismissed =
+        dismissed_after.is_some() && dismissed_after == archive.assignment.as_ref().map(|it| it.spec.id);
+    archive.is_whole && (was_dismissed || (!archive.is_remote() && archive.silent.is_empty()))
 }
 
 fn examine(record: &Record, contents: &BTreeMap<Machine, Contents>) -> Finding {

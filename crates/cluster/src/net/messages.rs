@@ -64,6 +64,8 @@ pub struct Status {
     pub processes: Vec<Started>,
     /// Its nodes' latest epochs.
     pub usage: Vec<Usage>,
+    /// Whether its agent ends once the submitter is done.
+    pub exits_when_done: bool,
 }
 
 /// What a process that cannot reach etcd asks any other for, to find its way into the run.

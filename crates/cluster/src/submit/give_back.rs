@@ -15,7 +15,7 @@ use crate::archive::{Archive, Collected, Collection, Holder, Place};
 use crate::disk::{self, store_at};
 use crate::events::LogState;
 use crate::process::background;
-use crate::run_folder::{EVENTS, RAY, ROSTER, RunFolder};
+use crate::run_folder::{DISMISSED, EVENTS, RAY, ROSTER, RunFolder};
 
 impl Session<'_> {
     /// Collects the kept epochs as two copies, reads them back, and only then lets real machines go.
@@ -60,6 +60,11 @@ impl Session<'_> {
             self.retire_etcd()?;
             self.forget_roster()?;
             disk::remove(&self.folder.path(RAY))?;
+        }
+        // A machine whose agent is told to end is given back too, and `verify` does not miss it.
+        if launcher == Launcher::Manual && self.statuses.values().any(|status| status.exits_when_done) {
+            self.files.flush()?;
+            self.folder.write_durably(DISMISSED, &self.folder.assignment()?.map(|it| it.spec.id))?;
         }
         self.done = true;
         self.linger(2 * HEARTBEAT, |session| session.statuses.is_empty())

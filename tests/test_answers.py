@@ -183,7 +183,13 @@ def test_a_stall_is_told_while_train_is_suspended(lab, job, launcher):
     [node] = underway.pids(node=0)
     [frozen] = [process for process in lab.processes() if process.pid == node]
     frozen.suspend()
-    wait_until("the stall", lambda: 0 in status(lab, underway.run)["unreachable"], 30)
+
+    def is_told() -> bool:
+        # Writes that a full disk refuses keep the file's time fresh.
+        (underway.run.folder / "events.jsonl").touch()
+        return 0 in status(lab, underway.run)["unreachable"]
+
+    wait_until("the stall", is_told, 30)
     assert not underway.run.events("stalled")
 
 

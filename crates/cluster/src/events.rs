@@ -129,6 +129,8 @@ pub struct LogState {
     pub ending: Option<Event>,
     /// The latest epoch that was trained again.
     pub recomputed: Option<Recomputed>,
+    /// When its last line was written, in Unix seconds. A write that a full disk refuses changes the file's own time.
+    pub last_time: Option<f64>,
     /// How long the log was after its last word of progress.
     pub progress_bytes: u64,
     /// The announcement of each process that may still be running.
@@ -140,7 +142,7 @@ pub struct LogState {
 impl LogState {
     /// Reads a log. One that is missing is empty.
     pub fn read(path: &Path) -> io::Result<Self> {
-        let (mut state, mut line) = (Self::default(), Vec::new());
+        let (mut state, mut line, mut last) = (Self::default(), Vec::new(), Vec::new());
         let mut log = match File::open(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(state),
             file => BufReader::new(file?),
@@ -153,8 +155,11 @@ impl LogState {
                     state.progress_bytes = state.bytes;
                 }
             }
+            std::mem::swap(&mut line, &mut last);
             line.clear();
         }
+        state.last_time =
+            serde_json::from_slice::<serde_json::Value>(&last).ok().and_then(|it| it["time"].as_f64());
         Ok(state)
     }
 

@@ -142,7 +142,7 @@ impl RunFolder {
     /// A copy of a run comes with its links, and commands write and remove files in all of these places.
     pub(crate) fn check_has_no_links(&self) -> Result<()> {
         let is_written = |name: &str| {
-            [EVENTS, LOCK, TRAINING, MACHINES, KEPT, ETCD, SLURM, RAY, "salvaged"].contains(&name)
+            [EVENTS, LOCK, TRAINING, MACHINES, KEPT, ETCD, SLURM, RAY].contains(&name)
                 || name.starts_with("slurm-")
                 || (name == CREDENTIALS && Credentials::load(&self.path(name)).is_err())
         };

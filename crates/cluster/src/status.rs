@@ -1,7 +1,6 @@
 //! How a run stands: its state, its latest epoch and its best.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
@@ -18,6 +17,7 @@ use stratum_protocol::{
 use crate::archive::{Archive, PROMPT, Place};
 use crate::assignment::training;
 use crate::events::{Event, LogState};
+use crate::process::unix_time;
 use crate::run_folder::{EVENTS, JOB, PLACEMENT, PLAN};
 
 /// What a run is doing.
@@ -223,8 +223,7 @@ fn followed(archive: &Archive, began: u64) -> Result<(State, Option<Stall>)> {
     let told = archive.log.stalls.last().cloned();
     let by_log = (if told.is_some() { State::Stalled } else { State::Training }, told.clone());
     let is_starting = archive.log.bytes <= began && archive.is_whole;
-    let Some(assignment) =
-        archive.assignment.as_ref().filter(|_| !is_starting && quiet_for(archive) >= SILENCE)
+    let Some(assignment) = archive.assignment.as_ref().filter(|_| !is_starting && is_quiet(&archive.log))
     else {
         return Ok(by_log);
     };
@@ -246,9 +245,8 @@ fn followed(archive: &Archive, began: u64) -> Result<(State, Option<Stall>)> {
     })
 }
 
-fn quiet_for(archive: &Archive) -> Duration {
-    let written = std::fs::metadata(archive.folder.path(EVENTS)).and_then(|log| log.modified());
-    written.ok().and_then(|written| written.elapsed().ok()).unwrap_or_default()
+fn is_quiet(log: &LogState) -> bool {
+    log.last_time.is_none_or(|time| unix_time().as_secs_f64() - time >= SILENCE.as_secs_f64())
 }
 
 /// What the heartbeats show. Until a coordinator says where the nodes are, the folder does.

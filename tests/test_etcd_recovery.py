@@ -1,7 +1,11 @@
 """The bundled etcd comes back with no command, and a new one never trains beside the old."""
 
+import contextlib
 import os
 import signal
+
+import psutil
+import pytest
 
 import graphs
 from faults import Underway
@@ -39,3 +43,73 @@ def test_a_blackout_while_etcd_is_founded_needs_no_command(lab):
         join(name)
     underway.save_more()
     underway.conclude()
+
+
+def suspend(site: Site, names: str) -> list[psutil.Process]:
+    """Takes these machines out of hearing, as a cut would."""
+    away = [psutil.Process(site.agents[name].pid) for name in names]
+    away += [child for supervisor in away for child in supervisor.children(recursive=True)]
+    for process in away:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.suspend()
+    return away
+
+
+def detach(site: Site) -> None:
+    site.underway.train.terminate()
+    site.underway.train.finish(code=1)
+
+
+def await_spares(site: Site, names: str, address: str) -> None:
+    site.agents |= {name: site.join(name, address) for name in names}
+    folder = site.lab.folder
+    wait_until("the spares", lambda: all(any(folder.glob(f"{n}/*/assignment")) for n in names))
+
+
+def test_machines_that_were_named_as_gone_need_not_be_named_again(lab):
+    site = Site(lab, copies=3)
+    await_spares(site, "def", site.address)
+    site.underway.save_more(30)
+    detach(site)
+    for name in "abf":
+        site.destroy(name)
+    site.underway = Underway(lab, site.underway.job, "--new-etcd", "--gone", "a,b,f")
+    site.underway.save_more(30)
+    detach(site)
+    site.underway = Underway(lab, site.underway.job, "--new-etcd")
+    site.underway.save_more(30)
+
+
+def test_a_stopped_run_does_not_resume_beside_machines_that_may_be_training_it(lab):
+    site = Site(lab)
+    await_spares(site, "def", site.address)
+    site.underway.save_more(30)
+    site.underway.interrupt()
+    suspend(site, "abc")
+    saved = site.run.latest_epoch()
+    site.underway = Underway(lab, site.underway.job)
+    site.await_need("--gone a,b,c")
+    assert site.run.latest_epoch() == saved
+
+
+@pytest.mark.xfail(
+    strict=True, reason="nobody on this side can know of a machine that joined beyond the cut"
+)
+def test_no_new_etcd_is_founded_beside_machines_that_joined_beyond_the_cut(lab):
+    site = Site(lab, copies=3)
+    detach(site)
+    near = suspend(site, "c")
+    await_spares(site, "d", site.agent_address("a"))
+    suspend(site, "abd")
+    for process in near:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.resume()
+    site.agents |= {name: site.join(name, site.agent_address("c")) for name in "ef"}
+    saved = max(
+        site.run.latest_epoch(), len(next(lab.folder.glob("c/*/ledger")).read_bytes().splitlines())
+    )
+    train = lab.start("train", site.underway.job, "--new-etcd")
+    wait_until(
+        "an outcome", lambda: train.poll() is not None or site.run.latest_epoch() > saved + 10
+    )
+    assert train.poll() == 2

@@ -205,6 +205,8 @@ impl Assignment {
             machines.split_off(slots.min(machines.len())).into_iter().map(|(name, _)| name).collect();
         let (machines, slots) = machines.into_iter().unzip();
         let spec = RunSpec {
+            earlier_slots: None,
+            rivals: Vec::new(),
             id: AssignmentId::default(),
             goal,
             copies,

@@ -173,6 +173,12 @@ impl FailureDetector {
         self.last_heartbeat(machine).filter(|_| self.unheard_for(machine) < SILENCE)
     }
 
+    /// Whether a machine is heard, and was late a moment ago.
+    pub fn has_just_returned(&self, machine: &Machine) -> bool {
+        self.get(machine).is_some()
+            && self.process_late_at.get(machine).is_some_and(|&at| self.now < at + LATE)
+    }
+
     /// Every machine that has not fallen silent, by name.
     pub fn present(&self) -> impl Iterator<Item = (&Machine, &Heartbeat)> {
         let present = self.heartbeats.iter().filter(|(_, (heard, _))| self.now < *heard + SILENCE);
@@ -204,6 +210,7 @@ impl FailureDetector {
                     let known = self.last_heartbeat(machine).and_then(|it| it.run.as_ref());
                     let host = spec.host_of(placement, *node);
                     known.is_some_and(|run| spec.host_of(&run.placement, *node) != host)
+                        || host.is_some_and(|host| self.last_heartbeat(host).is_none())
                         || host.into_iter().chain([machine]).any(|end| were_late.contains(end))
                 }
                 Some(Part::Peer(_) | Part::Etcd | Part::Coordinator) => !were_late.is_empty(),

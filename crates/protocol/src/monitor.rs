@@ -165,9 +165,9 @@ impl Monitor {
         }
         // On a crowded network one connection may starve for seconds while others flow, and that is no cut.
         if heartbeat.is_exchanging {
-            heartbeat
-                .silences
-                .retain(|(part, length)| !matches!(part, Part::Link(..)) || *length >= STANDSTILL);
+            heartbeat.silences.retain(|(part, length)| {
+                !matches!(part, Part::Link(..) | Part::Peer(_)) || *length >= STANDSTILL
+            });
         }
         if let Some(run) = &heartbeat.run {
             let is_fresh = heartbeat.silence_of(&Part::Coordinator).is_zero();
@@ -433,27 +433,38 @@ impl Monitor {
                 false => format!("etcd has no quorum among the machines that answer. {}", self.new_etcd()),
             };
         }
-        let overdue = self.overdue();
+        if !self.placement.is_empty()
+            && self.placement.iter().all(|it| self.detector.unheard_for(it) >= patience)
+        {
+            return "If it is this host that is cut off, they may be training, as `stratum status --join` would show".into();
+        }
+        // The coordinator may have yet to hear that a machine is back.
+        let overdue = Vec::from_iter(self.overdue().iter().filter(|it| !self.detector.has_just_returned(it)));
         let remedy = |machine| match self.detector.get(machine) {
             None => ("bring", " back"),
             Some(heartbeat) if heartbeat.has_sound_disk() => ("let the other machines reach", ""),
             Some(_) => ("mend or free the disk of", ""),
         };
         let mut remedies = BTreeMap::<_, Vec<_>>::new();
-        overdue.iter().for_each(|machine| remedies.entry(remedy(machine)).or_default().push(machine));
+        overdue.iter().for_each(|&machine| remedies.entry(remedy(machine)).or_default().push(machine));
         let ways = remedies
             .into_iter()
             .map(|((verb, after), machines)| format!("{verb} {}{after}", listed(machines)));
-        match overdue {
+        match overdue[..] {
             [] => String::new(),
             _ => format!("There is no spare: {}, or start `stratum agent` on another machine", listed(ways)),
         }
     }
 
+    /// The fewest machines that could be saving epochs beyond a cut.
+    pub fn fewest_slots(&self) -> usize {
+        self.spec.fewest_slots(self.run.as_deref())
+    }
+
     /// How to go on without etcd's quorum.
     fn new_etcd(&self) -> String {
         let silent = self.spec.silent(self.detector.known(), |machine| self.detector.get(machine).is_some());
-        let (care, gone) = match self.spec.could_run_on(silent.len()) {
+        let (care, gone) = match silent.len() >= self.fewest_slots() {
             true => (
                 format!(
                     "make sure that no agent runs on {}, which could be training beyond a cut, ",

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use stratum_base::timeouts::REPLACE_AFTER;
 use stratum_base::{Cadence, NodeId};
 
-use crate::{CommitLog, Record};
+use crate::{CommitLog, Phase, Record, RunState};
 
 /// An epoch's number. Epoch 0 is the initial weights.
 pub type Epoch = u64;
@@ -133,6 +133,13 @@ pub struct RunSpec {
     /// Machines that the user has named as gone for good, so that nothing on them is waited for.
     #[serde(default)]
     pub gone: Vec<Machine>,
+    /// The fewest slots of any earlier plan that machines beyond a cut may still be training on.
+    #[serde(default)]
+    pub earlier_slots: Option<usize>,
+    /// If etcd was founded for a run that had one, the machines that may still follow that. Nothing is trained while
+    /// enough of them have not left it.
+    #[serde(default)]
+    pub rivals: Vec<Machine>,
     /// Set if the run may go back behind a saved epoch.
     #[serde(default)]
     pub leave: Option<Leave>,
@@ -179,6 +186,23 @@ impl RunSpec {
     ) -> Vec<String> {
         let known = BTreeSet::from_iter(others.chain(&self.machines).chain(&self.others));
         known.into_iter().filter(|machine| !answers(machine)).map(Machine::to_string).collect()
+    }
+
+    /// The fewest machines that could be saving epochs beyond a cut, given what a coordinator has said of this assignment.
+    ///
+    /// Only once nodes have started under it is every earlier plan fenced off.
+    pub fn fewest_slots(&self, run: Option<&RunState>) -> usize {
+        let (own, has_started) = (
+            self.slots.len(),
+            run.is_some_and(|run| {
+                matches!(run.phase, Phase::Running { .. } | Phase::Finishing | Phase::Finished)
+            }),
+        );
+        match self.goal {
+            Goal::Train(_) if has_started => own,
+            Goal::Predict(_) => self.earlier_slots.unwrap_or(own),
+            _ => self.earlier_slots.map_or(own, |earlier| earlier.min(own)),
+        }
     }
 
     /// Whether so many machines could save epochs by themselves. A commit needs one in every slot.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use stratum_base::timeouts::SILENCE;
 use stratum_protocol::coordinator::{Answer, FencingToken, Generation, Request};
-use stratum_protocol::{Machine, Record, Time};
+use stratum_protocol::{AssignmentId, Machine, Record, Time};
 
 /// A host's index, and the id of its agent.
 pub type Leader = (usize, u64);
@@ -21,6 +21,9 @@ pub struct Data {
 pub struct Etcd {
     pub data: Data,
     pub backup: Data,
+    /// The hosts of its members, and the assignment with which it was founded.
+    pub members: [usize; 3],
+    pub founded: AssignmentId,
     pub is_down: bool,
     pub is_full: bool,
     pub has_no_fence: bool,
@@ -31,6 +34,10 @@ pub struct Etcd {
 }
 
 impl Etcd {
+    pub fn new(members: [usize; 3], founded: AssignmentId) -> Self {
+        Self { members, founded, ..Self::default() }
+    }
+
     /// Leases run out only while there is a quorum, and a new one gives each its whole life again.
     pub fn tick(&mut self, now: Time, has_quorum: bool) {
         if !has_quorum {

@@ -20,6 +20,8 @@ pub enum Fault {
     Mute(usize),
     /// Two hosts do not hear each other.
     Cut(usize, usize),
+    /// Nothing from the first host reaches the second.
+    OneWay(usize, usize),
     /// The hosts below this index do not hear the others, nor the submitter.
     Split(usize),
     /// All processes of a host are paused.
@@ -180,6 +182,7 @@ impl World {
             Fault::Deafen(host) => other == host,
             Fault::Mute(host) => one == host,
             Fault::Cut(a, b) => [(a, b), (b, a)].contains(&(one, other)),
+            Fault::OneWay(from, to) => (one, other) == (from, to),
             Fault::Split(first) => (one < first) != (other < first),
             _ => false,
         };
@@ -207,7 +210,7 @@ impl World {
     }
 
     /// Any fault of `host`. It destroys data only if it `may_destroy`, since two such can take both copies.
-    fn choose_fault(&mut self, host: usize, may_destroy: bool) -> Fault {
+    pub(crate) fn choose_fault(&mut self, host: usize, may_destroy: bool) -> Fault {
         use Fault::*;
         let other = self.rng.usize(..self.hosts.len());
         let mut faults =
@@ -230,7 +233,7 @@ impl World {
     }
 
     /// A blip, an outage that must be reported, or one that costs a machine its slot.
-    fn choose_span(&mut self) -> Duration {
+    pub(crate) fn choose_span(&mut self) -> Duration {
         let millis = [100..4_000, 100..4_000, 4_000..14_000, 4_000..14_000, 24_000..40_000]
             [self.rng.usize(..5)]
         .clone();

@@ -84,7 +84,7 @@ impl World {
     pub(crate) fn step_host(&mut self, index: usize) -> Result<(), String> {
         let ids: Vec<_> = self.hosts[index].nodes().map(|(id, _)| id).collect();
         let said: Vec<_> = ids.into_iter().map(|id| (id, self.step_node(index, id))).collect();
-        let done = self.do_disk_work(index);
+        let (done, is_old) = (self.do_disk_work(index), self.follows_old_etcd(index));
         let (now, reaches_etcd, Host { name, store, up, .. }) =
             (self.now, self.reaches_etcd(index), &mut self.hosts[index]);
         let Some(up) = up else { return Ok(()) };
@@ -94,7 +94,8 @@ impl World {
         }
         done.into_iter().for_each(|event| up.agent.on_disk(time, event));
         if reaches_etcd && now >= up.renew_at {
-            (up.leader, up.renew_at) = (Some(self.etcd.renew(now, name, (index, up.id))), now + HEARTBEAT);
+            let etcd = if is_old { &mut self.old_etcd } else { &mut self.etcd };
+            (up.leader, up.renew_at) = (Some(etcd.renew(now, name, (index, up.id))), now + HEARTBEAT);
             up.agent.on_lease_renewed(time);
         }
         for work in up.agent.decide(time) {

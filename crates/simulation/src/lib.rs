@@ -12,12 +12,14 @@ mod disk;
 mod etcd;
 mod faults;
 mod host;
+mod lasting;
 mod nodes;
 mod storage;
 mod submitter;
 mod world;
 
 pub use faults::{Fault, simulate, simulate_saving_every};
+pub use lasting::simulate_lasting;
 pub use world::{Setup, World};
 
 /// A mistake to plant, to show that the checks can fail.

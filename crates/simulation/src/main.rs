@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use rayon::prelude::*;
-use stratum_simulation::{Bug, simulate};
+use stratum_simulation::{Bug, simulate, simulate_lasting};
 
 /// Runs Stratum's saving and recovery through seeded schedules of faults.
 #[derive(Parser)]
@@ -18,6 +18,9 @@ struct Args {
     /// Run only this seed, and print all that happens.
     #[arg(long)]
     replay: Option<u64>,
+    /// Deal faults that are never healed, and splits in which a new etcd is founded.
+    #[arg(long)]
+    lasting: bool,
     /// Plant a bug.
     #[arg(long)]
     bug: Option<Bug>,
@@ -26,6 +29,7 @@ struct Args {
 fn main() -> ExitCode {
     let args = Args::parse();
     let seeds = args.replay.map_or(args.first_seed..args.first_seed + args.schedules, |seed| seed..seed + 1);
+    let simulate = if args.lasting { simulate_lasting } else { simulate };
     let outcomes: Vec<_> =
         seeds.into_par_iter().map(|seed| (seed, simulate(seed, args.bug, args.replay.is_some()))).collect();
     let failures: Vec<_> =

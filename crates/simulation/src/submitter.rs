@@ -7,6 +7,7 @@ use stratum_protocol::agent::NodeEvent;
 use stratum_protocol::monitor::{Event, Monitor, Told};
 use stratum_protocol::{AssignmentId, Cause, Goal, Machine, RunSpec};
 
+use crate::etcd::Etcd;
 use crate::world::{STAGES, World};
 
 #[derive(Debug)]
@@ -66,6 +67,23 @@ impl World {
     pub fn change_plan(&mut self, hosts: &[usize]) {
         let id = self.submitter.file(self.planned_for(hosts), None);
         self.follow(id);
+    }
+
+    /// `stratum train --new-etcd`, with a plan for these hosts. Returns whether the command goes ahead.
+    pub fn found_new_etcd(&mut self, hosts: &[usize], gone: &[usize]) -> bool {
+        let (answering, silent): (Vec<_>, Vec<_>) =
+            (0..self.hosts.len()).partition(|&it| self.connects(it, self.submitter()));
+        if silent.iter().filter(|host| !gone.contains(host)).count() >= self.monitor.fewest_slots() {
+            return false;
+        }
+        let name = |&host: &usize| self.hosts[host].name.clone();
+        let (gone, rivals) =
+            (gone.iter().map(name).collect(), self.hosts.iter().map(|it| it.name.clone()).collect());
+        let id = self.submitter.file(RunSpec { gone, rivals, ..self.planned_for(hosts) }, None);
+        let members = std::array::from_fn(|place| answering.get(place).copied().unwrap_or(self.submitter()));
+        self.old_etcd = std::mem::replace(&mut self.etcd, Etcd::new(members, id));
+        self.follow(id);
+        true
     }
 
     /// Issues the run's assignment again, with what the user has typed.
@@ -133,6 +151,7 @@ impl World {
             slots: (0..hosts.len() as u32).map(slot).collect(),
             others: others.collect(),
             machines,
+            earlier_slots: Some(self.monitor.fewest_slots()),
             reported: Some(self.saved()).filter(|&epoch| epoch > 0),
             ..self.spec.clone()
         }
@@ -167,6 +186,7 @@ impl World {
             let standing = submitter.resumes(own).filter(|_| up.agent.has_lost_issuer(time));
             if let Some(id) = newest.max(standing).filter(|&id| id > own) {
                 up.agent.follow(time, submitter.spec(id).clone());
+                up.leader.take_if(|_| own < self.etcd.founded && id >= self.etcd.founded);
                 (up.coordinator, self.submitter.held[index]) = (None, id);
             }
         }

@@ -90,6 +90,8 @@ pub struct World {
     /// Pairs of hosts, or of a host and the submitter, from the first of which nothing reaches the second. Each cut adds its own.
     pub(crate) cuts: Vec<(usize, usize)>,
     pub(crate) etcd: Etcd,
+    /// The one before `--new-etcd`, which hosts follow until they hear of the new.
+    pub(crate) old_etcd: Etcd,
     pub(crate) monitor: Monitor,
     pub(crate) checker: Checker,
     /// Requests on their way to etcd: when each arrives, from whom, and its id.
@@ -131,7 +133,8 @@ impl World {
             reads_hang: false,
             up: None,
         };
-        let mut etcd = Etcd::default();
+        // The submitter stands in for a third host.
+        let mut etcd = Etcd::new([0, 1, 2], spec.id);
         etcd.has_no_fence = setup.bug == Some(Bug::MissingFence);
         let (now, cuts, checker, requests, starts, sent, events, ids) = Default::default();
         let mut world = Self {
@@ -144,6 +147,7 @@ impl World {
             now,
             cuts,
             etcd,
+            old_etcd: Etcd::default(),
             checker,
             requests,
             starts,
@@ -233,8 +237,11 @@ impl World {
 
     fn step(&mut self) -> Result<(), String> {
         self.now += STEP;
-        let has_quorum = (0..self.hosts.len()).any(|host| self.reaches_etcd(host));
-        self.etcd.tick(self.now, has_quorum);
+        let has_quorum = [false, true].map(|is_old| {
+            (0..self.hosts.len()).any(|host| self.follows_old_etcd(host) == is_old && self.reaches_etcd(host))
+        });
+        self.etcd.tick(self.now, has_quorum[0]);
+        self.old_etcd.tick(self.now, has_quorum[1]);
         self.spread_assignments();
         self.deliver();
         self.watch_generation();
@@ -305,12 +312,20 @@ impl World {
         self.sent = sent;
     }
 
-    fn carry_out_requests(&mut self, has_quorum: bool) -> Result<(), String> {
+    fn carry_out_requests(&mut self, has_quorum: [bool; 2]) -> Result<(), String> {
         let due: Vec<_> = self.requests.extract_if(.., |(arrives, ..)| self.now >= *arrives).collect();
-        for (_, leader, id, (token, request)) in due.into_iter().filter(|_| has_quorum) {
-            let current = self.etcd.data.generation.clone();
-            let answer = self.etcd.carry_out(leader, token, &request);
+        for (_, leader, id, (token, request)) in due {
+            let is_old = self.follows_old_etcd(leader.0);
+            if !has_quorum[usize::from(is_old)] {
+                continue;
+            }
+            let etcd = if is_old { &mut self.old_etcd } else { &mut self.etcd };
+            let current = etcd.data.generation.clone();
+            let answer = etcd.carry_out(leader, token, &request);
             match (&request, &answer) {
+                (Request::Commit(_, records), Answer::Done) if is_old => {
+                    self.checker.check_rival_commit(records, !self.etcd.data.records.is_empty())?;
+                }
                 (Request::Commit(generation, records), Answer::Done) => {
                     let generations = (generation, current.as_ref());
                     let nodes = self.submitter.spec(generation.assignment).node_count();
@@ -352,9 +367,16 @@ impl World {
         self.cuts.contains(&(from, to))
     }
 
-    /// etcd's members are the first three hosts, with the submitter for a third.
+    pub(crate) fn follows_old_etcd(&self, host: usize) -> bool {
+        host < self.submitter() && self.submitter.spec_of(host).id < self.etcd.founded
+    }
+
+    /// Whether `host` reaches a quorum of the etcd that it follows. A member runs only while its host follows that too.
     pub(crate) fn reaches_etcd(&self, host: usize) -> bool {
-        !self.etcd.is_down && (0..3).filter(|&member| self.connects(host, member)).count() >= 2
+        let is_old = self.follows_old_etcd(host);
+        let etcd = if is_old { &self.old_etcd } else { &self.etcd };
+        let serves = |&member: &usize| self.connects(host, member) && self.follows_old_etcd(member) == is_old;
+        !etcd.is_down && etcd.members.into_iter().filter(serves).count() >= 2
     }
 
     pub(crate) fn next_id(&mut self) -> u64 {

@@ -1,7 +1,7 @@
 //! A slice of the seeded schedules, and proof that the checks can fail.
 
 use rayon::prelude::*;
-use stratum_simulation::{Bug, simulate, simulate_saving_every};
+use stratum_simulation::{Bug, simulate, simulate_lasting, simulate_saving_every};
 
 #[test]
 fn no_schedule_breaks_a_promise() {
@@ -14,6 +14,13 @@ fn no_schedule_breaks_a_promise() {
 fn nor_does_any_when_only_some_epochs_are_saved() {
     (0..150).into_par_iter().for_each(|seed| {
         simulate_saving_every(7, seed, None, false).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+    });
+}
+
+#[test]
+fn training_goes_on_through_faults_that_are_never_healed() {
+    (0..400).into_par_iter().for_each(|seed| {
+        simulate_lasting(seed, None, false).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
     });
 }
 

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use stratum_base::timeouts::{RECONNECT, SILENCE, STALL_DEADLINE};
-use stratum_base::{Refused, bad_input};
+use stratum_base::Refused;
+use stratum_base::timeouts::{RECONNECT, SILENCE};
 use stratum_graph::Dataset;
 use stratum_job::{Job, Launcher};
 use stratum_planner::{Prediction, Resources};
@@ -12,6 +12,7 @@ use stratum_protocol::{Goal, Machine, Phase, listed};
 
 use super::probe::probe;
 use super::session::Session;
+use super::split::Split;
 use crate::assignment::{Assignment, Subject};
 use crate::net::{Directory, Query};
 use crate::process::host_name;
@@ -71,9 +72,9 @@ impl Session<'_> {
 
     /// Starts the launcher, and waits for a first machine to say what it is doing.
     ///
-    /// The next assignment goes on with their etcd, unless the user asks for a `new_etcd`, naming the machines
-    /// that are gone, or no machine can be training.
-    pub fn find_cluster(&mut self, job: &Job, new_etcd: Option<&[String]>) -> Result<Found> {
+    /// The next assignment goes on with their etcd, unless the user asks for a `new_etcd`, or no machine can be
+    /// training.
+    pub fn find_cluster(&mut self, job: &Job, new_etcd: bool) -> Result<Found> {
         self.launch(job, &[])?;
         if job.cluster.launcher == Launcher::Manual {
             let (credentials, address) = (self.folder.path(CREDENTIALS), self.public_address());
@@ -87,6 +88,10 @@ impl Session<'_> {
         self.linger(RECONNECT, |session| session.statuses.len() >= session.roster().contacts().len())?;
         let (ours, count) = (self.folder.assignment()?, job.cluster.machine_count());
         let Some(theirs) = self.ask_for_assignment(count)? else {
+            // Those that answer are new, and the run's own may be at work elsewhere.
+            let is_unended =
+                |ours: &Assignment| ours.etcd.is_some() && job.cluster.launcher == Launcher::Manual;
+            ours.filter(is_unended).inspect(|ours| self.leave_etcd(ours, None));
             return Ok(Found { assignment: None, is_live: false });
         };
         // Whoever sent them on an errand is gone, or is about to be.
@@ -101,22 +106,25 @@ impl Session<'_> {
         let mut assignment = ours.filter(|ours| ours.spec.id > theirs.spec.id).unwrap_or(theirs);
         self.verdicts.update(&assignment.verdicts);
         let may_be_training = !is_retired && job.cluster.launcher.outlives_the_command();
-        if let Some(gone) = new_etcd.filter(|_| may_be_training && !assignment.spec.site_etcd) {
-            self.rule_out_a_split(&assignment, gone)?;
-        }
-        let keeps_etcd = may_be_training && new_etcd.is_none();
+        let keeps_etcd = may_be_training && !new_etcd;
         self.cluster = assignment.etcd.clone().filter(|_| keeps_etcd);
         let heartbeats = self.statuses.values().map(|status| &status.heartbeat);
         let runs =
             heartbeats.filter(|it| it.assignment == assignment.spec.id).filter_map(|it| it.run.as_ref());
-        let run = runs.max_by_key(|run| run.version());
-        let is_live =
-            keeps_etcd && !run.is_some_and(|run| matches!(run.phase, Phase::Finished | Phase::Failed));
-        if let Some(run) = run {
+        let run = runs.max_by_key(|run| run.version()).cloned();
+        let is_live = keeps_etcd
+            && !run.as_ref().is_some_and(|run| matches!(run.phase, Phase::Finished | Phase::Failed));
+        if let Some(run) = &run {
             self.placed = (assignment.spec.id, run.placement.clone());
         }
         if !is_live {
             self.readdress(&mut assignment);
+        }
+        self.split = Split::of(&assignment.spec, run.as_deref());
+        if may_be_training && new_etcd && !assignment.spec.site_etcd {
+            self.rule_out_a_split(&assignment, run.as_deref())?;
+        } else if is_retired {
+            self.split = Split::after_end(&assignment.spec, job.cluster.launcher);
         }
         Ok(Found { assignment: Some(assignment), is_live })
     }
@@ -147,34 +155,9 @@ impl Session<'_> {
         self.heed_user()
     }
 
-    fn learn_roster_from(&self, machine: &Machine) -> Result<()> {
+    pub fn learn_roster_from(&self, machine: &Machine) -> Result<()> {
         if let Ok(Directory { roster, .. }) = self.client.json(self.address_of(machine)?, &Query::Directory) {
             self.update_roster(|ours| ours.merge(roster.contacts()));
-        }
-        Ok(())
-    }
-
-    /// Fails if the machines that do not answer, less those that are `gone`, could go on with the `old` etcd.
-    ///
-    /// Nobody here can know who its members are by now, since a quorum beyond a cut replaces those that it has lost.
-    /// But it commits only with a machine in every slot, and those that answer are about to leave it for good.
-    fn rule_out_a_split(&mut self, old: &Assignment, gone: &[String]) -> Result<()> {
-        self.statuses.keys().try_for_each(|machine| self.learn_roster_from(machine))?;
-        let unaccounted = |session: &Self| {
-            let roster = session.roster();
-            let is_known = |it: &Machine| session.statuses.contains_key(it) || gone.contains(&it.to_string());
-            old.spec.silent(roster.contacts().keys(), is_known)
-        };
-        let are_too_few = |session: &Self| !old.spec.could_run_on(unaccounted(session).len());
-        self.linger(STALL_DEADLINE, are_too_few)?;
-        if !are_too_few(self) {
-            let silent = unaccounted(self);
-            bad_input!(
-                "{} do not answer, and are enough to be training this run beyond a cut, so no new etcd is founded. \
-                 Mend the network, or make sure that their agents are not running and add `--gone {}`",
-                listed(&silent),
-                [gone, &silent].concat().join(",")
-            );
         }
         Ok(())
     }

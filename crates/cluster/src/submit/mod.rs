@@ -22,6 +22,7 @@ mod replan;
 mod restore;
 mod results;
 mod session;
+mod split;
 mod standstill;
 mod train;
 mod writer;

@@ -58,7 +58,7 @@ pub fn borrow_machines<'a>(
         let machines = emulated_machines(&mut assignment, &session.folder);
         session.emulate(&job, &machines)?;
     } else {
-        let found = session.find_cluster(&job, None)?;
+        let found = session.find_cluster(&job, false)?;
         let is_training = found.assignment.as_ref().is_some_and(|theirs| is_wanted(theirs, &session.folder));
         ensure!(
             !(found.is_live && is_training),

@@ -29,6 +29,7 @@ use super::launcher::{FormerHosts, Launch, Shutdown};
 use super::losses::Losses;
 use super::recall::Recall;
 use super::restore::{Estate, Restorer};
+use super::split::Split;
 use super::standstill::{Muster, Watchdog};
 use super::writer::Writer;
 use super::{News, User};
@@ -79,6 +80,8 @@ pub struct Session<'a> {
     looked_at: Time,
     /// What they also carry of lost machines and epochs.
     pub losses: Losses,
+    /// And of who could be training beyond a cut.
+    pub split: Split,
     ids: Ids,
     /// For the folder's small files, and for the log, which must not wait for their syncs.
     pub files: Writer,
@@ -153,6 +156,7 @@ impl<'a> Session<'a> {
             muster: Muster::default(),
             looked_at: Time::ZERO,
             losses,
+            split: Split::default(),
             ids,
             files: Writer::start(),
             lines: Writer::start(),
@@ -257,6 +261,7 @@ impl<'a> Session<'a> {
         assignment.spec.reported = Some(self.told().epoch).filter(|&epoch| epoch > 0);
         assignment.verdicts.clone_from(&self.verdicts);
         self.stamp_losses(&mut assignment.spec);
+        self.stamp_split(&mut assignment.spec);
         if let Some(reservation) = self.ids.take_unfiled() {
             self.file(IDS, reservation);
         }
@@ -299,7 +304,9 @@ impl<'a> Session<'a> {
 
     /// Has the run's own assignment written to its folder.
     pub fn file_assignment(&self) {
-        self.file(ASSIGNMENT, self.assignment().standing().clone());
+        let mut standing = self.assignment().standing().clone();
+        standing.spec.gone.retain(|machine| self.losses.gone.contains(machine));
+        self.file(ASSIGNMENT, standing);
     }
 
     /// Pumps until the run's folder has taken all that it was given.
@@ -602,7 +609,10 @@ impl<'a> Session<'a> {
         let now = self.clock.now();
         self.update_roster(|roster| roster.meet(&from.name, from.contact));
         self.monitor.iter_mut().for_each(|monitor| monitor.hear(now, &from.name, status.heartbeat.clone()));
-        self.losses.gone.remove(&from.name);
+        // The next command must not take a machine that has come back for gone.
+        if self.losses.gone.remove(&from.name) && self.monitor.is_some() && self.log.is_some() {
+            self.file_assignment();
+        }
         self.losses.knows_latest |=
             status.heartbeat.knows_latest && self.told().epoch >= status.heartbeat.saved.unwrap_or(0);
         self.heard.insert(from.name.clone(), now);

@@ -213,7 +213,7 @@ impl Run<'_> {
 
     /// Follows machines that are already at this job, and gives any others a new assignment.
     fn join_real_machines(&mut self, subject: &Subject, goal: Goal, recovery: &Recovery) -> Result<()> {
-        let found = self.session.find_cluster(&subject.job, recovery.new_etcd.then_some(&recovery.gone))?;
+        let found = self.session.find_cluster(&subject.job, recovery.new_etcd)?;
         if found.assignment.is_some() {
             // A new etcd is founded only once nothing can be training unseen.
             let is_own = self.session.folder.path(ASSIGNMENT).exists();

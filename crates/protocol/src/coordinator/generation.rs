@@ -10,7 +10,7 @@ use stratum_base::timeouts::{FIRST_ELECTION, HEARTBEAT, REPLACE_AFTER, SILENCE};
 
 use super::roll_call::Ripe;
 use super::{Coordinator, Generation, Request, Start};
-use crate::{Cause, Epoch, Failure, Goal, Heartbeat, Machine, NodesState, Phase, Stall, Time};
+use crate::{Cause, Epoch, Failure, Goal, Heartbeat, Machine, NodesState, Phase, Stall, Time, listed};
 
 /// A node that fails by itself this often, with no epoch committed in between, will not do better next time.
 const MOST_STRIKES: u32 = 5;
@@ -295,6 +295,7 @@ impl Coordinator {
     /// Starts the nodes from `base`, once every machine has caught up and has them waiting.
     fn start(&mut self, base: Epoch) -> Option<Request> {
         self.run.phase = Phase::Preparing { base };
+        self.await_rivals()?;
         let ready = |machine| {
             let heartbeat =
                 self.current(machine).filter(|it| it.stored.synced == self.commit_log.next_epoch())?;
@@ -310,6 +311,28 @@ impl Coordinator {
         }
         let known = self.commit_log.next_epoch().max(self.run.saved.unwrap_or(0) + 1);
         Some(self.swap(self.run.placement.clone(), Some(Start { base, known, incarnations })))
+    }
+
+    /// Before a new etcd commits anything, too few machines must be left to the old one for it to commit any more.
+    ///
+    /// A machine that answered when the etcd was founded may have been cut off since. One that is heard here has left.
+    fn await_rivals(&mut self) -> Option<()> {
+        let given_up = self.spec.leave.iter().flat_map(|leave| &leave.without).chain(&self.spec.gone);
+        let excused = BTreeSet::from_iter(given_up.chain(self.detector.known()));
+        let rivals = Vec::from_iter(self.spec.rivals.iter().filter(|machine| !excused.contains(machine)));
+        let are_too_few = rivals.len() < self.spec.earlier_slots.unwrap_or(usize::MAX);
+        if are_too_few || !self.recovered.is_empty() || !matches!(self.spec.goal, Goal::Train(_)) {
+            return Some(());
+        }
+        let reason = format!(
+            "{} do not answer, and are enough to be training this run beyond a cut. Mend the network, or make sure that \
+             their agents are not running and run `stratum train --gone {}`",
+            listed(&rivals),
+            Vec::from_iter(rivals.iter().map(|machine| machine.as_str())).join(",")
+        );
+        let stall = Stall::new(Cause::Machine, reason).blaming(rivals);
+        self.run.obstacle = Some(stall).filter(|_| self.now >= self.born + SILENCE);
+        None
     }
 
     /// Declares an epoch saved that an earlier generation has committed. Returns whether it is.

@@ -117,6 +117,12 @@ impl Checker {
         Ok(())
     }
 
+    /// The old etcd may go on beyond a cut only for as long as the new one has committed nothing.
+    pub fn check_rival_commit(&mut self, records: &[Record], has_new_committed: bool) -> Result<(), String> {
+        self.committed = records.iter().map(|record| record.epoch).fold(self.committed, Epoch::max);
+        ensure(!has_new_committed, || "both sides of a split commit".into())
+    }
+
     pub fn check_event(&mut self, now: Time, event: &Event, save_every: u64) -> Result<(), String> {
         match event {
             Event::Saved(Record { epoch, weights_sha256, .. }) => {

@@ -1,0 +1,73 @@
+//! A new etcd must not train beside an old one that lives on beyond a cut.
+//!
+//! Nobody here can know who the old one's members are by now, since a quorum replaces those that it has lost. But it
+//! commits only with a machine in every slot, and a machine that follows the new one has left it for good.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use stratum_base::bad_input;
+use stratum_base::timeouts::STALL_DEADLINE;
+use stratum_job::Launcher;
+use stratum_protocol::{Machine, RunSpec, RunState, listed};
+
+use super::session::Session;
+use crate::assignment::Assignment;
+
+/// What each assignment passes on, for the coordinator to wait for the machines that have yet to leave.
+#[derive(Default)]
+pub struct Split {
+    rivals: Vec<Machine>,
+    fewest_slots: Option<usize>,
+}
+
+impl Split {
+    /// Goes on from an assignment that was found, of which a coordinator has last said `run`.
+    pub fn of(spec: &RunSpec, run: Option<&RunState>) -> Self {
+        Self { rivals: spec.rivals.clone(), fewest_slots: Some(spec.fewest_slots(run)) }
+    }
+
+    /// The run has ended as far as its folder knows. But machines that stay may have been set going again from elsewhere.
+    pub fn after_end(last: &RunSpec, launcher: Launcher) -> Self {
+        let rivals = if launcher == Launcher::Manual { last.machines.clone() } else { Vec::new() };
+        Self { rivals, fewest_slots: Some(last.slots.len()) }
+    }
+}
+
+impl Session<'_> {
+    pub fn stamp_split(&self, spec: &mut RunSpec) {
+        spec.earlier_slots = self.monitor.as_ref().map(|it| it.fewest_slots()).or(self.split.fewest_slots);
+        spec.rivals.clone_from(&self.split.rivals);
+    }
+
+    /// The next assignment founds an etcd, while any machine that is known may follow that of the `old` one.
+    pub fn leave_etcd(&mut self, old: &Assignment, run: Option<&RunState>) {
+        let roster = self.roster();
+        let known = roster.contacts().keys().chain(&old.spec.machines).chain(&old.spec.others);
+        let rivals = BTreeSet::from_iter(known).into_iter().cloned().collect();
+        self.split = Split { rivals, ..Split::of(&old.spec, run) };
+    }
+
+    /// Likewise, but fails at once if those that do not answer, and were never named as gone, could go on with that.
+    pub fn rule_out_a_split(&mut self, old: &Assignment, run: Option<&RunState>) -> Result<()> {
+        self.statuses.keys().try_for_each(|machine| self.learn_roster_from(machine))?;
+        self.leave_etcd(old, run);
+        let unaccounted = |session: &Self| {
+            let is_known =
+                |it: &Machine| session.statuses.contains_key(it) || session.losses.gone.contains(it);
+            Vec::from_iter(session.split.rivals.iter().filter(|it| !is_known(it)).cloned())
+        };
+        let are_too_few = |session: &Self| unaccounted(session).len() < old.spec.fewest_slots(run);
+        self.linger(STALL_DEADLINE, are_too_few)?;
+        if !are_too_few(self) {
+            let silent = unaccounted(self);
+            bad_input!(
+                "{} do not answer, and are enough to be training this run beyond a cut, so no new etcd is founded. \
+                 Mend the network, or make sure that their agents are not running and add `--gone {}`",
+                listed(&silent),
+                Vec::from_iter(self.losses.gone.iter().chain(&silent).map(Machine::as_str)).join(",")
+            );
+        }
+        Ok(())
+    }
+}

@@ -112,7 +112,7 @@ impl FailureDetector {
 
     /// How long no work has moved on any machine that is heard.
     pub fn still_for(&self) -> Duration {
-        self.present().map(|(_, heartbeat)| heartbeat.still_for).min().unwrap_or_default()
+        self.present().map(|(machine, it)| it.still_for + self.unheard_for(machine)).min().unwrap_or_default()
     }
 
     /// The stall of a run in which no work moves. It blames the machines that are furthest behind.

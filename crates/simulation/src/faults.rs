@@ -159,7 +159,8 @@ impl World {
             Fault::EtcdFull => self.etcd.is_full = is_on,
             Fault::HungDisk(host) => self.hosts[host].disk_hangs = is_on,
             Fault::HungDevice(host) => {
-                (self.hosts[host].disk_hangs, self.hosts[host].reads_hang) = (is_on, is_on)
+                (self.hosts[host].disk_hangs, self.hosts[host].reads_hang) =
+                    (is_on, is_on.then_some(self.now))
             }
             Fault::ReadErrors(host) => self.hosts[host].store.0.0.borrow_mut().fails_reads = is_on,
             Fault::FullDisk(host) => self.hosts[host].store.0.0.borrow_mut().full = is_on,

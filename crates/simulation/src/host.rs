@@ -25,7 +25,8 @@ pub struct Host {
     pub is_frozen: bool,
     pub disk_hangs: bool,
     pub tiles_hang: bool,
-    pub reads_hang: bool,
+    /// Since when its reads hang.
+    pub reads_hang: Option<Time>,
     pub up: Option<Up>,
 }
 
@@ -144,8 +145,16 @@ impl World {
 
     /// Pieces of work end in any order, and none while the disk hangs.
     fn do_disk_work(&mut self, index: usize) -> Vec<DiskEvent> {
-        let hung = Vec::from_iter(self.hosts.iter().filter(|it| it.reads_hang).map(|it| it.name.clone()));
-        let waits = |task: &DiskWork| matches!(task, DiskWork::Fetch(_, Source::Copies(from), _) if from.first().is_some_and(|it| hung.contains(it)));
+        // An agent gives up the answers that are under way when it finds that its disk hangs.
+        let gives_up = |since: Time| (since + SILENCE..since + 2 * SILENCE).contains(&self.now);
+        let hung = self.hosts.iter().filter(|it| it.reads_hang.is_some_and(|since| !gives_up(since)));
+        let hung = Vec::from_iter(hung.map(|it| it.name.clone()));
+        // With only such sources a fetch fails in time. It must not wait for one while another would answer.
+        let is_misled = |from: &[Machine]| {
+            from.first().is_some_and(|it| hung.contains(it)) && from.iter().any(|it| !hung.contains(it))
+        };
+        let waits =
+            |task: &DiskWork| matches!(task, DiskWork::Fetch(_, Source::Copies(from), _) if is_misled(from));
         let host = &mut self.hosts[index];
         let Some(up) = host.up.as_mut().filter(|_| !host.disk_hangs) else { return Vec::new() };
         let due: Vec<_> = up.disk_work.extract_if(.., |task| self.rng.u8(..4) > 0 && !waits(task)).collect();
@@ -214,6 +223,7 @@ impl Supply for Neighbours<'_> {
                 let shard = host.up.as_ref().and_then(|up| up.outbox.get(&(generation, epoch, node.index())));
                 Ok(shard.ok_or(ErrorKind::NotFound)?.to_vec())
             }
+            (Some(Host { reads_hang: Some(_), .. }), Wanted::Manifest(_)) => Err(ErrorKind::TimedOut.into()),
             (Some(host), _) => wanted.read(&host.store),
         }
     }

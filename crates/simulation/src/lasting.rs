@@ -5,6 +5,8 @@ use std::time::Duration;
 use crate::Fault::{self, *};
 use crate::{Bug, Setup, World};
 
+const SEARCH: Duration = Duration::from_secs(600);
+
 /// Runs the schedule of `seed`. Returns how many faults there were, or the first promise that was broken.
 pub fn simulate_lasting(seed: u64, bug: Option<Bug>, trace: bool) -> Result<u64, String> {
     let (machines, spares) = (2 + seed as usize / 4 % 4, 1 + seed as usize / 16 % 3);
@@ -33,7 +35,12 @@ impl World {
             let pause = self.choose_span();
             self.run(pause)?;
             self.suffer(passing, span)?;
-            self.run_to_epoch(self.saved() + 40)?;
+            // Several spares may have to be tried, each for longer than the last.
+            let (saved, deadline) = (self.saved(), self.now + SEARCH);
+            while self.saved() < saved + 10 && self.now < deadline {
+                self.run(Duration::from_secs(1))?;
+            }
+            self.run_to_epoch(saved + 40)?;
         }
         Ok(2 * victims.len() as u64)
     }
@@ -64,7 +71,8 @@ impl World {
         let (near, span) = (Vec::from_iter(first..hosts), self.choose_span());
         self.strike(Split(first));
         self.run(span + Duration::from_secs(10))?;
-        let has_latest = self.holders(self.committed()).iter().any(|host| near.contains(host));
+        let is_near = |epoch| self.holders(epoch).iter().any(|host| near.contains(host));
+        let has_latest = (self.saved()..=self.committed()).all(is_near);
         let slots = self.rng.usize(2..=near.len());
         let is_founded = self.found_new_etcd(&near[near.len() - slots..], &[]);
         let widens = self.rng.bool();

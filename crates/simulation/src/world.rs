@@ -130,7 +130,7 @@ impl World {
             is_frozen: false,
             disk_hangs: false,
             tiles_hang: false,
-            reads_hang: false,
+            reads_hang: None,
             up: None,
         };
         // The submitter stands in for a third host.

@@ -7,6 +7,7 @@ mod log_writer;
 mod nodes;
 mod storage;
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -86,6 +87,8 @@ pub struct Agent {
     /// When work last moved on the machine, and when data last did on its nodes' links.
     moved_at: Time,
     exchanged_at: Option<Time>,
+    /// The epochs that it has fetched since the run last got anywhere. To fetch one again is no progress.
+    fetched: BTreeSet<Epoch>,
     etcd_member: Option<bool>,
     etcd_is_changing: bool,
     /// The machines that it waits for an answer from, and since when.
@@ -115,6 +118,7 @@ impl Agent {
             has_found_etcd: false,
             moved_at: now,
             exchanged_at: None,
+            fetched: BTreeSet::new(),
             etcd_member: None,
             etcd_is_changing: false,
             awaited: Vec::new(),
@@ -135,7 +139,7 @@ impl Agent {
             (self.spec, self.directive, self.coordinator_heard, self.etcd_heard) =
                 (Some(spec), None, now, now);
             self.issuer_heard = now;
-            (self.has_found_etcd, self.moved_at) = (false, now);
+            (self.has_found_etcd, self.moved_at, self.fetched) = (false, now, BTreeSet::new());
         }
     }
 
@@ -169,6 +173,7 @@ impl Agent {
             return;
         }
         if run.generation > self.highest_generation {
+            self.fetched.clear();
             // The generation that starts the nodes follows the one in which they were made ready.
             if !matches!(run.phase, Phase::Running { .. }) {
                 self.storage.require_checks();
@@ -183,6 +188,7 @@ impl Agent {
         }
         if self.storage.learn(&directive.records) {
             self.nodes.clear_strikes();
+            self.fetched.clear();
         }
         self.highest_generation = run.generation;
         self.on_reported(run.saved, run.knows_latest);
@@ -222,7 +228,8 @@ impl Agent {
     /// Takes in the outcome of disk work.
     pub fn on_disk(&mut self, now: Time, event: DiskEvent) {
         let has_moved = match &event {
-            DiskEvent::Fetched(..) | DiskEvent::Recalled(..) => true,
+            DiskEvent::Fetched(epoch, _) => self.fetched.insert(*epoch),
+            DiskEvent::Recalled(..) => true,
             DiskEvent::Checked(manifest) => self.is_awaited(&DiskWork::Check(manifest.epoch)),
             DiskEvent::Done(task) => self.is_awaited(task),
             _ => false,
@@ -240,6 +247,8 @@ impl Agent {
                 self.directive.as_ref().is_some_and(|it| it.run.phase == Phase::Preparing { base: epoch })
                     && self.storage.shards_to_start_from(epoch).is_none()
             }
+            DiskWork::Fetch(epoch, ..) | DiskWork::Discard(epoch) => !self.fetched.contains(&epoch),
+            DiskWork::Label(ref record) => !self.fetched.contains(&record.epoch),
             DiskWork::CheckRecords(..) | DiskWork::Probe | DiskWork::Pulse => false,
             _ => true,
         }

@@ -3,6 +3,7 @@
 //! A stall alone ends nothing. A generation ends when state is known to be lost, or when a stall has outlasted
 //! `replace_after_seconds` and ending it can help. Each start and each end is one compare-and-swap in etcd.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -26,6 +27,8 @@ pub(super) struct Setbacks {
     cut_off: BTreeSet<u64>,
     /// The generations that a failed connection has ended: when, and each end that heard with the one that spoke.
     damaged: BTreeMap<u64, (Time, Vec<(Machine, Machine)>)>,
+    /// The machines that were blamed whenever one was replaced, each with the generation.
+    suspects: BTreeSet<(Machine, u64)>,
     /// The first generation whose loss was not finite, and when that showed.
     diverged: Option<(u64, Time)>,
     /// Whether a spare has been tried in place of a machine whose nodes kept failing.
@@ -160,11 +163,14 @@ impl Coordinator {
         let culprits =
             stalls.iter().chain(hopeless.iter().filter(worth_a_swap)).flat_map(|stall| &stall.machines);
         let host = self.run.coordinator.as_ref().map(|(host, _)| host);
+        let culprits = Vec::from_iter(culprits.filter(|it| self.run.placement.contains(it)));
+        // Either end of a cut may be at fault. One that was an end of the last cut too is the likelier.
         let culprit =
-            culprits.filter(|it| self.run.placement.contains(it)).min_by_key(|it| Some(*it) == host);
-        if let Some((culprit, spare)) = culprit.zip(self.spare()) {
+            culprits.iter().min_by_key(|&&it| (Reverse(self.setbacks.suspicion(it)), Some(it) == host));
+        if let Some((&culprit, spare)) = culprit.zip(self.spare()) {
             let successor = |machine: &Machine| if machine == culprit { spare } else { machine }.clone();
             let placement = self.run.placement.iter().map(successor).collect();
+            self.setbacks.suspects.extend(culprits.iter().map(|&it| (it.clone(), self.run.generation)));
             self.setbacks.is_swapping = hopeless.is_some();
             self.setbacks.damaged.clear();
             return Some(self.swap(placement, None));
@@ -241,7 +247,9 @@ impl Coordinator {
         let is_fit = |(machine, heartbeat): &(&Machine, &Heartbeat)| {
             !self.run.placement.contains(machine) && self.is_dependable(machine, heartbeat)
         };
-        let spares: Vec<_> = self.detector.present().filter(is_fit).collect();
+        let mut spares: Vec<_> = self.detector.present().filter(is_fit).collect();
+        let least = spares.iter().map(|(machine, _)| self.setbacks.suspicion(machine)).min();
+        spares.retain(|(machine, _)| Some(self.setbacks.suspicion(machine)) == least);
         // They take turns, since one may only just have been replaced itself.
         spares.get(self.run.generation as usize / 2 % spares.len().max(1)).map(|&(machine, _)| machine)
     }
@@ -360,6 +368,10 @@ impl Coordinator {
 }
 
 impl Setbacks {
+    fn suspicion(&self, machine: &Machine) -> usize {
+        self.suspects.iter().filter(|(suspect, _)| suspect == machine).count()
+    }
+
     /// An epoch was committed. An overflow in a later epoch of the same generation is still to be dealt with.
     pub(super) fn clear(&mut self, generation: u64) {
         *self = Self { diverged: self.diverged.filter(|&(of, _)| of == generation), ..Self::default() };

@@ -95,6 +95,9 @@ impl Coordinator {
             let run = self.current(machine).and_then(|it| it.run.as_ref());
             run.is_some_and(|run| run.coordinator == self.run.coordinator)
         };
-        (self.are_enough(&self.reliable_holders(epoch)) && keepers.iter().all(follows)).then_some(keepers)
+        // A copy that stands in for one on a failing disk would only be fetched again.
+        let reliable = self.reliable_holders(epoch);
+        let are_enough = self.are_enough(keepers.iter().filter(|keeper| reliable.contains(keeper)));
+        (are_enough && keepers.iter().all(follows)).then_some(keepers)
     }
 }

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import signal
 
 import psutil
@@ -82,13 +83,14 @@ def test_machines_that_were_named_as_gone_need_not_be_named_again(lab):
 
 def test_a_stopped_run_does_not_resume_beside_machines_that_may_be_training_it(lab):
     site = Site(lab)
-    await_spares(site, "def", site.address)
-    site.underway.save_more(30)
     site.underway.interrupt()
     suspend(site, "abc")
+    for name, twin in zip("abc", "def", strict=True):
+        shutil.copytree(lab.folder / name, lab.folder / twin, ignore=shutil.ignore_patterns("etcd"))
     saved = site.run.latest_epoch()
     site.underway = Underway(lab, site.underway.job)
-    site.await_need("--gone a,b,c")
+    site.agents |= {name: site.join(name, site.underway.train.join_address()) for name in "def"}
+    site.await_need("beyond a cut")
     assert site.run.latest_epoch() == saved
 
 

@@ -28,6 +28,7 @@ mod paused;
 mod spec;
 mod stall;
 pub mod store;
+pub mod tenure;
 
 pub use agent::Agent;
 pub use clock::Clock;

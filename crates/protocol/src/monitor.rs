@@ -433,7 +433,8 @@ impl Monitor {
                 false => format!("etcd has no quorum among the machines that answer. {}", self.new_etcd()),
             };
         }
-        if !self.placement.is_empty()
+        if self.detector.present().next().is_none()
+            && !self.placement.is_empty()
             && self.placement.iter().all(|it| self.detector.unheard_for(it) >= patience)
         {
             return "If it is this host that is cut off, they may be training, as `stratum status --join` would show".into();

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use stratum_base::timeouts::SILENCE;
 use stratum_protocol::coordinator::{Answer, FencingToken, Generation, Request};
+use stratum_protocol::tenure::Following;
 use stratum_protocol::{AssignmentId, Machine, Record, Time};
 
 /// A host's index, and the id of its agent.
@@ -31,6 +32,8 @@ pub struct Etcd {
     pub leader: Option<(Leader, Machine)>,
     /// When each lease ends.
     leases: BTreeMap<Machine, Time>,
+    /// Whether each machine last said that it hears no coordinator.
+    is_unled: BTreeMap<Machine, bool>,
 }
 
 impl Etcd {
@@ -47,11 +50,24 @@ impl Etcd {
         self.leader.take_if(|(_, machine)| !self.leases.contains_key(machine));
     }
 
-    /// Renews a machine's lease, stands it for election, and returns who leads.
-    pub fn renew(&mut self, now: Time, machine: &Machine, candidate: Leader) -> Leader {
+    /// Renews a machine's lease, stands any `candidate` for election, and returns who leads.
+    pub fn renew(
+        &mut self,
+        now: Time,
+        machine: &Machine,
+        is_unled: bool,
+        candidate: Option<Leader>,
+    ) -> Option<Leader> {
         self.leases.insert(machine.clone(), now + SILENCE);
+        self.is_unled.insert(machine.clone(), is_unled);
         self.leader.take_if(|(_, leading)| leading == machine);
-        self.leader.get_or_insert((candidate, machine.clone())).0
+        self.leader = self.leader.take().or(candidate.map(|candidate| (candidate, machine.clone())));
+        self.leader.as_ref().map(|&(leader, _)| leader)
+    }
+
+    pub fn following(&self, is_waiting: bool) -> Following {
+        let unled = self.leases.keys().filter(|machine| self.is_unled[machine]).count();
+        Following { machines: self.leases.len(), unled, is_waiting }
     }
 
     /// The same guards as `cluster/src/etcd/fence.rs`.

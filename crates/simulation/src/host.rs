@@ -8,6 +8,7 @@ use stratum_base::timeouts::{ETCD_REQUEST, HEARTBEAT, SILENCE};
 use stratum_protocol::agent::{DiskEvent, DiskWork, Supply, Wanted, Work};
 use stratum_protocol::coordinator::Answer;
 use stratum_protocol::store::{Checksum, Disk, Store, shard_path};
+use stratum_protocol::tenure::Tenure;
 use stratum_protocol::{
     Agent, Clock, Coordinator, Epoch, GenerationId, Goal, Location, Machine, Source, Time,
 };
@@ -40,6 +41,7 @@ pub struct Up {
     pub outbox: BTreeMap<(GenerationId, Epoch, usize), [u8; 8]>,
     pub disk_work: Vec<DiskWork>,
     pub leader: Option<Leader>,
+    pub tenure: Tenure,
     pub coordinator: Option<CoordinatorProcess>,
     /// When the lease is next renewed.
     pub renew_at: Time,
@@ -76,9 +78,10 @@ impl World {
         let mut agent =
             Agent::new(Time::ZERO, host.name.clone(), id, host.store.recover()).at(Some(location));
         agent.follow(Time::ZERO, self.submitter.spec_of(index).clone());
-        let (nodes, outbox, disk_work, leader, coordinator) = Default::default();
+        let (nodes, outbox, disk_work, leader, tenure, coordinator) = Default::default();
         let (clock, renew_at) = (Clock::new(self.now), self.now);
-        host.up = Some(Up { id, agent, clock, nodes, outbox, disk_work, leader, coordinator, renew_at });
+        host.up =
+            Some(Up { id, agent, clock, nodes, outbox, disk_work, leader, tenure, coordinator, renew_at });
         self.look_at_disk(index);
     }
 
@@ -96,7 +99,12 @@ impl World {
         done.into_iter().for_each(|event| up.agent.on_disk(time, event));
         if reaches_etcd && now >= up.renew_at {
             let etcd = if is_old { &mut self.old_etcd } else { &mut self.etcd };
-            (up.leader, up.renew_at) = (Some(etcd.renew(now, name, (index, up.id))), now + HEARTBEAT);
+            let following =
+                (up.leader == Some((index, up.id))).then(|| etcd.following(up.agent.waits_for_a_machine()));
+            up.tenure.resigns(time, following);
+            let candidate = up.tenure.stands(time).then_some((index, up.id));
+            (up.leader, up.renew_at) =
+                (etcd.renew(now, name, up.agent.is_unled(time), candidate), now + HEARTBEAT);
             up.agent.on_lease_renewed(time);
         }
         for work in up.agent.decide(time) {

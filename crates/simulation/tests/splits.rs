@@ -57,3 +57,12 @@ fn a_machine_that_is_replaced_before_it_was_missed_is_named() -> Outcome {
     world.suffer(Split(3), Duration::from_millis(25_100))?;
     world.suffer(PowerLoss(4), A_MINUTE)
 }
+
+#[test]
+fn a_coordinator_that_most_machines_do_not_hear_gives_way() -> Outcome {
+    let mut world = World::new(Setup { machines: 5, spares: 1, ..Setup::default() });
+    world.run_to_epoch(3)?;
+    // `m0` is elected, and still reaches etcd through `m1`.
+    (2..6).for_each(|host| world.strike(OneWay(host, 0)));
+    world.run_to_epoch(world.saved() + 20).map(drop)
+}

@@ -204,7 +204,7 @@ impl Loop {
         let mut state = context.etcd.state();
         (state.has_sound_disk, state.patience) =
             (self.agent.has_sound_disk(now), self.agent.patience() - SILENCE);
-        state.is_unled = self.agent.is_unled(now);
+        (state.is_unled, state.is_waiting) = (self.agent.is_unled(now), self.agent.waits_for_a_machine());
         self.leader.clone_from(&state.leader);
         self.agent.on_etcd_members(state.member_runs, state.is_changing(&context.name));
         state.complaints.drain(..).for_each(|complaint| self.complain(complaint));

@@ -8,8 +8,9 @@ use std::time::Instant;
 use anyhow::Result;
 use serde_json::{Value, json};
 use stratum_base::lock;
-use stratum_base::timeouts::{HEARTBEAT, LATE, POLL, SILENCE};
+use stratum_base::timeouts::{HEARTBEAT, POLL, SILENCE};
 use stratum_protocol::etcd_members::{Change, Host, Member, next_change};
+use stratum_protocol::tenure::{Following, Tenure};
 use stratum_protocol::{AssignmentId, Machine};
 
 use super::client::Guard;
@@ -33,10 +34,8 @@ struct Lease<'a> {
     leader_at: Option<Value>,
     registrations_at: Option<Value>,
     leads: bool,
-    /// Since when it has led while most machines heard no coordinator, and when and how often it gave way for that.
-    unheard_since: Option<Instant>,
-    resigned_at: Option<Instant>,
-    resignations: u32,
+    tenure: Tenure,
+    began: Instant,
     /// Each host of a member or of a lease: when it last held its lease, and its member's peer URL.
     hosts: BTreeMap<Machine, (Instant, String)>,
 }
@@ -45,20 +44,9 @@ struct Lease<'a> {
 pub(super) fn keep(shared: &Shared, wake: impl Fn()) {
     let (id, survey_at) = (fastrand::i64(1..), Instant::now());
     let (registered, leader_at, registrations_at, leads, hosts, mut client) = Default::default();
-    let (unheard_since, resigned_at) = (None, None);
-    let mut lease = Lease {
-        shared,
-        id,
-        registered,
-        survey_at,
-        leader_at,
-        registrations_at,
-        leads,
-        unheard_since,
-        resigned_at,
-        resignations: 0,
-        hosts,
-    };
+    let (tenure, began) = (Tenure::default(), Instant::now());
+    let mut lease =
+        Lease { shared, id, registered, survey_at, leader_at, registrations_at, leads, tenure, began, hosts };
     while !lock(&shared.state).is_closed {
         let turn = shared
             .target()
@@ -128,20 +116,16 @@ impl Lease<'_> {
         Ok(false)
     }
 
-    /// A lease needs only calls out. So a machine whose coordinator cannot be called, or does not run, must give way itself.
-    ///
-    /// It holds on for longer each time, or on a network where no machine does better none would lead for long enough.
+    /// Gives the leader's key up, if this machine's coordinator is not heard.
     fn resign_if_unheard(&mut self, etcd: &mut Etcd) -> Result<()> {
-        let (leader, is_unheard) = {
+        let (leader, following) = {
             let state = lock(&self.shared.state);
             let agents = || state.registrations.iter().filter(|(name, _)| name.as_str() != SUBMITTER);
-            (state.leader.clone(), 2 * agents().filter(|(_, it)| it.is_unled).count() > agents().count())
+            let (machines, unled) = (agents().count(), agents().filter(|(_, it)| it.is_unled).count());
+            (state.leader.clone(), Following { machines, unled, is_waiting: state.is_waiting })
         };
-        self.unheard_since =
-            (self.leads && is_unheard).then(|| self.unheard_since.unwrap_or_else(Instant::now));
-        if self.unheard_since.is_some_and(|since| since.elapsed() >= SILENCE * (1 + self.resignations)) {
-            (self.unheard_since, self.resigned_at, self.leader_at) = (None, Some(Instant::now()), None);
-            self.resignations += 1;
+        if self.tenure.resigns(self.began.elapsed(), self.leads.then_some(following)) {
+            self.leader_at = None;
             etcd.remove_if(LEADER_KEY, &text(&leader))?;
         }
         Ok(())
@@ -150,7 +134,7 @@ impl Lease<'_> {
     /// Takes the leader's key if it is free. Returns who has it, and whether that is this process.
     fn elect(&self, etcd: &mut Etcd) -> Result<(Option<Leader>, bool)> {
         let (me, leader) = (&self.shared.me, read::<Leader>(etcd, LEADER_KEY)?);
-        let stands = self.resigned_at.is_none_or(|at| at.elapsed() >= LATE);
+        let stands = self.tenure.stands(self.began.elapsed());
         let Some(address) = lock(&self.shared.state).coordinator.filter(|_| stands) else {
             return Ok((leader, false));
         };

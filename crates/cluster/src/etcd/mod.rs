@@ -112,6 +112,8 @@ pub struct State {
     pub has_sound_disk: bool,
     /// Whether it hears no coordinator, though it needs one.
     pub is_unled: bool,
+    /// Whether the coordinator cannot go on without a machine that it does not hear.
+    pub is_waiting: bool,
     /// Whether a process that started later holds this one's name. This one then takes no part until that is gone.
     pub has_lost_its_name: bool,
     /// How long a host that has lost its lease keeps its member.

@@ -264,6 +264,12 @@ impl Agent {
         self.has_found_etcd
     }
 
+    /// Whether the coordinator has said that it cannot go on without a machine that it does not hear.
+    pub fn waits_for_a_machine(&self) -> bool {
+        let obstacle = self.directive.as_ref().and_then(|directive| directive.run.obstacle.as_ref());
+        obstacle.is_some_and(|obstacle| obstacle.cause == Cause::Machine)
+    }
+
     /// Whether it has heard no coordinator for a while.
     pub fn is_unled(&self, now: Time) -> bool {
         now >= self.coordinator_heard + SILENCE

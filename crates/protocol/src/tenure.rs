@@ -1,0 +1,47 @@
+//! When the elected machine gives way. A lease needs only calls out, so it says nothing of whether the machine's
+//! coordinator can be called, or runs at all.
+
+use stratum_base::timeouts::{LATE, SILENCE};
+
+use crate::Time;
+
+/// What the machines that hold a lease say of the coordinator.
+#[derive(Clone, Copy, Debug)]
+pub struct Following {
+    /// How many there are.
+    pub machines: usize,
+    /// How many of them hear no coordinator.
+    pub unled: usize,
+    /// Whether the coordinator cannot go on without a machine that it does not hear.
+    pub is_waiting: bool,
+}
+
+/// One machine's time in office.
+#[derive(Debug, Default)]
+pub struct Tenure {
+    failing_since: Option<Time>,
+    resigned_at: Option<Time>,
+    resignations: u32,
+}
+
+impl Tenure {
+    /// Whether the machine gives the leader's key up now, given its `following` if it has that key.
+    ///
+    /// It holds on for longer each time, or on a network where no machine does better none would lead for long enough.
+    pub fn resigns(&mut self, now: Time, following: Option<Following>) -> bool {
+        let is_failing =
+            following.is_some_and(|it| 2 * it.unled > it.machines || (it.is_waiting && it.unled > 0));
+        self.failing_since = is_failing.then(|| self.failing_since.unwrap_or(now));
+        let patience = SILENCE * (1 + self.resignations);
+        let resigns = self.failing_since.take_if(|since| now >= *since + patience).is_some();
+        if resigns {
+            (self.resigned_at, self.resignations) = (Some(now), self.resignations + 1);
+        }
+        resigns
+    }
+
+    /// Whether it stands for election. Having resigned, it lets the others go first.
+    pub fn stands(&self, now: Time) -> bool {
+        self.resigned_at.is_none_or(|at| now >= at + LATE)
+    }
+}

@@ -127,7 +127,7 @@ pub fn leave_earlier_machines(folder: &RunFolder, job: &Job, recovery: &Recovery
         );
         let mut session = Session::open(&earlier, folder.clone(), user)?;
         session.given_up.clone_from(&recovery.gone);
-        if let Some(theirs) = session.find_cluster(&earlier, None)?.assignment {
+        if let Some(theirs) = session.find_cluster(&earlier, false)?.assignment {
             session.follow(theirs)?;
             session.rest(SILENCE)?;
             session.give_back_machines()?;

@@ -5,7 +5,9 @@ import ctypes
 import os
 import shutil
 import signal
+import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
@@ -28,6 +30,27 @@ def main_thread_held(pid: int):
     os.waitpid(pid, ANY_KIND_OF_CHILD)
     yield
     ptrace(PTRACE_DETACH, pid, None, None)
+
+
+def drop_calls_to(lab, address: str) -> None:
+    rules = f"type filter hook input priority 0; tcp dport {address.rpartition(':')[2]} drop;"
+    lab.run("nft", f"table inet cut {{ chain input {{ {rules} }}; }}")
+
+
+def with_dead_mount(folder: Path) -> list:
+    """Goes before a command, for which `folder` is then a file system that never answers."""
+    mount = 'mount -i -t fuse -o fd=9,rootmode=40000,user_id=0,group_id=0 dead "$0"'
+    prefix = [
+        "unshare",
+        "--mount",
+        "sh",
+        "-c",
+        f'exec 9<>/dev/fuse && {mount} && exec "$@"',
+        folder,
+    ]
+    if subprocess.run([*prefix, "true"], capture_output=True).returncode != 0:
+        pytest.skip("a mount that hangs needs root and FUSE")
+    return prefix
 
 
 def test_a_cause_that_nobody_foresaw_is_told_in_ten_seconds_with_or_without_train(lab):
@@ -61,10 +84,9 @@ def test_a_run_that_waits_for_its_machines_says_so(lab):
 
 def test_a_command_that_hangs_on_its_dataset_says_so(lab):
     dataset = lab.dataset(graphs.messy())
-    for file in list(dataset.iterdir()):
-        file.unlink()
-        os.mkfifo(file)
-    train = lab.start("train", lab.job(dataset, **grid(2, 1)))
+    train = lab.spawn(
+        *with_dead_mount(dataset), lab.binary, "train", lab.job(dataset, **grid(2, 1))
+    )
     train.wait_for("the stall", lambda: "stalled: no work moves" in train.log.read_text())
 
 
@@ -84,18 +106,24 @@ def test_training_goes_on_after_a_second_agent_has_had_a_machines_name(lab):
 
 def test_machines_whose_path_to_the_dataset_hangs_get_their_tiles_elsewhere(lab):
     dataset = lab.dataset(graphs.messy())
-    # Each process has its own idea of this path.
-    job = lab.job(f"/proc/self/cwd/{dataset.name}", **grid(2, 1, **MANUAL))
+    hung, job = with_dead_mount(dataset), lab.job(dataset, **grid(2, 1, **MANUAL))
     train = lab.start("train", job)
     address = train.join_address()
     for name in "ab":
-        (home := lab.folder / name).mkdir()
-        (home / dataset.name).mkdir()
-        for file in dataset.iterdir():
-            os.mkfifo(home / dataset.name / file.name)
-        place = ["--credentials", job.run.folder / "credentials", "--dir", home, "--name", name]
-        lab.spawn("env", "--chdir", home, lab.binary, "agent", "--join", address, *place)
+        place = ["--credentials", job.run.folder / "credentials", "--dir", lab.folder / name]
+        lab.spawn(*hung, lab.binary, "agent", "--join", address, "--name", name, *place)
     train.finish()
+
+
+@pytest.mark.xfail(
+    strict=True, reason="`train` cannot tell its own cut from the loss of the machines"
+)
+@pytest.mark.skipif(not shutil.which("nft"), reason="a firewall needs nftables")
+def test_a_train_that_is_cut_off_tells_no_stall_while_the_machines_save(isolated):
+    site = Site(isolated, replace_after_seconds=600)
+    drop_calls_to(isolated, site.address)
+    time.sleep(10)
+    assert not site.run.events("stalled")
 
 
 def test_a_dataset_that_is_away_for_a_while_is_waited_for(lab):
@@ -131,9 +159,7 @@ def test_a_job_may_ask_never_to_replace_a_machine(lab):
 def test_a_coordinator_that_cannot_be_called_gives_way(isolated):
     site = Site(isolated, replace_after_seconds=600)
     started = [it for it in site.run.events("service_started") if it["role"] == "coordinator"]
-    port = started[-1]["address"].rpartition(":")[2]
-    rules = f"chain input {{ type filter hook input priority 0; tcp dport {port} drop; }}"
-    isolated.run("nft", f"table inet cut {{ {rules}; }}")
+    drop_calls_to(isolated, started[-1]["address"])
     site.underway.save_more(20)
     isolated.run("nft", "delete table inet cut")
     site.underway.conclude()

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use stratum_base::NodeId;
 use stratum_base::timeouts::{HEARTBEAT, LATE, SILENCE, STALL_DEADLINE, STANDSTILL};
+use stratum_base::{Cadence, NodeId};
 use stratum_protocol::monitor::{Event, Monitor, Told};
 use stratum_protocol::*;
 
@@ -88,4 +88,22 @@ fn the_agents_alone_show_nodes_that_cannot_start_and_work_that_stands_still() {
     let failing = Heartbeat { failures: vec![failure.clone()], ..loading() };
     assert_eq!(stall_by([loading(), loading(), failing]), Some(failure.stall));
     assert!(stall_by([(); 3].map(|()| Heartbeat { still_for: STANDSTILL, ..loading() })).is_some());
+}
+
+#[test]
+fn a_log_that_ends_at_a_skipped_epoch_catches_up() {
+    let after = |previous: Option<&Record>, save_every| {
+        let cadence = Cadence { epochs: 100, save_every, eval_every: 0 };
+        Record::after(
+            previous,
+            &Training { cadence, ..Training::default() },
+            String::new(),
+            Vec::new(),
+            Facts::default(),
+        )
+    };
+    let first = after(None, 1);
+    let mut log = CommitLog::default();
+    log.extend([&first, &after(Some(&first), 1), &after(Some(&first), 50)]);
+    assert_eq!(log.latest().map(|last| (last.first_epoch(), last.epoch)), Some((2, 50)));
 }

@@ -1,4 +1,4 @@
-//! `--new-etcd` while the old one may live on. The world fails if both ever commit.
+//! Cuts that last, and `--new-etcd` while the old one may live on. The world fails if both ever commit.
 
 use std::time::Duration;
 
@@ -64,5 +64,14 @@ fn a_coordinator_that_most_machines_do_not_hear_gives_way() -> Outcome {
     world.run_to_epoch(3)?;
     // `m0` is elected, and still reaches etcd through `m1`.
     (2..6).for_each(|host| world.strike(OneWay(host, 0)));
+    world.run_to_epoch(world.saved() + 20).map(drop)
+}
+
+#[test]
+fn a_machine_with_two_bad_links_is_the_one_that_goes() -> Outcome {
+    let mut world = World::new(Setup { machines: 5, spares: 1, ..Setup::default() });
+    world.run_to_epoch(3)?;
+    [Cut(4, 3), Cut(4, 5)].into_iter().for_each(|cut| world.strike(cut));
+    world.run(A_MINUTE)?;
     world.run_to_epoch(world.saved() + 20).map(drop)
 }

@@ -55,6 +55,11 @@ pub fn member_name(host: &Machine, cluster: AssignmentId) -> String {
     format!("{host}@{}", cluster.0)
 }
 
+/// Whether a member's name may be of `cluster`. Those of earlier versions do not say.
+fn is_of(name: &str, cluster: AssignmentId) -> bool {
+    name.split_once('@').is_none_or(|(_, id)| id == cluster.0.to_string())
+}
+
 /// A condition of a transaction.
 pub enum Guard {
     /// The key has this value, or with `None` does not exist.
@@ -184,10 +189,9 @@ impl Etcd {
     /// etcd's members, as a quorum knows them. It fails if their names show them to be of another cluster.
     pub fn members(&mut self) -> Result<Vec<Member>> {
         let answer = self.call("cluster/member/list", &json!({ "linearizable": true }))?;
-        let names =
+        let mut names =
             answer["members"].as_array().into_iter().flatten().filter_map(|entry| entry["name"].as_str());
-        let own = self.target.cluster.0.to_string();
-        if names.filter_map(|name| name.split_once('@')).any(|(_, cluster)| cluster != own) {
+        if !names.all(|name| is_of(name, self.target.cluster)) {
             self.turn += 1;
             bail!("another etcd answers there");
         }
@@ -224,4 +228,11 @@ fn certificates(path: &Path) -> Result<Vec<Certificate<'static>>> {
         .into_iter()
         .filter_map(|item| if let PemItem::Certificate(cert) = item { Some(cert) } else { None })
         .collect())
+}
+
+#[test]
+fn members_of_another_cluster_are_told_apart() {
+    let (old, new) = (AssignmentId(1), AssignmentId(2));
+    let name = member_name(&"a".into(), new);
+    assert!(is_of(&name, new) && !is_of(&name, old) && is_of("a", old));
 }

@@ -1,0 +1,24 @@
+# D2: A run in which no work moved was called `training`
+
+**How it showed.** A file system or bucket that hung under the dataset stopped the run with no stall (`stalls/hung_dataset.py`,
+`splits/bucket_hang_is_silent.py`). Reads of a spill file that hang (G4) and the silences of G3 and K24 are of the same kind.
+
+**Cause.** Every sign of life came from a thread that beat whatever became of the work, and a machine that fetched tiles owed
+none.
+
+**Fix.** Heartbeats say how long no work has moved, and 7 s on all machines is a stall. Progress is what the kernel counts for the
+working threads (time on a processor between sleeps, faults, bytes) and the data on links, so no loop has to report it. A node in
+one uninterruptible call is a silence of its own, with the cause `disk`, so it also gives way to a spare. The job's `dataset` is
+read on a thread that is left behind after 2.5 s without movement, or 30 s if nobody else has the tiles. A standstill that
+outlasts `replace_after_seconds` replaces the machine that is behind, or starts the nodes again.
+
+Two first attempts failed. Measuring a machine ran on a pool that was not watched, and raised a false stall under load. And the
+simulation found a loop of fetching and removing one copy that passed for progress, so only an epoch's first fetch counts.
+
+**Tests.** `tests/test_standstills.py` stops one thread of a node with ptrace, which nothing foresees, and hangs a mount under
+agents and under `train`. They were seen to fail without the fix. `crates/simulation/tests/standstills.rs` has deadlocks and hung
+tiles. PROOF No test hangs a spill disk: that takes the path that `stalls/hung_dataset.py` takes. The silences of G3 and K24 were
+not reproduced.
+
+**Cost.** Three small files of `/proc` are read twice a second for each working thread of an idle node. A thread that spins is
+taken for work. `resumed` can come half a second later.

@@ -31,6 +31,8 @@ use crate::run_folder::SLURM;
 use crate::verdicts::Recomputed;
 use crate::{disk, events};
 
+const DIFFERED_ONCE: &str = "the epoch came out otherwise once, and the attempt that would decide failed";
+
 /// `stratum verify --recompute`. `pins` choose the other plan, and `dataset` is for one that has moved.
 pub fn recompute(
     run: &Path,
@@ -172,8 +174,8 @@ impl Session<'_> {
             let (partitions, stages) = (other.plan.partitions(), other.plan.stages());
             self.user.note(format!("training epoch {epoch} again, on {partitions} x {stages} nodes"));
             self.name_others(&mut other);
-            self.run_pass(&other)?;
-            let (sha256, digest) = self.identify_result()?;
+            let result = self.run_pass(&other).and_then(|()| self.identify_result());
+            let (sha256, digest) = if attempts > 1 { result.context(DIFFERED_ONCE) } else { result }?;
             let same = sha256 == record.weights_sha256 && saved_digest.is_none_or(|saved| saved == digest);
             if same && attempts > 1 {
                 self.user.warn(format_args!(
@@ -185,7 +187,8 @@ impl Session<'_> {
                 return Ok(Recomputed { epoch, base, same, attempts, partitions, stages });
             }
             used.push(other);
-            other = self.plan_another(used.clone(), dataset)?;
+            self.user.note(format!("epoch {epoch} came out otherwise, so a third plan decides"));
+            other = self.plan_another(used.clone(), dataset).context(DIFFERED_ONCE)?;
         }
     }
 

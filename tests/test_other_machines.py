@@ -70,6 +70,21 @@ def test_a_change_of_launcher_does_not_call_an_epoch_lost_whose_machines_are_dow
     assert "none of them answers" in refusal and (site.run.folder / "roster.json").exists()
 
 
+def test_a_change_of_launcher_does_not_pass_over_epochs_that_were_saved_unattended(lab):
+    site = Site(lab)
+    site.underway.interrupt()
+    underway = Underway(lab, site.underway.job)
+    underway.save_more()
+    lab.close()
+    # The folder has the last epoch that its log tells of, but the machines have gone on.
+    log = site.run.folder / "events.jsonl"
+    lines = log.read_text().splitlines(keepends=True)
+    log.write_text("".join(lines[: [e["event"] for e in site.run.events()].index("stopped")]))
+    job = underway.job.update(cluster=LOCAL, training={"epochs": site.run.latest_epoch() + 2})
+    assert "`--gone a,b,c`" in lab.stratum("train", job, code=2).stderr
+    lab.stratum("train", job, "--gone", "a,b,c")
+
+
 def test_each_collected_copy_stands_in_for_the_other_and_a_lost_old_epoch_stops_nothing(lab):
     job = lab.job(lab.dataset(graphs.messy()), training={"eval_every": 0}, **grid(2, 1, **MANUAL))
     train_on(lab, job, "ab")

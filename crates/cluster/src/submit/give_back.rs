@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use stratum_base::bad_input;
 use stratum_base::timeouts::{HEARTBEAT, SILENCE};
 use stratum_job::{Job, Launcher};
-use stratum_protocol::{Epoch, listed};
+use stratum_protocol::{Epoch, REDO, listed};
 
 use super::launcher::Search;
 use super::session::Session;
@@ -121,33 +121,41 @@ pub fn leave_earlier_machines(folder: &RunFolder, job: &Job, recovery: &Recovery
     if launcher == job.cluster.launcher || !launcher.outlives_the_command() || !folder.path(ROSTER).exists() {
         return Ok(());
     }
-    if Archive::open(&Place { run: folder.0.clone(), join: None })?.is_remote() {
-        user.note(
-            "the job names another launcher, so the run's machines are stopped and collected from first",
-        );
-        let mut session = Session::open(&earlier, folder.clone(), user)?;
-        session.given_up.clone_from(&recovery.gone);
-        if let Some(theirs) = session.find_cluster(&earlier, false)?.assignment {
-            session.follow(theirs)?;
-            session.rest(SILENCE)?;
-            session.give_back_machines()?;
-            if !session.done {
-                bail!("the run stays with its earlier machines until all that they keep is collected");
-            }
-            session.retire_etcd()?;
-        }
-        return session.forget_roster();
+    let archive = Archive::open(&Place { run: folder.0.clone(), join: None })?;
+    let is_here = |saved| folder.stores().iter().any(|(_, it)| store_at(it).epochs().contains(&saved));
+    let is_gone = archive.silent.iter().all(|machine| recovery.gone.contains(&machine.to_string()));
+    let silent = Vec::from_iter(archive.silent.iter().map(|machine| machine.as_str())).join(",");
+    let (saved, is_remote) = (archive.saved, archive.is_remote());
+    let obstacle = if !is_remote && saved > 0 && !is_here(saved) {
+        Some((format!("saved epoch {saved} is only on them, and none of them answers"), REDO.into()))
+    } else {
+        (!archive.is_latest && !is_gone).then(|| (archive.doubt(), format!("--gone {silent}")))
+    };
+    match obstacle.filter(|_| !recovery.redo_lost) {
+        // The roster stays, so the new machines wait for the old ones as for any of their own.
+        Some(_) if !is_remote && job.cluster.launcher.outlives_the_command() => Ok(()),
+        Some((why, flag)) => bad_input!(
+            "the run cannot leave the machines of its earlier launcher: {why}. Start their agents, or run the job as \
+             it was and stop it with Ctrl-C. Only if they are gone for good, add `{flag}`"
+        ),
+        None if is_remote => stop_and_collect(folder, &earlier, recovery, user),
+        None => folder.remove(ROSTER),
     }
-    let saved = announced(folder)?;
-    let is_here = saved == 0 || folder.stores().iter().any(|(_, it)| store_at(it).epochs().contains(&saved));
-    if is_here || recovery.redo_lost {
-        folder.remove(ROSTER)?;
-    } else if !job.cluster.launcher.outlives_the_command() {
-        bad_input!(
-            "saved epoch {saved} is only on the machines of the run's earlier launcher, and none of them answers. \
-             Start their agents, or run the job as it was, and stop it with Ctrl-C. Only if they are gone for good, \
-             add --redo-lost-epochs"
+}
+
+fn stop_and_collect(folder: &RunFolder, earlier: &Job, recovery: &Recovery, user: &User) -> Result<()> {
+    user.note("the job names another launcher, so the run's machines are stopped and collected from first");
+    let mut session = Session::open(earlier, folder.clone(), user)?;
+    session.given_up.clone_from(&recovery.gone);
+    if let Some(theirs) = session.find_cluster(earlier, false)?.assignment {
+        session.follow(theirs)?;
+        session.rest(SILENCE)?;
+        session.give_back_machines()?;
+        ensure!(
+            session.done,
+            "the run stays with its earlier machines until all that they keep is collected"
         );
+        session.retire_etcd()?;
     }
-    Ok(())
+    session.forget_roster()
 }

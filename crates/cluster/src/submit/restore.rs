@@ -25,7 +25,7 @@ use crate::disk::store_at;
 use crate::etcd::SUBMITTER;
 use crate::net::{Query, Status};
 use crate::process::background;
-use crate::run_folder::{MACHINES, RunFolder};
+use crate::run_folder::{MACHINES, RAY, RunFolder};
 
 /// For so many rounds a start also waits for the epochs that it does not need.
 const ROUNDS_FOR_ALL: u32 = 3;
@@ -158,7 +158,11 @@ impl Session<'_> {
         Inquiry {
             folder: self.folder.clone(),
             has_emulated_machines: self.restorer.has_emulated_machines,
-            is_unsettled: self.restorer.is_unsettled && goal.is_some() && self.restorer.rounds == 0,
+            is_unsettled: self.restorer.is_unsettled
+                && goal.is_some()
+                && (self.restorer.rounds == 0 || synced == 0),
+            may_go_back: self.losses.leave.is_some(),
+            gone: self.given_up.clone(),
             former_hosts: self.former_hosts(),
             latest: self.monitor.as_ref().and_then(|monitor| monitor.commit_log().latest().cloned()),
             ahead: ahead.map(|address| Holder::Agent(self.client.clone(), address)).collect(),
@@ -191,7 +195,7 @@ impl Session<'_> {
         restorer.has_offered_needed |= estate.needed.is_some_and(|it| estate.copies.contains_key(&it));
         let note = match (estate.copies.keys().next_back(), estate.needed) {
             (_, Some(needed)) if !estate.awaited.is_empty() && restorer.starting.is_some() => format!(
-                "no good copy of saved epoch {needed} is in reach; waiting for {}. Only if that is gone for good: \
+                "saved epoch {needed} or a later one is out of reach; waiting for {}. Only if that is gone for good: \
                  `stratum train --redo-lost-epochs` goes back to the newest good one",
                 listed(&estate.awaited)
             ),
@@ -223,6 +227,9 @@ struct Inquiry {
     /// If so, `RUN/machines/` is their disks, and is theirs alone to read.
     has_emulated_machines: bool,
     is_unsettled: bool,
+    may_go_back: bool,
+    /// The hosts that the user has given up.
+    gone: Vec<String>,
     former_hosts: FormerHosts,
     held: BTreeSet<Epoch>,
     synced: Epoch,
@@ -242,15 +249,27 @@ impl Inquiry {
         let vital = estate.latest.iter().flat_map(|latest| latest.best_epoch().into_iter().chain([0]));
         let held = had(&estate);
         if (self.is_unsettled || vital.chain(estate.needed).any(|epoch| !held.contains(&epoch)))
-            && let Some(absent) = self.former_hosts.search(Search::new(held, estate.latest.as_ref()))
+            && let Some(mut absent) = self.former_hosts.search(Search::new(held, estate.latest.as_ref()))
         {
+            absent.retain(|host| !self.gone.contains(host));
             estate = self.in_folder();
+            // A run that went on unattended may be far beyond the folder, and only those hosts know.
+            let is_blind = self.is_unsettled && self.synced == 0 && !self.has_read_a_former_host();
+            if is_blind && !absent.is_empty() && !self.may_go_back {
+                return Estate { needed: estate.needed.or(Some(0)), awaited: absent, ..Estate::default() };
+            }
             estate.awaited.extend(absent);
         }
         if estate.needed.is_none_or(|needed| had(&estate).contains(&needed)) {
             estate.awaited.clear();
         }
         estate
+    }
+
+    fn has_read_a_former_host(&self) -> bool {
+        let fetched =
+            self.folder.stores().into_iter().filter(|(_, it)| it.starts_with(self.folder.path(RAY)));
+        fetched.map(|(_, path)| store_at(path)).any(|store| store.records_from(0).is_ok())
     }
 
     fn in_folder(&self) -> Estate {

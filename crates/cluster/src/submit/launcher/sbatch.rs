@@ -150,15 +150,9 @@ pub fn predict(
     Ok(())
 }
 
-/// Opens a file of `RUN/slurm/` to lock it. No link is followed, neither to it nor to what a batch job will write.
+/// Opens a file of `RUN/slurm/` to lock it. A run's folder that has a link where a batch job writes is refused.
 fn lock_file(folder: &RunFolder, name: &str) -> Result<File> {
     folder.create()?;
-    let is_written = |name: &OsStr| name == SLURM || name.as_bytes().starts_with(b"slurm-");
-    let top = fs::read_dir(&folder.0)?.flatten().filter(|entry| is_written(&entry.file_name()));
-    let mut entries = top.chain(fs::read_dir(folder.path(SLURM)).into_iter().flatten().flatten());
-    if let Some(link) = entries.find(|entry| entry.path().is_symlink()) {
-        bad_input!("{} is a link, through which a batch job would write; remove it", link.path().display());
-    }
     disk::create_private(&folder.path(SLURM))?;
     Ok(File::create(folder.path(SLURM).join(name))?)
 }

@@ -1,0 +1,14 @@
+# A11: A run that changed launcher was told that its epochs were lost
+
+**How it showed.** `saving/change_of_launcher.py`.
+
+**Cause.** Real machines inherited only `RUN/kept/`, and emulated ones nothing.
+
+**Fix.** Inheriting no longer happens at an agent's start. The submitter compares all stores in the run's folder with the
+heartbeats, and has machines fetch what none has (`submit/restore.rs`). If the earlier launcher's machines still answer, they
+are stopped and collected from first. If they do not, and may know of later epochs, the change is refused until they are back
+or named as gone.
+
+**Test.** `test_a_run_moves_from_emulated_machines_to_real_ones_and_back`, and the three tests after it. SEEN
+
+**Cost.** The submitter's message to agents has a new field, and the query `Kept` is gone.

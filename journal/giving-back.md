@@ -1,0 +1,24 @@
+# Giving machines back
+
+One function lets machines go: `Session::give_back_machines`. It collects every kept epoch into `RUN/kept/` and
+`RUN/kept/second/`, reads both back, and only then removes anything. These are all the places that remove a roster or a
+reservation, in the order in which they run.
+
+| place | removes | only if | a crash just before | a crash just after |
+|---|---|---|---|---|
+| `give_back_machines`, through `forget_roster` | `roster.json`, then its spare, then `RUN/ray/` | under Ray, the collection is whole | tried: the next command finds the run as it was | tried: the launcher tells the next command where the agents are |
+| the same, by setting `done` | agents with `--exit-when-done` | the collection is whole | as just above | as just below |
+| `Reservation.settle`, `ray.kill` | the actors | the command said `done` | tried: each actor starts an agent for the next command | tried: the missing actors are started again |
+| `Reservation.settle`, `remove_placement_group` | the reservation | the same | tried: the next command uses it, and releases it | tried: the next command reserves anew |
+| `Reservation.settle`, on another word | both | this command found no machines, and gave them no training | it holds nothing; the next command uses it | nothing is left |
+| Ray itself | a reservation that is not detached | it was made for a pass, and its command has ended | | tried, with SIGKILL |
+| `leave_earlier_machines` | `roster.json` | the earlier machines are collected, or the folder has the latest epoch, or the user gave them up | the next command does it again | the folder has all that is needed |
+| Slurm itself | the allocation | whenever it likes | | tried, by preemption and `scancel`: the mirrors have every saved epoch |
+
+`test_a_crash_at_any_step_of_giving_back_loses_no_epoch_and_no_machine` kills the command at the six moments of the first,
+third and fourth rows. After each, the epoch must export and have two copies, and the next `train` must go on. At the end no machine may
+be reserved. Cells without "tried" were only reasoned through.
+
+The collection writes checkpoints first, then records, and prunes a store only after the latest epoch has been read back from both.
+
+Nothing here is on the path of saving an epoch, so that takes as long as before.

@@ -9,6 +9,7 @@ heartbeats, and has machines fetch what none has (`submit/restore.rs`). If the e
 are stopped and collected from first. If they do not, and may know of later epochs, the change is refused until they are back
 or named as gone.
 
-**Test.** `test_a_run_moves_from_emulated_machines_to_real_ones_and_back`, and the three tests after it. SEEN
+**Test.** `test_a_run_moves_from_emulated_machines_to_real_ones_and_back`, and the three tests after it.
+Seen to fail at c4cd5c8.
 
 **Cost.** The submitter's message to agents has a new field, and the query `Kept` is gone.

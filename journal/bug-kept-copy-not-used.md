@@ -9,6 +9,7 @@
 machines. Each epoch stands alone. It runs before the first assignment, in every stall, and once more before a run fails for
 a lost epoch. An error of reading makes the start wait. `--inherit` is accepted, and does nothing.
 
-**Test.** `test_machines_that_came_first_or_have_only_the_records_are_given_the_epochs`, and the test of A10. SEEN
+**Test.** `test_machines_that_came_first_or_have_only_the_records_are_given_the_epochs`, and the test of A10.
+Seen to fail at c4cd5c8.
 
 **Cost.** A resumed epoch is read through once more before it is sent.

@@ -14,7 +14,8 @@ Every other subprocess is Stratum's own binary, etcd beside it, or one of Slurm'
 from a file's content.
 
 **Test.** `test_no_module_is_taken_from_the_current_directory` and
-`test_a_runs_folder_supplies_neither_a_batch_script_nor_a_file_to_write`. SEEN
+`test_a_runs_folder_supplies_neither_a_batch_script_nor_a_file_to_write`.
+Seen to fail at c4cd5c8.
 
 **Cost.** `predict` leaves out unusual `sbatch` options, and says so. A relative `PYTHONPATH` does not reach the Ray
 launcher.

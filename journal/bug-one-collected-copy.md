@@ -8,7 +8,8 @@
 each mends the other at the next collection. They share a file system, so they guard against rot and not against the loss of
 that.
 
-**Test.** `test_each_collected_copy_stands_in_for_the_other_and_a_lost_old_epoch_stops_nothing`, and the test of A1. SEEN
+**Test.** `test_each_collected_copy_stands_in_for_the_other_and_a_lost_old_epoch_stops_nothing`, and the test of A1.
+Seen to fail at c4cd5c8.
 
 **Cost.** Twice the room in the run's folder. At the end each checkpoint is written twice and read three times more. Saving
 an epoch is unchanged.

@@ -13,6 +13,7 @@ by host was rejected: every replacement would wait out `replace_after_seconds`.
 A host that both joined and left while no command was attached is searched if it is in the cluster, but is not waited for.
 `export` does not search.
 
-**Test.** `test_holders_that_restart_after_ray_has_replaced_them_are_waited_for_and_read`. SEEN
+**Test.** `test_holders_that_restart_after_ray_has_replaced_them_are_waited_for_and_read`, and the two tests after it.
+Seen to fail at c4cd5c8.
 
 **Cost.** One short task on each worker when an epoch is missing, or when a run that was never given back starts anew.

@@ -10,6 +10,7 @@ whose agent had been dismissed passed for an agent.
 SIGKILL. An actor starts its agent again for each new command.
 
 **Test.** `test_a_prediction_that_is_killed_holds_no_machines` and
-`test_a_crash_at_any_step_of_giving_back_loses_no_epoch_and_no_machine`. SEEN
+`test_a_crash_at_any_step_of_giving_back_loses_no_epoch_and_no_machine`.
+Seen to fail at c4cd5c8.
 
 **Cost.** None.

@@ -8,6 +8,7 @@ no epoch (`saving/ray_predict_discards_run.py`).
 **Fix.** Every command ends through `give_back_machines` ([giving-back.md](giving-back.md)). A pass whose collection fails
 still writes its result, and says that the machines are kept.
 
-**Test.** `test_a_prediction_collects_two_copies_of_a_run_that_finished_unattended`. SEEN
+**Test.** `test_a_prediction_collects_two_copies_of_a_run_that_finished_unattended`.
+Seen to fail at c4cd5c8.
 
 **Cost.** A pass on real machines reads both collected copies of every kept epoch back when it ends.

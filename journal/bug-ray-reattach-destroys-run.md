@@ -10,6 +10,7 @@ constructor has raised.
 the agents listen, so a lost roster does not matter. An actor's constructor cannot fail: a thread keeps trying to start the
 agent.
 
-**Test.** `test_coming_back_to_a_run_whose_first_actor_is_dead_and_roster_lost_keeps_it`. SEEN
+**Test.** `test_coming_back_to_a_run_whose_first_actor_is_dead_and_roster_lost_keeps_it`.
+Seen to fail at c4cd5c8.
 
 **Cost.** The launcher asks each actor for its state every 2 s.

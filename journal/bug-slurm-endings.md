@@ -8,6 +8,7 @@ to Slurm. The first of two commands that followed one prediction moved its rows 
 **Fix.** A requeued job waits for the lock, and says so. Those states end the command once they are seen twice, as a requeue
 may pass through them. The path is escaped. The rows are copied, and the last follower removes them.
 
-**Test.** `tests/schedulers/test_slurm_endings.py`. SEEN
+**Test.** `tests/schedulers/test_slurm_endings.py`.
+Seen to fail at c4cd5c8.
 
 **Cost.** A prediction's rows are copied once more. A requeued job holds its machines while it waits.

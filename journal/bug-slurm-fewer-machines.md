@@ -6,6 +6,7 @@
 
 **Fix.** As [A11](bug-change-of-launcher.md): every mirror is a source.
 
-**Test.** `test_a_cancelled_run_resumes_from_the_mirrors_of_machines_that_it_no_longer_has`. SEEN
+**Test.** `test_a_cancelled_run_resumes_from_the_mirrors_of_machines_that_it_no_longer_has`.
+Seen to fail at c4cd5c8.
 
 **Cost.** None. The mirrors of machines that are no longer used stay in the run's folder.

@@ -10,6 +10,7 @@ give, all machines are kept and the user is told what to type. `--gone` gives su
 that has it, since Ray and Slurm use names again.
 
 **Test.** `test_machines_are_kept_while_one_has_a_kept_epoch_that_it_cannot_give` and
-`test_machines_are_kept_for_a_silent_holder_until_the_user_gives_it_up`. SEEN
+`test_machines_are_kept_for_a_silent_holder_until_the_user_gives_it_up`.
+Seen to fail at c4cd5c8.
 
 **Cost.** With an epoch missing, a stop takes 10 to 20 s longer, and machines stay reserved until the next command.

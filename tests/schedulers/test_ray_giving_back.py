@@ -4,6 +4,7 @@ import shutil
 import signal
 import sys
 
+import psutil
 import pytest
 
 import graphs
@@ -100,6 +101,40 @@ def test_holders_that_restart_after_ray_has_replaced_them_are_waited_for_and_rea
     underway.save_more()
     underway.conclude()
     lab.export(job.run, "--epoch", 0)
+
+
+def test_a_run_does_not_end_for_an_epoch_that_a_former_host_has(lab, site, job):
+    underway = Underway(lab, job)
+    underway.save_more(20)
+    agents = [psutil.Process(pid) for pid in underway.pids("agent")]
+    for agent in agents:
+        agent.suspend()
+    # etcd lives on, as it does when two holders among many machines are replaced.
+    for number, store in enumerate([it.parent for it in site.scratch.glob("*/*/ledger")]):
+        (former := site.scratch / f"10.0.1.{number}" / store.name).mkdir(parents=True)
+        shutil.copy(store / "ledger", former)
+        (store / "epochs").rename(former / "epochs")
+    for agent in agents:
+        agent.kill()
+    underway.save_more(10)
+    underway.conclude()
+
+
+def test_former_hosts_are_waited_for_if_they_may_have_trained_on_unattended(lab, site, job):
+    log = (lab.train(job).folder / "events.jsonl").read_bytes()
+    underway = Underway(lab, job)
+    underway.save_more()
+    underway.train.kill()
+    underway.train.wait()
+    (job.run.folder / "events.jsonl").write_bytes(log)
+    for old, new in zip(WORKERS, OTHERS, strict=True):
+        site.destroy(old)
+        site.add_worker(new)
+    train = lab.start("train", job.update(training={"epochs": 8}), "--new-etcd")
+    train.wait_for("the wait", lambda: "out of reach" in train.log.read_text())
+    train.terminate()
+    train.finish(code=1)
+    lab.stratum("train", job, "--new-etcd", "--gone", ",".join(WORKERS))
 
 
 def test_a_prediction_that_is_killed_holds_no_machines(lab, site, job):

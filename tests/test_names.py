@@ -107,6 +107,8 @@ def test_names_that_are_lost_or_changed_are_never_taken_for_none(lab, bucket):  
         for use in (lambda: run.score_pairs([(1, 2)]), stratum.Dataset(dataset).ids):
             with pytest.raises(stratum.BadInputError, match=r"ids\.txt"):
                 use()
+    job = lab.job(dataset.path)
+    assert "ids.txt" in lab.stratum("train", job, code=2).stderr and not job.run.folder.exists()
     shutil.copytree(dataset, bucket / "d")
     assert "ids.txt" in lab.stratum("plan", lab.job("s3://graphs/d"), code=2).stderr
 
@@ -125,6 +127,15 @@ def test_a_hetero_data_may_hold_bfloat16(lab):
     data = hetero()
     data["drug"].x = data["drug"].x.bfloat16()
     assert stratum.Dataset.from_pyg(data, lab.fresh("dataset")).num_features == 5
+
+
+def test_what_a_hetero_data_has_beside_its_graph_is_told_of(lab):
+    data = hetero()
+    data.embedding = data["gene", "near", "drug"].edge_attr = data["gene"].x
+    with pytest.warns(
+        stratum.StratumWarning, match="ignores embedding, gene__near__drug.edge_attr"
+    ):
+        stratum.Dataset.from_pyg(data, lab.fresh("dataset"))
 
 
 def test_a_new_graphs_logits_have_the_runs_classes(lab):

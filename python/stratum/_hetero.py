@@ -30,6 +30,10 @@ def flatten(data: Any) -> tuple[dict[str, Any], dict[str, Any]]:
     vertices, edges = dict(data.node_items()), dict(data.edge_items())
     paired = [key for key in edges if any(f"{it}_edge_index" in edges[key] for it in SPLITS)]
     others = {name for it in edges.values() for name in it} - _OF_EDGES
+    others |= {name for name, it in data.stores[0].items() if hasattr(it, "shape")}
+    for key, store in edges.items():
+        if "edge_index" not in store:
+            others |= {f"{'__'.join(key)}.{it}" for it in {*store} & {"edge_weight", "edge_attr"}}
     for kind, store in vertices.items():
         others |= set(store) - _OF_VERTICES - _OF_LABELLED
         if paired or "y" not in store:

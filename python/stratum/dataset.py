@@ -300,7 +300,7 @@ def hidden_pairs(location: PathLike, meta: Mapping[str, Any]) -> dict[str, NDArr
     """Under this name, the pairs whose edges `disjoint_train_ratio` left out of a run's dataset."""
     # An older dataset shows it only by having pairs that are in no split.
     has_spare_pairs = meta["pairs"]["ends"] > 2 * (meta["train"] + meta["val"] + meta["test"])
-    if not (has_spare_pairs or meta.get("preparation", {}).get("disjoint")):
+    if not (has_spare_pairs or meta["pairs"].get("disjoint")):
         return {}
     with contextlib.suppress(BadInputError, OSError):
         if (dataset := Dataset(location)).fingerprint == meta["fingerprint"]:

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 import torch
+from torch_geometric.nn import GCN
 
 import graphs
 import stratum
@@ -10,18 +11,19 @@ import stratum
 pytestmark = pytest.mark.filterwarnings("ignore::stratum.StratumWarning")
 
 
-@pytest.mark.parametrize(("ratio", "undirected"), [(0.3, False), (0.3, True), (1.0, False)])
-def test_to_pyg_gives_the_embeddings_that_predict_does(tmp_path, ratio, undirected):
+@pytest.mark.parametrize(
+    ("ratio", "undirected", "is_own"), [(0.3, False, True), (0.3, True, False), (1.0, True, True)]
+)
+def test_to_pyg_gives_the_embeddings_that_predict_does(tmp_path, ratio, undirected, is_own):
     graph = graphs.linked(types=0, kinds=1)
     graph["edge_weight"] = np.linspace(1, 2, graph.pop("edge_type").size, dtype="f4")
     # PyG keeps any one of a vertex's loops, so they weigh the same.
     graph["edge_weight"][np.equal(*graph["edge_index"])] = 1
     options = {"disjoint_train_ratio": ratio, "undirected": undirected}
     dataset = stratum.Dataset.from_arrays(tmp_path / "data", **graph, **options)
+    model = GCN(graph["x"].shape[1], 8, 2) if is_own else stratum.GCN(2, 8)
     training = stratum.Training(epochs=2)
-    run = stratum.Job(dataset, tmp_path / "run", stratum.GCN(2, 8), training=training).train(
-        progress=False
-    )
+    run = stratum.Job(dataset, tmp_path / "run", model, training=training).train(progress=False)
     x, edges, weights = (torch.tensor(graph[it]) for it in ("x", "edge_index", "edge_weight"))
     module = run.to_pyg()
     np.testing.assert_allclose(module(x, edges, weights).detach(), run.predict().values, atol=1e-5)

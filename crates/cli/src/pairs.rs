@@ -63,7 +63,7 @@ fn each_name(dataset: &Dataset, file: &str, mut visit: impl FnMut(u32, String)) 
     })
 }
 
-/// The numbers of those of `names` that the dataset knows. Where it has no names, numbers below `count` are.
+/// The numbers of those of `names` that the dataset knows, all below `count`. Where it has no names, numbers are.
 fn numbers<'n>(
     dataset: &Dataset,
     file: &str,
@@ -74,8 +74,9 @@ fn numbers<'n>(
     if !each_name(dataset, file, |number, name| found.extend(names.get(&*name).map(|&name| (name, number))))?
     {
         let parsed = names.iter().filter_map(|&name| Some((name, name.parse().ok()?)));
-        found.extend(parsed.filter(|&(_, number)| u64::from(number) < count));
+        found.extend(parsed);
     }
+    found.retain(|_, &mut number| u64::from(number) < count);
     Ok(found)
 }
 
@@ -98,7 +99,6 @@ impl<'a> Questions<'a> {
             pairs.types.into(),
             fields().flat_map(|it| it.skip(ends)).collect(),
         )?;
-        let types = HashMap::from_iter(types.into_iter().filter(|&(_, number)| number < pairs.types));
         let mut all = Vec::new();
         for ((line, fields), number) in lines.iter().zip(1..).filter(|((line, _), _)| !line.is_empty()) {
             if fields.len() != ends + usize::from(pairs.types > 0) {

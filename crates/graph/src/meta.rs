@@ -79,9 +79,6 @@ pub struct Preparation {
     pub normalize_features: bool,
     /// The reverse of every edge but loops was added.
     pub undirected: bool,
-    /// The edges between the ends of the pairs that are learned were left out.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub disjoint: bool,
 }
 
 impl Preparation {

@@ -27,6 +27,7 @@ pub(crate) fn open(bucket: &Bucket, need: Need) -> Result<Dataset> {
     // This cache outlives runs, so there is no secret to keep apart from it. Its folder's privacy guards it.
     let copy = PartialCopy::resume(&folder, &meta.fingerprint, &[])
         .or_else(|_| PartialCopy::start(&folder, &meta.fingerprint, &[], bucket))?;
+    private::create(&folder)?;
     let is_whole = !matches!(need, Need::Tiles(..));
     let dataset = if is_whole { with_names(bucket, &folder)? } else { Dataset::open(&folder)? };
     drop(lock);
@@ -54,8 +55,9 @@ fn remove_unless_own(folder: &Path) -> Result<()> {
         return Ok(fs::remove_file(folder)?);
     }
     let owner = fs::metadata(folder.with_file_name(""))?.uid();
-    let is_own = |it: fs::Metadata| it.uid() == owner && !it.is_symlink() && it.mode() & 0o002 == 0;
-    if !is_own(found)
+    let is_own = |it: fs::Metadata| it.uid() == owner && !it.is_symlink();
+    if found.mode() & 0o077 != 0
+        || !is_own(found)
         || !fs::read_dir(folder)?.all(|entry| entry.and_then(|it| it.metadata()).is_ok_and(is_own))
     {
         fs::remove_dir_all(folder)?;

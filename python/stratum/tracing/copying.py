@@ -75,13 +75,9 @@ def _checked_copy(
     module: Module, meta: dict[str, Any], state: State, steps: int, program: dict[str, Any]
 ) -> tuple[Module, guard.Verdict]:
     graph = GraphShape.of(meta)
-    done = meta.get("preparation", {})
+    hidden = torch.tensor(meta["hidden_pairs"]) if "hidden_pairs" in meta else None
     preparation = Preparation(
-        graph.features,
-        done.get("normalize_features", False),
-        done.get("undirected", False),
-        torch.tensor(meta["hidden_pairs"]) if "hidden_pairs" in meta else None,
-        meta["edges"],
+        graph.features, **meta.get("preparation", {}), hidden=hidden, edges=meta["edges"]
     )
     copied = _as_imported(_trained_copy(module, graph, state, steps), graph, preparation).eval()
     return copied, guard.check_copy(copied, meta, program) if program else guard.Verdict()

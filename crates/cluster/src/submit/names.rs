@@ -61,6 +61,11 @@ fn lossy_text(mut file: impl Read) -> io::Result<String> {
     file.read_to_end(&mut bytes).map(|_| String::from_utf8_lossy(&bytes).into_owned())
 }
 
+/// Refuses a new run whose dataset has lost its names, before anything is started.
+pub(super) fn check_names(folder: &RunFolder, dataset: &Dataset) -> Result<()> {
+    if folder.path(NAMES).exists() { Ok(()) } else { Names::of(dataset).map(drop) }
+}
+
 /// Keeps the names that a run begins with, since its dataset may be gone or replaced when a new graph comes.
 pub(super) fn record_names(folder: &RunFolder, dataset: &Dataset) -> Result<()> {
     let recorded: Names = folder.read(NAMES)?.unwrap_or_default();

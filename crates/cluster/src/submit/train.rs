@@ -18,7 +18,7 @@ use super::checks::Checks;
 use super::give_back::leave_earlier_machines;
 use super::launcher::sbatch;
 use super::machines::{check_machines, emulated_machines, plan};
-use super::names::record_names;
+use super::names::{check_names, record_names};
 use super::replan::{Replanned, Replanner};
 use super::session::Session;
 use super::standstill::Watchdog;
@@ -67,6 +67,7 @@ fn train_under(
     job.cluster.machines.map_or(Ok(()), |machines| check_machines(job, machines as usize))?;
     subject.check_initial_weights()?;
     subject.arithmetic = Arithmetic::of(&subject);
+    check_names(&folder, &dataset)?;
     check_folder(&folder, &subject)?;
     let salvaged = recovery.salvage.take().map_or(Ok(0), |old| salvage(old, &folder, &subject, user))?;
     if sbatch::is_needed(&job.cluster) {

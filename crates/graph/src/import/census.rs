@@ -32,7 +32,12 @@ pub(super) fn lacks_reverses(workspace: &Workspace, source: &Source) -> Result<b
         Ok(())
     })?;
     let mutual = sample.iter().filter(|&&(from, to, kind)| sample.contains(&(to, from, kind))).count();
-    if mutual > 0 && mutual == sample.len() && Census::take(workspace, source)?.symmetric {
+    // An edge with other features is no reverse.
+    if mutual > 0
+        && mutual == sample.len()
+        && source.edge_attr.is_none()
+        && Census::take(workspace, source)?.symmetric
+    {
         warn("every edge has its reverse already, so --undirected adds none");
         return Ok(false);
     }

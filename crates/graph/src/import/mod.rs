@@ -137,7 +137,6 @@ fn convert(workspace: &Workspace, mut source: Source) -> Result<Meta> {
         preparation: Preparation {
             normalize_features: workspace.options.normalize_features,
             undirected: source.undirected,
-            disjoint: !source.hidden.is_empty(),
         },
         fingerprint: String::new(),
     };

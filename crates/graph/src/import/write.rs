@@ -75,7 +75,8 @@ impl Writer<'_> {
             .map(|pairs| pairs.write(self.workspace, self.source, layout, &mut index, &mut content))
             .transpose()?;
         let symmetric_but_for_features = self.census.symmetric && !self.meta.symmetric;
-        let pairs = pairs.map(|pairs| Pairs { symmetric_but_for_features, ..pairs });
+        let disjoint = !self.source.hidden.is_empty();
+        let pairs = pairs.map(|pairs| Pairs { symmetric_but_for_features, disjoint, ..pairs });
         let tables = self.write_tables(&mut content, &self_loops)?;
         let fingerprint = content.finalize();
         let row_salt = crc32fast::hash(&fingerprint);

@@ -50,12 +50,17 @@ impl Arithmetic {
         let is_small = model.tables().is_empty()
             && model.parameters.iter().map(|it| it.entries()).sum::<usize>() <= MOST_ENTRIES
             && model.nodes.iter().map(|it| it.width).sum::<usize>() <= MOST_COLUMNS;
+        // A graph that is only predicted on may have labels of another kind than the model's.
+        let can_train = model.decoder.is_some()
+            || dataset.pairs.is_none() && model.predicted(false).width == dataset.labels.outputs();
         let own = match job.model.graph {
             None => {
                 let job = Job { model: small(&job.model), ..job.clone() };
                 trial("built-in", &job, graph_like(dataset, dataset.features.min(13)), None)
             }
-            Some(_) if is_small => trial("own", job, graph_like(dataset, dataset.features), Some(model)),
+            Some(_) if is_small && can_train => {
+                trial("own", job, graph_like(dataset, dataset.features), Some(model))
+            }
             Some(_) => None,
         };
         own.or_else(|| {

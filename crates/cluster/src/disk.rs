@@ -48,8 +48,11 @@ pub fn machine_store(
     Ok((mirror::mirrored(dir, mirror).with_context(failed)?, lock))
 }
 
-/// Removes the epochs that the run no longer keeps, once `latest` is saved.
+/// Removes the epochs that the run no longer keeps from a store that no coordinator looks after, if it has `latest`.
 pub fn prune(store: &Store<Folder>, latest: &Record) -> io::Result<()> {
+    if !store.manifest(latest.epoch).is_ok_and(|it| it.weights_sha256 == latest.weights_sha256) {
+        return Ok(());
+    }
     store
         .epochs()
         .into_iter()
@@ -238,6 +241,22 @@ mod tests {
         store.mend_records(&records[good - 5..good + 5])?;
         bytes[middle] ^= 1;
         assert_eq!(store.0.read("ledger")?, bytes);
+        Ok(())
+    }
+
+    #[test]
+    fn a_store_that_lacks_the_latest_epoch_is_not_pruned() -> io::Result<()> {
+        let folder = tempfile::tempdir()?;
+        let store = store_at(folder.path());
+        let first = Record::after(None, &Default::default(), "w".into(), Vec::new(), Facts::default());
+        let latest = Record { epoch: 2, kept_from: 2, ..first };
+        for epoch in [1, 2] {
+            store.receive(epoch, 0, b"weights")?;
+            let shards = vec![Checksum::of(b"weights")];
+            store.keep(&Manifest { epoch, job: None, weights_sha256: "w".into(), shards })?;
+            prune(&store, &latest)?;
+            assert_eq!(store.epochs(), [epoch].into());
+        }
         Ok(())
     }
 

@@ -45,9 +45,64 @@ impl World {
         self.etcd.backup = self.etcd.data.clone();
     }
 
+    /// From now on, nodes may start below what was saved.
+    pub fn excuse_going_back(&mut self) {
+        self.checker.may_go_back = true;
+    }
+
     /// Makes `host` lose power after exactly this many more changes to its disk.
     pub fn set_fuse(&mut self, host: usize, changes: u32) {
         self.strike(crate::Fault::PowerLossMidWrite(host));
         self.hosts[host].store.0.0.borrow_mut().fuse = Some(changes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+
+    use stratum_protocol::store::{Checksum, Manifest, Store};
+
+    use super::*;
+    use crate::disk::SimulatedDisk;
+
+    type Step = fn(&Store<SimulatedDisk>) -> io::Result<()>;
+
+    fn keep(store: &Store<SimulatedDisk>, epoch: Epoch) -> io::Result<()> {
+        store.receive(epoch, 0, b"weights")?;
+        store.keep(&Manifest {
+            epoch,
+            job: None,
+            weights_sha256: "w".into(),
+            shards: vec![Checksum::of(b"weights")],
+        })
+    }
+
+    /// Each of the store's calls that removes anything, about epoch 2, between two epochs that must not notice.
+    #[test]
+    fn a_loss_of_power_at_any_step_of_a_removal_leaves_a_whole_copy_or_none() -> io::Result<()> {
+        let abandon: Step = |store| store.receive(2, 0, b"half").and_then(|_| store.abandon(2));
+        let recover: Step = |store| store.receive(2, 0, b"half").map(|_| drop(store.recover()));
+        let steps: [(Step, bool); 4] = [
+            (|store| store.discard(2), false),
+            (|store| keep(store, 2), false),
+            (abandon, true),
+            (recover, true),
+        ];
+        for ((step, stays), seed) in steps.into_iter().flat_map(|step| (0..50).map(move |seed| (step, seed)))
+        {
+            for fuse in 0..20 {
+                let store = Store(SimulatedDisk::new(false));
+                (1..=3).try_for_each(|epoch| keep(&store, epoch))?;
+                store.0.0.borrow_mut().fuse = Some(fuse);
+                let outcome = step(&store);
+                assert!(fuse < 19 || outcome.is_ok());
+                store.0.lose_power(&mut fastrand::Rng::with_seed(seed));
+                let found = store.recover();
+                assert!(found.damaged.is_empty() && [1, 3].iter().all(|it| found.copies.contains_key(it)));
+                assert!(found.copies.contains_key(&2) || !stays);
+            }
+        }
+        Ok(())
     }
 }

@@ -255,3 +255,22 @@ fn a_lower_keep_epochs_frees_a_full_disk() -> Outcome {
     assert!(world.folders(0).starts_with(&[0, BEST, saved - 1, saved]), "{:?}", world.folders(0));
     Ok(())
 }
+
+/// Most machines have old disks, so they go on from there until the one that knows better is back.
+#[test]
+fn nodes_that_are_behind_what_was_saved_elsewhere_start_again_from_there() -> Outcome {
+    let mut world = training(Setup { machines: 2, spares: 1, machines_per_kernel: 2, ..Setup::default() })?;
+    world.back_up(&[0, 1]);
+    world.run_to_epoch(200)?;
+    world.kill_train();
+    let faults = [PowerLoss(2), OldDisk(0), OldDisk(1), OldEtcd];
+    faults.into_iter().for_each(|fault| world.strike(fault));
+    faults[1..].iter().for_each(|&fault| world.heal(fault));
+    world.excuse_going_back();
+    world.run(seconds(30.0))?;
+    assert!((9..100).contains(&world.committed()), "{}", world.committed());
+    world.heal(PowerLoss(2));
+    world.run(seconds(10.0))?;
+    assert!(world.committed() > 203, "{}", world.committed());
+    Ok(())
+}

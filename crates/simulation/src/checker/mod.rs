@@ -24,6 +24,8 @@ pub struct Checker {
     last_records: BTreeMap<usize, Option<Epoch>>,
     /// Whether a disk was harmed, and has not been seen repaired.
     pub lacks_a_copy: bool,
+    /// Whether a script has taken the run beyond the promise that it resumes from the latest epoch.
+    pub may_go_back: bool,
     /// The nodes that have finished each epoch, in each generation.
     finished: BTreeMap<Epoch, BTreeMap<GenerationId, BTreeSet<NodeId>>>,
     /// The latest saved epoch when each generation was claimed.
@@ -84,7 +86,9 @@ impl Checker {
 
     pub fn check_start(&self, generation: GenerationId, base: Epoch) -> Result<(), String> {
         let floor = self.floors[&generation];
-        ensure(base >= floor, || format!("training resumed from epoch {base}, though {floor} was saved"))
+        ensure(base >= floor || self.may_go_back, || {
+            format!("training resumed from epoch {base}, though {floor} was saved")
+        })
     }
 
     pub fn check_commit(

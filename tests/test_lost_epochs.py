@@ -157,3 +157,10 @@ def test_a_folder_that_two_hosts_share_serves_one_machine(lab):
     assert "would share one disk" in refused.finish(code=2)
     assert not job.run.events("epoch_saved")
     train.send_signal(signal.SIGINT)
+
+
+@pytest.mark.xfail(strict=True, reason="nothing is left of an epoch whose copies share one disk")
+def test_an_emulated_run_outlives_the_disk_of_its_machines(lab):
+    run = lab.train(small_job(lab, {"epochs": 2}))
+    shutil.rmtree(run.folder / "machines")
+    lab.stratum("export", run, lab.fresh("weights"))

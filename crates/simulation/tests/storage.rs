@@ -256,9 +256,8 @@ fn a_lower_keep_epochs_frees_a_full_disk() -> Outcome {
     Ok(())
 }
 
-/// Most machines have old disks, so they go on from there until the one that knows better is back.
-#[test]
-fn nodes_that_are_behind_what_was_saved_elsewhere_start_again_from_there() -> Outcome {
+/// After a blackout, two machines of three and etcd are back with old disks.
+fn with_most_disks_old() -> Result<World, String> {
     let mut world = training(Setup { machines: 2, spares: 1, machines_per_kernel: 2, ..Setup::default() })?;
     world.back_up(&[0, 1]);
     world.run_to_epoch(200)?;
@@ -266,6 +265,19 @@ fn nodes_that_are_behind_what_was_saved_elsewhere_start_again_from_there() -> Ou
     let faults = [PowerLoss(2), OldDisk(0), OldDisk(1), OldEtcd];
     faults.into_iter().for_each(|fault| world.strike(fault));
     faults[1..].iter().for_each(|&fault| world.heal(fault));
+    Ok(world)
+}
+
+/// A known issue: to them, this is a blackout that one machine did not survive.
+#[test]
+#[should_panic(expected = "training resumed from epoch")]
+fn most_disks_being_old_takes_no_run_below_a_saved_epoch() {
+    with_most_disks_old().and_then(|mut world| world.run(seconds(30.0))).unwrap();
+}
+
+#[test]
+fn nodes_that_are_behind_what_was_saved_elsewhere_start_again_from_there() -> Outcome {
+    let mut world = with_most_disks_old()?;
     world.excuse_going_back();
     world.run(seconds(30.0))?;
     assert!((9..100).contains(&world.committed()), "{}", world.committed());

@@ -1,0 +1,15 @@
+# A8: `--redo-lost-epochs` let any later pause throw epochs away
+
+**How it showed.** Long after the command, pausing two holders sent the run back to epoch 0 (`splits/redo_flag_never_expires.py`).
+
+**Cause.** The option was a flag in the assignment's goal, and in a batch job's script.
+
+**Fix.** It is now a `Leave`: the latest epoch when it was given, and the machines that a stall had offered to give up. It covers no
+later epoch and no other absent machine. A batch job carries that epoch as `--redo-up-to`, so being requeued renews nothing. A flag in
+an older assignment is ignored.
+
+**Test.** `leave_to_go_back_covers_no_later_epoch_and_no_machine_that_the_user_was_not_shown` in `simulation/tests/storage.rs` fails
+with the fix taken out (seen), and `test_leave_to_go_back_is_only_for_machines_that_the_user_was_shown` in `test_lost_epochs.py` on the
+unfixed build (seen). The batch job is tested by its arguments only, not under Slurm.
+
+**Cost.** A user who gives the option before the run has asked for it, while holders are away, must give it again or add `--gone`.

@@ -10,6 +10,7 @@
 So can `train`, if no machine can have trained unseen. With no such witness, `coordinator/base.rs` waits for every known machine, and
 after `replace_after_seconds` for most. Empty disks have no vote, and are given no records until then. Machines that the nodes last
 started without are not counted, nor those named by `--gone`. The hang is D25.
+Absent machines that could fill the plan are always waited for.
 
 **Test.** `two_old_disks_of_five_start_nothing` in `simulation/tests/storage.rs` fails with the fix taken out (seen), and
 `test_new_machines_wait_for_those_that_went_on_unseen` in `test_lost_epochs.py` on the unfixed build (seen).

@@ -101,7 +101,10 @@ def test_new_machines_wait_for_those_that_went_on_unseen(lab):
     wait_until("the end", lambda: status(lab, run)["state"] == "finished")
     stop(*old)
 
-    train = lab.start("train", job.update(training={"epochs": 42}))
+    job.update(cluster={"launcher": "local", "listen": None})
+    assert "`--gone a,b`" in lab.stratum("train", job, code=2).stderr
+
+    train = lab.start("train", job.update(cluster=MANUAL, training={"epochs": 42}))
     for name in "cd":
         join(lab, job, train, name)
     assert await_stall(train, run, "--gone a,b")["machines"] == ["a", "b"]

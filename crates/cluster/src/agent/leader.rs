@@ -74,8 +74,11 @@ impl CoordinatorProcess {
                 let process = Process::spawn(command, Some(CAP_BYTES), on_output)
                     .context("cannot start the coordinator")?;
                 let (mut spec, credentials) = (assignment.spec.clone(), context.credentials.dir().into());
-                // Machines that have joined since the assignment may hold epochs too.
-                let is_new = |it: &Machine| !spec.machines.contains(it) && !spec.others.contains(it);
+                // Machines that have joined since the assignment may hold epochs too. A batch job has none, and its
+                // roster may have names from an earlier one.
+                let may_join = assignment.subject.job.cluster.launcher.outlives_the_command();
+                let is_new =
+                    |it: &Machine| may_join && !spec.machines.contains(it) && !spec.others.contains(it);
                 let joined =
                     Vec::from_iter(lock(&context.roster).contacts().keys().filter(|it| is_new(it)).cloned());
                 spec.others.extend(joined);

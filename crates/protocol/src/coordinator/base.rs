@@ -41,13 +41,13 @@ impl Coordinator {
     }
 
     /// No process has lived through the last save, and any disk may be old, etcd's too. So every machine is waited for
-    /// as long as before a replacement, and then most. One with an empty disk has no vote.
+    /// as long as before a replacement, and then at least half, and so many that the rest could not have saved by
+    /// themselves. One with an empty disk has no vote.
     fn read_enough_disks(&mut self) -> Option<()> {
         let mut unread = self.unread(|it| it.stored.is_partial);
         unread.retain(|machine| !self.departed().contains(machine));
         let voters = self.detector.present().filter(|(_, it)| it.stored.known > 0 && !it.stored.is_partial);
-        let voters = voters.count();
-        let are_most = voters > unread.len() || (voters == unread.len() && !self.spec.could_run_on(voters));
+        let are_most = voters.count() >= unread.len() && !self.spec.could_run_on(unread.len());
         let has_waited = self.now >= self.born + self.spec.replace_after.unwrap_or(REPLACE_AFTER);
         if unread.is_empty() || (are_most && has_waited) {
             return Some(());
@@ -126,7 +126,9 @@ impl Coordinator {
     /// The machines that may have a good copy of `epoch` without saying so.
     fn may_hold(&self, epoch: Epoch) -> BTreeSet<Machine> {
         let mut machines = self.unread(|it| it.stored.is_partial || it.stored.unreadable.contains(&epoch));
-        let first_holders = self.commit_log.get(epoch).into_iter().flat_map(|record| &record.machines);
+        // The assignment names all who may have an earlier one. Others have been given back, with nothing left on them.
+        let record = self.commit_log.get(epoch).filter(|_| Some(epoch) > self.spec.reported);
+        let first_holders = record.into_iter().flat_map(|record| &record.machines);
         machines.extend(first_holders.filter(|machine| self.is_absent(machine)).cloned());
         machines
     }

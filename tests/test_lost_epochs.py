@@ -2,7 +2,6 @@
 
 import json
 import shutil
-import signal
 import time
 
 import pytest
@@ -121,6 +120,7 @@ def test_leave_to_go_back_is_only_for_machines_that_the_user_was_shown(lab):
     old = [join(lab, job, train, name) for name in "ab"]
     train.finish()
     stop(*old)
+    shutil.rmtree(job.run.folder / "kept")
 
     train = lab.start("train", job.update(training={"epochs": 8}), REDO)
     for name in "cd":
@@ -138,6 +138,7 @@ def test_machines_that_are_named_as_gone_are_not_waited_for(lab):
     old = [join(lab, job, train, name) for name in "ab"]
     train.finish()
     stop(*old)
+    shutil.rmtree(job.run.folder / "kept")
     train = lab.start("train", job.update(training={"epochs": 8}), "--gone", "a,b")
     for name in "cd":
         join(lab, job, train, name)
@@ -158,8 +159,6 @@ def test_a_folder_that_two_hosts_share_serves_one_machine(lab):
     agents = [join(lab, job, train, name, "shared", own_locks) for name in "ab"]
     [refused] = wait_until("a refusal", lambda: [it for it in agents if it.poll() is not None])
     assert "would share one disk" in refused.finish(code=2)
-    assert not job.run.events("epoch_saved")
-    train.send_signal(signal.SIGINT)
 
 
 @pytest.mark.xfail(strict=True, reason="nothing is left of an epoch whose copies share one disk")

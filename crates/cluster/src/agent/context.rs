@@ -49,8 +49,9 @@ pub struct AgentContext {
     pub dir: PathBuf,
     /// The folder itself, locked.
     pub folder_lock: File,
-    /// Whether the folder has taken this machine's name, and whether it has since been found to have another.
-    pub owns_folder: bool,
+    /// The earlier name that the folder has kept because its disk refused the new one, and whether it has since been
+    /// found to have a third.
+    pub stale_name: Option<Machine>,
     pub is_ousted: AtomicBool,
     /// Held while the roster or the assignment is written.
     pub saving: Mutex<()>,
@@ -92,8 +93,9 @@ impl AgentContext {
 
     /// Does disk work. With each sign of life it also looks whether an agent of another host has taken the folder.
     pub fn carry_out(&self, task: DiskWork) -> DiskEvent {
-        if task == DiskWork::Pulse && self.owns_folder {
-            let is_ousted = self.store.load::<Machine>(NAME_FILE).is_ok_and(|owner| owner != self.name);
+        if task == DiskWork::Pulse {
+            let is_stranger = |owner: Machine| owner != self.name && Some(owner) != self.stale_name;
+            let is_ousted = !self.options.emulated && self.store.load(NAME_FILE).is_ok_and(is_stranger);
             self.is_ousted.store(is_ousted, Ordering::Relaxed);
         }
         task.run(&self.store, self)

@@ -98,7 +98,7 @@ fn settle(options: Options, input: mpsc::Sender<Input>) -> Result<(AgentContext,
     // A real machine's folder may serve one run after another, and their epochs must never mix.
     let dir = if options.emulated { options.dir.clone() } else { options.dir.join(credentials.id()) };
     let (store, folder_lock) = disk::machine_store(&options.dir, &dir, options.mirror.as_deref())?;
-    let name = choose_name(&options, &store)?;
+    let (name, stale_name) = choose_name(&options, &store)?;
     let mut roster: Roster = store.load(ROSTER_FILE).ok().filter(|_| !options.emulated).unwrap_or_default();
     let last_address = roster.contacts().get(&name).map(|contact| contact.address);
     let (join_address, ip) = find_addresses(&options).map_err(|error| match last_address {
@@ -129,7 +129,7 @@ fn settle(options: Options, input: mpsc::Sender<Input>) -> Result<(AgentContext,
         submitter: Mutex::default(),
         heartbeat: Mutex::default(),
         saving: Mutex::default(),
-        owns_folder: store.load::<Machine>(NAME_FILE).is_ok_and(|owner| owner == name),
+        stale_name,
         is_ousted: false.into(),
         options,
         name,
@@ -144,7 +144,8 @@ fn settle(options: Options, input: mpsc::Sender<Input>) -> Result<(AgentContext,
     Ok((context, listener, coordinator_port))
 }
 
-fn choose_name(options: &Options, store: &Store<Folder>) -> Result<Machine> {
+/// The machine's name, and the folder's earlier one if that could not be replaced.
+fn choose_name(options: &Options, store: &Store<Folder>) -> Result<(Machine, Option<Machine>)> {
     let remembered = store.load::<String>(NAME_FILE).ok();
     let name = options.name.clone().or(remembered.clone()).unwrap_or_else(host_name);
     if name.trim_matches('.').is_empty()
@@ -155,8 +156,9 @@ fn choose_name(options: &Options, store: &Store<Folder>) -> Result<Machine> {
     if name == SUBMITTER {
         bad_input!("\"{name}\" stands for `stratum train` itself; give the machine another --name");
     }
+    let mut stale = None;
     if !options.emulated && remembered.as_ref() != Some(&name) {
-        if let Some(other) = remembered.filter(|_| is_in_use(store)) {
+        if let Some(other) = remembered.as_ref().filter(|_| is_in_use(store)) {
             bad_input!(
                 "machine {other} is using {}, so the copies of the two would share one disk; give each agent a --dir \
                  on its host's own",
@@ -164,9 +166,9 @@ fn choose_name(options: &Options, store: &Store<Folder>) -> Result<Machine> {
             );
         }
         // A disk that refuses this is reported as soon as the run needs it.
-        let _ = store.save(NAME_FILE, &name);
+        stale = store.save(NAME_FILE, &name).err().and(remembered);
     }
-    Ok(Machine::from(&*name))
+    Ok((Machine::from(&*name), stale.as_deref().map(Machine::from)))
 }
 
 /// Whether another agent writes to the store. On some shared file systems, each host has locks of its own.

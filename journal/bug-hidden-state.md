@@ -14,5 +14,6 @@ they decouple.
 **Test.** `tests/oracle/test_hidden_state.py` and `test_meanings.py::test_code_that_would_run_in_a_step_is_refused`,
 seen to fail without the fix.
 
-**Cost.** A counter that is only for logging is refused wherever it is, as it was in the module itself. The clock,
+**Cost.** Tracing takes about 30% longer. At first a counter that is only for logging was refused too; now the trace is
+repeated with a stand-in for it that can only be added to. One that is read, even to print it, is refused. The clock,
 files, and objects of other installed packages are not watched.

@@ -3,9 +3,11 @@
 import copy
 import os
 import random
+import shutil
 import warnings
 from dataclasses import replace
 from functools import partial
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -24,6 +26,7 @@ from oracle.test_random_modules import Program
 from stratum.tracing import adjacency, copying, formulas, guard, optimizer, relational
 from stratum.tracing.operations import Operations
 from stratum.tracing.recorder import Recorder
+from test_supply import bucket, stored_bytes  # noqa: F401
 
 SEEDS = int(os.environ.get("STRATUM_RANDOM_MODULES", 12))
 
@@ -150,6 +153,17 @@ def test_a_large_graph_is_judged_by_a_piece_and_nothing_is_left_changed(bench, t
         job.save(tmp_path / "job.toml")
     assert everything() == before
     assert job.model.conv.bias.grad is gradient and job.model.table.weight.grad is None
+
+
+def test_a_piece_is_all_that_is_fetched_from_a_bucket(bench, lab, bucket, monkeypatch):  # noqa: F811
+    job = bench.job(around(asks_for_a_type), graphs.directed(30_000, 90_000))
+    shutil.copytree(job.dataset, bucket / "large")
+    for name, value in lab.environment.items():
+        monkeypatch.setenv(name, value)
+    with pytest.raises(stratum.UnsupportedOperationError, match="differ in"):
+        replace(job, dataset="s3://graphs/large").plan()
+    (fetched,) = Path(lab.environment["XDG_CACHE_HOME"]).glob("**/features.bin")
+    assert stored_bytes(fetched) < stored_bytes(bucket / "large/features.bin") / 2
 
 
 def test_a_module_that_does_not_run_on_a_piece_is_trained_and_the_user_told(bench):

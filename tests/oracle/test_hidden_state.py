@@ -97,6 +97,41 @@ def test_a_number_that_changes_from_call_to_call_is_refused(bench, name, user):
     assert before == (STEPS, Counter.shared, DICE.bit_generator.state)
 
 
+def test_what_is_only_counted_or_logged_changes_nothing(bench):
+    log, tally = [], types.SimpleNamespace(steps=0, evaluations=0)
+
+    def counted(m, h, g):
+        tally.steps += m.training
+        tally.evaluations += not m.training
+        log.append(h.size(1))
+        return h
+
+    def loss(z, y):
+        count_globally()
+        return F.cross_entropy(z, y)
+
+    bench.run(around(counted), loss=loss)
+    assert (log, tally.steps, tally.evaluations) == ([], 0, 0)
+    bench.assert_refused("log` changes", around(lambda m, h, g: counted(m, h, g) * (len(log) < 99)))
+
+
+def test_a_count_that_the_module_and_the_loss_share_is_refused(bench):
+    tally = types.SimpleNamespace(steps=0)
+
+    def counting(x):
+        tally.steps += 1
+        return x
+
+    def reading(x):
+        return x if tally.steps < 99 else -x
+
+    for first, second in [(counting, reading), (reading, counting)]:
+        make = around(lambda m, h, g, first=first: first(h))
+        bench.assert_refused(
+            "trace is made once", make, loss=lambda z, y, it=second: F.cross_entropy(it(z), y)
+        )
+
+
 def tagged():
     alpha = nn.Parameter(torch.full((1,), -1.0))
     alpha.multiplier = 3.0

@@ -52,13 +52,20 @@ def of_own(
     # Another version of Stratum may have traced the same module into other operations.
     if not is_same and verdict != guard.Verdict():
         raise BadInputError(f"{run} {ANOTHER_MODULE}")
-    if verdict.difference:
+    if verdict.difference or (verdict != guard.Verdict() and not _traces_to(copied, meta, ours)):
         raise UnsupportedOperationError(
             f"a copy of {type(module).__name__} differs from the run's model in "
-            f"{verdict.difference}. It may reach its layers through a global variable: go through "
-            f"`self`, or load `weights()` into the module itself{definition(module.forward)}"
+            f"{verdict.difference or 'its operations'}. It may reach its layers through a global "
+            f"variable: go through `self`, or load `weights()` into the module itself"
+            f"{definition(module.forward)}"
         )
     return copied
+
+
+def _traces_to(module: Module, meta: dict[str, Any], wanted: str) -> bool:
+    with contextlib.suppress(BadInputError):
+        return signature(module, GraphShape.of(meta)) == wanted
+    return False
 
 
 def of_given(
@@ -79,7 +86,8 @@ def _checked_copy(
     preparation = Preparation(
         graph.features, **meta.get("preparation", {}), hidden=hidden, edges=meta["edges"]
     )
-    copied = _as_imported(_trained_copy(module, graph, state, steps), graph, preparation).eval()
+    with torch.inference_mode(False):
+        copied = _as_imported(_trained_copy(module, graph, state, steps), graph, preparation).eval()
     return copied, guard.check_copy(copied, meta, program) if program else guard.Verdict()
 
 

@@ -44,6 +44,8 @@ STEPS = 3
 VERTICES, MOST_VERTICES, MOST_WITH_A_TABLE = 509, 1024, 8192
 # Results may differ by this share of their size, plus some times what a shaking moves them by.
 TOLERANCE, SHAKING, SHAKES, TIMES_THE_SHAKING = 1e-4, 1e-6, 4, 10
+# Trained weights were never meant for a made-up graph, on which they may round badly.
+TOLERANCE_OF_A_COPY = 0.01
 # A gradient that is zero but for rounding is measured by this share of the largest.
 LEAST_SHARE = 0.03
 
@@ -61,7 +63,7 @@ class Verdict:
     # Why nothing could be compared, and whether that is news to the user.
     doubt: str = ""
     is_news: bool = False
-    # A result that differs in only a few of the steps.
+    # A result that differs in only a few of the steps, or in a copy by only a little.
     passing: str = ""
 
     @property
@@ -214,6 +216,8 @@ def _step_differences(before: Arrays, ours: Arrays, theirs: Arrays) -> dict[str,
 @contextlib.contextmanager
 def _on_a_piece(module: Module, graph: GraphShape, *others: Any) -> Iterator[int]:
     """Lends the module and `others` for a graph of as many vertices as this gives."""
+    if any(it.is_inference() or not it.is_leaf for it in state_of(module).values()):
+        raise _Undecided("its tensors cannot be borrowed")
     has_tables = bool(tables_of(module, graph))
     is_small = graph.vertices <= (MOST_WITH_A_TABLE if has_tables else MOST_VERTICES)
     vertices = graph.vertices if is_small else VERTICES
@@ -384,6 +388,8 @@ def check_copy(module: Module, meta: Mapping[str, Any], program: Mapping[str, An
             (told,) = piece.rehearsed({**program, "loss": None}, weights, arrays, options, {}, 0)
             ours = {_PREDICTIONS: told["predictions"]}
             found = _differences(ours, functools.partial(twin.predict, weights))
-            return Verdict(" ".join(f"{name} {_by(it)}" for name, it in found.items()))
+            what = " ".join(f"{name} {_by(it)}" for name, it in found.items())
+            is_clear = found.get(_PREDICTIONS, 0) > TOLERANCE_OF_A_COPY
+            return Verdict(what) if is_clear else Verdict(passing=what)
 
     return _judged(compare, graph)

@@ -81,7 +81,7 @@ def trace(
         )
     with as_left_by(training):
         rest: dict[str, Any] = {
-            "loss": None if loss is None else trace_loss(loss, graph, training.is_flat)
+            "loss": None if loss is None else trace_loss(loss, module, graph, training.is_flat)
         }
 
     def checked(training: Call) -> guard.Verdict:

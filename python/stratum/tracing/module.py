@@ -30,13 +30,14 @@ from stratum.tracing.prepared import unprepare
 from stratum.tracing.recorder import Recorder, StandIn, Statistic
 from stratum.tracing.refusal import Unsupported, is_users
 from stratum.tracing.state import (
+    Changed,
     Snapshot,
+    Watch,
     again,
     borrowed,
-    check_unchanged,
+    despite_tallies,
     kept,
     restore,
-    settings,
     snapshot,
 )
 from stratum.tracing.tensors import Tensors, Traced
@@ -269,19 +270,23 @@ def _call_with(module: Module, inputs: dict[str, Any], extras: dict[str, Any]) -
 
 
 def record(
+    module: Module, graph: GraphShape, learned: set[str], *modes: bool, **options: bool
+) -> list[Call]:
+    """Calls the module once for each of `modes`, which say whether it is training."""
+    return despite_tallies(module, lambda: _record(module, graph, learned, modes, **options))
+
+
+def _record(
     module: Module,
     graph: GraphShape,
     learned: set[str],
-    *modes: bool,
+    modes: tuple[bool, ...],
     with_gradients: bool = True,
     with_matrix: bool = True,
     with_caches: bool = True,
     shares_ties: bool = False,
 ) -> list[Call]:
-    """Calls the module once for each of `modes`, which say whether it is training.
-
-    Without `with_caches`, PyG's layers forget between the calls what `cached=True` keeps.
-    """
+    """Without `with_caches`, PyG's layers forget between the calls what `cached=True` keeps."""
     state = state_of(module)
     ops = Operations({name: tuple(it.shape) for name, it in state.items()}, learned)
     ops.shares_ties = shares_ties
@@ -300,7 +305,7 @@ def record(
         twin.__dict__ = own | twin.__dict__
     recorder.watch(it for it in state.values() if it.requires_grad)
     results = []
-    first_settings: dict[bool, dict[str, Any]] = {}
+    watches: dict[bool, Watch] = {}
     with _lent(module, recorder), without_randomness(), _plain_pyg():
         state, emptied = state_of(module), forget_caches(module, graph)
         for ops.call, training in enumerate(modes):
@@ -323,9 +328,13 @@ def record(
                     shares_ties=shares_ties,
                 )
             )
-            now = settings(module) if modes.count(training) > 1 else {}
-            replaced = (name for name, it in state_of(module).items() if state.get(name) is not it)
-            check_unchanged(first_settings.setdefault(training, now), now, replaced)
+            for name, it in state_of(module).items():
+                if state.get(name) is not it:
+                    raise Changed(name)
+            if training in watches:
+                watches[training].check()
+            elif modes.count(training) > 1:
+                watches[training] = Watch(module)
             if training and (unfilled := [it for part, it in emptied if vars(part)[it] is None]):
                 raise Unsupported(
                     f"`{unfilled[0]}` has a row for each vertex or edge. Put such data into the "

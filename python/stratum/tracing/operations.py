@@ -27,7 +27,7 @@ MOST_PIECES = 1024
 _BY_VERTEX = ("features", "type_counts", "embedding", "given", "degree", "name", "draw", "dropout")
 # These have a row for each edge, and so has all that is made from them: see `edge_formulas.py`.
 _BY_EDGE = ("edge", "table", "target", "target_by_type")
-_ENTRY_BY_ENTRY = ("multiply", "combine", "map", "slice", "concat", "spread", "detach", "select")
+_ARITHMETIC = ("multiply", "combine", "slice", "concat", "spread", "detach")
 EXCHANGES = ("aggregate", "maximum", "attend", "messages")
 _WITHOUT_GRADIENT = ("detach", "positive", "less", "equal", "quotient", "group_max")
 
@@ -308,7 +308,8 @@ class Operations:
             )
             return self.record("quotient", None, list(wide))
 
-        if not steps or value.kind not in _ENTRY_BY_ENTRY:
+        is_shift = value.kind == "map" and "shift" in value.argument
+        if not steps or not (is_shift or value.kind in _ARITHMETIC):
             return value
         inputs, argument = [self._divided(it, steps - 1) for it in value.inputs], value.argument
         for at in (1, 0) if value.kind == "multiply" else ():

@@ -8,6 +8,7 @@ import contextlib
 import dis
 import functools
 import inspect
+import itertools
 import operator
 import pickle
 import random
@@ -17,7 +18,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from numbers import Number
-from typing import Any
+from typing import Any, NoReturn, TypeVar
 
 import numpy as np
 import torch
@@ -35,7 +36,11 @@ _LIBRARY_HOLDERS = (
     *(torch.optim.Optimizer, torch.optim.lr_scheduler.LRScheduler),
 )
 _TENSOR_TABLES = ("_parameters", "_buffers")
+_COUNTS = (int, float)
+_ITERATOR_MODULES = ("builtins", "itertools")
 _EMPTY = object()
+
+_Result = TypeVar("_Result")
 
 # Things that can change, each with a copy of what it held.
 Snapshot = Sequence[tuple[Any, Any]]
@@ -192,21 +197,93 @@ def _reading(thing: Any) -> Any:
     return None
 
 
-_ITERATOR_MODULES = ("builtins", "itertools")
-
-
 def _is_small_array(thing: Any) -> bool:
     is_array = type(thing) is np.ndarray and thing.dtype != object
     return is_array and thing.size <= _MOST_ENTRIES and thing.flags.writeable
 
 
-def check_unchanged(before: dict[str, Any], now: dict[str, Any], more: Iterable[str] = ()) -> None:
-    """Refuses `settings` that two calls left unlike, and any `more` that are known to change."""
-    if changed := [*(name for name, it in before.items() if now.get(name, it) != it), *more]:
-        raise Unsupported(
-            f"`{changed[0]}` changes from call to call, and a trace is made once. Keep it fixed, "
-            "and draw random numbers with `F.dropout`; only BatchNorm's statistics are followed"
+class Changed(Unsupported):
+    """Something changes from call to call. `places` hold the numbers and lists among that."""
+
+    def __init__(self, name: str, places: Sequence[tuple[Any, Any]] = ()) -> None:
+        super().__init__(
+            f"`{name}` changes from call to call, and a trace is made once. Keep it fixed, and "
+            "draw random numbers with `F.dropout`; only BatchNorm's statistics are followed"
         )
+        self.places = places
+
+
+class Watch:
+    """What `root` holds after one call, to be compared after later ones."""
+
+    def __init__(self, root: Any) -> None:
+        self.root, self.settings, self.snapshot = root, settings(root), snapshot(root)
+
+    def check(self) -> None:
+        now = settings(self.root)
+        for name, it in self.settings.items():
+            if now.get(name, it) != it:
+                raise Changed(name, list(self._places()))
+
+    def _places(self) -> Iterator[tuple[Any, Any]]:
+        grown = {id(it) for it, held in self.snapshot if type(it) is list and len(it) > len(held)}
+        for thing, held in self.snapshot:
+            entries: list[tuple[Any, Any, Any]]
+            if isinstance(thing, _Slot):
+                entries = [(None, held, thing.get())]
+            elif isinstance(thing, dict):
+                pairs = zip(held[: len(held) // 2], held[len(held) // 2 :], strict=True)
+                entries = [(key, it, thing.get(key)) for key, it in pairs]
+            elif isinstance(thing, list):
+                entries = list(zip(itertools.count(), held, thing))
+            else:
+                continue
+            for key, old, new in entries:
+                if id(new) in grown or (
+                    type(old) in _COUNTS and type(new) in _COUNTS and old != new
+                ):
+                    yield thing, key
+
+
+class _Tally:
+    """Stands for a counter or a log. It can be added to, and nothing can be learned from it."""
+
+    def _add(self, _: Any) -> "_Tally":
+        return self
+
+    def _refuse(self, *_: Any) -> NoReturn:
+        raise Unsupported("it reads a count of calls, and a trace is made once. Keep it fixed")
+
+    __add__ = __radd__ = __sub__ = append = extend = _add
+    __bool__ = __eq__ = __ne__ = __lt__ = __le__ = __gt__ = __ge__ = _refuse
+    __hash__ = __repr__ = __len__ = __index__ = __float__ = _refuse
+
+
+def despite_tallies(
+    root: Any, run: Callable[[], _Result], reader: Any = None, tries: int = 2
+) -> _Result:
+    """Runs a trace, in which numbers may change that are only counted up, and never read.
+
+    None of them may be within reach of a `reader` that takes no part in the trace.
+    """
+
+    def place(thing: Any) -> Any:
+        return (id(thing.owner), thing.name) if isinstance(thing, _Slot) else id(thing)
+
+    try:
+        return run()
+    except Changed as change:
+        if {place(it) for it, _ in change.places} & {place(it) for it, _ in snapshot(reader)}:
+            raise
+        with kept(root), contextlib.suppress(Unsupported, Exception):
+            for thing, key in change.places:
+                if isinstance(thing, _Slot):
+                    thing.set(_Tally())
+                else:
+                    thing[key] = _Tally()
+            if change.places and tries:
+                return despite_tallies(root, run, reader, tries - 1)
+        raise
 
 
 # Putting it back.

@@ -100,6 +100,13 @@ def test_every_way_into_a_copy_prepares_the_graph_once(bench):
     trained.by_layers(X, EDGES).sum().backward()
 
 
+def test_a_module_trains_and_is_checked_where_some_pairs_are_no_edges(bench, recwarn):
+    importing = PREPARED | {"disjoint_train_ratio": 0.3}
+    run = bench.job(Linker, graphs.linked(0, 1), importing=importing).train(progress=False)
+    assert_close(run.to_pyg()(X, EDGES), run.predict().values)
+    assert not [it for it in recwarn if "checked" in str(it.message)]
+
+
 class Tuned(nn.Module):
     def __init__(self, backbone):
         super().__init__()

@@ -35,7 +35,7 @@ from stratum.tracing.module import (
     tables_of,
 )
 from stratum.tracing.piece import Arrays
-from stratum.tracing.prepared import sparse_matrix, unprepare
+from stratum.tracing.prepared import OPTIONS, sparse_matrix, unprepare
 from stratum.tracing.refusal import Unsupported, is_users, quoted
 from stratum.tracing.state import borrowed, kept
 
@@ -381,8 +381,9 @@ def check_copy(module: Module, meta: Mapping[str, Any], program: Mapping[str, An
             arrays = piece.finished(
                 piece.made_up(meta, vertices), meta, "regression", width, simple
             )
-            twin, options = _Twin(module, arrays, "regression"), meta.get("preparation", {})
-            weights, options = twin.weights(), {"task": "regression", **options}
+            twin, done = _Twin(module, arrays, "regression"), meta.get("preparation", {})
+            options = {"task": "regression"} | {it: done.get(it) for it in OPTIONS}
+            weights = twin.weights()
             if weights.keys() != {it["name"] for it in program["parameters"]}:
                 raise _Undecided("the record of the run's operations is another module's")
             (told,) = piece.rehearsed({**program, "loss": None}, weights, arrays, options, {}, 0)

@@ -32,7 +32,7 @@ from stratum.tracing.module import (
 )
 from stratum.tracing.operations import Value
 from stratum.tracing.optimizer import optimized
-from stratum.tracing.prepared import Preparation, preparations
+from stratum.tracing.prepared import OPTIONS, preparations
 from stratum.tracing.recorder import Statistic
 from stratum.tracing.refusal import Unsupported, caller, definition, explained, is_users_module
 from stratum.tracing.state import names_in
@@ -171,9 +171,9 @@ def _check(module: Module, meta: Mapping[str, Any]) -> None:
     for_all = torch.nn.modules.module
     if for_all._global_backward_hooks or for_all._global_backward_pre_hooks:
         raise Unsupported("a backward hook is registered for all modules. Remove it")
-    ours = Preparation(meta["features"], **meta.get("preparation", {}))
-    for option in ("normalize_features", "undirected"):
-        is_done = getattr(ours, option) or (option == "undirected" and meta["symmetric"])
+    done = meta.get("preparation", {})
+    for option in OPTIONS:
+        is_done = done.get(option) or (option == "undirected" and meta["symmetric"])
         if not is_done and any(getattr(it.preparation, option) for it in preparations(module)):
             warn(
                 f"the module comes from a run whose dataset was imported with `{option}`, and "

@@ -18,6 +18,9 @@ Role = Literal["x", "graph", "edges", "data"]
 # By an argument's name, or by its place among `*args`.
 Roles = dict[str | int, Role]
 
+# Those of import's options that are repeated on any graph.
+OPTIONS = ("normalize_features", "undirected")
+
 USUAL_ROLES: Roles = {
     "x": "x",
     "edge_index": "graph",

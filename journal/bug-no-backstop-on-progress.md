@@ -17,8 +17,9 @@ simulation found a loop of fetching and removing one copy that passed for progre
 
 **Tests.** `tests/test_standstills.py` stops one thread of a node with ptrace, which nothing foresees, and hangs a mount under
 agents and under `train`. They were seen to fail without the fix. `crates/simulation/tests/standstills.rs` has deadlocks and hung
-tiles. PROOF No test hangs a spill disk: that takes the path that `stalls/hung_dataset.py` takes. The silences of G3 and K24 were
-not reproduced.
+tiles. With the coordinator's word on refused writes (D1) taken out, a full etcd was told by the backstop alone, 7.7 s after the
+fault. No test hangs a spill disk: that takes the path that `stalls/hung_dataset.py` takes. The silences of G3 and K24 were not
+reproduced.
 
 **Cost.** Three small files of `/proc` are read twice a second for each working thread of an idle node. A thread that spins is
 taken for work. `resumed` can come half a second later.

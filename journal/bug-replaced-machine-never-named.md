@@ -6,6 +6,7 @@
 
 **Fix.** When the placement changes, the monitor tells of any replaced machine whose nodes the present stall does not name.
 
-**Tests.** `a_machine_that_is_replaced_before_it_was_missed_is_named`. KONE
+**Tests.** `a_machine_that_is_replaced_before_it_was_missed_is_named`. It was not run without the fix. Other changes alter what a
+seed deals, so this fix was also applied alone to c4cd5c8, where both seeds then pass.
 
 **Cost.** One more `stalled` event in such a case.

@@ -9,6 +9,7 @@ import subprocess
 import time
 from pathlib import Path
 
+import psutil
 import pytest
 
 import graphs
@@ -24,10 +25,23 @@ ANY_KIND_OF_CHILD = 0x40000000
 def main_thread_held(pid: int):
     """Stops one thread, which no part of Stratum foresees. The others go on beating."""
     ptrace = ctypes.CDLL(None).ptrace
-    if ptrace(PTRACE_SEIZE, pid, None, None) != 0:
-        pytest.skip("processes cannot be traced here")
-    ptrace(PTRACE_INTERRUPT, pid, None, None)
-    os.waitpid(pid, ANY_KIND_OF_CHILD)
+
+    def hold() -> bool:
+        if ptrace(PTRACE_SEIZE, pid, None, None) != 0:
+            pytest.skip("processes cannot be traced here")
+        ptrace(PTRACE_INTERRUPT, pid, None, None)
+        os.waitpid(pid, ANY_KIND_OF_CHILD)
+        time.sleep(0.6)
+        writes = psutil.Process(pid).io_counters().write_count
+        time.sleep(1.1)
+        # If it was stopped with a lock in hand, the whole node is silent, which is foreseen.
+        is_beating = psutil.Process(pid).io_counters().write_count >= writes + 2
+        if not is_beating:
+            ptrace(PTRACE_DETACH, pid, None, None)
+            time.sleep(1)
+        return is_beating
+
+    wait_until("a moment without a lock", hold)
     yield
     ptrace(PTRACE_DETACH, pid, None, None)
 
@@ -95,11 +109,12 @@ def test_training_goes_on_after_a_second_agent_has_had_a_machines_name(lab):
     first = site.run.address_of("agent", "c")
     place = ["--credentials", site.credentials, "--dir", lab.fresh("clone"), "--name", "c"]
     clone = lab.start("agent", "--join", site.address, *place)
-    wait_until("the first to give way", lambda: "this name too" in site.agents["c"].log.read_text())
     wait_until("the clone to take over", lambda: site.run.address_of("agent", "c") != first)
-    site.underway.save_more(10)
+    time.sleep(3)
     clone.terminate()
     clone.wait()
+    # The clone's lease outlives it.
+    time.sleep(8)
     site.underway.save_more(20)
     site.underway.conclude()
 

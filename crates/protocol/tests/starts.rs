@@ -107,3 +107,17 @@ fn a_log_that_ends_at_a_skipped_epoch_catches_up() {
     log.extend([&first, &after(Some(&first), 1), &after(Some(&first), 50)]);
     assert_eq!(log.latest().map(|last| (last.first_epoch(), last.epoch)), Some((2, 50)));
 }
+
+#[test]
+fn a_machine_that_is_replaced_before_it_was_missed_is_named() {
+    let placement = ["a", "b", "spare"].map(Machine::from).into();
+    let run = RunState { generation: 2, placement, ..RunState::default() };
+    let replaced = Heartbeat { run: Some(Arc::new(run)), ..loading() };
+    let stall =
+        first_stall(|now| [if now < LATE { loading() } else { replaced.clone() }, loading(), loading()]);
+    let stall = stall.expect("a stall");
+    assert!(
+        stall.unreachable == [NodeId(2)] && stall.reason.starts_with("machine c is replaced"),
+        "{stall:?}"
+    );
+}

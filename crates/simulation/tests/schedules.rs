@@ -5,7 +5,7 @@ use stratum_simulation::{Bug, simulate, simulate_lasting, simulate_saving_every}
 
 #[test]
 fn no_schedule_breaks_a_promise() {
-    (0..1000).into_par_iter().for_each(|seed| {
+    (0..1000).into_par_iter().chain([10_091, 1_005_283]).for_each(|seed| {
         simulate(seed, None, false).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
     });
 }

@@ -51,14 +51,6 @@ fn a_split_that_widens_as_etcd_is_founded_leaves_the_new_one_waiting() -> Outcom
 }
 
 #[test]
-fn a_machine_that_is_replaced_before_it_was_missed_is_named() -> Outcome {
-    let mut world = World::new(Setup { machines: 5, spares: 2, ..Setup::default() });
-    world.run_to_epoch(3)?;
-    world.suffer(Split(3), Duration::from_millis(25_100))?;
-    world.suffer(PowerLoss(4), A_MINUTE)
-}
-
-#[test]
 fn a_coordinator_that_most_machines_do_not_hear_gives_way() -> Outcome {
     let mut world = World::new(Setup { machines: 5, spares: 1, ..Setup::default() });
     world.run_to_epoch(3)?;

@@ -9,7 +9,6 @@ import subprocess
 import time
 from pathlib import Path
 
-import psutil
 import pytest
 
 import graphs
@@ -26,16 +25,23 @@ def main_thread_held(pid: int):
     """Stops one thread, which no part of Stratum foresees. The others go on beating."""
     ptrace = ctypes.CDLL(None).ptrace
 
+    def beats() -> int:
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            with contextlib.suppress(OSError):  # It has just ended.
+                if (thread / "comm").read_text() == "heartbeat\n":
+                    return int((thread / "io").read_text().split("syscw:")[1].split()[0])
+        raise AssertionError("the node has no heartbeat")
+
     def hold() -> bool:
         if ptrace(PTRACE_SEIZE, pid, None, None) != 0:
             pytest.skip("processes cannot be traced here")
         ptrace(PTRACE_INTERRUPT, pid, None, None)
         os.waitpid(pid, ANY_KIND_OF_CHILD)
         time.sleep(0.6)
-        writes = psutil.Process(pid).io_counters().write_count
+        before = beats()
         time.sleep(1.1)
         # If it was stopped with a lock in hand, the whole node is silent, which is foreseen.
-        is_beating = psutil.Process(pid).io_counters().write_count >= writes + 2
+        is_beating = beats() > before
         if not is_beating:
             ptrace(PTRACE_DETACH, pid, None, None)
             time.sleep(1)

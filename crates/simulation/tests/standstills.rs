@@ -68,3 +68,15 @@ fn writes_that_etcd_refuses_are_told_while_the_nodes_still_run_ahead() -> Outcom
     assert_eq!(world.starts(), 1);
     Ok(())
 }
+
+#[test]
+fn a_spare_that_keeps_restarting_hides_no_standstill() -> Outcome {
+    let mut world = training(Setup { spares: 1, ..Setup::default() })?;
+    world.strike(Deadlock(1));
+    for _ in 0..5 {
+        world.suffer(PowerLoss(3), TEN_SECONDS / 10)?;
+        world.run(TEN_SECONDS / 5)?;
+    }
+    assert_eq!(world.transcript().len(), 1);
+    Ok(())
+}

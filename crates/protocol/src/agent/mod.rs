@@ -87,6 +87,8 @@ pub struct Agent {
     /// When work last moved on the machine, and when data last did on its nodes' links.
     moved_at: Time,
     exchanged_at: Option<Time>,
+    /// When the agent itself last worked on tiles or checkpoints, which is all that the run waits for of a spare.
+    served_at: Option<Time>,
     /// The epochs that it has fetched since the run last got anywhere. To fetch one again is no progress.
     fetched: BTreeSet<Epoch>,
     etcd_member: Option<bool>,
@@ -118,6 +120,7 @@ impl Agent {
             has_found_etcd: false,
             moved_at: now,
             exchanged_at: None,
+            served_at: None,
             fetched: BTreeSet::new(),
             etcd_member: None,
             etcd_is_changing: false,
@@ -236,6 +239,7 @@ impl Agent {
         };
         if has_moved {
             self.moved_at = now;
+            self.served_at = matches!(event, DiskEvent::Fetched(..)).then_some(now).or(self.served_at);
         }
         self.storage.on(now, event);
     }
@@ -256,7 +260,21 @@ impl Agent {
 
     /// The agent's own work has moved: on tiles, on checkpoints, or on founding etcd.
     pub fn on_progress(&mut self, now: Time) {
-        self.moved_at = now;
+        (self.moved_at, self.served_at) = (now, Some(now));
+    }
+
+    /// How long no work has moved, in whole heartbeats. A spare that only starts and joins, however often, does none.
+    fn still_for(&self, now: Time) -> Duration {
+        let told = self.directive.as_ref().map(|directive| &directive.run.placement);
+        let placement = told.or(self.spec.as_ref().map(|spec| &spec.machines));
+        let since = if placement.is_none_or(|it| it.contains(&self.name)) {
+            Some(self.moved_at)
+        } else {
+            self.served_at
+        };
+        let beats = since
+            .map_or(u32::MAX, |since| (now.saturating_sub(since).as_millis() / HEARTBEAT.as_millis()) as u32);
+        if beats >= 3 { HEARTBEAT * beats } else { Duration::ZERO }
     }
 
     /// Whether etcd has answered under the present assignment.
@@ -399,7 +417,6 @@ impl Agent {
             let quarters = (now.saturating_sub(since).as_millis() / (HEARTBEAT / 2).as_millis()) as u32;
             (quarters >= 6).then(|| (part, HEARTBEAT / 2 * quarters))
         };
-        let beats_still = (now.saturating_sub(self.moved_at).as_millis() / HEARTBEAT.as_millis()) as u32;
         Heartbeat {
             assignment: self.assignment(),
             incarnation: self.incarnation(),
@@ -410,7 +427,7 @@ impl Agent {
                 .chain(awaited)
                 .filter_map(silence)
                 .collect(),
-            still_for: if beats_still >= 3 { HEARTBEAT * beats_still } else { Duration::ZERO },
+            still_for: self.still_for(now),
             is_exchanging: self.exchanged_at.is_some_and(|at| now < at + LATE),
             etcd_member: self.etcd_member,
             etcd_is_changing: self.etcd_is_changing,

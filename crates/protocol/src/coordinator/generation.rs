@@ -195,6 +195,7 @@ impl Coordinator {
         let mut cuts = self.detector.diagnose(&self.spec, &self.run.placement, patience * tries);
         cuts.retain(|stall| stall.cause == Cause::Network && self.detector.is_calm_for(SILENCE));
         if self.detector.still_for() >= patience * tries
+            && self.run.placement.iter().all(|machine| self.current(machine).is_some())
             && self.detector.is_quiet_for(patience)
             && self.refused.is_none()
             && self.hopeless_failure().is_none()

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rayon::prelude::*;
 use stratum_protocol::{Goal, Leave};
 use stratum_simulation::Fault::*;
 use stratum_simulation::{Setup, World};
@@ -285,4 +286,32 @@ fn nodes_that_are_behind_what_was_saved_elsewhere_start_again_from_there() -> Ou
     world.run(seconds(10.0))?;
     assert!(world.committed() > 203, "{}", world.committed());
     Ok(())
+}
+
+#[test]
+fn no_mix_of_read_errors_and_other_faults_costs_a_kept_epoch() {
+    let schedule = |seed: u64| -> Outcome {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let (machines, spares, machines_per_kernel) = (rng.usize(2..5), rng.usize(..3), rng.usize(1..3));
+        let mut world = training(Setup { machines, spares, machines_per_kernel, seed, ..Setup::default() })?;
+        for _ in 0..3 {
+            let failing = Vec::from_iter((0..machines + spares).filter(|_| rng.u8(..3) > 0));
+            failing.iter().for_each(|&host| world.strike(ReadErrors(host)));
+            world.run(seconds(20.0 * rng.f64()))?;
+            let host = rng.usize(..machines + spares);
+            let others =
+                [KillCoordinator, KillNode(host), PowerLoss(host), Blackout, Unplug(host), FullDisk(host)];
+            world.suffer(others[rng.usize(..others.len())], seconds(30.0 * rng.f64()))?;
+            world.run(seconds(10.0 * rng.f64()))?;
+            failing.iter().for_each(|&host| world.heal(ReadErrors(host)));
+            world.run_to_epoch(world.saved() + 40)?;
+            let kept = [0, BEST].map(|epoch| world.holders(epoch).len());
+            if kept.iter().any(|&copies| copies < 2) {
+                return Err(format!("epoch 0 and the best have {kept:?} copies"));
+            }
+        }
+        Ok(())
+    };
+    let broken = (0..300).into_par_iter().filter_map(|seed| Some((seed, schedule(seed).err()?)));
+    assert_eq!(broken.collect::<Vec<_>>(), []);
 }

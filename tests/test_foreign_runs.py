@@ -2,11 +2,13 @@
 
 import json
 import shutil
+import zlib
 
 import pytest
 
 import graphs
 from harness import Run, grid
+from sites import Site
 
 
 @pytest.fixture
@@ -67,6 +69,24 @@ def test_a_run_does_not_resume_in_silence_under_other_arithmetic(lab, job):
     edit_assignment(run, lambda it: it["subject"].pop("arithmetic"))
     assert "it cannot be checked" in lab.stratum("train", job).stderr
     assert run.latest_epoch() == 8
+
+
+def test_an_agent_does_not_take_a_run_up_under_other_arithmetic(lab):
+    site = Site(lab)
+    site.underway.train.kill()
+    for name, change in ("a", {}), ("b", {"weights_sha256": "other"}):
+        site.agents[name].terminate()
+        site.agents[name].finish()
+        [path] = lab.folder.glob(f"{name}/*/assignment")
+        assignment = json.loads(path.read_text().partition(" ")[2])
+        assignment["subject"]["arithmetic"] |= change | {"executable_bytes": 1}
+        text = json.dumps(assignment)
+        path.write_text(f"{zlib.crc32(text.encode()):08x} {text}\n")
+    same, other = (site.join(name, site.address) for name in "ab")
+    same.wait_for("its port", lambda: "listens at" in same.log.read_text())
+    other.wait_for("a word", other.log.read_text)
+    assert "computes this job otherwise" in other.log.read_text()
+    other.finish(code=2)
 
 
 def test_the_trial_of_arithmetic_goes_through_what_the_job_uses(lab):

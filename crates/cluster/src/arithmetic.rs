@@ -13,8 +13,13 @@ use stratum_graph::{Labels, Meta};
 use stratum_job::{Job, ModelSpec, TrainingSpec};
 use stratum_model::shard::{self, Snapshot};
 use stratum_model::{Model, Reference};
+use stratum_protocol::Goal;
+use stratum_wire::Credentials;
 
-use crate::assignment::Subject;
+use crate::agent::{ASSIGNMENT_FILE, Options};
+use crate::assignment::{Assignment, Subject};
+use crate::disk::store_at;
+use crate::process::executable;
 
 const VERTICES: u32 = 96;
 
@@ -28,6 +33,9 @@ pub struct Arithmetic {
     /// Only equal trials can be compared. A trial that is changed needs a new name.
     trial: String,
     weights_sha256: String,
+    /// Lets an agent of the very same build do without the trial.
+    #[serde(default)]
+    executable_bytes: u64,
 }
 
 impl Arithmetic {
@@ -45,7 +53,7 @@ impl Arithmetic {
         };
         let trial = |name: &str, job: &Job, graph: InMemoryGraph, own| {
             let weights_sha256 = train(job, &graph, own, &scratch.path().join(name)).ok()?;
-            Some(Self { trial: name.into(), weights_sha256 })
+            Some(Self { trial: name.into(), weights_sha256, executable_bytes: executable_bytes() })
         };
         let is_small = model.tables().is_empty()
             && model.parameters.iter().map(|it| it.entries()).sum::<usize>() <= MOST_ENTRIES
@@ -73,7 +81,9 @@ impl Arithmetic {
 
     /// Refuses to compute on from epochs that a build with other arithmetic has saved in `run`.
     pub fn require_same(now: Option<&Self>, earlier: Option<&Self>, run: &Path) -> Result<()> {
-        if now.zip(earlier).is_some_and(|(now, earlier)| now.trial == earlier.trial && now != earlier) {
+        if now.zip(earlier).is_some_and(|(now, earlier)| {
+            now.trial == earlier.trial && now.weights_sha256 != earlier.weights_sha256
+        }) {
             bad_input!(
                 "the run in {} was begun by a build of Stratum that computes this job otherwise, so it would match \
                  neither build's reference. Go on with that build, or export the weights and give them to a new \
@@ -93,6 +103,25 @@ impl Arithmetic {
             ));
         }
     }
+}
+
+/// Refuses to start an agent that would take a run up again, with no `stratum train` to check it, under other arithmetic.
+pub fn check_agent(options: &Options) -> Result<()> {
+    // The agent itself says what is wrong with its options.
+    let Ok(credentials) = Credentials::load(&options.credentials) else { return Ok(()) };
+    let store = store_at(options.dir.join(credentials.id()));
+    let Ok(assignment) = store.load::<Assignment>(ASSIGNMENT_FILE) else { return Ok(()) };
+    let Assignment { spec, subject, .. } = assignment.standing();
+    let earlier = subject.arithmetic.as_ref().filter(|it| it.executable_bytes != executable_bytes());
+    let (Goal::Train(training), Some(earlier)) = (spec.goal, earlier) else { return Ok(()) };
+    if store.survey(0).commit_log.latest().is_some_and(|latest| latest.ends(&training)) {
+        return Ok(());
+    }
+    Arithmetic::require_same(Arithmetic::of(subject).as_ref(), Some(earlier), &store.0.root)
+}
+
+fn executable_bytes() -> u64 {
+    std::fs::metadata(executable()).map_or(0, |it| it.len())
 }
 
 fn graph(features: usize, labels: Labels) -> InMemoryGraph {

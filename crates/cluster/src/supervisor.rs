@@ -22,6 +22,9 @@ const EXIT_CODE_OF_BAD_INPUT: i32 = BadInput::EXIT_CODE as i32;
 
 /// Runs agents one after another until `stop` is set, one is dismissed, or one finds its options wrong.
 pub fn supervise(options: &Options, stop: &AtomicBool, note: &dyn Fn(String)) -> Result<()> {
+    if !options.emulated {
+        crate::arithmetic::check_agent(options)?;
+    }
     // The agent's orphans then become ours, so we can wait until the last is gone.
     unix::set_child_subreaper(Some(unix::getpid()))?;
     let mut last_complaint = String::new();

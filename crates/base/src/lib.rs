@@ -13,6 +13,22 @@ pub use cadence::Cadence;
 pub use process::{lock, peak_resident_bytes, say, warn};
 pub use units::{ByteRate, ByteSize};
 
+/// Memory and disk: what a machine has for a run, or what its part in one takes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Room {
+    /// For its nodes.
+    pub memory_bytes: u64,
+    /// For its tiles, checkpoints and spills.
+    pub disk_bytes: u64,
+}
+
+impl Room {
+    /// Whether it is enough for `needs`.
+    pub fn holds(self, needs: Self) -> bool {
+        self.memory_bytes >= needs.memory_bytes && self.disk_bytes >= needs.disk_bytes
+    }
+}
+
 macro_rules! id {
     ($(#[$doc:meta])* $name:ident) => {
         $(#[$doc])*

@@ -8,7 +8,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
-use stratum_base::{NodeId, bad_input};
+use stratum_base::{NodeId, Room, bad_input};
 use stratum_graph::Meta;
 use stratum_job::{BestBy, ClusterSpec, Job, KeepEpochs, ModelSpec, TrainingSpec};
 use stratum_model::{Model, shard};
@@ -196,20 +196,23 @@ impl Assignment {
         };
         let machines = (0..).zip(&resources.machines);
         let mut machines: Vec<_> =
-            machines.map(|(index, machine)| (Machine::from(&*machine.name), nodes_on(index))).collect();
-        machines.sort_by_key(|(_, nodes)| nodes.is_empty());
-        // A machine without nodes is a spare, unless saving cannot do without it.
-        let copies = subject.job.cluster.copies() as usize;
-        let slots = machines.iter().filter(|(_, nodes)| !nodes.is_empty()).count().max(copies);
-        let others =
-            machines.split_off(slots.min(machines.len())).into_iter().map(|(name, _)| name).collect();
+            machines.map(|(index, it)| (index as usize, it, nodes_on(index))).collect();
+        // A machine without nodes is a spare, unless the plan needs its disk for copies.
+        let is_spare = |index: usize| planned.needs[index] == Room::default();
+        machines.sort_by_key(|(index, _, nodes)| (nodes.is_empty(), is_spare(*index)));
+        let slots = machines.iter().filter(|(index, ..)| !is_spare(*index)).count();
+        let needs = machines[..slots].iter().map(|(index, ..)| planned.needs[*index]).collect();
+        let mut machines =
+            Vec::from_iter(machines.into_iter().map(|(_, it, nodes)| (Machine::from(&*it.name), nodes)));
+        let others = machines.split_off(slots).into_iter().map(|(name, _)| name).collect();
         let (machines, slots) = machines.into_iter().unzip();
         let spec = RunSpec {
             earlier_slots: None,
             rivals: Vec::new(),
             id: AssignmentId::default(),
             goal,
-            copies,
+            copies: subject.job.cluster.copies() as usize,
+            needs,
             stages: plan.stages(),
             slots,
             machines,
@@ -249,9 +252,21 @@ impl Assignment {
     }
 
     /// Hands each slot to the machine that `placement` has in it, for an assignment that follows this one.
-    pub fn readdress(&mut self, placement: &[Machine]) {
+    ///
+    /// A spare may be smaller than the machine that it has replaced, so later plans count on no more than `room_of` it.
+    pub fn readdress(&mut self, placement: &[Machine], room_of: impl Fn(&Machine) -> Option<Room>) {
+        let before = self.resources.machines.clone();
         let names = self.resources.machines.iter_mut().map(|machine| &mut machine.name);
         rename(names, &self.spec.machines, placement);
+        for (now, _) in
+            self.resources.machines.iter_mut().zip(before).filter(|(now, then)| now.name != then.name)
+        {
+            if let Some(room) = room_of(&now.name.as_str().into()) {
+                now.hardware.memory_bytes = now.hardware.memory_bytes.min(room.memory_bytes);
+                now.hardware.disk_bytes = now.hardware.disk_bytes.min(room.disk_bytes);
+                now.hardware.disk = None;
+            }
+        }
         self.spec.machines = placement.to_vec();
     }
 }

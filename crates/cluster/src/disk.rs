@@ -26,6 +26,12 @@ pub struct Folder {
     mirror: Option<Arc<Mirror>>,
 }
 
+/// The disk of `folder`, on which the run has its `own` folders. A host that cannot be told from others gets a lot.
+pub fn measure(folder: &Path, own: &[PathBuf]) -> io::Result<stratum_planner::Disk> {
+    let kernel = crate::process::location().map_or_else(|| fastrand::u64(..), |host| host.kernel);
+    stratum_planner::Disk::measure(folder, own, kernel)
+}
+
 /// The store in `path`.
 pub fn store_at(path: impl Into<PathBuf>) -> Store<Folder> {
     Store(Folder { root: path.into(), mirror: None })

@@ -165,7 +165,9 @@ impl Process {
     ) -> io::Result<Self> {
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         // glibc reserves 64 MB of address space for each further arena, which a cap counts.
-        confine(command.env("MALLOC_ARENA_MAX", "1"), cap_bytes);
+        command.env("MALLOC_ARENA_MAX", "1");
+        // Left to itself, it raises this to the largest block that has been freed, and keeps such blocks from then on.
+        confine(command.env("MALLOC_MMAP_THRESHOLD_", (128 << 10).to_string()), cap_bytes);
         let mut child = command.spawn()?;
         let pipes = child.stdin.take().zip(child.stdout.take()).zip(child.stderr.take());
         let ((mut stdin, stdout), stderr) = pipes.expect("all three are piped");

@@ -35,7 +35,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stratum_base::timeouts::{POLL, PROMPT};
 use stratum_base::{BadInput, Corrupt, bad_input, private, warn};
-use stratum_job::Job;
+use stratum_job::{Job, Launcher};
+use stratum_planner::Disk;
 use stratum_protocol::Machine;
 use stratum_wire::Credentials;
 
@@ -89,6 +90,21 @@ impl RunFolder {
 
     pub(crate) fn machine(&self, name: &str) -> PathBuf {
         self.path(MACHINES).join(name)
+    }
+
+    /// Its disk, with the room that the checkpoints of a run under `launcher` have there already.
+    pub fn disk(&self, launcher: Launcher) -> Result<Disk> {
+        let own: &[&str] = match launcher {
+            Launcher::Local => &[MACHINES],
+            Launcher::Slurm => &[MACHINES, KEPT],
+            _ => &[KEPT],
+        };
+        // What a plan leaves over is for these, so they do not count against a later one.
+        let small =
+            [ETCD, CREDENTIALS, EVENTS, JOB, DATASET, PLAN, NODES, TRACE, ASSIGNMENT, IDS, NAMES, ROSTER];
+        let spares = small.map(|name| self.path(format!(".{name}.spare")));
+        let own = Vec::from_iter(own.iter().chain(&small).map(|name| self.path(name)).chain(spares));
+        disk::measure(&self.0, &own).with_context(|| format!("measuring the disk of {}", self.0.display()))
     }
 
     /// The two stores into which the kept epochs are collected, with their names. Either may be missing.

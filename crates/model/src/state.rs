@@ -118,6 +118,11 @@ impl State {
         if optimizer.predict_weights && staleness > 0 { staleness as usize + 1 } else { 0 }
     }
 
+    /// How many sets of all the parameters a state has, and so a checkpoint: versions, forecasts and moments.
+    pub fn sets(optimizer: &OptimizerSpec, staleness: u64) -> u64 {
+        staleness + 1 + (Self::forecasts(optimizer, staleness) + Optimizer::moments(optimizer)) as u64
+    }
+
     /// How many steps have been applied.
     pub fn version(&self) -> u64 {
         self.version

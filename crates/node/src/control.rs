@@ -15,9 +15,6 @@ use stratum_model::Model;
 pub use stratum_model::Scores;
 use stratum_plan::Plan;
 
-/// How many finished epochs may be waiting to be saved before the nodes wait too.
-pub const UNSAVED_EPOCHS: u64 = 4;
-
 /// All that stays the same for a node's life.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Setup {
@@ -85,7 +82,7 @@ pub enum Order {
     Start(Start),
     /// Abandons the generation under way. Tiles stay loaded.
     Halt,
-    /// This epoch is saved, so training may run [`UNSAVED_EPOCHS`] beyond it.
+    /// This epoch is saved, so training may run [`Plan::unsaved_epochs`] beyond it.
     Saved(u64),
 }
 

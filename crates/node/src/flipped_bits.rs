@@ -42,6 +42,7 @@ fn lone_cell(folder: &Path, kind: &str, stash: Stash) -> Result<(Cell, Memory)> 
         stash: vec![stash; model.layers()],
         delta_coding: false,
         cells: vec![stratum_plan::Cell { machine: 0, threads: 1 }],
+        unsaved_epochs: stratum_plan::MOST_UNSAVED_EPOCHS,
     };
     let state = shard::initial_state(&model, &job)?;
     let (cell, mut memory) = Cell::load(Setup {

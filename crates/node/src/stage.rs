@@ -9,11 +9,11 @@ use stratum_base::{Stage, peak_resident_bytes};
 use stratum_kernels::binned;
 use stratum_model::means::{self, Means};
 use stratum_model::{Scores, diverged, shard};
-use stratum_plan::{Action, in_flight, schedule};
+use stratum_plan::{Action, epochs_in_flight, schedule};
 
 use crate::cell::{Cell, Memory};
 use crate::collective::Replicas;
-use crate::control::{EpochDone, Report, Setup, Shard, Start, Task, UNSAVED_EPOCHS};
+use crate::control::{EpochDone, Report, Setup, Shard, Start, Task};
 use crate::generation::Generation;
 use crate::handoff::{Flow, StageLinks};
 use crate::mesh::Mesh;
@@ -388,9 +388,8 @@ impl<'a> Trainer<'a> {
             let _timer = self.timeline.time("save", self.memory.state.version());
             // Later stages acknowledge an epoch only once the batches now in flight have reached them.
             let Setup { plan, training, .. } = &self.cell.setup;
-            let behind = in_flight(Stage(0), plan.stages(), training.staleness) as u64 - 1;
-            let vouched = epoch.saturating_sub(behind / training.batches_per_epoch);
-            generation.saved.wait_for(cadence.saved_before(vouched, UNSAVED_EPOCHS - 1), generation)?;
+            let vouched = epoch.saturating_sub(epochs_in_flight(plan.stages(), training));
+            generation.saved.wait_for(cadence.saved_before(vouched, plan.unsaved_epochs - 1), generation)?;
         }
         Ok(())
     }

@@ -67,6 +67,7 @@ fn random_plan(dice: &mut Dice, dataset: &Dataset, layers: usize, hub_degrees: &
             .collect(),
         delta_coding: (partitions + cuts.len()) % 3 < 2,
         layers: cuts.windows(2).map(|ends| ends[0]..ends[1]).collect(),
+        unsaved_epochs: stratum_plan::MOST_UNSAVED_EPOCHS,
     };
     // Some plans list no mirrors, some a few, and some half of all that there could be.
     let (dice, vertices) = (&mut Dice(dice.0.split(1), 0), 0..dataset.meta().vertices as u32);

@@ -41,7 +41,7 @@ pub const TLS_LINK_BYTES: u64 = 256 << 10;
 const LEAST_WINDOW_BYTES: usize = 256 << 10;
 const MOST_WINDOW_BYTES: usize = 4 << 20;
 
-/// Links share their machine's network. Windows of over a megabyte each add up to no more than this.
+/// Links share their machine's network. Windows of over half a megabyte each add up to no more than this.
 const ALL_WINDOWS_BYTES: usize = 12 << 20;
 
 /// About how many entries of its own rows a thread sums in one round of an exchange. They stay in cache.
@@ -229,7 +229,7 @@ pub struct Budget {
 }
 
 impl Budget {
-    /// The address space that the node never exceeds, and so its resident size too.
+    /// What the node's address space and its sockets never exceed together.
     pub fn memory_bytes(&self) -> u64 {
         self.items.iter().map(|(_, bytes)| bytes).sum()
     }
@@ -293,7 +293,7 @@ impl Demand<'_> {
         }
         let rows = (counts.tiles as usize + (counts.mirrors as usize).div_ceil(tile_rows)) * tile_rows;
         let links = self.partitions as usize + 1;
-        let window_bytes = (2 * rows * width / links).min((ALL_WINDOWS_BYTES / links).max(1 << 20));
+        let window_bytes = (2 * rows * width / links).min((ALL_WINDOWS_BYTES / links).max(512 << 10));
         let hubs = counts.mirrored.min(self.hubs).min(64 + 2 * self.hubs / u64::from(self.partitions));
         let delta_width = program.routines().into_iter().filter_map(Routine::delta_width).max();
         let delta_width = delta_width.filter(|_| self.delta_coding);
@@ -364,6 +364,8 @@ impl Demand<'_> {
             ("mirrors' features", 4 * self.counts.mirrors * (held.features + held.labels) as u64),
             ("loading the graph", loading),
             ("links", link_bytes * (u64::from(self.partitions) + 1)),
+            // The kernel holds at most a window of what a link sends, and one of what it receives.
+            ("sockets", 2 * layout.window_bytes as u64 * (u64::from(self.partitions) + 1)),
             ("process", PROCESS_BYTES + self.description_bytes()),
         ]);
         items.retain(|&(_, bytes)| bytes > 0);
@@ -373,11 +375,7 @@ impl Demand<'_> {
 
     /// How many numbers there are for each entry of a parameter: versions, forecasts, moments and gradients.
     fn copies(&self, layout: &Layout) -> u64 {
-        let (optimizer, staleness) = (self.optimizer, self.training.staleness);
-        staleness
-            + 1
-            + (State::forecasts(optimizer, staleness) + Optimizer::moments(optimizer) + layout.gradients)
-                as u64
+        State::sets(self.optimizer, self.training.staleness) + layout.gradients as u64
     }
 
     /// The partition's rows of the stage's tables, and their ids.

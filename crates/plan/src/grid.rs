@@ -86,6 +86,16 @@ pub struct Plan {
     pub delta_coding: bool,
     /// Each node's place, by [`NodeId`].
     pub cells: Vec<Cell>,
+    /// How many finished epochs may be waiting to be saved before the nodes wait too. Each takes disk.
+    #[serde(default = "most_unsaved_epochs")]
+    pub unsaved_epochs: u64,
+}
+
+/// [`Plan::unsaved_epochs`] where the disks have room.
+pub const MOST_UNSAVED_EPOCHS: u64 = 4;
+
+fn most_unsaved_epochs() -> u64 {
+    MOST_UNSAVED_EPOCHS
 }
 
 impl Plan {

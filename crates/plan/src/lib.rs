@@ -16,9 +16,9 @@ pub use budget::{
     PREDICTED_WORDS, STACK_BYTES, TLS_LINK_BYTES, Workload, delegated_edge_words,
 };
 pub use fetching::Fetching;
-pub use grid::{Cell, Counts, Flow, Plan};
+pub use grid::{Cell, Counts, Flow, MOST_UNSAVED_EPOCHS, Plan};
 pub use mirrors::{Choices, Cover, ListedMirrors, MirrorIndex, VertexSet};
 pub use program::{Instruction, Matrices, Place, Program, Routine, Shape, Step, Work};
 pub use room::Room;
-pub use schedule::{Action, in_flight, schedule};
+pub use schedule::{Action, epochs_in_flight, in_flight, schedule};
 pub use stratum_job::Stash;

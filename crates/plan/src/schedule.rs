@@ -29,6 +29,12 @@ pub fn in_flight(stage: Stage, stages: u32, staleness: u64) -> usize {
     (most * u64::from(stages - stage.0)).div_ceil(stages.into()) as usize
 }
 
+/// How many whole epochs the batches in flight amount to. The last stage steps up to so many ahead of the first, and
+/// vouches for an epoch only once they have reached it.
+pub fn epochs_in_flight(stages: u32, training: &TrainingSpec) -> u64 {
+    (in_flight(Stage(0), stages, training.staleness) as u64 - 1) / training.batches_per_epoch
+}
+
 /// A stage's actions for some batches, which begin and end on an epoch's boundary.
 ///
 /// Every stage sees what flows forward (passes, evaluations and clipped steps) in the same order.

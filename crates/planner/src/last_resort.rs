@@ -88,6 +88,7 @@ mod tests {
         cores: 2,
         memory_bytes: 1 << 40,
         disk_bytes: 1 << 40,
+        disk: None,
         core_flops: 100e9,
         disk_bytes_per_second: 1e9,
         link_bytes_per_second: 1e9,

@@ -9,7 +9,8 @@ use stratum_job::Job;
 use stratum_model::OpNode;
 use stratum_plan::{Budget, Counts, Demand, Stash, in_flight};
 
-use crate::cache::{Disks, checkpoint_bytes};
+use crate::checkpoints::Checkpoints;
+use crate::disks::{Disks, Tenants};
 use crate::placement::{Allotment, Placement};
 use crate::resources::Resources;
 use crate::search::Search;
@@ -72,8 +73,8 @@ impl<'a> Layout<'a> {
             }
         });
         let (classes, stages) = (classes.collect(), placement.machine_of.len() as u32 / split.partitions());
-        let checkpoints = checkpoint_bytes(job, &programs.model, resources.machines.len());
-        let disks = Disks::new(resources, &split.footprints, &placement.machine_of, checkpoints);
+        let checkpoints = Checkpoints::new(job, programs.set_bytes, split.partitions(), stages);
+        let disks = Tenants::new(resources, &split, &placement.machine_of, &checkpoints).disks(&checkpoints);
         let delta_coding = job.plan.delta_coding.unwrap_or(false);
         Self { job, programs, graph, split, stages, placement, disks, classes, delta_coding }
     }
@@ -183,9 +184,6 @@ impl<'a> Layout<'a> {
         let over = |needed: u64, limit: u64| needed.saturating_sub(limit) as f64 / limit.max(1) as f64;
         (needs.fill - 1.0).max(0.0)
             + over(needs.budget.disk_bytes, self.disks.spill_bytes)
-            + self
-                .disks
-                .overfull
-                .map_or(0.0, |it| over(it.cached_bytes.saturating_add(it.checkpoint_bytes), it.disk_bytes))
+            + self.disks.overfull.map_or(0.0, |it| over(it.bytes(), it.disk_bytes))
     }
 }

@@ -11,10 +11,12 @@
 mod bills;
 mod cache;
 mod candidate;
+mod checkpoints;
 mod cost;
 mod cuts;
 mod delta_coding;
 mod description;
+mod disks;
 mod fetching;
 mod forecast;
 mod grids;
@@ -45,11 +47,13 @@ mod tally;
 
 use anyhow::Result;
 use stratum_graph::Dataset;
-use stratum_job::Job;
+use stratum_job::{Job, KeepEpochs};
 use stratum_model::Model;
+use stratum_plan::Plan;
 
 pub use cache::Cache;
 pub use description::Description;
+pub use disks::Disk;
 pub use forecast::Forecast;
 pub use page::duration;
 pub use placement::Together;
@@ -60,6 +64,7 @@ pub use replan::{Due, Findings, Former, Measured, Move, Reviews, Running, Spent,
 pub use resources::{Hardware, Machine, Resources};
 pub use runners_up::RunnerUp;
 
+use candidate::Candidate;
 use pool::pool;
 use search::Search;
 use splits::Splits;
@@ -87,10 +92,55 @@ fn choose(job: &Job, model: &Model, graph: &Splits, resources: &Resources) -> Re
     grids::check_pins(&search)?;
     let candidates = search.run()?;
     let (first, others) = candidates.split_first().expect("possible pins leave a grid");
-    if !first.fits() {
-        return Err(refusal::explain(&search, first)?.into());
+    if first.fits() {
+        return Planned::new(&search, first, others);
     }
-    Planned::new(&search, first, others)
+    if let Some(resources) = &without_small_disks(resources, first)
+        && let search = (Search { resources, ..search })
+        && grids::check_pins(&search).is_ok()
+        && let [first, others @ ..] = &search.run()?[..]
+        && first.fits()
+    {
+        return Planned::new(&search, first, others);
+    }
+    Err(refusal::explain(&search, first)?.into())
+}
+
+/// Nodes go to the fastest machines, whatever their disks. This offers none on those whose disks could not hold what
+/// the `closest` plan would put there, if any others could.
+fn without_small_disks(resources: &Resources, closest: &Candidate) -> Option<Resources> {
+    let needed = closest.layout.disks.overfull.filter(|it| it.machines == 1 && !it.has_run_folder)?.bytes();
+    let mut roomy = resources.clone();
+    roomy.machines.iter_mut().filter(|it| it.hardware.disk_bytes < needed).for_each(|it| it.nodes = 0);
+    (roomy.nodes() > 0).then_some(roomy)
+}
+
+/// Whether a plan for the `earlier` job may lack the disk for this one, which differs in what it saves and keeps.
+pub fn may_need_more_disk(job: &Job, earlier: &Job) -> bool {
+    let [[saved, kept], [saved_before, kept_before]] = [job, earlier].map(checkpoints::saved_and_kept);
+    // No plan has more checkpoints at once than the kept ones, two others, and those that are unsaved or in flight.
+    let most = kept + 2 + stratum_plan::MOST_UNSAVED_EPOCHS + 2 * job.training.staleness;
+    let keeps_all = job.training.keep_epochs == KeepEpochs::All && job.training != earlier.training;
+    keeps_all || kept > kept_before || saved.min(most) > saved_before
+}
+
+/// `plan` for a job that saves or keeps more than the one it was made for, unless the disks cannot hold that.
+pub fn refit(
+    job: &Job,
+    model: &Model,
+    dataset: &Dataset,
+    resources: &Resources,
+    plan: &Plan,
+) -> Result<Option<Planned>> {
+    pool(MOST_THREADS)?.install(|| {
+        let graph = &Splits::of(dataset, job.plan.random_tiles)?;
+        let search =
+            Search { job, programs: &Programs::new(model.clone(), &graph.meta, job)?, graph, resources };
+        let running = Candidate::running(&search, resources, plan);
+        let disks = running.layout.disks;
+        let fits = disks.overfull.is_none() && running.cut.peak_spill_bytes() <= disks.spill_bytes;
+        fits.then(|| Planned::new(&search, &running, &[])).transpose()
+    })
 }
 
 /// The middle one of some values, or the upper of the two.

@@ -6,13 +6,16 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use serde::Serialize;
-use stratum_base::ByteSize;
-use stratum_job::Precision;
-use stratum_plan::{Cell, Plan, Stash};
+use stratum_base::{ByteSize, Partition, Room, Stage};
+use stratum_job::{Job, KeepEpochs, Precision};
+use stratum_plan::{Cell, MOST_UNSAVED_EPOCHS, Plan, Stash, Workload};
 
 use crate::candidate::{BALANCE_AIM, Candidate, TRAFFIC_AIM};
+use crate::checkpoints::{Checkpoints, saved_and_kept};
 use crate::cost::Time;
 use crate::cuts::Fitted;
+use crate::disks::Tenants;
+use crate::layout::Layout;
 use crate::placement::Together;
 use crate::prices::{Bill, Unit};
 use crate::resources::Resources;
@@ -27,6 +30,8 @@ pub struct Planned {
     pub plan: Plan,
     /// What to expect of it.
     pub prediction: Prediction,
+    /// What it takes of each machine. One that has no part in the run needs nothing.
+    pub needs: Vec<Room>,
 }
 
 /// What `stratum plan --json` prints. Seconds and bytes are for a usual epoch, which has an evaluation only if
@@ -97,6 +102,10 @@ pub struct Prediction {
     pub memory: Vec<Item>,
     /// The most that any node spills.
     pub peak_spill_bytes: u64,
+    /// How many epochs the nodes may run ahead of saving.
+    pub unsaved_epochs: u64,
+    /// If the job keeps all its epochs and may be stopped early: about the last that the disks have room for.
+    pub last_epoch_with_room: Option<u64>,
     /// Each stage's layers and needs.
     pub by_stage: Vec<StageSummary>,
     /// The best plans on other grids, always with the best that has one stage.
@@ -135,7 +144,26 @@ impl Planned {
         if search.job.training.precision != Precision::Int8 && winner.is_paced_by_links() {
             prediction.int8_epoch_seconds = epoch_seconds_in_int8(search, winner)?;
         }
-        Ok(Self { plan: winner.plan(), prediction })
+        let (Layout { job, programs, split, placement, stages, .. }, spilled) =
+            (&winner.layout, prediction.peak_spill_bytes);
+        let least = Checkpoints::new(job, programs.set_bytes, split.partitions(), *stages);
+        let tenants = Tenants::new(search.resources, split, &placement.machine_of, &least);
+        prediction.unsaved_epochs = tenants.unsaved_epochs(&least, spilled);
+        let checkpoints = least.with_unsaved(prediction.unsaved_epochs);
+
+        let ([saved, counted], fits) =
+            (saved_and_kept(job), |kept| tenants.have_room(&checkpoints.with_kept(kept), spilled));
+        if job.training.keep_epochs == KeepEpochs::All && counted < saved && !fits(saved) {
+            let bits = (0..=saved.ilog2()).rev().map(|place| 1 << place);
+            let most = bits.fold(0, |most, bit| if fits(most | bit) { most | bit } else { most });
+            prediction.last_epoch_with_room = Some(most * job.training.save_every);
+        }
+        prediction.warnings.extend(prediction.disk_warnings());
+
+        let plan = Plan { unsaved_epochs: prediction.unsaved_epochs, ..winner.plan() };
+        let disks = tenants.bytes(&checkpoints).into_iter();
+        let needs = disks.map(|disk_bytes| Room { memory_bytes: 0, disk_bytes }).collect();
+        Ok(Self { needs: winner.with_nodes(needs, &plan), plan, prediction })
     }
 }
 
@@ -194,6 +222,8 @@ impl Prediction {
             cap_bytes: resources.cap_bytes,
             memory: winner.fullest_node(),
             peak_spill_bytes: winner.cut.peak_spill_bytes(),
+            unsaved_epochs: MOST_UNSAVED_EPOCHS,
+            last_epoch_with_room: None,
             by_stage: winner.stage_summaries(),
             runners_up: runners_up(winner, others),
             warnings: Vec::new(),
@@ -205,6 +235,20 @@ impl Prediction {
     /// The most of the naive split's bytes that a usual epoch moves, as a share.
     pub fn share_of_naive(&self) -> f64 {
         self.usual_bytes as f64 / self.naive_bytes.max(1) as f64
+    }
+
+    /// What the user should know of disks that the job only just fits.
+    pub fn disk_warnings(&self) -> Vec<String> {
+        let waits = (self.unsaved_epochs == 1).then(|| {
+            "the disks have room for only one unsaved epoch, so training waits while each is saved".to_owned()
+        });
+        let fills = self.last_epoch_with_room.map(|epoch| {
+            format!(
+                "the disks cannot keep all epochs: the run will stall for want of disk some time after epoch {epoch}, \
+                 unless it stops first or [training] keep_epochs is lowered"
+            )
+        });
+        waits.into_iter().chain(fills).collect()
     }
 
     fn missed_aims(&self) -> Vec<String> {
@@ -242,7 +286,28 @@ impl Candidate<'_> {
             stash: self.cut.stages.iter().flat_map(|stage| stage.stash.iter().copied()).collect(),
             delta_coding: layout.delta_coding,
             cells: layout.placement.machine_of.iter().enumerate().map(cell).collect(),
+            unsaved_epochs: MOST_UNSAVED_EPOCHS,
         }
+    }
+
+    /// Adds each node's budget to the `needs` of its machine.
+    fn with_nodes(&self, mut needs: Vec<Room>, plan: &Plan) -> Vec<Room> {
+        let Layout { job, programs, graph, .. } = &self.layout;
+        let Job { training, optimizer, cluster, .. } = job;
+        let workload =
+            Workload { meta: &graph.meta, model: &programs.model, training, optimizer, tls: cluster.tls() };
+        for (stage, fitted) in (0..).map(Stage).zip(&self.cut.stages) {
+            let program = programs.program(&fitted.layers, &fitted.stash);
+            for node in (0..plan.partitions()).map(|partition| plan.node(Partition(partition), stage)) {
+                let (budget, room) = (
+                    workload.demand(plan, node, &program).budget(),
+                    &mut needs[plan.cells[node.index()].machine as usize],
+                );
+                room.memory_bytes += budget.memory_bytes();
+                room.disk_bytes = room.disk_bytes.saturating_add(budget.disk_bytes);
+            }
+        }
+        needs
     }
 
     /// The bytes that each machine's nodes send and receive in a batch.

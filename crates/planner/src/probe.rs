@@ -24,7 +24,7 @@ const ASSUMED_LINK_BYTES_PER_SECOND: f64 = 1.25e9;
 const ASSUMED_ROUND_TRIP_SECONDS: f64 = 0.3e-3;
 const ASSUMED_LINK_CORE_SECONDS_PER_BYTE: f64 = 0.2e-9;
 
-/// The share of free memory and disk offered to nodes. The rest is for agents, etcd and saved epochs.
+/// The share of free memory and disk offered to a plan. The rest is for agents, etcd and logs.
 const OFFERED_SHARE: f64 = 0.9;
 
 /// A short write lands in the disk's caches, which a spill of many gigabytes outlasts.
@@ -44,8 +44,9 @@ impl Hardware {
             .map_err(|error| BadInput(format!("cannot write to {}: {error}", folder.display())))?;
         Ok(Self {
             cores: std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32),
-            memory_bytes: (available_memory_bytes() as f64 * OFFERED_SHARE) as u64,
-            disk_bytes: (free_bytes as f64 * OFFERED_SHARE) as u64,
+            memory_bytes: offered(available_memory_bytes()),
+            disk_bytes: offered(free_bytes),
+            disk: None,
             core_flops: core_flops()?,
             disk_bytes_per_second: disk_bytes_per_second(&trial).with_context(measuring)?,
             link_bytes_per_second: ASSUMED_LINK_BYTES_PER_SECOND,
@@ -53,6 +54,11 @@ impl Hardware {
             link_core_seconds_per_byte: ASSUMED_LINK_CORE_SECONDS_PER_BYTE,
         })
     }
+}
+
+/// The part of what is free that a plan may use.
+pub(crate) fn offered(bytes: u64) -> u64 {
+    (bytes as f64 * OFFERED_SHARE) as u64
 }
 
 /// What the kernel could give us now, within a scheduler's cgroup limit if there is one.

@@ -7,11 +7,12 @@ use std::fmt::{self, Write};
 use anyhow::Result;
 use rayon::prelude::*;
 use stratum_base::{ByteSize, Refused};
-use stratum_job::{Job, PlanSpec, Precision};
+use stratum_job::{Job, KeepEpochs, PlanSpec, Precision};
 use stratum_model::Model;
 
 use crate::cache::Cache;
 use crate::candidate::Candidate;
+use crate::checkpoints::saved_and_kept;
 use crate::grids;
 use crate::page::{counted, duration};
 use crate::resources::Resources;
@@ -34,6 +35,7 @@ enum Knob {
     MachineMemory,
     Disk,
     SpareTiles,
+    KeptEpochs,
     Width,
     Staleness,
     Precision,
@@ -47,13 +49,14 @@ struct Change {
 }
 
 impl Knob {
-    const ALL: [Self; 10] = [
+    const ALL: [Self; 11] = [
         Self::Nodes,
         Self::Machines,
         Self::Memory,
         Self::MachineMemory,
         Self::Disk,
         Self::SpareTiles,
+        Self::KeptEpochs,
         Self::Width,
         Self::Staleness,
         Self::Precision,
@@ -74,6 +77,7 @@ impl Knob {
             Self::MachineMemory => job.cluster.machine_memory.map_or(0, |size| more_bytes(size.0)),
             Self::Disk => resources.spill_bytes.map_or(0, more_bytes),
             Self::SpareTiles => u64::from(resources.cache == Cache::NeededAndSpare),
+            Self::KeptEpochs => saved_and_kept(job)[1].saturating_sub(1),
             Self::Width if job.model.graph.is_none() => job.model.hidden_channels as u64 - 1,
             Self::Staleness => job.training.staleness,
             Self::Precision => u64::from(job.training.precision != Precision::Int8),
@@ -107,6 +111,11 @@ impl Knob {
             ),
             Self::Disk => raise("disk", &mut cluster.disk, resources.spill_bytes.unwrap_or(0)),
             Self::SpareTiles => format!("[cluster] spare_tiles = {}", cluster.spare_tiles.insert(false)),
+            Self::KeptEpochs => {
+                let kept = saved_and_kept(search.job)[1] - steps;
+                job.training.keep_epochs = KeepEpochs::Latest(kept);
+                format!("[training] keep_epochs = {kept}")
+            }
             Self::Width => {
                 job.model.hidden_channels -= steps as usize;
                 format!("[model] hidden_channels = {}", job.model.hidden_channels)
@@ -219,13 +228,17 @@ fn describe_memory(text: &mut String, closest: &Candidate, resources: &Resources
 
 fn describe_disk(text: &mut String, closest: &Candidate) -> fmt::Result {
     let disks = &closest.layout.disks;
-    if let Some(machine) = disks.overfull {
+    if let Some(load) = disks.overfull {
         let [cached, checkpoints, free] =
-            [machine.cached_bytes, machine.checkpoint_bytes, machine.disk_bytes].map(ByteSize);
-        writeln!(
-            text,
-            "A machine would cache {cached} of the dataset and hold {checkpoints} of checkpoints, and has {free} of free disk."
-        )?;
+            [load.cached_bytes, load.checkpoint_bytes, load.disk_bytes].map(ByteSize);
+        let machines = counted(load.machines, "machine");
+        let who = match (load.machines, load.has_run_folder) {
+            (0, _) => "The run's folder would".into(),
+            (1, false) => format!("A machine would cache {cached} of the dataset and"),
+            (_, false) => format!("One disk, for {machines}, would cache {cached} of the dataset and"),
+            (_, true) => format!("The run's disk, with {machines}, would cache {cached} of the dataset and"),
+        };
+        writeln!(text, "{who} hold {checkpoints} of checkpoints, and has {free} of free disk.")?;
     }
     let spilled = closest.cut.peak_spill_bytes();
     if spilled > 0 {

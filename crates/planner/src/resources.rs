@@ -6,6 +6,7 @@ use stratum_base::ByteSize;
 use stratum_job::{ClusterSpec, Job, PlanSpec};
 
 use crate::cache::Cache;
+use crate::disks::Disk;
 
 /// The most nodes offered on a machine when the job gives their cap but not their number.
 const MOST_DEFAULT_NODES_A_MACHINE: u64 = 16;
@@ -19,6 +20,9 @@ pub struct Hardware {
     pub memory_bytes: u64,
     /// Disk that its tiles, its checkpoints and its nodes' spills must fit together.
     pub disk_bytes: u64,
+    /// Which disk that is, if others may share it.
+    #[serde(default)]
+    pub disk: Option<Disk>,
     /// One core's operations a second in dense float32 products, at its best.
     pub core_flops: f64,
     /// The disk's rate of writing, and of reading.
@@ -44,11 +48,17 @@ impl Hardware {
         f64::from(self.cores) * self.core_flops
     }
 
+    /// The same with this disk.
+    pub fn on(self, disk: Disk) -> Self {
+        Self { disk_bytes: disk.offered_bytes(), disk: Some(disk), ..self }
+    }
+
     pub(crate) fn overruled_by(self, stated: &ClusterSpec) -> Self {
         Self {
             cores: stated.cores.unwrap_or(self.cores),
             memory_bytes: stated.machine_memory.map_or(self.memory_bytes, |size| size.0),
             disk_bytes: self.disk_bytes,
+            disk: self.disk,
             core_flops: stated.core_gflops.map_or(self.core_flops, |gflops| gflops * 1e9),
             disk_bytes_per_second: stated.disk_rate.map_or(self.disk_bytes_per_second, |rate| rate.0),
             link_bytes_per_second: stated.link_rate.map_or(self.link_bytes_per_second, |rate| rate.0),
@@ -87,12 +97,15 @@ pub struct Resources {
     pub cache: Cache,
     /// For emulated machines: the one computer whose cores, memory and disk they all share.
     pub host: Option<Hardware>,
+    /// For other machines: the disk of the run's folder, if it is known.
+    #[serde(default)]
+    pub run_disk: Option<Disk>,
 }
 
 impl Resources {
-    /// The job's machines, emulated on this host and named `m0`, `m1` and so on.
-    pub fn local(job: &Job) -> Result<Self> {
-        Ok(Self::emulated(job, Hardware::probe(&job.run)?))
+    /// The job's machines, emulated on this host and named `m0`, `m1` and so on. They share the run's disk.
+    pub fn local(job: &Job, run_disk: Disk) -> Result<Self> {
+        Ok(Self::emulated(job, Hardware::probe(&job.run)?.on(run_disk)))
     }
 
     /// The job's machines, emulated on `host`.
@@ -114,7 +127,8 @@ impl Resources {
         let dealt = Self::deal_nodes(job, machines, &memories);
         let cap_bytes =
             job.cluster.memory.map_or(host.memory_bytes / u64::from(dealt.nodes().max(1)), |cap| cap.0);
-        Self { host: Some(shared), cap_bytes, ..dealt }
+        let cache = if job.reads_a_bucket() { Cache::of(job) } else { Cache::Nothing };
+        Self { host: Some(shared), cap_bytes, cache, ..dealt }
     }
 
     /// The job's number of separate machines, each like `hardware` except where the job says otherwise.
@@ -144,8 +158,7 @@ impl Resources {
         }
         let memories =
             Vec::from_iter(probed.iter().map(|(_, it)| it.overruled_by(&job.cluster).memory_bytes));
-        let cache = if job.keeps_spare_tiles() { Cache::NeededAndSpare } else { Cache::Needed };
-        Self { cache, ..Self::deal_nodes(job, probed, &memories) }
+        Self { cache: Cache::of(job), ..Self::deal_nodes(job, probed, &memories) }
     }
 
     /// What there would be if the job file were changed to `job`. Added machines are like the first.
@@ -154,10 +167,11 @@ impl Resources {
             return Self::emulated(job, host);
         }
         let count = job.cluster.machines.map_or(self.machines.len(), |count| count as usize);
-        let machines = self.machines.iter().chain(std::iter::repeat(&self.machines[0])).take(count);
-        let separate =
-            Self::separate(job, machines.map(|machine| (machine.name.clone(), machine.hardware)).collect());
-        if self.cache == Cache::Nothing { Self { cache: Cache::Nothing, ..separate } } else { separate }
+        let added = (self.machines[0].name.clone(), Hardware { disk: None, ..self.machines[0].hardware });
+        let machines = self.machines.iter().map(|machine| (machine.name.clone(), machine.hardware));
+        let separate = Self::separate(job, machines.chain(std::iter::repeat(added)).take(count).collect());
+        let cache = if self.cache == Cache::Nothing { Cache::Nothing } else { separate.cache };
+        Self { cache, run_disk: self.run_disk, ..separate }
     }
 
     /// How many nodes there may be in all.
@@ -192,6 +206,7 @@ impl Resources {
             spill_bytes: cluster.disk.map(|size| size.0),
             cache: Cache::Nothing,
             host: None,
+            run_disk: None,
         }
     }
 }

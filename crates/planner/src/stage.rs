@@ -16,6 +16,7 @@ use stratum_model::links::Links;
 use stratum_model::{Model, Objective, Op, Optimizer, Tape, Type};
 use stratum_plan::{Program, Routine, Stash};
 
+use crate::checkpoints::SetBytes;
 use crate::fetching::Fetches;
 use crate::memo::Memo;
 use crate::prices::{Bill, Unit};
@@ -149,6 +150,7 @@ struct Epoch {
 /// A model's programs.
 pub(crate) struct Programs {
     pub model: Model,
+    pub set_bytes: SetBytes,
     tape: Tape,
     optimizer: OptimizerSpec,
     meta: Meta,
@@ -180,6 +182,7 @@ impl Programs {
         let layers_kept = (OPERATIONS_KEPT * model.layers() / model.nodes.len()) as u64;
         Ok(Self {
             tape: Tape::new(&model, training.precision),
+            set_bytes: SetBytes::of(&model),
             optimizer: optimizer.clone(),
             usual: epoch(training.eval_every == 1, 0),
             heaviest: epoch(training.eval_every > 0, mass_blocks),

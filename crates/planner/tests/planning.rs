@@ -16,6 +16,7 @@ const HARDWARE: Hardware = Hardware {
     cores: 4,
     memory_bytes: 1 << 40,
     disk_bytes: 1 << 40,
+    disk: None,
     core_flops: 180e9,
     disk_bytes_per_second: 500e6,
     link_bytes_per_second: 1.25e9,
@@ -149,7 +150,7 @@ fn counts_are_exact_on_directed_and_symmetric_graphs() {
 fn listed_mirrors_move_fewer_bytes_than_any_threshold_does() {
     let (_folder, dataset) = power_law(0.5);
     let grid = "cluster.nodes = 8; cluster.machines = 8; plan.partitions = 8; cluster.link_rate = '1Gbit/s'";
-    let Planned { plan, prediction } = planned(&dataset, grid).unwrap();
+    let Planned { plan, prediction, .. } = planned(&dataset, grid).unwrap();
     assert!(plan.listed.count() > 0 && plan.counts == counted_by_hand(&dataset, &plan));
     for degree in [30, 100, 300, 1000] {
         let pinned = planned(&dataset, &format!("{grid}; plan.hub_degree = {degree}")).unwrap();
@@ -162,7 +163,7 @@ fn listed_mirrors_move_fewer_bytes_than_any_threshold_does() {
 fn a_prime_number_of_nodes_gets_an_even_plan_that_is_always_the_same() {
     let (_folder, dataset) = power_law(0.2);
     let settings = "cluster.nodes = 13; cluster.machines = 13; cluster.memory = '250MB'";
-    let Planned { plan, prediction } = planned(&dataset, settings).unwrap();
+    let Planned { plan, prediction, .. } = planned(&dataset, settings).unwrap();
     assert!(prediction.peak_node_bytes <= 250_000_000 && plan.cells.len() <= 13);
     assert!(prediction.busiest_machine_ratio <= 1.25, "{prediction}");
     assert_eq!(planned(&dataset, settings).unwrap().plan, plan);
@@ -225,6 +226,18 @@ fn tiles_their_spare_copies_and_checkpoints_must_fit_the_disks() {
     assert!(with_disk(90, "training.epochs = 5000; training.keep_epochs = 5000").is_err());
 }
 
+#[test]
+fn the_fastest_machine_is_left_out_if_its_disk_is_too_small() {
+    let folder = TempDir::new().unwrap();
+    let dataset = testing::awkward(folder.path(), 0);
+    let job = job("model.num_layers = 2; cluster.machines = 3; cluster.nodes = 3");
+    let small = Hardware { cores: 64, disk_bytes: 1 << 20, ..HARDWARE };
+    let machines = [("a", small), ("b", HARDWARE), ("c", HARDWARE)].map(|(name, it)| (name.into(), it));
+    let resources = Resources::separate(&job, machines.into());
+    let planned = plan(&job, &Model::for_job(&job, dataset.meta()).unwrap(), &dataset, &resources).unwrap();
+    assert_eq!(Vec::from_iter(planned.needs.iter().map(|it| it.disk_bytes > 0)), [false, true, true]);
+}
+
 /// The stand-in job fills its nodes, so the faster machines have no room to take more.
 #[test]
 fn tight_memory_does_not_keep_partitions_from_following_their_machines_speeds() {
@@ -270,7 +283,7 @@ fn assert_reads_like(name: &str, text: &str) {
 #[test]
 fn every_suggestion_of_a_refusal_is_accepted() {
     let (_folder, dataset) = power_law(0.2);
-    let settings = "cluster.nodes = 8; cluster.machines = 2; cluster.memory = '280MB'; cluster.disk = 0; \
+    let settings = "cluster.nodes = 8; cluster.machines = 2; cluster.memory = '300MB'; cluster.disk = 0; \
                     training.staleness = 3; plan.stages = 4";
     let refusal = planned(&dataset, settings).unwrap_err().downcast::<Refused>().unwrap().0;
     assert_reads_like("refusal", &refusal);

@@ -16,6 +16,7 @@ const HARDWARE: Hardware = Hardware {
     cores: 2,
     memory_bytes: 1 << 40,
     disk_bytes: 1 << 40,
+    disk: None,
     core_flops: 20e9,
     disk_bytes_per_second: 500e6,
     link_bytes_per_second: 1.25e9,

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stratum_base::NodeId;
 use stratum_base::timeouts::LATE;
+use stratum_base::{NodeId, Room};
 
 use crate::store::Checksum;
 use crate::{AssignmentId, Epoch, Facts, Machine, Record, Stall};
@@ -141,6 +141,9 @@ pub struct Heartbeat {
     pub incarnation: Incarnation,
     /// Its host, if it can tell.
     pub location: Option<Location>,
+    /// What it had for the run when it last had no nodes. An emulated machine has nothing of its own.
+    #[serde(default)]
+    pub room: Option<Room>,
     /// What a coordinator last said, under that assignment.
     pub run: Option<Arc<RunState>>,
     /// What has been silent for a while, and for how long.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stratum_base::timeouts::REPLACE_AFTER;
-use stratum_base::{Cadence, NodeId};
+use stratum_base::{Cadence, NodeId, Room};
 
 use crate::{CommitLog, Phase, Record, RunState};
 
@@ -126,6 +126,9 @@ pub struct RunSpec {
     pub stages: u32,
     /// The nodes of each of the plan's machines. A slot keeps its nodes when its machine is replaced.
     pub slots: Vec<Vec<NodeId>>,
+    /// What each slot takes of its machine. A spare that has less does not get it.
+    #[serde(default)]
+    pub needs: Vec<Room>,
     /// The machine that first fills each slot.
     pub machines: Vec<Machine>,
     /// Machines without a slot that are known to the run, and so may hold copies.

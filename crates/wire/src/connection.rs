@@ -53,6 +53,28 @@ impl Connection {
         &self.socket
     }
 
+    /// Keeps the kernel's buffer for what comes within `bytes`. Left alone, it grows to many megabytes.
+    pub fn limit_receiving(&self, bytes: usize) {
+        const SO_BUF_LOCK: i32 = 72;
+        const LOCKS_RECEIVING: i32 = 2;
+        let set = |level, name, value: i32| {
+            // SAFETY: the kernel reads one integer.
+            unsafe {
+                libc::setsockopt(self.socket.as_raw_fd(), level, name, (&raw const value).cast(), 4) == 0
+            }
+        };
+        let socket = socket2::SockRef::from(&*self.socket);
+        let is_sized = || socket.recv_buffer_size().is_ok_and(|size| (bytes / 2..=bytes).contains(&size));
+        // The kernel doubles what it is asked for.
+        let half = (bytes / 2) as i32;
+        // Many hosts let only a few hundred kilobytes be asked for outright, but make room for a low-water mark.
+        let has_grown =
+            set(libc::SOL_SOCKET, libc::SO_RCVLOWAT, half) & set(libc::SOL_SOCKET, libc::SO_RCVLOWAT, 1);
+        if !(has_grown && set(libc::SOL_SOCKET, SO_BUF_LOCK, LOCKS_RECEIVING) && is_sized()) {
+            set(libc::SOL_SOCKET, libc::SO_RCVBUF, half);
+        }
+    }
+
     pub fn interest(&self, events: PollFlags) -> Interest {
         (self.socket().clone(), events)
     }

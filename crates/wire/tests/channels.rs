@@ -179,3 +179,20 @@ fn a_channel_stays_within_its_declared_memory() {
         });
     }
 }
+
+/// Reading fast is what makes a kernel widen its buffer.
+#[test]
+fn the_kernel_holds_at_most_two_windows_for_a_reader_that_stops() {
+    let ([left, right], payload) = (channel(false), vec![7; 64 << 20]);
+    thread::scope(|scope| {
+        scope.spawn(|| left.send(0, &payload).unwrap());
+        right.recv(&mut vec![0; payload.len()]).unwrap();
+    });
+    let (before, mut frame) = (left.bytes_moved(), Outgoing::new(1, &payload).unwrap());
+    for _ in 0..500 {
+        assert!(!left.try_send(&mut frame, &payload).unwrap());
+        thread::sleep(std::time::Duration::from_millis(1));
+    }
+    let held = (left.bytes_moved() - before) as usize;
+    assert!(held <= 2 * WINDOW_BYTES, "{held}");
+}

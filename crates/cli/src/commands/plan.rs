@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use stratum_base::say;
+use stratum_cluster::run_folder::RunFolder;
 use stratum_cluster::submit::check_machines;
 use stratum_job::{Job, Launcher};
 use stratum_model::Model;
@@ -84,11 +85,12 @@ pub fn run(args: Args) -> Result<()> {
 fn with_data(job: &Job) -> Result<Prediction> {
     let dataset = stratum_supply::open(&job.dataset, Need::Structure)?;
     let model = Model::for_job(job, dataset.meta())?;
+    let run_disk = RunFolder(job.run.clone()).disk(job.cluster.launcher)?;
     let resources = if job.cluster.launcher == Launcher::Local {
-        Resources::local(job)?
+        Resources::local(job, run_disk)?
     } else {
         say("The machines are taken to be like this one, except where [cluster] says otherwise.");
-        Resources::imagined(job, Hardware::probe(&job.run)?)
+        Resources { run_disk: Some(run_disk), ..Resources::imagined(job, Hardware::probe(&job.run)?) }
     };
     Ok(stratum_planner::plan(job, &model, &dataset, &resources)?.prediction)
 }

@@ -17,9 +17,9 @@ use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
 
 use anyhow::Result;
-use stratum_base::lock;
 use stratum_base::progress::{self, Pace};
-use stratum_base::timeouts::{HEARTBEAT, IDLE_CONNECTION, LATE, SILENCE};
+use stratum_base::timeouts::{HEARTBEAT, IDLE_CONNECTION, LATE, RECONNECT, SILENCE};
+use stratum_base::{Room, lock};
 use stratum_protocol::agent::{DiskEvent, Work};
 use stratum_protocol::{Agent, Epoch, Time};
 
@@ -47,6 +47,8 @@ enum Input {
     Discovered(Option<Discovered>),
     Node(nodes::Input),
     Disk(DiskEvent),
+    /// The machine has been measured, perhaps in vain.
+    Room(Option<Room>),
     /// From the coordinator with this serial number.
     Coordinator(u64, Output),
 }
@@ -66,6 +68,8 @@ struct Loop {
     submitters: HashMap<SocketAddr, (Time, Follow)>,
     discovery: Discovery,
     rounds_due: Time,
+    /// When the machine's room is next measured, unless that is under way.
+    room_due: Option<Time>,
     /// What the machine's member of etcd had read and written, at the last look while it was starting.
     etcd_bytes: u64,
     keepalive: Keepalive,
@@ -108,6 +112,10 @@ impl Loop {
                 if let Some((node, event)) = self.nodes.take(input) {
                     self.agent.on_node(now, node, event);
                 }
+            }
+            Input::Room(room) => {
+                self.room_due = Some(now + RECONNECT);
+                room.filter(|_| self.nodes.is_empty()).into_iter().for_each(|room| self.agent.on_room(room));
             }
             Input::Disk(event) => self.agent.on_disk(now, event),
             Input::Coordinator(serial, output) => {
@@ -170,6 +178,10 @@ impl Loop {
                 }
                 work => self.nodes.carry_out(work),
             }
+        }
+        if self.nodes.is_empty() && self.room_due.take_if(|due| now >= *due).is_some() {
+            let (context, inputs) = (self.context.clone(), self.inputs.clone());
+            background("room", move || inputs.send(Input::Room(probe::room(&context))).is_ok());
         }
         if now >= self.rounds_due {
             self.rounds_due = now + HEARTBEAT;

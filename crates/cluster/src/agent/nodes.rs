@@ -156,6 +156,10 @@ impl Nodes {
         Ok(())
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.nodes.is_empty()
+    }
+
     /// The nodes that have loaded.
     pub fn processes(&self) -> impl Iterator<Item = Started> {
         self.nodes.iter().filter_map(|(&id, node)| {

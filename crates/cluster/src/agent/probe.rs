@@ -5,7 +5,8 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use stratum_planner::{Hardware, cores_taken_during, link_bytes_towards};
+use stratum_base::Room;
+use stratum_planner::{Disk, Hardware, available_memory_bytes, cores_taken_during, link_bytes_towards};
 
 use super::context::AgentContext;
 use crate::net::{Client, Query};
@@ -22,10 +23,18 @@ const MEASURED: Range<Duration> = Duration::from_millis(400)..Duration::from_mil
 
 /// This machine's hardware. If there are no neighbours or one fails, the planner's guesses for the link stand.
 pub fn measure(context: &AgentContext, neighbours: &[SocketAddr]) -> io::Result<Hardware> {
-    let mut hardware = Hardware::probe(&context.store.0.root).map_err(io::Error::other)?;
-    // A plan charges for the whole cache, of which a run that resumes has much already.
-    hardware.disk_bytes += context.tile_cache.disk_bytes();
+    let hardware = Hardware::probe(&context.store.0.root).map_err(io::Error::other)?.on(disk(context)?);
     Ok(with_link(hardware, &context.client, neighbours).unwrap_or(hardware))
+}
+
+/// What the machine has for the run, if it has no nodes.
+pub fn room(context: &AgentContext) -> Option<Room> {
+    let disk = disk(context).ok()?;
+    Some(Room { memory_bytes: available_memory_bytes(), disk_bytes: disk.free_bytes + disk.held_bytes })
+}
+
+fn disk(context: &AgentContext) -> io::Result<Disk> {
+    crate::disk::measure(&context.dir, std::slice::from_ref(&context.dir))
 }
 
 fn with_link(hardware: Hardware, client: &Client, neighbours: &[SocketAddr]) -> Option<Hardware> {

@@ -74,12 +74,16 @@ pub fn run(options: Options) -> Result<()> {
         submitters: Default::default(),
         discovery: Discovery::new(context.clone(), input.clone()),
         rounds_due: now,
+        room_due: None,
         etcd_bytes: 0,
         keepalive: Keepalive::default(),
         last_complaint: String::new(),
         inputs: input.clone(),
         context: context.clone(),
     };
+    if !context.options.emulated {
+        state.take(now, Input::Room(super::probe::room(&context)));
+    }
     if let (false, Ok(assignment)) = (context.options.emulated, context.store.load(ASSIGNMENT_FILE)) {
         state.follow(now, Arc::new(assignment));
     }

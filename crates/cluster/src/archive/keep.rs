@@ -1,7 +1,8 @@
 //! Collecting the epochs that a run keeps into its folder, twice, so that they outlast its machines.
 //!
 //! Checkpoints are written first, then their records, and only when both stores have been read back is anything removed
-//! from either. So a collection that is cut short at any point leaves all that the one before it did.
+//! from either. So a collection that is cut short at any point leaves all that the one before it did. Only a disk that is
+//! full gives up the epochs that are past keeping as soon as it has the latest twice.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
@@ -107,21 +108,30 @@ impl Collection {
         let stores = self.folder.kept().map(|(_, path)| store_at(path));
         stores.iter().try_for_each(|store| disk::create_private(&store.0.root))?;
         let mut collected = Collected { latest: Some(latest.clone()), ..Collected::default() };
+        let settle = |epochs: &BTreeSet<Epoch>| -> Result<()> {
+            stores.iter().try_for_each(|store| complete_records(answers, longest, store))?;
+            for store in &stores {
+                let unlabelled = epochs.iter().filter(|&&epoch| store.label_of(epoch).is_none());
+                unlabelled.map(|epoch| kept[epoch]).try_for_each(|record| store.label(record))?;
+            }
+            Ok(stores.iter().try_for_each(|store| disk::prune(store, latest))?)
+        };
         let mut failed = BTreeSet::new();
         for record in kept.values().rev() {
-            match copy_twice(record, answers, &stores, &mut failed)? {
+            let mut copied = copy_twice(record, answers, &stores, &mut failed);
+            // A plan counts on the room of what an earlier command collected, once the latest epoch is here.
+            if copied.is_err() && collected.epochs.contains(&latest.epoch) {
+                settle(&collected.epochs)?;
+                copied = copy_twice(record, answers, &stores, &mut failed);
+            }
+            match copied? {
                 true => drop(collected.epochs.insert(record.epoch)),
                 false => collected.missing.insert(0, record.epoch),
             }
         }
         collected.awaited = self.awaited(answers, &collected.missing);
         if collected.epochs.contains(&latest.epoch) {
-            stores.iter().try_for_each(|store| complete_records(answers, longest, store))?;
-            for store in &stores {
-                let unlabelled = collected.epochs.iter().filter(|&&epoch| store.label_of(epoch).is_none());
-                unlabelled.map(|epoch| kept[epoch]).try_for_each(|record| store.label(record))?;
-            }
-            stores.iter().try_for_each(|store| disk::prune(store, latest))?;
+            settle(&collected.epochs)?;
         }
         Ok(collected)
     }

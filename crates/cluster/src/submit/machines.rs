@@ -1,10 +1,11 @@
 //! From a job to an assignment: finding the machines, measuring them, and planning for them.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use stratum_base::Refused;
 use stratum_base::timeouts::{RECONNECT, SILENCE};
+use stratum_base::{Refused, Room};
 use stratum_graph::Dataset;
 use stratum_job::{Job, Launcher};
 use stratum_planner::{Prediction, Resources};
@@ -165,8 +166,33 @@ impl Session<'_> {
     /// Hands the slots of an assignment that was found to the machines that last filled them.
     pub fn readdress(&self, assignment: &mut Assignment) {
         if self.placed.0 == assignment.spec.id {
-            assignment.readdress(&self.placed.1);
+            assignment.readdress(&self.placed.1, |machine| self.room_of(machine));
         }
+    }
+
+    /// What a machine had free when it last had no nodes.
+    pub fn room_of(&self, machine: &Machine) -> Option<Room> {
+        self.statuses.get(machine)?.heartbeat.room
+    }
+
+    /// `theirs` for `subject`, which may save or keep more epochs, unless the disks that were measured cannot hold those.
+    pub fn carry_over(
+        &mut self,
+        mut theirs: Assignment,
+        subject: &Subject,
+        dataset: &Arc<Dataset>,
+    ) -> Result<Option<Assignment>> {
+        if stratum_planner::may_need_more_disk(&subject.job, &theirs.subject.job) {
+            let (Subject { job, model, .. }, dataset) = (subject.clone(), dataset.clone());
+            let (resources, plan) = (theirs.resources.clone(), theirs.plan.clone());
+            let refit = move || stratum_planner::refit(&job, &model, &dataset, &resources, &plan);
+            let Some(planned) = self.meanwhile(refit)? else { return Ok(None) };
+            planned.prediction.disk_warnings().iter().for_each(|warning| self.user.warn(warning));
+            let needs =
+                Assignment::new(subject.clone(), &planned, theirs.resources.clone(), Goal::Rest).spec.needs;
+            (theirs.plan.unsaved_epochs, theirs.spec.needs) = (planned.plan.unsaved_epochs, needs);
+        }
+        Ok(Some(Assignment { subject: subject.clone(), ..theirs }))
     }
 
     /// The address to give agents that start elsewhere.
@@ -235,7 +261,11 @@ impl Session<'_> {
             }
             match trouble {
                 Some(trouble) => self.try_again(trouble)?,
-                None => return Ok(Resources::separate(job, measured)),
+                None => {
+                    let (folder, launcher) = (self.folder.clone(), job.cluster.launcher);
+                    let run_disk = Some(self.meanwhile(move || folder.disk(launcher))?);
+                    return Ok(Resources { run_disk, ..Resources::separate(job, measured) });
+                }
             }
         }
     }

@@ -6,7 +6,9 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use stratum_base::{ByteSize, Refused};
 use stratum_graph::Dataset;
+use stratum_job::Launcher;
 use stratum_node::control::Task;
 use stratum_protocol::{Epoch, Goal};
 use stratum_supply::Need;
@@ -17,8 +19,9 @@ use super::new_graph::predict_on;
 use super::pass::{borrow_machines, find_run};
 use super::session::Session;
 use crate::archive::{Place, latest_saved};
-use crate::assignment::Assignment;
+use crate::assignment::{Assignment, Subject};
 use crate::disk;
+use crate::run_folder::RunFolder;
 
 /// A `.npy` header is padded to this, which leaves room for any shape.
 const HEADER_BYTES: usize = 128;
@@ -58,6 +61,7 @@ pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Resul
     let job = assignment.subject.job.clone();
     let epoch = latest_saved(&Place { run: run.into(), join: None }, epoch)?.epoch;
     folder.verdicts()?.require_trusted(epoch)?;
+    check_room(&assignment.subject, embeddings, &folder, out)?;
     if sbatch::is_needed(&job.cluster) {
         return sbatch::predict(&job, &folder, epoch, embeddings, out, user).map(|()| epoch);
     }
@@ -73,6 +77,23 @@ pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Resul
         Ok(())
     })?;
     Ok(epoch)
+}
+
+/// Refuses predictions that the disk of `out` cannot hold, or that of emulated machines, where they wait to be gathered.
+fn check_room(subject: &Subject, embeddings: bool, folder: &RunFolder, out: &Path) -> Result<()> {
+    let (vertices, width) = (subject.dataset.vertices, subject.model.predicted(embeddings).width as u64);
+    let waiting_bytes =
+        u64::from(subject.job.cluster.launcher == Launcher::Local) * 4 * vertices * (1 + width);
+    let (theirs, ours) = (disk::measure(out, &[])?, disk::measure(&folder.0, &[])?);
+    let out_bytes = 4 * vertices * width + if theirs.id == ours.id { waiting_bytes } else { 0 };
+    for (path, needed, disk) in [(out, out_bytes, theirs), (&*folder.0, waiting_bytes, ours)] {
+        let (path, needed, free) = (path.display(), ByteSize(needed), ByteSize(disk.free_bytes));
+        let advice = "Free some of it, or write them to another disk";
+        let reason =
+            format!("the predictions take {needed} on the disk of {path}, which has {free} free. {advice}");
+        ensure!(needed.0 <= free.0, Refused(reason));
+    }
+    Ok(())
 }
 
 fn gather(session: &mut Session, embeddings: bool, file: File) -> Result<()> {

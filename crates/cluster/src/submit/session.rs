@@ -292,7 +292,7 @@ impl<'a> Session<'a> {
     /// What is being followed, addressed to the machines that fill its slots now.
     pub fn as_placed(&self) -> Assignment {
         let mut assignment = Assignment::clone(&self.assignment());
-        assignment.readdress(&self.placement());
+        assignment.readdress(&self.placement(), |machine| self.room_of(machine));
         assignment
     }
 

@@ -79,7 +79,7 @@ fn train_under(
     watchdog.log_to(early_lock.as_ref().map(|_| folder.path(EVENTS)));
     let planned = (job.cluster.launcher == Launcher::Local).then(|| -> Result<_> {
         job.cluster.etcd.as_ref().map_or_else(|| crate::etcd::binary().map(drop), |_| Ok(()))?;
-        plan(&subject, &dataset, Resources::local(job)?, goal)
+        plan(&subject, &dataset, Resources::local(job, folder.disk(Launcher::Local)?)?, goal)
     });
     watchdog.log_to(None);
     let planned = planned.transpose()?;
@@ -205,6 +205,7 @@ impl Run<'_> {
     fn issue(&mut self, assignment: Assignment, prediction: Option<Prediction>) -> Result<()> {
         if let Some(prediction) = prediction {
             (self.session.user.tell)(News::Planned(&prediction));
+            prediction.disk_warnings().iter().for_each(|warning| self.session.user.warn(warning));
             self.session.file(PLAN, prediction);
         }
         self.session.issue(assignment)?;
@@ -231,30 +232,33 @@ impl Run<'_> {
             self.session.follow(theirs)?;
             return Err(self.stop_for_good(wrong));
         }
-        let (mut assignment, prediction) =
-            match found.assignment.filter(|theirs| theirs.subject.runs_like(subject)) {
-                Some(theirs) if found.is_live && theirs.spec.goal == goal && !has_news => {
-                    self.session
-                        .user
-                        .note("the machines are already training this job, and are followed from here");
-                    // What differs, such as `recompute_every`, is for this command alone.
-                    self.session.follow(Assignment { subject: subject.clone(), ..theirs })?;
-                    self.session.file(JOB, subject.job.clone());
-                    self.session.file_assignment();
-                    return Ok(());
+        let carried = match found.assignment.filter(|theirs| theirs.subject.runs_like(subject)) {
+            Some(theirs) if found.is_live && theirs.spec.goal == goal && !has_news => {
+                self.session
+                    .user
+                    .note("the machines are already training this job, and are followed from here");
+                // What differs, such as `recompute_every`, is for this command alone.
+                self.session.follow(Assignment { subject: subject.clone(), ..theirs })?;
+                self.session.file(JOB, subject.job.clone());
+                self.session.file_assignment();
+                return Ok(());
+            }
+            Some(mut theirs) if !self.session.can_grow(&theirs)? => {
+                if found.is_live {
+                    self.session.readdress(&mut theirs);
                 }
-                Some(mut theirs) if !self.session.can_grow(&theirs)? => {
-                    if found.is_live {
-                        self.session.readdress(&mut theirs);
-                    }
-                    (Assignment { subject: subject.clone(), ..theirs }, None)
-                }
-                _ => {
-                    let resources = self.session.measure_machines(&subject.job)?;
-                    plan(subject, &self.dataset, resources, goal)
-                        .map(|(new, prediction)| (new, Some(prediction)))?
-                }
-            };
+                self.session.carry_over(theirs, subject, &self.dataset)?
+            }
+            _ => None,
+        };
+        let (mut assignment, prediction) = match carried {
+            Some(theirs) => (theirs, None),
+            None => {
+                let resources = self.session.measure_machines(&subject.job)?;
+                plan(subject, &self.dataset, resources, goal)
+                    .map(|(new, prediction)| (new, Some(prediction)))?
+            }
+        };
         assignment.spec.goal = goal;
         self.session.name_others(&mut assignment);
         self.begin(assignment, prediction, recovery)

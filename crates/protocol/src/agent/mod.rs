@@ -78,6 +78,7 @@ pub struct Agent {
     saved: Option<Epoch>,
     knows_latest: bool,
     location: Option<Location>,
+    room: Option<stratum_base::Room>,
     coordinator_heard: Time,
     etcd_heard: Time,
     /// When the command that issued the assignment last wrote.
@@ -114,6 +115,7 @@ impl Agent {
             saved: None,
             knows_latest: false,
             location: None,
+            room: None,
             coordinator_heard: now,
             etcd_heard: now,
             issuer_heard: now,
@@ -132,6 +134,11 @@ impl Agent {
     /// The same agent, knowing which host it is on.
     pub fn at(self, location: Option<Location>) -> Self {
         Self { location, ..self }
+    }
+
+    /// Takes in what the machine has free while it has no nodes.
+    pub fn on_room(&mut self, room: stratum_base::Room) {
+        self.room = Some(room);
     }
 
     /// Follows a newer assignment. The nodes of the old one go.
@@ -441,6 +448,7 @@ impl Agent {
             saved: self.saved,
             knows_latest: self.knows_latest,
             location: self.location,
+            room: self.room,
             highest_generation: self.highest_generation,
             records: self.commit_log().page(known),
             records_from: known,

@@ -165,9 +165,9 @@ impl Coordinator {
         let host = self.run.coordinator.as_ref().map(|(host, _)| host);
         let culprits = Vec::from_iter(culprits.filter(|it| self.run.placement.contains(it)));
         // Either end of a cut may be at fault. One that was an end of the last cut too is the likelier.
-        let culprit =
-            culprits.iter().min_by_key(|&&it| (Reverse(self.setbacks.suspicion(it)), Some(it) == host));
-        if let Some((&culprit, spare)) = culprit.zip(self.spare()) {
+        let swaps = culprits.iter().filter_map(|&it| Some((it, self.spare_for(it)?)));
+        let swap = swaps.min_by_key(|&(it, _)| (Reverse(self.setbacks.suspicion(it)), Some(it) == host));
+        if let Some((culprit, spare)) = swap {
             let successor = |machine: &Machine| if machine == culprit { spare } else { machine }.clone();
             let placement = self.run.placement.iter().map(successor).collect();
             self.setbacks.suspects.extend(culprits.iter().map(|&it| (it.clone(), self.run.generation)));
@@ -243,10 +243,13 @@ impl Coordinator {
         failures.filter(|Failure { strikes, .. }| *strikes >= MOST_STRIKES).map(|it| it.stall.clone()).next()
     }
 
-    /// A machine with no slot, of which nothing is late.
-    fn spare(&self) -> Option<&Machine> {
+    /// A machine with no slot, of which nothing is late, and which has room for the slot of `culprit`.
+    fn spare_for(&self, culprit: &Machine) -> Option<&Machine> {
+        let needs = self.spec.needs.get(self.run.placement.iter().position(|it| it == culprit)?);
         let is_fit = |(machine, heartbeat): &(&Machine, &Heartbeat)| {
-            !self.run.placement.contains(machine) && self.is_dependable(machine, heartbeat)
+            !self.run.placement.contains(machine)
+                && self.is_dependable(machine, heartbeat)
+                && heartbeat.room.zip(needs).is_none_or(|(room, &needs)| room.holds(needs))
         };
         let mut spares: Vec<_> = self.detector.present().filter(is_fit).collect();
         let least = spares.iter().map(|(machine, _)| self.setbacks.suspicion(machine)).min();

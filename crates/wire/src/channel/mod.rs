@@ -53,8 +53,8 @@ impl Channel {
 
     /// A channel to the node that listens at `address`, for [`keep_connected`](crate::keep_connected) to open.
     ///
-    /// At most `window_bytes` are ever unacknowledged, and the channel has room for a copy of them. With `tls`
-    /// what it sends is encrypted.
+    /// At most `window_bytes` are ever unacknowledged, and the channel has room for a copy of them. The kernel holds
+    /// as many at most of those that wait to be read. With `tls` what it sends is encrypted.
     pub fn new(peer: NodeId, address: SocketAddr, window_bytes: usize, tls: bool) -> Self {
         let sender = Mutex::new(Sender::new(window_bytes));
         Self {
@@ -63,7 +63,7 @@ impl Channel {
             tls,
             wave: 0,
             sender,
-            receiver: Mutex::default(),
+            receiver: Mutex::new(Receiver::new(window_bytes)),
             closed: AtomicBool::new(false),
         }
     }

@@ -24,6 +24,8 @@ pub(crate) struct Receiver {
     newest_dial: u64,
     /// Whether most heartbeats that would say nothing new are left out.
     pub rests: bool,
+    /// The most memory that the kernel may give to what has come on a connection.
+    buffer_bytes: usize,
 }
 
 struct Source {
@@ -39,6 +41,10 @@ struct Source {
 }
 
 impl Receiver {
+    pub fn new(buffer_bytes: usize) -> Self {
+        Self { buffer_bytes, ..Self::default() }
+    }
+
     pub fn is_connected(&self) -> bool {
         !self.sources.is_empty()
     }
@@ -47,6 +53,7 @@ impl Receiver {
     pub fn adopt(&mut self, connection: Connection, dial: u64, offset: u64) {
         if dial > self.newest_dial {
             self.newest_dial = dial;
+            connection.limit_receiving(self.buffer_bytes);
             self.sources.retain(|source| source.offset < offset);
             self.sources.push_back(Source {
                 connection,

@@ -1,0 +1,155 @@
+//! How large a job's checkpoints are, and how many of them can lie in each place at once.
+
+use stratum_job::{Job, KeepEpochs, Launcher};
+use stratum_model::{Model, State};
+use stratum_plan::epochs_in_flight;
+
+/// What a tensor takes in a shard's header besides its name, and what a file takes besides its contents.
+const HEADER_BYTES: u64 = 128;
+const FILE_BYTES: u64 = 4096;
+
+/// A job with this many epochs, or with `patience`, is taken to be one that may be stopped long before its last.
+const OPEN_ENDED_EPOCHS: u64 = 1000;
+
+/// How many epochs are counted for such a job if it keeps them all. It is told when the disks will be full.
+const OPEN_ENDED_KEPT: u64 = 3;
+
+/// Copies go to machines by lot. One machine's number exceeds its mean by this many deviations less than once in 30,000.
+const DEVIATIONS: f64 = 4.0;
+
+/// The bytes of one set of a model's parameters in a checkpoint.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SetBytes {
+    replicated: u64,
+    /// The tables, of which each partition writes its own rows with their ids.
+    tables: u64,
+    /// The names of the tables, which each of them writes.
+    table_names: u64,
+}
+
+impl SetBytes {
+    pub fn of(model: &Model) -> Self {
+        let name = |it: &stratum_model::Parameter| HEADER_BYTES + it.name.len() as u64;
+        let tables = Vec::from_iter(model.tables().into_iter().map(|table| &model.parameters[table.0]));
+        let replicated = model.replicated_of(0..model.layers());
+        Self {
+            replicated: replicated.map(|(_, it)| 4 * it.entries() as u64 + name(it)).sum(),
+            tables: tables.iter().map(|it| 4 * (it.entries() + it.shape[0]) as u64).sum(),
+            table_names: tables.into_iter().map(name).sum(),
+        }
+    }
+}
+
+/// A job's checkpoints on one grid.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Checkpoints {
+    replicated_bytes: u64,
+    table_bytes: u64,
+    pub copies: u64,
+    /// How many are saved in all, without epoch 0.
+    saved: u64,
+    /// How many of the latest stay, and how many others do: epoch 0 and the best.
+    kept: u64,
+    lasting: u64,
+    /// [`epochs_in_flight`], in checkpoints.
+    in_flight: u64,
+    /// [`Plan::unsaved_epochs`](stratum_plan::Plan::unsaved_epochs).
+    unsaved: u64,
+    launcher: Launcher,
+}
+
+/// How many epochs a job saves, and how many of the latest a plan has room for.
+pub(crate) fn saved_and_kept(Job { training, .. }: &Job) -> [u64; 2] {
+    let saved = training.epochs.div_ceil(training.save_every);
+    let is_open_ended = training.patience.is_some() || training.epochs >= OPEN_ENDED_EPOCHS;
+    let kept = match training.keep_epochs {
+        KeepEpochs::All if is_open_ended => OPEN_ENDED_KEPT,
+        KeepEpochs::All => saved,
+        KeepEpochs::Latest(count) => count,
+    };
+    [saved, kept.min(saved)]
+}
+
+impl Checkpoints {
+    /// With as few unsaved epochs as there can be.
+    pub fn new(job: &Job, set: SetBytes, partitions: u32, stages: u32) -> Self {
+        let (sets, [saved, kept]) =
+            (State::sets(&job.optimizer, job.training.staleness), saved_and_kept(job));
+        let table_files = u64::from(set.tables > 0) * u64::from(partitions) * u64::from(stages);
+        Self {
+            // The shards, their folder, the manifest and the record.
+            replicated_bytes: sets * set.replicated + FILE_BYTES * (u64::from(stages) + 3),
+            table_bytes: sets * set.tables + table_files * (FILE_BYTES + sets * set.table_names),
+            copies: job.cluster.copies().into(),
+            saved,
+            kept,
+            lasting: 1 + u64::from(job.training.eval_every > 0),
+            in_flight: epochs_in_flight(stages, &job.training).div_ceil(job.training.save_every),
+            unsaved: 1,
+            launcher: job.cluster.launcher,
+        }
+    }
+
+    pub fn with_unsaved(self, unsaved: u64) -> Self {
+        Self { unsaved, ..self }
+    }
+
+    pub fn with_kept(self, kept: u64) -> Self {
+        Self { kept, ..self }
+    }
+
+    fn bytes(&self, count: u64) -> u64 {
+        count.saturating_mul(self.replicated_bytes + self.table_bytes)
+    }
+
+    /// How many epochs can have copies at once: those that stay, and those that are being saved.
+    fn epochs(&self) -> u64 {
+        (self.saved + 1).min(self.kept.saturating_add(self.lasting + self.unsaved + self.in_flight))
+    }
+
+    /// The stores of so many `machines` together, if each has this `chance` of a copy of any epoch.
+    pub fn store_bytes(&self, machines: u64, chance: f64) -> u64 {
+        let (epochs, machines_each) = (self.epochs(), machines.min(self.copies));
+        let mean = epochs as f64 * machines as f64 * chance;
+        let drawn = (mean + DEVIATIONS * mean.sqrt()).ceil() as u64;
+        // Every machine also has the epoch that its nodes started from.
+        let all = epochs.saturating_mul(machines_each).min(drawn.saturating_add(machines_each));
+        self.bytes(all.saturating_add(machines - machines_each))
+    }
+
+    /// The shards that wait in the outboxes of nodes that have this `share` of the vertices between them.
+    pub fn outbox_bytes(&self, share: f64) -> u64 {
+        let each = self.replicated_bytes + (self.table_bytes as f64 * share.min(1.0)).ceil() as u64;
+        each.saturating_mul(self.saved.min(self.unsaved + 2 * self.in_flight))
+    }
+
+    /// What the submitter writes in the run's folder, with so many machines holding copies.
+    pub fn run_folder_bytes(&self, machines: u64) -> u64 {
+        // The latest epoch comes before what an earlier command collected can go.
+        let collected = self.bytes(2 * (self.saved + 1).min(self.kept.saturating_add(self.lasting + 1)));
+        self.bytes(1).saturating_add(match self.launcher {
+            Launcher::Local => 0,
+            Launcher::Slurm => collected.saturating_add(self.store_bytes(machines, 1.0)),
+            _ => collected,
+        })
+    }
+}
+
+#[test]
+fn a_checkpoint_is_counted_at_little_more_than_it_takes() -> anyhow::Result<()> {
+    let folder = tempfile::tempdir()?;
+    let (dataset, shard) = (stratum_graph::testing::awkward(folder.path(), 0), folder.path().join("shard"));
+    for more in
+        ["", "model.embeddings = 'learned'", "optimizer.predict_weights = true", "optimizer.kind = 'sgd'"]
+    {
+        let text =
+            format!("dataset = 'd'\nrun = 'r'\ntraining.staleness = 3\nmodel.hidden_channels = 128\n{more}");
+        let job = Job::parse(&text, "job")?;
+        let model = Model::for_job(&job, dataset.meta())?;
+        stratum_model::shard::write_initial(&shard, &model, &job)?;
+        let (taken, counted) =
+            (shard.metadata()?.len(), Checkpoints::new(&job, SetBytes::of(&model), 1, 1).bytes(1));
+        assert!((taken..taken * 11 / 10).contains(&counted), "{more}: {counted} for {taken}");
+    }
+    Ok(())
+}

@@ -1,0 +1,211 @@
+"""Runs on disks that only just hold them, and spares that are too small to stand in."""
+
+import json
+import os
+import re
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import graphs
+from harness import Background, Job, Lab, grid, wait_until
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+
+RATES = {"core_gflops": 100, "disk_rate": "1GB/s"}
+MANUAL = {"launcher": "manual", "listen": "127.0.0.1:0", "link_rate": "10Gbit/s"} | RATES
+#: One set of its weights takes 2.6 MB.
+TABLE = {"num_layers": 2, "hidden_channels": 64, "embeddings": "learned"}
+
+
+class Disks:
+    """Small disks that only this lab's commands see."""
+
+    def __init__(self, lab: Lab):
+        self.lab, self.holder = (
+            lab,
+            lab.spawn("unshare", "--mount", "sh", "-c", "echo up; sleep 1h"),
+        )
+        self.holder.wait_for("a namespace", lambda: "up" in self.holder.log.read_text())
+        lab.prefix = ["nsenter", f"--mount=/proc/{self.holder.pid}/ns/mnt", f"--wd={lab.folder}"]
+
+    def new(self, size: float) -> Path:
+        (folder := self.lab.fresh("disk")).mkdir()
+        self.lab.run("mount", "-t", "tmpfs", "-o", f"size={int(size)},mode=700", "disk", folder)
+        return folder
+
+    def resize(self, folder: Path, size: float):
+        self.lab.run("mount", "-o", f"remount,size={int(size)}", folder)
+
+    def seen(self, path: Path) -> Path:
+        return Path(f"/proc/{self.holder.pid}/root{path}")
+
+    def move(self, job: Job, disk: Path) -> Job:
+        job.run.folder = self.seen(disk / "run")
+        return job.update(run=str(disk / "run"))
+
+
+@pytest.fixture
+def disks(lab):
+    return Disks(lab)
+
+
+def dataset(lab: Lab) -> Path:
+    draw, n = np.random.default_rng(0), 10_000
+    masks = {"train_mask": np.arange(n) < n // 2, "val_mask": np.arange(n) >= n // 2}
+    rows = {"x": draw.normal(size=(n, 8)).astype("f4"), "y": draw.integers(3, size=n)}
+    return lab.dataset({"edge_index": draw.integers(n, size=(2, 3 * n))} | rows | masks)
+
+
+def join(lab: Lab, job: Job, train: Background, **folders: Path) -> list[Background]:
+    credentials = job.path.parent / job.tables["run"] / "credentials"
+    place = ["--join", train.join_address(), "--credentials", credentials]
+    return [lab.start("agent", *place, "--dir", it, "--name", name) for name, it in folders.items()]
+
+
+def train_on(lab: Lab, job: Job, code: int = 0, **folders: Path) -> str:
+    train = lab.start("train", job)
+    agents = join(lab, job, train, **folders)
+    train.wait_for("the end", lambda: train.poll() is not None or was_full(job))
+    assert not was_full(job)
+    train.finish(code=code)
+    for agent in agents:
+        agent.terminate()
+        agent.wait()
+    return train.log.read_text()
+
+
+def was_full(job: Job) -> bool:
+    return any("No space" in stall["reason"] for stall in job.run.events("stalled"))
+
+
+def needed(refusal: str) -> float:
+    """The least size of the disk that a refusal finds too small."""
+    assert "of checkpoints, and has" in refusal, refusal
+    line = next(line for line in refusal.splitlines() if "of free disk" in line)
+    sizes = re.findall(r"([\d.]+) (kB|MB)", line.split(", and has")[0])
+    return sum(float(count) * {"kB": 1e3, "MB": 1e6}[unit] for count, unit in sizes) / 0.9 * 1.02
+
+
+def test_emulated_machines_fit_one_disk_together_and_resume_on_it(lab, disks):
+    job = lab.job(dataset(lab), model=TABLE, training={"epochs": 14, "eval_every": 5})
+    disks.move(job.update(cluster={"machines": 2} | RATES), disk := disks.new(80e6))
+    refusal = lab.stratum("train", job, code=3).stderr
+    assert "hidden_channels = " in refusal and not job.run.folder.exists()
+    disks.resize(disk, needed(refusal))
+    for epochs in (14, 15, 22):
+        said = lab.stratum("train", job.update(training={"epochs": epochs})).stderr
+        assert job.run.latest_epoch() == epochs and not was_full(job)
+        assert "only one unsaved epoch" in said
+
+
+@pytest.mark.parametrize(
+    "tables",
+    [
+        {"model": TABLE, "optimizer": {"predict_weights": True}} | grid(2, 1),
+        {"model": {"num_layers": 16, "hidden_channels": 128}} | grid(1, 8),
+    ],
+    ids=["forecasts", "in flight"],
+)
+def test_a_stale_run_fits_the_least_disks_that_it_is_accepted_on(lab, disks, tables):
+    job = lab.job(dataset(lab), training={"epochs": 24, "staleness": 7, "eval_every": 5}, **tables)
+    folders = {name: disks.new(60e6) for name in "ab"}
+    size = needed(train_on(lab, job.update(cluster=MANUAL), code=3, **folders))
+    assert not job.run.events("node_started")
+    for folder in folders.values():
+        disks.resize(folder, size + 3e6)
+    train_on(lab, job, **folders)
+
+
+def test_a_machine_that_only_holds_copies_must_have_the_room(lab, disks):
+    job = lab.job(dataset(lab), model=TABLE, training={"epochs": 14}, cluster=MANUAL)
+    job.update(cluster={"machines": 2}, plan={"partitions": 1, "stages": 1})
+    folders = {"a": disks.new(300e6), "b": disks.new(20e6)}
+    assert "of checkpoints" in train_on(lab, job, code=3, **folders)
+    train_on(lab, job.update(cluster={"machines": 3}), **folders, c=disks.new(100e6))
+    assert all(set(it["machines"]) == {"a", "c"} for it in job.run.events("epoch_saved"))
+
+
+def test_the_runs_folder_holds_what_is_collected_however_often_it_resumes(lab, disks):
+    job = lab.job(
+        dataset(lab), model=TABLE, training={"epochs": 12, "keep_epochs": 6}, **grid(2, 1)
+    )
+    disks.move(job.update(cluster=MANUAL), desk := disks.new(100e6))
+    folders = {name: lab.fresh(name) for name in "ab"}
+    refusal = train_on(lab, job, code=3, **folders)
+    assert "The run's folder would hold" in refusal and "keep_epochs = 2" in refusal
+    disks.resize(desk, needed(refusal))
+    for epochs in (12, 24):
+        train_on(lab, job.update(training={"epochs": epochs}), **folders)
+    for store in ("kept", "kept/second"):
+        kept = {int(it.name) for it in (job.run.folder / store / "epochs").iterdir()}
+        assert kept >= {0, *range(19, 25)}
+
+    job.update(training={"epochs": 48, "keep_epochs": "all"})
+    assert "keep_epochs = 6" in train_on(lab, job, code=3, **folders)
+
+
+def endless_and_all_kept(lab: Lab, disks: Disks) -> Job:
+    job = lab.job(dataset(lab), model=TABLE, training={"epochs": 5000, "keep_epochs": "all"})
+    return disks.move(job, disks.new(500e6))
+
+
+def test_keeping_all_epochs_is_refused_or_told_where_it_ends(lab, disks):
+    job = endless_and_all_kept(lab, disks)
+    plan = json.loads(lab.stratum("plan", job, "--json").stdout)
+    assert 15 < plan["last_epoch_with_room"] < 32
+    assert (
+        "keep_epochs = " in lab.stratum("train", job.update(training={"epochs": 60}), code=3).stderr
+    )
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a long run may be meant to be stopped, so it is only warned"
+)
+def test_a_long_run_that_cannot_keep_all_its_epochs_is_refused(lab, disks):
+    lab.stratum("plan", endless_and_all_kept(lab, disks), code=3)
+
+
+def test_predictions_that_the_disk_cannot_hold_are_refused(lab, disks):
+    run = lab.train(lab.job(dataset(lab), model={"hidden_channels": 256}, training={"epochs": 1}))
+    started = len(run.events("node_started"))
+    refusal = lab.stratum("predict", run, disks.new(5e6) / "rows.npy", "--embeddings", code=3)
+    assert "10.2 MB" in refusal.stderr and len(run.events("node_started")) == started
+
+
+@pytest.mark.parametrize("lacks", ["memory", "disk"])
+def test_a_spare_is_given_no_slot_that_it_cannot_hold(lab, disks, lacks):
+    job = lab.job(lab.dataset(graphs.messy()), model={"hidden_channels": 256}, **grid(2, 1))
+    job.update(training={"epochs": 100_000}, cluster=MANUAL | {"replace_after_seconds": 2})
+    train = lab.start("train", job)
+    _, second = join(lab, job, train, a=lab.fresh("a"), b=lab.fresh("b"))
+    train.wait_for("an epoch", job.run.latest_epoch)
+
+    usual = lab.prefix
+    if lacks == "memory":
+        (meminfo := lab.fresh("meminfo")).write_text(
+            re.sub(r"(MemFree|MemAvailable):.*", r"\1: 20000 kB", Path("/proc/meminfo").read_text())
+        )
+        shrink = 'mount --bind "$0" /proc/meminfo && exec "$@"'
+        lab.prefix = [*usual, "unshare", "--mount", "sh", "-c", shrink, str(meminfo)]
+    join(lab, job, train, small=lab.fresh("small") if lacks == "memory" else disks.new(8e6))
+    lab.prefix = usual
+    wait_until("the spare", lambda: "small" in (job.run.folder / "roster.json").read_text())
+    second.terminate()
+
+    def hosts() -> set[str]:
+        return {event["machine"] for event in job.run.events("node_started")}
+
+    train.wait_for(
+        "a search",
+        lambda: (
+            "keeps its plan" in train.log.read_text()
+            or len(hosts()) > 2
+            or job.run.events("replanned")
+        ),
+    )
+    join(lab, job, train, large=lab.fresh("large"))
+    saved = job.run.latest_epoch()
+    train.wait_for("more epochs", lambda: job.run.latest_epoch() > saved + 5)
+    assert "small" not in hosts()

@@ -306,8 +306,11 @@ class Reservation:
         self.since, self.has_started = time.monotonic(), False
         try:
             self.group = get_placement_group(request.reservation)
+            actors = _actors(request)
             # One that never had a machine holds nothing.
-            self.is_new = not _actors(request) and not Path(request.hosts).exists()
+            self.is_new = not actors and not Path(request.hosts).exists()
+            if not all(hasattr(actor, "attend") for actor in actors.values()):
+                sys.exit("an earlier Stratum holds the run's machines; stop the run with that one")
         except ValueError:
             self.is_new, self.lifetime = True, "detached" if request.lasting else None
             bundles = [_bundle(request)] * len(request.machines)

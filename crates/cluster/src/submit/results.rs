@@ -85,7 +85,9 @@ impl Session<'_> {
                 );
             }
             write!(out, "{{\"traceEvents\":[\n{}", names.join(",\n"))?;
-            for machine in self.statuses.keys() {
+            // A machine whose disk hangs would never finish its answer.
+            let can_read = |it: &Status| it.heartbeat.has_sound_disk() || it.heartbeat.stored.error.is_some();
+            for (machine, _) in self.statuses.iter().filter(|(_, status)| can_read(status)) {
                 let lines = self.client.bytes(self.address_of(machine)?, &Query::Trace).unwrap_or_default();
                 // A killed agent may have left half a line.
                 for line in String::from_utf8_lossy(&lines)

@@ -22,6 +22,9 @@ pub const STANDSTILL: Duration = Duration::from_secs(7);
 /// after a cut a new connection moves long before the old one would.
 pub const RECONNECT: Duration = Duration::from_secs(2);
 
+/// How long a new connection keeps its place at a crowded port, before it must have shown that it is no stranger's.
+pub const KNOCK: Duration = Duration::from_millis(200);
+
 /// How long a listener waits for a caller to finish its handshake.
 pub const HANDSHAKE: Duration = Duration::from_secs(10);
 

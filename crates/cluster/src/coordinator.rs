@@ -14,7 +14,7 @@ use stratum_protocol::{Coordinator, RunSpec};
 use stratum_wire::{Credentials, Listener};
 
 use crate::etcd::{Etcd, Leader, Target, carry_out};
-use crate::net::{Caller, Contact, Message, Received, Sender, Server};
+use crate::net::{Caller, Contact, Message, Received, Reserved, Sender, Server};
 use crate::process::{Clock, Keepalive, background, exit_on_panic, gather};
 
 /// The first line of a coordinator's stdin. Every later line is a [`Target`], which says where etcd is now.
@@ -44,7 +44,8 @@ pub fn run() -> Result<()> {
     let (from_agents, from_stdin) = (input.clone(), input.clone());
     let deliver = move |message| drop(from_agents.send(Input::Message(message)));
     let no_queries = |_| Err(std::io::ErrorKind::Unsupported.into());
-    let _server = Server::start(Listener::bind(bind, credentials.clone())?, deliver, no_queries);
+    let _server =
+        Server::start(Listener::on(Reserved::borrow(bind)?, credentials.clone())?, deliver, no_queries);
     background("stdin", move || {
         let lines = std::iter::from_fn(read_line).map(Input::Etcd);
         lines.chain([Input::Dismissed]).for_each(|line| drop(from_stdin.send(line)));

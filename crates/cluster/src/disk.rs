@@ -168,7 +168,9 @@ pub fn scratch_in(parent: &Path, prefix: &str) -> io::Result<tempfile::TempDir> 
 pub fn replace(path: &Path, fill: impl FnOnce(&Path) -> anyhow::Result<()>) -> anyhow::Result<()> {
     use ErrorKind::{NotADirectory, NotFound, PermissionDenied, ReadOnlyFilesystem};
     let (path, mut builder) = (&std::path::absolute(path)?, tempfile::Builder::new());
-    builder.prefix(".stratum-draft-").permissions(Permissions::from_mode(0o666));
+    // What its owner has closed to others stays closed.
+    let mode = fs::metadata(path).map_or(0o666, |old| old.permissions().mode() & 0o666 | 0o600);
+    builder.prefix(".stratum-draft-").permissions(Permissions::from_mode(mode));
     let draft = match builder.tempfile_in(path.parent().unwrap_or(path)) {
         Err(error)
             if matches!(error.kind(), NotADirectory | NotFound | PermissionDenied | ReadOnlyFilesystem) =>

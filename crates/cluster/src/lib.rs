@@ -29,4 +29,5 @@ pub mod submit;
 pub mod supervisor;
 mod verdicts;
 
+pub use disk::scratch_in;
 pub use solo::train_alone;

@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use stratum_base::{Corrupt, lock};
-use stratum_kernels::checksum;
 use stratum_plan::Layout;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// One block of rows of one spilled value of one batch.
 #[derive(Clone, Copy)]
@@ -76,7 +76,7 @@ impl Spill {
     pub fn write(&self, tile: SpilledTile, tile_buffer: &[f32]) -> Result<()> {
         let (file, offset, bytes) = self.place(tile);
         let words = &tile_buffer[..bytes / 4];
-        self.checksum(tile).store(checksum::words(words), Ordering::Relaxed);
+        self.checksum(tile).store(digest(words), Ordering::Relaxed);
         self.timed(|| file.write_all_at(bytemuck::cast_slice(words), offset))
             .context("cannot spill activations")
     }
@@ -86,10 +86,15 @@ impl Spill {
         let words = &mut tile_buffer[..bytes / 4];
         self.timed(|| file.read_exact_at(bytemuck::cast_slice_mut(words), offset))
             .context("cannot read spilled activations")?;
-        let intact = self.checksum(tile).load(Ordering::Relaxed) == checksum::words(words);
+        let intact = self.checksum(tile).load(Ordering::Relaxed) == digest(words);
         ensure!(intact, Corrupt(format!("spilled activations of batch {} changed on disk", tile.batch)));
         Ok(())
     }
+}
+
+/// A disk can misplace whole sectors, which a sum of words, as memory has, would not notice.
+fn digest(words: &[f32]) -> u32 {
+    xxh3_64(bytemuck::cast_slice(words)) as u32
 }
 
 /// Direct I/O keeps spilled rows out of the page cache, which no cap on the process would see.
@@ -104,4 +109,19 @@ fn reserve(path: &Path, bytes: usize) -> std::io::Result<File> {
         0 => Ok(file),
         error => Err(std::io::Error::from_raw_os_error(error)),
     }
+}
+
+#[test]
+fn sectors_that_change_places_on_disk_are_found() -> Result<()> {
+    let (file, checksums) = (Some(tempfile::tempfile()?), vec![AtomicU32::new(0)]);
+    let spill =
+        Spill { lanes: 1, blocks: 1, checksums, tile_bytes: vec![4096], file, wait: Mutex::default() };
+    let (tile, mut rows) =
+        (SpilledTile { batch: 0, value: 0, block: 0 }, Vec::from_iter((0..1024).map(|at| at as f32)));
+    spill.write(tile, &rows)?;
+    spill.read(tile, &mut rows)?;
+    rows.rotate_left(128);
+    spill.place(tile).0.write_all_at(bytemuck::cast_slice(&rows), 0)?;
+    assert!(spill.read(tile, &mut rows).unwrap_err().is::<Corrupt>());
+    Ok(())
 }

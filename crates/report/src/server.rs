@@ -2,18 +2,21 @@
 //!
 //! The token is not the run's credentials, so it can be given to Prometheus without giving away the cluster.
 
-use std::io::Write;
-use std::net::{SocketAddr, TcpListener};
+use std::collections::VecDeque;
+use std::io::{self, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use axum::Router;
-use axum::extract::{Query, Request, State};
+use axum::extract::{ConnectInfo, Query, Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use axum::serve::{Listener, ListenerExt};
 use serde::Deserialize;
 use stratum_base::lock;
 use stratum_cluster::run_folder::open_own;
@@ -22,6 +25,38 @@ use subtle::ConstantTimeEq;
 use crate::snapshot::{Observer, Snapshot};
 
 const TOKEN_BYTES: usize = 16;
+
+/// The most connections that have not shown the token. Each takes two descriptors, of the usual 1,024.
+const MOST_STRANGERS: usize = 256;
+
+/// Those connections, oldest first, each with a handle to hang up by.
+type Strangers = Arc<Mutex<VecDeque<(SocketAddr, TcpStream)>>>;
+
+/// A listener at which each newcomer beyond [`MOST_STRANGERS`] pushes the oldest stranger out.
+struct Door(tokio::net::TcpListener, Strangers);
+
+impl Listener for Door {
+    type Io = tokio::net::TcpStream;
+    type Addr = SocketAddr;
+
+    async fn accept(&mut self) -> (Self::Io, SocketAddr) {
+        loop {
+            // Requests that have come are read first, so that no flood pushes their connections out.
+            tokio::task::yield_now().await;
+            let (connection, peer) = Listener::accept(&mut self.0).await;
+            let Ok(handle) = connection.as_fd().try_clone_to_owned() else { continue };
+            let mut strangers = lock(&self.1);
+            strangers.push_back((peer, handle.into()));
+            let excess = strangers.len().saturating_sub(MOST_STRANGERS);
+            strangers.drain(..excess).for_each(|(_, oldest)| drop(oldest.shutdown(Shutdown::Both)));
+            return (connection, peer);
+        }
+    }
+
+    fn local_addr(&self) -> io::Result<SocketAddr> {
+        self.0.local_addr()
+    }
+}
 
 /// Listens for browsers and for Prometheus.
 #[derive(Debug)]
@@ -49,7 +84,7 @@ impl Server {
 
     /// Answers until the process ends.
     pub fn run(self) -> Result<()> {
-        let observer = Arc::new(Mutex::new(self.observer));
+        let (observer, strangers) = (Arc::new(Mutex::new(self.observer)), Strangers::default());
         let view = |media_type: &'static str, render: fn(&Snapshot) -> Result<String>| {
             let observer = observer.clone();
             get(move || async move {
@@ -60,10 +95,12 @@ impl Server {
             .route("/", view("text/html; charset=utf-8", |snapshot| Ok(snapshot.page(true))))
             .route("/data", view("application/json", |snapshot| Ok(snapshot.data(true).to_string())))
             .route("/metrics", view(prometheus::TEXT_FORMAT, |snapshot| snapshot.metrics()))
-            .layer(from_fn_with_state(self.token, admit));
+            .layer(from_fn_with_state((self.token, strangers.clone()), admit));
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         Ok(runtime.block_on(async {
-            axum::serve(tokio::net::TcpListener::from_std(self.listener)?, router).await
+            // Axum tells handlers the peer's address only behind a listener of its own, such as a tap.
+            let door = Door(tokio::net::TcpListener::from_std(self.listener)?, strangers).tap_io(|_| {});
+            axum::serve(door, router.into_make_service_with_connect_info::<SocketAddr>()).await
         })?)
     }
 }
@@ -84,7 +121,8 @@ struct Ticket {
 
 /// A browser shows the token in the URL, and Prometheus in a header.
 async fn admit(
-    State(token): State<String>,
+    State((token, strangers)): State<(String, Strangers)>,
+    ConnectInfo(peer): ConnectInfo<SocketAddr>,
     Query(ticket): Query<Ticket>,
     headers: HeaderMap,
     request: Request,
@@ -94,6 +132,7 @@ async fn admit(
         headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.strip_prefix("Bearer "));
     let shown = ticket.token.as_deref().or(bearer).unwrap_or_default();
     if shown.as_bytes().ct_eq(token.as_bytes()).into() {
+        lock(&strangers).retain(|(stranger, _)| *stranger != peer);
         return next.run(request).await;
     }
     (StatusCode::UNAUTHORIZED, "open the URL that `stratum report --serve` printed\n").into_response()

@@ -23,10 +23,10 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub fn new(socket: TcpStream, handshake: Handshake) -> io::Result<Self> {
+    pub fn new(socket: Arc<TcpStream>, handshake: Handshake) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
         socket.set_nodelay(true)?;
-        Ok(Self { socket: Arc::new(socket), handshake: Some(Box::new(handshake)), tls: None })
+        Ok(Self { socket, handshake: Some(Box::new(handshake)), tls: None })
     }
 
     /// Finishes TLS's handshake, or goes as far as it can and fails with `WouldBlock`.
@@ -36,11 +36,6 @@ impl Connection {
             self.tls = Some(Box::new(handshake.finish()?));
         }
         Ok(())
-    }
-
-    /// Whether the other end has so much as opened a handshake.
-    pub fn has_begun(&self) -> bool {
-        self.handshake.as_ref().is_none_or(|handshake| handshake.has_begun())
     }
 
     /// Readies a connection for frames once its greeting has passed. TLS reads ahead, so the caller of a plain one

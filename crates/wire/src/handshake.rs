@@ -1,18 +1,19 @@
 //! How a connection opens, at both ends. Nothing here blocks.
 //!
-//! 1. TLS's handshake shows that each end holds the run's credentials.
+//! 1. The caller [knocks](crate::knock), and TLS's handshake shows that each end holds the run's credentials.
 //! 2. The listener sends an empty frame to say that it trusts the caller.
 //! 3. The caller sends its *greeting*, a frame that says who calls and why. Its tag says whether TLS goes on after it.
 
 use std::io;
 use std::net::{SocketAddr, TcpStream};
+use std::sync::Arc;
 use std::time::Instant;
 
 use rustix::event::PollFlags;
 use socket2::{Domain, Socket, Type};
 
 use crate::connection::{Connection, Interest};
-use crate::{Credentials, Incoming, Outgoing};
+use crate::{Credentials, Incoming, Outgoing, knock};
 
 const MOST_GREETING_BYTES: usize = 16 << 10;
 
@@ -35,7 +36,8 @@ impl Dial {
             Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => return Err(error),
             _ => {}
         }
-        let connection = Connection::new(socket.into(), credentials.tls().client()?)?;
+        let handshake = credentials.tls().client()?.after(knock::make(credentials)?);
+        let connection = Connection::new(Arc::new(socket.into()), handshake)?;
         Ok(Self { connection, welcome: Incoming::default() })
     }
 
@@ -69,7 +71,7 @@ pub(crate) struct Answer {
 }
 
 impl Answer {
-    pub fn start(socket: TcpStream, credentials: &Credentials) -> io::Result<Self> {
+    pub fn start(socket: Arc<TcpStream>, credentials: &Credentials) -> io::Result<Self> {
         Ok(Self {
             began: Instant::now(),
             connection: Connection::new(socket, credentials.tls().server()?)?,
@@ -82,11 +84,6 @@ impl Answer {
 
     pub fn interest(&self) -> Interest {
         self.connection.interest(PollFlags::IN)
-    }
-
-    /// Whether the caller has so much as opened a TLS handshake.
-    pub fn has_begun(&self) -> bool {
-        self.connection.has_begun()
     }
 
     /// Receives the greeting, or goes as far as it can and fails with `WouldBlock`.

@@ -13,6 +13,7 @@ mod connector;
 mod credentials;
 mod frame;
 mod handshake;
+mod knock;
 mod link;
 mod listener;
 mod records;

@@ -143,9 +143,9 @@ impl Handshake {
         Ok(has_more)
     }
 
-    /// Whether the other end has sent a whole hello.
-    pub fn has_begun(&self) -> bool {
-        self.state().handshake_kind().is_some()
+    /// Sends `bytes` ahead of the hello, in the same packet.
+    pub fn after(self, bytes: Vec<u8>) -> Self {
+        Self { unsent: bytes, ..self }
     }
 
     pub fn has_unsent(&self) -> bool {

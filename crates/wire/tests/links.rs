@@ -68,6 +68,29 @@ fn replayed_hellos_keep_nobody_out() {
 }
 
 #[test]
+fn hellos_without_credentials_hold_no_place() {
+    let credentials = credentials();
+    let (tap, mut hello) = (TcpListener::bind("127.0.0.1:0").unwrap(), [0; 2000]);
+    let length = thread::scope(|scope| {
+        scope.spawn(|| drop(Link::connect(tap.local_addr().unwrap(), &common::credentials(), b"", PATIENCE)));
+        tap.accept().unwrap().0.read(&mut hello).unwrap()
+    });
+    let listener = listen(&credentials);
+    let mut strangers = Vec::from_iter((0..800).map(|_| TcpStream::connect(listener.local_addr()).unwrap()));
+    for (number, stranger) in strangers.iter_mut().enumerate() {
+        // One in eight sends too little to be judged.
+        stranger.write_all(&hello[..if number % 8 == 0 { 3 } else { length }]).unwrap();
+    }
+    // If each held a place for two seconds, the queue would be twenty seconds long.
+    thread::scope(|scope| {
+        let caller =
+            scope.spawn(|| Link::connect(listener.local_addr(), &credentials, b"", PATIENCE).map(drop));
+        assert!(listener.accept(Duration::from_secs(8)).unwrap().is_some());
+        caller.join().unwrap().unwrap();
+    });
+}
+
+#[test]
 fn damage_to_any_byte_of_the_last_frame_is_found_without_waiting_for_more() {
     let (credentials, payload) = (credentials(), [7; 40]);
     let (listener, meddler) = (listen(&credentials), TcpListener::bind("127.0.0.1:0").unwrap());

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use stratum_base::{bad_input, say};
 use stratum_cluster::archive::{Place, export};
+use stratum_cluster::scratch_in;
 use stratum_cluster::submit::{Question, open_dataset, predict};
 use stratum_job::TrainingSpec;
 use stratum_model::{RELATIONS, shard};
@@ -70,7 +71,7 @@ fn answer(Args { run, out, pairs, top, .. }: &Args, asked: &Path, question: Ques
     let (dataset, width) = open_dataset(run, question.dataset.clone())?;
     let questions = Questions::read(asked, if pairs.is_some() { 2 } else { 1 }, &dataset)?;
     let folder = std::path::absolute(out)?.with_file_name("");
-    let Ok(scratch) = tempfile::Builder::new().prefix(".predict-").tempdir_in(folder) else {
+    let Ok(scratch) = scratch_in(&folder, ".predict-") else {
         bad_input!("cannot write {}: its folder is missing or read-only", out.display());
     };
     let [rows, weights, draft] =

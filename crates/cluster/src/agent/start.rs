@@ -207,13 +207,10 @@ fn listen(
     last: Option<SocketAddr>,
     credentials: &Credentials,
 ) -> Result<Listener> {
-    let bind = |port| Listener::bind(SocketAddr::new(interface.bind_ip(), port), credentials.clone());
     if let Some(port) = options.port {
-        return bind(port).with_context(|| format!("cannot listen on port {port}"));
+        let listener = Listener::bind(SocketAddr::new(interface.bind_ip(), port), credentials.clone());
+        return listener.with_context(|| format!("cannot listen on port {port}"));
     }
-    let reclaimed = last.and_then(|address| interface.reclaim(address.port()).ok());
-    match reclaimed.and_then(|reserved| bind(reserved.bind.port()).ok()) {
-        Some(listener) => Ok(listener),
-        None => Ok(interface.reserve().and_then(|reserved| bind(reserved.bind.port()))?),
-    }
+    let reclaimed = last.and_then(|address| interface.reclaim(address.port()).ok()?.take().ok());
+    Ok(Listener::on(reclaimed.map_or_else(|| interface.reserve()?.take(), Ok)?, credentials.clone())?)
 }

@@ -33,7 +33,8 @@ const DATA: &str = "data";
 const FLAGS: &str = "--client-cert-auth --peer-client-cert-auth --peer-skip-client-san-verification \
     --max-wals=2 --max-snapshots=1 --snapshot-count=2000 --snapshot-catchup-entries=200 \
     --auto-compaction-mode=periodic --auto-compaction-retention=10s --max-txn-ops=100000 \
-    --heartbeat-interval=100 --election-timeout=500 --strict-reconfig-check=false --log-level=fatal";
+    --heartbeat-interval=100 --election-timeout=500 --strict-reconfig-check=false --socket-reuse-port \
+    --log-level=fatal";
 
 /// The etcd program: `STRATUM_ETCD`, or else `stratum-etcd` beside this one.
 pub fn binary() -> Result<PathBuf> {

@@ -1,7 +1,7 @@
 //! Choosing addresses and ports without racing other runs on the same host.
 
 use std::io::{self, ErrorKind};
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, ToSocketAddrs, UdpSocket};
 
 use serde::{Deserialize, Serialize};
 use socket2::{Domain, Socket, Type};
@@ -26,17 +26,37 @@ pub struct Interface {
 
 /// A port that is bound but not listened on.
 ///
-/// The kernel gives it to nobody who asks for any port, yet one listener that names it may have it. So a child
-/// can be told its port in advance, and its successor gets the same.
+/// The kernel gives it only to a listener of the same user that asks with `SO_REUSEPORT`, as [`Reserved::borrow`] does.
+/// So a child can be told its port in advance, and its successor gets the same.
 #[derive(Debug)]
 pub struct Reserved {
     /// What others dial.
     pub address: SocketAddr,
     /// What the listener binds.
     pub bind: SocketAddr,
-    _socket: Socket,
-    /// Keeps other processes from reclaiming the port, which the socket above would let them.
+    socket: Socket,
+    /// Keeps two processes from reclaiming the port, which binding alone would let them.
     _lock: UdpSocket,
+}
+
+impl Reserved {
+    /// The port for this process alone.
+    pub fn take(self) -> io::Result<TcpListener> {
+        self.socket.set_reuse_port(false)?;
+        self.socket.set_reuse_address(true)?;
+        self.socket.listen(1)?;
+        Ok(self.socket.into())
+    }
+
+    /// Listens at `bind`, which another process has reserved.
+    pub fn borrow(bind: SocketAddr) -> io::Result<TcpListener> {
+        let socket = Socket::new(Domain::for_address(bind), Type::STREAM, None)?;
+        socket.set_reuse_address(true)?;
+        socket.set_reuse_port(true)?;
+        socket.bind(&bind.into())?;
+        socket.listen(1)?;
+        Ok(socket.into())
+    }
 }
 
 impl Interface {
@@ -78,12 +98,13 @@ impl Interface {
         let socket = Socket::new(Domain::for_address(wanted), Type::STREAM, None)?;
         socket.set_reuse_address(is_ours)?;
         socket.bind(&wanted.into())?;
-        socket.set_reuse_address(true)?;
+        socket.set_reuse_address(false)?;
+        socket.set_reuse_port(true)?;
         let bind = socket.local_addr()?.as_socket().ok_or(ErrorKind::AddrNotAvailable)?;
         Ok(Reserved {
             address: SocketAddr::new(self.ip, bind.port()),
             bind,
-            _socket: socket,
+            socket,
             _lock: UdpSocket::bind(bind)?,
         })
     }
@@ -95,8 +116,6 @@ fn any_like(ip: IpAddr) -> IpAddr {
 
 #[cfg(test)]
 mod tests {
-    use std::net::TcpListener;
-
     use super::*;
 
     #[test]
@@ -105,6 +124,19 @@ mod tests {
         let reserved = interface.reserve()?;
         assert!(interface.reserve_port(reserved.bind.port(), false).is_err());
         assert!(interface.reclaim(reserved.bind.port()).is_err());
-        (0..2).try_for_each(|_| TcpListener::bind(reserved.bind).map(drop))
+        (0..2).try_for_each(|_| Reserved::borrow(reserved.bind).map(drop))
+    }
+
+    #[test]
+    fn nobody_else_can_listen_on_a_reserved_port() -> io::Result<()> {
+        let interface = Interface { ip: Ipv4Addr::LOCALHOST.into(), ports: None };
+        let reserved = interface.reserve()?;
+        let bind = reserved.bind;
+        assert!(TcpListener::bind(bind).is_err());
+        drop(Reserved::borrow(bind)?);
+        assert!(TcpListener::bind(bind).is_err());
+        let _listener = reserved.take()?;
+        assert!(TcpListener::bind(bind).is_err() && Reserved::borrow(bind).is_err());
+        Ok(())
     }
 }

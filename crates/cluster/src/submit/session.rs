@@ -660,12 +660,10 @@ fn listen(cluster: &ClusterSpec, credentials: &Credentials) -> Result<Listener> 
         .is_none_or(|address| address.parse::<SocketAddr>().is_ok() || address.starts_with("localhost:"));
     let ip = if ip.is_loopback() && !literal { Ipv4Addr::UNSPECIFIED.into() } else { ip };
     let interface = Interface { ip, ports: cluster.ports.clone() };
-    let bind = |address| Listener::bind(address, credentials.clone());
     match port {
-        Some(port) => {
-            bind((interface.bind_ip(), port).into()).with_context(|| format!("cannot listen on port {port}"))
-        }
-        None => Ok(interface.reserve().and_then(|reserved| bind(reserved.bind))?),
+        Some(port) => Listener::bind((interface.bind_ip(), port).into(), credentials.clone())
+            .with_context(|| format!("cannot listen on port {port}")),
+        None => Ok(Listener::on(interface.reserve()?.take()?, credentials.clone())?),
     }
 }
 

@@ -1,0 +1,55 @@
+"""Someone with no credentials reads nothing, and holds nobody up."""
+
+import contextlib
+import http.client
+import resource
+import socket
+import time
+from urllib.parse import urlsplit
+
+import graphs
+
+
+def test_idle_connections_do_not_take_the_metrics_away(lab):
+    run = lab.reference(lab.job(lab.dataset(graphs.directed())))
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    lab.prefix = ["prlimit", "--nofile=1024:"]
+    server = lab.start("report", run, "--serve")
+    server.wait_for("its URL", lambda: server.log.read_text().endswith("\n"))
+    url = urlsplit(server.log.read_text().strip())
+
+    def scrape(link: http.client.HTTPConnection) -> int:
+        link.request("GET", f"/metrics?{url.query}")
+        (response := link.getresponse()).read()
+        return response.status
+
+    with contextlib.ExitStack() as links:
+        early, late = (http.client.HTTPConnection(url.netloc, timeout=60) for _ in range(2))
+        assert scrape(early) == 200
+        for number in range(1100):
+            stranger = links.enter_context(socket.create_connection((url.hostname, url.port), 60))
+            stranger.sendall(b"GET /metrics HTTP/1.1\r\nHost:"[: number % 30])
+        assert (scrape(early), scrape(late)) == (200, 200)
+
+
+def test_scoring_pairs_shows_the_weights_to_nobody(lab):
+    graph = graphs.directed()
+    edges = graph["edge_index"]
+    pairs = {"edge_index": edges, "x": graph["x"], "train_edge_index": edges[:, :500]}
+    run = lab.train(lab.job(lab.dataset(pairs)))
+    (public := lab.fresh("public")).mkdir()
+    (asked := lab.fresh("pairs", ".tsv")).write_text("1\t2\n")
+    command, modes = lab.start("predict", run, public / "scores.tsv", "--pairs", asked), set()
+    while command.poll() is None:
+        with contextlib.suppress(FileNotFoundError):
+            modes |= {it.stat().st_mode & 0o777 for it in public.iterdir() if it.is_dir()}
+        time.sleep(0.005)
+    command.finish()
+    assert modes == {0o700}
+
+
+def test_an_export_leaves_a_closed_file_closed(lab):
+    run = lab.reference(lab.job(lab.dataset(graphs.directed())))
+    (out := lab.fresh("weights")).touch(0o600)
+    lab.stratum("export", run, out)
+    assert out.stat().st_size and out.stat().st_mode & 0o777 == 0o600

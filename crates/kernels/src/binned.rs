@@ -4,7 +4,7 @@
 //! The float32 range is cut into bins of 40 bits at fixed places, so a term's slice in a bin does not
 //! depend on what else is summed. A [`Block`] keeps exact integer sums of the highest bin that any of its
 //! terms has reached and of the one below. That is at least 39 bits under the largest term, with room for
-//! 2^23 terms.
+//! 2^23 terms. Sums that may be further apart than that can each have bins of their own, which is slower.
 
 use bytemuck::{Pod, Zeroable};
 
@@ -32,10 +32,12 @@ pub struct Block {
     low: [i64; BLOCK_SUMS],
     /// What `high` and `low` add up to, unless a bit has flipped.
     totals: [i64; 2],
-    /// Which bin `low` holds, and the same again.
+    /// Which bin `low` holds, and the same again plus the bytes of `own_levels`.
     level: u32,
     level_copy: u32,
-    padding: [u32; 10],
+    /// Zeros while the sums share their bins. After that, one more than each sum's own level, in four bits.
+    own_levels: [u8; BLOCK_SUMS / 2],
+    padding: [u32; 2],
 }
 
 /// What an integer step in a bin is worth. Bin 0 holds the least float32.
@@ -53,7 +55,54 @@ fn level_for(magnitude: u32) -> u32 {
     }
 }
 
+/// A term's steps in the bins `level + 1` and `level`.
+#[inline(always)]
+fn slices(level: u32) -> impl Fn(f32) -> [i64; 2] {
+    // Adding 1.5 * 2^52 steps rounds to a whole step, and leaves the count of steps in the low bits.
+    let [low_shift, high_shift] = [0, 1].map(|bin| step(u64::from(level) + bin) * (3u64 << 51) as f64);
+    #[inline(always)]
+    move |x| {
+        let steps = |shifted: f64, shift: f64| shifted.to_bits().wrapping_sub(shift.to_bits()) as i64;
+        let shifted = f64::from(x) + high_shift;
+        let rest = f64::from(x) - (shifted - high_shift);
+        [steps(shifted, high_shift), steps(rest + low_shift, low_shift)]
+    }
+}
+
 impl Block {
+    #[inline(always)]
+    fn is_apart(&self) -> bool {
+        self.own_levels[0] != 0
+    }
+
+    fn level_of(&self, sum: usize) -> u32 {
+        u32::from(self.own_levels[sum / 2] >> (4 * (sum % 2)) & 15).checked_sub(1).unwrap_or(self.level)
+    }
+
+    fn set_level_of(&mut self, sum: usize, level: u32) {
+        let (byte, shift) = (&mut self.own_levels[sum / 2], 4 * (sum % 2));
+        let old = std::mem::replace(byte, *byte & !(15 << shift) | (level as u8).wrapping_add(1) << shift);
+        self.level_copy = self.level_copy.wrapping_add(u32::from(*byte).wrapping_sub(old.into()));
+    }
+
+    /// Gives one sum bins of its own, and adds the `steps` of a level that is at least `least` to it.
+    fn add_alone(&mut self, sum: usize, least: u32, steps: impl FnOnce(u32) -> [i64; 2]) {
+        if !self.is_apart() {
+            (0..BLOCK_SUMS).for_each(|sum| self.set_level_of(sum, self.level));
+        }
+        let (old, before) = ([self.high[sum], self.low[sum]], self.level_of(sum));
+        let level = before.max(least);
+        if level > before {
+            self.set_level_of(sum, level);
+        }
+        let (kept, more) = (lowered(old, level - before), steps(level));
+        [self.high[sum], self.low[sum]] = [0, 1].map(|bin| {
+            let new = kept[bin].wrapping_add(more[bin]);
+            self.totals[bin] = self.totals[bin].wrapping_add(new.wrapping_sub(old[bin]));
+            new
+        });
+    }
+
     #[inline(always)]
     fn raise(&mut self, level: u32) {
         if level > self.level {
@@ -68,16 +117,16 @@ impl Block {
     /// Adds a term to each sum from number `first` on.
     #[inline(always)]
     fn add(&mut self, first: usize, terms: &[f32]) {
-        self.raise(level_for(terms.iter().fold(0, |most, x| most.max(x.abs().to_bits()))));
-        // Adding 1.5 * 2^52 steps rounds to a whole step, and leaves the count of steps in the low bits.
-        let [low_shift, high_shift] =
-            [0, 1].map(|bin| step(u64::from(self.level) + bin) * (3u64 << 51) as f64);
-        let steps = |shifted: f64, shift: f64| shifted.to_bits().wrapping_sub(shift.to_bits()) as i64;
-        let [mut high_total, mut low_total] = self.totals;
+        let level = level_for(terms.iter().fold(0, |most, x| most.max(x.abs().to_bits())));
+        if self.is_apart() {
+            let term = |sum: usize| sum.checked_sub(first).and_then(|at| terms.get(at)).map_or(0.0, |&x| x);
+            return (0..BLOCK_SUMS)
+                .for_each(|sum| self.add_alone(sum, level, |level| slices(level)(term(sum))));
+        }
+        self.raise(level);
+        let (slices, [mut high_total, mut low_total]) = (slices(self.level), self.totals);
         for ((high, low), &x) in self.high[first..].iter_mut().zip(&mut self.low[first..]).zip(terms) {
-            let shifted = f64::from(x) + high_shift;
-            let rest = f64::from(x) - (shifted - high_shift);
-            let more = [steps(shifted, high_shift), steps(rest + low_shift, low_shift)];
+            let more = slices(x);
             (*high, high_total) = (high.wrapping_add(more[0]), high_total.wrapping_add(more[0]));
             (*low, low_total) = (low.wrapping_add(more[1]), low_total.wrapping_add(more[1]));
         }
@@ -85,11 +134,20 @@ impl Block {
     }
 
     fn value(&self, sum: usize) -> f64 {
-        if self.level >= SPOILED {
+        let level = self.level_of(sum);
+        if level >= SPOILED {
             return f64::NAN;
         }
-        self.high[sum] as f64 * step(u64::from(self.level) + 1)
-            + self.low[sum] as f64 * step(self.level.into())
+        self.high[sum] as f64 * step(u64::from(level) + 1) + self.low[sum] as f64 * step(level.into())
+    }
+}
+
+/// What is left of a sum's two bins when its level rises by so much.
+fn lowered([high, low]: [i64; 2], rise: u32) -> [i64; 2] {
+    match rise {
+        0 => [high, low],
+        1 => [0, high],
+        _ => [0, 0],
     }
 }
 
@@ -112,6 +170,15 @@ pub fn add(blocks: &mut [Block], terms: &[f32]) {
     }
 }
 
+/// Like [`add`], and no sum loses digits because its neighbour is larger.
+pub fn add_apart(blocks: &mut [Block], terms: &[f32]) {
+    for (block, terms) in blocks.iter_mut().zip(terms.chunks(BLOCK_SUMS)) {
+        for (sum, &x) in terms.iter().enumerate() {
+            block.add_alone(sum, level_for(x.abs().to_bits()), |level| slices(level)(x));
+        }
+    }
+}
+
 /// Adds a term to one sum.
 pub fn add_one(blocks: &mut [Block], sum: usize, term: f32) {
     blocks[sum / BLOCK_SUMS].add(sum % BLOCK_SUMS, &[term]);
@@ -121,6 +188,13 @@ pub fn add_one(blocks: &mut [Block], sum: usize, term: f32) {
 pub fn merge(blocks: &mut [Block], others: &[Block]) {
     vectorized! {
         for (block, other) in blocks.iter_mut().zip(others) {
+            if block.is_apart() || other.is_apart() {
+                for sum in 0..BLOCK_SUMS {
+                    let (theirs, more) = (other.level_of(sum), [other.high[sum], other.low[sum]]);
+                    block.add_alone(sum, theirs, |level| lowered(more, level - theirs));
+                }
+                continue;
+            }
             block.raise(other.level);
             let add = |sums: &mut [i64], more: &[i64]| {
                 sums.iter_mut().zip(more).for_each(|(sum, &more)| *sum = sum.wrapping_add(more));
@@ -143,7 +217,8 @@ pub fn are_intact(blocks: &[Block]) -> bool {
     vectorized! {
         let total = |sums: &[i64; BLOCK_SUMS]| sums.iter().fold(0, |total: i64, &sum| total.wrapping_add(sum));
         for block in blocks {
-            intact &= block.totals == [total(&block.high), total(&block.low)] && block.level == block.level_copy;
+            let levels = block.own_levels.iter().fold(block.level, |sum, &byte| sum.wrapping_add(byte.into()));
+            intact &= block.totals == [total(&block.high), total(&block.low)] && levels == block.level_copy;
         }
     }
     intact
@@ -187,6 +262,32 @@ mod tests {
                 let plain: f64 = terms.iter().map(|terms| f64::from(terms[sum])).sum();
                 assert!((value(&forward, sum) - plain).abs() <= 2f64.powi(top - 34));
             }
+        }
+    }
+
+    #[test]
+    fn sums_that_are_added_apart_keep_their_digits_in_any_order() {
+        let scaled = |(sum, x): (usize, f32)| x * 10f32.powi(sum as i32 % 50 - 25);
+        let terms = Vec::from_iter(
+            (0..40).map(|i| Vec::from_iter(test_numbers(i, 70).into_iter().enumerate().map(scaled))),
+        );
+        let sum_apart = |terms: &[Vec<f32>]| {
+            let mut blocks = sum_of([].iter());
+            terms.iter().for_each(|terms| add_apart(&mut blocks, terms));
+            blocks
+        };
+        let (forward, mut grouped) = (sum_apart(&terms), sum_of([].iter()));
+        terms.chunks(3).rev().for_each(|group| merge(&mut grouped, &sum_apart(group)));
+        // Shared bins and bins apart may meet, where a weight is used twice.
+        let (mut early, mut late) = (sum_of([&vec![1.0; 70]].into_iter()), forward.clone());
+        merge(&mut early, &grouped);
+        add(&mut late, &[1.0; 70]);
+        assert!([&forward, &grouped, &early, &late].iter().all(|blocks| are_intact(blocks)));
+        for sum in 0..70 {
+            assert_eq!(value(&forward, sum).to_bits(), value(&grouped, sum).to_bits());
+            assert_eq!(value(&early, sum).to_bits(), value(&late, sum).to_bits());
+            let plain: f64 = terms.iter().map(|terms| f64::from(terms[sum])).sum();
+            assert!((value(&forward, sum) - plain).abs() <= f64::from(scaled((sum, 1e-9))));
         }
     }
 

@@ -5,12 +5,17 @@
 //! whole input row. So one scale costs no accuracy where the terms come from a product, and nothing afterwards
 //! magnifies a small column. Everywhere else, such as after `exp` or before `log`, each column gets its own.
 //!
+//! Columns may also be in different units. That comes from a parameter whose values say so, or from putting separate
+//! values side by side. Then each column gets its own scale too, and so does each entry of a weight's gradient.
+//!
 //! An operation that is not named here is taken to need them, which is slower but never wrong.
 
+use crate::graph::Parameter;
 use crate::ops::{Op, OpNode, Unary, Value};
 
-/// Sets [`Edges::column_scales`](crate::Edges::column_scales) on the sums that need it.
-pub(crate) fn choose_scales(nodes: &mut [OpNode]) {
+/// Sets [`OpNode::uneven`], and [`Edges::column_scales`](crate::Edges::column_scales) on the sums that need it.
+pub(crate) fn choose_scales(nodes: &mut [OpNode], parameters: &[Parameter]) {
+    mark_uneven(nodes, parameters);
     let (balanced, magnified) = (balanced(nodes), magnified(nodes));
     for at in 0..nodes.len() {
         let needs = nodes[at].width > 1 && (!balanced[at] || magnified[at]);
@@ -24,6 +29,30 @@ pub(crate) fn choose_scales(nodes: &mut [OpNode]) {
     }
 }
 
+fn mark_uneven(nodes: &mut [OpNode], parameters: &[Parameter]) {
+    let mut padded: Vec<bool> = Vec::with_capacity(nodes.len());
+    for at in 0..nodes.len() {
+        let node = &nodes[at];
+        padded.push(match node.op {
+            Op::Pad(_) => true,
+            Op::MatMul { .. } | Op::Slice(_) => false,
+            _ => node.inputs.first().is_some_and(|input| padded[input.0]),
+        });
+        let input = |input: &Value| nodes[input.0].uneven;
+        let by_parameter = node.op.parameter().is_some_and(|param| parameters[param.0].uneven);
+        nodes[at].uneven = match node.op {
+            _ if node.width == 1 => false,
+            Op::MatMul { .. } => by_parameter,
+            Op::Positive | Op::Less | Op::Equal => false,
+            Op::Constants(_) | Op::Concat => true,
+            // Zeros beside a row do no harm until another row is added to them.
+            Op::Combine(_) if node.inputs.len() > 1 && node.inputs.iter().any(|it| padded[it.0]) => true,
+            _ if node.op.crosses_edges() => input(&node.inputs[0]),
+            _ => by_parameter || node.inputs.iter().any(input),
+        };
+    }
+}
+
 /// For each value, whether no column of a row is known more exactly than the row's largest.
 pub(crate) fn balanced(nodes: &[OpNode]) -> Vec<bool> {
     let mut balanced: Vec<bool> = Vec::with_capacity(nodes.len());
@@ -31,6 +60,7 @@ pub(crate) fn balanced(nodes: &[OpNode]) -> Vec<bool> {
         let input = |at: usize| balanced[node.inputs[at].0];
         let is = match node.op {
             _ if node.width == 1 => true,
+            _ if node.uneven => false,
             Op::MatMul { .. } | Op::Constant(_) | Op::Random | Op::Embedding(_) | Op::PairGradient => true,
             Op::Bias(_) | Op::Gain(_) | Op::Gate(_) | Op::Dropout { .. } | Op::Detach => input(0),
             Op::Slice(_) | Op::Pad(_) | Op::Spread | Op::Mean => input(0),

@@ -61,7 +61,14 @@ impl Builder {
     /// The same, under a name that does not start with the layer's.
     pub fn parameter_named(&mut self, name: String, shape: &[usize], init: Init) -> Param {
         let layer = self.layer;
-        self.parameters.push(Parameter { name, shape: shape.to_vec(), init, layer, role: Role::Learned });
+        self.parameters.push(Parameter {
+            name,
+            shape: shape.to_vec(),
+            init,
+            layer,
+            role: Role::Learned,
+            uneven: false,
+        });
         Param(self.parameters.len() - 1)
     }
 

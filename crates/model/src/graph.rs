@@ -59,6 +59,9 @@ pub struct Parameter {
     /// How it changes.
     #[serde(default)]
     pub role: Role,
+    /// Whether its first values make some columns of a row far larger than others, as the units of targets do.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub uneven: bool,
 }
 
 impl Parameter {

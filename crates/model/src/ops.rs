@@ -349,12 +349,15 @@ pub struct OpNode {
     /// What it reads and writes. The tape decides this.
     #[serde(skip)]
     pub types: Types,
+    /// Whether its columns, or the entries of its parameter's gradient, may be in different units. The tape decides this.
+    #[serde(skip)]
+    pub uneven: bool,
 }
 
 impl OpNode {
     /// An operation on float32.
     pub fn new(op: Op, inputs: &[Value], width: usize, layer: usize) -> Self {
-        Self { op, inputs: inputs.to_vec(), width, layer, types: Types::default() }
+        Self { op, inputs: inputs.to_vec(), width, layer, types: Types::default(), uneven: false }
     }
 
     /// This operation, and those of its formula.

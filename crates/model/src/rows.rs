@@ -8,7 +8,7 @@ use std::ops::Range;
 use anyhow::Result;
 use stratum_graph::{Dataset, Direction, Meta, TileEdges, Vertex};
 use stratum_kernels::random::Stream;
-use stratum_kernels::{dense, entries, int8, signs};
+use stratum_kernels::{binned, dense, entries, int8, signs};
 
 use crate::Purpose;
 use crate::objective::Objective;
@@ -333,4 +333,9 @@ pub fn add_gradient(node: &OpNode, tile_sum: &mut [f32], inputs: &[&[f32]], coun
         }
         (op, _) => unreachable!("{op:?} is no parameter's gradient"),
     }
+}
+
+/// Adds a tile's finished share of a parameter's gradient to the other tiles'.
+pub fn add_tile_sum(node: &OpNode, sums: &mut [binned::Block], tile_sum: &[f32]) {
+    if node.uneven { binned::add_apart(sums, tile_sum) } else { binned::add(sums, tile_sum) }
 }

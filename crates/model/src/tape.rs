@@ -35,18 +35,24 @@ impl Tape {
         );
         writer.go_back(&model.nodes, seed);
         if model.evaluation.is_empty() {
-            return Self::typed(writer.nodes, forward, precision, model.embedding);
+            return Self::typed(model, writer.nodes, forward, precision, model.embedding);
         }
         let evaluation =
-            Self::typed(model.evaluation.clone(), model.evaluation.len(), precision, model.embedding);
+            Self::typed(model, model.evaluation.clone(), model.evaluation.len(), precision, model.embedding);
         Self {
             evaluation: Some(evaluation.into()),
-            ..Self::typed(writer.nodes, forward, precision, model.output())
+            ..Self::typed(model, writer.nodes, forward, precision, model.output())
         }
     }
 
-    fn typed(mut nodes: Vec<OpNode>, forward: usize, precision: Precision, embedding: Value) -> Self {
-        balance::choose_scales(&mut nodes);
+    fn typed(
+        model: &Model,
+        mut nodes: Vec<OpNode>,
+        forward: usize,
+        precision: Precision,
+        embedding: Value,
+    ) -> Self {
+        balance::choose_scales(&mut nodes, &model.parameters);
         if precision == Precision::Int8 {
             precision::choose_int8(&mut nodes, forward, embedding);
         }
@@ -85,13 +91,16 @@ struct Writer<'a> {
     learned: Vec<bool>,
     /// Each forward value's gradient so far, as a weighted sum that is not yet computed.
     terms: Vec<Vec<(f32, Value)>>,
+    /// For attention's scalars, the rounding error of their gradient so far, in the same form.
+    errors: Vec<Vec<(f32, Value)>>,
     layer: usize,
 }
 
 impl<'a> Writer<'a> {
     fn new(nodes: &[OpNode], parameters: &'a [Parameter]) -> Self {
         let (terms, layer) = (vec![Vec::new(); nodes.len()], nodes[nodes.len() - 1].layer);
-        let mut writer = Self { parameters, nodes: nodes.to_vec(), learned: Vec::new(), terms, layer };
+        let (learned, errors) = (Vec::new(), vec![Vec::new(); nodes.len()]);
+        let mut writer = Self { parameters, nodes: nodes.to_vec(), learned, terms, errors, layer };
         for node in nodes {
             let passes = !matches!(
                 node.op,
@@ -118,7 +127,7 @@ impl<'a> Writer<'a> {
                 self.settle();
                 self.layer = node.layer;
             }
-            gradient = self.gradient(Value(index));
+            gradient = self.gradient(Value(index)).map(|sum| self.unless_cancelled(Value(index), sum));
             if let Some(gradient) = gradient {
                 self.differentiate(Value(index), node, gradient);
             }
@@ -163,6 +172,36 @@ impl<'a> Writer<'a> {
             [1.0] => Some(inputs[0]),
             _ => Some(self.apply(Op::Combine(factors), &inputs)),
         }
+    }
+
+    /// A softmax's numerator and denominator are summed apart, and where one neighbour has all of the weight, their
+    /// gradients cancel. torch then gets exactly zero. The rounding error that is left here would be multiplied by
+    /// features that are large enough to saturate a softmax, so it is made zero too.
+    fn unless_cancelled(&mut self, of: Value, sum: Value) -> Value {
+        let (factors, sizes): (Vec<_>, Vec<_>) = std::mem::take(&mut self.errors[of.0]).into_iter().unzip();
+        if sizes.len() < 2 {
+            return sum;
+        }
+        let error = self.apply(Op::Combine(factors), &sizes);
+        let size = self.apply(Op::Peak, &[sum]);
+        let is_more = self.apply(Op::Less, &[error, size]);
+        self.apply(Op::Multiply, &[sum, is_more])
+    }
+
+    /// Adds each head's `row · sum` to the gradient of the first columns of attention's `scalars`.
+    fn contribute_scores(&mut self, scalars: Value, heads: usize, row: Value, sum: Value) {
+        let scalars = match &self.nodes[scalars.0] {
+            OpNode { op: Op::Concat, inputs, .. } if self.width(inputs[0]) == heads => inputs[0],
+            _ => scalars,
+        };
+        let product = self.apply(Op::Multiply, &[row, sum]);
+        let [gradient, size] = [Op::GroupSum, Op::Peak].map(|op| match self.push(op, &[product], heads) {
+            by_head if self.width(scalars) == heads => by_head,
+            by_head => self.push(Op::Pad(0), &[by_head], self.width(scalars)),
+        });
+        self.contribute(scalars, |_| gradient);
+        let products = (self.width(row) / heads) as f32;
+        self.errors[scalars.0].push((f32::EPSILON * products.sqrt(), size));
     }
 
     /// Adds up every unfinished sum, so that each holds one matrix through an exchange or a hand-off.
@@ -335,25 +374,17 @@ impl<'a> Writer<'a> {
         let derivative = |w: &mut Self, attention, inputs: &[Value]| {
             w.apply(Op::Attend(Attention { derivative: true, ..attention }), inputs)
         };
-        let score_gradient = |w: &mut Self, row, sum| {
-            let product = w.apply(Op::Multiply, &[row, sum]);
-            w.push(Op::GroupSum, &[product], heads)
-        };
-        self.contribute(target, |w| {
-            let sum = derivative(w, attention, inputs);
-            let db = score_gradient(w, dy, sum);
-            w.push(Op::Pad(0), &[db], w.width(target))
-        });
+        if self.learned[target.0] {
+            let sum = derivative(self, attention, inputs);
+            self.contribute_scores(target, heads, dy, sum);
+        }
         // With a slope of 1, as in a plain softmax, `w'` is `w`, and one sum serves twice.
         let mut dx = None;
-        self.contribute(source, |w| {
-            let sum = derivative(w, back, &[dy, target, source]);
+        if self.learned[source.0] {
+            let sum = derivative(self, back, &[dy, target, source]);
             dx = Some(sum).filter(|_| attention.slope == 1.0);
-            match score_gradient(w, x, sum) {
-                da if w.width(source) == heads => da,
-                da => w.push(Op::Pad(0), &[da], w.width(source)),
-            }
-        });
+            self.contribute_scores(source, heads, x, sum);
+        }
         self.contribute(x, |w| dx.unwrap_or_else(|| w.apply(Op::Attend(back), &[dy, target, source])));
     }
 

@@ -212,7 +212,7 @@ impl<'a> Pass<'a> {
     ) -> Result<()> {
         let Context { objective, batch, .. } = self.context;
         match instruction.work {
-            Work::Compute(_) => binned::add(sums, &tile_buffer[..words]),
+            Work::Compute(ref node) => rows::add_tile_sum(node, sums, &tile_buffer[..words]),
             Work::Spill(value) => self.spill.write(self.spilled(value, block), tile_buffer)?,
             Work::Loss => objective.add_loss(&tile_buffer[..words], rows, batch.unwrap_or(0), sums)?,
             // A graph that is only predicted on may have labels of another kind than the model's.

@@ -18,6 +18,7 @@ from typing import Any, Literal, NamedTuple
 import numpy as np
 
 from stratum.tracing import edge_formulas
+from stratum.tracing.layers import needed
 from stratum.tracing.operations import Columns, Flattening, Operations, Value, compact, repeats
 from stratum.tracing.refusal import Unsupported
 
@@ -136,13 +137,35 @@ class Term:
 
 
 @dataclass(frozen=True, eq=False)
+class Difference:
+    """A linear function of `x(u) - x(v)`, where `x` is data, such as a position.
+
+    Torch subtracts first, and exactly. Multiplied out, the digits of close positions would cancel.
+    """
+
+    x: Pair
+    function: Arrangement
+
+    def then(self, function: Arrangement) -> "Difference":
+        return Difference(self.x, lambda x: function(self.function(x)))
+
+
+@dataclass(frozen=True, eq=False)
 class Sum:
     """A sum of terms: the usual content of an edge's row."""
 
     terms: tuple[Term, ...]
+    # If there are any differences, these and the rest are the same sum, in a better form.
+    differences: tuple[Difference, ...] = ()
+    rest: tuple[Term, ...] = ()
+
+    def mapped(self, on_terms: Callable[[Term], Term], on_rows: Arrangement) -> "Sum":
+        """Applies a linear function, which is given for terms and for plain rows."""
+        terms, rest = (tuple(map(on_terms, it)) for it in (self.terms, self.rest))
+        return Sum(terms, tuple(it.then(on_rows) for it in self.differences), rest)
 
     def arranged(self, arrange: Arrangement) -> "Sum":
-        return Sum(tuple(term.arranged(arrange) for term in self.terms))
+        return self.mapped(lambda term: term.arranged(arrange), arrange)
 
 
 Content = Ends | Types | Mask | Score | Sum
@@ -159,6 +182,8 @@ class Messages:
         self.ops = operations
         # For each dropout of edges, the end that its rows have gone to.
         self._dropped_towards: dict[tuple[int, int], int] = {}
+        # Selections that equal their first input wherever an edge reads them.
+        self.tamed: set[Value] = set()
 
     def _filled(self, number: float, like: Columns) -> Columns:
         return np.broadcast_to(self.ops.constant(number), like.shape)
@@ -182,6 +207,9 @@ class Messages:
         return self.ops.multiply(*term.ends)
 
     def _terms(self, content: Content) -> tuple[Term, ...]:
+        return self._sum(content).terms
+
+    def _sum(self, content: Content) -> Sum:
         if isinstance(content, Score):
             raise Unsupported(NEEDS_BOTH_ENDS)
         if not isinstance(content, Sum):
@@ -189,7 +217,7 @@ class Messages:
                 "it computes with vertex numbers, edge types or a mask of edges. They can choose "
                 "edges, as in `edge_index[:, edge_type == 1]`, and gather and scatter rows"
             )
-        return content.terms
+        return content
 
     def _addends(self, content: Content) -> Pair:
         """`a` and `b`, for a content of the form `a(u) + b(v)`."""
@@ -215,10 +243,53 @@ class Messages:
             more = _both(lambda x: self.ops.scale(x, -1), self._addends(b))
             if any(map(self.ops.is_learned, more)):
                 raise Unsupported(NEEDS_BOTH_ENDS)
-            first, second = map(self.ops.add, a.shifts, more)
-            return replace(a, shifts=(first, second))
-        terms = list(self._terms(a))
-        for new in self._terms(b):
+            at_source, at_target = map(self.ops.add, a.shifts, more)
+            return replace(a, shifts=(at_source, at_target))
+        first, second = self._sum(a), self._sum(b)
+        terms = self._merged(first.terms, second.terms)
+        if differences := first.differences + second.differences:
+            rests = (it.rest if it.differences else it.terms for it in (first, second))
+            return Sum(terms, differences, self._merged(*rests))
+        return Sum(terms, self._difference(first, second) or self._difference(second, first))
+
+    def _difference(self, plus: Sum, minus: Sum) -> tuple[Difference, ...]:
+        """If one is data at an end, and the other is less the same at the other end."""
+        ops = self.ops
+        for end in (0, 1):
+            rows = [it.terms[0].ends[at] for it, at in ((plus, end), (minus, 1 - end))]
+            if not all(map(self._is_data, rows)):
+                continue
+            own, other = self.at_end(plus, end), self.at_end(minus, 1 - end)
+            if own is None or other is None or (other := self._negated(other)) is None:
+                continue
+            if np.array_equal(self._untamed(own), self._untamed(other)):
+                ends = (other, own) if end else (own, other)
+                return (Difference(ends, functools.partial(ops.scale, factor=1 - 2 * end)),)
+        return ()
+
+    def _is_data(self, x: Columns) -> bool:
+        """What weights have gone into is rounded in torch too, as much as multiplying out does."""
+        if self.ops.by_edge(x) or not self.ops.by_vertex(x):
+            return False
+        return not any(value.parameters for value in needed(self.ops.owners(x)))
+
+    def _negated(self, x: Columns) -> Columns | None:
+        """What `x` is the negative of, if it was made so."""
+        value, *others = self.ops.owners(x)
+        if others or (value.kind, value.argument) != ("combine", [-1]):
+            return None
+        return value.inputs[0].columns[x - value.first_column]
+
+    def _untamed(self, x: Columns) -> Columns:
+        """The columns that `x` stands for, as an operation would be given them."""
+        value, *others = self.ops.owners(x)
+        if not others and value in self.tamed:
+            x = value.inputs[0].columns[x - value.first_column]
+        return self.ops.each(lambda it: it, x)
+
+    def _merged(self, old_terms: Sequence[Term], new_terms: Sequence[Term]) -> tuple[Term, ...]:
+        terms = list(old_terms)
+        for new in new_terms:
             alike = (
                 (at, end)
                 for at, old in enumerate(terms)
@@ -231,7 +302,7 @@ class Messages:
             else:
                 at, end = found
                 terms[at] = new.with_end(end, self.ops.add(terms[at].ends[end], new.ends[end]))
-        return Sum(tuple(terms))
+        return tuple(terms)
 
     def multiply(self, a: Content, b: Content) -> Content:
         few, many = sorted((self._terms(a), self._terms(b)), key=len)
@@ -240,6 +311,12 @@ class Messages:
             any(self.ops.by_vertex(x) for term in it for x in term.ends) for it in (few, many)
         ):
             raise Unsupported(NEEDS_BOTH_ENDS)
+        factor, larger = few[0], self._sum(a if many is self._terms(a) else b)
+        if len(few) == 1 and factor.is_plain and not any(map(self.ops.by_vertex, factor.ends)):
+            return larger.mapped(
+                functools.partial(self._product, factor),
+                lambda x: self.ops.multiply(x, self.ops.multiply(*factor.ends)),
+            )
         return Sum(tuple(self._product(one, other) for one in few for other in many))
 
     def _product(self, a: Term, b: Term) -> Term:
@@ -260,10 +337,11 @@ class Messages:
 
     def detach(self, content: Content) -> Content:
         if isinstance(content, Sum):
-            terms = [(term, replace(term, heads=None)) for term in content.terms]
-            return Sum(
-                tuple(replace(bare.arranged(self.ops.detach), heads=it.heads) for it, bare in terms)
-            )
+
+            def on_term(it: Term) -> Term:
+                return replace(replace(it, heads=None).arranged(self.ops.detach), heads=it.heads)
+
+            return content.mapped(on_term, self.ops.detach)
         return content.arranged(self.ops.detach) if isinstance(content, Score) else content
 
     def dropout(self, content: Content, chance: float, key: int) -> Sum:
@@ -281,16 +359,17 @@ class Messages:
 
     def linear(self, content: Content, function: Arrangement, dim: int) -> Sum:
         """Applies a linear `function` that mixes the entries along `dim`."""
-        terms = []
-        for term in self._terms(content):
+
+        def on_term(term: Term) -> Term:
             varies = [compact(x).shape[dim] > 1 for x in (*term.ends, *term.scalars)]
             end = int(varies[1])
             if sum(varies) > varies[end]:
                 raise Unsupported(NEEDS_BOTH_ENDS)
             mixed = function(term.ends[end])
             rest = term.arranged(lambda x, to=mixed.shape: np.broadcast_to(x.take([0], dim), to))  # type: ignore[misc]
-            terms.append(rest.with_end(end, mixed))
-        return Sum(tuple(terms))
+            return rest.with_end(end, mixed)
+
+        return self._sum(content).mapped(on_term, function)
 
     def concatenate(self, contents: Sequence[Content], dim: int) -> Content:
         """Joins contents along a dimension that is not the edges'."""
@@ -321,12 +400,37 @@ class Messages:
         return {"keep": every, "drop": others, "only": loops}[edges.loops]
 
     def scatter_sum(self, parts: Sequence[tuple[EdgeSet, Content, int]]) -> Columns:
-        sums = [
-            self._sum_of(term, edges, end, looped)
-            for edges, content, end, looped in self._with_loops(parts)
-            for term in self._terms(content)
-        ]
+        sums = []
+        for edges, content, end, looped in self._with_loops(parts):
+            row = self._sum(content)
+            sums += [it.function(self._differences(it.x, edges, end)) for it in row.differences]
+            terms = row.rest if row.differences else row.terms
+            sums += [self._sum_of(term, edges, end, looped) for term in terms]
         return functools.reduce(self.ops.add, sums)
+
+    def _differences(self, x: Pair, edges: EdgeSet, end: int) -> Columns:
+        """The sum of `x(u) - x(v)`.
+
+        `x` is cut into three parts of 8 bits, whose sums over up to 65,536 edges are exact.
+        """
+        ops = self.ops
+
+        def less(a: Value, b: Value) -> Value:
+            return ops.record("combine", [1.0, -1.0], [a, b])
+
+        def leading_bits(x: Value) -> Value:  # Veltkamp's splitting
+            scaled = ops.record("combine", [2.0**16 + 1], [x])
+            return less(scaled, less(scaled, x))
+
+        def parts(x: Columns) -> Columns:
+            high = ops.each(leading_bits, x)
+            middle = ops.each(leading_bits, rest := ops.each(less, x, high))
+            return np.stack([high, middle, ops.each(less, rest, middle)])
+
+        (term,) = self.gathered(parts(x[1 - end]), 1 - end).terms
+        far = self._sum_of(term, edges, end, False)
+        near = ops.multiply(parts(x[end]), self.count(edges, end))
+        return functools.reduce(ops.add, ops.each(less, *((far, near) if end else (near, far))))
 
     def _with_loops(
         self, parts: Sequence[tuple[EdgeSet, Content, int]]

@@ -21,6 +21,7 @@ from stratum.tracing.bounds import bounds
 from stratum.tracing.layers import Line, needed
 from stratum.tracing.loss import LOGITS_WANTED
 from stratum.tracing.loss import trace as trace_loss
+from stratum.tracing.magnitudes import uneven
 from stratum.tracing.module import (
     Call,
     GraphShape,
@@ -350,9 +351,11 @@ def _written(
         updates = [it for it in training.statistics if it.buffer == name]
         layers[name] = nodes[numbers[updates[0].mean]]["layer"]
         roles[name] = {"running": _running(updates, numbers, vertices)}
+    unequal = uneven(line.values, state, learned)
     parameters = [
         {"name": name, "shape": list(tensor.shape), "init": {"constant": 0.0}}
         | {"layer": layers.get(name, 0), "role": roles.get(name, "frozen")}
+        | ({"uneven": True} if name in unequal else {})
         for name, tensor in state.items()
     ]
     return {

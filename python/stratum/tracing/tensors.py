@@ -177,6 +177,7 @@ class Tensors:
                 row = self.messages.at_end(content, end)
                 if row is not None and self.ops.by_vertex(row) and not self.ops.by_edge(row):
                     row = self.ops.where(self.messages.count(edges, end), row, self.ops.constant(1))
+                    self.messages.tamed.update(self.ops.owners(row))
                     return self.messages.gathered(row, end)
             return content
 

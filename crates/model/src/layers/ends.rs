@@ -61,6 +61,7 @@ pub(super) fn add_decoder(model: &mut Model, spec: &ModelSpec, meta: &Meta) -> R
         let (shape, layer) =
             (vec![sides * pairs.types.max(1) as usize, model.predicted(true).width], model.layers() - 1);
         model.parameters.push(Parameter {
+            uneven: false,
             name: RELATIONS.into(),
             shape,
             init: Init::Uniform(1.0),

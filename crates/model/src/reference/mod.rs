@@ -176,7 +176,7 @@ impl<'a> Reference<'a> {
                     let (mut tile_sum, count) =
                         (vec![0.0; weights[param].len()], self.rows(tile).vertices.len());
                     rows::add_gradient(node, &mut tile_sum, &inputs(tile), count);
-                    binned::add(sums, &tile_sum);
+                    rows::add_tile_sum(node, sums, &tile_sum);
                     Ok(())
                 })?;
                 binned::merge(&mut sums[param.0], &more);

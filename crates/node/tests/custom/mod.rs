@@ -105,6 +105,7 @@ fn vary_roles(dice: &mut Dice, model: &mut Model) {
     }
     for (at, node) in model.nodes.iter().enumerate().filter(|(_, node)| node.op == Op::Mean) {
         model.parameters.push(Parameter {
+            uneven: false,
             name: format!("running.{at}"),
             shape: vec![node.width],
             init: Init::Constant(1.0),

@@ -1,0 +1,110 @@
+"""Large features, and small columns beside large ones, train as well as in torch's float32."""
+
+import numpy as np
+import pytest
+import torch
+import torch_geometric.nn as pyg
+from torch import nn
+
+import graphs
+import stratum
+from graphs import CLASSES, FEATURES
+from oracle.checks import GRADIENT_PROBE, probed_gradients
+from oracle.loop import TorchLoop
+
+pytestmark = pytest.mark.filterwarnings("ignore::stratum.StratumWarning")
+
+
+@pytest.fixture
+def check(tmp_path):
+    """Holds each weight's gradient, or with `by_row` each row's, to float64's."""
+
+    def check(make, graph, by_row=False):
+        torch.manual_seed(0)
+        dataset = stratum.Dataset.from_arrays(tmp_path / "data", **graph)
+        training = stratum.Training(epochs=1, eval_every=0)
+        grid = {"cluster": {"nodes": 2, "machines": 2}, "pin": {"partitions": 2, "stages": 1}}
+        job = stratum.Job(dataset, tmp_path / "run", make(), GRADIENT_PROBE, training, **grid)
+        run = job.reference(tmp_path / "alone")
+        loop = TorchLoop(run.to_pyg(epoch=0), graph, job)
+        ours, exact = probed_gradients(run, loop), loop.gradients()
+        single = TorchLoop(loop.module, graph, job, torch.float32).gradients()
+        for name, _ in loop.module.named_parameters():
+            if "weight" in name:
+                axis = -1 if by_row else None
+                size = np.linalg.norm(exact[name], axis=axis)
+                a, b = (np.linalg.norm(it[name] - exact[name], axis=axis) for it in (ours, single))
+                assert np.all(a <= np.maximum(1e-5 * size, 10 * b)), (name, a / size, b / size)
+        on_cluster = job.train(progress=False).history[0]
+        assert on_cluster.weights_sha256 == run.history[0].weights_sha256
+
+    return check
+
+
+@pytest.mark.parametrize(("scale", "heads"), [(1e5, 2), (1e6, 1), (1e7, 4)])
+def test_a_saturated_softmax_passes_no_rounding_error_back(check, scale, heads):
+    graph = graphs.directed()
+    graph["x"] *= np.float32(scale)
+    check(lambda: pyg.GAT(FEATURES, 16, 2, CLASSES, heads=heads), graph)
+
+
+class TwoHeads(nn.Module):
+    def __init__(self, _):
+        super().__init__()
+        self.conv = pyg.GCNConv(FEATURES, 8)
+        self.large, self.small = nn.Linear(4, 1), nn.Linear(4, 3)
+
+    def forward(self, x, edge_index):
+        a, b = self.conv(x, edge_index).relu().chunk(2, 1)
+        return torch.cat([self.large(a), self.small(b)], 1)
+
+
+class InUnits(nn.Module):
+    def __init__(self, units):
+        super().__init__()
+        self.lin, self.smooth = nn.Linear(FEATURES, 4), pyg.APPNP(2, 0.1)
+        self.register_buffer("units", torch.tensor(units))
+
+    def forward(self, x, edge_index):
+        return self.smooth(self.lin(x) * self.units, edge_index)
+
+
+class UnitsInTheWeights(InUnits):
+    def __init__(self, units):
+        super().__init__(np.ones_like(units))
+        self.lin.weight.data *= torch.tensor(units)[:, None]
+
+
+@pytest.mark.parametrize("kind", [TwoHeads, InUnits, UnitsInTheWeights])
+def test_a_small_target_keeps_its_digits_beside_a_large_one(check, kind):
+    graph, units = graphs.directed(), np.float32([1e8, 1, 1, 1])
+    check(lambda: kind(units), graph | {"y": graph["x"][:, :4] * units}, by_row=True)
+
+
+class Relative(nn.Module):
+    def __init__(self, **options):
+        super().__init__()
+        self.conv = pyg.PointNetConv(nn.Linear(FEATURES, 8), **options)
+        self.head = nn.Linear(8, CLASSES)
+
+    def forward(self, x, edge_index):
+        return self.head(self.conv(x[:, 1:], x[:, :1], edge_index).tanh())
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"aggr": "mean", "add_self_loops": False},
+        {"aggr": "sum"},
+        {"aggr": "mean", "flow": "target_to_source"},
+    ],
+    ids=str,
+)
+def test_close_positions_are_subtracted_before_they_are_multiplied(check, options):
+    graph, random = graphs.directed(), np.random.default_rng(0)
+    # Groups of ten close positions, which are strewn over the whole numbers that float32 holds.
+    groups = np.repeat(random.integers(-(10**7), 10**7, 40), 10)
+    graph["x"][:, 0] = groups + random.integers(0, 4, 400)
+    source = np.repeat(np.arange(400), 4)
+    target = source // 10 * 10 + random.integers(0, 10, len(source))
+    check(lambda: Relative(**options), graph | {"edge_index": np.stack([source, target])})

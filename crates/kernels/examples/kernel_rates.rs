@@ -28,8 +28,10 @@ fn main() -> std::io::Result<()> {
     }
     let (mut blocks, mut bits) = (Pages::new(binned::blocks_for(tile))?, vec![0; tile / 32]);
 
-    time("product", 2 * tile * WIDTH, || dense::product(&mut out, &x, &w, WIDTH));
-    time("transposed product", 2 * tile * WIDTH, || dense::add_transposed_product(&mut out, &x, &w, WIDTH));
+    time("product", 2 * tile * WIDTH, || _ = dense::product(&mut out, &x, &w, WIDTH));
+    time("transposed product", 2 * tile * WIDTH, || {
+        _ = dense::add_transposed_product(&mut out, &x, &w, WIDTH)
+    });
     time("matrixmultiply", 2 * tile * WIDTH, || unsafe {
         let n = WIDTH as isize;
         matrixmultiply::sgemm(
@@ -90,8 +92,8 @@ fn main() -> std::io::Result<()> {
     time("int8 quantize", tile, || int8::quantize(&mut rows, &x, WIDTH));
     time("int8 dequantize", tile, || int8::dequantize(&mut out, &rows, WIDTH));
     time("int8 pack", tile, || int8::pack(&mut packed, &w, WIDTH, true));
-    time("int8 product", 2 * tile * WIDTH, || int8::product(&mut out, &rows, &packed, WIDTH));
-    time("int8 gradient", 2 * tile * WIDTH, || int8::add_gradient(&mut out, &rows, &w, WIDTH, false));
+    time("int8 product", 2 * tile * WIDTH, || _ = int8::product(&mut out, &rows, &packed, WIDTH));
+    time("int8 gradient", 2 * tile * WIDTH, || _ = int8::add_gradient(&mut out, &rows, &w, WIDTH, false));
     let list = Vec::from_iter((0..WIDTH as u32).map(|i| i * 77 % WIDTH as u32));
     let (sources, mut sum) = (Sources { rows: &rows, list: &list }, [0; WIDTH]);
     for (name, degree) in [("int8 gather", 16), ("int8 gather for hubs", 1 << 20)] {

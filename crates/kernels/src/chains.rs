@@ -39,12 +39,13 @@ impl Chains {
     }
 
     /// Takes `ROWS` rows of `VECTORS` registers, `stride` apart from `out`, through `depth` steps.
+    /// Returns the checksum of what it stored, less that of what it loaded from there. Both are taken in registers.
     #[inline(always)]
     pub unsafe fn run<V: Vector, const ROWS: usize, const VECTORS: usize>(
         self,
         out: *mut f32,
         stride: usize,
-    ) {
+    ) -> u32 {
         // SAFETY: the caller vouches for every pointer, through `ROWS`, `VECTORS` and `depth`.
         unsafe {
             let mut sums = [[V::splat(0.0); VECTORS]; ROWS];
@@ -53,6 +54,7 @@ impl Chains {
                     *sum = V::load(out.add(r * stride + v * V::LANES));
                 }
             }
+            let before = if self.continued { checksum(&sums) } else { 0 };
             for first in (0..self.depth / UNROLLED).map(|group| group * UNROLLED) {
                 for k in 0..UNROLLED {
                     self.step(&mut sums, first + k);
@@ -66,6 +68,21 @@ impl Chains {
                     sum.store(out.add(r * stride + v * V::LANES));
                 }
             }
+            checksum(&sums).wrapping_sub(before)
         }
+    }
+}
+
+#[inline(always)]
+unsafe fn checksum<V: Vector, const ROWS: usize, const VECTORS: usize>(sums: &[[V; VECTORS]; ROWS]) -> u32 {
+    // SAFETY: this runs inside the caller's kernel.
+    unsafe {
+        let mut total = V::splat(0.0);
+        for sums in sums {
+            for &sum in sums {
+                total = total.add_integers(sum);
+            }
+        }
+        total.integer_total() as u32
     }
 }

@@ -14,7 +14,16 @@ pub fn words<T: bytemuck::Pod>(data: &[T]) -> u32 {
     sum
 }
 
-/// The same for data that may not fill whole words: the wrapping sum of its bytes.
+/// Has `write` fill `out` twice, and returns the checksum of the first filling.
+///
+/// A checksum taken after the only filling would bless a bit that had flipped meanwhile, or a processor's slip.
+pub fn twice<E>(out: &mut [f32], mut write: impl FnMut(&mut [f32]) -> Result<(), E>) -> Result<u32, E> {
+    write(out)?;
+    let checksum = words(std::hint::black_box(&*out));
+    write(std::hint::black_box(out)).map(|()| checksum)
+}
+
+/// For data that may not fill whole words: the wrapping sum of its bytes.
 pub fn bytes<T: bytemuck::Pod>(data: &[T]) -> u32 {
     let mut sum = 0u32;
     vectorized! {

@@ -2,6 +2,9 @@
 //!
 //! Each entry is a single chain of fused multiply-adds over the inner index, in ascending order, starting
 //! from zero. Blocking and vector width only choose which chains run side by side.
+//!
+//! A product tells the [checksum](crate::checksum::words) that its result must have. That is taken before the result
+//! reaches memory, so a bit that flips there at any moment can be found.
 
 use crate::chains::Chains;
 use crate::isa::{Isa, Kernel, Vector};
@@ -29,14 +32,19 @@ pub fn pack(packed: &mut [f32], w: &[f32], columns: usize, transposed: bool) {
     Isa::chosen().run(Pack { packed, w, columns, transposed });
 }
 
-/// `out = x w`, for row-major `x` of `[rows, inner]` and a packed `w`.
-pub fn product(out: &mut [f32], x: &[f32], packed: &[f32], columns: usize) {
-    Isa::chosen().run(Product::<false> { out, left: x, right: packed, columns });
+/// `out = x w`, for row-major `x` of `[rows, inner]` and a packed `w`. Returns the checksum of `out`.
+pub fn product(out: &mut [f32], x: &[f32], packed: &[f32], columns: usize) -> u32 {
+    let mut checksum = 0;
+    Isa::chosen().run(Product::<false> { out, left: x, right: packed, columns, checksum: &mut checksum });
+    checksum
 }
 
 /// Continues the chains of `out = xᵀ y`, for row-major `x` of `[inner, rows]` and `y` of `[inner, columns]`.
-pub fn add_transposed_product(out: &mut [f32], x: &[f32], y: &[f32], columns: usize) {
-    Isa::chosen().run(Product::<true> { out, left: x, right: y, columns });
+/// Returns what that adds to the checksum of `out`.
+pub fn add_transposed_product(out: &mut [f32], x: &[f32], y: &[f32], columns: usize) -> u32 {
+    let mut checksum = 0;
+    Isa::chosen().run(Product::<true> { out, left: x, right: y, columns, checksum: &mut checksum });
+    checksum
 }
 
 /// The columns of a full panel: as many as leave registers for six rows of chains.
@@ -79,6 +87,7 @@ struct Product<'a, const TRANSPOSED: bool> {
     left: &'a [f32],
     right: &'a [f32],
     columns: usize,
+    checksum: &'a mut u32,
 }
 
 #[repr(align(64))]
@@ -104,6 +113,14 @@ impl<const TRANSPOSED: bool> Product<'_, TRANSPOSED> {
         let rows = self.out.len() / self.columns;
         assert!(inner > 0 && self.left.len() == rows * inner, "the shapes of a product disagree");
         rows
+    }
+
+    /// Spoils the checksum if a copy of some lines, which has been used, no longer equals them. Each has its stride.
+    #[inline(always)]
+    fn check_copy(&mut self, copy: (&[f32], usize), source: (&[f32], usize), length: usize) {
+        let change = checksum_of_lines(copy.0, copy.1, length)
+            .wrapping_sub(checksum_of_lines(source.0, source.1, length));
+        *self.checksum = self.checksum.wrapping_add(change);
     }
 
     /// Takes every row's chains through `panel`.
@@ -154,7 +171,8 @@ impl<const TRANSPOSED: bool> Product<'_, TRANSPOSED> {
         );
         if width >= panel.width {
             // SAFETY: `rows` checked the shapes, and the block's rows and columns lie inside them.
-            unsafe { chains.run::<V, ROWS, VECTORS>(out.as_mut_ptr(), self.columns) };
+            let more = unsafe { chains.run::<V, ROWS, VECTORS>(out.as_mut_ptr(), self.columns) };
+            *self.checksum = self.checksum.wrapping_add(more);
             return ROWS;
         }
         let mut edge = [[0.0; MOST_COLUMNS]; ROWS];
@@ -162,7 +180,10 @@ impl<const TRANSPOSED: bool> Product<'_, TRANSPOSED> {
             line[..width].copy_from_slice(&out[..width]);
         }
         // SAFETY: likewise, and `edge` is as large as the block.
-        unsafe { chains.run::<V, ROWS, VECTORS>(edge.as_mut_ptr().cast(), MOST_COLUMNS) };
+        let more = unsafe { chains.run::<V, ROWS, VECTORS>(edge.as_mut_ptr().cast(), MOST_COLUMNS) };
+        let padding =
+            checksum_of_lines(&edge.as_flattened()[width..], MOST_COLUMNS, VECTORS * V::LANES - width);
+        *self.checksum = self.checksum.wrapping_add(more.wrapping_sub(padding));
         for (line, out) in edge.iter().zip(out.chunks_mut(self.columns)) {
             out[..width].copy_from_slice(&line[..width]);
         }
@@ -193,24 +214,43 @@ impl Kernel for Product<'_, true> {
             for first_row in (0..all_rows).step_by(LEFT_ROWS) {
                 let rows = LEFT_ROWS.min(all_rows - first_row);
                 // With wide registers a step is long enough to hide the misses, and the copy does not pay.
+                let (source, depth) = (&left[first_row..], right.len() / columns);
                 let (left, left_stride) = if V::ROOMY {
-                    (&left[first_row..], all_rows)
+                    (source, all_rows)
                 } else {
-                    copy_lines(&mut near.0, LEFT_STRIDE, &left[first_row..], all_rows, rows);
+                    copy_lines(&mut near.0, LEFT_STRIDE, source, all_rows, rows);
                     (&near.0[..], LEFT_STRIDE)
                 };
                 for (column, width) in panels::<V>(columns) {
-                    let packed = &mut panel.0[..width * (right.len() / columns)];
+                    let packed = &mut panel.0[..width * depth];
                     // A copy of a known length needs no call.
                     match columns - column {
                         rest if rest < full => copy_lines(packed, width, &right[column..], columns, rest),
                         _ => copy_lines(packed, full, &right[column..], columns, full),
                     }
                     self.sweep::<V>(Panel { packed, column, width, left, left_stride, first_row, rows });
+                    self.check_copy((packed, width), (&right[column..], columns), full.min(columns - column));
+                }
+                if !V::ROOMY {
+                    self.check_copy((&left[..depth * left_stride], left_stride), (source, all_rows), rows);
                 }
             }
         }
     }
+}
+
+#[inline(always)]
+pub(crate) fn checksum_of_lines(lines: &[f32], stride: usize, length: usize) -> u32 {
+    let mut lanes = [0u32; COLUMN_MULTIPLE];
+    let mut rest = 0u32;
+    for line in lines.chunks(stride) {
+        let (whole, end) = line[..length].as_chunks::<COLUMN_MULTIPLE>();
+        for part in whole {
+            lanes.iter_mut().zip(part).for_each(|(lane, x)| *lane = lane.wrapping_add(x.to_bits()));
+        }
+        rest = end.iter().fold(rest, |sum, x| sum.wrapping_add(x.to_bits()));
+    }
+    lanes.iter().fold(rest, |sum, &lane| sum.wrapping_add(lane))
 }
 
 #[inline(always)]
@@ -244,13 +284,17 @@ mod tests {
                 let (mut out, mut packed) = (plain.clone(), vec![f32::NAN; packed_words(inner, columns)]);
                 isa.run(Pack { packed: &mut packed, w, columns, transposed });
                 out.fill(f32::NAN);
-                isa.run(Product::<false> { out: &mut out, left: &x, right: &packed, columns });
+                let checksum = &mut 0;
+                isa.run(Product::<false> { out: &mut out, left: &x, right: &packed, columns, checksum });
+                assert_eq!(*checksum, crate::checksum::words(&out));
                 assert_eq!(out, plain, "{isa:?}");
             }
 
             let mut out = vec![0.0; plain.len()];
             for (left, right) in transposed(&x, inner).chunks(100 * rows).zip(w.chunks(100 * columns)) {
-                isa.run(Product::<true> { out: &mut out, left, right, columns });
+                let checksum = &mut crate::checksum::words(&out);
+                isa.run(Product::<true> { out: &mut out, left, right, columns, checksum });
+                assert_eq!(*checksum, crate::checksum::words(&out));
             }
             assert_eq!(out, plain, "{isa:?}");
         }

@@ -38,6 +38,20 @@ pub fn update(out: &mut [f32], x: &[f32], f: impl Fn(f32, f32) -> f32) {
     }
 }
 
+/// Adds each of `rows` to `sum` in turn. Returns what that adds to its checksum, by the values that were computed.
+pub fn add_rows(sum: &mut [f32], rows: &[f32]) -> u32 {
+    let mut change = 0u32;
+    vectorized! {
+        for row in rows.chunks_exact(sum.len()) {
+            change = sum.iter_mut().zip(row).fold(change, |change, (sum, x)| {
+                let old = std::mem::replace(sum, *sum + x);
+                change.wrapping_add(sum.to_bits().wrapping_sub(old.to_bits()))
+            });
+        }
+    }
+    change
+}
+
 /// `out += factor * a * b`
 pub fn add_product(out: &mut [f32], a: &[f32], b: &[f32], factor: f32) {
     vectorized! { out.iter_mut().zip(a).zip(b).for_each(|((out, a), b)| *out += factor * a * b) }

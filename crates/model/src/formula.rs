@@ -229,12 +229,13 @@ impl Bound<'_> {
                         strip.iter().map(|edge| usize::from(edge.edge_type) * columns).collect(),
                     ),
                     _ => {
-                        return rows::add_gradient(
+                        rows::add_gradient(
                             node,
                             sums.next().expect("there is one for each"),
                             inputs,
                             strip.len(),
                         );
+                        return;
                     }
                 };
                 for (start, row) in starts.into_iter().zip(inputs[0].chunks_exact(columns)) {

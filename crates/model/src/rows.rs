@@ -8,11 +8,11 @@ use std::ops::Range;
 use anyhow::Result;
 use stratum_graph::{Dataset, Direction, Meta, TileEdges, Vertex};
 use stratum_kernels::random::Stream;
-use stratum_kernels::{binned, dense, entries, int8, signs};
+use stratum_kernels::{binned, checksum, dense, entries, int8, signs};
 
 use crate::Purpose;
 use crate::objective::Objective;
-use crate::ops::{Degree, Op, OpNode, Unary};
+use crate::ops::{Degree, Op, OpNode, Param, Unary};
 use crate::packed::Packed;
 use crate::precision::Type;
 use crate::weights::Weights;
@@ -174,6 +174,37 @@ pub fn compute(
     Ok(())
 }
 
+/// Like [`compute`], and returns the checksum that `out` has unless a bit of it flips, be it while it is written.
+pub fn compute_sealed(
+    node: &OpNode,
+    out: &mut [f32],
+    inputs: &[&[f32]],
+    rows: &Rows,
+    context: &Context,
+) -> Result<u32> {
+    match node.op {
+        Op::MatMul { weight, transposed } => {
+            Ok(multiply(node, (weight, transposed), out, inputs[0], context.packed))
+        }
+        _ => checksum::twice(out, |out| compute(node, out, inputs, rows, context)),
+    }
+}
+
+/// Returns the checksum of `out`.
+fn multiply(
+    node: &OpNode,
+    (weight, transposed): (Param, bool),
+    out: &mut [f32],
+    x: &[f32],
+    packed: &Packed,
+) -> u32 {
+    let packed = packed.get((weight, transposed, node.types.operand));
+    match node.types.operand {
+        Type::Float32 => dense::product(out, x, packed, node.width),
+        Type::Int8 => int8::product(out, x, packed, node.width),
+    }
+}
+
 /// Computes a `node` that needs no more than its inputs and the weights, so that its rows may be edges too.
 pub(crate) fn compute_with_weights(
     node: &OpNode,
@@ -184,13 +215,7 @@ pub(crate) fn compute_with_weights(
 ) {
     let (x, count) = (inputs.first().copied().unwrap_or_default(), out.len() / node.width);
     match node.op {
-        Op::MatMul { weight, transposed } => {
-            let packed = packed.get((weight, transposed, node.types.operand));
-            match node.types.operand {
-                Type::Float32 => dense::product(out, x, packed, node.width),
-                Type::Int8 => int8::product(out, x, packed, node.width),
-            }
-        }
+        Op::MatMul { weight, transposed } => _ = multiply(node, (weight, transposed), out, x, packed),
         Op::Bias(row) => {
             pairs(out, x, count).for_each(|(out, x)| entries::zip(out, x, &weights[row], |x, b| x + b))
         }
@@ -319,18 +344,17 @@ fn normal_density(x: f32) -> f32 {
 
 /// Adds a tile's next `count` vertices to `tile_sum`, its share of a parameter's gradient, which starts at zero.
 /// All but the last call's vertices are a multiple of [`int8::GROUP_ROWS`].
-pub fn add_gradient(node: &OpNode, tile_sum: &mut [f32], inputs: &[&[f32]], count: usize) {
+/// Returns what that adds to the checksum of `tile_sum`.
+pub fn add_gradient(node: &OpNode, tile_sum: &mut [f32], inputs: &[&[f32]], count: usize) -> u32 {
     match (&node.op, inputs) {
         (&Op::MatrixGradient { transposed, .. }, &[x, dy]) if node.types.operand == Type::Int8 => {
-            int8::add_gradient(tile_sum, x, dy, dy.len() / count, transposed);
+            int8::add_gradient(tile_sum, x, dy, dy.len() / count, transposed)
         }
         (Op::MatrixGradient { transposed: false, .. }, &[left, right])
         | (Op::MatrixGradient { transposed: true, .. }, &[right, left]) => {
-            dense::add_transposed_product(tile_sum, left, right, right.len() / count);
+            dense::add_transposed_product(tile_sum, left, right, right.len() / count)
         }
-        (Op::RowGradient(_), &[dy]) => {
-            dy.chunks_exact(tile_sum.len()).for_each(|row| entries::update(tile_sum, row, |sum, x| sum + x));
-        }
+        (Op::RowGradient(_), &[dy]) => entries::add_rows(tile_sum, dy),
         (op, _) => unreachable!("{op:?} is no parameter's gradient"),
     }
 }

@@ -1,5 +1,8 @@
 //! What a pass holds while it works on one block of rows, a strip at a time.
+//!
+//! Each value in hand has a checksum from the moment that it is written, which is checked after its last use.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use anyhow::Result;
@@ -7,7 +10,7 @@ use stratum_kernels::checksum::{self, Seal};
 use stratum_plan::{Place, Step};
 
 use crate::pool::Matrix;
-use crate::seals::{Verifier, seal_of};
+use crate::seals::{Verifier, ensure_intact, seal_of};
 
 /// One block of one matrix.
 pub(crate) enum Held<'a> {
@@ -45,11 +48,26 @@ pub(crate) struct BlockRef<'a> {
     verifier: Verifier,
     /// Their checksum, as they were left.
     left: u32,
+    in_hand: InHand,
+}
+
+/// What is known of the strip in one place.
+#[derive(Clone, Default)]
+struct InHand {
+    checksum: u32,
+    was_read: Cell<bool>,
 }
 
 impl<'a> BlockRef<'a> {
     pub fn new(slot: usize, width: usize, held: Held<'a>) -> Self {
-        Self { slot, width, verifier: Verifier::new(held.rows().1), held, left: 0 }
+        Self {
+            slot,
+            width,
+            verifier: Verifier::new(held.rows().1),
+            held,
+            left: 0,
+            in_hand: InHand::default(),
+        }
     }
 
     fn words(&self, strip: &Range<usize>) -> Range<usize> {
@@ -66,12 +84,17 @@ pub(crate) struct Block<'a> {
     pub index: usize,
     /// The rows in hand.
     pub strip: Range<usize>,
-    pub refs: Vec<BlockRef<'a>>,
-    pub scratch: Vec<&'a mut [f32]>,
-    pub step: &'a Step,
+    refs: Vec<BlockRef<'a>>,
+    scratch: Vec<(&'a mut [f32], InHand)>,
+    step: &'a Step,
 }
 
 impl<'a> Block<'a> {
+    pub fn new(index: usize, refs: Vec<BlockRef<'a>>, scratch: Vec<&'a mut [f32]>, step: &'a Step) -> Self {
+        let scratch = scratch.into_iter().map(|words| (words, InHand::default())).collect();
+        Self { index, strip: 0..0, refs, scratch, step }
+    }
+
     fn position(&self, slot: usize) -> usize {
         self.refs.iter().position(|block| block.slot == slot).expect("a pass holds the slots that it uses")
     }
@@ -84,45 +107,75 @@ impl<'a> Block<'a> {
         }
     }
 
-    pub fn read(&self, place: Place) -> &[f32] {
+    fn strip_in(&self, place: Place) -> (&[f32], &InHand) {
         match place {
-            Place::Scratch(at) => &self.scratch[at][self.words(place)],
-            Place::Slot(slot) => self.refs[self.position(slot)].rows(&self.strip),
+            Place::Scratch(at) => (&self.scratch[at].0[self.words(place)], &self.scratch[at].1),
+            Place::Slot(slot) => {
+                let block = &self.refs[self.position(slot)];
+                (block.rows(&self.strip), &block.in_hand)
+            }
         }
     }
 
-    /// Lets `write` fill one place while it reads the others.
-    pub fn write(&mut self, place: Place, write: impl FnOnce(&Self, &mut [f32]) -> Result<()>) -> Result<()> {
-        let out = std::mem::take(self.writable(place));
-        write(self, &mut out[self.words(place)])?;
-        *self.writable(place) = out;
+    pub fn read(&self, place: Place) -> &[f32] {
+        let (rows, in_hand) = self.strip_in(place);
+        in_hand.was_read.set(true);
+        rows
+    }
+
+    /// The checksum that what [`Block::read`] gives must have.
+    pub fn checksum(&self, place: Place) -> u32 {
+        self.strip_in(place).1.checksum
+    }
+
+    /// Checks a value that nothing will read any more, if anything has.
+    fn retire(&self, place: Place) -> Result<()> {
+        let (rows, InHand { checksum, was_read }) = self.strip_in(place);
+        ensure_intact(!was_read.take() || checksum::words(rows) == *checksum, "rows in a thread's hands")
+    }
+
+    /// Lets `write` fill one place while it reads the others. It returns the checksum of what it meant to write.
+    pub fn write(
+        &mut self,
+        place: Place,
+        write: impl FnOnce(&Self, &mut [f32]) -> Result<u32>,
+    ) -> Result<()> {
+        self.retire(place)?;
+        let out = std::mem::take(self.writable(place).0);
+        let checksum = write(self, &mut out[self.words(place)])?;
+        let (rows, in_hand) = self.writable(place);
+        (*rows, in_hand.checksum) = (out, checksum);
         Ok(())
     }
 
-    fn writable(&mut self, place: Place) -> &mut &'a mut [f32] {
+    fn writable(&mut self, place: Place) -> (&mut &'a mut [f32], &mut InHand) {
         let position = match place {
-            Place::Scratch(at) => return &mut self.scratch[at],
+            Place::Scratch(at) => {
+                let (words, in_hand) = &mut self.scratch[at];
+                return (words, in_hand);
+            }
             Place::Slot(slot) => self.position(slot),
         };
-        match &mut self.refs[position].held {
-            Held::Exclusive(rows, _) => rows,
-            Held::Shared(..) => unreachable!("a pass has the slots that it writes to itself"),
+        match &mut self.refs[position] {
+            BlockRef { held: Held::Exclusive(rows, _), in_hand, .. } => (rows, in_hand),
+            _ => unreachable!("a pass has the slots that it writes to itself"),
         }
     }
 
     /// Takes a strip in hand. Its checksums are also what brings it into the cache.
     pub fn open_strip(&mut self, strip: Range<usize>) {
         for block in &mut self.refs {
-            let words = block.words(&strip);
-            block.verifier.read(&block.held.rows().0[words]);
+            block.in_hand.checksum = checksum::words(block.rows(&strip));
+            block.verifier.add(block.in_hand.checksum);
         }
         self.strip = strip;
     }
 
-    pub fn close_strip(&mut self) {
-        for block in self.refs.iter_mut().filter(|block| matches!(block.held, Held::Exclusive(..))) {
-            block.left = block.left.wrapping_add(checksum::words(block.rows(&self.strip)));
-        }
+    pub fn close_strip(&mut self) -> Result<()> {
+        (0..self.scratch.len()).try_for_each(|at| self.retire(Place::Scratch(at)))?;
+        self.refs.iter().try_for_each(|block| self.retire(Place::Slot(block.slot)))?;
+        self.refs.iter_mut().for_each(|block| block.left = block.left.wrapping_add(block.in_hand.checksum));
+        Ok(())
     }
 
     /// Checks all that earlier steps had left here, and notes the checksums of what was written.

@@ -1,12 +1,16 @@
 //! Tests that flip bits in a node, where no test from outside could aim at them.
 
 use std::path::Path;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use anyhow::Result;
 use stratum_base::{Corrupt, NodeId, Partition, lock};
 use stratum_graph::testing;
 use stratum_job::Job;
+use stratum_kernels::random::Stream;
 use stratum_model::{Model, shard};
 use stratum_plan::{Counts, Flow, Plan, Routine, Stash};
 
@@ -22,8 +26,13 @@ use crate::timeline::Timeline;
 
 /// A node that holds all of a graph and a model.
 fn lone_cell(folder: &Path, kind: &str, stash: Stash) -> Result<(Cell, Memory)> {
+    cell_for(folder, &format!("kind = '{kind}'"), stash)
+}
+
+/// The same, for a job that has these lines under `[model]`.
+fn cell_for(folder: &Path, lines: &str, stash: Stash) -> Result<(Cell, Memory)> {
     let meta = testing::awkward(&folder.join("dataset"), 0).meta().clone();
-    let text = format!("dataset = 'd'\nrun = 'r'\n[model]\nkind = '{kind}'\nnum_layers = 3");
+    let text = format!("dataset = 'd'\nrun = 'r'\n[model]\nnum_layers = 3\n{lines}");
     let job = Job::parse(&text, "job")?;
     let (model, flow) = (Model::for_job(&job, &meta)?, Flow { local_edges: meta.edges, ..Flow::default() });
     let plan = Plan {
@@ -197,5 +206,70 @@ fn a_thread_that_begins_to_round_wrongly_is_caught_before_its_epoch_is_acknowled
     });
     let report = serde_json::from_slice(&lock(&reports))?;
     assert!(matches!(report, Report::Fault { kind: FaultKind::Corrupt, .. }));
+    Ok(())
+}
+
+/// Runs a batch again and again, while another thread flips one bit of what the worker has in hand at some moment.
+/// Returns how many flips were caught, and how many changed the gradient unseen.
+fn flips_in_hand(job: &str, stash: Stash, flips: u32) -> Result<[u32; 2]> {
+    let folder = tempfile::tempdir()?;
+    let (cell, mut memory) = cell_for(folder.path(), job, stash)?;
+    let words = |pages: &[f32]| {
+        (0..pages.len()).map(|at| pages.as_ptr().wrapping_add(at) as usize).collect::<Vec<_>>()
+    };
+    let all = Vec::from_iter(
+        cell.workers
+            .each()
+            .flat_map(|it| [words(&it.workspace.scratch), words(&it.workspace.tile_buffers)].concat()),
+    );
+    // SAFETY: the buffers outlive the threads. The race is the fault that is being made.
+    let word = |address: usize| unsafe { AtomicU32::from_ptr(address as *mut u32) };
+    let mut gradient = || -> Result<Option<Vec<u8>>> {
+        let generation = Generation::new(1, Reporter(Arc::new(Mutex::new(std::io::sink()))));
+        cell.workers.each().for_each(|mut it| it.workspace.has_sums = false);
+        memory.sums.clear_gradients();
+        let outcome = run_flipping(&cell, &mut memory, &generation, usize::MAX, |bits| bits);
+        let _ = cell.verify_after_failure(&memory);
+        let params =
+            Vec::from_iter(cell.setup.model.replicated_of(0..cell.setup.model.layers()).map(|it| it.0));
+        let sums =
+            params.into_iter().flat_map(|param| bytemuck::cast_slice(memory.sums.gradient(param)).to_vec());
+        Ok(outcome.is_ok().then(|| sums.collect()))
+    };
+    let (began, right) = (Instant::now(), gradient()?.expect("nothing has flipped"));
+    let (length, used) =
+        (began.elapsed(), Vec::from_iter(all.into_iter().filter(|&at| word(at).load(Relaxed) != 0)));
+    let [mut caught, mut unseen] = [0; 2];
+    for flip in 0..flips {
+        let draw = |what| f64::from(Stream::new(flip.into()).bits(what)) / 2f64.powi(32);
+        let found = std::thread::scope(|scope| {
+            scope.spawn(|| {
+                std::thread::sleep(length.mul_f64(draw(0)));
+                word(used[(draw(1) * used.len() as f64) as usize]).fetch_xor(1 << 22, Relaxed);
+            });
+            gradient()
+        })?;
+        caught += u32::from(found.is_none());
+        unseen += u32::from(found.is_some_and(|found| found != right));
+    }
+    eprintln!("{job:?} {stash:?}: of {flips} flips, {caught} were caught and {unseen} passed unseen");
+    Ok([caught, unseen])
+}
+
+#[test]
+fn no_bit_that_flips_in_a_threads_hands_changes_the_gradient_unseen() -> Result<()> {
+    let mut caught = 0;
+    for (kind, stash, precision) in [
+        ("gcn", Stash::Keep, "float32"),
+        ("sage", Stash::Recompute, "float32"),
+        ("gcnii", Stash::Spill, "float32"),
+        ("gcnii", Stash::Keep, "int8"),
+    ] {
+        let job = format!("kind = '{kind}'\ndropout = 0.2\n[training]\nprecision = '{precision}'");
+        let [more, unseen] = flips_in_hand(&job, stash, 400)?;
+        assert_eq!(unseen, 0, "{job}");
+        caught += more;
+    }
+    assert!(caught > 0, "no flip hit anything");
     Ok(())
 }

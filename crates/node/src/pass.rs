@@ -8,7 +8,7 @@ use std::sync::Mutex;
 
 use anyhow::Result;
 use stratum_base::lock;
-use stratum_kernels::binned;
+use stratum_kernels::{binned, checksum};
 use stratum_model::means::{self, Means};
 use stratum_model::rows::{self, Context, Rows};
 use stratum_plan::{Instruction, PREDICTED_WORDS, Room, Step, Work};
@@ -16,6 +16,7 @@ use stratum_plan::{Instruction, PREDICTED_WORDS, Room, Step, Work};
 use crate::block::{Block, BlockRef, Held};
 use crate::collective::{Replicas, split};
 use crate::part::Part;
+use crate::seals::ensure_intact;
 use crate::sorting::Sorter;
 use crate::spill::{Spill, SpilledTile};
 use crate::sums::Sums;
@@ -57,8 +58,9 @@ struct TileState<'a> {
     instruction: &'a Instruction,
     tile_buffer: &'a mut [f32],
     sums: &'a mut [binned::Block],
-    /// How much of the tile buffer is filled.
+    /// How much of the tile buffer is filled, and the checksum that this must have, unless it was read from the disk.
     words: usize,
+    checksum: u32,
 }
 
 /// One pass over a partition's rows. Any thread may take any block, once.
@@ -108,12 +110,18 @@ impl<'a> Pass<'a> {
         let mut states: Vec<_> = (step.instructions.iter())
             .zip(split(tile_buffers, room.tile_buffers.iter().copied()))
             .zip(sums)
-            .map(|((instruction, tile_buffer), sums)| TileState { instruction, tile_buffer, sums, words: 0 })
+            .map(|((instruction, tile_buffer), sums)| TileState {
+                instruction,
+                tile_buffer,
+                sums,
+                words: 0,
+                checksum: 0,
+            })
             .filter(|it| index < self.part.tiles.len() || it.instruction.on_mirrors)
             .collect();
         let (refs, scratch) =
             (std::mem::take(&mut *lock(&self.lent[index])), split(scratch, room.scratch.iter().copied()));
-        let mut block = Block { index, strip: 0..0, refs, scratch, step };
+        let mut block = Block::new(index, refs, scratch, step);
 
         states.iter_mut().try_for_each(|state| self.open(state, index))?;
         for first in (0..rows.vertices.len()).step_by(room.strip_rows) {
@@ -126,7 +134,7 @@ impl<'a> Pass<'a> {
                     None => self.consume(state, &block, &rows)?,
                 }
             }
-            block.close_strip();
+            block.close_strip()?;
         }
         block.close()?;
         states.into_iter().try_for_each(|state| self.close(state, index, &rows))
@@ -168,27 +176,29 @@ impl<'a> Pass<'a> {
         block: &Block,
         rows: &Rows,
         out: &mut [f32],
-    ) -> Result<()> {
+    ) -> Result<u32> {
         if let Work::Compute(node) = &instruction.work {
             let inputs = Vec::from_iter(instruction.inputs.iter().map(|&place| block.read(place)));
-            return rows::compute(node, out, &inputs, rows, &self.context);
+            return rows::compute_sealed(node, out, &inputs, rows, &self.context);
         }
         if let Work::Mean(mean) = &instruction.work {
             let mean = &self.means[mean];
             out.chunks_exact_mut(mean.len()).for_each(|row| row.copy_from_slice(mean));
-            return Ok(());
+            return Ok(checksum::words(mean).wrapping_mul((out.len() / mean.len()) as u32));
         }
-        out.copy_from_slice(&tile_buffer[*words..][..out.len()]);
+        let unspilled = &tile_buffer[*words..][..out.len()];
+        out.copy_from_slice(unspilled);
         *words += out.len();
-        Ok(())
+        Ok(checksum::words(unspilled))
     }
 
     fn consume(&self, state: &mut TileState, block: &Block, rows: &Rows) -> Result<()> {
-        let TileState { instruction, tile_buffer, words, .. } = state;
+        let TileState { instruction, tile_buffer, words, checksum, .. } = state;
         let inputs = Vec::from_iter(instruction.inputs.iter().map(|&place| block.read(place)));
         match &instruction.work {
             Work::Compute(node) => {
-                rows::add_gradient(node, &mut tile_buffer[..*words], &inputs, block.strip.len());
+                let change = rows::add_gradient(node, &mut tile_buffer[..*words], &inputs, block.strip.len());
+                *checksum = checksum.wrapping_add(change);
             }
             &Work::Emit { embedding } => {
                 if let Some(wanted) = self.prediction.filter(|wanted| wanted.embedding == embedding) {
@@ -198,6 +208,7 @@ impl<'a> Pass<'a> {
             _ => {
                 tile_buffer[*words..][..inputs[0].len()].copy_from_slice(inputs[0]);
                 *words += inputs[0].len();
+                *checksum = checksum.wrapping_add(block.checksum(instruction.inputs[0]));
             }
         }
         Ok(())
@@ -206,7 +217,7 @@ impl<'a> Pass<'a> {
     /// Does what needs a whole block.
     fn close(
         &self,
-        TileState { instruction, tile_buffer, sums, words }: TileState,
+        TileState { instruction, tile_buffer, sums, words, checksum }: TileState,
         block: usize,
         rows: &Rows,
     ) -> Result<()> {
@@ -224,8 +235,9 @@ impl<'a> Pass<'a> {
                 })?;
             }
             Work::Sum(_) => means::add_tile(sums, &tile_buffer[..words]),
-            Work::Emit { .. } | Work::Unspill(_) | Work::Mean(_) | Work::ScorePairs => {}
+            Work::Unspill(value) => return self.spill.verify(self.spilled(value, block), tile_buffer),
+            Work::Emit { .. } | Work::Mean(_) | Work::ScorePairs => {}
         }
-        Ok(())
+        ensure_intact(checksum::words(&tile_buffer[..words]) == checksum, "a tile in a thread's hands")
     }
 }

@@ -40,9 +40,14 @@ impl Verifier {
 
     pub fn read(&mut self, rows: &[f32]) -> &Self {
         if self.noted != 0 {
-            self.found = self.found.wrapping_add(checksum::words(rows));
+            self.add(checksum::words(rows));
         }
         self
+    }
+
+    /// The same, for rows whose checksum is known.
+    pub fn add(&mut self, checksum: u32) {
+        self.found = self.found.wrapping_add(checksum);
     }
 
     pub fn finish(&self) -> Result<()> {

@@ -86,7 +86,13 @@ impl Spill {
         let words = &mut tile_buffer[..bytes / 4];
         self.timed(|| file.read_exact_at(bytemuck::cast_slice_mut(words), offset))
             .context("cannot read spilled activations")?;
-        let intact = self.checksum(tile).load(Ordering::Relaxed) == digest(words);
+        self.verify(tile, tile_buffer)
+    }
+
+    /// Checks a tile that has been read.
+    pub fn verify(&self, tile: SpilledTile, tile_buffer: &[f32]) -> Result<()> {
+        let intact =
+            self.checksum(tile).load(Ordering::Relaxed) == digest(&tile_buffer[..self.place(tile).2 / 4]);
         ensure!(intact, Corrupt(format!("spilled activations of batch {} changed on disk", tile.batch)));
         Ok(())
     }

@@ -135,7 +135,7 @@ fn core_flops() -> Result<f64> {
         let (mut input, mut output) = (Pages::new(SIDE * SIDE)?, Pages::new(SIDE * SIDE)?);
         input.fill(0.5);
         // They stop one by one, so that the last ones have the machine to themselves.
-        let product = || dense::product(black_box(&mut output), &input, &input, SIDE);
+        let product = || _ = dense::product(black_box(&mut output), &input, &input, SIDE);
         Ok(stratum_base::progress::watched(|| least_seconds(16 * (thread.index() + 1) + 32, product)))
     });
     let seconds = seconds.into_iter().collect::<Result<Vec<_>>>()?;

@@ -2,6 +2,7 @@
 
 use super::lanes::{IntegerKernel, Integers};
 use super::{nearest, parts, row_words, scale_for};
+use crate::dense::checksum_of_lines;
 use crate::isa::Isa;
 
 /// The longest inner dimension whose sums are sure to fit 32 bits.
@@ -30,17 +31,22 @@ pub fn pack(packed: &mut [f32], w: &[f32], columns: usize, transposed: bool) {
     Isa::chosen().run_integers(Pack { packed, w, columns, transposed });
 }
 
-/// `out = x w`, for 8-bit rows `x` and a packed `w`.
-pub fn product(out: &mut [f32], x: &[f32], packed: &[f32], columns: usize) {
-    Isa::chosen().run_integers(Product { out, x, packed, columns });
+/// `out = x w`, for 8-bit rows `x` and a packed `w`. Returns the checksum of `out`, as a [dense](crate::dense) product does.
+pub fn product(out: &mut [f32], x: &[f32], packed: &[f32], columns: usize) -> u32 {
+    let mut checksum = 0;
+    Isa::chosen().run_integers(Product { out, x, packed, columns, checksum: &mut checksum });
+    checksum
 }
 
 /// Adds `xᵀ dy` to `out`, or if `transposed` `dyᵀ x`, for 8-bit rows `x` and as many float32 rows `dy` of `columns`.
 ///
 /// The sum runs over rows, so their scales cannot be taken out of it. Those of `x` move into `dy`, which is then
 /// rounded by columns, [`GROUP_ROWS`] rows at a time.
-pub fn add_gradient(out: &mut [f32], x: &[f32], dy: &[f32], columns: usize, transposed: bool) {
-    Isa::chosen().run_integers(Gradient { out, x, dy, columns, transposed });
+/// Returns what that adds to the checksum of `out`.
+pub fn add_gradient(out: &mut [f32], x: &[f32], dy: &[f32], columns: usize, transposed: bool) -> u32 {
+    let mut checksum = 0;
+    Isa::chosen().run_integers(Gradient { out, x, dy, columns, transposed, checksum: &mut checksum });
+    checksum
 }
 
 struct Pack<'a> {
@@ -130,8 +136,15 @@ struct Right<'a> {
 }
 
 /// Writes `left right` from the start of `out`, whose rows are `stride` apart, or with `ADD` adds it.
+/// Adds to `checksum` what it stores, less what it loads.
 #[inline(always)]
-fn multiply<V: Integers, const ADD: bool>(out: &mut [f32], stride: usize, left: Left, right: Right) {
+fn multiply<V: Integers, const ADD: bool>(
+    out: &mut [f32],
+    stride: usize,
+    left: Left,
+    right: Right,
+    checksum: &mut u32,
+) {
     let rows = left.scales.len();
     assert!((rows - 1) * left.row_step + (right.lines.len() - 1) * left.inner_step < left.words.len());
     for column in (0..right.width).step_by(V::LANES * if V::ROOMY { 4 } else { 2 }) {
@@ -139,11 +152,11 @@ fn multiply<V: Integers, const ADD: bool>(out: &mut [f32], stride: usize, left: 
         while row < rows {
             let (out, corner) = (&mut out[row * stride + column..], [row, column]);
             row += match (V::ROOMY, rows - row) {
-                (true, 6..) => block::<V, 6, 4, ADD>(out, stride, left, right, corner),
-                (true, 4..) => block::<V, 4, 4, ADD>(out, stride, left, right, corner),
-                (true, _) => block::<V, 1, 4, ADD>(out, stride, left, right, corner),
-                (false, 4..) => block::<V, 4, 2, ADD>(out, stride, left, right, corner),
-                (false, _) => block::<V, 1, 2, ADD>(out, stride, left, right, corner),
+                (true, 6..) => block::<V, 6, 4, ADD>(out, stride, left, right, corner, checksum),
+                (true, 4..) => block::<V, 4, 4, ADD>(out, stride, left, right, corner, checksum),
+                (true, _) => block::<V, 1, 4, ADD>(out, stride, left, right, corner, checksum),
+                (false, 4..) => block::<V, 4, 2, ADD>(out, stride, left, right, corner, checksum),
+                (false, _) => block::<V, 1, 2, ADD>(out, stride, left, right, corner, checksum),
             };
         }
     }
@@ -157,6 +170,7 @@ fn block<V: Integers, const ROWS: usize, const VECTORS: usize, const ADD: bool>(
     left: Left,
     right: Right,
     [row, column]: [usize; 2],
+    checksum: &mut u32,
 ) -> usize {
     let width = (VECTORS * V::LANES).min(right.width - column);
     let (out, row_sums) = (&mut out[..(ROWS - 1) * stride + width], &left.sums[row..][..ROWS]);
@@ -183,18 +197,27 @@ fn block<V: Integers, const ROWS: usize, const VECTORS: usize, const ADD: bool>(
         }
         let scales = &left.scales[row..][..ROWS];
         if width == VECTORS * V::LANES {
-            finish::<V, ROWS, VECTORS, ADD>(out.as_mut_ptr(), stride, sums, scales, &right.scales[column..]);
+            let more = finish::<V, ROWS, VECTORS, ADD>(
+                out.as_mut_ptr(),
+                stride,
+                sums,
+                scales,
+                &right.scales[column..],
+            );
+            *checksum = checksum.wrapping_add(more);
             return ROWS;
         }
         let mut edge = [[0.0; PANEL]; ROWS];
         edge.iter_mut().zip(out.chunks(stride)).for_each(|(line, out)| *line = padded(&out[..width]));
-        finish::<V, ROWS, VECTORS, ADD>(
+        let more = finish::<V, ROWS, VECTORS, ADD>(
             edge.as_mut_ptr().cast(),
             PANEL,
             sums,
             scales,
             &right.scales[column..],
         );
+        let padding = checksum_of_lines(&edge.as_flattened()[width..], PANEL, VECTORS * V::LANES - width);
+        *checksum = checksum.wrapping_add(more.wrapping_sub(padding));
         out.chunks_mut(stride)
             .zip(&edge)
             .for_each(|(out, line)| out[..width].copy_from_slice(&line[..width]));
@@ -210,16 +233,21 @@ unsafe fn finish<V: Integers, const ROWS: usize, const VECTORS: usize, const ADD
     sums: [[V; VECTORS]; ROWS],
     row_scales: &[f32],
     column_scales: &[f32],
-) {
+) -> u32 {
     // SAFETY: the caller vouches for `ROWS` rows of `VECTORS` registers.
     unsafe {
+        let [mut loaded, mut stored] = [V::splat(0.0); 2];
         for (r, sums) in sums.into_iter().enumerate() {
             for (v, sum) in sums.into_iter().enumerate() {
                 let scale = V::splat(row_scales[r]).times(V::load(column_scales.as_ptr().add(v * V::LANES)));
                 let out = out.add(r * stride + v * V::LANES);
-                if ADD { V::load(out) } else { V::splat(0.0) }.add_product(sum.to_floats(), scale).store(out);
+                let old = if ADD { V::load(out) } else { V::splat(0.0) };
+                let new = old.add_product(sum.to_floats(), scale);
+                new.store(out);
+                (loaded, stored) = (loaded.add_integers(old), stored.add_integers(new));
             }
         }
+        stored.integer_total().wrapping_sub(loaded.integer_total()) as u32
     }
 }
 
@@ -228,12 +256,13 @@ struct Product<'a> {
     x: &'a [f32],
     packed: &'a [f32],
     columns: usize,
+    checksum: &'a mut u32,
 }
 
 impl IntegerKernel for Product<'_> {
     #[inline(always)]
     fn run<V: Integers>(self) {
-        let Self { out, x, packed, columns } = self;
+        let Self { out, x, packed, columns, checksum } = self;
         let lines: &[Line] = bytemuck::cast_slice(packed).as_chunks().0;
         let words = lines.len() / columns.div_ceil(PANEL);
         assert!(x.len() / words == out.len() / columns, "the shapes of a product disagree");
@@ -252,7 +281,7 @@ impl IntegerKernel for Product<'_> {
                 let (scales, lines) = panel.split_last().expect("a panel has scales");
                 let right =
                     Right { lines, scales: bytemuck::cast_ref(scales), width: PANEL.min(columns - first) };
-                multiply::<V, false>(&mut out[first..], columns, left, right);
+                multiply::<V, false>(&mut out[first..], columns, left, right, checksum);
             }
         }
     }
@@ -264,6 +293,7 @@ struct Gradient<'a> {
     dy: &'a [f32],
     columns: usize,
     transposed: bool,
+    checksum: &'a mut u32,
 }
 
 /// Some columns of a group of rows, ready to be either side of a product over those rows.
@@ -328,15 +358,17 @@ impl Operand {
 impl IntegerKernel for Gradient<'_> {
     #[inline(always)]
     fn run<V: Integers>(self) {
-        let Self { out, x, dy, columns, transposed } = self;
+        let Self { out, x, dy, columns, transposed, checksum } = self;
         let x_columns = out.len() / columns;
         assert!(x.len() / row_words(x_columns) == dy.len() / columns, "the shapes of a product disagree");
         let (height, width) = if transposed { (columns, x_columns) } else { (x_columns, columns) };
         let mut left = Operand { lines: [[0; PANEL]; GROUP_ROWS / 4], scales: [0.0; PANEL] };
         let mut rights = [left; PANELS];
         for (x, dy) in x.chunks(GROUP_ROWS * row_words(x_columns)).zip(dy.chunks(GROUP_ROWS * columns)) {
-            let (group, depth) =
-                (Gradient { out: &mut [], x, dy, columns, transposed }, (dy.len() / columns).div_ceil(4));
+            let (group, depth) = (
+                Gradient { out: &mut [], x, dy, columns, transposed, checksum: &mut 0 },
+                (dy.len() / columns).div_ceil(4),
+            );
             for start in (0..width).step_by(PANELS * PANEL) {
                 let firsts = (start..width).step_by(PANEL);
                 for (right, first) in rights.iter_mut().zip(firsts.clone()) {
@@ -354,7 +386,7 @@ impl IntegerKernel for Gradient<'_> {
                     };
                     for (Operand { lines, scales }, first) in rights.iter().zip(firsts.clone()) {
                         let right = Right { lines: &lines[..depth], scales, width: PANEL.min(width - first) };
-                        multiply::<V, true>(&mut out[row * width + first..], width, left, right);
+                        multiply::<V, true>(&mut out[row * width + first..], width, left, right, checksum);
                     }
                 }
             }
@@ -401,7 +433,9 @@ mod tests {
                 let (mut out, mut packed) =
                     (vec![f32::NAN; plain.len()], vec![f32::NAN; packed_words(inner, columns)]);
                 isa.run_integers(Pack { packed: &mut packed, w, columns, transposed });
-                isa.run_integers(Product { out: &mut out, x: &x, packed: &packed, columns });
+                let checksum = &mut 0;
+                isa.run_integers(Product { out: &mut out, x: &x, packed: &packed, columns, checksum });
+                assert_eq!(*checksum, crate::checksum::words(&out));
                 assert_eq!(out, plain, "{isa:?}");
             }
         }
@@ -423,7 +457,9 @@ mod tests {
             }
             for (plain, transposed) in [(&plain, false), (&transposed(&plain, columns), true)] {
                 let mut out = vec![0.0; plain.len()];
-                isa.run_integers(Gradient { out: &mut out, x: &x, dy: &dy, columns, transposed });
+                let checksum = &mut crate::checksum::words(&out);
+                isa.run_integers(Gradient { out: &mut out, x: &x, dy: &dy, columns, transposed, checksum });
+                assert_eq!(*checksum, crate::checksum::words(&out));
                 assert_eq!(&out, plain, "{isa:?}");
             }
         }
@@ -436,7 +472,7 @@ mod tests {
             quantize(&mut x, &vec![sign * 127.0; MOST_INNER], MOST_INNER);
             let (mut out, mut packed) = ([0.0], vec![0.0; packed_words(MOST_INNER, 1)]);
             isa.run_integers(Pack { packed: &mut packed, w: &w, columns: 1, transposed: false });
-            isa.run_integers(Product { out: &mut out, x: &x, packed: &packed, columns: 1 });
+            isa.run_integers(Product { out: &mut out, x: &x, packed: &packed, columns: 1, checksum: &mut 0 });
             assert_eq!(out, [sign * 127.0 * 127.0 * MOST_INNER as f32], "{isa:?}");
         }
     }

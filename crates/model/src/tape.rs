@@ -188,20 +188,31 @@ impl<'a> Writer<'a> {
         self.apply(Op::Multiply, &[sum, is_more])
     }
 
-    /// Adds each head's `row · sum` to the gradient of the first columns of attention's `scalars`.
-    fn contribute_scores(&mut self, scalars: Value, heads: usize, row: Value, sum: Value) {
+    /// Adds each head's `row · sum` to the gradient of the first columns of attention's `scalars`. Its rounding error
+    /// follows `size` if that is known, and else its largest product.
+    fn contribute_scores(
+        &mut self,
+        scalars: Value,
+        heads: usize,
+        [row, sum]: [Value; 2],
+        size: Option<Value>,
+    ) {
         let scalars = match &self.nodes[scalars.0] {
             OpNode { op: Op::Concat, inputs, .. } if self.width(inputs[0]) == heads => inputs[0],
             _ => scalars,
         };
         let product = self.apply(Op::Multiply, &[row, sum]);
-        let [gradient, size] = [Op::GroupSum, Op::Peak].map(|op| match self.push(op, &[product], heads) {
-            by_head if self.width(scalars) == heads => by_head,
-            by_head => self.push(Op::Pad(0), &[by_head], self.width(scalars)),
-        });
+        let size = size.unwrap_or_else(|| self.push(Op::Peak, &[product], heads));
+        let [gradient, size] =
+            [self.push(Op::GroupSum, &[product], heads), size].map(|by_head| match self.width(scalars) {
+                width if width == heads => by_head,
+                width => self.push(Op::Pad(0), &[by_head], width),
+            });
         self.contribute(scalars, |_| gradient);
-        let products = (self.width(row) / heads) as f32;
-        self.errors[scalars.0].push((f32::EPSILON * products.sqrt(), size));
+        // A lone product is rounded about once. The entries of a wider head have also shared a scale in their sum.
+        let products = self.width(row) / heads;
+        let roundings = if products == 1 { 1.0 } else { (8.0 * products.max(8) as f32).sqrt() };
+        self.errors[scalars.0].push((f32::EPSILON * roundings, size));
     }
 
     /// Adds up every unfinished sum, so that each holds one matrix through an exchange or a hand-off.
@@ -376,14 +387,20 @@ impl<'a> Writer<'a> {
         };
         if self.learned[target.0] {
             let sum = derivative(self, attention, inputs);
-            self.contribute_scores(target, heads, dy, sum);
+            self.contribute_scores(target, heads, [dy, sum], None);
         }
         // With a slope of 1, as in a plain softmax, `w'` is `w`, and one sum serves twice.
         let mut dx = None;
         if self.learned[source.0] {
             let sum = derivative(self, back, &[dy, target, source]);
             dx = Some(sum).filter(|_| attention.slope == 1.0);
-            self.contribute_scores(source, heads, x, sum);
+            // The rows of `dy` may cancel in that sum, and leave their rounding error in the denominator's.
+            let size = (self.width(x) > heads).then(|| {
+                let [of_x, of_dy] = [x, dy].map(|rows| self.push(Op::Peak, &[rows], heads));
+                let total = derivative(self, back, &[of_dy, target, source]);
+                self.apply(Op::Multiply, &[of_x, total])
+            });
+            self.contribute_scores(source, heads, [x, sum], size);
         }
         self.contribute(x, |w| dx.unwrap_or_else(|| w.apply(Op::Attend(back), &[dy, target, source])));
     }

@@ -1,0 +1,18 @@
+# C20: GAT on large features trained on rounding error
+
+**How it showed.** With features of 1e5, the gradient of GAT's first matrix was far from torch's, and Adam made whole steps of the difference
+(`tracing/attention_large_features.py`).
+
+**Cause.** Where one neighbour has all of a softmax's weight, the gradient of the scores is zero. torch subtracts edge by edge, and gets exactly that.
+Stratum sums the numerator's share and the denominator's apart, and their rounding error was left over, to be multiplied by the large features.
+
+**Fix.** The tape keeps the size of the products that went into a score's gradient, and makes a total that is within their rounding error zero
+(`unless_cancelled` in `model/src/tape.rs`). Subtracting edge by edge would need both ends' rows in one place, which promises rule out.
+
+**What failed.** One threshold for all heads. At 2⁻¹⁹ of the products, a softmax with one column to a head (`deeper_gcn_sharp`) lost real gradient, and was 5.5 times as far
+from float64 as torch. At a quarter of that, GAT kept some error. The threshold now follows the head's width. Taking the size from the summed gradient failed too,
+where its rows cancel, so their sizes are summed apart.
+
+**Test.** `test_a_saturated_softmax_passes_no_rounding_error_back` in `tests/oracle/test_magnitudes.py`.
+
+**Cost.** Models with attention can get other bits. A GAT layer's gradient has a few more row-wise operations, and one more exchange, of one number for each head.

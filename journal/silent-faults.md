@@ -98,3 +98,5 @@ So does a bit that flips in a thread's scratch or trays during the milliseconds 
 seen that save a wrong epoch. Those buffers change with every instruction, so a checksum before and after each would
 leave the instruction itself open. They are a few hundred kB a thread. Comparing mirrors' rows with their owners', or
 recomputing a sample of tiles on another machine, would catch a processor that is often wrong. Neither is built.
+
+The rows in a thread's hands have since been [guarded too](bug-flipped-bit-in-hand.md).

@@ -3,6 +3,7 @@
 //! A number that is raised by hand gets forgotten, and would stop every run for a change that touches few. So the job
 //! is trained for a few steps on a tiny fixed graph, and the weights are hashed.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 
 use anyhow::Result;
@@ -52,10 +53,15 @@ impl Arithmetic {
             ..model.clone()
         };
         let trial = |name: &str, job: &Job, graph: InMemoryGraph, own| {
-            let weights_sha256 = train(job, &graph, own, &scratch.path().join(name)).ok()?;
+            // A model that was checked only against the real graph must not end the command by failing on this one.
+            let attempt = AssertUnwindSafe(|| train(job, &graph, own, &scratch.path().join(name)));
+            let weights_sha256 = catch_unwind(attempt).ok()?.ok()?;
             Some(Self { trial: name.into(), weights_sha256, executable_bytes: executable_bytes() })
         };
+        // The tiny graph has room for only so many types.
+        let types = dataset.edge_types.max(dataset.pairs.as_ref().map_or(0, |pairs| pairs.types));
         let is_small = model.tables().is_empty()
+            && types <= VERTICES
             && model.parameters.iter().map(|it| it.entries()).sum::<usize>() <= MOST_ENTRIES
             && model.nodes.iter().map(|it| it.width).sum::<usize>() <= MOST_COLUMNS;
         // A graph that is only predicted on may have labels of another kind than the model's.

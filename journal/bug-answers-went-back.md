@@ -10,5 +10,6 @@ command that trains counts as following the run, and an ending that an earlier c
 the quiet by the file's own time was tried first, and failed: a write that a full disk refuses changes it.
 
 **Tests.** In `test_answers.py`: `a_stall_is_told_while_train_is_suspended`, `a_run_that_went_on_alone` and `a_finished_run_is_read_from_its_folder`.
+The Python tests were run against the earlier build, and none passed.
 
 **Cost.** `status` opens a connection to each agent, and takes 3 s while a worker is silent and no stall is logged yet.

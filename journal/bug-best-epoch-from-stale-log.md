@@ -7,5 +7,6 @@
 **Fix.** `status` gives the best epoch and its scores from the latest record, and both use that. Python refuses while the latest is in doubt.
 
 **Test.** `test_answers.py::test_a_run_that_went_on_alone`.
+The Python tests were run against the earlier build, and none passed.
 
 **Cost.** `Run.best` runs `stratum status`, which reads two records.

@@ -7,6 +7,7 @@
 **Fix.** The rule of B4. "Not saved" is said only by a reader that knows the latest epoch.
 
 **Tests.** `roll_call`'s unit tests, and `test_answers.py::test_a_run_that_went_on_alone`.
+The Python tests were run against the earlier build, and none passed.
 
 **Cost.** With `train` gone and every agent down, `status` exits 1 where it said `stopped`. The survivor of a pair, asked by `--join`, answers
 only until it may have been replaced.

@@ -7,5 +7,6 @@
 **Fix.** The rule of B4: machines that have heard no coordinator since they started are believed only if every machine answers.
 
 **Tests.** `roll_call::disks_that_may_be_old_are_believed_only_all_together`, and `test_answers.py::test_after_a_blackout`.
+The Python tests were run against the earlier build, and none passed.
 
 **Cost.** After a blackout, commands refuse until every machine or a coordinator is back.

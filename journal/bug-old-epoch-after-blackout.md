@@ -7,5 +7,6 @@
 **Fix.** Unless nodes have been running, whose agents remember every declaration, the last committed record counts (`Answers::saved`; see B4).
 
 **Tests.** `roll_call::a_record_counts_where_nobody_can_remember_that_it_was_announced`, and `test_answers.py::test_after_a_blackout`.
+The Python tests were run against the earlier build, and none passed.
 
 **Cost.** None.

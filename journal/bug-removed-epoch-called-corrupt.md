@@ -8,5 +8,6 @@
 read, and each copy to be missing or to fail its checksum.
 
 **Test.** `test_answers.py::test_an_epoch_that_is_removed_while_it_is_read_is_no_longer_kept`.
+The Python tests were run against the earlier build, and none passed.
 
 **Cost.** None.

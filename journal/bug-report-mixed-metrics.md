@@ -9,5 +9,6 @@ out if that was not measured. TensorBoard's file cannot be rewritten, so a later
 score has no name, and is taken for the present metric's.
 
 **Test.** `test_report_scores.py::test_a_change_of_metric_joins_no_two_metrics_in_one_curve`.
+The Python tests were run against the earlier build, and none passed.
 
 **Cost.** About 20 bytes in each evaluated record.

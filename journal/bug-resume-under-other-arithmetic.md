@@ -13,5 +13,6 @@ An agent of another build makes the same trial before it takes up a run that is 
 build that joins with an empty disk, or cannot read the initial weights of a custom model.
 
 **Tests.** The last three of `test_foreign_runs.py`. They change the recorded hash, and do not use a second build.
+But for the agent's, they were run against the earlier build, and did not pass.
 
 **Cost.** One tiny import and training at each start.

@@ -9,5 +9,6 @@ locks the folder first refuses a link anywhere in the parts that it writes, and 
 link after that check.
 
 **Test.** `test_foreign_runs.py::test_no_link_and_no_name_leads_out_of_the_folder`.
+The Python tests were run against the earlier build, and none passed.
 
 **Cost.** A run whose `machines/` or `kept/` was linked to another disk is now refused.

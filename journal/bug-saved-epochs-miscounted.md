@@ -7,5 +7,6 @@
 **Fix.** It counts saves, and `stratum_latest_saved_epoch` has the number.
 
 **Test.** `test_report_scores.py::test_the_count_of_saved_epochs_leaves_out_those_that_save_every_skips`.
+The Python tests were run against the earlier build, and none passed.
 
 **Cost.** None.

@@ -7,5 +7,6 @@
 **Fix.** It reads one record and the names of the copies, and waits two minutes for a holder that is slow. A timeout is never `Corrupt`.
 
 **Test.** `test_answers.py::test_a_slow_disk_is_waited_for_and_a_failing_one_is_not_corrupt`.
+The Python tests were run against the earlier build, and none passed.
 
 **Cost.** None.

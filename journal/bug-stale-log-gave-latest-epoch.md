@@ -25,5 +25,6 @@ with `train`, in the instant between its declaration and their hearing of it, `-
 committed records there too was tried on paper and dropped: it made a later answer lower than an earlier one far more often.
 
 **Tests.** `roll_call`'s unit tests, and `test_answers.py::test_a_damaged_or_lost_log_hides_no_epoch`.
+The Python tests were run against the earlier build, and none passed.
 
 **Cost.** A command in doubt takes 3 s and refuses where it used to answer. With two or more machines silent, a sure answer takes 0.75 s.

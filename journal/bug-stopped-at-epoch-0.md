@@ -7,5 +7,6 @@
 **Fix.** Several are asked, again and again for up to 3 s. With no assignment there is no answer: the fallback is gone.
 
 **Test.** The race itself is shown only by the script. `test_answers.py::test_a_run_that_went_on_alone` shows that nothing falls back on the log.
+The Python tests were run against the earlier build, and none passed.
 
 **Cost.** None.

@@ -10,5 +10,6 @@ tries again if the run removed it first. Copies in `kept/` count only once the r
 is reported as `unchecked`, with exit code 1, and is not called corrupt.
 
 **Tests.** In `test_answers.py`: `a_damaged_or_lost_log`, `after_a_blackout` and `a_finished_run_is_read_from_its_folder`.
+The Python tests were run against the earlier build, and none passed.
 
 **Cost.** `verify` now fails on a finished run whose agents were stopped by hand, as it cannot see two machines' copies.

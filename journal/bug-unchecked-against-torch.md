@@ -22,3 +22,6 @@ that they train.
 **What it does not see.** Dropout, which is off on both sides; what happens only after three steps, or in only one of them; a
 link's decoder, int8, missing labels and Stratum's own optimizers, which have no twin of the user's; a module that fails on the
 piece, of which the user is warned if their graph is larger.
+
+Tried on the numerical bugs before they were mended, it refused C20 and passed C21 and C22. A norm hides small columns beside
+large ones, and shaking the features loses the same digits as multiplying a difference out.

@@ -26,5 +26,8 @@ Both together took about a tenth more processor time. The planner's prices were 
 
 **What is left (K4).** A product that a processor gets wrong in its registers has a right checksum. Only computing it again can show that exactly, since a float32 invariant
 holds only up to rounding, and a wrong last bit grows into another run. So it would double the products' time, which is what `recompute_every = 1` does on request.
-Three kinds of work keep their own buffers and have no such guard yet: messages that read their edge, the decoder of links, and Muon's orthogonalisation.
+`a_processor_that_errs_for_a_whole_batch_and_then_recovers_is_caught` shows it, and is expected to fail.
+
+Muon's orthogonalisation is now made twice, which doubles its time. No test aims a flip at it, as its buffers live only for that moment.
+Two kinds of work keep their own buffers and have no such guard yet, and running each piece twice is still to be tried: messages that read their edge, and the decoder of links.
 So do the rounded copies of an 8-bit gradient's operands, which are 20 kB on the stack.

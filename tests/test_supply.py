@@ -84,6 +84,14 @@ def test_machines_fetch_only_their_own_tiles_and_repair_them(lab):
     site.assert_same_bits()
 
 
+@pytest.mark.xfail(strict=True, reason="a mirror is given its vertex's features")
+def test_no_vertexs_features_are_on_two_machines(lab):
+    site = BlindSite(lab, epochs=100_000, spare_tiles=False)
+    site.train.wait_for("an epoch", site.job.run.latest_epoch)
+    rows = [np.fromfile(site.features(name), np.float32, 8000 * 256) for name in MACHINES]
+    assert sum(it.reshape(8000, 256).any(1) for it in rows).max() == 1
+
+
 def forge_labels(cache: Path) -> None:
     """Gives every vertex class 0, with checksums that pass."""
     meta = json.loads((cache / "meta.json").read_text())

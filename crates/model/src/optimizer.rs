@@ -5,6 +5,7 @@ use std::ops::Range;
 use anyhow::Result;
 use stratum_base::bad_input;
 use stratum_job::{LrSchedule, OptimizerKind, OptimizerSpec, WeightDecay};
+use stratum_kernels::checksum;
 
 use crate::graph::{Model, Parameter, Role};
 use crate::muon;
@@ -118,7 +119,7 @@ impl Optimizer {
 
     /// The floating-point operations in the matrix products of a step of `layers`.
     pub fn product_flops(spec: &OptimizerSpec, model: &Model, layers: Range<usize>) -> f64 {
-        Self::muon_shapes(spec, model, layers).into_iter().map(|shape| muon::flops(spec, shape)).sum()
+        Self::muon_shapes(spec, model, layers).into_iter().map(|shape| 2.0 * muon::flops(spec, shape)).sum()
     }
 
     /// The epoch, from 1, that a batch belongs to.
@@ -180,9 +181,14 @@ impl Optimizer {
             let added = apply([&mut *velocity], gradient, |[v], g| [v + share * (g * clip - v)]);
             let ahead =
                 |(&v, &g): (&f32, &f32)| if spec.nesterov { momentum * v + share * (g * clip) } else { v };
-            let step = muon::orthogonalize(spec, velocity.iter().zip(gradient).map(ahead).collect(), shape);
+            // Nothing guards its buffers, so it is made twice, and a difference spoils the step's checksum.
+            let make =
+                || muon::orthogonalize(spec, velocity.iter().zip(gradient).map(ahead).collect(), shape);
+            let first = checksum::words(&make());
+            let step = make();
             let size = (rate * muon::rate_factor(spec, shape)) as f32;
-            return added.wrapping_add(apply([weights], &step, |[w], step| [w * shrink - size * step]));
+            let added = added.wrapping_add(apply([weights], &step, |[w], step| [w * shrink - size * step]));
+            return added.wrapping_add(checksum::words(&step).wrapping_sub(first));
         }
         match &mut moments[..Self::moments(spec)] {
             [] => apply([weights], gradient, |[w], g| [w - rate as f32 * slope(g, w)]),

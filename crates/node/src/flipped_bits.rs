@@ -191,7 +191,6 @@ fn a_flipped_seed_is_caught_before_its_epoch_is_acknowledged() -> Result<()> {
 #[test]
 #[cfg(target_arch = "x86_64")]
 fn a_thread_that_begins_to_round_wrongly_is_caught_before_its_epoch_is_acknowledged() -> Result<()> {
-    const ROUND_DOWN: u32 = 0x3f80;
     let folder = tempfile::tempdir()?;
     let (cell, _) = lone_cell(folder.path(), "gcnii", Stash::Keep)?;
     let reports = Arc::new(Mutex::new(Vec::new()));
@@ -199,8 +198,7 @@ fn a_thread_that_begins_to_round_wrongly_is_caught_before_its_epoch_is_acknowled
     cell.verify_arithmetic(&generation)?;
     std::thread::scope(|scope| {
         scope.spawn(|| {
-            // SAFETY: this changes only how floats are rounded, on a thread that ends here.
-            unsafe { std::arch::asm!("ldmxcsr [{}]", in(reg) &ROUND_DOWN) };
+            round_down(true);
             assert!(cell.verify_arithmetic(&generation).is_err());
         });
     });
@@ -272,4 +270,25 @@ fn no_bit_that_flips_in_a_threads_hands_changes_the_gradient_unseen() -> Result<
     }
     assert!(caught > 0, "no flip hit anything");
     Ok(())
+}
+
+/// Makes this thread's processor round wrongly, or rightly again.
+#[cfg(target_arch = "x86_64")]
+fn round_down(wrongly: bool) {
+    let control: u32 = if wrongly { 0x3f80 } else { 0x1f80 };
+    // SAFETY: this changes only how floats are rounded, on a thread that ends with its test.
+    unsafe { std::arch::asm!("ldmxcsr [{}]", in(reg) &control) };
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+#[should_panic(expected = "the batch passed")] // Expected to fail: see the README's known issues.
+fn a_processor_that_errs_for_a_whole_batch_and_then_recovers_is_caught() {
+    let folder = tempfile::tempdir().unwrap();
+    let (cell, mut memory) = lone_cell(folder.path(), "gcn", Stash::Keep).unwrap();
+    let generation = Generation::new(1, Reporter(Arc::new(Mutex::new(std::io::sink()))));
+    round_down(true);
+    let outcome = run_flipping(&cell, &mut memory, &generation, usize::MAX, |bits| bits);
+    round_down(false);
+    assert!(outcome.and_then(|()| cell.verify_arithmetic(&generation)).is_err(), "the batch passed");
 }

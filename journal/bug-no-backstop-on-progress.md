@@ -14,7 +14,8 @@ outlasts `replace_after_seconds` replaces the machine that is behind, or starts 
 
 Two first attempts failed. Measuring a machine ran on a pool that was not watched, and raised a false stall under load. And the
 simulation found a loop of fetching and removing one copy that passed for progress, so only an epoch's first fetch counts.
-It also found that a spare's restart passed for progress, so of a spare only work on tiles and checkpoints counts.
+It also found that a spare's restart passed for progress, so of a spare only work on tiles and checkpoints counts. Nor does
+the repair of a saved epoch while nodes run (`--lasting`, seed 595).
 
 **Tests.** `tests/test_standstills.py` stops one thread of a node with ptrace, which nothing foresees, and hangs a mount under
 agents and under `train`. They were seen to fail without the fix. `crates/simulation/tests/standstills.rs` has deadlocks and hung

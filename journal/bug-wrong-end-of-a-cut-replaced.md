@@ -10,4 +10,6 @@ another surplus.
 
 **Tests.** `a_machine_with_two_bad_links_is_the_one_that_goes`, not run without the fix, and those seeds, which failed before it.
 
+Seed 3203 failed for a fault of the model, whose etcd never moved the member of a host that was lost for good. It now does.
+
 **Cost.** Nothing.

@@ -22,7 +22,7 @@ impl World {
         let mut sound = Vec::from_iter(0..self.hosts.len());
         self.rng.shuffle(&mut sound);
         let mut victims = sound.clone();
-        // The model's etcd never moves a member, and so can spare only one.
+        // etcd can spare one member at a time.
         let first_member = victims.iter().copied().find(|host| self.etcd.members.contains(host));
         victims.retain(|&host| !self.etcd.members.contains(&host) || Some(host) == first_member);
         victims.truncate(self.setup.spares);
@@ -39,10 +39,22 @@ impl World {
             let (saved, deadline) = (self.saved(), self.now + SEARCH);
             while self.saved() < saved + 10 && self.now < deadline {
                 self.run(Duration::from_secs(1))?;
+                self.move_a_member();
             }
             self.run_to_epoch(saved + 40)?;
         }
         Ok(2 * victims.len() as u64)
+    }
+
+    /// As the elected agent does, gives the member of a host that has no lease to one that has.
+    fn move_a_member(&mut self) {
+        let lost =
+            self.etcd.members.iter().position(|&host| host < self.submitter() && !self.reaches_etcd(host));
+        let successor =
+            (0..self.hosts.len()).find(|host| !self.etcd.members.contains(host) && self.reaches_etcd(*host));
+        if let Some((lost, successor)) = lost.zip(successor) {
+            self.etcd.members[lost] = successor;
+        }
     }
 
     fn choose_lasting(&mut self, host: usize, peer: usize) -> Fault {

@@ -19,7 +19,7 @@ fn nor_does_any_when_only_some_epochs_are_saved() {
 
 #[test]
 fn training_goes_on_through_faults_that_are_never_healed() {
-    (0..400).into_par_iter().for_each(|seed| {
+    (0..400).into_par_iter().chain([469, 595, 605, 2015, 2445, 3666, 6287]).for_each(|seed| {
         simulate_lasting(seed, None, false).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
     });
 }

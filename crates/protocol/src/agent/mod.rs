@@ -238,7 +238,7 @@ impl Agent {
     /// Takes in the outcome of disk work.
     pub fn on_disk(&mut self, now: Time, event: DiskEvent) {
         let has_moved = match &event {
-            DiskEvent::Fetched(epoch, _) => self.fetched.insert(*epoch),
+            DiskEvent::Fetched(epoch, _) => self.is_wanted(*epoch) && self.fetched.insert(*epoch),
             DiskEvent::Recalled(..) => true,
             DiskEvent::Checked(manifest) => self.is_awaited(&DiskWork::Check(manifest.epoch)),
             DiskEvent::Done(task) => self.is_awaited(task),
@@ -258,11 +258,18 @@ impl Agent {
                 self.directive.as_ref().is_some_and(|it| it.run.phase == Phase::Preparing { base: epoch })
                     && self.storage.shards_to_start_from(epoch).is_none()
             }
-            DiskWork::Fetch(epoch, ..) | DiskWork::Discard(epoch) => !self.fetched.contains(&epoch),
-            DiskWork::Label(ref record) => !self.fetched.contains(&record.epoch),
+            DiskWork::Fetch(epoch, ..) | DiskWork::Discard(epoch) => self.is_wanted(epoch),
+            DiskWork::Label(ref record) => self.is_wanted(record.epoch),
             DiskWork::CheckRecords(..) | DiskWork::Probe | DiskWork::Pulse => false,
             _ => true,
         }
+    }
+
+    /// Whether work on a copy of `epoch` brings the run on. Nodes that run wait for no repair of a saved one.
+    fn is_wanted(&self, epoch: Epoch) -> bool {
+        let phase = self.directive.as_ref().map(|directive| directive.run.phase);
+        !self.fetched.contains(&epoch)
+            && !matches!(phase, Some(Phase::Running { released, .. }) if epoch <= released)
     }
 
     /// The agent's own work has moved: on tiles, on checkpoints, or on founding etcd.

@@ -33,6 +33,9 @@ const MOST_COLUMNS: usize = 1 << 16;
 pub struct Arithmetic {
     /// Only equal trials can be compared. A trial that is changed needs a new name.
     trial: String,
+    /// The optimizer that it was made with, which is part of the trial.
+    #[serde(default)]
+    optimizer: serde_json::Value,
     weights_sha256: String,
     /// Lets an agent of the very same build do without the trial.
     #[serde(default)]
@@ -56,7 +59,8 @@ impl Arithmetic {
             // A model that was checked only against the real graph must not end the command by failing on this one.
             let attempt = AssertUnwindSafe(|| train(job, &graph, own, &scratch.path().join(name)));
             let weights_sha256 = catch_unwind(attempt).ok()?.ok()?;
-            Some(Self { trial: name.into(), weights_sha256, executable_bytes: executable_bytes() })
+            let optimizer = serde_json::to_value(&job.optimizer).ok()?;
+            Some(Self { trial: name.into(), optimizer, weights_sha256, executable_bytes: executable_bytes() })
         };
         // The tiny graph has room for only so many types.
         let types = dataset.edge_types.max(dataset.pairs.as_ref().map_or(0, |pairs| pairs.types));
@@ -85,10 +89,17 @@ impl Arithmetic {
         })
     }
 
+    /// A setting that only one of the two builds knows does not make the trial another.
+    fn is_comparable_with(&self, earlier: &Self) -> bool {
+        let mut settings = self.optimizer.as_object().into_iter().flatten();
+        self.trial == earlier.trial
+            && settings.all(|(key, value)| earlier.optimizer.get(key).is_none_or(|theirs| theirs == value))
+    }
+
     /// Refuses to compute on from epochs that a build with other arithmetic has saved in `run`.
     pub fn require_same(now: Option<&Self>, earlier: Option<&Self>, run: &Path) -> Result<()> {
         if now.zip(earlier).is_some_and(|(now, earlier)| {
-            now.trial == earlier.trial && now.weights_sha256 != earlier.weights_sha256
+            now.is_comparable_with(earlier) && now.weights_sha256 != earlier.weights_sha256
         }) {
             bad_input!(
                 "the run in {} was begun by a build of Stratum that computes this job otherwise, so it would match \
@@ -102,7 +113,7 @@ impl Arithmetic {
 
     /// Says so if [`Self::require_same`] cannot tell.
     pub fn warn_unless_comparable(now: Option<&Self>, earlier: Option<&Self>) {
-        if now.zip(earlier).is_none_or(|(now, earlier)| now.trial != earlier.trial) {
+        if now.zip(earlier).is_none_or(|(now, earlier)| !now.is_comparable_with(earlier)) {
             warn(format_args!(
                 "it cannot be checked that this build computes the job as the one that began the run did; \
                  \"Before you upgrade\" in the changelog lists the jobs whose bits have changed"

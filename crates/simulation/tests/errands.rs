@@ -153,3 +153,13 @@ fn a_machine_that_keeps_damaging_what_it_sends_gives_way_to_a_spare() -> Outcome
     assert!(world.has_nodes(1));
     Ok(())
 }
+
+#[test]
+fn so_does_one_that_keeps_damaging_what_it_receives() -> Outcome {
+    let mut world = training(Setup { spares: 1, epoch: 3 * SECOND, ..Setup::default() })?;
+    within(120, &mut world, "an epoch", |world| {
+        let third = if world.has_nodes(2) { 2 } else { 3 };
+        world.fail_node(1, Cause::Network, Some(third));
+        world.saved() > 4
+    })
+}

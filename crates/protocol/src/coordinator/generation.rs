@@ -25,8 +25,9 @@ pub(super) struct Setbacks {
     generations: u32,
     /// The generations that were given up because of their connections.
     cut_off: BTreeSet<u64>,
-    /// The generations that a failed connection has ended: when, and each end that heard with the one that spoke.
-    damaged: BTreeMap<u64, (Time, Vec<(Machine, Machine)>)>,
+    /// Each failure of a connection, by the machine that gave up and its serial number there: when it was heard of,
+    /// after how many starts, and the machine at the other end.
+    damaged: BTreeMap<(Machine, u64), (Time, u32, Machine)>,
     /// The machines that were blamed whenever one was replaced, each with the generation.
     suspects: BTreeSet<(Machine, u64)>,
     /// The first generation whose loss was not finite, and when that showed.
@@ -104,12 +105,6 @@ impl Coordinator {
                 .filter(|failure| failure.serial > then.failures)
                 .map(|failure| failure.stall.clone())
         });
-        let links = failures.clone().filter(|stall| stall.cause == Cause::Network).filter_map(|stall| {
-            let speaker = self.spec.host_of(&generation.placement, *stall.unreachable.first()?)?;
-            Some((stall.machines.first()?.clone(), speaker.clone()))
-        });
-        let links = Some(Vec::from_iter(links)).filter(|links| !links.is_empty());
-        self.setbacks.damaged.extend(links.map(|links| (generation.id, (self.now, links))));
         let disagreement = self.disagreement();
         // A flipped bit can make any number overflow, so an overflow counts only if it is the root.
         let root = failures.chain(disagreement.clone()).min_by_key(|stall| stall.cause);
@@ -155,7 +150,9 @@ impl Coordinator {
         // An agent replaces a frozen process by itself.
         stalls.retain(|stall| matches!(stall.cause, Cause::Machine | Cause::Disk));
         stalls.extend(self.overdue_cuts(patience));
-        stalls.extend(self.overdue_damage(least));
+        let damage = self.overdue_damage(least);
+        let is_damaged = damage.is_some();
+        stalls.extend(damage);
         let hopeless = self.hopeless_failure();
         let is_fatal = |stall: &Stall| !stall.cause.can_pass();
         let worth_a_swap =
@@ -172,7 +169,8 @@ impl Coordinator {
             let placement = self.run.placement.iter().map(successor).collect();
             self.setbacks.suspects.extend(culprits.iter().map(|&it| (it.clone(), self.run.generation)));
             self.setbacks.is_swapping = hopeless.is_some();
-            self.setbacks.damaged.clear();
+            let listeners = std::mem::take(&mut self.setbacks.damaged).into_keys().filter(|_| is_damaged);
+            self.setbacks.suspects.extend(listeners.map(|(machine, _)| (machine, self.run.generation)));
             return Some(self.swap(placement, None));
         }
         // A disk may have room for the probe and none for the work.
@@ -213,16 +211,29 @@ impl Coordinator {
     }
 
     /// Blames the machine that is an end of the most failed connections, once those have ended one generation after
-    /// another for `patience`. Between two, it is the one whose words came damaged.
-    fn overdue_damage(&self, patience: Duration) -> Option<Stall> {
+    /// another for `patience`. Between two, it is the one that was suspected before, or else whose words came damaged.
+    ///
+    /// The peers of a node that gives up may end the generation before its own word has come, so any word counts.
+    fn overdue_damage(&mut self, patience: Duration) -> Option<Stall> {
+        for machine in &self.run.placement {
+            let failures = self.detector.get(machine).into_iter().flat_map(|it| &it.failures);
+            for Failure { serial, stall, .. } in failures.filter(|it| it.stall.cause == Cause::Network) {
+                let peer =
+                    stall.unreachable.first().and_then(|&it| self.spec.host_of(&self.run.placement, it));
+                let Some(speaker) = peer else { continue };
+                let heard = (self.now, self.setbacks.generations, speaker.clone());
+                self.setbacks.damaged.entry((machine.clone(), *serial)).or_insert(heard);
+            }
+        }
         let damaged = &self.setbacks.damaged;
-        let ((first, _), (last, _)) = damaged.values().next().zip(damaged.values().next_back())?;
-        let links = || damaged.values().flat_map(|(_, links)| links);
+        let times = || damaged.values().map(|&(at, ..)| at);
+        let starts = BTreeSet::from_iter(damaged.values().map(|&(_, start, _)| start));
+        let is_overdue = starts.len() >= MOST_STRIKES as usize && times().max()? >= times().min()? + patience;
         let blame = |machine: &&Machine| {
-            let spoke = links().filter(|(_, speaker)| speaker == *machine).count();
-            (spoke + links().filter(|(listener, _)| listener == *machine).count(), spoke)
+            let spoke = damaged.values().filter(|(.., speaker)| speaker == *machine).count();
+            let listened = damaged.keys().filter(|(listener, _)| listener == *machine).count();
+            (spoke + listened, self.setbacks.suspicion(machine), spoke)
         };
-        let is_overdue = damaged.len() >= MOST_STRIKES as usize && *last >= *first + patience;
         let culprit = self.run.placement.iter().filter(|_| is_overdue).max_by_key(blame)?;
         Some(
             Stall::new(Cause::Machine, format!("the connections of {culprit} keep failing"))

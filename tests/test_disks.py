@@ -2,6 +2,7 @@
 
 import json
 import os
+import random
 import re
 from pathlib import Path
 
@@ -10,10 +11,10 @@ import pytest
 
 import graphs
 from harness import Background, Job, Lab, grid, wait_until
+from test_plans import RANDOM_JOBS, RATES
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
 
-RATES = {"core_gflops": 100, "disk_rate": "1GB/s"}
 MANUAL = {"launcher": "manual", "listen": "127.0.0.1:0", "link_rate": "10Gbit/s"} | RATES
 #: One set of its weights takes 2.6 MB.
 TABLE = {"num_layers": 2, "hidden_channels": 64, "embeddings": "learned"}
@@ -116,6 +117,35 @@ def test_a_stale_run_fits_the_least_disks_that_it_is_accepted_on(lab, disks, tab
     for folder in folders.values():
         disks.resize(folder, size + 3e6)
     train_on(lab, job, **folders)
+
+
+@pytest.mark.parametrize("seed", range(RANDOM_JOBS // 7))
+def test_a_random_job_trains_and_resumes_on_the_least_disk(lab, disks, seed):
+    draw = random.Random(seed)
+    training = {
+        "epochs": 24,
+        "staleness": draw.choice([0, 0, 1, 3]),
+        "batches_per_epoch": draw.choice([1, 1, 2]),
+        "save_every": draw.choice([1, 1, 2]),
+        "eval_every": draw.choice([0, 1, 5]),
+        "keep_epochs": draw.choice([1, 3, 5]),
+    }
+    model, machines = (
+        draw.choice([TABLE, {"num_layers": 4, "hidden_channels": 384}]),
+        draw.randint(2, 4),
+    )
+    tables = grid(draw.randint(1, 3), draw.randint(1, 3), machines=machines, **RATES)
+    graph = dataset(lab) if model is TABLE else lab.dataset(graphs.messy())
+    job = lab.job(graph, model=model, training=training, **tables)
+    disks.move(
+        job.update(cluster={"copies": draw.randint(2, min(machines, 3))}), disk := disks.new(20e6)
+    )
+    size = needed(lab.stratum("train", job, code=3).stderr)
+    # The least where nodes wait for each save, or a little more, where they run further ahead.
+    disks.resize(disk, size * draw.choice([1, 1.5]))
+    for epochs in (24, 30):
+        lab.train(job.update(training={"epochs": epochs}))
+        assert not was_full(job)
 
 
 def test_a_machine_that_only_holds_copies_must_have_the_room(lab, disks):

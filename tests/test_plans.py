@@ -12,15 +12,19 @@ import subprocess
 import tomllib
 from pathlib import Path
 
+import numpy as np
 import psutil
 import pytest
 import torch
+from torch import nn
+from torch_geometric.nn import GATConv, GCNConv, GINEConv, SAGEConv
 
 import graphs
 import stratum
 from harness import Job, Lab, grid, wait_until
 
 RANDOM_JOBS = int(os.environ.get("STRATUM_RANDOM_JOBS", "20"))
+RATES = {"core_gflops": 100, "disk_rate": "1GB/s"}
 
 
 def plan_of(lab: Lab, job: Job) -> dict | None:
@@ -30,7 +34,7 @@ def plan_of(lab: Lab, job: Job) -> dict | None:
     return json.loads(done.stdout) if done.returncode == 0 else None
 
 
-def traced_job(lab: Lab, dataset: Path, module: torch.nn.Module) -> Job:
+def traced_job(lab: Lab, dataset: Path, module: nn.Module) -> Job:
     path = stratum.Job(dataset, lab.fresh("run"), module).save(lab.fresh("job", ".toml"))
     return Job(path, tomllib.loads(path.read_text()))
 
@@ -181,6 +185,120 @@ def test_a_random_job_runs_at_the_tightest_cap_as_predicted(lab, seed, precision
     assert seen["spilled_bytes"] <= plan["peak_spill_bytes"]
     if job.tables["training"]["staleness"] == 0:
         assert max(seen["bytes_between_nodes"]) <= plan["bytes_between_nodes"]
+
+
+class OnEdges(nn.Module):
+    """Its messages read their edges' features."""
+
+    def __init__(self, draw: random.Random, edge_features: int):
+        super().__init__()
+        width = draw.choice([8, 48])
+        self.encoder, self.head = nn.Linear(4, width), nn.Linear(width, 3)
+        self.convs = nn.ModuleList(
+            GINEConv(nn.Linear(width, width), edge_dim=edge_features)
+            for _ in range(draw.randint(1, 2))
+        )
+
+    def forward(self, x, edge_index, edge_attr):
+        x = self.encoder(x)
+        for conv in self.convs:
+            x = conv(x, edge_index, edge_attr).tanh()
+        return self.head(x)
+
+
+class Deep(nn.Module):
+    """Each of many layers reads waves of the features, and the embedding may be very wide."""
+
+    def __init__(self, draw: random.Random):
+        super().__init__()
+        layers, self.waves = draw.choice([2, 8, 24]), draw.choice([1, 8, 40])
+        kinds = [GCNConv, SAGEConv, GATConv, lambda *sizes: SAGEConv(*sizes, aggr="max")]
+        self.convs = nn.ModuleList(draw.choice(kinds)(8, 8) for _ in range(layers))
+        self.skips = nn.ModuleList(nn.Linear(4 * self.waves, 8) for _ in range(layers))
+        self.norm = draw.choice([nn.LayerNorm, nn.BatchNorm1d])(8)
+        self.up = nn.Linear(8, draw.choice([16, 700, 3000]))
+        self.head = nn.Linear(self.up.out_features, 3)
+
+    def forward(self, x, edge_index):
+        waves, h = torch.cat([(x * (k + 1)).sin() for k in range(self.waves)], 1), 0
+        for skip, conv in zip(self.skips, self.convs, strict=True):
+            h = conv(skip(waves) + h, edge_index).tanh()
+        return self.head(self.up(self.norm(h)).relu())
+
+
+def unusual_job(lab: Lab, draw: random.Random, shape: str) -> Job:
+    """Pairs that repeat and have many types, a hub with wide edges, or a deep traced model."""
+    numbers = np.random.default_rng(draw.getrandbits(32))
+    torch.manual_seed(draw.getrandbits(32))
+    n = draw.choice([600, 3000, 12_000])
+    edges = numbers.integers(n, size=(2, 3 * n))
+    graph = {"x": numbers.normal(size=(n, 4)).astype("f4"), "edge_index": edges}
+    labels = {
+        "y": np.arange(n) % 3,
+        "train_mask": np.arange(n) % 2 == 0,
+        "val_mask": np.arange(n) % 2 == 1,
+    }
+    if shape == "deep":
+        job = traced_job(lab, lab.dataset(graph | labels), Deep(draw))
+    elif shape == "hub":
+        width, spokes = (
+            draw.choice([1, 40, 280]),
+            numbers.integers(n, size=draw.choice([3000, 40_000])),
+        )
+        at_hub = np.stack([spokes, 0 * spokes][:: draw.choice([1, -1])])
+        graph["edge_index"] = np.concatenate([edges, at_hub], 1)
+        graph["edge_attr"] = numbers.random((3 * n + len(spokes), width), "f4")
+        job = traced_job(lab, lab.dataset(graph | labels), OnEdges(draw, width))
+    else:
+        types, repeats = draw.choice([1, 20, 600]), draw.choice([0, 5000, 300_000])
+        graph["node_type"] = np.arange(n) % draw.choice([1, 3, 20])
+        for split, count in (("train", 2000 + repeats), ("val", 300)):
+            pairs, kinds = numbers.integers(n, size=(2, count)), np.arange(count) % types
+            pairs[0, 2000:] = pairs[0, :20] = kinds[2000:] = kinds[:20] = 0
+            graph |= {f"{split}_edge_index": pairs, f"{split}_edge_type": kinds}
+        model = {
+            "num_layers": draw.randint(1, 3),
+            "hidden_channels": draw.choice([8, 64]),
+            "decoder": draw.choice(["dot", "distmult", "distmult_reciprocal"]),
+            "embeddings": draw.choice([None, "learned"]),
+        }
+        training = {
+            "negatives": draw.choice([10, 1000]),
+            "eval_negatives": draw.choice([100, 20_000]),
+            "metric": draw.choice(["mrr", "roc_auc"]),
+        }
+        job = lab.job(lab.dataset(graph), model=model, training=training)
+    partitions, stages = draw.randint(1, 3), draw.randint(1, 2)
+    return job.update(
+        training={
+            "epochs": 2,
+            "staleness": draw.choice([0, 0, 2]),
+            "precision": draw.choice(["float32", "float32", "int8"]),
+        },
+        cluster={"nodes": partitions * stages, "memory": "8GB", "disk": "2GB"} | RATES,
+        plan={
+            "partitions": partitions,
+            "stages": stages,
+            "stash": draw.choice(["keep", "recompute", "spill"]),
+            "threads": draw.choice([1, 3, 12]),
+            "hub_degree": draw.choice([5, 1000, 10**9]),
+        },
+    )
+
+
+@pytest.mark.parametrize("shape", ["links", "hub", "deep"])
+@pytest.mark.parametrize("seed", range(RANDOM_JOBS // 7))
+def test_an_unusual_job_gives_the_references_bits_at_the_tightest_cap(lab, seed, shape):
+    job = unusual_job(lab, random.Random(seed), shape)
+    plan = tighten(lab, job)
+    seen = train_watched(lab, job, kill_a_node=False)
+    assert job.run.history() == lab.reference(job).history()
+    said = lab.stratum("predict", job.run, out := lab.fresh("rows", ".npy"), "--embeddings")
+    assert "memory allocation" not in said.stderr
+    out.unlink()
+    print(json.dumps({"seed": seed, "seen": seen, "planned": plan["peak_node_bytes"]}))
+    sockets = next(item["bytes"] for item in plan["memory"] if item["name"] == "sockets")
+    assert seen["address_space_bytes"] + sockets * (plan["stages"] == 1) <= plan["peak_node_bytes"]
 
 
 def test_muons_buffers_fit_the_tightest_cap(lab):

@@ -36,6 +36,9 @@ const FLAGS: &str = "--client-cert-auth --peer-client-cert-auth --peer-skip-clie
     --heartbeat-interval=100 --election-timeout=500 --strict-reconfig-check=false --socket-reuse-port \
     --log-level=fatal";
 
+/// Go lets its heap grow to twice what is live before it collects, but not beyond this limit while it can help it.
+const GO_SETTINGS: [(&str, &str); 2] = [("GOMAXPROCS", "2"), ("GOMEMLIMIT", "256MiB")];
+
 /// The etcd program: `STRATUM_ETCD`, or else `stratum-etcd` beside this one.
 pub fn binary() -> Result<PathBuf> {
     let path =
@@ -298,7 +301,7 @@ impl Runner<'_> {
         command
             .env_clear()
             .envs(std::env::vars_os().filter(|(name, _)| !name.as_encoded_bytes().starts_with(b"ETCD_")));
-        command.current_dir(&me.dir).env("GOMAXPROCS", "2").args(FLAGS.split_whitespace());
+        command.current_dir(&me.dir).envs(GO_SETTINGS).args(FLAGS.split_whitespace());
         let own = format!("{}={}", self.name(), url(peers.address));
         command.args([
             format!("--name={}", self.name()),

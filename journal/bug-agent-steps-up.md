@@ -11,7 +11,7 @@ Three machines trained while `status`, `export` and `verify` ran in a loop. Thes
 | agent, now | 4.3 | 6.3 | 4.4 | 4.4 | |
 | etcd | 24.5 | 26.5 | 27.2 | 27.9 | 28.3 |
 
-`tests/test_agent_memory.py` looks at agents after a run. AGENT
+`tests/test_agent_memory.py` looks at agents after a run. It failed on the old build, with 16 MB.
 
 etcd maps 25 MB of its program besides. It filled out as it does without clients, and the step from 57 to 70 MB that an audit once saw did not come again, so its
 cause is not known. Its log and history are compacted, and its garbage now has a limit ([K25](bug-sockets-not-counted.md)).

@@ -18,5 +18,6 @@ hand, as the documents allowed and as `saving/status_finished_too_early.py` does
 epoch at which the disks fill. The 1,000 is a judgement. The test of a refusal is marked as expected to fail. Machines on different hosts that
 share a network file system are still taken to have a disk each.
 
-`tests/test_disks.py` trains and resumes on the least disks that are accepted. SEEN
+`tests/test_disks.py` trains and resumes on the least disks that are accepted.
+Its cases for shared disks, copies, the run's folder and `"all"` failed on the old build. Those for staleness were not run there, but are the script's.
 On short disks training waits for each save, and says so.

@@ -2,11 +2,12 @@
 
 A link's window bounded what the kernel held to send. What it held to be read was bounded only by `tcp_rmem`, which is 6 to 32 MB for each link.
 
-Each link's receiving buffer is now fixed at its window, and the budget has an item `sockets` of two windows a link. `SO_RCVBUF` is
+Each link's receiving buffer is now fixed at its window, and the budget counts two windows a link. The first 16 MB of those
+lie in the part of a budget that is never resident; charging them too turned away a job of `tests/test_embeddings.py` that fits. `SO_RCVBUF` is
 held to 208 kB on many hosts, so the buffer is grown by a low-water mark and then locked, with `SO_RCVBUF` as the way out on kernels before 5.14.
 `crates/wire/tests/channels.rs` stops a fast reader and counts what the kernel takes. It was not run without the fix.
 
-A node with up to 24 links is charged at most 24 MB more. With more links a window is 512 kB, where it was up to 1 MB, so 128 partitions cost 65 MB more. Smaller
+A node with up to 24 links is charged at most 8 MB more. With more links a window is 512 kB, where it was up to 1 MB, so 128 partitions cost 51 MB more. Smaller
 windows may slow links whose round trip is long. That was not measured on a real network.
 
 The limit that the kernel enforces is still on address space. etcd now has a soft limit of 256 MB on its heap, but no hard one, nor has the supervisor: an etcd

@@ -206,7 +206,7 @@ def test_predictions_that_the_disk_cannot_hold_are_refused(lab, disks):
 
 @pytest.mark.parametrize("lacks", ["memory", "disk"])
 def test_a_spare_is_given_no_slot_that_it_cannot_hold(lab, disks, lacks):
-    job = lab.job(lab.dataset(graphs.messy()), model={"hidden_channels": 256}, **grid(2, 1))
+    job = lab.job(dataset(lab), model=TABLE, **grid(2, 1))
     job.update(training={"epochs": 100_000}, cluster=MANUAL | {"replace_after_seconds": 2})
     train = lab.start("train", job)
     _, second = join(lab, job, train, a=lab.fresh("a"), b=lab.fresh("b"))
@@ -219,7 +219,7 @@ def test_a_spare_is_given_no_slot_that_it_cannot_hold(lab, disks, lacks):
         )
         shrink = 'mount --bind "$0" /proc/meminfo && exec "$@"'
         lab.prefix = [*usual, "unshare", "--mount", "sh", "-c", shrink, str(meminfo)]
-    join(lab, job, train, small=lab.fresh("small") if lacks == "memory" else disks.new(8e6))
+    join(lab, job, train, small=lab.fresh("small") if lacks == "memory" else disks.new(30e6))
     lab.prefix = usual
     wait_until("the spare", lambda: "small" in (job.run.folder / "roster.json").read_text())
     second.terminate()

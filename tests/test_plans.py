@@ -297,8 +297,11 @@ def test_an_unusual_job_gives_the_references_bits_at_the_tightest_cap(lab, seed,
     assert "memory allocation" not in said.stderr
     out.unlink()
     print(json.dumps({"seed": seed, "seen": seen, "planned": plan["peak_node_bytes"]}))
-    sockets = next(item["bytes"] for item in plan["memory"] if item["name"] == "sockets")
-    assert seen["address_space_bytes"] + sockets * (plan["stages"] == 1) <= plan["peak_node_bytes"]
+    assert seen["address_space_bytes"] <= plan["peak_node_bytes"]
+    # Sockets hold at most twice what the links do.
+    links = next(item["bytes"] for item in plan["memory"] if item["name"] == "links")
+    resident = max(epoch["peak_node_bytes"] for epoch in job.run.events("epoch_saved"))
+    assert resident + 2 * links * (plan["stages"] == 1) <= plan["peak_node_bytes"]
 
 
 def test_muons_buffers_fit_the_tightest_cap(lab):

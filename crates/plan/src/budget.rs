@@ -31,6 +31,9 @@ pub const MOST_LONG_LISTS: usize = 32;
 /// Measured: 19 MB in a release build and 25 MB in a debug build.
 const PROCESS_BYTES: u64 = 36 << 20;
 
+/// So much of that is only ever address space. Sockets' buffers take memory and no addresses, so they have it first.
+const NEVER_RESIDENT_BYTES: u64 = 16 << 20;
+
 /// What a plain link may hold in user space besides its window, with room for its handshakes.
 pub const LINK_BYTES: u64 = 96 << 10;
 
@@ -229,7 +232,7 @@ pub struct Budget {
 }
 
 impl Budget {
-    /// What the node's address space and its sockets never exceed together.
+    /// What the node's address space never exceeds, and nor do its resident size and its sockets together.
     pub fn memory_bytes(&self) -> u64 {
         self.items.iter().map(|(_, bytes)| bytes).sum()
     }
@@ -357,6 +360,8 @@ impl Demand<'_> {
         // What loading needs is freed before the rest is allocated.
         let loading = self.loading_bytes().saturating_sub(training.iter().map(|(_, bytes)| bytes).sum());
         let link_bytes = layout.window_bytes as u64 + if self.tls { TLS_LINK_BYTES } else { LINK_BYTES };
+        // The kernel holds at most a window of what a link sends, and one of what it receives.
+        let socket_bytes = 2 * layout.window_bytes as u64 * (u64::from(self.partitions) + 1);
         let held = MirrorWidths::of(self.meta, self.program);
         let mut items = training.to_vec();
         items.extend([
@@ -364,8 +369,7 @@ impl Demand<'_> {
             ("mirrors' features", 4 * self.counts.mirrors * (held.features + held.labels) as u64),
             ("loading the graph", loading),
             ("links", link_bytes * (u64::from(self.partitions) + 1)),
-            // The kernel holds at most a window of what a link sends, and one of what it receives.
-            ("sockets", 2 * layout.window_bytes as u64 * (u64::from(self.partitions) + 1)),
+            ("sockets", socket_bytes.saturating_sub(NEVER_RESIDENT_BYTES)),
             ("process", PROCESS_BYTES + self.description_bytes()),
         ]);
         items.retain(|&(_, bytes)| bytes > 0);

@@ -172,7 +172,7 @@ fn a_prime_number_of_nodes_gets_an_even_plan_that_is_always_the_same() {
 #[test]
 fn the_survivors_of_a_lost_machine_get_a_plan_that_fits_each() {
     let (_folder, dataset) = power_law(0.2);
-    let job = job("cluster.nodes = 8; cluster.machines = 4; cluster.memory = '300MB'; cluster.disk = 0");
+    let job = job("cluster.nodes = 8; cluster.machines = 4; cluster.memory = '280MB'; cluster.disk = 0");
     let mut resources = Resources::alike(&job, HARDWARE);
     resources.machines.remove(1);
     resources.machines[0].hardware.memory_bytes = 500_000_000;

@@ -19,3 +19,8 @@ name starts 2.5 s later.
 
 **What remains.** Containers on a single host pass for hosts, as test machines must. Different folders on one shared file system are
 not recognised.
+
+**Tried again.** The fix had brought a wait without end. A spare that was alone on its host had to take every epoch, so one that was heard
+but could not fetch stopped all saving, and nothing replaces a spare. One whose fetch has failed for 2.5 s is now passed over for 20 s,
+in which copies may share a host. `a_spare_that_cannot_fetch_holds_no_epoch_up_for_being_on_another_host` in `simulation/tests/waits.rs`
+failed before (seen). There, 400 schedules with few hosts and one lasting fault found no other wait, and no disk that fills.

@@ -12,3 +12,6 @@ predictions name their machine too, and another refuses them, so one store canno
 control up in one of two runs, under load, and was right in the other.
 
 **Cost.** A few bytes a message.
+
+**Tried again.** `test_no_agent_answers_for_another_machine_whose_calls_reach_it` in `test_lost_epochs.py` leads the queries for one machine to
+another, which refuses them.

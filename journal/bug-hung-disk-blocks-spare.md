@@ -11,3 +11,5 @@ its measurements, once its disk has been silent for 5 s or the answer has taken 
 agent's refusal is shown only by the scripts, which stop a block device.
 
 **Cost.** A thread for each such query. A disk that needs over 40 s for 4 MB serves no copies.
+
+**Tried again.** In simulation, with a disk that hangs for good, few hosts, and a second fault. Nothing broke.

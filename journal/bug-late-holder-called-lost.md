@@ -12,3 +12,7 @@ has been read or named by `--gone`.
 
 **Cost.** A run that has lost a machine for good, and later its latest epoch, stalls with advice where it used to fail with the same
 advice.
+
+**Tried again.** A machine that `--gone` had named and that came back stayed gone for the agents. After a blackout, however much later, every
+copy was called lost while it booted. A generation now notes the first epoch of its assignment, and a machine with a slot, or a copy of
+that or a later one, is back. `a_machine_that_was_named_as_gone_and_came_back_is_waited_for` in `simulation/tests/waits.rs` failed before (seen).

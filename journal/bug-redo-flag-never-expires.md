@@ -13,3 +13,6 @@ with the fix taken out (seen), and `test_leave_to_go_back_is_only_for_machines_t
 unfixed build (seen). The batch job is tested by its arguments only, not under Slurm.
 
 **Cost.** A user who gives the option before the run has asked for it, while holders are away, must give it again or add `--gone`.
+
+**Tried again.** A redo that lost two machines, one after the other, waited for both for ever. Those that the nodes last started without
+no longer count. `a_redo_outlives_the_loss_of_one_machine_after_another` in `simulation/tests/waits.rs` fails with that taken out (seen).

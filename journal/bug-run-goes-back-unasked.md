@@ -21,3 +21,7 @@ Absent machines that could fill the plan are always waited for.
 **What remains.** If most machines and etcd have old disks, those that are up hold exactly what they would after a blackout at the time
 of the backup, in which the others died. No rule can go on in that case and wait in this one, and "a blackout needs no command" asks
 for the first. `most_disks_being_old_takes_no_run_below_a_saved_epoch` shows it, and is expected to fail.
+
+**Tried again.** After a blackout, a plan for one machine waited for ever for one dead spare, which could not have saved alone.
+`a_plan_for_one_machine_outlives_a_blackout_and_a_spare` in `simulation/tests/waits.rs` failed before (seen). Spares that have died since
+the last start, and that could fill the plan, still need `--gone`.

@@ -27,3 +27,7 @@ nine in ten were under 21 ms. It cannot be zero. A run in which the machine dies
 lives, look the same to the coordinator until the next message is due. It must announce in the second, so it does in the first. A cut
 of only the link between two machines is known after 2.5 s. Silences under 5 s in 10 are still not told, but nothing is saved in those
 of a machine or a node.
+
+**Tried again.** The cut of one link is still open, and no fix was tried. Waiting for each link's next heartbeat would add up to 1.5 s to
+each roll call, so it needs a question and an answer on every link between nodes, twice an epoch.
+`nothing_is_saved_once_the_link_between_two_machines_is_cut` in `simulation/tests/waits.rs` shows it, and is expected to fail.

@@ -166,3 +166,63 @@ def test_an_emulated_run_outlives_the_disk_of_its_machines(lab):
     run = lab.train(small_job(lab, {"epochs": 2}))
     shutil.rmtree(run.folder / "machines")
     lab.stratum("export", run, lab.fresh("weights"))
+
+
+def test_no_agent_answers_for_another_machine_whose_calls_reach_it(lab):
+    job = small_job(lab, {"epochs": 2}, **MANUAL)
+    train = lab.start("train", job)
+    agents = [join(lab, job, train, name) for name in "ab"]
+    train.finish()
+    stop(agents[1])
+    path = job.run.folder / "roster.json"
+    roster = json.loads(path.read_text())
+    roster["b"] = roster["a"] | {"started": roster["b"]["started"] + 1}
+    path.write_text(json.dumps(roster))
+    assert "b cannot be read" in lab.start("verify", job.run).finish(code=1)
+
+
+def test_a_machine_whose_disk_cannot_be_read_can_be_named_as_gone(lab):
+    job = small_job(lab, {"epochs": 6}, **MANUAL)
+    train = lab.start("train", job)
+    old = [join(lab, job, train, name) for name in "ab"]
+    train.finish()
+    stop(*old)
+    shutil.rmtree(job.run.folder / "kept")
+    # A link to itself gives an error of reading, which is no verdict.
+    for manifest in lab.folder.glob("[ab]/*/epochs/000006/manifest"):
+        manifest.unlink()
+        manifest.symlink_to(manifest.name)
+    train = lab.start("train", job.update(training={"epochs": 8}), "--gone", "a,b")
+    for name in "ab":
+        join(lab, job, train, name)
+    assert "every copy of saved epoch 6 is lost" in train.finish(code=1)
+
+
+DIES_AT_A_REMOVAL = """
+#define _GNU_SOURCE
+#include <signal.h>
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int unlinkat(int folder, const char *name, int flags) {
+    static int calls;
+    if (++calls == atoi(getenv("FATAL_CALL"))) raise(SIGKILL);
+    return syscall(SYS_unlinkat, folder, name, flags);
+}
+"""
+
+
+@pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")
+@pytest.mark.parametrize("call", [1, 2, 8])
+def test_a_reference_that_dies_while_it_replaces_another_takes_none_of_its_weights(lab, call):
+    (lab.folder / "dies.c").write_text(DIES_AT_A_REMOVAL)
+    lab.run("cc", "-shared", "-fPIC", "-o", "dies.so", "dies.c")
+    job = small_job(lab, {"epochs": 3})
+    run = lab.reference(job)
+    earlier = json.loads((run.folder / "job.json").read_text())
+    job.update(training={"seed": 77})
+    dies = {"LD_PRELOAD": str(lab.folder / "dies.so"), "FATAL_CALL": str(call)}
+    lab.stratum("reference", job, "--run", run, code=-9, env=dies)
+    assert json.loads((run.folder / "job.json").read_text()) == earlier
+    lab.stratum("reference", job, "--run", run)
+    assert run.history() == lab.reference(job).history()

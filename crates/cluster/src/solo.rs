@@ -31,10 +31,11 @@ pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> 
         bad_input!("{} holds a cluster's run; give --run another folder", dir.display());
     }
     let (_lock, store) = (folder.lock_to_train()?, store_at(folder.machine(REFERENCE_MACHINE)));
+    // These go first, or a crash would leave an earlier job's results under this job's name.
+    [&folder.path(EVENTS), &store.0.root].into_iter().try_for_each(|earlier| disk::remove(earlier))?;
     let cluster = ClusterSpec { copies: Some(1), ..ClusterSpec::default() };
     folder.write_durably(JOB, &Job { cluster, ..job.clone() })?;
     folder.write_durably(DATASET, dataset.meta())?;
-    [&store.0.root, &folder.path(EVENTS)].into_iter().try_for_each(|earlier| disk::remove(earlier))?;
     disk::create_private(&store.0.root)?;
     let (mut log, training) = (Log::open(&folder.path(EVENTS))?, training(job));
     let (mut commit_log, mut epoch, mut facts) = (CommitLog::default(), 0, Facts::default());

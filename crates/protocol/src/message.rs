@@ -112,6 +112,9 @@ pub struct Stored {
     pub unreadable: BTreeSet<Epoch>,
     /// Whether such errors have kept it from finding all of its copies and records.
     pub is_partial: bool,
+    /// Whether a new epoch has kept failing to come.
+    #[serde(default)]
+    pub cannot_fetch: bool,
     /// The last few copies that it has restored, each with the count of all so far.
     pub repaired: Vec<(u64, Epoch)>,
     /// The first epoch of which it has no record.

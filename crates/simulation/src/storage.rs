@@ -1,7 +1,7 @@
 //! What scripts about checkpoints need: a look at the disks, and harm to chosen copies.
 
 use stratum_protocol::monitor::Event;
-use stratum_protocol::store::{Disk, shard_path};
+use stratum_protocol::store::{Checksum, Disk, Manifest, shard_path};
 use stratum_protocol::{Epoch, Record};
 
 use crate::World;
@@ -39,6 +39,14 @@ impl World {
         self.checker.lacks_a_copy = true;
     }
 
+    /// Gives `host` a copy of `epoch` that passes its own checksums and has other weights. An agent finds it when it starts.
+    pub fn plant_wrong_copy(&mut self, host: usize, epoch: Epoch) {
+        let (store, shard) = (&self.hosts[host].store, 7_u64.to_le_bytes());
+        let manifest =
+            Manifest { epoch, job: None, weights_sha256: "7".into(), shards: vec![Checksum::of(&shard)] };
+        store.receive(epoch, 0, &shard).and_then(|_| store.keep(&manifest)).expect("the disk is sound");
+    }
+
     /// Backs up the disks of these hosts and of etcd, for `OldDisk` and `OldEtcd` to bring back.
     pub fn back_up(&mut self, hosts: &[usize]) {
         hosts.iter().for_each(|&host| self.hosts[host].backup = self.hosts[host].store.0.clone());
@@ -48,6 +56,17 @@ impl World {
     /// From now on, nodes may start below what was saved.
     pub fn excuse_going_back(&mut self) {
         self.checker.may_go_back = true;
+    }
+
+    /// Spoils every copy of every epoch but the initial one.
+    pub fn spoil_all(&mut self) {
+        (self.checker.may_lose_all, self.checker.may_go_back) = (true, true);
+        for host in 0..self.hosts.len() {
+            self.folders(host)
+                .into_iter()
+                .filter(|&epoch| epoch > 0)
+                .for_each(|epoch| self.spoil(host, epoch));
+        }
     }
 
     /// Makes `host` lose power after exactly this many more changes to its disk.
@@ -61,7 +80,7 @@ impl World {
 mod tests {
     use std::io;
 
-    use stratum_protocol::store::{Checksum, Manifest, Store};
+    use stratum_protocol::store::Store;
 
     use super::*;
     use crate::disk::SimulatedDisk;

@@ -110,6 +110,23 @@ fn power_may_fail_at_any_step_of_storing_and_removing() -> Outcome {
 }
 
 #[test]
+fn power_may_fail_at_any_step_of_removing_copies_that_differ() {
+    let schedule = |changes: u32| -> Outcome {
+        let mut world = training(Setup { machines: 2, seed: changes.into(), ..Setup::default() })?;
+        world.strike(Blackout);
+        let next = world.committed() + 1;
+        world.plant_wrong_copy(1, next);
+        world.heal(Blackout);
+        (0..2).for_each(|host| world.set_fuse(host, changes));
+        world.run(seconds(20.0))?;
+        (0..2).for_each(|host| world.heal(PowerLossMidWrite(host)));
+        world.run_to_epoch(next + 6).map(drop)
+    };
+    let broken = (1..150).into_par_iter().filter_map(|changes| Some((changes, schedule(changes).err()?)));
+    assert_eq!(broken.collect::<Vec<_>>(), []);
+}
+
+#[test]
 fn copies_go_on_different_hosts_and_stay_so() -> Outcome {
     for (machines, spares) in [(4, 0), (2, 1)] {
         let mut world = training(Setup { machines, spares, machines_per_kernel: 2, ..Setup::default() })?;

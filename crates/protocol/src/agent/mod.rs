@@ -451,7 +451,7 @@ impl Agent {
             released: self.nodes.released(),
             acks: Vec::new(),
             roll: Roll::default(),
-            stored: self.storage.stored(),
+            stored: self.storage.stored(now),
             saved: self.saved,
             knows_latest: self.knows_latest,
             location: self.location,

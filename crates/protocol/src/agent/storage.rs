@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::mem::{Discriminant, discriminant};
 
-use stratum_base::timeouts::{HEARTBEAT, SCRUB_REST, SILENCE};
+use stratum_base::timeouts::{HEARTBEAT, LATE, SCRUB_REST, SILENCE};
 
 use super::log_writer::LogWriter;
 use super::{Inheritance, Work};
@@ -402,7 +402,7 @@ impl Storage {
         self.error.as_ref().map_or(self.pulse_at.min(now), |&(since, _)| since)
     }
 
-    pub fn stored(&self) -> Stored {
+    pub fn stored(&self, now: Time) -> Stored {
         let known = self.commit_log().next_epoch();
         Stored {
             error: self.error.as_ref().map(|(_, why)| why.clone()),
@@ -411,6 +411,7 @@ impl Storage {
             damaged: self.damaged.clone(),
             unreadable: self.unreadable.clone(),
             is_partial: self.is_unlisted || self.log.is_unread,
+            cannot_fetch: self.unfetched.values().any(|(since, _)| now >= *since + LATE),
             repaired: self.repaired.clone(),
             known,
             synced: self.log.synced(),

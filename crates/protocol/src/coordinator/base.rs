@@ -47,7 +47,8 @@ impl Coordinator {
         let mut unread = self.unread(|it| it.stored.is_partial);
         unread.retain(|machine| !self.departed().contains(machine));
         let voters = self.detector.present().filter(|(_, it)| it.stored.known > 0 && !it.stored.is_partial);
-        let are_most = voters.count() >= unread.len() && !self.spec.could_run_on(unread.len());
+        let could_save = self.spec.could_run_on(unread.len()) && unread.len() >= self.spec.copies;
+        let are_most = voters.count() >= unread.len() && !could_save;
         let has_waited = self.now >= self.born + self.spec.replace_after.unwrap_or(REPLACE_AFTER);
         if unread.is_empty() || (are_most && has_waited) {
             return Some(());
@@ -82,9 +83,15 @@ impl Coordinator {
     fn may_go_back(&self, epoch: Epoch) -> bool {
         let leave = self.spec.leave.as_ref().filter(|_| matches!(self.spec.goal, Goal::Train(_)));
         leave.filter(|leave| epoch <= leave.up_to).is_some_and(|leave| {
-            let unexcused = self.may_hold(epoch).into_iter().filter(|it| !leave.without.contains(it)).count();
-            // Once the run has gone back, too few machines to hide what it has redone hold nothing up.
-            unexcused < if self.run.rollback.is_some() { self.spec.copies } else { 1 }
+            let mut unexcused = self.may_hold(epoch);
+            unexcused.retain(|machine| !leave.without.contains(machine));
+            match self.run.rollback {
+                // Once the run has gone back, too few machines to hide what it has last redone hold nothing up.
+                Some(_) => {
+                    unexcused.iter().filter(|it| !self.departed().contains(it)).count() < self.spec.copies
+                }
+                None => unexcused.is_empty(),
+            }
         })
     }
 
@@ -136,7 +143,7 @@ impl Coordinator {
     /// The machines that are absent, and those that are here but `cannot_read`, unless the user has given them up.
     fn unread(&self, cannot_read: impl Fn(&Heartbeat) -> bool) -> BTreeSet<Machine> {
         let failing = self.detector.present().filter(|(_, it)| cannot_read(it)).map(|(machine, _)| machine);
-        failing.filter(|machine| !self.spec.gone.contains(machine)).chain(self.absent()).cloned().collect()
+        failing.filter(|machine| !self.is_gone(machine)).chain(self.absent()).cloned().collect()
     }
 
     /// The machines that have ever been of the run, are silent, and were not named as gone.
@@ -149,8 +156,21 @@ impl Coordinator {
     fn is_absent(&self, machine: &Machine) -> bool {
         match self.detector.last_heartbeat(machine) {
             Some(_) => self.detector.get(machine).is_none(),
-            None => !self.spec.gone.contains(machine),
+            None => !self.is_gone(machine),
         }
+    }
+
+    /// Whether the user has named a machine as gone, and it has had no part in the run since.
+    fn is_gone(&self, machine: &Machine) -> bool {
+        let is_back = |first: Epoch| {
+            self.run.placement.contains(machine)
+                || self.commit_log.since(first).iter().any(|record| record.machines.contains(machine))
+        };
+        self.spec.gone.contains(machine) && !self.first_own().is_some_and(is_back)
+    }
+
+    pub(super) fn first_own(&self) -> Option<Epoch> {
+        self.stored.iter().flatten().find(|generation| generation.assignment == self.spec.id)?.first_own
     }
 
     /// The machines that the nodes last started without.

@@ -81,7 +81,9 @@ impl Coordinator {
             Some(_) => self.absent().cloned().collect(),
             None => self.departed().to_vec(),
         };
-        Request::Swap { from, to: Generation { id, assignment: self.spec.id, placement, start, departed } }
+        let first_own = self.first_own().or(start.as_ref().map(|start| start.known));
+        let (assignment, first_own) = (self.spec.id, first_own.filter(|_| !self.spec.gone.is_empty()));
+        Request::Swap { from, to: Generation { id, assignment, placement, start, departed, first_own } }
     }
 
     /// From here on nothing is committed, and the nodes halt.

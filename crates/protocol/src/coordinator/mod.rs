@@ -40,6 +40,10 @@ pub struct Generation {
     /// The machines that were silent when nodes last started. They have had no part in what was saved since.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub departed: Vec<Machine>,
+    /// The first epoch that nodes set out to save under this assignment, if it names machines as gone. One that has had a
+    /// part in that epoch or a later one is back.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_own: Option<Epoch>,
 }
 
 /// One start of all nodes.
@@ -115,6 +119,8 @@ pub struct Coordinator {
     roll_call: RollCall,
     rolls_called: u64,
     hosts: Hosts,
+    /// The spares that are not asked for copies while others can take them, and until when.
+    passed_over: BTreeMap<Machine, Time>,
     setbacks: Setbacks,
     tasks: BTreeMap<Machine, Tasks>,
     /// The state as it is being worked out, and as it was last told.
@@ -150,6 +156,7 @@ impl Coordinator {
             roll_call: RollCall::default(),
             rolls_called: 0,
             hosts: Hosts::default(),
+            passed_over: BTreeMap::new(),
             setbacks: Setbacks::default(),
             tasks: BTreeMap::new(),
         }
@@ -223,6 +230,7 @@ impl Coordinator {
             None => Some(Request::Load),
             Some(stored) => {
                 self.tasks.clear();
+                self.pass_over_spares();
                 self.hosts = self.find_hosts();
                 self.step(stored)
             }

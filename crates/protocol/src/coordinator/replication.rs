@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stratum_base::timeouts::LATE;
+use stratum_base::timeouts::{LATE, REPLACE_AFTER};
 
 use super::Coordinator;
-use crate::{Epoch, Heartbeat, Location, Machine, Phase, Source};
+use crate::{Epoch, Heartbeat, Location, Machine, Part, Phase, Source};
 
 /// Repairs that one machine is given at a time, so that they do not crowd out new epochs.
 const MOST_FETCHES: usize = 3;
@@ -70,6 +70,20 @@ impl Coordinator {
         Source::Copies(holders.map(|(machine, _)| machine.clone()).collect())
     }
 
+    /// A spare that cannot get new epochs raises no stall and is never replaced, so it must not be waited for as the only
+    /// machine on another host. Its trouble shows only while it is asked, and so is remembered for a while.
+    pub(super) fn pass_over_spares(&mut self) {
+        let placement = &self.run.placement;
+        let is_cut = |(part, length): &(Part, _)| matches!(part, Part::Peer(_)) && *length >= LATE;
+        let failing = self.detector.present().filter(|(machine, it)| {
+            (it.stored.cannot_fetch || it.silences.iter().any(is_cut))
+                && !placement.contains(machine)
+                && self.detector.longest_silence(placement) < LATE
+        });
+        self.passed_over.extend(failing.map(|(machine, _)| (machine.clone(), self.now + REPLACE_AFTER)));
+        self.passed_over.retain(|machine, until| self.now < *until && !placement.contains(machine));
+    }
+
     /// Network namespaces count as hosts, unless the run has more than one kernel to choose from.
     pub(super) fn find_hosts(&self) -> Hosts {
         let location =
@@ -81,7 +95,8 @@ impl Coordinator {
         // A machine with a slot is waited for in any case, until it has been replaced.
         let counts = |machine: &&Machine| {
             self.run.placement.contains(machine)
-                || self.detector.get(machine).is_some_and(|it| self.is_dependable(machine, it))
+                || (!self.passed_over.contains_key(*machine)
+                    && self.detector.get(machine).is_some_and(|it| self.is_dependable(machine, it)))
         };
         let hosts = Hosts { of, wanted: 0 };
         Hosts { wanted: hosts.count(self.detector.known().filter(counts)).min(self.spec.copies), ..hosts }
@@ -118,6 +133,10 @@ impl Coordinator {
             .present()
             .filter(|(machine, it)| self.is_dependable(machine, it) && !it.stored.copies.contains(&epoch));
         let mut candidates = self.ranked(epoch, sound.map(|(machine, _)| machine));
+        let is_able = |machine: &Machine| !self.passed_over.contains_key(machine);
+        if chosen.len() + candidates.iter().filter(|it| is_able(it)).count() >= self.spec.copies {
+            candidates.retain(is_able);
+        }
         while !self.are_enough(&chosen)
             && let Some(machine) = self.hosts.pick(&mut candidates, &chosen)
             && (chosen.len() < self.spec.copies || !chosen.iter().any(|it| self.hosts.are_one(it, &machine)))

@@ -53,7 +53,8 @@ impl World {
         let saved = self.checker.saved;
         let epochs = BTreeSet::from_iter(self.hosts.iter().flat_map(Host::epochs));
         let needed = COPIES - usize::from(self.checker.lacks_a_copy);
-        ensure(saved == 0 || epochs.range(saved..).any(|&epoch| self.copies(epoch) >= needed), || {
+        let is_excused = saved == 0 || self.checker.may_lose_all;
+        ensure(is_excused || epochs.range(saved..).any(|&epoch| self.copies(epoch) >= needed), || {
             format!("saved epoch {saved} is left on {} machines", self.copies(saved))
         })
     }

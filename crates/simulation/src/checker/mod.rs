@@ -26,6 +26,8 @@ pub struct Checker {
     pub lacks_a_copy: bool,
     /// Whether a script has taken the run beyond the promise that it resumes from the latest epoch.
     pub may_go_back: bool,
+    /// Whether it has destroyed every copy of that epoch.
+    pub may_lose_all: bool,
     /// The nodes that have finished each epoch, in each generation.
     finished: BTreeMap<Epoch, BTreeMap<GenerationId, BTreeSet<NodeId>>>,
     /// The latest saved epoch when each generation was claimed.

@@ -1,0 +1,155 @@
+//! The run waits for whoever may hold what it needs, and for nobody else.
+
+use std::time::Duration;
+
+use rayon::prelude::*;
+use stratum_protocol::{Leave, Machine};
+use stratum_simulation::Fault::*;
+use stratum_simulation::{Setup, World};
+
+type Outcome = Result<(), String>;
+
+fn seconds(count: f64) -> Duration {
+    Duration::from_secs_f64(count)
+}
+
+fn training(setup: Setup) -> Result<World, String> {
+    let mut world = World::new(setup);
+    world.run_to_epoch(8).map(|_| world)
+}
+
+fn name(host: usize) -> Machine {
+    format!("m{host}").as_str().into()
+}
+
+/// `m3` is alone on its host, and is heard. The shards are written on `m0`, which does not run the coordinator.
+#[test]
+fn a_spare_that_cannot_fetch_holds_no_epoch_up_for_being_on_another_host() -> Outcome {
+    let mut world = training(Setup { spares: 1, machines_per_kernel: 3, ..Setup::default() })?;
+    world.suffer(Unplug(0), seconds(15.0))?;
+    world.run_to_epoch(world.saved() + 6)?;
+    let starts = world.starts();
+    world.strike(Cut(0, 3));
+    world.run_to_epoch(world.saved() + 200)?;
+    assert_eq!(world.starts(), starts);
+    world.heal(Cut(0, 3));
+    world.run(seconds(30.0))?;
+    assert!(world.announced().last().is_some_and(|holders| holders.contains(&3)));
+    Ok(())
+}
+
+#[test]
+fn a_machine_that_was_named_as_gone_and_came_back_is_waited_for() -> Outcome {
+    // `m3` is alone on its host, and so holds every epoch, with a slot or without.
+    for (machines, spares) in [(3, 1), (4, 0)] {
+        let setup =
+            Setup { machines, spares, machines_per_kernel: 3, epoch: seconds(8.0), ..Setup::default() };
+        let mut world = training(setup)?;
+        world.strike(PowerLoss(3));
+        world.amend(|spec| spec.gone = vec![name(3)]);
+        world.run(seconds(12.0))?;
+        world.heal(PowerLoss(3));
+        world.run_to_epoch(world.saved() + 3)?;
+        let other = world.holders(world.saved())[0];
+        world.strike(EmptyDisk(other));
+        world.strike(Blackout);
+        world.heal(EmptyDisk(other));
+        (0..3).filter(|&host| host != other).for_each(|host| world.heal(PowerLoss(host)));
+        world.run(seconds(40.0))?;
+        assert!(!world.transcript().concat().contains("every copy"), "{:?}", world.transcript());
+        world.heal(PowerLoss(3));
+        world.run_to_epoch(world.saved() + 2)?;
+    }
+    Ok(())
+}
+
+/// A commit needs a second machine for its copy, even if the plan does not.
+#[test]
+fn a_plan_for_one_machine_outlives_a_blackout_and_a_spare() -> Outcome {
+    let mut world = training(Setup { machines: 1, spares: 3, ..Setup::default() })?;
+    world.strike(PowerLoss(3));
+    world.run(seconds(10.0))?;
+    world.kill_train();
+    (0..3).for_each(|host| world.strike(PowerLoss(host)));
+    (0..3).for_each(|host| world.heal(PowerLoss(host)));
+    let committed = world.committed();
+    world.run(seconds(40.0))?;
+    assert!(world.committed() > committed + 4);
+    Ok(())
+}
+
+#[test]
+fn a_redo_outlives_the_loss_of_one_machine_after_another() -> Outcome {
+    let mut world = training(Setup { machines: 5, spares: 2, ..Setup::default() })?;
+    world.run_to_epoch(150)?;
+    world.strike(Blackout);
+    world.spoil_all();
+    world.heal(Blackout);
+    let up_to = world.committed();
+    world.amend(|spec| spec.leave = Some(Leave { up_to, without: Vec::new() }));
+    world.run(seconds(1.0))?;
+    world.kill_train();
+    for (host, pause) in [(3, 15.0), (4, 40.0)] {
+        world.run(seconds(pause))?;
+        assert_eq!(world.committed(), up_to);
+        world.strike(PowerLoss(host));
+    }
+    world.run(seconds(150.0))?;
+    assert!(world.committed() > up_to);
+    Ok(())
+}
+
+/// A known issue: both ends still answer the roll call.
+#[test]
+#[should_panic(expected = "saved during the cut")]
+fn nothing_is_saved_once_the_link_between_two_machines_is_cut() {
+    let schedule = || -> Outcome {
+        let mut world = training(Setup { machines: 6, ..Setup::default() })?;
+        // That leaves epochs in hand.
+        world.strike(FreezeCoordinator);
+        world.run(seconds(1.5))?;
+        world.strike(Cut(4, 5));
+        world.run(seconds(0.5))?;
+        let before = world.declared();
+        world.heal(FreezeCoordinator);
+        world.run(seconds(12.0))?;
+        assert_eq!(world.declared(), before, "saved during the cut");
+        Ok(())
+    };
+    schedule().unwrap();
+}
+
+#[test]
+fn training_goes_on_and_disks_stay_small_when_one_machine_of_few_hosts_fails_for_good() {
+    let schedule = |seed: u64| -> Outcome {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let (machines, spares, machines_per_kernel) = (rng.usize(2..5), rng.usize(1..3), rng.usize(1..5));
+        let setup = Setup { machines, spares, machines_per_kernel, best: Some(2), seed, ..Setup::default() };
+        let (mut world, hosts) = (training(setup)?, machines + spares);
+        let host = rng.usize(..hosts);
+        let other = (host + rng.usize(1..hosts)) % hosts;
+        let lasting = [ReadErrors(host), FullDisk(host), HungDevice(host), Cut(host, other), Unplug(host)];
+        let passing = [KillCoordinator, KillNode(other), PowerLoss(other), Blackout];
+        let (lasting, passing) = (lasting[rng.usize(..5)], passing[rng.usize(..4)]);
+        // No agent starts on a disk whose reads hang, which the model does not know.
+        let lasting =
+            if (lasting, passing) == (HungDevice(host), Blackout) { HungDisk(host) } else { lasting };
+        let mut endure = || -> Outcome {
+            world.strike(lasting);
+            world.run(seconds(40.0 * rng.f64()))?;
+            world.suffer(passing, seconds(10.0 * rng.f64()))?;
+            world.run(seconds(120.0))?;
+            world.run_to_epoch(world.saved() + 40)?;
+            match (0..hosts).filter(|&it| it != host).map(|it| world.folders(it)).find(|it| it.len() > 12) {
+                Some(folders) => Err(format!("a disk has {folders:?}")),
+                None => Ok(()),
+            }
+        };
+        let case = format!("{machines}+{spares} by {machines_per_kernel}, {lasting:?}, {passing:?}");
+        endure().map_err(|broken| format!("{case}: {broken}"))
+    };
+    let broken =
+        (0..400).into_par_iter().filter_map(|seed| Some(format!("{seed}: {}", schedule(seed).err()?)));
+    let broken: Vec<_> = broken.collect();
+    assert!(broken.is_empty(), "{}", broken.join("\n"));
+}

@@ -31,6 +31,7 @@ from typing import Any
 
 try:
     import ray
+    from ray.experimental import internal_kv
     from ray.util import (
         get_placement_group,
         placement_group,
@@ -58,6 +59,7 @@ class Request:
     """What to reserve, and how to start an agent there."""
 
     run_id: str
+    # With none, nothing is reserved, and the process ends after one search.
     machines: list[str]
     # Whether the machines will save epochs. If not, a new reservation goes with this process.
     lasting: bool
@@ -75,6 +77,10 @@ class Request:
     @property
     def reservation(self) -> str:
         return f"stratum-{self.run_id}"
+
+    def host_key(self, ip: str = "") -> bytes:
+        """Under which Ray's head remembers that a host has served, with or without a command."""
+        return f"{self.reservation}/{ip}".encode()
 
 
 @dataclass
@@ -133,6 +139,8 @@ class Machine:
         # By address, since several Ray nodes may share a host or the scratch folder.
         folder = Path(request.scratch, self.ip)
         _create_private(folder)
+        if request.lasting:
+            internal_kv._internal_kv_put(request.host_key(self.ip), b"served")
         with tempfile.TemporaryDirectory(dir=folder) as credentials:
             for file, secret in self.secrets.items():
                 Path(credentials, file).touch(0o600)
@@ -271,6 +279,8 @@ def _search(request: Request, search: Search, members: set[str]) -> list[str]:
             except (OSError, ray.exceptions.RayError):
                 unread.add(host)
     served = {folder.name for folder in Path(request.hosts).glob("*")}
+    keys = internal_kv._internal_kv_list(request.host_key())
+    served.update(filter(HOST.fullmatch, (key.decode().partition("/")[2] for key in keys)))
     return sorted((served - {nodes[node] for node in answers} | unread) - read)
 
 
@@ -389,6 +399,7 @@ class Reservation:
             # Ray would keep trying to restart actors whose group is gone, under their names.
             for actor in _actors(self.request).values():
                 ray.kill(actor)
+            internal_kv._internal_kv_del(self.request.host_key(), del_by_prefix=True)
             remove_placement_group(self.group)
 
 
@@ -412,6 +423,9 @@ def main(request: Request) -> None:
         log_to_driver=False,
         logging_level="ERROR",
     )
+    if not request.machines:
+        absent = _search(request, Search(**json.loads(input())), set())
+        return _print(json.dumps({"absent": absent}))
     request.host = request.host or _own_host()
     reservation = Reservation(request)
     searches: queue.Queue[Search] = queue.Queue()

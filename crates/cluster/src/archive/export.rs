@@ -9,6 +9,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use stratum_base::timeouts::{POLL, STORE_SCAN};
 use stratum_base::{BadInput, Corrupt, bad_input};
+use stratum_job::Launcher;
 use stratum_model::shard::Snapshot;
 use stratum_protocol::agent::{DiskEvent, DiskWork, Supply, Wanted};
 use stratum_protocol::store::{Contents, Manifest, Store, shard_path};
@@ -17,6 +18,8 @@ use stratum_protocol::{CommitLog, Epoch, Machine, Record, Source, listed};
 use super::{Archive, Holder, PROMPT, Place};
 use crate::disk::{self, Folder, store_at};
 use crate::net::Query;
+use crate::run_folder::RAY;
+use crate::submit::search_ray_hosts;
 
 /// A run with short epochs may remove the latest one while it is being read.
 pub(super) const ATTEMPTS: usize = 20;
@@ -93,12 +96,43 @@ pub(super) fn fetch(
     }
     // The run may have removed it meanwhile.
     require_kept(Archive::open_until(place, |_| true).as_ref().unwrap_or(archive), epoch)?;
+    if let Some(manifest) = fetch_from_former_hosts(archive, &record, store, &mut unread)? {
+        return Ok(manifest);
+    }
     ensure!(
         unread.is_empty(),
         "no good copy of epoch {epoch} could be read; try again with {} back",
         listed(&unread)
     );
     bail!(Corrupt(format!("no machine has a good copy of epoch {epoch}; see `stratum verify`")))
+}
+
+/// Ray may have taken a host from the run with its copy on it. Those that cannot be read are added to `unread`.
+fn fetch_from_former_hosts(
+    archive: &Archive,
+    record: &Record,
+    store: &Store<Folder>,
+    unread: &mut BTreeSet<Machine>,
+) -> Result<Option<Manifest>> {
+    let (folder, hosts) = (&archive.folder, archive.folder.path(RAY));
+    let cluster = archive.assignment.as_ref().map(|assignment| &assignment.subject.job.cluster);
+    let Some(cluster) = cluster.filter(|it| it.launcher == Launcher::Ray && hosts.exists()) else {
+        return Ok(None);
+    };
+    let absent = search_ray_hosts(cluster, folder, record.epoch).with_context(|| {
+        format!("no machine that answers has epoch {}, and Ray's other hosts cannot be searched", record.epoch)
+    })?;
+    unread.extend(absent.iter().map(|host| Machine::from(host.as_str())));
+    let fetched = folder.stores().into_iter().filter(|(_, path)| path.starts_with(&hosts));
+    let fetched = BTreeMap::from_iter(fetched.map(|(name, path)| (name, Holder::Folder(path))));
+    for name in fetched.keys() {
+        match download(&fetched, record, std::slice::from_ref(name), store) {
+            Err(error) if error.is::<Unread>() => drop(unread.insert(name.clone())),
+            Err(error) if error.is::<Corrupt>() => {}
+            outcome => return outcome.map(Some),
+        }
+    }
+    Ok(None)
 }
 
 /// The record of `epoch`, or of the latest saved one, if the run still keeps it.

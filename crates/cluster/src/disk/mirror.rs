@@ -13,7 +13,7 @@ use std::time::Instant;
 
 use stratum_base::timeouts::SCRUB_REST;
 use stratum_protocol::Epoch;
-use stratum_protocol::store::{Checksum, Store, shard_path};
+use stratum_protocol::store::{Checksum, Store, is_verdict, shard_path};
 
 use super::{Folder, create_private, piece_at, store_at};
 use crate::process::background;
@@ -80,28 +80,31 @@ pub fn mirrored(own: &Path, mirror: &Path) -> io::Result<Store<Folder>> {
 /// Reads one mirrored copy after another back, for as long as the store is open. The file system serves a whole site,
 /// so it mostly rests.
 fn scrub([mirror, own]: &[Store<Folder>; 2], watched: &Weak<Mirror>) {
-    let (mut epoch, mut rest) = (Epoch::MAX, SCRUB_REST);
+    let (mut epoch, mut rest, mut is_suspect) = (Epoch::MAX, SCRUB_REST, false);
     loop {
         std::thread::sleep(rest);
         let (Some(watched), began) = (watched.upgrade(), Instant::now()) else { return };
-        let epochs = own.epochs();
-        epoch = epochs.range(..epoch).next_back().or(epochs.last()).copied().unwrap_or(Epoch::MAX);
-        // Any other error is left for the next turn.
-        if let Ok(false) = mend(own, mirror, epoch) {
-            watched.is_lost.store(true, Ordering::Relaxed);
+        if !is_suspect {
+            let epochs = own.epochs();
+            epoch = epochs.range(..epoch).next_back().or(epochs.last()).copied().unwrap_or(Epoch::MAX);
         }
+        // Any error is left for the next turn. A copy that is missing only once was on its way in.
+        let is_missing = matches!(mend(own, mirror, epoch), Ok(false));
+        watched.is_lost.fetch_or(is_missing && is_suspect, Ordering::Relaxed);
+        is_suspect = is_missing;
         rest = SCRUB_REST.max(REST_PER_READ * began.elapsed());
     }
 }
 
-/// Replaces the mirror's bad shards of `epoch`, each in one step. Returns false if its manifest is damaged, which
-/// only opening the store again mends.
+/// Replaces the mirror's bad shards of `epoch`, each in one step. Returns false if its manifest is damaged or
+/// missing and the store's own copy is good, which only opening the store again mends.
 fn mend(own: &Store<Folder>, mirror: &Store<Folder>, epoch: Epoch) -> io::Result<bool> {
     let manifest = own.manifest(epoch)?;
     match mirror.manifest(epoch) {
         Ok(found) if found == manifest => {}
-        // Otherwise the copy is on its way in or out.
-        found => return Ok(!found.is_err_and(|error| error.kind() == io::ErrorKind::InvalidData)),
+        Err(error) if is_verdict(&error) => return own.check(epoch).map(|_| false),
+        // The copy is being replaced.
+        found => return found.map(|_| true),
     }
     for (stage, checksum) in manifest.shards.iter().enumerate() {
         let path = shard_path(epoch, stage);

@@ -6,7 +6,7 @@ use anyhow::{Result, bail, ensure};
 use stratum_base::bad_input;
 use stratum_base::timeouts::{HEARTBEAT, SILENCE};
 use stratum_job::{Job, Launcher};
-use stratum_protocol::{Epoch, REDO, listed};
+use stratum_protocol::{Epoch, Machine, REDO, listed};
 
 use super::launcher::Search;
 use super::session::Session;
@@ -93,11 +93,16 @@ impl Session<'_> {
             at_least: theirs.fold(announced(&self.folder)?, Epoch::max),
         };
         let former_hosts = self.former_hosts();
-        let thread = background("collect", move || {
+        let thread = background("collect", move || -> Result<_> {
             let first = collection.run()?;
             let search = Search::new(first.epochs.clone(), first.latest.as_ref());
-            let has_searched = !first.missing.is_empty() && former_hosts.search(search).is_some();
-            if has_searched { collection.run() } else { Ok(first) }
+            let absent = if first.missing.is_empty() { None } else { former_hosts.search(search) };
+            let Some(absent) = absent else { return Ok(first) };
+            let mut second = collection.run()?;
+            if !second.missing.is_empty() {
+                second.awaited.extend(absent.iter().map(|host| Machine::from(host.as_str())));
+            }
+            Ok(second)
         });
         // The user's first Ctrl-C is what has led here, so it is not heeded. A second ends the process.
         while !thread.is_finished() {

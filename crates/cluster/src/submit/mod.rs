@@ -32,6 +32,7 @@ use std::sync::atomic::AtomicBool;
 use stratum_planner::Prediction;
 use stratum_protocol::monitor::Event;
 
+pub(crate) use self::launcher::search_ray_hosts;
 pub use self::machines::check_machines;
 pub use self::predict::{Question, open_dataset, predict};
 pub use self::recompute::recompute;

@@ -14,7 +14,7 @@ use stratum_base::timeouts::{HEARTBEAT, RECONNECT, REPLACE_AFTER};
 use stratum_base::{NodeId, bad_input};
 use stratum_job::{Job, Launcher};
 use stratum_protocol::monitor::Event;
-use stratum_protocol::{Goal, Machine};
+use stratum_protocol::{Cause, Goal, Machine};
 use stratum_supply::Need;
 
 use super::User;
@@ -142,8 +142,12 @@ impl Session<'_> {
                 ensure!(self.log.is_none(), "the machines lost touch with this command, and trained on");
                 self.issue(pass.clone())?;
             }
-            match &self.ending {
-                Some(Event::Failed(stall)) => bail!(failure(stall.clone())),
+            match self.ending.clone() {
+                // The run's folder may have a good copy of what the machines have just found to be bad.
+                Some(Event::Failed(stall)) if stall.cause == Cause::Corrupt && self.restore(&pass.spec)? => {
+                    self.issue(pass.clone())?
+                }
+                Some(Event::Failed(stall)) => bail!(failure(stall)),
                 Some(_) => return Ok(()),
                 None => {}
             }

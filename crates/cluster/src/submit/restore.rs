@@ -43,6 +43,8 @@ pub struct Estate {
     latest: Option<Record>,
     /// What could not be read, and so may have the `needed` epoch, if nothing else does.
     awaited: Vec<String>,
+    /// Whether those are hosts that may have saved later epochs than anybody here knows of.
+    is_blind: bool,
 }
 
 impl Estate {
@@ -121,7 +123,8 @@ impl Session<'_> {
         let is_awaited = |epoch: &Epoch| {
             !held.contains(epoch) && (self.restorer.rounds <= ROUNDS_FOR_ALL || Some(*epoch) == estate.needed)
         };
-        let may_come = estate.needed.is_some_and(|it| !held.contains(&it)) && !estate.awaited.is_empty();
+        let lacks = estate.is_blind || estate.needed.is_some_and(|it| !held.contains(&it));
+        let may_come = lacks && !estate.awaited.is_empty();
         synced >= estate.known
             && !estate.copies.keys().any(is_awaited)
             && (!may_come || self.losses.leave.is_some())
@@ -155,12 +158,14 @@ impl Session<'_> {
         let ahead = self.statuses.iter().filter(|(_, it)| it.heartbeat.stored.synced == synced).take(3);
         let ahead = ahead.filter_map(|(name, _)| self.address_of(name).ok());
         let goal = self.restorer.starting.as_ref().map(|spec| spec.goal);
+        let knows_latest = synced > 0 && self.statuses.values().any(|it| it.heartbeat.knows_latest);
         Inquiry {
             folder: self.folder.clone(),
             has_emulated_machines: self.restorer.has_emulated_machines,
             is_unsettled: self.restorer.is_unsettled
                 && goal.is_some()
-                && (self.restorer.rounds == 0 || synced == 0),
+                && (self.restorer.rounds == 0 || !knows_latest),
+            rival_size: self.restorer.starting.as_ref().filter(|_| !knows_latest).map(|it| it.slots.len()),
             may_go_back: self.losses.leave.is_some(),
             gone: self.given_up.clone(),
             former_hosts: self.former_hosts(),
@@ -194,6 +199,12 @@ impl Session<'_> {
         }
         restorer.has_offered_needed |= estate.needed.is_some_and(|it| estate.copies.contains_key(&it));
         let note = match (estate.copies.keys().next_back(), estate.needed) {
+            _ if estate.is_blind => format!(
+                "the latest saved epoch may be out of reach; waiting for {}. Only if that is gone for good: \
+                 `stratum train --gone {}` goes on from what can be read",
+                listed(&estate.awaited),
+                Vec::from_iter(self.given_up.iter().chain(&estate.awaited).map(String::as_str)).join(",")
+            ),
             (_, Some(needed)) if !estate.awaited.is_empty() && restorer.starting.is_some() => format!(
                 "saved epoch {needed} or a later one is out of reach; waiting for {}. Only if that is gone for good: \
                  `stratum train --redo-lost-epochs` goes back to the newest good one",
@@ -227,6 +238,8 @@ struct Inquiry {
     /// If so, `RUN/machines/` is their disks, and is theirs alone to read.
     has_emulated_machines: bool,
     is_unsettled: bool,
+    /// How many hosts it takes to have trained on unseen, unless a machine knows that none has.
+    rival_size: Option<usize>,
     may_go_back: bool,
     /// The hosts that the user has given up.
     gone: Vec<String>,
@@ -254,9 +267,11 @@ impl Inquiry {
             absent.retain(|host| !self.gone.contains(host));
             estate = self.in_folder();
             // A run that went on unattended may be far beyond the folder, and only those hosts know.
-            let is_blind = self.is_unsettled && self.synced == 0 && !self.has_read_a_former_host();
+            let has_read_nobody = self.synced == 0 && !self.has_read_a_former_host();
+            let are_enough = self.rival_size.is_some_and(|size| absent.len() >= size);
+            let is_blind = self.is_unsettled && (has_read_nobody || are_enough);
             if is_blind && !absent.is_empty() && !self.may_go_back {
-                return Estate { needed: estate.needed.or(Some(0)), awaited: absent, ..Estate::default() };
+                return Estate { needed: estate.needed, awaited: absent, is_blind, ..Estate::default() };
             }
             estate.awaited.extend(absent);
         }

@@ -5,7 +5,7 @@ pub mod sbatch;
 mod slurm;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
@@ -90,6 +90,15 @@ impl FormerHosts {
         self.0.as_ref()?.send((search, reply)).ok()?;
         absent.recv().ok()
     }
+}
+
+/// For a command that has no machines: fetches what Ray's hosts have of `epoch` into the run's folder, and returns
+/// those that cannot be read.
+pub fn search_ray_hosts(cluster: &ClusterSpec, folder: &RunFolder, epoch: Epoch) -> Result<Vec<String>> {
+    let address = (Ipv4Addr::UNSPECIFIED, 0).into();
+    let site = Site { cluster: cluster.clone(), folder: folder.clone(), address, is_lasting: false };
+    let held = BTreeSet::from_iter((epoch > 0).then_some(0));
+    ray::search_hosts(&site, &Search { held, kept_from: Epoch::MAX, best: Some(epoch) })
 }
 
 /// A launcher's line to the command.

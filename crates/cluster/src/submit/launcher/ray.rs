@@ -7,14 +7,14 @@ use std::process::Command;
 use std::sync::mpsc::{self, Receiver};
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use serde_json::json;
 use stratum_base::timeouts::SCHEDULER_PATIENCE;
 use stratum_protocol::Machine;
 use stratum_wire::Credentials;
 
-use super::{LaunchHandle, Report, SearchRequest, Site};
+use super::{LaunchHandle, Report, Search, SearchRequest, Site};
 use crate::process::{Output, Process, executable, gather};
 use crate::run_folder::RAY;
 
@@ -30,11 +30,11 @@ enum Line {
     Failure(String),
 }
 
-/// Reserves machines, or finds the run's reservation, and settles it when the command ends.
-pub fn keep_machines(site: &Site, searches: &Receiver<SearchRequest>, handle: &LaunchHandle) -> Result<()> {
+/// With no `machines`, it reserves nothing, and ends after one search.
+fn start(site: &Site, machines: &[Machine]) -> Result<(Process, Receiver<Output>)> {
     let request = json!({
         "run_id": Credentials::load(&site.credentials())?.id(),
-        "machines": site.machines(),
+        "machines": machines,
         "lasting": site.is_lasting,
         "cores": site.cluster.cores,
         "memory_bytes": site.cluster.machine_memory,
@@ -52,6 +52,28 @@ pub fn keep_machines(site: &Site, searches: &Receiver<SearchRequest>, handle: &L
     let (sender, outputs) = mpsc::channel();
     let launcher = Process::spawn(super::apart(command), None, move |output| drop(sender.send(output)))
         .context("the Ray launcher needs Python, with `pip install stratum[ray]`")?;
+    Ok((launcher, outputs))
+}
+
+/// Fetches from every host that has served the run, and returns those that cannot be read.
+pub fn search_hosts(site: &Site, search: &Search) -> Result<Vec<String>> {
+    let (launcher, outputs) = start(site, &[])?;
+    launcher.tell(search);
+    loop {
+        match outputs.recv()? {
+            Output::Line(line) => {
+                if let Ok(Line::Absent(hosts)) = serde_json::from_str(&line) {
+                    return Ok(hosts);
+                }
+            }
+            Output::Exit(exit) => bail!("the Ray launcher {}", exit.how),
+        }
+    }
+}
+
+/// Reserves machines, or finds the run's reservation, and settles it when the command ends.
+pub fn keep_machines(site: &Site, searches: &Receiver<SearchRequest>, handle: &LaunchHandle) -> Result<()> {
+    let (launcher, outputs) = start(site, &site.machines())?;
     let (mut told, mut searchers): (Option<Instant>, _) = (None, VecDeque::new());
     while told.is_none_or(|told| told.elapsed() < SCHEDULER_PATIENCE) {
         for (search, reply) in searches.try_iter() {

@@ -1,0 +1,98 @@
+"""Hosts that Ray has taken from a run may have its only copies, whoever saw them come and go."""
+
+import shutil
+
+import pytest
+
+import graphs
+from faults import Underway
+from harness import grid, wait_until
+from schedulers.ray_site import RaySite
+
+pytest.importorskip("ray")
+
+FIRST, SECOND = ["10.0.0.2", "10.0.0.3"], ["10.0.0.4", "10.0.0.5"]
+
+
+@pytest.fixture
+def site(isolated, short_folder):
+    site = RaySite(isolated, short_folder)
+    for ip in FIRST:
+        site.add_worker(ip)
+    return site
+
+
+@pytest.fixture
+def job(lab, site):
+    tables = grid(2, 1, launcher="ray", scratch=str(site.scratch), replace_after_seconds=2)
+    return lab.job(lab.dataset(graphs.messy()), **tables)
+
+
+def switch_off(site, ip: str):
+    """Returns the worker's disk."""
+    disk = (site.scratch / ip).rename(site.lab.fresh("disk"))
+    site.destroy(ip)
+    return disk
+
+
+def switch_on(site, ip: str, disk) -> None:
+    shutil.rmtree(site.scratch / ip, ignore_errors=True)
+    disk.rename(site.scratch / ip)
+    site.add_worker(ip)
+
+
+def latest_on(site, ip: str) -> int:
+    copies = (site.scratch / ip).glob("*/epochs")
+    return max((int(it.name) for folder in copies for it in folder.iterdir()), default=0)
+
+
+def test_an_epoch_that_only_a_silent_former_host_has_is_not_given_up(lab, site, job):
+    underway = Underway(lab, job)
+    underway.save_more(10)
+    disk = switch_off(site, FIRST[0])
+    site.add_worker(SECOND[0])
+    wait_until("the replacement", lambda: latest_on(site, SECOND[0]))
+    underway.save_more(10)
+    wait_until("its copy", lambda: len(list(site.scratch.glob("*/*/epochs/000000"))) == 2)
+    for copy in list(site.scratch.glob("*/*/epochs/000000")):
+        copy.rename(lab.fresh("lost"))
+    underway.interrupt()
+    assert f"--gone {FIRST[0]}" in underway.train.log.read_text()
+    assert site.reserved_machines() == 2
+    assert FIRST[0] in lab.stratum("export", job.run, "weights", "--epoch", 0, code=1).stderr
+
+    switch_on(site, FIRST[0], disk)
+    lab.export(job.run, "--epoch", 0)
+    shutil.rmtree(job.run.folder / "ray" / FIRST[0] / "epochs")
+    lab.train(job.update(training={"epochs": job.run.latest_epoch()}))
+    assert site.reserved_machines() == 0
+    lab.export(job.run, "--epoch", 0)
+
+
+def test_hosts_that_came_and_went_with_no_command_attached_are_waited_for(lab, site, job):
+    log = (lab.train(job).folder / "events.jsonl").read_bytes()
+    old_disks = [shutil.copytree(site.scratch / ip, lab.fresh("disk")) for ip in FIRST]
+    underway = Underway(lab, job)
+    underway.save_more(10)
+    underway.train.kill()
+    underway.train.wait()
+    latest = job.run.latest_epoch()
+    (job.run.folder / "events.jsonl").write_bytes(log)
+    # It is as if the first hosts had left at epoch 6, and the second had trained the rest.
+    disks = [switch_off(site, ip) for ip in FIRST]
+    for ip in SECOND:
+        site.add_worker(ip)
+    wait_until("their agents", lambda: all(any(site.scratch.glob(f"{ip}/*/*")) for ip in SECOND))
+    for ip in SECOND:
+        site.destroy(ip)
+    for ip, disk in zip(FIRST, old_disks, strict=True):
+        switch_on(site, ip, disk)
+
+    underway = Underway(lab, job, "--new-etcd")
+    waiting, said = f"--gone {','.join(SECOND)}", underway.train.log.read_text
+    underway.wait_for("an outcome", lambda: waiting in said() or job.run.latest_epoch() > 6)
+    assert waiting in said() and job.run.latest_epoch() == 6
+    switch_on(site, SECOND[0], disks[0])
+    underway.wait_for("the start", lambda: job.run.latest_epoch() > latest + 10)
+    assert job.run.events("resumed")[-1]["epoch"] >= latest
+    underway.conclude()

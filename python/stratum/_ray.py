@@ -59,7 +59,7 @@ class Request:
     """What to reserve, and how to start an agent there."""
 
     run_id: str
-    # With none, nothing is reserved, and the process ends after one search.
+    # With none, nothing is reserved, and the process ends after one order.
     machines: list[str]
     # Whether the machines will save epochs. If not, a new reservation goes with this process.
     lasting: bool
@@ -396,11 +396,23 @@ class Reservation:
     def settle(self, word: str) -> None:
         """Releases the machines if all that they hold has been collected, or they hold nothing."""
         if word == "done" or (self.is_new and (word == "unused" or not self.request.lasting)):
-            # Ray would keep trying to restart actors whose group is gone, under their names.
-            for actor in _actors(self.request).values():
-                ray.kill(actor)
-            internal_kv._internal_kv_del(self.request.host_key(), del_by_prefix=True)
-            remove_placement_group(self.group)
+            _release(self.request, self.group)
+
+
+def _release(request: Request, group: Any) -> None:
+    # Ray would keep trying to restart actors whose group is gone, under their names.
+    for actor in _actors(request).values():
+        ray.kill(actor)
+    internal_kv._internal_kv_del(request.host_key(), del_by_prefix=True)
+    remove_placement_group(group)
+
+
+def _obey_once(request: Request, order: Any) -> None:
+    if order == "done":
+        with contextlib.suppress(ValueError):  # It is released already.
+            _release(request, get_placement_group(request.reservation))
+    else:
+        _print(json.dumps({"absent": _search(request, Search(**order), set())}))
 
 
 def _print(line: str) -> None:
@@ -424,8 +436,7 @@ def main(request: Request) -> None:
         logging_level="ERROR",
     )
     if not request.machines:
-        absent = _search(request, Search(**json.loads(input())), set())
-        return _print(json.dumps({"absent": absent}))
+        return _obey_once(request, json.loads(input()))
     request.host = request.host or _own_host()
     reservation = Reservation(request)
     searches: queue.Queue[Search] = queue.Queue()

@@ -1,5 +1,6 @@
 """Hosts that Ray has taken from a run may have its only copies, whoever saw them come and go."""
 
+import re
 import shutil
 
 import pytest
@@ -94,5 +95,5 @@ def test_hosts_that_came_and_went_with_no_command_attached_are_waited_for(lab, s
     assert waiting in said() and job.run.latest_epoch() == 6
     switch_on(site, SECOND[0], disks[0])
     underway.wait_for("the start", lambda: job.run.latest_epoch() > latest + 10)
-    assert job.run.events("resumed")[-1]["epoch"] >= latest
+    assert int(re.findall(r"up to (\d+), from the run's folder", said())[0]) >= latest
     underway.conclude()

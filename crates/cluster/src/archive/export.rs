@@ -120,7 +120,10 @@ fn fetch_from_former_hosts(
         return Ok(None);
     };
     let absent = search_ray_hosts(cluster, folder, record.epoch).with_context(|| {
-        format!("no machine that answers has epoch {}, and Ray's other hosts cannot be searched", record.epoch)
+        format!(
+            "no machine that answers has epoch {}, and Ray's other hosts cannot be searched",
+            record.epoch
+        )
     })?;
     unread.extend(absent.iter().map(|host| Machine::from(host.as_str())));
     let fetched = folder.stores().into_iter().filter(|(_, path)| path.starts_with(&hosts));

@@ -8,7 +8,7 @@ use stratum_base::timeouts::{HEARTBEAT, SILENCE};
 use stratum_job::{Job, Launcher};
 use stratum_protocol::{Epoch, Machine, REDO, listed};
 
-use super::launcher::Search;
+use super::launcher::{Search, release_ray_machines};
 use super::session::Session;
 use super::{Recovery, User};
 use crate::archive::{Archive, Collected, Collection, Holder, Place};
@@ -55,16 +55,17 @@ impl Session<'_> {
         } else if !missing.is_empty() {
             self.user.note(format!("no machine that answers has a copy of these older epochs: {epochs}"));
         }
+        // A machine whose agent is told to end is given back too, and `verify` does not miss it.
+        let ends_agents = self.statuses.values().any(|status| status.exits_when_done);
+        if launcher == Launcher::Ray || (launcher == Launcher::Manual && ends_agents) {
+            self.files.flush()?;
+            self.folder.write_durably(DISMISSED, &self.folder.assignment()?.map(|it| it.spec.id))?;
+        }
         if launcher == Launcher::Ray {
             // Nobody should look for the run on Ray's machines from here on, even if this command is cut short.
             self.retire_etcd()?;
             self.forget_roster()?;
             disk::remove(&self.folder.path(RAY))?;
-        }
-        // A machine whose agent is told to end is given back too, and `verify` does not miss it.
-        if launcher == Launcher::Manual && self.statuses.values().any(|status| status.exits_when_done) {
-            self.files.flush()?;
-            self.folder.write_durably(DISMISSED, &self.folder.assignment()?.map(|it| it.spec.id))?;
         }
         self.done = true;
         self.linger(2 * HEARTBEAT, |session| session.statuses.is_empty())
@@ -121,9 +122,23 @@ pub fn announced(folder: &RunFolder) -> Result<Epoch> {
 
 /// Before a run moves to another launcher: stops the machines that it has, collects from them, and lets them go.
 pub fn leave_earlier_machines(folder: &RunFolder, job: &Job, recovery: &Recovery, user: &User) -> Result<()> {
-    let Some(earlier) = folder.assignment()?.map(|assignment| assignment.subject.job) else { return Ok(()) };
+    let Some((id, earlier)) = folder.assignment()?.map(|it| (it.spec.id, it.subject.job)) else {
+        return Ok(());
+    };
     let launcher = earlier.cluster.launcher;
-    if launcher == job.cluster.launcher || !launcher.outlives_the_command() || !folder.path(ROSTER).exists() {
+    if launcher == job.cluster.launcher || !launcher.outlives_the_command() {
+        return Ok(());
+    }
+    if !folder.path(ROSTER).exists() {
+        // A command was cut short after it had collected all, and before Ray had its machines back.
+        if launcher == Launcher::Ray
+            && folder.read(DISMISSED).unwrap_or_default() == Some(id)
+            && let Err(error) = release_ray_machines(&earlier.cluster, folder)
+        {
+            user.note(format!(
+                "Ray may still hold the run's machines, which have nothing that it needs: {error:#}"
+            ));
+        }
         return Ok(());
     }
     let archive = Archive::open(&Place { run: folder.0.clone(), join: None })?;

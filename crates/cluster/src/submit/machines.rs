@@ -125,7 +125,7 @@ impl Session<'_> {
         if may_be_training && new_etcd && !assignment.spec.site_etcd {
             self.rule_out_a_split(&assignment, run.as_deref())?;
         } else if is_retired {
-            self.split = Split::after_end(&assignment.spec, job.cluster.launcher);
+            self.split = Split::after_end(&assignment, job.cluster.launcher);
         }
         Ok(Found { assignment: Some(assignment), is_live })
     }

@@ -144,7 +144,9 @@ impl Session<'_> {
             }
             match self.ending.clone() {
                 // The run's folder may have a good copy of what the machines have just found to be bad.
-                Some(Event::Failed(stall)) if stall.cause == Cause::Corrupt && self.restore(&pass.spec)? => {
+                Some(Event::Failed(stall))
+                    if stall.cause == Cause::Corrupt && self.restore(&pass.spec)? =>
+                {
                     self.issue(pass.clone())?
                 }
                 Some(Event::Failed(stall)) => bail!(failure(stall)),

@@ -15,7 +15,7 @@ use stratum_base::timeouts::{SILENCE, STORE_SCAN};
 use stratum_job::Launcher;
 use stratum_protocol::agent::{Inheritance, Wanted};
 use stratum_protocol::store::is_verdict;
-use stratum_protocol::{Epoch, Goal, Machine, Record, RunSpec, Time, listed};
+use stratum_protocol::{AssignmentId, Epoch, Goal, Machine, Record, RunSpec, Time, listed};
 
 use super::give_back::announced;
 use super::launcher::{FormerHosts, Search};
@@ -72,6 +72,8 @@ pub struct Restorer {
     has_run: bool,
     /// Whether the machines of an earlier command were never given back, and may have more than anybody here knows.
     is_unsettled: bool,
+    /// That command's assignment. A machine that has not heard of it speaks from an old disk.
+    filed: AssignmentId,
     has_emulated_machines: bool,
     looking: Option<JoinHandle<Estate>>,
     rounds: u32,
@@ -85,8 +87,8 @@ pub struct Restorer {
 }
 
 impl Restorer {
-    pub fn new(launcher: Launcher, is_unsettled: bool) -> Self {
-        Self { is_unsettled, has_emulated_machines: launcher == Launcher::Local, ..Self::default() }
+    pub fn new(launcher: Launcher, is_unsettled: bool, filed: AssignmentId) -> Self {
+        Self { is_unsettled, filed, has_emulated_machines: launcher == Launcher::Local, ..Self::default() }
     }
 
     /// What `machine` is to fetch from the submitter.
@@ -158,7 +160,8 @@ impl Session<'_> {
         let ahead = self.statuses.iter().filter(|(_, it)| it.heartbeat.stored.synced == synced).take(3);
         let ahead = ahead.filter_map(|(name, _)| self.address_of(name).ok());
         let goal = self.restorer.starting.as_ref().map(|spec| spec.goal);
-        let knows_latest = synced > 0 && self.statuses.values().any(|it| it.heartbeat.knows_latest);
+        let knows = |it: &Status| it.heartbeat.knows_latest && it.heartbeat.assignment >= self.restorer.filed;
+        let knows_latest = synced > 0 && self.statuses.values().any(knows);
         Inquiry {
             folder: self.folder.clone(),
             has_emulated_machines: self.restorer.has_emulated_machines,

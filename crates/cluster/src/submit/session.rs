@@ -125,13 +125,14 @@ impl<'a> Session<'a> {
             Err(_) if job.cluster.listen.as_ref().is_some_and(|at| !at.ends_with(":0")) => Roster::default(),
             read => read?.unwrap_or_default(),
         };
-        let restorer = Restorer::new(job.cluster.launcher, !roster.contacts().is_empty());
+        let filed = folder.assignment()?;
+        let filed_id = filed.as_ref().map(|it| it.spec.id).unwrap_or_default();
+        let restorer = Restorer::new(job.cluster.launcher, !roster.contacts().is_empty(), filed_id);
         let directory = Directory { roster, ..Directory::default() };
         let offer = Arc::new(Mutex::new(Offer { directory, ..Offer::default() }));
         let (contact, (deliver, received), offered) =
             (Contact::new(listener.local_addr()), mpsc::channel(), offer.clone());
-        let filed = folder.assignment()?;
-        let ids = Ids::reserve(&folder, filed.as_ref().map(|it| it.spec.id).unwrap_or_default())?;
+        let ids = Ids::reserve(&folder, filed_id)?;
         let losses = Losses::new(job, filed.as_ref());
         // Machines read a bucket for themselves.
         let dataset = Dataset::open(job.dataset.as_ref()).ok();

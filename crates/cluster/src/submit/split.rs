@@ -28,9 +28,11 @@ impl Split {
     }
 
     /// The run has ended as far as its folder knows. But machines that stay may have been set going again from elsewhere.
-    pub fn after_end(last: &RunSpec, launcher: Launcher) -> Self {
-        let rivals = if launcher == Launcher::Manual { last.machines.clone() } else { Vec::new() };
-        Self { rivals, fewest_slots: Some(last.slots.len()) }
+    /// Those of another launcher were let go when the run left it.
+    pub fn after_end(last: &Assignment, launcher: Launcher) -> Self {
+        let have_stayed = [last.subject.job.cluster.launcher, launcher] == [Launcher::Manual; 2];
+        let rivals = if have_stayed { last.spec.machines.clone() } else { Vec::new() };
+        Self { rivals, fewest_slots: Some(last.spec.slots.len()) }
     }
 }
 

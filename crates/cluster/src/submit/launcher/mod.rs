@@ -95,10 +95,16 @@ impl FormerHosts {
 /// For a command that has no machines: fetches what Ray's hosts have of `epoch` into the run's folder, and returns
 /// those that cannot be read.
 pub fn search_ray_hosts(cluster: &ClusterSpec, folder: &RunFolder, epoch: Epoch) -> Result<Vec<String>> {
-    let address = (Ipv4Addr::UNSPECIFIED, 0).into();
-    let site = Site { cluster: cluster.clone(), folder: folder.clone(), address, is_lasting: false };
     let held = BTreeSet::from_iter((epoch > 0).then_some(0));
-    ray::search_hosts(&site, &Search { held, kept_from: Epoch::MAX, best: Some(epoch) })
+    ray::search_hosts(
+        &Site::without_agents(cluster, folder),
+        &Search { held, kept_from: Epoch::MAX, best: Some(epoch) },
+    )
+}
+
+/// Likewise: releases the reservation of machines that have been collected, if it is still there.
+pub fn release_ray_machines(cluster: &ClusterSpec, folder: &RunFolder) -> Result<()> {
+    ray::release(&Site::without_agents(cluster, folder))
 }
 
 /// A launcher's line to the command.
@@ -135,6 +141,11 @@ struct Site {
 }
 
 impl Site {
+    fn without_agents(cluster: &ClusterSpec, folder: &RunFolder) -> Self {
+        let address = (Ipv4Addr::UNSPECIFIED, 0).into();
+        Self { cluster: cluster.clone(), folder: folder.clone(), address, is_lasting: false }
+    }
+
     /// A scheduler's machines are named by their place, so a replacement is the same machine with an empty disk.
     fn machines(&self) -> Vec<Machine> {
         (0..machines_with_spares(&self.cluster)).map(|index| Machine::from(&*format!("m{index}"))).collect()

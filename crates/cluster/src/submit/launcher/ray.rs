@@ -14,9 +14,9 @@ use stratum_base::timeouts::SCHEDULER_PATIENCE;
 use stratum_protocol::Machine;
 use stratum_wire::Credentials;
 
-use super::{LaunchHandle, Report, Search, SearchRequest, Site};
+use super::{LaunchHandle, Report, Search, SearchRequest, Shutdown, Site};
 use crate::process::{Output, Process, executable, gather};
-use crate::run_folder::RAY;
+use crate::run_folder::{DISMISSED, RAY};
 
 /// A line from Python. Any other is a note for the user.
 #[derive(Deserialize)]
@@ -30,7 +30,7 @@ enum Line {
     Failure(String),
 }
 
-/// With no `machines`, it reserves nothing, and ends after one search.
+/// With no `machines`, it reserves nothing, and ends after one order.
 fn start(site: &Site, machines: &[Machine]) -> Result<(Process, Receiver<Output>)> {
     let request = json!({
         "run_id": Credentials::load(&site.credentials())?.id(),
@@ -71,6 +71,18 @@ pub fn search_hosts(site: &Site, search: &Search) -> Result<Vec<String>> {
     }
 }
 
+/// Gives the run's reservation back.
+pub fn release(site: &Site) -> Result<()> {
+    let (launcher, outputs) = start(site, &[])?;
+    launcher.tell(&Shutdown::Done);
+    loop {
+        if let Output::Exit(exit) = outputs.recv_timeout(SCHEDULER_PATIENCE).context("Ray does not answer")? {
+            ensure!(exit.code == Some(0), "the Ray launcher {}", exit.how);
+            return site.folder.remove(DISMISSED);
+        }
+    }
+}
+
 /// Reserves machines, or finds the run's reservation, and settles it when the command ends.
 pub fn keep_machines(site: &Site, searches: &Receiver<SearchRequest>, handle: &LaunchHandle) -> Result<()> {
     let (launcher, outputs) = start(site, &site.machines())?;
@@ -90,7 +102,9 @@ pub fn keep_machines(site: &Site, searches: &Receiver<SearchRequest>, handle: &L
                 },
                 Output::Exit(exit) => {
                     ensure!(told.is_some(), "the Ray launcher {}", exit.how);
-                    return Ok(());
+                    let is_released =
+                        matches!((handle.shutdown(), exit.code), (Some(Shutdown::Done), Some(0)));
+                    return if is_released { site.folder.remove(DISMISSED) } else { Ok(()) };
                 }
             }
         }

@@ -13,3 +13,7 @@ a lost epoch. An error of reading makes the start wait. `--inherit` is accepted,
 Seen to fail at c4cd5c8.
 
 **Cost.** A resumed epoch is read through once more before it is sent.
+
+**Tried again.** `predict` and `verify --recompute` still called an epoch lost that had rotted on both running machines, though `RUN/kept/` had
+it twice. A pass now restores from the folder and starts again, as training does.
+`test_a_pass_takes_its_epoch_from_the_folder_if_the_machines_copies_have_rotted` was seen to fail before.

@@ -12,3 +12,7 @@ after another back, and replaces bad shards.
 
 **Cost.** An agent's start reads all that it keeps twice, which is long with `keep_epochs = "all"`. The thread reads for at
 most a two-hundredth of the time.
+
+**Tried again.** The thread mended rotten and missing shards, but took a copy that was missing whole for one on its way in, for ever. Now a copy
+that is missing on two turns makes the agent open its store again, which costs a short stall.
+`test_a_mirror_that_rots_under_its_agent_is_mended` was seen to fail before. A mirror's commit log is still mended only when an agent starts.

@@ -13,3 +13,5 @@ Seen to fail at c4cd5c8.
 
 **Cost.** Twice the room in the run's folder. At the end each checkpoint is written twice and read three times more. Saving
 an epoch is unchanged.
+
+**Tried again.** `verify` reports the single copy in a Ray folder of c4cd5c8, and passes after the next `train`, as after each of twelve changes of launcher.

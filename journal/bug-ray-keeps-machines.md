@@ -14,3 +14,5 @@ SIGKILL. An actor starts its agent again for each new command.
 Seen to fail at c4cd5c8.
 
 **Cost.** None.
+
+**Tried again.** A crash while a run left Ray for another launcher kept the machines for good. See [A11](bug-change-of-launcher.md).

@@ -12,3 +12,5 @@ still writes its result, and says that the machines are kept.
 Seen to fail at c4cd5c8.
 
 **Cost.** A pass on real machines reads both collected copies of every kept epoch back when it ends.
+
+**Tried again.** `predict` on a stopped and on a finished Ray folder of c4cd5c8, which then resumed. Nothing broke.

@@ -14,3 +14,5 @@ agent.
 Seen to fail at c4cd5c8.
 
 **Cost.** The launcher asks each actor for its state every 2 s.
+
+**Tried again.** A lost roster did no harm under Ray, but did at a change of launcher. See [A11](bug-change-of-launcher.md).

@@ -10,3 +10,6 @@
 Seen to fail at c4cd5c8.
 
 **Cost.** None. The mirrors of machines that are no longer used stay in the run's folder.
+
+**Tried again.** Both holders were lost under a running job, and their copies rotted while their mirrors were good. Each time the run went on from the
+mirrors (`tests/test_mirrors_and_kept.py`, with agents that are started by hand as Slurm starts them). Nothing broke.

@@ -14,3 +14,5 @@ that has it, since Ray and Slurm use names again.
 Seen to fail at c4cd5c8.
 
 **Cost.** With an epoch missing, a stop takes 10 to 20 s longer, and machines stay reserved until the next command.
+
+**Tried again.** Under Ray, Ctrl-C still gave the machines back when the silent holder was a former host. See [A3](bug-ray-forgets-restarted-holders.md).

@@ -13,6 +13,7 @@ reservation, in the order in which they run.
 | `Reservation.settle`, on another word | both | this command found no machines, and gave them no training | it holds nothing; the next command uses it | nothing is left |
 | Ray itself | a reservation that is not detached | it was made for a pass, and its command has ended | | tried, with SIGKILL |
 | `leave_earlier_machines` | `roster.json` | the earlier machines are collected, or the folder has the latest epoch, or the user gave them up | the next command does it again | the folder has all that is needed |
+| the same, through `give_back_machines` | the roster and the reservation | as in the first row | tried: the next command collects again | tried: the next command finds `dismissed.json`, and releases the reservation |
 | Slurm itself | the allocation | whenever it likes | | tried, by preemption and `scancel`: the mirrors have every saved epoch |
 
 `test_a_crash_at_any_step_of_giving_back_loses_no_epoch_and_no_machine` kills the command at the six moments of the first,

@@ -81,3 +81,16 @@ def test_a_crash_before_ray_is_left_loses_no_epoch_and_no_machine(lab, site, job
 def test_a_crash_after_ray_is_left_loses_no_epoch_and_no_machine(lab, site, job):
     crash_while_leaving_ray(lab, site, job, "after", "local")
     assert site.reserved_machines() == 0
+
+
+def test_a_run_whose_roster_is_lost_is_still_collected_from_ray(lab, site, job):
+    underway = Underway(lab, under(job, site, "ray"))
+    underway.save_more()
+    underway.train.kill()
+    underway.train.wait()
+    for roster in job.run.folder.glob("*roster.json*"):
+        roster.unlink()
+    underway = Underway(lab, under(job, site, "local"))
+    underway.save_more()
+    underway.conclude()
+    assert site.reserved_machines() == 0

@@ -130,14 +130,15 @@ pub fn leave_earlier_machines(folder: &RunFolder, job: &Job, recovery: &Recovery
         return Ok(());
     }
     if !folder.path(ROSTER).exists() {
-        // A command was cut short after it had collected all, and before Ray had its machines back.
-        if launcher == Launcher::Ray
-            && folder.read(DISMISSED).unwrap_or_default() == Some(id)
-            && let Err(error) = release_ray_machines(&earlier.cluster, folder)
-        {
-            user.note(format!(
-                "Ray may still hold the run's machines, which have nothing that it needs: {error:#}"
-            ));
+        let is_given_up = recovery.redo_lost || !recovery.gone.is_empty();
+        if launcher == Launcher::Ray && folder.read(DISMISSED).unwrap_or_default() == Some(id) {
+            // A command was cut short after it had collected all, and before Ray had its machines back.
+            if let Err(error) = release_ray_machines(&earlier.cluster, folder) {
+                user.note(format!("Ray may still hold machines that the run no longer needs: {error:#}"));
+            }
+        } else if launcher == Launcher::Ray && folder.path(RAY).exists() && !is_given_up {
+            // They were never given back, and Ray knows where they are.
+            stop_and_collect(folder, &earlier, recovery, user)?;
         }
         return Ok(());
     }

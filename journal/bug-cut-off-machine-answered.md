@@ -11,3 +11,8 @@ The Python tests were run against the earlier build, and none passed.
 
 **Cost.** With `train` gone and every agent down, `status` exits 1 where it said `stopped`. The survivor of a pair, asked by `--join`, answers
 only until it may have been replaced.
+
+**Tried again.** If the coordinator's host was cut off just after it had declared an epoch, the others gave the one before. When that host does not
+answer, a reader now takes the last committed epoch, from which the run goes on in any case (`last_word` in `roll_call.rs`, with a unit test; the moment was not staged with processes).
+Still open: beside a `train` that is cut off, `status` exits 0 with a floor and a `doubt`. From there a cut cannot be told from a blackout, and the audit holds `status` to
+exit 0 and to say `stalled` while `train` follows (promise 4). Its test in `test_answers.py` is expected to fail.

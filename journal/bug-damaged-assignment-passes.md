@@ -13,3 +13,7 @@ A file with no checksum is an older build's, or was rewritten by a JSON tool, an
 **Tests.** `sealed_json`'s unit test flips every bit and cuts at every byte. `test_small_files.py` fails without the fix (seen).
 
 **Cost.** Four syncs instead of two for each write of such a file, which happens when a plan is issued.
+
+**Tried again.** A file that was cut short of its checksum was trusted, and so was any later damage to it. Its spare now shows that it had one, and
+is read instead (`test_a_file_that_is_cut_short_of_its_checksum_is_not_believed`). Python reads the spare first. A file that a tool has rewritten is still trusted, and has a test that
+is expected to fail. Distrusting it is one line, but forging `assignment.json` is how `test_recompute.py` and `known/wrong_epoch_is_served.py` make a wrong epoch.

@@ -31,3 +31,5 @@ holds only up to rounding, and a wrong last bit grows into another run. So it wo
 Muon's orthogonalisation is now made twice, which doubles its time. No test aims a flip at it, as its buffers live only for that moment.
 Two kinds of work keep their own buffers and have no such guard yet, and running each piece twice is still to be tried: messages that read their edge, and the decoder of links.
 So do the rounded copies of an 8-bit gradient's operands, which are 20 kB on the stack.
+
+**Tried again.** 46 random jobs of odd widths and sizes, in both precisions, with every kind of stash, on AVX-512, AVX2 and portable instructions, raised no false alarm and had the reference's bits. The unit tests of flips pass with `STRATUM_ISA=avx2` too.

@@ -10,3 +10,5 @@
 The Python tests were run against the earlier build, and none passed.
 
 **Cost.** After a blackout, commands refuse until every machine or a coordinator is back.
+
+**Tried again.** The code was read, and its scripts and tests were run with all other fixes merged. Nothing broke.

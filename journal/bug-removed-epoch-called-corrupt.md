@@ -11,3 +11,5 @@ read, and each copy to be missing or to fail its checksum.
 The Python tests were run against the earlier build, and none passed.
 
 **Cost.** None.
+
+**Tried again.** The code was read, and its scripts and tests were run with all other fixes merged. Nothing broke.

@@ -11,3 +11,5 @@ again later if the disk refuses. If both copies are damaged, that is an error, u
 shown only by the script, which cuts the power.
 
 **Cost.** Four syncs whenever an agent joins or restarts.
+
+**Tried again.** The code was read, and its scripts and tests were run with all other fixes merged. Nothing broke.

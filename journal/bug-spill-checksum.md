@@ -9,3 +9,5 @@
 **Test.** `sectors_that_change_places_on_disk_are_found` in `node/src/spill.rs`.
 
 **Cost.** A hash in place of a sum, over a tile that is in cache, beside a direct read or write of it. It was not timed alone.
+
+**Tried again.** 46 random jobs of odd widths and sizes, in both precisions, with every kind of stash, on AVX-512, AVX2 and portable instructions, raised no false alarm and had the reference's bits.

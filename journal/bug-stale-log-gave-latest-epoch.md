@@ -28,3 +28,5 @@ committed records there too was tried on paper and dropped: it made a later answ
 The Python tests were run against the earlier build, and none passed.
 
 **Cost.** A command in doubt takes 3 s and refuses where it used to answer. With two or more machines silent, a sure answer takes 0.75 s.
+
+**Tried again.** The code was read, and its scripts and tests were run with all other fixes merged. Nothing broke.

@@ -9,3 +9,5 @@
 **Test.** `test_passes.py::test_the_machines_train_on_if_train_goes_in_a_check`, which fails without the fix.
 
 **Cost.** That of D5.
+
+**Tried again.** The code was read, and its scripts and tests were run with all other fixes merged. Nothing broke.

@@ -10,3 +10,5 @@
 The Python tests were run against the earlier build, and none passed.
 
 **Cost.** None.
+
+**Tried again.** The code was read, and its scripts and tests were run with all other fixes merged. Nothing broke.

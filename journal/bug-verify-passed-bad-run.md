@@ -13,3 +13,6 @@ is reported as `unchecked`, with exit code 1, and is not called corrupt.
 The Python tests were run against the earlier build, and none passed.
 
 **Cost.** `verify` now fails on a finished run whose agents were stopped by hand, as it cannot see two machines' copies.
+
+**Tried again.** Failing once hand-started agents are gone is right. From the folder, machines that were stopped cannot be told from ones
+that were destroyed, and `saving/verify_passes_bad_run.py` holds that the second must fail. `status` and `export` still read such a run from its folder alone.

@@ -14,3 +14,5 @@ was rejected: all of recovery rests on a run having one history, and any old dis
 **Tests.** `test_wrong_epochs.py`, whose three tests fail without the fix, and a unit test in `verdicts.rs`.
 
 **Cost.** A marked epoch cannot be exported at all. If a wrong epoch had become the best, the best before it may be gone, and the new run warns of that.
+
+**Tried again.** The code was read, and its scripts and tests were run with all other fixes merged. Nothing broke.

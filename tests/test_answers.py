@@ -199,3 +199,30 @@ def test_python_does_not_take_a_damaged_job_for_the_runs(lab, job):
     path.write_bytes(path.read_bytes().replace(b'"num_layers":4', b'"num_layers":5'))
     assert json.loads(path.read_text())["model"]["num_layers"] == 5
     assert stratum.Run(run.folder, "", None)._recorded("job")["model"]["num_layers"] == 4
+
+
+def test_epochs_that_an_earlier_stop_collected_do_not_pass_for_the_run(lab):
+    site = Site(lab)
+    site.underway.interrupt()
+    log = site.run.folder / "events.jsonl"
+    at_the_stop, underway = log.read_bytes(), Underway(lab, site.underway.job)
+    underway.save_more(10)
+    underway.train.kill()
+    underway.train.wait()
+    log.write_bytes(at_the_stop)
+    for roster in site.run.folder.glob("*roster.json*"):
+        roster.unlink()
+    for command in ("status", "export", "verify"):
+        assert "cannot be reached" in refusal(lab, command, site.run)
+
+
+@pytest.mark.xfail(strict=True, reason="beside `train`, `status` tells of a stall rather than fail")
+def test_status_fails_beside_a_train_that_is_cut_off_from_machines_that_go_on(lab):
+    site = Site(lab)
+    elsewhere = [site.credentials, "--join", site.agent_address("a")]
+    site.underway.train.send_signal(signal.SIGSTOP)
+    await_status(lab, site.run.latest_epoch() + 20, *elsewhere)
+    # From the run's folder, no machine can be reached any more.
+    roster = site.run.folder / "roster.json"
+    roster.write_text(re.sub(r'(127\.0\.0\.1):\d+"', r'\1:1"', roster.read_text().rstrip()))
+    lab.stratum("status", site.run, code=1)

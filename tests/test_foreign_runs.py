@@ -1,12 +1,16 @@
 """A run's folder is input: it may be a copy, a stranger's, or another build's."""
 
 import json
+import re
 import shutil
+import signal
 import zlib
+from pathlib import Path
 
 import pytest
 
 import graphs
+from faults import Underway
 from harness import Run, grid
 from sites import Site
 
@@ -20,6 +24,21 @@ def edit_assignment(run: Run, change) -> None:
     assignment = json.loads((run.folder / "assignment.json").read_text())
     change(assignment)
     (run.folder / "assignment.json").write_text(json.dumps(assignment))
+
+
+def copy_of_the_build(lab) -> Path:
+    (folder := lab.fresh("build")).mkdir()
+    for name in ("stratum", "stratum-etcd"):
+        shutil.copy(Path(lab.binary).resolve().with_name(name), folder)
+    return folder
+
+
+def forge_trial(lab, machine: str, **change) -> None:
+    [path] = lab.folder.glob(f"{machine}/*/assignment")
+    assignment = json.loads(path.read_text().partition(" ")[2])
+    assignment["subject"]["arithmetic"] |= change
+    text = json.dumps(assignment)
+    path.write_text(f"{zlib.crc32(text.encode()):08x} {text}\n")
 
 
 def test_no_link_and_no_name_leads_out_of_the_folder(lab, job):
@@ -77,11 +96,7 @@ def test_an_agent_does_not_take_a_run_up_under_other_arithmetic(lab):
     for name, change in ("a", {}), ("b", {"weights_sha256": "other"}):
         site.agents[name].terminate()
         site.agents[name].finish()
-        [path] = lab.folder.glob(f"{name}/*/assignment")
-        assignment = json.loads(path.read_text().partition(" ")[2])
-        assignment["subject"]["arithmetic"] |= change | {"executable_bytes": 1}
-        text = json.dumps(assignment)
-        path.write_text(f"{zlib.crc32(text.encode()):08x} {text}\n")
+        forge_trial(lab, name, executable=1, **change)
     same, other = (site.join(name, site.address) for name in "ab")
     same.wait_for("its port", lambda: "listens at" in same.log.read_text())
     other.wait_for("a word", other.log.read_text)
@@ -101,3 +116,50 @@ def test_the_trial_of_arithmetic_goes_through_what_the_job_uses(lab):
         found.append(json.loads((run.folder / "assignment.json").read_text())["subject"])
     assert {it["arithmetic"]["trial"] for it in found} == {"built-in"}
     assert len({it["arithmetic"]["weights_sha256"] for it in found}) == len(found)
+
+
+def test_an_agent_of_another_build_is_checked_though_its_disk_is_empty(lab):
+    site = Site(lab)
+    other = copy_of_the_build(lab)
+    with (other / "stratum").open("ab") as program:
+        program.write(b"\0")
+
+    def join(name: str, address: str):
+        place = ["--credentials", site.credentials, "--dir", lab.folder / name]
+        return lab.spawn(other / "stratum", "agent", "--join", address, "--name", name, *place)
+
+    # It computes alike, so it takes a lost machine's place.
+    site.destroy("c")
+    site.agents["c"] = join("c", site.address)
+    site.underway.wait_for("its check", lambda: "checked" in site.agents["c"].log.read_text())
+    site.underway.save_more(10)
+
+    site.underway.train.kill()
+    for agent in site.agents.values():
+        agent.terminate()
+        agent.finish()
+    forge_trial(lab, "a", weights_sha256="other")
+    holder = site.join("a", site.address)
+    address = holder.wait_for(
+        "its port", lambda: re.search(r"listens at (\S+),", holder.log.read_text())
+    )[1]
+    assert "computes this job otherwise" in join("d", address).finish(code=2)
+    shutil.rmtree(other)
+
+
+def test_an_upgrade_in_place_does_not_reach_a_run_that_is_under_way(lab, job):
+    build = copy_of_the_build(lab)
+    lab.binary = build / "stratum"
+    underway = Underway(lab, job)
+    underway.save_more()
+    lab.binary.unlink()
+    lab.binary.write_text(f"#!/bin/sh\ntouch {build}/started\n")
+    lab.binary.chmod(0o755)
+    goal = job.run.latest_epoch() + 20
+    underway.send(underway.pids("agent") + underway.pids("node"), signal.SIGKILL)
+    underway.wait_for(
+        "more epochs", lambda: (build / "started").exists() or job.run.latest_epoch() >= goal
+    )
+    assert not (build / "started").exists()
+    underway.interrupt()
+    shutil.rmtree(build)

@@ -5,8 +5,11 @@ import shutil
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 import graphs
+import stratum
+from faults import status
 from harness import grid
 from sites import Site
 
@@ -49,3 +52,21 @@ def test_an_emptied_roster_does_not_lose_the_machines(lab):
     (site.run.folder / ".roster.json.spare").write_bytes(b"")
     assert "roster.json is damaged" in lab.stratum("status", site.run, code=1).stderr
     assert "roster.json is damaged" in lab.stratum("train", site.underway.job, code=1).stderr
+
+
+def test_a_file_that_is_cut_short_of_its_checksum_is_not_believed(lab):
+    run = lab.reference(lab.job(lab.dataset(graphs.messy())))
+    path = run.folder / "job.json"
+    path.write_bytes(path.read_bytes().rstrip())
+    damage(path, b'"epochs":6', b'"epochs":7')
+    assert status(lab, run)["epochs"] == 6
+    assert stratum.Run(run.folder, "", None)._recorded("job")["training"]["epochs"] == 6
+
+
+@pytest.mark.xfail(strict=True, reason="a file that a tool has rewritten passes for an old build's")
+def test_a_file_that_is_rewritten_without_its_checksum_is_not_believed(lab):
+    run = lab.reference(lab.job(lab.dataset(graphs.messy())))
+    path = run.folder / "job.json"
+    path.write_text(json.dumps(json.loads(path.read_text())))
+    damage(path, b'"epochs": 6', b'"epochs": 7')
+    assert status(lab, run)["epochs"] == 6

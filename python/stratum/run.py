@@ -251,7 +251,8 @@ class Run:
 
     def _recorded(self, name: str) -> dict[str, Any]:
         """What the run itself says of its `job` or `dataset`, whatever the caller's say now."""
-        for path in (self.path / f"{name}.json", self.path / f".{name}.json.spare"):
+        # The spare is written first, so it is never the older, and it has always had a checksum.
+        for path in (self.path / f".{name}.json.spare", self.path / f"{name}.json"):
             try:
                 return dict(_unsealed(path.read_bytes()))
             except (OSError, ValueError) as error:

@@ -3,24 +3,28 @@
 //! A number that is raised by hand gets forgotten, and would stop every run for a change that touches few. So the job
 //! is trained for a few steps on a tiny fixed graph, and the weights are hashed.
 
+use std::fs::File;
+use std::io::Read;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
+use std::sync::LazyLock;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use stratum_base::{bad_input, warn};
 use stratum_graph::testing::InMemoryGraph;
 use stratum_graph::{Labels, Meta};
-use stratum_job::{Job, ModelSpec, TrainingSpec};
+use stratum_job::{Job, ModelSpec, OptimizerKind, Precision, TrainingSpec};
 use stratum_model::shard::{self, Snapshot};
-use stratum_model::{Model, Reference};
-use stratum_protocol::Goal;
+use stratum_model::{Model, Op, OpNode, Reference, Tape, Unary};
+use stratum_protocol::{Goal, Training};
 use stratum_wire::Credentials;
+use xxhash_rust::xxh3::Xxh3;
 
 use crate::agent::{ASSIGNMENT_FILE, Options};
 use crate::assignment::{Assignment, Subject};
 use crate::disk::store_at;
-use crate::process::executable;
+use crate::process::OWN_PROGRAM;
 
 const VERTICES: u32 = 96;
 
@@ -29,9 +33,9 @@ const MOST_ENTRIES: usize = 1 << 20;
 const MOST_COLUMNS: usize = 1 << 16;
 
 /// What a build made of a trial.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Arithmetic {
-    /// Only equal trials can be compared. A trial that is changed needs a new name.
+    /// Only equal trials can be compared. A trial that is changed needs a new name. One that failed has none.
     trial: String,
     /// The optimizer that it was made with, which is part of the trial.
     #[serde(default)]
@@ -39,13 +43,17 @@ pub struct Arithmetic {
     weights_sha256: String,
     /// Lets an agent of the very same build do without the trial.
     #[serde(default)]
-    executable_bytes: u64,
+    executable: Option<u64>,
 }
 
 impl Arithmetic {
     /// Tries a small copy of a built-in model, or the user's own if that is small. Any other model has a stand-in,
-    /// with the job's precision and optimizer. Gives nothing if there is no room for the graph.
-    pub fn of(subject: &Subject) -> Option<Self> {
+    /// with the job's precision and optimizer. It fails if there is no room for the graph.
+    pub fn of(subject: &Subject) -> Self {
+        Self::try_of(subject).unwrap_or_default()
+    }
+
+    fn try_of(subject: &Subject) -> Option<Self> {
         let Subject { job, model, dataset, .. } = subject;
         let scratch = tempfile::Builder::new().prefix("stratum-").tempdir().ok()?;
         let small = |model: &ModelSpec| ModelSpec {
@@ -60,7 +68,7 @@ impl Arithmetic {
             let attempt = AssertUnwindSafe(|| train(job, &graph, own, &scratch.path().join(name)));
             let weights_sha256 = catch_unwind(attempt).ok()?.ok()?;
             let optimizer = serde_json::to_value(&job.optimizer).ok()?;
-            Some(Self { trial: name.into(), optimizer, weights_sha256, executable_bytes: executable_bytes() })
+            Some(Self { trial: name.into(), optimizer, weights_sha256, executable: *EXECUTABLE })
         };
         // The tiny graph has room for only so many types.
         let types = dataset.edge_types.max(dataset.pairs.as_ref().map_or(0, |pairs| pairs.types));
@@ -92,15 +100,20 @@ impl Arithmetic {
     /// A setting that only one of the two builds knows does not make the trial another.
     fn is_comparable_with(&self, earlier: &Self) -> bool {
         let mut settings = self.optimizer.as_object().into_iter().flatten();
-        self.trial == earlier.trial
+        !self.trial.is_empty()
+            && self.trial == earlier.trial
             && settings.all(|(key, value)| earlier.optimizer.get(key).is_none_or(|theirs| theirs == value))
     }
 
     /// Refuses to compute on from epochs that a build with other arithmetic has saved in `run`.
-    pub fn require_same(now: Option<&Self>, earlier: Option<&Self>, run: &Path) -> Result<()> {
-        if now.zip(earlier).is_some_and(|(now, earlier)| {
-            now.is_comparable_with(earlier) && now.weights_sha256 != earlier.weights_sha256
-        }) {
+    pub fn require_same(&self, earlier: &Subject, run: &Path) -> Result<()> {
+        let differs = match &earlier.arithmetic {
+            Some(earlier) => {
+                self.is_comparable_with(earlier) && self.weights_sha256 != earlier.weights_sha256
+            }
+            None => had_other_bits_before_trials(earlier),
+        };
+        if differs {
             bad_input!(
                 "the run in {} was begun by a build of Stratum that computes this job otherwise, so it would match \
                  neither build's reference. Go on with that build, or export the weights and give them to a new \
@@ -112,8 +125,8 @@ impl Arithmetic {
     }
 
     /// Says so if [`Self::require_same`] cannot tell.
-    pub fn warn_unless_comparable(now: Option<&Self>, earlier: Option<&Self>) {
-        if now.zip(earlier).is_none_or(|(now, earlier)| !now.is_comparable_with(earlier)) {
+    pub fn warn_unless_comparable(&self, earlier: &Subject) {
+        if earlier.arithmetic.as_ref().is_none_or(|earlier| !self.is_comparable_with(earlier)) {
             warn(format_args!(
                 "it cannot be checked that this build computes the job as the one that began the run did; \
                  \"Before you upgrade\" in the changelog lists the jobs whose bits have changed"
@@ -122,24 +135,51 @@ impl Arithmetic {
     }
 }
 
-/// Refuses to start an agent that would take a run up again, with no `stratum train` to check it, under other arithmetic.
+/// Whether the job has any of the operations whose bits changed in the build that first recorded a trial.
+fn had_other_bits_before_trials(Subject { job, model, .. }: &Subject) -> bool {
+    let has_changed = |node: &OpNode| {
+        let mut in_message = node.with_inner().skip(1);
+        let in_message = in_message.any(|inner| match inner.op {
+            Op::Map(Unary::Exp) => job.training.precision == Precision::Int8,
+            _ => job.optimizer.kind == OptimizerKind::Muon,
+        });
+        in_message || node.uneven || matches!(node.op, Op::Attend(_))
+    };
+    job.model.graph.is_some() && Tape::new(model, job.training.precision).nodes.iter().any(has_changed)
+}
+
+/// What an agent must have checked before it trains for `assignment`, unless its very build has issued that.
+pub(crate) fn due_check(assignment: &Assignment) -> Option<(&Arithmetic, Training)> {
+    let Assignment { spec, subject, .. } = assignment.standing();
+    let Goal::Train(training) = spec.goal else { return None };
+    let is_ours = |it: &&Arithmetic| it.executable.is_some() && it.executable == *EXECUTABLE;
+    Some((subject.arithmetic.as_ref().filter(|it| !is_ours(it))?, training))
+}
+
+/// Refuses to start an agent that would train the run on its disk under other arithmetic.
 pub fn check_agent(options: &Options) -> Result<()> {
     // The agent itself says what is wrong with its options.
     let Ok(credentials) = Credentials::load(&options.credentials) else { return Ok(()) };
     let store = store_at(options.dir.join(credentials.id()));
     let Ok(assignment) = store.load::<Assignment>(ASSIGNMENT_FILE) else { return Ok(()) };
-    let Assignment { spec, subject, .. } = assignment.standing();
-    let earlier = subject.arithmetic.as_ref().filter(|it| it.executable_bytes != executable_bytes());
-    let (Goal::Train(training), Some(earlier)) = (spec.goal, earlier) else { return Ok(()) };
+    let Some((_, training)) = due_check(&assignment) else { return Ok(()) };
     if store.survey(0).commit_log.latest().is_some_and(|latest| latest.ends(&training)) {
         return Ok(());
     }
-    Arithmetic::require_same(Arithmetic::of(subject).as_ref(), Some(earlier), &store.0.root)
+    let subject = &assignment.standing().subject;
+    Arithmetic::of(subject).require_same(subject, &store.0.root)
 }
 
-fn executable_bytes() -> u64 {
-    std::fs::metadata(executable()).map_or(0, |it| it.len())
-}
+/// The hash of this program, as two builds may well be of one size.
+static EXECUTABLE: LazyLock<Option<u64>> = LazyLock::new(|| {
+    let (mut file, mut hash, mut piece) = (File::open(OWN_PROGRAM).ok()?, Xxh3::new(), vec![0; 1 << 16]);
+    loop {
+        match file.read(&mut piece).ok()? {
+            0 => return Some(hash.digest()),
+            read => hash.update(&piece[..read]),
+        }
+    }
+});
 
 fn graph(features: usize, labels: Labels) -> InMemoryGraph {
     let neighbours =

@@ -140,7 +140,7 @@ impl Subject {
                 changes.join("; ")
             );
         }
-        Arithmetic::require_same(self.arithmetic.as_ref(), earlier.arithmetic.as_ref(), &self.job.run)
+        self.arithmetic.as_ref().map_or(Ok(()), |now| now.require_same(earlier, &self.job.run))
     }
 
     /// What the manifests of its checkpoints call it. Jobs that may resume each other's runs have the same.

@@ -30,6 +30,19 @@ pub fn executable() -> &'static Path {
     &PATH
 }
 
+/// The running program itself, whatever an upgrade has since put at [`executable`].
+pub const OWN_PROGRAM: &str = "/proc/self/exe";
+
+/// A command for a child of this very build, so that an upgrade in place brings no other arithmetic into a run.
+pub fn itself() -> Command {
+    let identity = |path: &Path| std::fs::metadata(path).map(|it| (it.dev(), it.ino())).ok();
+    let is_replaced = identity(OWN_PROGRAM.as_ref()).is_some_and(|own| Some(own) != identity(executable()));
+    // Where the path will do, it gives the process its name.
+    let mut command = Command::new(if is_replaced { OWN_PROGRAM.as_ref() } else { executable() });
+    command.arg0(executable());
+    command
+}
+
 /// Starts a thread. A process that cannot is beyond help, and is started again by its parent.
 pub fn background<T: Send + 'static>(name: &str, work: impl FnOnce() -> T + Send + 'static) -> JoinHandle<T> {
     thread::Builder::new()

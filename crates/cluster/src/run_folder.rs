@@ -44,7 +44,7 @@ use crate::agent::ASSIGNMENT_FILE;
 use crate::assignment::Assignment;
 use crate::disk::{self, store_at};
 use crate::events::LogState;
-use crate::sealed_json::{seal, unseal};
+use crate::sealed_json::{has_lost_its_seal, seal, unseal};
 use crate::verdicts::Verdicts;
 
 /// The log of events.
@@ -333,6 +333,9 @@ fn read_sealed<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
         }
         outcome => outcome.with_context(|| format!("cannot read {}", path.display()))?,
     };
+    if has_lost_its_seal(&bytes, || fs::read(spare_of(path)).ok()) {
+        bail!(Corrupt(format!("{} has lost its checksum; restore it from a backup", path.display())));
+    }
     let damaged = |why| Corrupt(format!("{} is damaged ({why}); restore it from a backup", path.display()));
     Ok(Some(unseal(&bytes).map_err(damaged)?))
 }

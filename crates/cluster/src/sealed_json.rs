@@ -25,6 +25,14 @@ pub fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
     serde_json::from_slice(text).map_err(|error| error.to_string())
 }
 
+/// Whether `bytes` are a sealed `copy` whose checksum was cut off. A tool that rewrites JSON gives another length.
+pub fn has_lost_its_seal(bytes: &[u8], copy: impl FnOnce() -> Option<Vec<u8>>) -> bool {
+    let length = bytes.trim_ascii_end().len();
+    let is_sealed =
+        |copy: Vec<u8>| copy.split_at_checked(length).is_some_and(|(text, line)| line == checksum_line(text));
+    bytes.len() <= length + 1 && copy().is_some_and(is_sealed)
+}
+
 fn checksum_line(text: &[u8]) -> Vec<u8> {
     let digest = Sha256::digest(text);
     let bits = digest[..CHECKSUM_BYTES].iter().flat_map(|byte| (0..8).map(move |bit| byte >> bit & 1));

@@ -4,7 +4,6 @@
 //! An agent leads a process group with its nodes, its etcd member and its coordinator, and they go together.
 
 use std::os::unix::process::CommandExt;
-use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc;
 use std::time::Duration;
@@ -16,15 +15,12 @@ use stratum_base::timeouts::{HEARTBEAT, POLL};
 use stratum_protocol::Time;
 
 use crate::agent::Options;
-use crate::process::{Clock, Exit, Output, Process, executable, gather};
+use crate::process::{Clock, Exit, Output, Process, gather, itself};
 
 const EXIT_CODE_OF_BAD_INPUT: i32 = BadInput::EXIT_CODE as i32;
 
 /// Runs agents one after another until `stop` is set, one is dismissed, or one finds its options wrong.
 pub fn supervise(options: &Options, stop: &AtomicBool, note: &dyn Fn(String)) -> Result<()> {
-    if !options.emulated {
-        crate::arithmetic::check_agent(options)?;
-    }
     // The agent's orphans then become ours, so we can wait until the last is gone.
     unix::set_child_subreaper(Some(unix::getpid()))?;
     let mut last_complaint = String::new();
@@ -46,7 +42,10 @@ fn one_life(options: &Options, stop: &AtomicBool, note: &dyn Fn(String)) -> Resu
     if stop.load(Ordering::Relaxed) {
         return Ok(None);
     }
-    let mut command = Command::new(executable());
+    if !options.emulated {
+        crate::arithmetic::check_agent(options)?;
+    }
+    let mut command = itself();
     command.args(["agent", "--supervised", &serde_json::to_string(options)?]).process_group(0);
     let (sender, outputs) = mpsc::channel();
     let agent = match Process::spawn(command, None, move |output| drop(sender.send(output))) {

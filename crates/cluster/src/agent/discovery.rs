@@ -4,12 +4,13 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
-use stratum_base::lock;
 use stratum_base::timeouts::{HEARTBEAT, POLL, SILENCE};
+use stratum_base::{lock, say};
 use stratum_protocol::{AssignmentId, Time};
 
 use super::Input;
-use super::context::AgentContext;
+use super::context::{ASSIGNMENT_FILE, AgentContext};
+use crate::arithmetic::due_check;
 use crate::assignment::Assignment;
 use crate::net::{Directory, Query};
 use crate::process::background;
@@ -88,10 +89,27 @@ impl Discovery {
 
 fn query(context: &AgentContext, address: SocketAddr, own: AssignmentId) -> Option<Discovered> {
     let directory: Directory = context.client.json(address, &Query::Directory).ok()?;
-    let assignment = if directory.assignment > own {
+    let assignment: Option<Arc<Assignment>> = if directory.assignment > own {
         context.client.json(address, &Query::Assignment).ok()?
     } else {
         None
     };
+    let assignment = assignment.filter(|assignment| is_checked(context, assignment));
     Some(Discovered { directory, assignment })
+}
+
+/// Whether this build is known to compute `assignment` as its issuer does. If not, the agent files it and ends, so that
+/// its supervisor, which has no cap on its memory, makes the trial before it starts the next.
+fn is_checked(context: &AgentContext, assignment: &Assignment) -> bool {
+    let Some(due) = (!context.options.emulated).then(|| due_check(assignment)).flatten() else { return true };
+    let _alone = lock(&context.saving);
+    let present = context.assignment();
+    if present.as_ref().is_some_and(|it| it.spec.id >= assignment.spec.id || due_check(it) == Some(due)) {
+        return true;
+    }
+    if context.store.save(ASSIGNMENT_FILE, assignment).is_ok() {
+        say("another build of Stratum has issued the job, so this one's arithmetic is checked first");
+        std::process::exit(1);
+    }
+    false
 }

@@ -1,6 +1,5 @@
 //! The coordinator's process, which the agent runs for as long as etcd says that it is the elected one.
 
-use std::process::Command;
 use std::sync::mpsc::Sender;
 
 use anyhow::{Context, Result, ensure};
@@ -13,7 +12,7 @@ use super::{CAP_BYTES, Input};
 use crate::coordinator::Briefing;
 use crate::etcd::{Leader, Target};
 use crate::net::{Part, Reserved, Service, Started};
-use crate::process::{Output, Process, executable};
+use crate::process::{Output, Process, itself};
 
 pub struct CoordinatorProcess {
     port: Reserved,
@@ -67,8 +66,7 @@ impl CoordinatorProcess {
             }
             None if now >= self.not_before => {
                 (self.serial, self.not_before) = (self.serial + 1, now + HEARTBEAT);
-                let (inputs, serial, mut command) =
-                    (self.inputs.clone(), self.serial, Command::new(executable()));
+                let (inputs, serial, mut command) = (self.inputs.clone(), self.serial, itself());
                 command.arg("coordinator");
                 let on_output = move |output| drop(inputs.send(Input::Coordinator(serial, output)));
                 let process = Process::spawn(command, Some(CAP_BYTES), on_output)

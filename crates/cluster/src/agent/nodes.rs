@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use std::process::Command;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 use std::time::Instant;
@@ -20,7 +19,7 @@ use stratum_protocol::{Cause, Epoch, EpochAck, Facts, GenerationId, Goal, Scores
 use super::context::AgentContext;
 use crate::assignment::Assignment;
 use crate::net::{Part, Started, Usage};
-use crate::process::{Output, Process, background, be_nice, executable};
+use crate::process::{Output, Process, background, be_nice, itself};
 
 /// News about the process that was started for a node with this serial number.
 pub struct Input(NodeId, u64, News);
@@ -141,7 +140,7 @@ impl Nodes {
     }
 
     fn spawn(&mut self, setup: &Setup, serial: u64) -> Result<()> {
-        let mut command = Command::new(executable());
+        let mut command = itself();
         be_nice(command.arg("node"), self.niceness);
         let mut listener = Listener {
             reporter: self.reporter(setup.node, serial),

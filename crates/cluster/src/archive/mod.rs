@@ -203,17 +203,24 @@ impl Archive {
             self.learn_assignment(&call.answers, |name| agent(&call.answers, name));
             std::mem::swap(&mut self.answers, &mut call.answers);
             self.judge();
-            goes_on &= !(self.is_latest && has_heard_enough(self));
+            let awaits_word = self.last_word().is_some() && !self.answers.awaited.is_empty();
+            goes_on &= awaits_word || !(self.is_latest && has_heard_enough(self));
             if goes_on {
                 std::mem::swap(&mut self.answers, &mut call.answers);
             }
         }
+        self.saved = self.last_word().unwrap_or(self.saved);
         for (name, agent) in self.answers.heartbeats.keys().filter_map(|name| agent(&self.answers, name)) {
             // An earlier launcher may have left a folder of the same name.
             let folder = self.holders.insert(name.clone(), agent);
             self.holders.extend(folder.map(|folder| (Machine::from(&*format!("{MACHINES}/{name}")), folder)));
         }
         Ok(())
+    }
+
+    /// See [`Answers::last_word`]. A command that trains from this folder has logged what it was told.
+    fn last_word(&self) -> Option<Epoch> {
+        self.answers.last_word().filter(|&epoch| epoch > self.saved && self.follower.is_none())
     }
 
     fn client(&self) -> Result<Arc<Client>> {

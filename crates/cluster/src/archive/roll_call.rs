@@ -147,7 +147,16 @@ impl Answers {
         self.heartbeats.values().filter_map(|it| it.saved.max(committed(it))).max().unwrap_or(0)
     }
 
-    /// Whether no epoch after [`Self::saved`] can have been announced before the call began.
+    /// A committed epoch after [`Self::saved`] that the coordinator, whose machine has not answered, may have declared
+    /// to its own side just before it was cut off. The run will go on from it in any case.
+    pub fn last_word(&self) -> Option<Epoch> {
+        let (coordinator, _) = self.run()?.coordinator.as_ref()?;
+        let committed = self.heartbeats.values().filter_map(|it| it.stored.known.checked_sub(1)).max()?;
+        let is_unheard = self.led.is_empty() && !self.heartbeats.contains_key(coordinator);
+        (is_unheard && committed > self.saved()).then_some(committed)
+    }
+
+    /// Whether no epoch after [`Self::last_word`] or [`Self::saved`] can have been announced before the call began.
     ///
     /// An announced epoch's record is in etcd and on `copies` machines. So it is enough to have heard, since the call
     /// began, from etcd's coordinator, or from every machine, or from all but fewer than `copies` if those have
@@ -195,8 +204,10 @@ mod tests {
     /// Has committed one epoch more than the coordinator has declared, and last heard of it `seconds` ago.
     fn training(saved: Epoch, seconds: u64) -> Heartbeat {
         let phase = Phase::Running { base: 0, released: saved };
+        let coordinator = Some(("b".into(), 0));
+        let run = RunState { generation: 2, phase, coordinator, knows_latest: true, ..RunState::default() };
         Heartbeat {
-            run: Some(RunState { generation: 2, phase, knows_latest: true, ..RunState::default() }.into()),
+            run: Some(run.into()),
             silences: vec![(Part::Etcd, Duration::from_secs(seconds))],
             nodes: NodesState::Running,
             saved: Some(saved),
@@ -231,6 +242,15 @@ mod tests {
         let after_blackout = Heartbeat { nodes: NodesState::Preparing, ..training(7, 0) };
         assert_eq!(latest("a b c", PROMPT, &[("a", after_blackout)]), Some(8));
         assert_eq!(latest("a b c", PROMPT, &[("b", training(7, 4)), ("c", training(7, 4))]), Some(7));
+    }
+
+    #[test]
+    fn a_coordinator_that_is_cut_off_may_have_declared_what_was_committed() {
+        let mut answers = Answers::default();
+        ["a", "c"].into_iter().for_each(|name| answers.hear(&name.into(), training(7, 4), PROMPT));
+        assert_eq!(answers.last_word(), Some(8));
+        answers.hear(&"b".into(), training(7, 4), PROMPT);
+        assert_eq!((answers.last_word(), answers.saved()), (None, 7));
     }
 
     #[test]

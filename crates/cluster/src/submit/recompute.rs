@@ -46,9 +46,9 @@ pub fn recompute(
     let verdict_file = format!("{SLURM}/recomputed.json");
     let record = recomputable(run, epoch)?;
     // Under other arithmetic a sound epoch would differ, and be marked as wrong.
-    let (now, earlier) = (Arithmetic::of(&assignment.subject), assignment.subject.arithmetic.as_ref());
-    Arithmetic::require_same(now.as_ref(), earlier, run)?;
-    Arithmetic::warn_unless_comparable(now.as_ref(), earlier);
+    let now = Arithmetic::of(&assignment.subject);
+    now.require_same(&assignment.subject, run)?;
+    now.warn_unless_comparable(&assignment.subject);
     if sbatch::is_needed(&job.cluster) {
         let grid = pins.iter().flat_map(|pins| [("partitions", pins.partitions), ("stages", pins.stages)]);
         let grid = grid.filter_map(|(flag, count)| Some(format!("--{flag}={}", count?)));

@@ -66,7 +66,7 @@ fn train_under(
     let (folder, goal) = (RunFolder(job.run.clone()), Goal::Train(training(job)));
     job.cluster.machines.map_or(Ok(()), |machines| check_machines(job, machines as usize))?;
     subject.check_initial_weights()?;
-    subject.arithmetic = Arithmetic::of(&subject);
+    subject.arithmetic = Some(Arithmetic::of(&subject));
     check_names(&folder, &dataset)?;
     check_folder(&folder, &subject)?;
     let salvaged = recovery.salvage.take().map_or(Ok(0), |old| salvage(old, &folder, &subject, user))?;
@@ -100,8 +100,8 @@ fn train_under(
         ));
     }
     let earlier = folder.assignment()?;
-    if let Some(Assignment { subject: earlier, .. }) = &earlier {
-        Arithmetic::warn_unless_comparable(subject.arithmetic.as_ref(), earlier.arithmetic.as_ref());
+    if let (Some(now), Some(earlier)) = (&subject.arithmetic, &earlier) {
+        now.warn_unless_comparable(&earlier.subject);
     }
     // Machines that may not have heard of a wrong epoch are stopped first.
     let may_be_training = job.cluster.launcher.outlives_the_command()

@@ -1,0 +1,32 @@
+"""A run from before builds recorded their arithmetic resumes only if its bits have stayed."""
+
+import json
+
+import pytest
+from torch_geometric.nn import GAT, GCN
+
+import stratum
+
+pytestmark = pytest.mark.filterwarnings("ignore::stratum.StratumWarning")
+
+
+@pytest.mark.parametrize(("kind", "resumes"), [(GCN, True), (GAT, False)])
+def test_a_run_whose_bits_have_changed_is_refused_and_left_alone(imported, lab, kind, resumes):
+    graph, dataset = imported("messy")
+    module, folder = kind(graph["x"].shape[1], 8, 2, 5), lab.fresh("run")
+
+    def job(epochs: int) -> stratum.Job:
+        return stratum.Job(dataset, folder, module, training=stratum.Training(epochs=epochs))
+
+    job(2).train()
+    path = folder / "assignment.json"
+    assignment = json.loads(path.read_text())
+    del assignment["subject"]["arithmetic"]
+    path.write_text(text := json.dumps(assignment))
+    if resumes:
+        assert job(3).train().status()["epoch"] == 3
+        return
+    with pytest.raises(stratum.BadInputError, match="computes this job otherwise"):
+        job(3).train()
+    refusal = lab.stratum("verify", folder, "--recompute", 2, code=2).stderr
+    assert "computes this job otherwise" in refusal and path.read_text() == text

@@ -5,6 +5,7 @@ import os
 import shutil
 import stat
 import struct
+import time
 import zlib
 
 import numpy as np
@@ -14,6 +15,7 @@ import graphs
 from harness import grid
 from test_supply import bucket  # noqa: F401
 
+FORGED = "is not what its fingerprint says"
 NOBODY = 65534
 as_root = pytest.mark.skipif(os.geteuid() != 0, reason="playing another user needs root")
 
@@ -130,10 +132,51 @@ def test_a_strangers_copy_in_the_cache_is_not_used(lab, bucket):  # noqa: F811
     assert lab.reference(job).history() == expected
 
 
-@pytest.mark.xfail(strict=True, reason="tiles are held to checksums, and not to the fingerprint")
 def test_labels_that_are_forged_in_the_dataset_itself_are_not_trained_on(lab):
     job = lab.job(dataset := lab.dataset(graphs.directed()), training={"epochs": 1})
-    expected = lab.reference(job).history()
+    true = (dataset / "labels.bin").read_bytes()
     forge(dataset, "labels.bin", np.float32(0).tobytes())
+    assert FORGED in lab.stratum("train", job, code=2).stderr
+    assert not job.run.folder.exists()
+    assert FORGED in lab.stratum("reference", job, "--run", "reference").stderr
+
+    (dataset / "labels.bin").write_bytes(true)
+    saved = lab.train(job).history()
+    forge(dataset, "labels.bin", np.float32(0).tobytes())
+    job.update(training={"epochs": 2})
+    for command in (
+        ["train", job],
+        ["verify", job.run, "--recompute", "1"],
+        ["predict", job.run, "out.npy"],
+        ["predict", job.run, "out.npy", "--new-graph", dataset],
+    ):
+        assert FORGED in lab.stratum(*command, code=2).stderr
+    assert job.run.history() == saved
+
+
+def test_a_large_dataset_that_has_passed_is_read_again_once_it_is_written_to(lab):
+    lab.environment["XDG_CACHE_HOME"] = str(cache := lab.fresh("cache"))
+    lab.stratum("generate", dataset := lab.fresh("dataset"), "--vertices=17000", "--features=4096")
+    # So many partitions are refused, but only after the dataset has passed.
+    job, labels = lab.job(dataset, **grid(100, 1)), dataset / "labels.bin"
+    time.sleep(3)
+    assert FORGED not in lab.start("train", job).finish(None)
+    assert len(list(cache.glob("stratum/genuine/*"))) == 1
+    before = labels.stat()
+    forge(dataset, "labels.bin", np.float32(0).tobytes())
+    os.utime(labels, ns=(before.st_atime_ns, before.st_mtime_ns))
+    time.sleep(3)
+    assert FORGED in lab.stratum("train", job, code=2).stderr
+    shutil.rmtree(dataset)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a bucket's tiles are held to checksums, and not to the fingerprint"
+)
+def test_labels_that_are_forged_in_a_bucket_are_not_trained_on(lab, bucket):  # noqa: F811
+    shutil.copytree(dataset := lab.dataset(graphs.directed()), bucket / "d")
+    expected = lab.reference(lab.job(dataset, training={"epochs": 1})).history()
+    forge(bucket / "d", "labels.bin", np.float32(0).tobytes())
+    job = lab.job("s3://graphs/d", training={"epochs": 1})
     lab.start("train", job).finish(None)
     assert job.run.history() in ([], expected)

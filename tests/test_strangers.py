@@ -3,11 +3,16 @@
 import contextlib
 import http.client
 import resource
+import shutil
 import socket
+import ssl
 import time
 from urllib.parse import urlsplit
 
+import pytest
+
 import graphs
+from harness import grid
 
 
 def test_idle_connections_do_not_take_the_metrics_away(lab):
@@ -53,3 +58,39 @@ def test_an_export_leaves_a_closed_file_closed(lab):
     (out := lab.fresh("weights")).touch(0o600)
     lab.stratum("export", run, out)
     assert out.stat().st_size and out.stat().st_mode & 0o777 == 0o600
+
+
+def test_a_stopped_run_goes_on_under_new_credentials(lab):
+    job = lab.job(lab.dataset(graphs.directed()), training={"epochs": 2}, **grid(2, 1))
+    credentials = lab.train(job).folder / "credentials"
+    leaked = (credentials / "token").read_text()
+    shutil.rmtree(credentials)
+    job.update(training={"epochs": 4})
+    history = lab.train(job).history()
+    assert (credentials / "token").read_text() != leaked
+    assert [it[:3] for it in history] == [it[:3] for it in lab.reference(job).history()]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="etcd never hangs up on a silent caller"
+)
+def test_idle_connections_keep_nobody_from_etcd(lab):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    lab.prefix = ["prlimit", "--nofile=1024"]
+    job = lab.job(lab.dataset(graphs.directed()), training={"epochs": 10**6, "save_every": 100})
+    lab.start("train", job).wait_for("an epoch", job.run.latest_epoch)
+    members = [it for it in job.run.events("service_started") if it["role"] == "etcd"]
+    host, port = members[-1]["address"].split(":")
+    credentials = job.run.folder / "credentials"
+    tls = ssl.create_default_context(cafile=credentials / "ca.pem")
+    tls.load_cert_chain(credentials / "cert.pem", credentials / "key.pem")
+
+    def call() -> None:
+        with socket.create_connection((host, int(port)), 10) as link:
+            tls.wrap_socket(link, server_hostname="stratum").close()
+
+    call()
+    with contextlib.ExitStack() as links:
+        for _ in range(1100):
+            links.enter_context(socket.create_connection((host, int(port)), 60))
+        call()

@@ -28,6 +28,17 @@ def test_an_undefined_score_is_absent_and_ends_no_run(lab, metric, held_out, dty
     assert run.events("finished")[-1].get("best_epoch") is None
 
 
+def test_r2_of_equal_labels_is_absent_and_ends_no_run(lab):
+    graph = graphs.regression()
+    graph["y"][graph["val_mask"]] = 0.1
+    training = {"epochs": 6, "eval_every": 1, "best_by": "val_score", "patience": 2}
+    run = lab.train(lab.job(lab.dataset(graph), training=training))
+    last = run.events("epoch_saved")[-1]
+    assert (last["epoch"], last.get("val_score")) == (6, None)
+    assert np.isfinite(last["test_score"])
+    assert run.events("finished")[-1].get("best_epoch") is None
+
+
 def test_a_rank_within_a_sample_has_another_name(lab):
     dataset = lab.dataset(graphs.linked(kinds=1))
     for negatives, prefix in ((399, "sampled_"), (400, "")):

@@ -97,7 +97,7 @@ def test_labels_that_are_all_equal_give_no_perfect_r2(tmp_path, label):
     graph["y"][graph["val_mask"]] = label
     dataset = stratum.Dataset.from_arrays(tmp_path / "data", **graph)
     job = stratum.Job(dataset, tmp_path / "run", MODEL, training=stratum.Training(epochs=1))
-    assert job.reference(job.run).history[-1].val_score == 0
+    assert job.reference(job.run).history[-1].val_score is None
 
 
 def test_training_starts_from_given_weights(twins, tmp_path):

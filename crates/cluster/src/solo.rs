@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Instant;
 
 use anyhow::Result;
-use stratum_base::{ByteSize, Refused, bad_input, peak_resident_bytes};
+use stratum_base::{ByteSize, Refused, bad_input, peak_resident_bytes, warn};
 use stratum_job::{ClusterSpec, Job, Precision};
 use stratum_model::{Model, Reference, shard};
 use stratum_protocol::store::{Checksum, Manifest, Store};
@@ -22,6 +22,9 @@ pub fn train_alone(job: &Job, dir: &Path, mut on_saved: impl FnMut(&Record)) -> 
     let dataset = stratum_supply::open(&job.dataset, Need::Everything)?;
     let model = Model::for_job(job, dataset.meta())?;
     check_memory(&model, job.training.precision, dataset.meta().vertices)?;
+    // Set beside a run's results, a reference can show what was done to a dataset, so it still trains.
+    stratum_supply::check_genuine(&job.dataset, &|| Ok(()))
+        .unwrap_or_else(|error| warn(format_args!("{error:#}")));
     let mut reference = Reference::new(&dataset, &model, job)?;
     let folder = RunFolder(dir.into());
     folder.check_is_ours()?;

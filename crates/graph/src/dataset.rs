@@ -217,12 +217,17 @@ impl Dataset {
         &self.folder
     }
 
+    /// Every file but the manifest and the names.
+    pub(crate) fn data_files(&self) -> impl Iterator<Item = &DataFile> {
+        self.tables.iter().chain(self.adjacencies.iter().map(Adjacency::file)).chain([&self.index])
+    }
+
     pub(crate) fn table_file(&self, table: Table) -> &DataFile {
         &self.tables[table as usize]
     }
 
     /// Reads and checks `rows`, which must fill `into` exactly.
-    fn read_table<T: Pod>(&self, table: Table, rows: Range<u32>, into: &mut [T]) -> Result<()> {
+    pub(crate) fn read_table<T: Pod>(&self, table: Table, rows: Range<u32>, into: &mut [T]) -> Result<()> {
         let (into, row_bytes): (&mut [u8], _) = (cast_slice_mut(into), table.row_bytes(&self.meta) as usize);
         assert!(u64::from(rows.end) <= self.meta.vertices, "rows {rows:?} of {}", self.meta.vertices);
         assert_eq!(into.len(), rows.len() * row_bytes, "the buffer must fit rows {rows:?} of {table:?}");

@@ -5,6 +5,7 @@
 
 mod adjacency;
 mod dataset;
+mod fingerprint;
 mod generate;
 mod import;
 #[cfg(test)]
@@ -23,6 +24,7 @@ mod workspace;
 
 pub use adjacency::{Direction, TileEdges};
 pub use dataset::{Dataset, Vertex};
+pub use fingerprint::Stamp;
 pub use generate::{Recipe, generate};
 pub use import::{Observer, Options, Task, import, import_tables};
 pub use meta::{Labels, Meta, Preparation};

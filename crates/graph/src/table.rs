@@ -60,6 +60,10 @@ impl DataFile {
             .map_err(|error| self.corrupt(format_args!("cannot read at byte {offset}: {error}")))
     }
 
+    pub fn metadata(&self) -> io::Result<std::fs::Metadata> {
+        self.file.metadata()
+    }
+
     pub fn corrupt(&self, what: std::fmt::Arguments) -> anyhow::Error {
         Corrupt(format!("{}: {what}", self.path.display())).into()
     }

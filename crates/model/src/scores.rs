@@ -190,9 +190,11 @@ impl Objective {
         let f1 = |[hits, predicted, actual]: [f64; 3]| ratio(2.0 * hits, predicted + actual);
         let mean = |each: Vec<f64>| ratio(each.iter().sum(), each.len() as f64);
         let classes = matches!(self.labels, Labels::Classes(_));
+        let targets =
+            || blocks.as_chunks().0.iter().map(|sums| error_and_spread(sums, labels / outputs as f64));
         let is_defined = match metric {
             Metric::F1 | Metric::MacroF1 => totals()[1] + totals()[2] > 0.0,
-            Metric::R2 => labels > outputs as f64,
+            Metric::R2 => labels > outputs as f64 && targets().any(|(_, spread)| spread.is_some()),
             _ => true,
         };
         is_defined.then(|| match metric {
@@ -206,9 +208,7 @@ impl Objective {
                 let seen = columns().filter(|[_, predicted, actual]| !classes || predicted + actual > 0.0);
                 mean(seen.map(f1).collect())
             }
-            Metric::R2 => mean(
-                blocks.as_chunks().0.iter().map(|sums| r_squared(sums, labels / outputs as f64)).collect(),
-            ),
+            Metric::R2 => mean(targets().map(r_squared).collect()),
             other => unreachable!("{other:?} is not counted"),
         })
     }
@@ -229,13 +229,18 @@ fn log_odds(logits: &[f32]) -> impl Iterator<Item = f64> {
     })
 }
 
-/// Labels that are all equal have no spread to explain. As in scikit-learn, any error then scores zero.
-fn r_squared(sums: &[Block; 3], vertices: f64) -> f64 {
+/// Beside targets that have a spread, one without counts as in scikit-learn, where any error scores zero.
+fn r_squared((error, spread): (f64, Option<f64>)) -> f64 {
+    spread.map_or(f64::from(error == 0.0), |spread| 1.0 - error / spread)
+}
+
+/// A target's squared error, and the spread of its labels unless they are all equal.
+fn error_and_spread(sums: &[Block; 3], vertices: f64) -> (f64, Option<f64>) {
     let [[error, _], [sum, sum_rest], [squares, squares_rest]] = sums.each_ref().map(exact::value);
     // The spread is Σy² - (Σy)² / n, whose terms may be nearly equal. So what the products round off is kept.
     let (scaled, squared) = (vertices * squares, sum * sum);
     let scaled_rest = libm::fma(vertices, squares, -scaled) + vertices * squares_rest;
     let squared_rest = libm::fma(sum, sum, -squared) + 2.0 * sum * sum_rest;
     let spread = ((scaled - squared) + (scaled_rest - squared_rest)) / vertices;
-    if spread > ROUNDING * squares { 1.0 - error / spread } else { f64::from(error == 0.0) }
+    (error, (spread > ROUNDING * squares).then_some(spread))
 }

@@ -91,7 +91,7 @@ fn with_names(bucket: &Bucket, folder: &Path) -> Result<Dataset> {
     NAME_FILES.into_iter().find(|name| copy.names(name).is_err()).map_or(Ok(copy), |name| Err(damaged(name)))
 }
 
-fn cache_folder() -> PathBuf {
+pub(crate) fn cache_folder() -> PathBuf {
     let default = || std::env::home_dir().unwrap_or_else(std::env::temp_dir).join(".cache");
     let chosen = std::env::var_os("XDG_CACHE_HOME").filter(|path| !path.is_empty());
     chosen.map_or_else(default, PathBuf::from).join("stratum")

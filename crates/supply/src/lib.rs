@@ -8,6 +8,7 @@
 mod bucket;
 mod cache;
 mod download;
+mod genuine;
 mod location;
 mod request;
 mod shares;
@@ -20,6 +21,7 @@ use stratum_graph::{Dataset, Meta};
 
 use bucket::Bucket;
 pub use cache::TileCache;
+pub use genuine::check_genuine;
 pub use request::{Network, Request, Sources, Unavailable};
 pub use shares::Shares;
 

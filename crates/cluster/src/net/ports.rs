@@ -101,6 +101,10 @@ impl Interface {
         socket.set_reuse_address(false)?;
         socket.set_reuse_port(true)?;
         let bind = socket.local_addr()?.as_socket().ok_or(ErrorKind::AddrNotAvailable)?;
+        if is_ours {
+            // Linux remembers that the port was bound for sharing, and lets anyone in, until somebody has listened.
+            drop(Reserved::borrow(bind));
+        }
         Ok(Reserved {
             address: SocketAddr::new(self.ip, bind.port()),
             bind,
@@ -125,6 +129,17 @@ mod tests {
         assert!(interface.reserve_port(reserved.bind.port(), false).is_err());
         assert!(interface.reclaim(reserved.bind.port()).is_err());
         (0..2).try_for_each(|_| Reserved::borrow(reserved.bind).map(drop))
+    }
+
+    #[test]
+    fn nobody_else_can_bind_a_reclaimed_port() -> io::Result<()> {
+        let interface = Interface { ip: Ipv4Addr::LOCALHOST.into(), ports: None };
+        let bind = interface.reserve()?.bind;
+        let _reclaimed = interface.reclaim(bind.port())?;
+        let stranger = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+        stranger.set_reuse_address(true)?;
+        assert!(stranger.bind(&bind.into()).is_err());
+        Reserved::borrow(bind).map(drop)
     }
 
     #[test]

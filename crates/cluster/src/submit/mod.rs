@@ -70,6 +70,26 @@ impl User<'_> {
         self.note(format!("warning: {text}"));
     }
 
+    /// Refuses a dataset that is not what its fingerprint says.
+    ///
+    /// Damage is only told of if `machines_have_tiles`, since they may never ask for the damaged part.
+    fn check_dataset(&self, location: &str, machines_have_tiles: bool) -> anyhow::Result<()> {
+        let go_on = || match self.has_interrupted() {
+            true => anyhow::bail!("interrupted while the dataset was being checked"),
+            false => Ok(()),
+        };
+        let checked = stratum_supply::check_genuine(location, &go_on);
+        let Some(damage) = checked.as_ref().err().filter(|it| it.is::<stratum_base::Corrupt>()) else {
+            return checked;
+        };
+        let text = format!("the dataset at {location} is damaged: {damage:#}; import or copy it again");
+        if !machines_have_tiles {
+            stratum_base::bad_input!("{text}");
+        }
+        self.warn(text);
+        Ok(())
+    }
+
     fn has_interrupted(&self) -> bool {
         [self.stop, self.leave].iter().any(|flag| flag.load(std::sync::atomic::Ordering::Relaxed))
     }

@@ -69,6 +69,8 @@ fn train_under(
     subject.arithmetic = Some(Arithmetic::of(&subject));
     check_names(&folder, &dataset)?;
     check_folder(&folder, &subject)?;
+    let is_under_way = job.cluster.launcher != Launcher::Local && folder.path(ASSIGNMENT).exists();
+    user.check_dataset(&job.dataset, is_under_way)?;
     let salvaged = recovery.salvage.take().map_or(Ok(0), |old| salvage(old, &folder, &subject, user))?;
     if sbatch::is_needed(&job.cluster) {
         sbatch::train(&subject, &recovery, user)?;

@@ -20,11 +20,8 @@ use crate::order::inverse;
 use crate::sorter::{SOURCE_CHANGED, Sorted, Sorter};
 use crate::source::{Array, Edge, Source};
 use crate::table::{Checksum, STACK_ROWS, Table, checksum, salted};
-use crate::workspace::{Workspace, ranges};
-use crate::{Direction, Meta, Pairs};
-
-/// Tables are hashed in blocks of about this size, which is therefore part of the fingerprint's definition.
-const BLOCK_BYTES: u64 = 1 << 20;
+use crate::workspace::Workspace;
+use crate::{Direction, Meta, Pairs, fingerprint};
 
 /// All that is known of a dataset before it is written.
 pub(super) struct Writer<'a> {
@@ -56,8 +53,7 @@ struct Unsealed {
 
 impl Writer<'_> {
     pub fn write(&self) -> Result<Meta> {
-        let outcome = Meta { preparation: Default::default(), ..self.meta.clone() };
-        let content = Sha256::new_with_prefix(serde_json::to_vec(&outcome)?);
+        let content = fingerprint::begin(self.meta)?;
         let mut written = Written { content, index: Vec::new(), self_loops: vec![0; self.order.len()] };
         for &direction in Direction::stored(self.meta) {
             if self.meta.edge_features > 0 {
@@ -228,7 +224,7 @@ impl Writer<'_> {
                 .collect();
             Ok((Sha256::digest(bytes), values, checksums))
         };
-        let blocks = ranges(self.meta.vertices, BLOCK_BYTES.div_ceil(row_bytes));
+        let blocks = fingerprint::stretches(self.meta, table);
         let mut checksums = Vec::with_capacity(self.order.len());
         // Threads that write to one file only queue for its lock, so one thread does.
         self.workspace.map_in_order(step, &blocks, make_block, |(digest, values, more_checksums)| {

@@ -11,3 +11,5 @@ under another name.
 **Test:** `test_a_forecast_reads_no_version_beyond_the_staleness`. It fails without the fix. The torch loop in
 `tests/oracle/loop.py` had the old formula, and now has the new one. **Cost:** one batch fewer in flight for the same
 `staleness`. An older run is refused until its `staleness` is raised by 1, and then goes on with the same bits.
+
+**Tried again.** With staleness 0, 1 and 2 on two stages, `staleness_seen` was 0, 0 and 2. At 1 there is no room for a forecast, and the bits are those of 0.

@@ -9,3 +9,5 @@
 **Test.** `test_idle_connections_do_not_take_the_metrics_away` in `tests/test_strangers.py`.
 
 **Cost.** A second descriptor for each connection, until it shows the token.
+
+**Tried again.** The fix was read for ways round it, and its script was run again. None was found.

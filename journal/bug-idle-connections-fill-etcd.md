@@ -4,7 +4,7 @@
 When its coordinator was killed, no successor could reach etcd. The stall was told, and ended when the stranger let go. The same crowd at the
 ports for peers only slowed a recovery.
 
-**Cause:** etcd sets no deadline on a client's handshake, and stops accepting 150 short of its limit on descriptors. Its limit is the machine's hard limit.
+**Cause:** etcd gives any caller 10 s for its handshake, and stops accepting 150 short of its limit on descriptors. Its limit is the machine's hard limit.
 
 **Not attempted:** the fix is a door in the agent that asks for a knock and relays to etcd on a Unix socket. That changes how every client
 reaches etcd, and how a frozen member is told from a dead one.

@@ -9,3 +9,5 @@ folders to that name. A sibling went too: another user's link as the destination
 
 **Tests:** the first two in `tests/test_planted_data.py`, which fail without the fix. **Cost:** a planted name refuses
 the import until it is removed, and import needs `/proc`.
+
+**Tried again.** The fix was read for ways round it, and its script was run again. None was found.

@@ -10,3 +10,5 @@ A draft now has no more rights than the file that it replaces.
 **Tests.** `test_scoring_pairs_shows_the_weights_to_nobody` and `test_an_export_leaves_a_closed_file_closed`, in `tests/test_strangers.py`.
 
 **Cost.** None.
+
+**Tried again.** The fix was read for ways round it, and its script was run again. None was found.

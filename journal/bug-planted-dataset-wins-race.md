@@ -9,3 +9,5 @@ public too, which is part of K29.
 
 **Test:** `crates/graph/tests/planted.rs`. It calls the new function, so it was not run without the fix. **Cost:** a
 colleague's dataset in a group's folder is served by `stratum train`, and not read by the machines themselves.
+
+**Tried again.** The fix was read for ways round it, and its script was run again. None was found.

@@ -72,7 +72,7 @@ def test_a_stopped_run_goes_on_under_new_credentials(lab):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="etcd never hangs up on a silent caller"
+    strict=True, raises=OSError, reason="etcd gives each silent caller a place for 10 s"
 )
 def test_idle_connections_keep_nobody_from_etcd(lab):
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
@@ -86,11 +86,12 @@ def test_idle_connections_keep_nobody_from_etcd(lab):
     tls.load_cert_chain(credentials / "cert.pem", credentials / "key.pem")
 
     def call() -> None:
-        with socket.create_connection((host, int(port)), 10) as link:
+        with socket.create_connection((host, int(port)), 5) as link:
             tls.wrap_socket(link, server_hostname="stratum").close()
 
     call()
     with contextlib.ExitStack() as links:
-        for _ in range(1100):
+        # They queue for four times as many places as etcd has.
+        for _ in range(3600):
             links.enter_context(socket.create_connection((host, int(port)), 60))
         call()

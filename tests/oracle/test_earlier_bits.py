@@ -1,4 +1,4 @@
-"""A run from before builds recorded their arithmetic resumes only if its bits have stayed."""
+"""A run of a traced model goes on only under a build that gives it the same bits."""
 
 import json
 
@@ -30,3 +30,17 @@ def test_a_run_whose_bits_have_changed_is_refused_and_left_alone(imported, lab, 
         job(3).train()
     refusal = lab.stratum("verify", folder, "--recompute", 2, code=2).stderr
     assert "computes this job otherwise" in refusal and path.read_text() == text
+
+
+def test_a_traced_model_is_tried_where_its_initial_weights_are_not(imported, lab):
+    graph, dataset = imported("messy")
+    module, folder = GAT(graph["x"].shape[1], 8, 2, 5, norm="batch_norm"), lab.fresh("run")
+    stratum.Job(dataset, folder, module, training=stratum.Training(epochs=2)).train()
+    path = folder / "assignment.json"
+    assignment = json.loads(path.read_text())
+    assert assignment["subject"]["arithmetic"]["trial"].startswith("own")
+    assignment["subject"]["arithmetic"]["weights_sha256"] = "other"
+    assignment["subject"]["job"]["model"]["initial_weights"] = str(lab.fresh("elsewhere"))
+    path.write_text(json.dumps(assignment))
+    refusal = lab.stratum("verify", folder, "--recompute", 2, code=2).stderr
+    assert "computes this job otherwise" in refusal

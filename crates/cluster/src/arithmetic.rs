@@ -16,7 +16,7 @@ use stratum_graph::testing::InMemoryGraph;
 use stratum_graph::{Labels, Meta};
 use stratum_job::{Job, ModelSpec, OptimizerKind, Precision, TrainingSpec};
 use stratum_model::shard::{self, Snapshot};
-use stratum_model::{Model, Op, OpNode, Reference, Tape, Unary};
+use stratum_model::{Init, Model, Op, OpNode, Reference, Role, Tape, Unary};
 use stratum_protocol::{Goal, Training};
 use stratum_wire::Credentials;
 use xxhash_rust::xxh3::Xxh3;
@@ -63,7 +63,7 @@ impl Arithmetic {
             initial_weights_for: None,
             ..model.clone()
         };
-        let trial = |name: &str, job: &Job, graph: InMemoryGraph, own| {
+        let trial = |name: &str, job: &Job, graph: InMemoryGraph, own: Option<&Model>| {
             // A model that was checked only against the real graph must not end the command by failing on this one.
             let attempt = AssertUnwindSafe(|| train(job, &graph, own, &scratch.path().join(name)));
             let weights_sha256 = catch_unwind(attempt).ok()?.ok()?;
@@ -85,7 +85,14 @@ impl Arithmetic {
                 trial("built-in", &job, graph_like(dataset, dataset.features.min(13)), None)
             }
             Some(_) if is_small && can_train => {
-                trial("own", job, graph_like(dataset, dataset.features), Some(model))
+                // The initial weights are a file that an agent does not have.
+                let mut model = model.clone();
+                for parameter in model.parameters.iter_mut().filter(|it| it.is_given_by(&job.model)) {
+                    let is_learned = parameter.role == Role::Learned;
+                    parameter.init = if is_learned { Init::Uniform(0.3) } else { Init::Constant(1.0) };
+                }
+                let job = Job { model: small(&job.model), ..job.clone() };
+                trial("own, drawn", &job, graph_like(dataset, dataset.features), Some(&model))
             }
             Some(_) => None,
         };

@@ -14,4 +14,4 @@ control up in one of two runs, under load, and was right in the other.
 **Cost.** A few bytes a message.
 
 **Tried again.** `test_no_agent_answers_for_another_machine_whose_calls_reach_it` in `test_lost_epochs.py` leads the queries for one machine to
-another, which refuses them.
+another, which refuses them. With the refusal taken out, `verify` counts one store twice and the test fails (seen).

@@ -21,4 +21,4 @@ advice, where it used to end it.
 
 **Tried again.** No copy was lost. But `--gone` did nothing for a machine whose disk gives errors of reading, though a stall advises it,
 because `train` struck every name that it heard off the list. It now does so only once the disk can be read.
-`test_a_machine_whose_disk_cannot_be_read_can_be_named_as_gone` in `test_lost_epochs.py` failed before (seen).
+`test_a_machine_whose_disk_cannot_be_read_can_be_named_as_gone` in `test_lost_epochs.py` hung before (seen for 70 s).

@@ -39,6 +39,20 @@ fn a_spare_that_cannot_fetch_holds_no_epoch_up_for_being_on_another_host() -> Ou
 }
 
 #[test]
+fn a_spare_on_another_host_is_not_passed_over_for_the_silence_of_a_writer() -> Outcome {
+    for tenths in 25..60 {
+        let mut world = training(Setup { spares: 1, machines_per_kernel: 3, ..Setup::default() })?;
+        world.suffer(Unplug(0), seconds(15.0))?;
+        world.run(seconds(10.0 + f64::from(tenths % 5) / 10.0))?;
+        let before = world.announced().len();
+        world.suffer(Unplug(0), seconds(f64::from(tenths) / 10.0))?;
+        world.run(seconds(20.0))?;
+        assert!(world.announced()[before..].iter().all(|holders| holders.contains(&3)), "{tenths}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_machine_that_was_named_as_gone_and_came_back_is_waited_for() -> Outcome {
     // `m3` is alone on its host, and so holds every epoch, with a slot or without.
     for (machines, spares) in [(3, 1), (4, 0)] {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stratum_base::timeouts::{LATE, REPLACE_AFTER};
+use stratum_base::timeouts::{LATE, REPLACE_AFTER, SILENCE};
 
 use super::Coordinator;
 use crate::{Epoch, Heartbeat, Location, Machine, Part, Phase, Source};
@@ -78,7 +78,8 @@ impl Coordinator {
         let failing = self.detector.present().filter(|(machine, it)| {
             (it.stored.cannot_fetch || it.silences.iter().any(is_cut))
                 && !placement.contains(machine)
-                && self.detector.longest_silence(placement) < LATE
+                // The machine that it asks may only just be back.
+                && self.detector.is_quiet_for(SILENCE)
         });
         self.passed_over.extend(failing.map(|(machine, _)| (machine.clone(), self.now + REPLACE_AFTER)));
         self.passed_over.retain(|machine, until| self.now < *until && !placement.contains(machine));

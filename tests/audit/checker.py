@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from statistics import median
 
-from . import growth, ledgers, pauses, results, stalls
+from . import calls, growth, ledgers, pauses, results, stalls
 from .record import Record
 
 PROMISES: dict[str, Callable[[Record], Iterator[str]]] = {
@@ -26,6 +26,8 @@ PROMISES: dict[str, Callable[[Record], Iterator[str]]] = {
     "carries on by itself": results.carries_on,
     "nothing saved in a stall": stalls.nothing_saved,
     "nothing saved without a node": stalls.nothing_saved_without,
+    "nothing committed in a stall": ledgers.none_in_a_stall,
+    "nothing committed without a node": ledgers.none_without_a_node,
     "stalls reported in 10 s": stalls.reported,
     "a second victim is named": stalls.later_victims_named,
     "a stall's cause is true": stalls.causes_true,
@@ -42,6 +44,7 @@ PROMISES: dict[str, Callable[[Record], Iterator[str]]] = {
 def breaches(record: Record) -> dict[str, list[str]]:
     """What went against each promise that was broken."""
     found = {promise: list(check(record)) for promise, check in PROMISES.items()}
+    found |= calls.breaches(record.folder)
     for note in record.notes["breach"]:
         found.setdefault(note["promise"], []).append(f"at {note['time']:.1f}, {note['what']}")
     return {promise: lines for promise, lines in found.items() if lines}

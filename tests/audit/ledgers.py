@@ -11,13 +11,18 @@ import zlib
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from itertools import pairwise
 
 from .machines import Machine
 from .record import Notebook, Record
-from .stalls import EPOCHS_THAT_PROVE_RECOVERY, REPORT_SECONDS
+from .stalls import EPOCHS_THAT_PROVE_RECOVERY, REPORT_SECONDS, RESTARTED
 
 #: Far more than is written between two looks, except by a machine that is catching up.
 TAIL_BYTES = 20_000
+#: Ledgers are read twice a second, so a commit is seen that much late, and more on a busy host.
+LEDGER_SECONDS = 3
+#: Faults in which `train` may not hear machines that go on.
+UNHEARD = ("split", "desk", "blackout", "no_train", "predict_", "lose_most", "erase")
 
 
 class Reader:
@@ -91,6 +96,44 @@ def none_saved_twice(record: Record) -> Iterator[str]:
             if saved and not record.had_leave(new.epoch - 1, old.time, new.time):
                 yield f"epoch {new.epoch} was committed at {old.time:.1f}, and at {new.time:.1f}"
         commits[new.epoch].append(new)
+
+
+def none_in_a_stall(record: Record) -> Iterator[str]:
+    """The log holds epochs back until `resumed`. The disks show when they were committed."""
+    words, firsts = record.seen("stalled", "resumed"), _first_seen(record)
+    for before, start in pairwise([{"event": "resumed"}, *words]):
+        if (before["event"], start["event"]) != ("resumed", "stalled"):
+            continue
+        began = start["time"]
+        end = next((w["time"] for w in words if w["time"] > began and w["event"] == "resumed"), 0)
+        kinds = [f.kind for f in record.faults if f.began <= end and began <= f.over]
+        inside = [
+            e for e, at in firsts.items() if began + LEDGER_SECONDS < at < end - LEDGER_SECONDS
+        ]
+        if inside and not any(word in kind for kind in kinds for word in UNHEARD):
+            yield f"epochs {inside} were committed in the stall of {began:.1f}: {start['reason']}"
+
+
+def none_without_a_node(record: Record) -> Iterator[str]:
+    """Not even an epoch in hand is committed once a node is held away, until one is started."""
+    starts, firsts = [e["time"] for e in record.seen("node_started")], _first_seen(record)
+    for fault in record.faults:
+        if fault.stall == "must" and fault.nodes and fault.kind not in RESTARTED:
+            # A desk that is split from the machines hears of no start.
+            if "split" in fault.kind or fault.kind.endswith("_unseen"):
+                continue
+            until = min([fault.healed, *(time for time in starts if time > fault.began)])
+            if late := [e for e, at in firsts.items() if fault.began + LEDGER_SECONDS < at < until]:
+                yield f"{fault}: epochs {late} were committed, with no node replaced"
+
+
+def _first_seen(record: Record) -> dict[int, float]:
+    """When each epoch first was in any ledger."""
+    firsts: dict[int, float] = {}
+    for note in record.notes["ledger"]:
+        for epoch, _, _ in note["lines"]:
+            firsts.setdefault(epoch, note["time"])
+    return firsts
 
 
 def _commits(record: Record) -> list[Commit]:

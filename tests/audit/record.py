@@ -6,6 +6,7 @@ run on real machines.
     events.jsonl      the run's own log, as it was at the end
     reference.jsonl   the log of `stratum reference` on the same job
     notes.jsonl       what was done and seen from outside, each line with `time` and `note`
+    calls.jsonl       what clients asked and were told
 
 | note | fields |
 |---|---|
@@ -28,10 +29,14 @@ run on real machines.
 | `processes` | `all`: `pid`, `role`, `machine`, perhaps `born`, and the kernel's figures |
 | `disks` | `used_bytes` by machine, and `etcd_bytes` of them |
 | `copies` | `epoch` last announced; `hashes`: by machine, what its disk held after power loss |
+| | and `states`: for each of those, the hash of all its tensors if it has moments |
 | `repaired` | `ok`, and the `seconds` by which bad copies were seen to be gone |
 | `command` | `name`, `code`, `expected`, `output` |
 | `export` | `epoch`, `weights_sha256` |
 | `kept` | the same, for an old epoch that was asked for by number |
+| `initial` | the `weights_sha256` of the reference's epoch 0 |
+| `prediction` | `epoch`, its `weights`, and the `sha256` of what a run with no fault predicts |
+| `held` | `id`: from now on the fault keeps a worker away |
 | `charted` | `steps` that TensorBoard reads at the end |
 | `breach` | `promise`, `what`: seen directly, such as a process that ended by itself |
 """
@@ -88,6 +93,7 @@ class Record:
     """A record, read back."""
 
     def __init__(self, folder: Path):
+        self.folder = folder
         self.log = read_lines(folder / "events.jsonl")
         self.reference = {
             event["epoch"]: event

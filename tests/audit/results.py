@@ -8,6 +8,7 @@ from itertools import accumulate
 from .record import Record
 
 EXACT_FIELDS = ("weights_sha256", "loss", "val_loss", "val_score", "test_score")
+EXACT_FIELDS += ("val_scores", "test_scores")
 KILLED_NODE_SECONDS = 15
 
 
@@ -61,6 +62,11 @@ def two_copies(record: Record) -> Iterator[str]:
         held = Counter(record.epoch_of(h) for own in note["hashes"].values() for h in set(own))
         if not any(epoch and epoch >= note["epoch"] and count > 1 for epoch, count in held.items()):
             yield f"epoch {note['epoch']} was announced, but power loss left {dict(held)}"
+        elif "states" in note:
+            whole = Counter(pair for own in note["states"].values() for pair in own.items())
+            twice = (record.epoch_of(weights) for (weights, _), n in whole.items() if n > 1)
+            if not any(epoch and epoch >= note["epoch"] for epoch in twice):
+                yield f"epoch {note['epoch']} was announced, but not its optimizer's state twice"
 
 
 def copies_restored(record: Record) -> Iterator[str]:
@@ -88,14 +94,16 @@ def within_caps(record: Record) -> Iterator[str]:
     for event in record.events("epoch_saved"):
         if event["peak_node_bytes"] > cap:
             yield f"epoch {event['epoch']} reports a peak of {event['peak_node_bytes']} bytes"
-    last = {row["pid"]: row for note in record.notes["processes"] for row in note["all"]}
-    for row in last.values():
+    rows = [row for note in record.notes["processes"] for row in note["all"]]
+    # Spill files shrink, so every sample counts. A limit is set just after a process starts.
+    for row in (row for row in rows if row["role"] == "node"):
+        if row["peak_bytes"] > cap:
+            yield f"node process {row['pid']} reached {row['peak_bytes']} bytes"
+        if row.get("spill_bytes", 0) > record.setup["spill_bytes"]:
+            yield f"node process {row['pid']} spilled {row['spill_bytes']} bytes"
+    for row in {row["pid"]: row for row in rows}.values():
         if row["role"] == "node" and not 0 < row["limit_bytes"] <= cap:
             yield f"node process {row['pid']} ran under a limit of {row['limit_bytes']}"
-        if row["role"] == "node" and row["peak_bytes"] > cap:
-            yield f"node process {row['pid']} reached {row['peak_bytes']} bytes"
-        if row["role"] == "node" and row.get("spill_bytes", 0) > record.setup["spill_bytes"]:
-            yield f"node process {row['pid']} spilled {row['spill_bytes']} bytes"
         if row["role"] in ("agent", "coordinator") and row["limit_bytes"] < 0:
             yield f"{row['role']} process {row['pid']} ran under no limit"
 

@@ -10,13 +10,16 @@ import subprocess
 import time
 from collections.abc import Iterator
 
+from safetensors.numpy import load_file
+
+from .clients import BedWithClients
 from .faults import KINDS
 from .observer import Observer, Reference
 from .scenarios import SPILL_BYTES
 from .stalls import EPOCHS_THAT_PROVE_RECOVERY
 from .strike import NoTarget, Strike
 from .subjects import prepare
-from .testbed import ENDLESS_EPOCHS, Testbed, wait_for
+from .testbed import ENDLESS_EPOCHS, Testbed, wait_for, weights_sha256
 
 #: Blips, outages that outlast the ten seconds, and those long enough to lose a machine its place.
 HOLD_SECONDS = [(0.1, 4)] * 4 + [(11, 14)] * 5 + [(25, 35)]
@@ -46,6 +49,8 @@ class Audit:
         self.temper, self.patience_seconds = temper, patience_seconds
         spared = bed.scenario.keeps_elders
         self.kinds = [kind for kind in kinds if not (spared and KINDS[kind].kills_elders)]
+        if not hasattr(bed, "clients"):
+            self.kinds = [kind for kind in self.kinds if not KINDS[kind].needs_clients]
         self._ids = itertools.count(1)
 
     def run(self, seconds: float, rounds: int | None, **cluster) -> None:
@@ -193,3 +198,24 @@ class Audit:
             time.sleep(0.1)
         shutil.copy(reference.log, bed.folder / "reference.jsonl")
         shutil.copy(bed.run / "events.jsonl", bed.folder / "events.jsonl")
+
+
+class AuditWithClients(Audit):
+    bed: BedWithClients
+
+    def _survives(self, deadline: float, rounds: int | None) -> bool:
+        self.bed.desk.disk.back_up()
+        self.bed.clients.start()
+        return super()._survives(deadline, rounds)
+
+    def finish(self, cluster: dict) -> None:
+        self.bed.clients.may_predict = False
+        self.bed.stop_predicting()
+        super().finish(cluster)
+
+    def _keep_record(self, reference: Reference) -> None:
+        bed, first = self.bed, self.bed.folder / "first.safetensors"
+        bed.clients.stop()
+        if bed.stratum("export", bed.folder / "reference", first, "--epoch", 0).returncode == 0:
+            self.note("initial", weights_sha256=weights_sha256(load_file(first)))
+        super()._keep_record(reference)

@@ -29,6 +29,15 @@ HINDERING = ("corrupt_frames", "cut_link", "firewall_", "full_disk", "hung_disk"
 GROUNDS = {
     "disk": ("full_disk", "hung_disk", "slow_disks"),
     "corrupt": ("corrupt",),
+    "network": (
+        "cut",
+        "firewall",
+        "split",
+        "corrupt_frames",
+        "crash_while",
+        "predict_",
+        "no_train",
+    ),
     "dataset": (),
     "diverged": (),
 }

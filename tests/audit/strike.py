@@ -90,7 +90,7 @@ def pulsing(hindrance: Callable, on_seconds: float, off_seconds: float) -> Itera
 
 
 @contextlib.contextmanager
-def powered_off(strike: Strike, *machines: Machine) -> Iterator[None]:
+def powered_off(strike: Strike, *machines: Machine, restarts: bool = True) -> Iterator[None]:
     """No goodbye on the network, no unsynced write on the disk, which is left unmounted."""
     with contextlib.ExitStack() as cables:
         send([process for m in machines for process in m.processes()], signal.SIGSTOP)
@@ -104,7 +104,8 @@ def powered_off(strike: Strike, *machines: Machine) -> Iterator[None]:
     for machine in machines:
         if machine in (strike.bed.desk, *strike.bed.machines):
             machine.disk.mount()
-            strike.bed.start(machine)
+            if restarts:
+                strike.bed.start(machine)
 
 
 @contextlib.contextmanager

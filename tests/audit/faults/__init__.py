@@ -4,11 +4,12 @@ A fault announces itself just before it strikes, with what the promises then dem
 `must` be reported, `may` be, or must `never` be.
 """
 
-from . import disks, lasting, network, nuisances, processes, replanning, returns, splits
+from . import commands, disks, lasting, network, nuisances, processes, replanning, returns, splits
 from .kinds import KINDS
 
 __all__ = [
     "KINDS",
+    "commands",
     "disks",
     "lasting",
     "network",

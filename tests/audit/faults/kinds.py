@@ -20,6 +20,8 @@ class Kind:
     harsh: bool = False
     #: It aims at one weak point, and is dealt only when asked for by name.
     aimed: bool = False
+    #: It is dealt only while clients ask.
+    needs_clients: bool = False
 
 
 KINDS: dict[str, Kind] = {}

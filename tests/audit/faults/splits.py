@@ -9,6 +9,7 @@ from ..advice import OUTWAITED_SECONDS
 from ..machines import Machine
 from ..stalls import REPORT_SECONDS
 from ..strike import NoTarget, Strike, destroyed
+from ..testbed import wait_for
 from .kinds import fault
 
 #: Time for a spare to take over, and to save some epochs.
@@ -107,7 +108,15 @@ def new_etcd_in_a_split(strike):
 def _most(strike: Strike) -> list[Machine]:
     """All but one or two of the workers, and the spares."""
     bed = strike.bed
-    workers = [machine for machine in bed.machines if bed.nodes(machine)]
+    workers: list[Machine] = []
+
+    def finds_workers() -> bool:
+        workers.extend(machine for machine in bed.machines if bed.nodes(machine))
+        return bool(workers)
+
+    # Between two plans no node runs.
+    if not wait_for(finds_workers, REPORT_SECONDS):
+        raise NoTarget
     survivors = strike.random.sample(workers, max(1, (len(workers) - 1) // 2))
     return [machine for machine in bed.machines if machine not in survivors]
 

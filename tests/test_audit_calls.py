@@ -1,0 +1,116 @@
+"""The audit's clients, and proof that the checks of their calls and of the disks can fail."""
+
+import json
+import random
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+from audit.checker import breaches
+from audit.faults import splits
+from audit.record import Record
+from test_audit import FREEZE, RESUME, STALL, breaches_of, committed, saved
+
+SETUP = {"time": 0, "note": "setup", "machines": 2}
+
+
+def call(time: float, command: str = "export", **changes) -> dict:
+    fields = {"command": command, "at": "m0", "join": None, "asked": None, "code": 0, "stderr": ""}
+    return fields | {"called": time, "returned": time + 0.1, "lost_power": False} | changes
+
+
+def export(time: float, epoch: int, **changes) -> dict:
+    return call(time, epoch=epoch, sha256=f"hash {epoch}") | changes
+
+
+def status(time: float, epoch: int, state: str = "stalled", **reply) -> dict:
+    return call(time, "status", epoch=epoch, reply={"state": state} | reply)
+
+
+def broken_by(folder: Path, calls: list[dict], notes: list[dict] = FREEZE) -> set[str]:
+    (folder / "calls.jsonl").write_text("".join(f"{json.dumps(line)}\n" for line in calls))
+    notes = sorted([SETUP, *notes, *committed(2, 21.2, "m0", "m1")], key=lambda it: it["time"])
+    return set(breaches_of(folder, [STALL, RESUME, saved(2, 22)], notes))
+
+
+#: What clients may be told while machine m1 is frozen and after, and the promise that it breaks.
+ANSWERS = {
+    "as promised": ([export(5, 1), status(15, 1), export(23, 2)], None),
+    "a refusal": ([call(5, code=1, stderr="error: m1 cannot be reached")], None),
+    "an old epoch": ([export(23, 1)], "never older than an announced epoch"),
+    "one epoch back": ([export(21.3, 2), export(21.6, 1)], "never older than an earlier answer"),
+    "one back, in doubt": ([export(21.3, 2), status(21.6, 1, doubt="m1 is silent")], None),
+    "an unsaved epoch": ([export(5, 2)], "only saved epochs"),
+    "other bits": ([export(5, 1, sha256="")], "clients get the reference's bits"),
+    "a hang": ([call(5, code=-9, hung=True)], "no hang and no crash"),
+    "a denial": ([call(5, code=2, stderr="epoch 1 is not saved")], "a saved epoch is not denied"),
+    "silence called corrupt": (
+        [call(5, "verify", code=1, stderr="error (corrupt): m1 is silent")],
+        "only harmed data is called corrupt",
+    ),
+    "silence called a loss": (
+        [status(5, 1, reason="run `stratum train --redo-lost-epochs`")],
+        "only lost epochs are called lost",
+    ),
+    "a stale verdict": (
+        [call(23, "verify", reply={"findings": [{"epoch": 0, "good": ["m0", "m1"]}]})],
+        "verify vouches for the latest epoch",
+    ),
+    "a hidden stall": ([status(15, 1, "training")], "status tells the true state"),
+}
+
+
+@pytest.mark.parametrize(("calls", "promise"), ANSWERS.values(), ids=ANSWERS)
+def test_the_checker_tells_answers_apart(tmp_path, calls, promise):
+    assert broken_by(tmp_path, calls) == ({promise} if promise else set())
+
+
+@pytest.mark.parametrize(("typed_at", "is_true"), [(10, True), (35, False)])
+def test_a_run_that_goes_on_without_train_is_not_stopped(tmp_path, typed_at, is_true):
+    trains = [{"time": 3, "running": False}, {"time": typed_at, "running": True}]
+    notes = FREEZE + [note | {"note": "train"} for note in trains]
+    found = broken_by(tmp_path, [status(5, 1, "stopped")], notes)
+    assert ("status tells the true state" not in found) == is_true
+
+
+@pytest.mark.parametrize(
+    ("at", "broken"),
+    [
+        (2.4, set()),
+        (6, {"nothing committed without a node"}),
+        (15, {"nothing committed without a node", "nothing committed in a stall"}),
+    ],
+)
+def test_one_epoch_committed_into_a_freeze_is_found(tmp_path, at, broken):
+    notes = [SETUP, *FREEZE, *committed(2, at, "m0", "m2")]
+    assert set(breaches_of(tmp_path, [STALL, RESUME, saved(2, 22)], notes)) == broken
+
+
+def test_a_frozen_machine_is_not_a_cut_network(tmp_path):
+    found = breaches_of(tmp_path, [STALL | {"cause": "network"}, RESUME], FREEZE)
+    assert "a stall's cause is true" in found
+
+
+@pytest.mark.parametrize(
+    ("second", "holds"), [({"hash 1": "a"}, True), ({"hash 1": "b"}, False), ({}, False)]
+)
+def test_a_blackout_must_leave_the_optimizers_state_twice(tmp_path, second, holds):
+    note = {"time": 2, "note": "copies", "epoch": 1, "hashes": {"m0": ["hash 1"], "m1": ["hash 1"]}}
+    note["states"] = {"m0": {"hash 1": "a"}, "m1": second}
+    assert ("two durable copies" not in breaches_of(tmp_path, [], [note])) == holds
+
+
+def test_every_sample_of_a_spill_file_counts(tmp_path):
+    node = {"pid": 1, "role": "node", "machine": "m0", "limit_bytes": 9, "peak_bytes": 1}
+    node |= {"resident_bytes": 1, "descriptors": 1, "threads": 1}
+    notes = [SETUP | {"cap_bytes": 9, "spill_bytes": 5}]
+    notes += [{"time": 1, "note": "processes", "all": [node | {"spill_bytes": n}]} for n in (6, 0)]
+    (tmp_path / "notes.jsonl").write_text("".join(f"{json.dumps(note)}\n" for note in notes))
+    assert "memory caps" in breaches(Record(tmp_path))
+
+
+def test_a_fault_that_meets_a_change_of_plan_waits_for_the_new_nodes():
+    machines, looks = ["m0", "m1", "m2"], iter([{}] * 3)
+    bed = SimpleNamespace(machines=machines, nodes=lambda machine: next(looks, {0: "a process"}))
+    assert len(splits._most(SimpleNamespace(bed=bed, random=random.Random(1)))) == 2

@@ -1,0 +1,23 @@
+# G7: The audit forgave too much (partly open)
+
+**How it showed.** Reading the records found seven bugs that the checker had passed, and the clients that found the rest were no part of the project.
+
+**Fix.** `make audit` has clients (`--clients`), and five faults that take `train` away. The checker now also finds these:
+
+| what passed | now |
+|---|---|
+| any refusal during a fault | `corrupt` needs a fault that harmed a disk in the last minute |
+| any `reason` from `status` | no client is offered `--redo-lost-epochs` unless most machines were destroyed |
+| `stopped` while `train` is away | not if epochs are committed afterwards |
+| an answer that went back by six epochs | not by one, unless `status` gives its `doubt` |
+| five epochs saved into a cut | none reaches a commit log later than 3 s into it |
+| a lost roster, as `train` was typed again at once | `desk_back_without_train` asks without it |
+| weights alone after a blackout | two disks must have the same moments for every parameter |
+| the cause `network` | it needs a fault of the network |
+| lists of scores, and all but a node's last sample of its spill files | all are judged |
+
+**Tests.** `test_audit_calls.py` gives the checker a false history for each, but for the roster and the lists of scores.
+
+**What remains** is at the foot of [the list](../tests/audit/PROMISES.md). The audit has neither Ray nor Slurm.
+
+**Cost.** None to a run. The tests take a second.

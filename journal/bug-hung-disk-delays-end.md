@@ -12,3 +12,5 @@ The timeline, too, passes over a machine whose disk is known to hang. That part 
 Seen to fail at c4cd5c8.
 
 **Cost.** None.
+
+**Tried again.** Its test was run again on a loaded machine, and passed. No other fault was tried.

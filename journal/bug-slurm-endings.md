@@ -12,3 +12,5 @@ may pass through them. The path is escaped. The rows are copied, and the last fo
 Seen to fail at c4cd5c8.
 
 **Cost.** A prediction's rows are copied once more. A requeued job holds its machines while it waits.
+
+**Tried again.** Its tests were run again on a loaded machine, and passed. No other fault was tried.

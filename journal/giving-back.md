@@ -7,12 +7,12 @@ reservation, in the order in which they run.
 | place | removes | only if | a crash just before | a crash just after |
 |---|---|---|---|---|
 | `give_back_machines`, through `forget_roster` | `roster.json`, then its spare, then `RUN/ray/` | under Ray, the collection is whole | tried: the next command finds the run as it was | tried: the launcher tells the next command where the agents are |
-| the same, by setting `done` | agents with `--exit-when-done` | the collection is whole | as just above | as just below |
+| the same, by setting `done` | agents with `--exit-when-done` | the collection is whole | tried by hand: the agents stay, and the next `train` lets them go | tried by hand, as far as `dismissed.json`: the same |
 | `Reservation.settle`, `ray.kill` | the actors | the command said `done` | tried: each actor starts an agent for the next command | tried: the missing actors are started again |
 | `Reservation.settle`, `remove_placement_group` | the reservation | the same | tried: the next command uses it, and releases it | tried: the next command reserves anew |
 | `Reservation.settle`, on another word | both | this command found no machines, and gave them no training | it holds nothing; the next command uses it | nothing is left |
 | Ray itself | a reservation that is not detached | it was made for a pass, and its command has ended | | tried, with SIGKILL |
-| `leave_earlier_machines` | `roster.json` | the earlier machines are collected, or the folder has the latest epoch, or the user gave them up | the next command does it again | the folder has all that is needed |
+| `leave_earlier_machines` | `roster.json` | the earlier machines are collected, or the folder has the latest epoch, or the user gave them up | tried by hand: the next command does it again | tried by hand: the folder has all that is needed |
 | the same, through `give_back_machines` | the roster and the reservation | as in the first row | tried: the next command collects again | tried: the next command finds `dismissed.json`, and releases the reservation |
 | Slurm itself | the allocation | whenever it likes | | tried, by preemption and `scancel`: the mirrors have every saved epoch |
 

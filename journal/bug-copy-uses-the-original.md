@@ -10,3 +10,7 @@ that names the module by a global cannot be, and the check against the run's pro
 **Test.** `tests/oracle/test_trained_copy.py::test_a_copy_uses_its_own_layers`, seen to fail without the fix.
 
 **Cost.** `to_pyg()` takes about 0.2 s more.
+
+**Tried again.** `to_pyg()` of some 190 modules, and of their runs from before the fix. One that branches on its number of
+vertices was refused, since the check's small graph took the other branch. The check now notices that, and abstains
+(`test_a_module_that_goes_by_its_graphs_size_is_copied`).

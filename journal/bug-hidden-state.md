@@ -17,3 +17,5 @@ seen to fail without the fix.
 **Cost.** Tracing takes about 30% longer. At first a counter that is only for logging was refused too; now the trace is
 repeated with a stand-in for it that can only be added to. One that is read, even to print it, is refused. The clock,
 files, and objects of other installed packages are not watched.
+
+**Tried again.** Counters, logs, hooks, stored activations and `checkpoint` trained as in torch. [Two harmless globals](hunt-through-python.md) are refused that once were not.

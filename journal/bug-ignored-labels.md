@@ -12,3 +12,5 @@ count from the end, and only a mass of 0 gives a loss of 0.
 **Test.** `tests/oracle/test_meanings.py::test_a_loss_heeds_ignored_and_negative_labels`, seen to fail without the fix.
 
 **Cost.** None.
+
+**Tried again.** `ignore_index` with class weights, smoothing and `reduction='none'`, on 3,000 vertices, gave torch's weights.

@@ -13,3 +13,5 @@ quotients keep their bits. One edge dropout that goes both ways is refused. The 
 `::test_what_has_no_such_meaning_here_is_refused`, seen to fail without the fix.
 
 **Cost.** Modules that compare a quotient have other operations.
+
+**Tried again.** Thirteen activations on outliers, norms on offset features and some twenty losses gave torch's weights.

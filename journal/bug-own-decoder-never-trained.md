@@ -11,5 +11,8 @@ since a spare layer trains rightly. Training such decoders was never promised.
 **Test.** `tests/oracle/test_meanings.py::test_a_decoder_that_would_never_be_trained_is_refused`, seen to fail without
 the fix.
 
-**Cost.** A second head that another method uses must be frozen. A decoder with an unusual name that only the script
-calls is warned of, not refused.
+**Cost.** A second head that another method uses must be frozen. A decoder with an unusual name and shape, such as
+a square matrix that only the script applies, cannot be told from a spare layer, and is warned of.
+
+**Tried again.** Decoders with other names were only warned of. One is now also known by its shape: it takes two tensors
+or two embeddings side by side, makes one number of an embedding, or is a table with the embeddings' width.

@@ -8,8 +8,15 @@
 multiplies afterwards. The data is cut into three parts of 8 bits, whose sums are exact for up to 65,536 neighbours. Subtracting the mean position would have passed
 the script, and not positions that are strewn along a whole genome.
 
-A maximum of such messages, or a difference times an edge's weight, has no such form. It is still multiplied out, and the check against torch refuses it where that loses digits.
+A maximum of such messages, or a difference times an edge's weight, has no such form. We first left those to the check against torch, which never refused them:
+it excuses what a change in the inputs' last digits would explain, and these are the last digits. With positions near 1e7, the weights' change over four epochs was
+7% off for a maximum, which is `PointNetConv`'s default, and 20% for a weighted sum. They are now subtracted edge by edge in a formula (`Sum.weighed`, and
+`edge_formulas.learned_maximum`). No formula runs against the edges or under learned attention, so those are still multiplied out, and are a known issue.
 
-**Test.** `test_close_positions_are_subtracted_before_they_are_multiplied` in `tests/oracle/test_magnitudes.py`.
+**Test.** `test_close_positions_are_subtracted_before_they_are_multiplied` and `test_and_before_their_difference_is_weighed` in `tests/oracle/test_magnitudes.py`.
 
 **Cost.** Such layers get other bits, and one more exchange, of three times the positions' width.
+
+A maximum or a weighted sum costs a formula, and sends the targets' positions to the sources' machines.
+
+**Tried again.** Means, maxima, weighted and degree-scaled sums, with positions from 0 to 1e7, on 400 and 3,000 vertices. All but the mean were wrong, as told above, and are now as near to float64 as torch is.

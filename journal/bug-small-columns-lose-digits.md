@@ -17,3 +17,5 @@ So weights that only *become* that unequal in training still share a scale, as d
 `sums_that_are_added_apart_keep_their_digits_in_any_order` in `kernels/src/binned.rs`.
 
 **Cost.** Traced models with such tensors, or that split or join rows, can get other bits. Their sums that need it send 16 more bits a value. A model's file has a new key, `uneven`.
+
+**Tried again.** Six models on features 1e7 apart gave torch's weights. In int8 the small columns [were still zeroed](bug-int8-loses-small-columns.md).

@@ -1,10 +1,13 @@
 """Large features, and small columns beside large ones, train as well as in torch's float32."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 import torch
 import torch_geometric.nn as pyg
 from torch import nn
+from torch_geometric.nn.conv.gcn_conv import gcn_norm
 
 import graphs
 import stratum
@@ -46,6 +49,27 @@ def test_a_saturated_softmax_passes_no_rounding_error_back(check, scale, heads):
     graph = graphs.directed()
     graph["x"] *= np.float32(scale)
     check(lambda: pyg.GAT(FEATURES, 16, 2, CLASSES, heads=heads), graph)
+
+
+class Softmaxed(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.first, self.last = nn.Linear(FEATURES, 16), nn.Linear(16, CLASSES)
+        self.conv = pyg.GENConv(16, 16, learn_t=True)
+
+    def forward(self, x, edge_index):
+        return self.last(self.conv(self.first(x), edge_index).tanh())
+
+
+@pytest.mark.parametrize(
+    ("make", "scale"),
+    [(partial(pyg.GAT, FEATURES, 16, 2, CLASSES, heads=16), 1e8), (Softmaxed, 1e6)],
+    ids=["gat", "gen"],
+)
+def test_nor_does_one_with_a_column_to_each_head(check, make, scale):
+    graph = graphs.directed(1000, 6000)
+    graph["x"] *= np.float32(scale)
+    check(make, graph)
 
 
 class TwoHeads(nn.Module):
@@ -96,15 +120,46 @@ class Relative(nn.Module):
     [
         {"aggr": "mean", "add_self_loops": False},
         {"aggr": "sum"},
+        {"aggr": "max"},
+        {"aggr": "min", "add_self_loops": False},
+        pytest.param(
+            {"aggr": "max", "flow": "target_to_source"},
+            marks=pytest.mark.xfail(strict=True, reason="it is multiplied out"),
+        ),
         {"aggr": "mean", "flow": "target_to_source"},
     ],
     ids=str,
 )
 def test_close_positions_are_subtracted_before_they_are_multiplied(check, options):
+    check(lambda: Relative(**options), close_positions())
+
+
+class Weighed(pyg.MessagePassing):
+    def __init__(self, aggr):
+        super().__init__(aggr)
+        self.lin = nn.Linear(FEATURES, CLASSES)
+
+    def forward(self, x, edge_index, edge_weight):
+        edge_index, edge_weight = gcn_norm(edge_index, edge_weight, x.size(0), dtype=x.dtype)
+        return self.propagate(edge_index, x=x, weight=edge_weight)
+
+    def message(self, x_i, x_j, weight):
+        return weight[:, None] * self.lin(x_j - x_i)
+
+
+@pytest.mark.parametrize("aggr", ["sum", "mean"])
+def test_and_before_their_difference_is_weighed(check, aggr):
+    graph = close_positions()
+    edges = graph["edge_index"][:, np.not_equal(*graph["edge_index"])]
+    weights = np.random.default_rng(1).uniform(0.5, 1, edges.shape[1]).astype(np.float32)
+    check(lambda: Weighed(aggr), graph | {"edge_index": edges, "edge_weight": weights})
+
+
+def close_positions():
     graph, random = graphs.directed(), np.random.default_rng(0)
     # Groups of ten close positions, which are strewn over the whole numbers that float32 holds.
     groups = np.repeat(random.integers(-(10**7), 10**7, 40), 10)
     graph["x"][:, 0] = groups + random.integers(0, 4, 400)
     source = np.repeat(np.arange(400), 4)
     target = source // 10 * 10 + random.integers(0, 10, len(source))
-    check(lambda: Relative(**options), graph | {"edge_index": np.stack([source, target])})
+    return graph | {"edge_index": np.stack([source, target])}

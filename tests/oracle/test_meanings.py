@@ -257,6 +257,10 @@ def test_a_decoder_that_would_never_be_trained_is_refused(bench, recwarn):
         partial(Linker, decoder=mlp),
         partial(Linker, rel_emb=table),
         partial(Decoding, mlp=mlp),
+        partial(Linker, judge=lambda: nn.Sequential(linear(), nn.ReLU(), nn.Linear(WIDTH, 1))),
+        partial(Linker, judge=partial(nn.Linear, 2 * WIDTH, 3)),
+        partial(Linker, judge=partial(nn.Bilinear, WIDTH, WIDTH, 1)),
+        partial(Linker, kinds=partial(nn.Embedding, 3, WIDTH)),
     ):
         bench.assert_refused("never trained", make, links)
     bench.run(partial(Linker, spare=partial(nn.LayerNorm, WIDTH)), links)
@@ -287,7 +291,6 @@ def test_neighbours_that_tie_for_a_maximum_share_its_gradient(bench):
     bench.assert_trains_as_in_torch(tying(greatest), whole_numbers(graphs.messy()))
 
 
-@pytest.mark.xfail(strict=True, reason="one of the neighbours gets the whole gradient")
 def test_neighbours_that_tie_for_a_weighted_maximum_share_its_gradient(bench):
     class Net(nn.Module):
         def __init__(self):

@@ -19,7 +19,7 @@ from torch_geometric.transforms import ToSparseTensor
 import graphs
 import stratum
 from graphs import CLASSES, FEATURES
-from oracle.plain import WIDTH, Around, call
+from oracle.plain import WIDTH, Around, around, call
 from stratum._command import execute
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
@@ -163,3 +163,9 @@ def test_a_modules_weights_are_drawn_if_the_job_does_not_give_them(bench, tmp_pa
         0.7 < drawn["last.weight"].std() / own.std() < 1.4 and (drawn["last.weight"] != own).all()
     )
     assert (drawn["norm.weight"] == 1).all() and (drawn["norm.running_var"] == 1).all()
+
+
+def test_a_module_that_goes_by_its_graphs_size_is_copied(bench):
+    make, graph = around(lambda m, h, g: h if len(h) > 2000 else h.relu()), graphs.few_labels()
+    copied = bench.run(make, graph).to_pyg()
+    assert call(copied, graph).shape == (3000, graphs.CLASSES)

@@ -121,7 +121,11 @@ impl Subject {
         differences("", &earlier.identity(), &self.identity(), &mut changes);
         let model = Model { keeps_its_graph: earlier.model.keeps_its_graph, ..self.model.clone() };
         if changes.is_empty() && earlier.model != model {
-            changes.push("the operations of `model.graph` have changed".into());
+            changes.push(
+                "the operations of `model.graph` have changed (if only Stratum's version has, `stratum train` on \
+                 the job file that the run began with goes on as before)"
+                    .into(),
+            );
         } else if changes.is_empty() && earlier.initial != self.initial {
             changes.push("`model.initial_weights` has changed".into());
         }

@@ -24,6 +24,7 @@ mod reference;
 pub mod rows;
 mod scores;
 pub mod shard;
+mod softmax;
 mod state;
 mod tables;
 mod tape;

@@ -7,6 +7,7 @@
 use stratum_kernels::int8;
 
 use crate::balance::{balanced, magnified};
+use crate::graph::Parameter;
 use crate::messages::Attention;
 use crate::ops::{Op, OpNode, Unary, Value};
 
@@ -54,11 +55,15 @@ impl Types {
 }
 
 /// Gives 8-bit types to a tape whose first `forward` nodes are the model's.
-pub(crate) fn choose_int8(nodes: &mut [OpNode], forward: usize, embedding: Value) {
+pub(crate) fn choose_int8(nodes: &mut [OpNode], parameters: &[Parameter], forward: usize, embedding: Value) {
     let (head, learned) = (nodes[forward - 1].layer, learned(nodes));
     // A dataset's own columns may be in any units, and the head's results are what users get.
     let scored = goes_into_scores(&nodes[..forward]);
-    let is_exact = |at: usize, node: &OpNode| node.layer == head || at < forward && scored[at];
+    let in_units = in_units(nodes, parameters);
+    let is_exact = |at: usize, node: &OpNode| {
+        let has_units = in_units[at] || node.inputs.iter().any(|input| in_units[input.0]);
+        node.layer == head || at < forward && scored[at] || has_units
+    };
     let may_round =
         |at, node: &OpNode| !is_exact(at, node) && node.inputs.first().is_some_and(|x| learned[x.0]);
     for at in 0..nodes.len() {
@@ -108,6 +113,16 @@ fn goes_into_scores(nodes: &[OpNode]) -> Vec<bool> {
         }
     }
     scored
+}
+
+/// For each value, whether a parameter has made some of its columns so large that rounding would zero the others.
+fn in_units(nodes: &[OpNode], parameters: &[Parameter]) -> Vec<bool> {
+    let mut in_units: Vec<bool> = Vec::with_capacity(nodes.len());
+    for node in nodes {
+        let inherits = !matches!(node.op, Op::MatMul { .. }) && node.inputs.iter().any(|it| in_units[it.0]);
+        in_units.push(inherits || node.parameters().any(|param| parameters[param.0].uneven));
+    }
+    in_units
 }
 
 /// For each value, whether it depends on a parameter.

@@ -12,6 +12,7 @@ use crate::loss::Given;
 use crate::messages::Attention;
 use crate::ops::{Edges, Op, OpNode, Unary, Value};
 use crate::precision;
+use crate::softmax::Softmax;
 
 /// One batch as a straight line of operations: the model's, then its gradient's.
 #[derive(Clone, Debug)]
@@ -54,7 +55,7 @@ impl Tape {
     ) -> Self {
         balance::choose_scales(&mut nodes, &model.parameters);
         if precision == Precision::Int8 {
-            precision::choose_int8(&mut nodes, forward, embedding);
+            precision::choose_int8(&mut nodes, &model.parameters, forward, embedding);
         }
         Self { nodes, forward, evaluation: None }
     }
@@ -93,6 +94,7 @@ struct Writer<'a> {
     terms: Vec<Vec<(f32, Value)>>,
     /// For attention's scalars, the rounding error of their gradient so far, in the same form.
     errors: Vec<Vec<(f32, Value)>>,
+    softmaxes: Vec<Softmax>,
     layer: usize,
 }
 
@@ -100,7 +102,8 @@ impl<'a> Writer<'a> {
     fn new(nodes: &[OpNode], parameters: &'a [Parameter]) -> Self {
         let (terms, layer) = (vec![Vec::new(); nodes.len()], nodes[nodes.len() - 1].layer);
         let (learned, errors) = (Vec::new(), vec![Vec::new(); nodes.len()]);
-        let mut writer = Self { parameters, nodes: nodes.to_vec(), learned, terms, errors, layer };
+        let softmaxes = Softmax::all(nodes);
+        let mut writer = Self { parameters, nodes: nodes.to_vec(), learned, terms, errors, softmaxes, layer };
         for node in nodes {
             let passes = !matches!(
                 node.op,
@@ -326,7 +329,7 @@ impl<'a> Writer<'a> {
             }
             Op::Attend(attention) => {
                 self.settle();
-                self.differentiate_attention(attention, &node.inputs, dy);
+                self.differentiate_attention(attention, &node.inputs, y, dy);
             }
             _ => unreachable!("no gradient reaches {:?}", node.op),
         }
@@ -378,22 +381,23 @@ impl<'a> Writer<'a> {
     /// ```text
     /// dx[u] = Σᵥ w dy[v]        da[u] = x[u] · Σᵥ w' dy[v]        db[v] = dy[v] · Σᵤ w' x[u]
     /// ```
-    fn differentiate_attention(&mut self, attention: Attention, inputs: &[Value], dy: Value) {
+    fn differentiate_attention(&mut self, attention: Attention, inputs: &[Value], y: Value, dy: Value) {
         let &[x, source, target] = inputs else { unreachable!("a checked attention has three inputs") };
         let heads = self.width(target) - self.width(source);
         let back = Attention { edges: attention.edges.back(), ..attention };
         let derivative = |w: &mut Self, attention, inputs: &[Value]| {
             w.apply(Op::Attend(Attention { derivative: true, ..attention }), inputs)
         };
+        let (whole, dy) = (dy, self.unless_saturated(y, dy));
         if self.learned[target.0] {
             let sum = derivative(self, attention, inputs);
             self.contribute_scores(target, heads, [dy, sum], None);
         }
-        // With a slope of 1, as in a plain softmax, `w'` is `w`, and one sum serves twice.
+        // With a slope of 1, `w'` is `w`, and one sum may serve twice.
         let mut dx = None;
         if self.learned[source.0] {
             let sum = derivative(self, back, &[dy, target, source]);
-            dx = Some(sum).filter(|_| attention.slope == 1.0);
+            dx = Some(sum).filter(|_| attention.slope == 1.0 && dy == whole);
             // The rows of `dy` may cancel in that sum, and leave their rounding error in the denominator's.
             let size = (self.width(x) > heads).then(|| {
                 let [of_x, of_dy] = [x, dy].map(|rows| self.push(Op::Peak, &[rows], heads));
@@ -402,7 +406,22 @@ impl<'a> Writer<'a> {
             });
             self.contribute_scores(source, heads, [x, sum], size);
         }
-        self.contribute(x, |w| dx.unwrap_or_else(|| w.apply(Op::Attend(back), &[dy, target, source])));
+        self.contribute(x, |w| dx.unwrap_or_else(|| w.apply(Op::Attend(back), &[whole, target, source])));
+    }
+
+    /// If `y` is one of a softmax's sums, `dy` without the heads in which one edge has all of the weight. Their scores
+    /// have no gradient, and would only add rounding error to those of their sources' other edges.
+    fn unless_saturated(&mut self, y: Value, dy: Value) -> Value {
+        let is_scored = self.nodes[y.0].inputs[1..].iter().any(|it| self.learned[it.0]);
+        let Some(softmax) = self.softmaxes.iter().find(|it| is_scored && it.has(y)) else { return dy };
+        let (total, choices) = (softmax.denominator, softmax.choices.clone());
+        let [zero, one] = [0.0, 1.0].map(|it| self.push(Op::Constant(it), &[], self.width(total)));
+        let mut is_saturated = self.apply(Op::Equal, &[total, one]);
+        for bits in choices {
+            is_saturated = self.apply(Op::Select, &[is_saturated, zero, bits]);
+        }
+        let is_open = self.apply(Op::Combine(vec![1.0, -1.0]), &[one, is_saturated]);
+        self.apply(Op::Multiply, &[dy, is_open])
     }
 
     /// `dy` times the derivative of `y = function(x)`.

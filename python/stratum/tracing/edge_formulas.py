@@ -24,13 +24,30 @@ NEEDS_THE_TARGET = (
 
 
 def at_target(ops: Operations, x: Columns) -> Columns:
-    """The shift of a softmax, as each edge's target has it. No other row of a target may travel."""
+    """A maximum, such as the shift of a softmax, as each edge's target has it."""
     if not ops.by_vertex(x):
         return x
     is_maximum = (it.kind == "messages" and it.argument["greatest"] for it in needed(ops.owners(x)))
     if ops.is_learned(x) or ops.by_edge(x) or not any(is_maximum):
         raise Unsupported(NEEDS_THE_TARGET)
     return ops.each(lambda x: ops.record("target", None, [x]), x)
+
+
+def learned_maximum(
+    ops: Operations, x: Columns, edges: dict[str, Any], rival: Columns | None
+) -> Columns:
+    """Its gradient is shared by the edges on which `x` equals it, and a `rival` that does."""
+    level = ops.detach(x)
+    top = ops.each(lambda it: send(ops, it, edges, greatest=True), level)
+    # This is 1 on each of those edges, and has the gradient of `x`.
+    one = ops.add(ops.add(x, ops.scale(level, -1)), ops.constant(1))
+    won = ops.multiply(one, ops.binary("equal", level, at_target(ops, top)))
+    winners = ops.each(lambda it: send(ops, it, edges), won)
+    count = ops.detach(winners)
+    nothing = ops.add(winners, ops.scale(count, -1))
+    count = count if rival is None else ops.add(count, ops.binary("equal", top, rival))
+    share = ops.map("reciprocal", ops.where(count, count, ops.constant(1)))
+    return ops.add(top, ops.multiply(nothing, share))
 
 
 def send(ops: Operations, message: Value, edges: dict[str, Any], greatest: bool = False) -> Value:

@@ -117,6 +117,10 @@ class _Twin:
 
     def call(self, training: bool, shake: Callable[[Any], Any] = lambda it: it) -> torch.Tensor:
         inputs = {name: shake(it.clone()) for name, it in self.inputs.items()}
+        if "edge_weight" in inputs:
+            # Equal weights stay equal, or the shaking would explain away their ties for a maximum.
+            distinct, each = self.inputs["edge_weight"].unique(return_inverse=True)
+            inputs["edge_weight"] = shake(distinct)[each]
         extras = dict(self.extras)
         if may_take_a_matrix(self.module):
             values = inputs.get("edge_weight", self.ones)
@@ -294,14 +298,18 @@ def check_training(
                 difference, is_lasting = _first_difference(twin, learning, learned, told)
             if not is_lasting:
                 return Verdict(passing=difference)
-            edges = arrays["edge_index"].shape[1]
-            small = replace(graph, vertices=vertices, table_rows=vertices, edges=edges)
+            small = _shape_of(arrays, graph)
             again = record(module, small, learned, True, False, shares_ties=training.shares_ties)
             if [it.outline() for it in again] != [it.outline() for it in calls]:
                 raise _Undecided("it computes something else on a small graph")
             return Verdict(difference, _parting(twin, small, _PREDICTIONS not in difference))
 
     return _judged(compare, graph)
+
+
+def _shape_of(arrays: Arrays, graph: GraphShape) -> GraphShape:
+    vertices, edges = len(arrays["y"]), arrays["edge_index"].shape[1]
+    return replace(graph, vertices=vertices, table_rows=vertices, edges=edges)
 
 
 def _first_difference(
@@ -375,6 +383,10 @@ def check_copy(module: Module, meta: Mapping[str, Any], program: Mapping[str, An
     """
     graph = GraphShape.of(meta)
 
+    def outline(shape: GraphShape) -> Any:
+        with contextlib.suppress(Exception, Unsupported):
+            return record(module, shape, set(), False)[0].outline()
+
     def compare() -> Verdict:
         with _on_a_piece(module, graph) as vertices:
             width, simple = program["nodes"][-1]["width"], may_take_a_matrix(module)
@@ -391,6 +403,9 @@ def check_copy(module: Module, meta: Mapping[str, Any], program: Mapping[str, An
             found = _differences(ours, functools.partial(twin.predict, weights))
             what = " ".join(f"{name} {_by(it)}" for name, it in found.items())
             is_clear = found.get(_PREDICTIONS, 0) > TOLERANCE_OF_A_COPY
-            return Verdict(what) if is_clear else Verdict(passing=what)
+            on_the_piece = is_clear and outline(_shape_of(arrays, graph))
+        if on_the_piece and on_the_piece != outline(graph):
+            raise _Undecided("it computes something else on a small graph")
+        return Verdict(what) if is_clear else Verdict(passing=what)
 
     return _judged(compare, graph)

@@ -10,6 +10,7 @@ engine's aggregations of `f`. A step that leaves this form is refused. `f` may a
 own features and type, and is then computed for each edge: see `edge_formulas.py`.
 """
 
+import contextlib
 import functools
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
@@ -155,14 +156,21 @@ class Sum:
     """A sum of terms: the usual content of an edge's row."""
 
     terms: tuple[Term, ...]
-    # If there are any differences, these and the rest are the same sum, in a better form.
+    # If there are any differences, these three are the same sum, in a better form. Those that are
+    # `weighed`, each edge's by a factor of its own, are subtracted edge by edge.
     differences: tuple[Difference, ...] = ()
+    weighed: tuple[Term, ...] = ()
     rest: tuple[Term, ...] = ()
+
+    @property
+    def has_differences(self) -> bool:
+        return bool(self.differences or self.weighed)
 
     def mapped(self, on_terms: Callable[[Term], Term], on_rows: Arrangement) -> "Sum":
         """Applies a linear function, which is given for terms and for plain rows."""
-        terms, rest = (tuple(map(on_terms, it)) for it in (self.terms, self.rest))
-        return Sum(terms, tuple(it.then(on_rows) for it in self.differences), rest)
+        each = (tuple(map(on_terms, it)) for it in (self.terms, self.weighed, self.rest))
+        terms, weighed, rest = each
+        return Sum(terms, tuple(it.then(on_rows) for it in self.differences), weighed, rest)
 
     def arranged(self, arrange: Arrangement) -> "Sum":
         return self.mapped(lambda term: term.arranged(arrange), arrange)
@@ -247,9 +255,10 @@ class Messages:
             return replace(a, shifts=(at_source, at_target))
         first, second = self._sum(a), self._sum(b)
         terms = self._merged(first.terms, second.terms)
-        if differences := first.differences + second.differences:
-            rests = (it.rest if it.differences else it.terms for it in (first, second))
-            return Sum(terms, differences, self._merged(*rests))
+        if first.has_differences or second.has_differences:
+            rests = (it.rest if it.has_differences else it.terms for it in (first, second))
+            differences = first.differences + second.differences
+            return Sum(terms, differences, first.weighed + second.weighed, self._merged(*rests))
         return Sum(terms, self._difference(first, second) or self._difference(second, first))
 
     def _difference(self, plus: Sum, minus: Sum) -> tuple[Difference, ...]:
@@ -305,19 +314,34 @@ class Messages:
         return tuple(terms)
 
     def multiply(self, a: Content, b: Content) -> Content:
-        few, many = sorted((self._terms(a), self._terms(b)), key=len)
+        smaller, larger = sorted(
+            map(self._sum, (a, b)), key=lambda it: (it.has_differences, len(it.terms))
+        )
+        few, many = smaller.terms, larger.terms
         # Multiplied out, `(x_i - x_j) ** 2` would lose its digits in a difference of large sums.
         if len(few) > 1 and all(
             any(self.ops.by_vertex(x) for term in it for x in term.ends) for it in (few, many)
         ):
             raise Unsupported(NEEDS_BOTH_ENDS)
-        factor, larger = few[0], self._sum(a if many is self._terms(a) else b)
+        factor = few[0]
         if len(few) == 1 and factor.is_plain and not any(map(self.ops.by_vertex, factor.ends)):
             return larger.mapped(
                 functools.partial(self._product, factor),
                 lambda x: self.ops.multiply(x, self.ops.multiply(*factor.ends)),
             )
-        return Sum(tuple(self._product(one, other) for one in few for other in many))
+
+        def times(terms: Sequence[Term]) -> tuple[Term, ...]:
+            return tuple(self._product(one, other) for one in few for other in terms)
+
+        return Sum(times(many), (), times(self._by_edge(larger)), times(larger.rest))
+
+    def _by_edge(self, row: Sum) -> tuple[Term, ...]:
+        """The differences in it, as terms that read their edge."""
+        ops, terms = self.ops, row.weighed
+        for it in row.differences:
+            near = ops.each(lambda x: ops.record("target", None, [x]), it.x[1])
+            terms += self.gathered(it.function(ops.add(it.x[0], ops.scale(near, -1)))).terms
+        return terms
 
     def _product(self, a: Term, b: Term) -> Term:
         if not (a.is_plain or b.is_plain):
@@ -404,9 +428,16 @@ class Messages:
         for edges, content, end, looped in self._with_loops(parts):
             row = self._sum(content)
             sums += [it.function(self._differences(it.x, edges, end)) for it in row.differences]
-            terms = row.rest if row.differences else row.terms
+            terms = row.rest if row.has_differences else row.terms
+            if row.weighed and edges.loops not in ("only", "added"):
+                try:
+                    sums += [self._sum_of(term, edges, end, False) for term in row.weighed]
+                except Unsupported:
+                    # No formula can send them, so all is multiplied out.
+                    del sums[len(sums) - len(row.differences) :]
+                    terms = row.terms
             sums += [self._sum_of(term, edges, end, looped) for term in terms]
-        return functools.reduce(self.ops.add, sums)
+        return functools.reduce(self.ops.add, sums or [self._filled(0, row.terms[0].ends[0])])
 
     def _differences(self, x: Pair, edges: EdgeSet, end: int) -> Columns:
         """The sum of `x(u) - x(v)`.
@@ -517,10 +548,32 @@ class Messages:
 
     def scatter_max(self, parts: Sequence[tuple[EdgeSet, Content, int]], empty: Columns) -> Columns:
         """A vertex with no edges gets its row of `empty`."""
+        if any(isinstance(it, Sum) and it.has_differences for _, it, _ in parts):
+            with contextlib.suppress(Unsupported):
+                exact = [(at, self._subtracted(it, at), end, False) for at, it, end in parts]
+                return self._max_of_all(exact, empty, may_learn_by_edge=True)
+        return self._max_of_all(self._with_loops(parts), empty, may_learn_by_edge=False)
+
+    def _subtracted(self, content: Content, edges: EdgeSet) -> Content:
+        """With its differences taken edge by edge. On a loop they are zero."""
+        if not (isinstance(content, Sum) and content.has_differences):
+            return content
+        more = () if edges.loops in ("only", "added") else self._by_edge(content)
+        terms = self._merged(content.rest, more)
+        return Sum(terms) if terms else self.gathered(self._filled(0, content.terms[0].ends[0]))
+
+    def _max_of_all(
+        self,
+        parts: Sequence[tuple[EdgeSet, Content, int, bool]],
+        empty: Columns,
+        may_learn_by_edge: bool,
+    ) -> Columns:
         ops, best, seen = self.ops, empty, None
-        for edges, content, end, looped in self._with_loops(parts):
+        for edges, content, end, looped in parts:
             count = self.count(edges, end) if len(parts) > 1 and not looped else None
-            top, is_zero_if_none = self._max_of(content, edges, end, looped, empty)
+            top, is_zero_if_none = self._max_of(
+                content, edges, end, looped, empty, may_learn_by_edge
+            )
             if seen is not None:
                 top = ops.where(ops.multiply(seen, ops.binary("less", top, best)), best, top)
             if looped or (is_zero_if_none and ops.number(best) == 0):
@@ -532,7 +585,13 @@ class Messages:
         return best
 
     def _max_of(
-        self, content: Content, edges: EdgeSet, end: int, looped: bool, empty: Columns
+        self,
+        content: Content,
+        edges: EdgeSet,
+        end: int,
+        looped: bool,
+        empty: Columns,
+        may_learn_by_edge: bool,
     ) -> tuple[Columns, bool]:
         ops, on_loops = self.ops, edges.loops in ("only", "added")
 
@@ -545,11 +604,14 @@ class Messages:
                 and_winners = ops.record("maximum", argument, [x, names], 2 * x.width)
                 return ops.record("slice", 0, [and_winners], x.width)
 
-            if ops.by_edge(x):
+            shares = ops.shares_ties and ops.is_learned(x) and not on_loops
+            if ops.by_edge(x) or (shares and weighted and end and not looped):
                 x = ops.multiply(x, self.of_edge("weight")) if weighted else x
                 argument = _argument(edges, end, False, looped)
+                if ops.is_learned(x) and (shares or may_learn_by_edge):
+                    return edge_formulas.learned_maximum(ops, x, argument, rival)
                 return ops.each(lambda x: edge_formulas.send(ops, x, argument, greatest=True), x)
-            if ops.shares_ties and ops.is_learned(x) and not (on_loops or weighted):
+            if shares and not weighted:
                 return self._shared(x, greatest(ops.detach(x)), rival, edges, end, looped)
             return x if on_loops else ops.each(maximum, x)
 

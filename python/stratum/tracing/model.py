@@ -235,7 +235,7 @@ def _check_calls(training: Call, evaluation: Call, graph: GraphShape) -> None:
 def _check_has_no_decoder(module: Module, learned: set[str], training: Call) -> None:
     """Only `forward` is trained, so weights with which the user scores pairs would never be."""
     used = training.reached.union(*(it.parameters for it in needed([training.output])))
-    for name, members, is_evident in _unused(module, "", used):
+    for name, members, is_evident in _unused(module, "", used, training.output.width):
         what = f"`forward` does not use `{name}`, so it is never trained"
         if is_evident and not learned.isdisjoint(members):
             raise Unsupported(
@@ -247,7 +247,7 @@ def _check_has_no_decoder(module: Module, learned: set[str], training: Call) -> 
 
 
 def _unused(
-    owner: Module, prefix: str, used: frozenset[str]
+    owner: Module, prefix: str, used: frozenset[str], width: int
 ) -> Iterator[tuple[str, set[str], bool]]:
     """The parts that are wholly unused, their parameters, and whether they evidently score pairs.
 
@@ -270,9 +270,31 @@ def _unused(
         members = {names[it] for it in every - {id(p) for it in spare for p in it.parameters()}}
         if members and used.isdisjoint(map(names.get, every)):
             is_evident = name in mentioned or _NAMED_AS_A_DECODER.search(name.lower())
-            yield prefix + name, members, bool(is_evident)
+            yield prefix + name, members, bool(is_evident or _is_built_to_score(part, width))
         elif members and isinstance(part, Module):
-            yield from _unused(part, f"{prefix}{name}.", used)
+            yield from _unused(part, f"{prefix}{name}.", used, width)
+
+
+def _is_built_to_score(part: Module | torch.Tensor, width: int) -> bool:
+    """Whether it has a decoder's shape, for embeddings of that `width`.
+
+    That is a table of relations, or layers that take two embeddings or make one number of them.
+    """
+    if isinstance(part, torch.nn.Embedding):
+        part = part.weight
+    if isinstance(part, torch.Tensor):
+        return part.dim() > 1 and part.shape[-1] == width
+    if any(hasattr(it, "propagate") for it in part.modules()):
+        return False
+    taken = inspect.signature(part.forward).parameters.values()
+    needs = [it for it in taken if it.default is it.empty and it.kind <= it.POSITIONAL_OR_KEYWORD]
+    shapes = [it.shape for it in part.parameters() if it.dim() == 2]
+    if len(needs) > 1 or not shapes:
+        return len(needs) > 1
+    return shapes[0][1] in (2 * width, 3 * width, 4 * width) or (shapes[0][1], shapes[-1][0]) == (
+        width,
+        1,
+    )
 
 
 def _steady(module: Module, graph: GraphShape, learned: set[str]) -> tuple[Call, Call, bool]:

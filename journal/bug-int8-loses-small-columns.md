@@ -1,0 +1,15 @@
+# K9: int8 zeroed small columns, and keeps few digits (partly open)
+
+**How it showed.** A module with one hidden column 10,000 times as large as the rest, and weights that undo this, gave outputs in int8 that were 111% off.
+
+**Cause.** A row has one scale, so entries under 1/254 of its largest become zero.
+
+**Fix.** What a tensor with uneven first values goes into stays float32, up to and including the next product (`in_units` in `model/src/precision.rs`).
+
+**Test.** `test_small_columns_outlast_one_that_the_first_weights_make_large` in `tests/oracle/test_int8_digits.py`, seen to fail without the fix.
+
+**Cost.** Those layers lose int8's savings, also where trained weights have columns that have decayed to nothing, so such a job may need a larger plan. Other jobs keep their bits.
+
+**Open.** The types are fixed before training, so columns that only grow apart later are still zeroed. Eight bits cannot give a regression more than two or three digits (`test_regression_has_four_digits`,
+expected to fail). For Cora's higher loss we only looked for the cause, with one seed of GCNII 32 x 64. After 500 epochs the validation loss was 0.883 in float32 and 0.895 in int8, and int8's weights
+gave 0.890 when evaluated in float32. So evaluating in float32 would close less than half of the gap, and we did not build it. Stochastic rounding, which [halves the gradient's error there](int8.md), was not tried again.

@@ -15,4 +15,4 @@ which was the bug. It now asserts that of the coordinator's way of listening.
 
 **Tried again.** A port that is reclaimed after a restart could still be taken by another user, until etcd first listened on it. Linux skips its
 check for conflicts on a port that was first bound with `SO_REUSEADDR`, even after the option is cleared. Listening once ends that, so `reclaim` now does.
-`nobody_else_can_bind_a_reclaimed_port` is the test. The theft, and its end, were shown with the same socket calls under two user ids.
+`nobody_else_can_bind_a_reclaimed_port` is the test, which was not run without the fix. The theft, and its end, were shown with the same socket calls under two user ids.

@@ -218,6 +218,17 @@ def _step_differences(before: Arrays, ours: Arrays, theirs: Arrays) -> dict[str,
 
 
 @contextlib.contextmanager
+def _on_one_thread() -> Iterator[None]:
+    """Torch's threads spin for each other at every small operation, for minutes on a busy host."""
+    threads = torch.get_num_threads()
+    torch.set_num_threads(1)
+    try:
+        yield
+    finally:
+        torch.set_num_threads(threads)
+
+
+@contextlib.contextmanager
 def _on_a_piece(module: Module, graph: GraphShape, *others: Any) -> Iterator[int]:
     """Lends the module and `others` for a graph of as many vertices as this gives."""
     if any(it.is_inference() or not it.is_leaf for it in state_of(module).values()):
@@ -235,6 +246,7 @@ def _on_a_piece(module: Module, graph: GraphShape, *others: Any) -> Iterator[int
     with (
         torch.inference_mode(False),
         torch.random.fork_rng([]),
+        _on_one_thread(),
         warnings.catch_warnings(),
         np.errstate(all="ignore"),
         kept(module),

@@ -13,3 +13,5 @@ the quiet by the file's own time was tried first, and failed: a write that a ful
 The Python tests were run against the earlier build, and none passed.
 
 **Cost.** `status` opens a connection to each agent, and takes 3 s while a worker is silent and no stall is logged yet.
+
+**Tried again.** `clients/client_audit.py` with the new seed 9137, through 10 faults on triplets, found no wrong answer in 2,621 calls.

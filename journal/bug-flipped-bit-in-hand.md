@@ -32,4 +32,4 @@ Muon's orthogonalisation is now made twice, which doubles its time. No test aims
 Two kinds of work keep their own buffers and have no such guard yet, and running each piece twice is still to be tried: messages that read their edge, and the decoder of links.
 So do the rounded copies of an 8-bit gradient's operands, which are 20 kB on the stack.
 
-**Tried again.** 46 random jobs of odd widths and sizes, in both precisions, with every kind of stash, on AVX-512, AVX2 and portable instructions, raised no false alarm and had the reference's bits. The unit tests of flips pass with `STRATUM_ISA=avx2` too.
+**Tried again.** 46 random jobs of odd widths and sizes, in both precisions, with every kind of stash, on AVX-512, AVX2 and portable instructions, raised no false alarm and had the reference's bits. The unit tests of flips pass on AVX2 and on portable instructions too.

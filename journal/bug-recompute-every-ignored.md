@@ -9,3 +9,5 @@
 **Test.** `test_passes.py::test_checks_that_are_added_to_a_running_job_are_made_and_caught_up_with`, which fails without the fix.
 
 **Cost.** None. No node starts again.
+
+**Tried again.** Its script or test was run with all other fixes merged, and nothing more. It passed.

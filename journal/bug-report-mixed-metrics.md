@@ -12,3 +12,5 @@ score has no name, and is taken for the present metric's.
 The Python tests were run against the earlier build, and none passed.
 
 **Cost.** About 20 bytes in each evaluated record.
+
+**Tried again.** Its script or test was run with all other fixes merged, and nothing more. It passed.

@@ -10,3 +10,5 @@
 The Python tests were run against the earlier build, and none passed.
 
 **Cost.** None.
+
+**Tried again.** Its script or test was run with all other fixes merged, and nothing more. It passed.

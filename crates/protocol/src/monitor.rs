@@ -138,6 +138,14 @@ impl Monitor {
         self.moved_at = now;
     }
 
+    /// The machines have done their part, so only the submitter's own work can move. Returns the stall, if it does not.
+    pub fn await_submitter(&mut self, now: Time) -> Option<Event> {
+        let is_news = self.still_for(now) >= STANDSTILL && !self.told.stalled;
+        self.told.stalled |= is_news;
+        let reason = "no work moves in this command, which waits for the nodes' results, a disk or a dataset";
+        is_news.then(|| Event::Stalled(Stall::new(Cause::Process, reason)))
+    }
+
     /// Takes in where the nodes last were, for as long as no coordinator says.
     pub fn recall_placement(&mut self, placement: Vec<Machine>) {
         self.placement = placement;

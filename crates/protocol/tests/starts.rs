@@ -121,3 +121,20 @@ fn a_machine_that_is_replaced_before_it_was_missed_is_named() {
         "{stall:?}"
     );
 }
+
+#[test]
+fn a_machine_that_a_new_command_has_never_heard_is_not_taken_for_a_cut() {
+    let link = Part::Link(NodeId(2), ([10, 0, 0, 3], 1).into());
+    for part in [link, Part::Peer("c".into())] {
+        let mut monitor = Monitor::new(Time::ZERO, spec(), Told::default());
+        let stall = (0..20).map(|beat| HEARTBEAT * beat).find_map(|now| {
+            let silences = vec![(part.clone(), now + SILENCE - HEARTBEAT)];
+            monitor.hear(now, &"a".into(), Heartbeat { silences, ..loading() });
+            monitor.hear(now, &"b".into(), loading());
+            let mut events = monitor.poll(now).into_iter();
+            events.find_map(|it| if let Event::Stalled(stall) = it { Some(stall) } else { None })
+        });
+        let stall = stall.expect("a stall");
+        assert_eq!((stall.cause, &stall.machines[..]), (Cause::Machine, &["c".into()][..]), "{stall:?}");
+    }
+}

@@ -271,6 +271,24 @@ mod tests {
         })
     }
 
+    /// As TCP may after a cut, where a new connection would be fast.
+    #[test]
+    #[should_panic(expected = "the trickle is waited for")] // Expected to fail: see the README's known issues.
+    fn a_connection_that_sends_one_large_packet_a_second_is_given_up() {
+        let folder = tempfile::tempdir().unwrap();
+        let credentials = Credentials::create(&folder.path().join("credentials")).unwrap();
+        let listener = Listener::bind((Ipv4Addr::LOCALHOST, 0).into(), credentials.clone()).unwrap();
+        let (address, client) = (listener.local_addr(), Client::new(credentials));
+        let asker = thread::spawn(move || client.bytes(address, &Query::Directory));
+        let (link, _) = listener.accept(STALL_DEADLINE).unwrap().expect("a caller");
+        link.recv(CHUNK_BYTES).unwrap();
+        for _ in 0..=STALL_DEADLINE.as_secs() {
+            let _ = link.send(DATA, &[0; 60_000]);
+            thread::sleep(Duration::from_secs(1));
+        }
+        assert!(asker.is_finished(), "the trickle is waited for");
+    }
+
     #[test]
     fn a_query_that_ends_does_not_hide_one_that_is_stuck() -> anyhow::Result<()> {
         let folder = tempfile::tempdir()?;

@@ -30,7 +30,7 @@ use super::losses::Losses;
 use super::recall::Recall;
 use super::restore::{Estate, Restorer};
 use super::split::Split;
-use super::standstill::{Muster, Watchdog};
+use super::standstill::{Muster, OwnWork, Watchdog};
 use super::writer::Writer;
 use super::{News, User};
 use crate::assignment::{Assignment, Subject};
@@ -515,11 +515,14 @@ impl<'a> Session<'a> {
         &mut self,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let thread = std::thread::spawn(work);
+        let thread = std::thread::spawn(|| progress::watched(work));
+        let mut own_work = OwnWork::new(self.clock.now());
         while !thread.is_finished() {
             self.heed_user()?;
             self.heed_training()?;
             self.pump()?;
+            let stall = self.monitor.as_mut().and_then(|monitor| own_work.poll(self.clock.now(), monitor));
+            self.tell(stall.as_slice());
         }
         thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     }

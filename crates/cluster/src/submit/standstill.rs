@@ -1,5 +1,5 @@
-//! The backstop on progress where no monitor can apply it: before the command has an assignment to follow, and while
-//! the thread that would hear the agents is itself held up.
+//! The backstop on progress where no monitor can apply it: before the command has an assignment to follow, after the
+//! machines have carried one out, and while the thread that would hear the agents is itself held up.
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -10,7 +10,7 @@ use std::time::Duration;
 use stratum_base::lock;
 use stratum_base::progress::OtherThreads;
 use stratum_base::timeouts::{HEARTBEAT, STANDSTILL};
-use stratum_protocol::monitor::Event;
+use stratum_protocol::monitor::{Event, Monitor};
 use stratum_protocol::{Cause, Machine, Stall, Time, listed};
 
 use super::{News, User};
@@ -68,6 +68,32 @@ impl Watchdog {
             log.add(&events::Event::told(&event)?);
             log.flush().ok()
         });
+    }
+}
+
+/// Tells of work of the command's that hangs while the machines have nothing left to do, such as fetching their results.
+pub struct OwnWork {
+    threads: OtherThreads,
+    began: Time,
+    looked_at: Time,
+}
+
+impl OwnWork {
+    /// The work begins.
+    pub fn new(now: Time) -> Self {
+        Self { threads: OtherThreads::default(), began: now, looked_at: now }
+    }
+
+    /// The stall to tell now, if there is a new one.
+    pub fn poll(&mut self, now: Time, monitor: &mut Monitor) -> Option<Event> {
+        if !monitor.is_over() || now < self.looked_at + HEARTBEAT {
+            return None;
+        }
+        self.looked_at = now;
+        if self.threads.have_moved() {
+            monitor.on_progress(now);
+        }
+        (now >= self.began + STANDSTILL).then(|| monitor.await_submitter(now))?
     }
 }
 

@@ -11,3 +11,6 @@ no packets and no silence of an idle link, which is the bug. It was not run with
 
 **Cost.** With 8 stages on each machine, an idle grid sends 3.3 times the heartbeats that it did. That was not measured on a large
 one.
+
+**Tried again.** The new test was read by another: the old one demanded the bug, and the new one bounds both the packets and the delay.
+The script told the two cuts after 5.5 and 7.6 s. On a loaded host it can give no verdict, as slow round trips make the planner put a whole stage on one machine.

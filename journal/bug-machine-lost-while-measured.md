@@ -9,3 +9,5 @@
 **Test.** `test_hindered_train.py::test_a_machine_that_is_lost_before_it_is_measured_gives_way_to_a_spare`, which fails without the fix.
 
 **Cost.** A machine that can never be measured, with no spare, makes the command wait and say why, where it used to end.
+
+**Tried again.** With 600 kbit/s for all connections together, measuring outlasts its 40 s and is blamed on the disk. Before the fix, etcd got no quorum on that link.

@@ -20,8 +20,13 @@ the repair of a saved epoch while nodes run (`--lasting`, seed 595).
 **Tests.** `tests/test_standstills.py` stops one thread of a node with ptrace, which nothing foresees, and hangs a mount under
 agents and under `train`. They were seen to fail without the fix. `crates/simulation/tests/standstills.rs` has deadlocks and hung
 tiles. With the coordinator's word on refused writes (D1) taken out, a full etcd was told by the backstop alone, 7.7 s after the
-fault. No test hangs a spill disk: that takes the path that `stalls/hung_dataset.py` takes. The silences of G3 and K24 were not
+fault. `tests/test_hung_files.py` hangs the reads of spill files. The silences of G3 and K24 were not
 reproduced.
 
 **Cost.** Three small files of `/proc` are read twice a second for each working thread of an idle node. A thread that spins is
 taken for work. `resumed` can come half a second later.
+
+**Tried again.** On a host with ten times as many threads as cores, long epochs, a check and a prediction on 2 million edges told no
+stall. 128 nodes told one false cut while they connected, as they did before the fix. A [result that hung](bug-hung-result-of-a-pass.md)
+was still silent. Expected to fail, in `tests/test_hung_files.py`: a thread that spins, a launcher's first 30 s, a hang before the
+folder's lock, K21 and K22. K23 has such a test in `net/query.rs`.

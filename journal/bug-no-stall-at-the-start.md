@@ -15,3 +15,6 @@ to fail without it.
 **Cost.** A run whose agents are started slowly by hand logs `stalled` and `resumed`. A launcher gets 30 s to start new agents,
 since nothing shows how far it is. A command that hangs before it has the folder's lock, or after it has opened the log, says so
 only on the terminal.
+
+**Tried again.** Agents that came 9 s apart gave true stalls and one `resumed`. A new command still called a frozen machine that it had
+never heard a cut, if a fetch from it was under way. That is mended, and `starts.rs` was seen to fail without it.

@@ -16,3 +16,5 @@ was rejected: all of recovery rests on a run having one history, and any old dis
 **Cost.** A marked epoch cannot be exported at all. If a wrong epoch had become the best, the best before it may be gone, and the new run warns of that.
 
 **Tried again.** The code was read, and its scripts and tests were run with all other fixes merged. Nothing broke.
+
+**Tried again.** `--salvage` from a run with one rotted copy, killed at four points and run again, reached the reference's bits each time.

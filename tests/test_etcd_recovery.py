@@ -4,12 +4,13 @@ import contextlib
 import os
 import shutil
 import signal
+import time
 
 import psutil
 import pytest
 
 import graphs
-from faults import Underway
+from faults import Underway, status
 from harness import grid, wait_until
 from sites import MANUAL, Site
 
@@ -21,6 +22,19 @@ def test_members_are_started_again_when_most_of_them_are_frozen(lab):
         os.kill(pid, signal.SIGSTOP)
     site.underway.await_recovery(before)
     site.underway.conclude()
+
+
+def test_status_waits_for_the_election_that_a_newcomer_waits_for(lab):
+    site = Site(lab, replace_after_seconds=600)
+    started = [it for it in site.run.events("service_started") if it["role"] == "coordinator"]
+    lost = started[-1]["machine"]
+    survivor = site.agent_address(min(set("abc") - {lost}))
+    site.underway.train.kill()
+    site.agents[lost].kill()
+    site.join("d", survivor)
+    until = time.monotonic() + 8
+    while time.monotonic() < until:
+        assert status(lab, site.credentials, "--join", survivor)["epoch"] >= site.run.latest_epoch()
 
 
 def test_a_blackout_while_etcd_is_founded_needs_no_command(lab):

@@ -213,7 +213,9 @@ impl FailureDetector {
                         || host.is_some_and(|host| self.last_heartbeat(host).is_none())
                         || host.into_iter().chain([machine]).any(|end| were_late.contains(end))
                 }
-                Some(Part::Peer(peer)) if placement.contains(peer) && self.last_heartbeat(peer).is_none() => true,
+                Some(Part::Peer(peer)) if placement.contains(peer) && self.last_heartbeat(peer).is_none() => {
+                    true
+                }
                 Some(Part::Peer(_) | Part::Etcd | Part::Coordinator) => !were_late.is_empty(),
                 Some(Part::File(_)) => {
                     self.last_heartbeat(machine).is_some_and(|it| it.silence_of(&Part::Disk) >= LATE)

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use serde::de::DeserializeOwned;
 pub(crate) use stratum_base::timeouts::PROMPT;
-use stratum_base::timeouts::{HEARTBEAT, LATE};
+use stratum_base::timeouts::{HEARTBEAT, LATE, STALL_DEADLINE};
 use stratum_base::{BadInput, bad_input};
 use stratum_protocol::agent::Wanted;
 use stratum_protocol::store::{Contents, Store};
@@ -199,7 +199,9 @@ impl Archive {
         };
         let (mut call, mut goes_on) = (RollCall::begin(client.clone(), &roster), true);
         while goes_on {
-            goes_on = call.listen(PROMPT);
+            let is_about_to_know =
+                !self.is_latest && self.follower.is_none() && call.answers.await_an_election();
+            goes_on = call.listen(if is_about_to_know { 2 * STALL_DEADLINE } else { PROMPT });
             self.learn_assignment(&call.answers, |name| agent(&call.answers, name));
             std::mem::swap(&mut self.answers, &mut call.answers);
             self.judge();

@@ -134,6 +134,12 @@ impl Answers {
         self.heartbeats.values().any(has_caught_up)
     }
 
+    /// Whether a newcomer lacks only a coordinator to catch up, and the others have the etcd that will elect one.
+    pub fn await_an_election(&self) -> bool {
+        let can_elect = |it: &Heartbeat| has_caught_up(it) && it.silence_of(&Part::Etcd) < SILENCE;
+        self.heartbeats.values().any(can_elect) && !self.heartbeats.values().all(has_caught_up)
+    }
+
     /// The latest epoch that they know to be saved.
     ///
     /// While nodes run, their agents remember all that was declared saved. Once they have stopped, any epoch that was

@@ -515,7 +515,7 @@ impl<'a> Session<'a> {
         &mut self,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let thread = std::thread::spawn(|| progress::watched(work));
+        let thread = std::thread::spawn(work);
         let mut own_work = OwnWork::new(self.clock.now());
         while !thread.is_finished() {
             self.heed_user()?;

@@ -21,3 +21,5 @@ share a network file system are still taken to have a disk each.
 `tests/test_disks.py` trains and resumes on the least disks that are accepted.
 Its cases for shared disks, copies, the run's folder and `"all"` failed on the old build. Those for staleness were not run there, but are the script's.
 On short disks training waits for each save, and says so.
+
+**Tried again.** Runs that the old build had trained on disks of 200 and 300 MB resumed on them.

@@ -10,3 +10,5 @@ alone makes the result NaN, so the integer sum is now zero, and the checksum of 
 
 A run that does diverge is stopped a little later, at the loss or a gradient, and the message names that layer. One test changed: a bit that flips to
 infinity in an exchange's input is now reported at once as corrupt, where it first passed for divergence. The check after a failure has its own case there.
+
+**Tried again.** The changed test is stricter: it checks the fault that is reported, and still that the check after a failure finds the flip. The script is right.

@@ -10,5 +10,8 @@ one without reading the rest. Neighbours are read through a fixed buffer.
 `crates/supply/tests/large_tiles.rs` fetches, serves, damages and repairs two tiles of 22 MB, and allows no allocation above 16 MB. It
 was not run without the fix; the script, which showed the bug, now passes.
 
-A cache that an older build filled has no tags for pieces, so its large tiles are fetched once more. An agent still holds up to 8 MB for
-each machine that is asking it at that moment, which nothing limits but the number of machines.
+A cache that an older build filled has no tags for pieces, so its large tiles are fetched once more.
+
+**Tried again.** An agent still held up to 8 MB and a thread for each machine that was asking it, and all ask the two holders of an epoch when a run restarts.
+A server now makes at most 32 answers of each large kind at once (`net/turns.rs`, with its test, which was not run without the fix). The others are told that work goes on.
+That costs time if 32 askers stop reading together: each keeps its turn for up to 30 s. An open connection still takes about 1 MB. No run of 1,000 machines was tried.

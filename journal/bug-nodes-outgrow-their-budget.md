@@ -11,5 +11,8 @@
 `tests/test_budgets.py` runs each at exactly its plan's figure, and each failed on the old build. `tests/test_plans.py` draws random
 jobs of these shapes. A budget is now larger by 32 kB a thread, and by well under a megabyte for a built-in model.
 
-`predict` also refuses beforehand what the disk of its output, or of emulated machines, cannot hold (`tests/test_disks.py`). It does not
-look at real machines' disks, where a pass that has no room fails and leaves the run as it was.
+`predict` also refuses beforehand what the disk of its output, or of emulated machines, cannot hold (`tests/test_disks.py`).
+
+**Tried again.** `predict` did not look at real machines' disks. It now asks those whose nodes make the rows, at the cost of one query each
+(`test_predictions_that_a_real_machine_cannot_hold_are_refused`, which without that was still waiting when it was ended after 100 s). An older run with not a byte to spare under its cap still exports and predicts.
+It resumed on machines that had kept its plan. On emulated ones it was refused, for 269 kB, and told which `memory` would do.

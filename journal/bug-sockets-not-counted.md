@@ -12,3 +12,6 @@ windows may slow links whose round trip is long. That was not measured on a real
 
 The limit that the kernel enforces is still on address space. etcd now has a soft limit of 256 MB on its heap, but no hard one, nor has the supervisor: an etcd
 that died at a cap would stall the run for nothing. They and the agent live in the tenth of a machine that a plan leaves. Slurm's cgroup limits remain untried.
+
+**Tried again.** Both builds planned the demo, `examples/halvard` and 20 other jobs of up to 1,000 nodes. None was refused, and all but one kept their grid.
+Nodes need up to 11 MB more with few partitions, and up to 63 MB with about 128. The missing caps have a test in `tests/test_agent_memory.py` that is expected to fail.

@@ -3,8 +3,11 @@
 import re
 from pathlib import Path
 
+import psutil
+import pytest
+
 import graphs
-from harness import grid
+from harness import grid, wait_until
 
 
 def heap_bytes(pid: int) -> int:
@@ -31,3 +34,24 @@ def test_an_agent_keeps_none_of_the_pieces_that_it_has_passed_on(lab):
     agents = {it["pid"] for it in job.run.events("service_started") if it["role"] == "agent"}
     # The least of some readings, since an agent goes on reading its copies back.
     assert max(min(heap_bytes(pid) for _ in range(2000)) for pid in agents) < 6e6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither has a hard cap")
+@pytest.mark.parametrize("role", ["etcd", "supervisor"])
+def test_every_process_of_a_machine_is_capped(lab, role):
+    job = lab.job(lab.dataset(graphs.messy()), training={"epochs": 100_000})
+    job.update(cluster={"launcher": "manual", "listen": "127.0.0.1:0", "machines": 3})
+    train = lab.start("train", job)
+    place = ["--join", train.join_address(), "--credentials", job.run.folder / "credentials"]
+    supervisor, *_ = [lab.start("agent", *place, "--dir", it, "--name", it) for it in "abc"]
+    process = psutil.Process(supervisor.pid)
+
+    def members() -> list[psutil.Process]:
+        started = {it["pid"] for it in job.run.events("service_started") if it["role"] == "etcd"}
+        return [it for it in process.children(recursive=True) if it.pid in started]
+
+    if role == "etcd":
+        wait_until("a member of etcd", members)
+        process = members()[0]
+    limits = {process.rlimit(it)[0] for it in (psutil.RLIMIT_AS, psutil.RLIMIT_DATA)}
+    assert limits != {psutil.RLIM_INFINITY}

@@ -4,6 +4,7 @@ import json
 import os
 import random
 import re
+import shutil
 from pathlib import Path
 
 import numpy as np
@@ -202,6 +203,20 @@ def test_predictions_that_the_disk_cannot_hold_are_refused(lab, disks):
     started = len(run.events("node_started"))
     refusal = lab.stratum("predict", run, disks.new(5e6) / "rows.npy", "--embeddings", code=3)
     assert "10.2 MB" in refusal.stderr and len(run.events("node_started")) == started
+
+
+def test_predictions_that_a_real_machine_cannot_hold_are_refused(lab, disks):
+    job = lab.job(dataset(lab), model={"hidden_channels": 256}, training={"epochs": 1})
+    train = lab.start("train", job.update(**grid(2, 1)).update(cluster=MANUAL))
+    join(lab, job, train, a=disks.new(100e6), b=(tight := disks.new(100e6)))
+    train.finish()
+    started, out = len(job.run.events("node_started")), lab.fresh("rows", ".npy")
+    disks.resize(tight, shutil.disk_usage(disks.seen(tight)).used + 3e6)
+    refusal = lab.stratum("predict", job.run, out, "--embeddings", code=3).stderr
+    assert "machine b" in refusal and len(job.run.events("node_started")) == started
+    lab.stratum("predict", job.run, out)
+    disks.resize(tight, 100e6)
+    lab.stratum("predict", job.run, out, "--embeddings")
 
 
 @pytest.mark.parametrize("lacks", ["memory", "disk"])

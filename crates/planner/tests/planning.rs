@@ -172,7 +172,7 @@ fn a_prime_number_of_nodes_gets_an_even_plan_that_is_always_the_same() {
 #[test]
 fn the_survivors_of_a_lost_machine_get_a_plan_that_fits_each() {
     let (_folder, dataset) = power_law(0.2);
-    let job = job("cluster.nodes = 8; cluster.machines = 4; cluster.memory = '280MB'; cluster.disk = 0");
+    let job = job("cluster.nodes = 8; cluster.machines = 4; cluster.memory = '300MB'; cluster.disk = 0");
     let mut resources = Resources::alike(&job, HARDWARE);
     resources.machines.remove(1);
     resources.machines[0].hardware.memory_bytes = 500_000_000;
@@ -283,7 +283,7 @@ fn assert_reads_like(name: &str, text: &str) {
 #[test]
 fn every_suggestion_of_a_refusal_is_accepted() {
     let (_folder, dataset) = power_law(0.2);
-    let settings = "cluster.nodes = 8; cluster.machines = 2; cluster.memory = '300MB'; cluster.disk = 0; \
+    let settings = "cluster.nodes = 8; cluster.machines = 2; cluster.memory = '280MB'; cluster.disk = 0; \
                     training.staleness = 3; plan.stages = 4";
     let refusal = planned(&dataset, settings).unwrap_err().downcast::<Refused>().unwrap().0;
     assert_reads_like("refusal", &refusal);

@@ -43,6 +43,11 @@ pub(crate) enum Wanted {
 }
 
 impl Request {
+    /// Whether it asks for one of the files that describe the dataset.
+    pub fn is_for_header(&self) -> bool {
+        matches!(self.wanted, Wanted::HeaderFile(_))
+    }
+
     /// Answers with what `dataset`, which is a source, has.
     pub fn answer_from(&self, dataset: &Dataset) -> Result<Vec<u8>> {
         self.answer(dataset, dataset)

@@ -38,6 +38,9 @@ pub fn answer(context: &Arc<AgentContext>, query: Query) -> io::Result<Answer> {
         Query::Hardware(neighbours) => unless_the_disk_hangs(context, move |context| {
             json_answer(&watched(|| super::probe::measure(context, &neighbours))?)
         }),
+        Query::Disk => {
+            unless_the_disk_hangs(context, |context| json_answer(&crate::disk::measure(&context.dir, &[])?))
+        }
         query @ Query::Epoch(_) => {
             unless_the_disk_hangs(context, |context| answer_from_store(&context.store, query))
         }

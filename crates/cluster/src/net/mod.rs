@@ -8,6 +8,7 @@ mod query;
 mod roster;
 mod sender;
 mod server;
+mod turns;
 
 pub use self::messages::*;
 pub use self::ports::{Interface, Reserved, resolve};

@@ -14,6 +14,8 @@ use stratum_protocol::Machine;
 use stratum_protocol::agent::Wanted;
 use stratum_wire::{Credentials, Link};
 
+use super::turns::Turns;
+
 const CHUNK_BYTES: usize = 256 << 10;
 
 /// Tags of the frames of an answer. `WORKING` keeps a slow disk from passing for a dead machine.
@@ -45,6 +47,8 @@ pub enum Query {
     Trace,
     /// The machine's hardware, with its link measured against these addresses, if any.
     Hardware(Vec<SocketAddr>),
+    /// The machine's [`Disk`](stratum_planner::Disk), as far as it is free.
+    Disk,
     /// This many bytes, to time a link with.
     Filler(u64),
     /// A query that only this machine may answer. All agents show the same certificate, so nothing else proves
@@ -73,11 +77,16 @@ pub fn bytes_answer(bytes: anyhow::Result<Vec<u8>>) -> io::Result<Answer> {
 }
 
 /// Answers one query after another, until the link closes or idles.
-pub(super) fn serve(link: &Link, answer: &(impl Fn(Query) -> io::Result<Answer> + Sync)) -> io::Result<()> {
+pub(super) fn serve(
+    link: &Link,
+    turns: &Turns,
+    answer: &(impl Fn(Query) -> io::Result<Answer> + Sync),
+) -> io::Result<()> {
     link.set_timeout(2 * IDLE_CONNECTION);
-    let mut chunk = Vec::new();
     loop {
         let query = serde_json::from_slice(&link.recv(CHUNK_BYTES)?.1)?;
+        let _turn = turns.take(&query, || link.send(WORKING, &[]))?;
+        let mut chunk = Vec::new();
         let sent = while_working(link, || answer(query)).and_then(|mut bytes| {
             while bytes.by_ref().take(CHUNK_BYTES as u64).read_to_end(&mut chunk)? > 0 {
                 link.send(DATA, &chunk)?;

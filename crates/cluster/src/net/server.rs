@@ -9,6 +9,7 @@ use stratum_base::lock;
 use stratum_base::timeouts::{POLL, STALL_DEADLINE};
 use stratum_wire::{Link, Listener};
 
+use super::turns::Turns;
 use super::{Answer, Caller, Contact, Message, Query, query};
 use crate::process::background;
 
@@ -31,6 +32,7 @@ impl Drop for Server {
 struct Handlers<D, A> {
     deliver: D,
     answer: A,
+    turns: Turns,
     /// The number of each caller's newest connection. Older ones are no longer listened to.
     newest: Mutex<HashMap<Contact, u64>>,
 }
@@ -42,7 +44,8 @@ impl Server {
         deliver: impl Fn(Received) + Send + Sync + 'static,
         answer: impl Fn(Query) -> io::Result<Answer> + Send + Sync + 'static,
     ) -> Self {
-        let handlers = Arc::new(Handlers { deliver, answer, newest: Mutex::default() });
+        let handlers =
+            Arc::new(Handlers { deliver, answer, turns: Turns::default(), newest: Mutex::default() });
         let is_open = Arc::new(AtomicBool::new(true));
         let server = Self(is_open.clone());
         background("server", move || {
@@ -72,7 +75,7 @@ where
                 lock(&self.newest).insert(caller.contact, number);
                 background("receiver", move || self.receive(&link, Arc::new(caller), number));
             }
-            Ok(None) => drop(background("queries", move || query::serve(&link, &self.answer))),
+            Ok(None) => drop(background("queries", move || query::serve(&link, &self.turns, &self.answer))),
             Err(_) => {}
         }
     }

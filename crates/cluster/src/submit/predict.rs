@@ -1,15 +1,17 @@
 //! `stratum predict`: one pass of the run's nodes, gathered into a `.npy` file in the source's vertex order.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use stratum_base::{ByteSize, Refused};
+use stratum_base::{ByteSize, NodeId, Refused};
 use stratum_graph::Dataset;
 use stratum_job::Launcher;
 use stratum_node::control::Task;
+use stratum_planner::Disk;
 use stratum_protocol::{Epoch, Goal};
 use stratum_supply::Need;
 
@@ -21,6 +23,8 @@ use super::session::Session;
 use crate::archive::{Place, latest_saved};
 use crate::assignment::{Assignment, Subject};
 use crate::disk;
+use crate::net::Query;
+use crate::process::background;
 use crate::run_folder::RunFolder;
 
 /// A `.npy` header is padded to this, which leaves room for any shape.
@@ -76,6 +80,7 @@ pub fn predict(run: &Path, out: &Path, question: Question, user: &User) -> Resul
         let file = File::create(draft)?;
         let (mut session, assignment) = borrow_machines(folder, assignment, user)?;
         session.verdicts.require_trusted(epoch)?;
+        check_machines_room(&mut session, &assignment, embeddings)?;
         session.run_pass(&assignment.errand(Goal::Predict(epoch), Some(Task::Predict { embeddings })))?;
         gather(&mut session, embeddings, file)?;
         session.end_errand()?;
@@ -100,6 +105,42 @@ fn check_room(subject: &Subject, embeddings: bool, folder: &RunFolder, out: &Pat
         ensure!(needed.0 <= free.0, Refused(reason));
     }
     Ok(())
+}
+
+/// Refuses predictions that the disks of the nodes that make them cannot hold. Machines that are silent are left to the pass.
+fn check_machines_room(session: &mut Session, assignment: &Assignment, embeddings: bool) -> Result<()> {
+    let Assignment { spec, plan, subject, .. } = assignment;
+    let (predicted, tile_rows) = (subject.model.predicted(embeddings), subject.dataset.tile_rows as u64);
+    let bytes_of = |&node: &NodeId| {
+        let (partition, stage) = plan.cell_of(node);
+        let predicts = plan.layers[stage.index()].contains(&predicted.layer);
+        // The last tile may be nearly empty.
+        let rows = plan.counts[partition.index()].tiles.saturating_sub(1) * tile_rows;
+        u64::from(predicts) * 4 * rows * (1 + predicted.width as u64)
+    };
+    let mut asked = Vec::new();
+    for (machine, nodes) in spec.machines.iter().zip(&spec.slots) {
+        let bytes = nodes.iter().map(bytes_of).sum::<u64>();
+        if bytes > 0 && session.statuses.contains_key(machine) {
+            let (client, address) = (session.client.to(machine), session.address_of(machine)?);
+            let disk = background("disk", move || client.json::<Disk>(address, &Query::Disk));
+            asked.push((machine.clone(), bytes, disk));
+        }
+    }
+    session.meanwhile(move || {
+        let mut taken = BTreeMap::new();
+        for (machine, bytes, disk) in asked {
+            let Ok(Ok(disk)) = disk.join() else { continue };
+            let needed = taken.entry(disk.id).or_insert(0);
+            *needed += bytes;
+            let (needed, free) = (ByteSize(*needed), ByteSize(disk.free_bytes));
+            let reason = format!(
+                "the predictions take at least {needed} on the disk of machine {machine}, which has {free} free. Free some of it"
+            );
+            ensure!(needed.0 <= free.0, Refused(reason));
+        }
+        Ok(())
+    })
 }
 
 fn gather(session: &mut Session, embeddings: bool, file: File) -> Result<()> {

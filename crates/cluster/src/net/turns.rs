@@ -1,0 +1,102 @@
+//! Large answers are held in memory until they are sent, so only some are made at a time, however many machines ask.
+
+use std::io;
+use std::sync::{Condvar, Mutex, PoisonError};
+
+use stratum_base::lock;
+use stratum_base::timeouts::HEARTBEAT;
+use stratum_protocol::agent::Wanted;
+
+use super::Query;
+
+/// How many answers of one kind there are at once. Each takes up to 8 MB, and they share one link.
+pub(super) const AT_ONCE: usize = 32;
+
+/// A server's turns. Each kind of answer has its own, so that neither a slow bucket nor a restart holds up saving.
+#[derive(Default)]
+pub(super) struct Turns {
+    tiles: Kind,
+    stored_shards: Kind,
+    fresh_shards: Kind,
+}
+
+#[derive(Default)]
+struct Kind {
+    taken: Mutex<usize>,
+    freed: Condvar,
+}
+
+/// The right to hold one large answer.
+pub(super) struct Turn<'a>(&'a Kind);
+
+impl Turns {
+    /// Waits for the turn that `query` needs, if any, and calls `still_waiting` at every heartbeat.
+    pub fn take(
+        &self,
+        query: &Query,
+        still_waiting: impl Fn() -> io::Result<()>,
+    ) -> io::Result<Option<Turn<'_>>> {
+        let kind = match query {
+            Query::To(_, query) => return self.take(query, still_waiting),
+            // One who answers with tiles may first ask others for a header, which therefore never waits.
+            Query::Tiles(request) if !request.is_for_header() => &self.tiles,
+            Query::Epoch(Wanted::StoredShard(..)) => &self.stored_shards,
+            Query::Epoch(Wanted::FreshShard(..)) => &self.fresh_shards,
+            _ => return Ok(None),
+        };
+        loop {
+            let waited = kind.freed.wait_timeout_while(lock(&kind.taken), HEARTBEAT, |it| *it == AT_ONCE);
+            let (mut taken, _) = waited.unwrap_or_else(PoisonError::into_inner);
+            if *taken < AT_ONCE {
+                *taken += 1;
+                return Ok(Some(Turn(kind)));
+            }
+            drop(taken);
+            still_waiting()?;
+        }
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        *lock(&self.0.taken) -= 1;
+        self.0.freed.notify_one();
+    }
+}
+
+#[test]
+fn a_crowd_is_answered_a_few_at_a_time_and_holds_up_nothing_else() -> anyhow::Result<()> {
+    use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+    use std::sync::{Arc, RwLock};
+
+    let folder = tempfile::tempdir()?;
+    let credentials = stratum_wire::Credentials::create(&folder.path().join("credentials"))?;
+    let listener = stratum_wire::Listener::bind(([127, 0, 0, 1], 0).into(), credentials.clone())?;
+    let (address, client) = (listener.local_addr(), super::Client::new(credentials));
+    let shared = Arc::new((AtomicUsize::new(0), RwLock::new(())));
+    let (begun, disk) = &*shared;
+    let theirs = shared.clone();
+    let _server = super::Server::start(listener, drop, move |query| {
+        if matches!(query, Query::To(..)) {
+            theirs.0.fetch_add(1, SeqCst);
+            drop(theirs.1.read());
+        }
+        super::json_answer(&7)
+    });
+    let piece = Query::Epoch(Wanted::StoredShard(1, 0, 0)).to(&"a".into());
+    std::thread::scope(|scope| {
+        let held_up = disk.write();
+        let crowd = Vec::from_iter((0..AT_ONCE + 8).map(|_| scope.spawn(|| client.bytes(address, &piece))));
+        while begun.load(SeqCst) < AT_ONCE && !crowd.iter().any(|it| it.is_finished()) {
+            std::thread::sleep(HEARTBEAT / 10);
+        }
+        std::thread::sleep(2 * HEARTBEAT);
+        assert_eq!(client.bytes(address, &Query::Epoch(Wanted::Manifest(1)))?, b"7");
+        assert_eq!(begun.load(SeqCst), AT_ONCE);
+        drop(held_up);
+        for asker in crowd {
+            assert_eq!(asker.join().expect("no panic")?, b"7");
+        }
+        Ok(())
+    })
+}

@@ -12,3 +12,6 @@ placement group. `predict` now collects and releases too.
 
 **Tests,** both expected to fail: `test_a_run_goes_on_while_the_file_system_of_its_mirrors_hangs` and
 `test_a_run_that_finishes_unattended_gives_its_machines_back`.
+
+The test of the hung mirrors once passed by mistake, on a very busy host. The likely cause is that the log was over 50 epochs behind when the hang began.
+It now counts only epochs that come five seconds or more into the hang.

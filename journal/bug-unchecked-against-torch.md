@@ -1,4 +1,4 @@
-# Issue 29: Nothing held a trace against torch
+# Nothing held a trace against torch
 
 **How it showed.** Every hunt found modules that trained as another model, with hashes equal to the reference's.
 

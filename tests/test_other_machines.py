@@ -182,5 +182,7 @@ def test_a_run_goes_on_while_the_file_system_of_its_mirrors_hangs(lab):
     for ledger in job.run.folder.glob("machines/*/ledger"):
         os.mkfifo(fifo := lab.fresh("fifo"))
         fifo.replace(ledger)
+    # The log may be many of these short epochs behind, and those prove nothing.
+    time.sleep(5)
     goal = job.run.latest_epoch() + 50
     wait_until("more epochs", lambda: job.run.latest_epoch() >= goal, seconds=10)

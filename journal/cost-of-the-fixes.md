@@ -1,0 +1,11 @@
+# What the fixes of c4cd5c8's bugs cost together
+
+| seconds an epoch, as the median of three runs (and their range) | c4cd5c8 | 5b27e78 | |
+|---|---|---|---|
+| GCNII 8 x 256 on 200,000 vertices, as 8 x 2, float32 | 1.66 (1.65 to 1.70) | 1.73 (1.73 to 1.76) | 4% longer |
+| the same in int8 | 1.07 (1.07 to 1.14) | 1.23 (1.21 to 1.26) | 15% longer |
+| GCNII 8 x 16 on 2,000 vertices, as 4 x 1, where saving sets the pace | 0.0133 (0.0132 to 0.0135) | 0.0151 (0.0149 to 0.0151) | 2 ms longer |
+
+The two builds ran in turns on one idle host of 32 EPYC cores, with emulated machines. They gave the same bits, and neither stalled. Most of the difference in the first two rows
+matches the [guard on a thread's rows](bug-flipped-bit-in-hand.md). Nothing was measured on separate machines, where the fixed buffers of sockets may cost more.
+Each bug's page has its own costs, and the [changelog](../CHANGELOG.md) has those that a user meets.

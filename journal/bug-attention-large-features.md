@@ -20,4 +20,5 @@ where its rows cancel, so their sizes are summed apart.
 **Tried again.** GAT with 1, 4 and 16 heads and `GENConv`, on features from 30 to 1e8, with SGD, Adam and dropout. Heads of one column were still wrong: from 1e5 on, `GENConv`'s gradient was ten times
 as far from float64 as torch's, and the check against torch refused it and GAT with 16 heads. A source's threshold follows all of its edges, so the saturated ones hid the real gradient of the others. The tape now finds
 each softmax (`model/src/softmax.rs`), and takes the heads whose denominator is exactly 1 out of the scores' gradient before it is summed. The threshold stays for repeated edges: without it GAT was still 1% off at 1e6.
-With both, 28 such gradients were within 2.5 times torch's own error. It costs a softmax of slope 1 one more exchange. The test is `test_nor_does_one_with_a_column_to_each_head`.
+With both, 36 of 37 such gradients were within about four times torch's own error. One, of one head at 1e5, was 5e-4 off where torch's was 2e-5, and we did not find why.
+It costs a softmax of slope 1 one more exchange. The test is `test_nor_does_one_with_a_column_to_each_head`, whose GAT was seen to fail without the fix, and whose `GENConv` was not.

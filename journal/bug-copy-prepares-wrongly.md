@@ -13,3 +13,5 @@ in every part.
 `::test_a_copy_inside_another_module_prepares_nothing_of_its_own`, seen to fail without the fix.
 
 **Cost.** One more trace in `to_pyg()`. Whoever prepared the arrays by hand for `encode` must stop.
+
+**Tried again.** A trained backbone in a `ModuleDict`, with a hook and a `partial`, on an undirected, normalised, weighted graph: the second copy predicted as the run did.

@@ -14,6 +14,7 @@ it excuses what a change in the inputs' last digits would explain, and these are
 `edge_formulas.learned_maximum`). No formula runs against the edges or under learned attention, so those are still multiplied out, and are a known issue.
 
 **Test.** `test_close_positions_are_subtracted_before_they_are_multiplied` and `test_and_before_their_difference_is_weighed` in `tests/oracle/test_magnitudes.py`.
+Their maxima and weighted sums were seen to fail without the fix.
 
 **Cost.** Such layers get other bits, and one more exchange, of three times the positions' width.
 

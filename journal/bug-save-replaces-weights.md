@@ -11,3 +11,5 @@ the file's checksum, so earlier runs would not have resumed.
 **Test.** `tests/oracle/test_trained_copy.py::test_saving_a_job_replaces_no_other_file`, seen to fail without the fix.
 
 **Cost.** Saving different modules under one name leaves the earlier files there.
+
+**Tried again.** Files of the user's under the old name and both new ones, and a link under the next, were all left as they were.

@@ -12,3 +12,5 @@ name.
 fail without the fix.
 
 **Cost.** None.
+
+**Tried again.** A traced GCN with BatchNorm trained from a job file without `initial_weights`.

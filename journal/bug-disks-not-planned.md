@@ -22,4 +22,5 @@ share a network file system are still taken to have a disk each.
 Its cases for shared disks, copies, the run's folder and `"all"` failed on the old build. Those for staleness were not run there, but are the script's.
 On short disks training waits for each save, and says so.
 
-**Tried again.** Runs that the old build had trained on disks of 200 and 300 MB resumed on them.
+**Tried again.** Runs that the old build had trained on disks of 140 to 300 MB resumed on them. It filled those of 80 and 100 MB.
+On 120 MB it trained, and the resumption is now refused with advice, since the worst case of 111 MB reaches into the tenth that is left free.

@@ -13,7 +13,7 @@ use std::time::Instant;
 
 use stratum_base::timeouts::SCRUB_REST;
 use stratum_protocol::Epoch;
-use stratum_protocol::store::{Checksum, Store, is_verdict, shard_path};
+use stratum_protocol::store::{Checksum, Contents, Store, is_verdict, shard_path};
 
 use super::{Folder, create_private, piece_at, store_at};
 use crate::process::background;
@@ -44,16 +44,21 @@ impl Mirror {
     }
 }
 
-/// The store in `own`, with `mirror` as its mirror. Each first gets what only the other has.
+/// The store in `own`, with `mirror` as its mirror. Each first gets what only the other has. An error of reading
+/// that hides which is the later changes neither.
 pub fn mirrored(own: &Path, mirror: &Path) -> io::Result<Store<Folder>> {
     create_private(mirror)?;
     let sides = [mirror, own].map(store_at);
-    let standing = |side: &Store<Folder>| {
-        let found = side.survey(0);
-        (found.commit_log.next_epoch(), found.commit_log_intact)
-    };
+    let [in_mirror, in_own] = sides.each_ref().map(|side| side.survey(0));
+    // What cannot be read may be the later of the two. Only a whole mirror is known to have all that counted as stored.
+    let is_whole = in_mirror.commit_log_intact && in_mirror.commit_log.next_epoch() > 0;
+    if in_mirror.is_partial || (in_own.is_partial && !is_whole) {
+        let folder = if in_mirror.is_partial { mirror } else { own }.display();
+        return Err(io::Error::other(format!("the ledger or the epochs in {folder} cannot be read")));
+    }
+    let standing = |found: &Contents| (found.commit_log.next_epoch(), found.commit_log_intact);
     let [ahead, behind] =
-        if standing(&sides[0]) < standing(&sides[1]) { [&sides[1], &sides[0]] } else { sides.each_ref() };
+        if standing(&in_mirror) < standing(&in_own) { [&sides[1], &sides[0]] } else { sides.each_ref() };
     // Checkpoints come first, so that no record is ever without its own.
     for epoch in &ahead.epochs() | &behind.epochs() {
         let good = sides.each_ref().map(|side| side.check(epoch).ok());
@@ -139,7 +144,7 @@ fn copy_files(from: &Path, to: &Path) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use stratum_protocol::store::Manifest;
+    use stratum_protocol::store::{Disk, Manifest};
     use stratum_protocol::{Facts, Record};
 
     use super::*;
@@ -182,6 +187,43 @@ mod tests {
         for found in [&own, &mirror].map(|side| store_at(side).survey(usize::MAX)) {
             assert_eq!((found.copies.len(), found.commit_log.since(0).len()), (3, 3));
         }
+        Ok(())
+    }
+
+    /// A link to itself gives an error of reading, even to root, and can be renamed over like any file.
+    fn make_unreadable(path: &Path) -> io::Result<()> {
+        std::fs::remove_file(path)?;
+        std::os::unix::fs::symlink(path, path)
+    }
+
+    #[test]
+    fn a_stale_ledger_replaces_no_mirrored_one_that_cannot_be_read() -> io::Result<()> {
+        let folder = tempfile::tempdir()?;
+        let [stale, own, mirror] = ["stale", "own", "mirror"].map(|name| folder.path().join(name));
+        let open = |host: &Path| create_private(host).and_then(|()| mirrored(host, &mirror));
+        let mut latest = None;
+        for host in [&stale, &own] {
+            let (settings, facts) = Default::default();
+            latest = Some(Record::after(latest.as_ref(), &settings, "w".into(), Vec::new(), facts));
+            open(host)?.record(latest.as_slice())?;
+        }
+        let ledger = mirror.join("ledger");
+        let lines = std::fs::read(&ledger)?;
+        make_unreadable(&ledger)?;
+        let outcome = open(&stale);
+        assert!(ledger.is_symlink(), "the mirror's ledger was replaced");
+        assert!(outcome.is_err() && open(&folder.path().join("empty")).is_err());
+        std::fs::remove_file(&ledger)?;
+        std::fs::write(&ledger, &lines)?;
+        // A host's own has nothing that counted as stored and is not in the mirror.
+        make_unreadable(&own.join("ledger"))?;
+        for host in [&stale, &own] {
+            assert_eq!(open(host)?.0.read("ledger")?, lines);
+        }
+        // That holds only while the mirror is whole.
+        make_unreadable(&own.join("ledger"))?;
+        std::fs::write(&ledger, [&lines[..lines.len() - 2], b"x\n"].concat())?;
+        assert!(open(&own).is_err() && own.join("ledger").is_symlink());
         Ok(())
     }
 }

@@ -16,3 +16,6 @@ unfixed build (seen). The batch job is tested by its arguments only, not under S
 
 **Tried again.** A redo that lost two machines, one after the other, waited for both for ever. Those that the nodes last started without
 no longer count. `a_redo_outlives_the_loss_of_one_machine_after_another` in `simulation/tests/waits.rs` fails with that taken out (seen).
+
+**Reviewed.** That test destroys every copy, and the checker's excuse for it, `may_lose_all`, never ended. It now ends once the saved epoch
+has its copies again, and until then the initial epoch must keep its own. `a_redo_outlives_a_second_fault_at_any_time` broke nothing.

@@ -100,6 +100,20 @@ def test_labels_that_are_all_equal_give_no_perfect_r2(tmp_path, label):
     assert job.reference(job.run).history[-1].val_score is None
 
 
+@pytest.mark.parametrize("label", [0.0, 0.1, 3.0])
+def test_a_target_of_equal_labels_counts_as_zero_beside_others(tmp_path, label):
+    graph = graphs.regression()
+    rows = graph["val_mask"]
+    graph["y"][rows, 0] = label
+    dataset = stratum.Dataset.from_arrays(tmp_path / "data", **graph)
+    job = stratum.Job(dataset, tmp_path / "run", MODEL, training=stratum.Training(epochs=1))
+    run = job.reference(job.run)
+    with torch.no_grad():
+        outputs = run.to_pyg()(torch.tensor(graph["x"]), torch.tensor(graph["edge_index"])).numpy()
+    other = metrics.r2_score(graph["y"][rows, 1], outputs[rows, 1])
+    assert run.history[-1].val_score == pytest.approx(other / 2, abs=1e-5)
+
+
 def test_training_starts_from_given_weights(twins, tmp_path):
     given = twins("messy", MODEL, Adam(lr=0.01), seed=5)[0].weights()
     safetensors.numpy.save_file(given, tmp_path / "given.safetensors")

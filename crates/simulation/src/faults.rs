@@ -80,7 +80,7 @@ impl World {
     /// Deals a fault.
     pub fn strike(&mut self, fault: Fault) {
         self.trace(format_args!("strike {fault:?}"));
-        (self.checker.is_troubled, self.checker.struck_at) = (true, Some(self.now));
+        self.checker.is_troubled = true;
         self.checker.lacks_a_copy |= matches!(fault, Fault::Rot(_) | Fault::EmptyDisk(_) | Fault::OldDisk(_));
         self.checker.note_victims(self.held_away(fault), Some(self.now));
         self.cuts.extend(self.cuts_of(fault));
@@ -280,7 +280,8 @@ pub fn simulate_saving_every(
             dealt += 1;
         }
         held.into_iter().for_each(|fault| world.heal(fault));
-        world.run_to_epoch(world.saved() + 40 * save_every)?;
+        // Epochs that were committed beyond a cut are told in one instant, and do not show that the run is well.
+        world.run_to_epoch(world.saved().max(world.committed()) + 40 * save_every)?;
         world.run_until_repaired()?;
         world.checker.is_troubled = false;
         world.run_to_epoch(world.saved() + 2 * save_every)?;

@@ -92,7 +92,7 @@ impl World {
         spec.others =
             self.hosts.iter().map(|it| it.name.clone()).filter(|it| !spec.machines.contains(it)).collect();
         change(&mut spec);
-        (self.checker.is_troubled, self.checker.struck_at) = (true, Some(self.now));
+        self.checker.is_troubled = true;
         let id = self.submitter.file(spec, None);
         self.follow(id);
     }
@@ -132,7 +132,7 @@ impl World {
 
     /// The first node of `host` gives its generation up if it is at work, naming the first node of `peer` if any.
     pub fn fail_node(&mut self, host: usize, cause: Cause, peer: Option<usize>) {
-        (self.checker.is_troubled, self.checker.struck_at) = (true, Some(self.now));
+        self.checker.is_troubled = true;
         let peer = peer.and_then(|peer| self.hosts[peer].nodes().next()).map(|(id, _)| id);
         let Some(up) = &mut self.hosts[host].up else { return };
         let Some((&id, node)) = up.nodes.iter_mut().next() else { return };

@@ -5,7 +5,7 @@ use stratum_simulation::{Bug, simulate, simulate_lasting, simulate_saving_every}
 
 #[test]
 fn no_schedule_breaks_a_promise() {
-    (0..1000).into_par_iter().chain([10_091, 1_005_283]).for_each(|seed| {
+    (0..1000).into_par_iter().chain([10_091, 27_052, 1_005_283]).for_each(|seed| {
         simulate(seed, None, false).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
     });
 }
@@ -36,4 +36,11 @@ fn planted_bugs_are_caught() {
         let broken = (0..100).find_map(|seed| simulate(seed, Some(bug), false).err());
         assert!(broken.as_ref().is_some_and(|broken| broken.contains(complaint)), "{bug:?} gave {broken:?}");
     }
+}
+
+/// A known issue: five requests in a row are held up, which the checker does not count as a fault.
+#[test]
+#[should_panic(expected = "with no fault, etcd answers, but refuses")]
+fn an_etcd_that_is_only_slow_is_not_said_to_refuse_writes() {
+    simulate(18_686, None, false).unwrap();
 }

@@ -167,3 +167,73 @@ fn training_goes_on_and_disks_stay_small_when_one_machine_of_few_hosts_fails_for
     let broken: Vec<_> = broken.collect();
     assert!(broken.is_empty(), "{}", broken.join("\n"));
 }
+
+#[test]
+fn a_redo_outlives_a_second_fault_at_any_time() {
+    let schedule = |seed: u64| -> Outcome {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let mut world = training(Setup { machines: 4, spares: 2, seed, ..Setup::default() })?;
+        world.run_to_epoch(60)?;
+        world.strike(Blackout);
+        world.spoil_all();
+        world.heal(Blackout);
+        let up_to = world.committed();
+        world.amend(|spec| spec.leave = Some(Leave { up_to, without: Vec::new() }));
+        world.run(seconds(1.0))?;
+        world.kill_train();
+        world.run(seconds(8.0 + 20.0 * rng.f64()))?;
+        world.strike(Unplug(3));
+        world.run(seconds(45.0 * rng.f64()))?;
+        let fault = [KillCoordinator, PowerLoss(rng.usize(..3)), FullDisk(4), EtcdDown][rng.usize(..4)];
+        world.suffer(fault, seconds(30.0 * rng.f64()))?;
+        world.run(seconds(150.0))?;
+        if world.committed() > up_to { Ok(()) } else { Err(format!("{fault:?} ended the redo")) }
+    };
+    (0..60).into_par_iter().for_each(|seed| schedule(seed).unwrap_or_else(|it| panic!("{seed}: {it}")));
+}
+
+#[test]
+fn a_spare_that_cannot_fetch_holds_nothing_up_after_a_second_fault() {
+    let schedule = |seed: u64| -> Outcome {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let mut world = training(Setup { spares: 2, machines_per_kernel: 3, seed, ..Setup::default() })?;
+        let lasting = [Cut(0, 3), OneWay(0, 3), OneWay(3, 0), Cut(1, 3)][rng.usize(..4)];
+        world.strike(lasting);
+        world.strike(if rng.bool() { Cut(0, 4) } else { Unplug(4) });
+        for _ in 0..3 {
+            world.run(seconds(25.0 * rng.f64()))?;
+            let passing = [KillCoordinator, PowerLoss(3), Unplug(0), Freeze(3)][rng.usize(..4)];
+            world.suffer(passing, seconds(12.0 * rng.f64()))?;
+        }
+        world.run_to_epoch(world.saved() + 100).map(drop)
+    };
+    (0..60).into_par_iter().for_each(|seed| schedule(seed).unwrap_or_else(|it| panic!("{seed}: {it}")));
+}
+
+#[test]
+fn a_machine_that_is_back_after_being_named_as_gone_stays_back_through_other_faults() {
+    let schedule = |seed: u64| -> Outcome {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let (machines, spares) = [(3, 1), (4, 0)][rng.usize(..2)];
+        let epoch = seconds(8.0);
+        let setup = Setup { machines, spares, machines_per_kernel: 3, epoch, seed, ..Setup::default() };
+        let mut world = training(setup)?;
+        world.strike(PowerLoss(3));
+        world.amend(|spec| spec.gone = vec![name(3)]);
+        world.run(seconds(30.0 * rng.f64()))?;
+        world.heal(PowerLoss(3));
+        world.run(seconds(10.0 * rng.f64()))?;
+        let passing = [KillCoordinator, KillNode(0), Blackout, OldEtcd, EtcdDown][rng.usize(..5)];
+        world.suffer(passing, seconds(10.0 * rng.f64()))?;
+        world.run_to_epoch(world.saved() + 3)?;
+        let other = world.holders(world.saved())[0];
+        world.strike(EmptyDisk(other));
+        world.strike(Blackout);
+        world.heal(EmptyDisk(other));
+        (0..3).filter(|&host| host != other).for_each(|host| world.heal(PowerLoss(host)));
+        world.run(seconds(40.0))?;
+        world.heal(PowerLoss(3));
+        world.run_to_epoch(world.saved() + 2).map(drop).map_err(|broken| format!("{passing:?}: {broken}"))
+    };
+    (0..60).into_par_iter().for_each(|seed| schedule(seed).unwrap_or_else(|it| panic!("{seed}: {it}")));
+}

@@ -48,13 +48,16 @@ impl World {
     }
 
     /// The latest saved epoch or a later one has all its copies, whenever the power fails. One may be missing
-    /// until harm to a disk has been repaired.
-    pub(crate) fn check_nothing_saved_is_lost(&self) -> Result<(), String> {
+    /// until harm to a disk has been repaired. If a script has destroyed them all, the initial epoch stands in until they are back.
+    pub(crate) fn check_nothing_saved_is_lost(&mut self) -> Result<(), String> {
         let saved = self.checker.saved;
         let epochs = BTreeSet::from_iter(self.hosts.iter().flat_map(Host::epochs));
         let needed = COPIES - usize::from(self.checker.lacks_a_copy);
-        let is_excused = saved == 0 || self.checker.may_lose_all;
-        ensure(is_excused || epochs.range(saved..).any(|&epoch| self.copies(epoch) >= needed), || {
+        if self.checker.may_lose_all {
+            self.checker.may_lose_all = epochs.range(saved..).all(|&epoch| self.copies(epoch) < COPIES);
+            return ensure(self.copies(0) >= COPIES, || "a redo has lost a copy of the initial epoch".into());
+        }
+        ensure(saved == 0 || epochs.range(saved..).any(|&epoch| self.copies(epoch) >= needed), || {
             format!("saved epoch {saved} is left on {} machines", self.copies(saved))
         })
     }

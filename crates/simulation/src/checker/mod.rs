@@ -26,7 +26,7 @@ pub struct Checker {
     pub lacks_a_copy: bool,
     /// Whether a script has taken the run beyond the promise that it resumes from the latest epoch.
     pub may_go_back: bool,
-    /// Whether it has destroyed every copy of that epoch.
+    /// Whether it has destroyed every copy of that epoch, which has yet to be computed again.
     pub may_lose_all: bool,
     /// The nodes that have finished each epoch, in each generation.
     finished: BTreeMap<Epoch, BTreeMap<GenerationId, BTreeSet<NodeId>>>,
@@ -47,8 +47,6 @@ pub struct Checker {
     dead: BTreeMap<NodeId, Time>,
     /// Whether a fault has been dealt since the run was last plainly well.
     pub is_troubled: bool,
-    /// When the last fault was dealt.
-    pub struck_at: Option<Time>,
 }
 
 fn ensure(holds: bool, broken: impl FnOnce() -> String) -> Result<(), String> {
@@ -146,9 +144,7 @@ impl Checker {
                 self.saved = *epoch;
             }
             Event::Stalled(stall) => {
-                // The epochs by which a run looks well may all have been saved beyond a cut, and told in one instant.
-                let is_due = self.struck_at.is_some_and(|at| now <= at + STALL_DEADLINE);
-                ensure(self.is_troubled || is_due, || format!("with no fault, {}", stall.reason))?;
+                ensure(self.is_troubled, || format!("with no fault, {}", stall.reason))?;
                 self.victims.retain(|node, _| !stall.unreachable.contains(node));
                 self.dead.retain(|node, _| !stall.unreachable.contains(node));
                 self.stall = Some(stall.unreachable.clone());

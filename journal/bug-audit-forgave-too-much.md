@@ -1,6 +1,6 @@
 # G7: The audit forgave too much (partly open)
 
-**How it showed.** Reading the records found seven bugs that the checker had passed, and the clients that found the rest were no part of the project.
+**How it showed.** Reading the records found bugs that the checker had passed, and the clients that found the rest were no part of the project.
 
 **Fix.** `make audit` has clients (`--clients`), and five faults that take `train` away. The checker now also finds these:
 
@@ -20,4 +20,4 @@
 
 **What remains** is at the foot of [the list](../tests/audit/PROMISES.md). The audit has neither Ray nor Slurm.
 
-**Cost.** None to a run. The tests take a second.
+**Cost.** `make audit` now fails when it meets N6, N7 or N8 of [the third check](promise-checks.md). None to a run. The tests take a second.

@@ -22,3 +22,6 @@ as far from float64 as torch's, and the check against torch refused it and GAT w
 each softmax (`model/src/softmax.rs`), and takes the heads whose denominator is exactly 1 out of the scores' gradient before it is summed. The threshold stays for repeated edges: without it GAT was still 1% off at 1e6.
 With both, 36 of 37 such gradients were within about four times torch's own error. One, of one head at 1e5, was 5e-4 off where torch's was 2e-5, and we did not find why.
 It costs a softmax of slope 1 one more exchange. The test is `test_nor_does_one_with_a_column_to_each_head`, whose GAT was seen to fail without the fix, and whose `GENConv` was not.
+
+**Open.** Of 32 more GATs of one head, on features from 1e4 to 3e5, one was 13 to 16 times as far from float64 as torch, and in a dozen torch was over ten times as far as Stratum.
+That looks like the luck of rounding, which we did not prove. The case at 5e-4 was not found again. The new one is `test_a_softmax_that_is_nearly_saturated_keeps_five_digits`, expected to fail.

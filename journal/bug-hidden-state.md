@@ -15,7 +15,10 @@ they decouple.
 seen to fail without the fix.
 
 **Cost.** Tracing takes about 30% longer. At first a counter that is only for logging was refused too; now the trace is
-repeated with a stand-in for it that can only be added to. One that is read, even to print it, is refused. The clock,
+repeated with a stand-in for it that can only be added to. One that is read, but for a message, is refused. The clock,
 files, and objects of other installed packages are not watched.
 
-**Tried again.** Counters, logs, hooks, stored activations and `checkpoint` trained as in torch. [Two harmless globals](hunt-through-python.md) are refused that once were not.
+**Tried again.** Counters, logs, hooks, stored activations and `checkpoint` trained as in torch. [Two harmless globals](hunt-through-python.md) were refused that once were not: a counter in a message, and a stored time.
+The stand-in now takes the place of whatever number is stored, before the next instruction, and answers only in statements that do nothing but write a message (`logs.py`).
+`test_a_count_in_a_message_or_a_stored_time_changes_nothing` was seen to fail without that. A count that goes to a logger of the user's own, or whose source
+cannot be read, is still refused; the first has a test that is expected to fail.

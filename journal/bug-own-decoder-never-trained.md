@@ -16,3 +16,5 @@ a square matrix that only the script applies, cannot be told from a spare layer,
 
 **Tried again.** Decoders with other names were only warned of. One is now also known by its shape: it takes two tensors
 or two embeddings side by side, makes one number of an embedding, or is a table with the embeddings' width.
+
+**Open.** Refusing the square one would refuse spare layers that train rightly. `test_so_is_a_square_one_that_only_the_script_applies` is expected to fail.

@@ -10,6 +10,6 @@ Each case trained four epochs with `Job.reference`. The change of its weights wa
 | 3 earlier runs, resumed on a cluster | BatchNorm, GAT, `PointNetConv` | Python refuses the last, whose trace has changed. `stratum train` and `to_pyg()` take it |
 | 1, in int8 | columns in other units | [they were zeroed](bug-int8-loses-small-columns.md) |
 
-Two modules that once trained rightly are now refused, with their line, as state that changes from call to call: one formats a global counter into a log message, and one stores the time in a global.
+Two modules that once trained rightly were refused as state that changes from call to call, [until that was mended](bug-hidden-state.md): one formats a global counter into a log message, and one stores the time in a global.
 Cases with dropout were only seen to run. Two GATs whose steps are chaotic (features near 1,000, and of 1e8) ended 40 to 50 times as far from float64 as torch did. Their first gradients were as near as torch's, so
 we took that for chance, and did not prove it. Links, typed graphs and new graphs were not hunted.

@@ -1,7 +1,9 @@
 """What a module or a loss keeps between calls is found wherever it is, and left as it was."""
 
 import itertools
+import logging
 import random
+import time
 import types
 from functools import partial
 
@@ -19,6 +21,7 @@ from oracle.plain import WIDTH, around
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 
 STEPS, DICE = 0, np.random.default_rng(0)
+STARTED, SPENT = None, 0.0
 
 
 def count_globally():
@@ -113,6 +116,96 @@ def test_what_is_only_counted_or_logged_changes_nothing(bench):
     bench.run(around(counted), loss=loss)
     assert (log, tally.steps, tally.evaluations) == ([], 0, 0)
     bench.assert_refused("log` changes", around(lambda m, h, g: counted(m, h, g) * (len(log) < 99)))
+
+
+def printing(x):
+    count_globally()
+    print(f"step {STEPS:4d}", STEPS)
+    return x
+
+
+def logging_now_and_then(x):
+    count_globally()
+    message = f"step {STEPS}"
+    if STEPS % 100 == 0:
+        logging.getLogger(__name__).info(message)
+    logging.getLogger(__name__).warning("step %d", STEPS)
+    return x
+
+
+def timing(x):
+    global STARTED, SPENT
+    STARTED = time.perf_counter()
+    SPENT += time.perf_counter() - STARTED
+    return x
+
+
+def reading_its_message(x):
+    count_globally()
+    message = f"step {STEPS}"
+    print(message)
+    return x if len(message) < 10 else -x
+
+
+def doing_more_than_printing(x):
+    count_globally()
+    if STEPS > 9999:
+        print("warmed up")
+        x = -x
+    return x
+
+
+def reading_the_stored_time(x):
+    global STARTED
+    STARTED = time.perf_counter()
+    return x if STARTED < 1e12 else -x
+
+
+def used_by(user, habit):
+    if user == "module":
+        return {"make": around(lambda m, h, g: habit(h))}
+    return {"make": around(lambda m, h, g: h), "loss": lambda z, y: F.cross_entropy(habit(z), y)}
+
+
+@pytest.mark.parametrize("user", ["module", "loss"])
+@pytest.mark.parametrize("habit", [printing, logging_now_and_then, timing])
+def test_a_count_in_a_message_or_a_stored_time_changes_nothing(bench, monkeypatch, habit, user):
+    for name, value in {"STEPS": 0, "STARTED": None, "SPENT": 0.0}.items():
+        monkeypatch.setitem(globals(), name, value)
+    bench.assert_trains_as_in_torch(**used_by(user, habit))
+
+
+@pytest.mark.parametrize("user", ["module", "loss"])
+@pytest.mark.parametrize(
+    "habit", [reading_its_message, doing_more_than_printing, reading_the_stored_time]
+)
+def test_one_that_decides_the_result_is_refused(bench, habit, user):
+    bench.assert_refused("trace is made once", **used_by(user, habit))
+
+
+def test_so_is_a_time_that_marks_the_first_call_or_that_the_loss_reads(bench, monkeypatch):
+    monkeypatch.setitem(globals(), "STARTED", None)
+    bench.assert_refused(
+        "earlier calls", around(lambda m, h, g: timing(-h if STARTED is None else h))
+    )
+    bench.assert_refused(
+        "trace is made once",
+        around(lambda m, h, g: timing(h)),
+        loss=lambda z, y: F.cross_entropy(z if STARTED < 1e12 else -z, y),
+    )
+
+
+@pytest.mark.xfail(strict=True, reason="a function of the user's own might read the message")
+def test_a_count_may_be_formatted_for_a_logger_of_ones_own(bench):
+    def note(message):
+        print(message)
+
+    def noting(m, h, g):
+        count_globally()
+        note(f"step {STEPS}")
+        return h
+
+    bench.run(around(noting))
 
 
 def test_a_count_that_the_module_and_the_loss_share_is_refused(bench):

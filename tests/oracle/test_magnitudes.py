@@ -22,7 +22,7 @@ pytestmark = pytest.mark.filterwarnings("ignore::stratum.StratumWarning")
 def check(tmp_path):
     """Holds each weight's gradient, or with `by_row` each row's, to float64's."""
 
-    def check(make, graph, by_row=False):
+    def check(make, graph, by_row=False, times=10):
         torch.manual_seed(0)
         dataset = stratum.Dataset.from_arrays(tmp_path / "data", **graph)
         training = stratum.Training(epochs=1, eval_every=0)
@@ -37,7 +37,7 @@ def check(tmp_path):
                 axis = -1 if by_row else None
                 size = np.linalg.norm(exact[name], axis=axis)
                 a, b = (np.linalg.norm(it[name] - exact[name], axis=axis) for it in (ours, single))
-                assert np.all(a <= np.maximum(1e-5 * size, 10 * b)), (name, a / size, b / size)
+                assert np.all(a <= np.maximum(1e-5 * size, times * b)), (name, a / size, b / size)
         on_cluster = job.train(progress=False).history[0]
         assert on_cluster.weights_sha256 == run.history[0].weights_sha256
 
@@ -49,6 +49,18 @@ def test_a_saturated_softmax_passes_no_rounding_error_back(check, scale, heads):
     graph = graphs.directed()
     graph["x"] *= np.float32(scale)
     check(lambda: pyg.GAT(FEATURES, 16, 2, CLASSES, heads=heads), graph)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is 8e-5 off, and torch 6e-6")
+def test_a_softmax_that_is_nearly_saturated_keeps_five_digits(check):
+    def make():
+        torch.manual_seed(1)
+        return pyg.GAT(FEATURES, 16, 2, CLASSES)
+
+    graph = graphs.directed()
+    graph["x"] *= np.float32(1e4)
+    # torch's own error is no yardstick here, since it may differ from processor to processor.
+    check(make, graph, times=0)
 
 
 class Softmaxed(nn.Module):

@@ -269,6 +269,13 @@ def test_a_decoder_that_would_never_be_trained_is_refused(bench, recwarn):
         bench.run(partial(Linker, spare=linear), links)
 
 
+@pytest.mark.xfail(
+    strict=True, reason="it cannot be told from a spare layer, and is only warned of"
+)
+def test_so_is_a_square_one_that_only_the_script_applies(bench):
+    bench.assert_refused("never trained", partial(Linker, judge=linear), graphs.linked())
+
+
 def tying(aggregate):
     """Rows that are equal at first, though each is its own function of the weights."""
 

@@ -18,14 +18,15 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from numbers import Number
-from typing import Any, NoReturn, TypeVar
+from typing import Any, TypeVar
 
 import numpy as np
 import torch
 from torch.nn import Module
 from torch.nn.parameter import is_lazy
 
-from stratum.tracing.refusal import Unsupported, is_users_module
+from stratum.tracing.logs import is_logging
+from stratum.tracing.refusal import Unsupported, is_users, is_users_module
 
 # Anything larger is data, and no counter.
 _MOST_ENTRIES = 10_000
@@ -245,24 +246,71 @@ class Watch:
                     yield thing, key
 
 
-class _Tally:
-    """Stands for a counter or a log. It can be added to, and nothing can be learned from it."""
+def _for_a_message(read: Callable[..., Any]) -> Any:
+    """A method that reads a made-up number for a message, and refuses any other reader."""
 
-    def _add(self, _: Any) -> "_Tally":
+    def method(_: Any, *others: Any) -> Any:
+        if not is_logging(sys._getframe(1)):
+            raise Unsupported("it reads a count of calls, and a trace is made once. Keep it fixed")
+        return read(1, *others)
+
+    return method
+
+
+class _Tally:
+    """Stands for a counter, a time or a log. Only a message can learn anything from it."""
+
+    def _add(self, *_: Any) -> "_Tally":
         return self
 
-    def _refuse(self, *_: Any) -> NoReturn:
-        raise Unsupported("it reads a count of calls, and a trace is made once. Keep it fixed")
+    __add__ = __radd__ = __sub__ = __rsub__ = append = extend = _add
+    __mul__ = __rmul__ = __truediv__ = __floordiv__ = __mod__ = __round__ = _add
+    __bool__ = __eq__ = __ne__ = __lt__ = __le__ = __gt__ = __ge__ = _for_a_message(
+        lambda *_: False
+    )
+    __hash__ = __len__ = __index__ = _for_a_message(int)
+    __repr__, __format__, __float__ = map(_for_a_message, (repr, format, float))
 
-    __add__ = __radd__ = __sub__ = append = extend = _add
-    __bool__ = __eq__ = __ne__ = __lt__ = __le__ = __gt__ = __ge__ = _refuse
-    __hash__ = __repr__ = __len__ = __index__ = __float__ = _refuse
+
+@contextlib.contextmanager
+def _tallied(places: Sequence[tuple[Any, Any]]) -> Iterator[None]:
+    """Meanwhile a number or list in one of the `places` is a tally before the user can read it."""
+
+    def cover() -> None:
+        for thing, key in places:
+            if isinstance(thing, _Slot):
+                if type(thing.get()) in (*_COUNTS, list):
+                    thing.set(_Tally())
+            else:
+                with contextlib.suppress(IndexError):
+                    held = thing.get(key) if isinstance(thing, dict) else thing[key]
+                    if type(held) in (*_COUNTS, list):
+                        thing[key] = _Tally()
+
+    def listen(frame: types.FrameType, *_: Any) -> Any:
+        if not is_users(frame):
+            return None
+        frame.f_trace_opcodes = True
+        cover()
+        return listen
+
+    before = sys.gettrace()
+    cover()
+    sys.settrace(listen)
+    try:
+        yield
+    finally:
+        sys.settrace(before)
 
 
 def despite_tallies(
-    root: Any, run: Callable[[], _Result], reader: Any = None, tries: int = 2
+    root: Any,
+    run: Callable[[], _Result],
+    reader: Any = None,
+    tries: int = 2,
+    known: Sequence[tuple[Any, Any]] = (),
 ) -> _Result:
-    """Runs a trace, in which numbers may change that are only counted up, and never read.
+    """Runs a trace, in which numbers may change that nothing reads but a message.
 
     None of them may be within reach of a `reader` that takes no part in the trace.
     """
@@ -275,14 +323,10 @@ def despite_tallies(
     except Changed as change:
         if {place(it) for it, _ in change.places} & {place(it) for it, _ in snapshot(reader)}:
             raise
-        with kept(root), contextlib.suppress(Unsupported, Exception):
-            for thing, key in change.places:
-                if isinstance(thing, _Slot):
-                    thing.set(_Tally())
-                else:
-                    thing[key] = _Tally()
-            if change.places and tries:
-                return despite_tallies(root, run, reader, tries - 1)
+        if change.places and tries:
+            places = [*known, *change.places]
+            with kept(root), contextlib.suppress(Unsupported, Exception), _tallied(places):
+                return despite_tallies(root, run, reader, tries - 1, places)
         raise
 
 

@@ -71,7 +71,8 @@ pub fn run(Args { inquiry, again }: Args) -> Result<()> {
     let repair = "`stratum train` restores every epoch that has a good copy left";
     let is_wrong = found.first_wrong.is_some();
     let all = [&found.problems[..], &found.unchecked].concat().join("; ");
-    ensure!(found.problems.is_empty(), Corrupt(if is_wrong { all } else { format!("{all}. {repair}") }));
+    ensure!(!found.is_corrupt, Corrupt(if is_wrong { all } else { format!("{all}. {repair}") }));
+    ensure!(found.problems.is_empty(), "{all}. {repair}");
     ensure!(found.unchecked.is_empty(), "the run cannot be verified: {all}");
     Ok(())
 }

@@ -22,7 +22,7 @@ use stratum_base::timeouts::{HEARTBEAT, LATE, STALL_DEADLINE};
 use stratum_base::{BadInput, bad_input};
 use stratum_protocol::agent::Wanted;
 use stratum_protocol::store::{Contents, Store};
-use stratum_protocol::{Epoch, Goal, Heartbeat, Machine, Part, Record, listed};
+use stratum_protocol::{Epoch, Goal, Heartbeat, Machine, Part, Phase, Record, listed};
 use stratum_wire::Credentials;
 
 pub use self::export::export;
@@ -95,6 +95,8 @@ pub(crate) struct Archive {
     pub is_home: bool,
     /// Whether the folder has all that was saved, as the machines keep their stores in it or were seen to stop.
     pub is_whole: bool,
+    /// The latest epoch that anyone has called saved. Unlike `saved`, more answers can only raise it.
+    declared: Epoch,
     /// The latest epoch that is known to be saved.
     pub saved: Epoch,
     /// Whether no later one can have been announced before the call began.
@@ -138,7 +140,7 @@ impl Archive {
         // Saved epochs can be had without it, from stores that are all here or from agents that have it too.
         let assignment = folder.assignment().unwrap_or_default();
         let is_home = assignment.is_some() || [JOB, EVENTS].iter().any(|name| folder.path(name).exists());
-        let (silent, answers, is_whole, saved, is_latest) = Default::default();
+        let (silent, answers, is_whole, declared, saved, is_latest) = Default::default();
         let mut archive = Self {
             folder,
             holders,
@@ -149,6 +151,7 @@ impl Archive {
             follower,
             is_home,
             is_whole,
+            declared,
             saved,
             is_latest,
         };
@@ -205,8 +208,7 @@ impl Archive {
             self.learn_assignment(&call.answers, |name| agent(&call.answers, name));
             std::mem::swap(&mut self.answers, &mut call.answers);
             self.judge();
-            let awaits_word = self.last_word().is_some() && !self.answers.awaited.is_empty();
-            goes_on &= awaits_word || !(self.is_latest && has_heard_enough(self));
+            goes_on &= self.awaits_word() || !(self.is_latest && has_heard_enough(self));
             if goes_on {
                 std::mem::swap(&mut self.answers, &mut call.answers);
             }
@@ -218,6 +220,13 @@ impl Archive {
             self.holders.extend(folder.map(|folder| (Machine::from(&*format!("{MACHINES}/{name}")), folder)));
         }
         Ok(())
+    }
+
+    /// Whether it would give an epoch that is only committed, while a machine that may know better has yet to answer.
+    fn awaits_word(&self) -> bool {
+        let may_run = self.answers.run().is_some_and(|run| matches!(run.phase, Phase::Running { .. }));
+        let is_unsure = self.last_word().is_some() || (may_run && self.saved > self.declared);
+        is_unsure && !self.answers.awaited.is_empty()
     }
 
     /// See [`Answers::last_word`]. A command that trains from this folder has logged what it was told.
@@ -248,7 +257,8 @@ impl Archive {
     fn judge(&mut self) {
         let spec = self.assignment.as_ref().map(|assignment| &assignment.spec);
         let reported = spec.and_then(|spec| spec.reported).unwrap_or(0);
-        self.saved = self.saved.max(self.log.told.epoch).max(reported).max(self.answers.saved());
+        self.declared = self.declared.max(self.log.told.epoch).max(reported).max(self.answers.declared());
+        self.saved = self.declared.max(self.answers.saved());
         let expects_agents = !self.is_whole || !self.answers.roster.contacts().is_empty();
         self.silent = if expects_agents { self.answers.silent(spec) } else { Vec::new() };
         let is_behind = self

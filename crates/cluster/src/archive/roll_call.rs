@@ -140,7 +140,12 @@ impl Answers {
         self.heartbeats.values().any(can_elect) && !self.heartbeats.values().all(has_caught_up)
     }
 
-    /// The latest epoch that they know to be saved.
+    /// The latest epoch that they know to have been declared saved.
+    pub fn declared(&self) -> Epoch {
+        self.heartbeats.values().filter_map(|it| it.saved).max().unwrap_or(0)
+    }
+
+    /// The latest epoch that they know to be saved. It falls if a further answer shows that nodes still run.
     ///
     /// While nodes run, their agents remember all that was declared saved. Once they have stopped, any epoch that was
     /// committed may have been announced, and the run will go on from it.
@@ -193,6 +198,8 @@ mod tests {
     use stratum_protocol::Stored;
 
     use super::*;
+    use crate::archive::Archive;
+    use crate::run_folder::RunFolder;
 
     fn spec(machines: &str) -> RunSpec {
         RunSpec {
@@ -257,6 +264,46 @@ mod tests {
         assert_eq!(answers.last_word(), Some(8));
         answers.hear(&"b".into(), training(7, 4), PROMPT);
         assert_eq!((answers.last_word(), answers.saved()), (None, 7));
+    }
+
+    /// A reader that has heard a spare, and awaits `a` and the coordinator's `b`.
+    fn having_heard_a_spare() -> Archive {
+        let mut archive = Archive::of_folder(RunFolder(tempfile::tempdir().unwrap().path().into())).unwrap();
+        archive.answers.awaited = ["a".into(), "b".into()].into();
+        let spare = Heartbeat { nodes: Heartbeat::default().nodes, ..training(7, 0) };
+        archive.answers.hear(&"spare".into(), spare, PROMPT);
+        archive.judge();
+        archive
+    }
+
+    #[test]
+    fn a_spare_that_answers_first_does_not_make_a_committed_epoch_the_latest() {
+        let mut archive = having_heard_a_spare();
+        archive.answers.hear(&"a".into(), training(7, 0), PROMPT);
+        archive.judge();
+        assert_eq!((archive.saved, archive.last_word()), (7, None));
+        assert!(!archive.awaits_word());
+    }
+
+    #[test]
+    fn a_committed_epoch_is_not_taken_while_answers_are_awaited() {
+        let mut archive = having_heard_a_spare();
+        assert!(archive.awaits_word());
+        archive.answers.awaited.clear();
+        assert!(!archive.awaits_word());
+    }
+
+    /// A known issue, and so expected to fail.
+    #[test]
+    #[should_panic(expected = "went back")]
+    fn an_answer_given_without_the_coordinator_stands_when_it_is_back() {
+        let answer = |machines: &[&str]| {
+            let mut answers = Answers::default();
+            machines.iter().for_each(|&name| answers.hear(&name.into(), training(7, 4), PROMPT));
+            let is_known = answers.are_enough(&spec("a b c"), false);
+            is_known.then(|| answers.last_word().unwrap_or(answers.saved()))
+        };
+        assert!(answer(&["a", "c"]) <= answer(&["a", "b", "c"]), "the latest epoch went back");
     }
 
     #[test]

@@ -35,6 +35,9 @@ pub struct Verification {
     pub silent: Vec<Machine>,
     /// All that is corrupt or lost, a sentence each.
     pub problems: Vec<String>,
+    /// Whether any of that is stored data that is wrong, and not merely missing.
+    #[serde(skip)]
+    pub is_corrupt: bool,
     /// The first epoch that came out otherwise when it was trained again.
     pub first_wrong: Option<Epoch>,
     /// All that could not be checked, likewise.
@@ -85,16 +88,22 @@ fn read_through(archive: &Archive) -> Result<Option<Verification>> {
         let (epoch, has, needs) = (finding.epoch, promise.copies - promise.lacking(finding), promise.copies);
         missing(format!("epoch {epoch} has {has} of the {needs} good copies that it needs"));
     }
+    let is_torn = |it: &Contents| !it.commit_log_intact && !it.is_partial;
+    let torn =
+        contents.iter().filter(|(it, before)| is_torn(before) && afterwards.get(it).is_some_and(is_torn));
+    let (cut_short, damaged): (Vec<_>, Vec<_>) = torn.partition(|(_, it)| it.commit_log_cut_short);
+    for (machine, _) in cut_short {
+        problems.push(format!(
+            "the last write to the commit log on {machine} was cut short; its disk may be full"
+        ));
+    }
+    let merely_missing = problems.len();
     for Finding { epoch, good, bad } in findings.iter().filter(|it| !it.bad.is_empty()) {
         problems.push(format!("epoch {epoch} is corrupt on {}, and good on {}", listed(bad), listed(good)));
     }
     problems.extend(archive.verdicts().require_trusted(saved).err().map(|wrong| wrong.to_string()));
-    let is_torn = |it: &Contents| !it.commit_log_intact && !it.is_partial;
-    let torn = |(machine, before): (&Machine, &Contents)| {
-        (is_torn(before) && afterwards.get(machine).is_some_and(is_torn))
-            .then(|| format!("the commit log on {machine} is corrupt"))
-    };
-    problems.extend(contents.iter().filter_map(torn));
+    problems.extend(damaged.iter().map(|(machine, _)| format!("the commit log on {machine} is corrupt")));
+    let is_corrupt = problems.len() > merely_missing;
     let failing = contents.iter().filter(|(_, it)| !is_read(it));
     unchecked.extend(failing.map(|(machine, _)| format!("the disk of {machine} gives errors of reading")));
     if commit_log.latest().is_none() && saved == 0 {
@@ -103,7 +112,7 @@ fn read_through(archive: &Archive) -> Result<Option<Verification>> {
     let first_wrong = archive.verdicts().first_wrong().map(|wrong| wrong.epoch);
     let has_read_latest = findings.last().is_some_and(|last| last.epoch >= saved);
     let is_final = has_read_latest || !problems.is_empty() || !unchecked.is_empty();
-    Ok(is_final.then_some(Verification { findings, silent, problems, first_wrong, unchecked }))
+    Ok(is_final.then_some(Verification { findings, silent, problems, is_corrupt, first_wrong, unchecked }))
 }
 
 /// The copies that each kept epoch must have.

@@ -16,6 +16,15 @@ const PIECE_BYTES: usize = 64 << 10;
 /// The most gaps that are looked for at a time.
 const MOST_GAPS: usize = 8;
 
+/// What the file holds beside good records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Condition {
+    Intact,
+    /// Only an unfinished last line.
+    CutShort,
+    Damaged,
+}
+
 impl<D: Disk> Store<D> {
     /// Makes `records` durable: as the whole commit log if they start at epoch 0 or there is none, and else at its end.
     pub fn record(&self, records: &[Record]) -> io::Result<()> {
@@ -87,32 +96,32 @@ impl<D: Disk> Store<D> {
             next = record.epoch + 1;
             Ok(())
         };
-        (self.walk_records(note).ok()? && next >= synced).then_some(gaps)
+        (self.walk_records(note).ok()? == Condition::Intact && next >= synced).then_some(gaps)
     }
 
     /// The good records of the file and of the labels, and whether the file has them all and nothing else.
-    pub(super) fn commit_log(&self) -> (CommitLog, io::Result<bool>) {
+    pub(super) fn commit_log(&self) -> (CommitLog, io::Result<Condition>) {
         let read = || {
             let mut commit_log = CommitLog::default();
-            let intact = self.walk_records(|record| {
+            let condition = self.walk_records(|record| {
                 remember(&mut commit_log, &record);
                 Ok(())
             });
-            (commit_log, intact)
+            (commit_log, condition)
         };
         let first = read();
         let unrecorded = self.epochs().into_iter().filter(|&epoch| first.0.get(epoch).is_none());
         let labels = Vec::from_iter(unrecorded.filter_map(|epoch| self.label_of(epoch)));
         let ends_early = |log: &CommitLog| labels.last().is_some_and(|last| last.epoch >= log.next_epoch());
         // The file of a store that is in use may have grown meanwhile.
-        let (mut commit_log, intact) = if ends_early(&first.0) { read() } else { first };
-        let intact = intact.map(|intact| intact && !ends_early(&commit_log));
+        let (mut commit_log, condition) = if ends_early(&first.0) { read() } else { first };
+        let condition = condition.map(|it| if ends_early(&commit_log) { Condition::Damaged } else { it });
         labels.into_iter().for_each(|label| commit_log.restore(label));
-        (commit_log, intact)
+        (commit_log, condition)
     }
 
-    /// Shows `take` each good record that is later than the last, and returns whether the file has nothing else.
-    fn walk_records(&self, mut take: impl FnMut(Record) -> io::Result<()>) -> io::Result<bool> {
+    /// Shows `take` each good record that is later than the last, and returns what else the file has.
+    fn walk_records(&self, mut take: impl FnMut(Record) -> io::Result<()>) -> io::Result<Condition> {
         let (mut next, mut all_good) = (0, true);
         let is_whole = self.walk(|line| {
             let record = unseal::<Record>(line).filter(|record| record.epoch >= next);
@@ -120,7 +129,11 @@ impl<D: Disk> Store<D> {
             next = record.as_ref().map_or(next, |record| record.epoch + 1);
             record.map_or(Ok(()), &mut take)
         })?;
-        Ok(is_whole && all_good)
+        Ok(match (all_good, is_whole) {
+            (true, true) => Condition::Intact,
+            (true, false) => Condition::CutShort,
+            (false, _) => Condition::Damaged,
+        })
     }
 
     /// Shows `take` one line after another, and returns whether the last was finished.

@@ -20,6 +20,7 @@ use std::io::{self, ErrorKind, Read};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use self::log_file::Condition;
 use crate::{CommitLog, Epoch, Record};
 
 const LOG_FILE: &str = "ledger";
@@ -133,6 +134,9 @@ pub struct Contents {
     pub commit_log: CommitLog,
     /// Whether the commit log's file holds those records and nothing else.
     pub commit_log_intact: bool,
+    /// Whether its only flaw is an unfinished last line, as a full disk or a loss of power leaves.
+    #[serde(default)]
+    pub commit_log_cut_short: bool,
     /// The `weights_sha256` of each good copy.
     pub copies: BTreeMap<Epoch, String>,
     /// The bad copies.
@@ -170,9 +174,14 @@ impl<D: Disk> Store<D> {
 
     /// Reads the store without changing it, checking the newest copies' shards until `budget_bytes` are read.
     pub fn survey(&self, mut budget_bytes: usize) -> Contents {
-        let ((commit_log, intact), epochs) = (self.commit_log(), self.list());
-        let (is_partial, commit_log_intact) = (intact.is_err() || epochs.is_err(), intact.unwrap_or(false));
-        let mut contents = Contents { commit_log, commit_log_intact, is_partial, ..Contents::default() };
+        let ((commit_log, condition), epochs) = (self.commit_log(), self.list());
+        let mut contents = Contents {
+            commit_log,
+            commit_log_intact: matches!(condition, Ok(Condition::Intact)),
+            commit_log_cut_short: matches!(condition, Ok(Condition::CutShort)),
+            is_partial: condition.is_err() || epochs.is_err(),
+            ..Contents::default()
+        };
         for epoch in epochs.unwrap_or_default().into_iter().rev() {
             match if budget_bytes > 0 { self.check(epoch) } else { self.manifest(epoch) } {
                 Ok(manifest) => {

@@ -14,7 +14,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use stratum_base::timeouts::{LATE, SILENCE, STALL_DEADLINE};
+use stratum_base::NodeId;
+use stratum_base::timeouts::{LATE, SILENCE, STALL_DEADLINE, STANDSTILL};
 
 use crate::{Cause, Heartbeat, Machine, NodesState, Part, Phase, RunSpec, Stall, Time, listed};
 
@@ -29,6 +30,8 @@ pub struct FailureDetector {
     spans: Vec<(Time, Time)>,
     /// When each machine, or a node on it, was last late.
     process_late_at: BTreeMap<Machine, Time>,
+    /// When each node was last found in a pause of half of [`LATE`], and when in the pause before that.
+    pauses: BTreeMap<Machine, BTreeMap<NodeId, (Time, Option<Time>)>>,
     /// When etcd or the coordinator was last late for most of the machines that were heard.
     outage_at: Time,
     /// When anything was last late.
@@ -51,6 +54,7 @@ impl FailureDetector {
             heartbeats: BTreeMap::new(),
             spans: Vec::new(),
             process_late_at: BTreeMap::new(),
+            pauses: BTreeMap::new(),
             outage_at: Time::ZERO,
             late_at: None,
         }
@@ -59,7 +63,25 @@ impl FailureDetector {
     /// Takes in a heartbeat.
     pub fn hear(&mut self, now: Time, machine: &Machine, heartbeat: Heartbeat) {
         self.now = now;
+        for (part, length) in heartbeat.silences.iter().filter(|(_, length)| *length >= LATE / 2) {
+            let &Part::Node(node) = part else { continue };
+            let (last, before) =
+                self.pauses.entry(machine.clone()).or_default().entry(node).or_insert((now, None));
+            // The pause began after the last was seen, give or take a heartbeat's way.
+            if now + LATE / 4 >= *last + *length {
+                *before = Some(*last);
+            }
+            *last = now;
+        }
         self.heartbeats.insert(machine.clone(), (now, heartbeat));
+    }
+
+    /// A machine's nodes that pause again and again. They need never be late themselves for their links to be.
+    fn crawling(&self, machine: &Machine) -> impl Iterator<Item = NodeId> {
+        let pauses = self.pauses.get(machine).into_iter().flatten();
+        pauses
+            .filter(|(_, (_, before))| before.is_some_and(|at| self.now < at + STANDSTILL))
+            .map(|(&node, _)| node)
     }
 
     /// Every machine's last heartbeat.
@@ -195,11 +217,26 @@ impl FailureDetector {
     /// A machine or node that is silent also silences its connections, and may take etcd or the coordinator with it.
     /// So those are blamed only for the time since it has been heard again.
     pub fn diagnose(&self, spec: &RunSpec, placement: &[Machine], at_least: Duration) -> Vec<Stall> {
+        self.blame(spec, placement, at_least, false)
+    }
+
+    /// The same for the user, to whom a link that a slow node starves is no cut. The coordinator cures both alike.
+    pub fn explain(&self, spec: &RunSpec, placement: &[Machine], at_least: Duration) -> Vec<Stall> {
+        self.blame(spec, placement, at_least, true)
+    }
+
+    fn blame(
+        &self,
+        spec: &RunSpec,
+        placement: &[Machine],
+        at_least: Duration,
+        names_slow: bool,
+    ) -> Vec<Stall> {
         let with_nodes = |stall: Stall, machines: &[&Machine]| {
             let nodes = machines.iter().flat_map(|machine| spec.nodes_on(placement, machine));
             stall.blaming(machines.iter().copied()).naming(nodes.copied())
         };
-        let (mut stalls, mut cuts) = (Vec::new(), BTreeMap::new());
+        let (mut stalls, mut cuts, mut slow) = (Vec::new(), BTreeMap::new(), BTreeSet::new());
         let (mut silent, mut without_etcd, mut without_coordinator) = (Vec::new(), Vec::new(), Vec::new());
         let recently = self.process_late_at.iter().filter(|&(_, &at)| self.now < at + at_least);
         let were_late = BTreeSet::from_iter(recently.map(|(machine, _)| machine));
@@ -240,14 +277,23 @@ impl FailureDetector {
                     let stall = Stall::new(Cause::Disk, format!("the disk of {machine} {how}"));
                     stalls.push(with_nodes(stall, &[machine]));
                 }
-                Some(Part::Link(node, address)) => cuts.extend(
-                    spec.host_of(placement, *node)
-                        .map(|host| ((machine, host), format!("node {node} at {address}"))),
-                ),
+                Some(&Part::Link(node, address)) => {
+                    let Some(host) = spec.host_of(placement, node) else { continue };
+                    let speaker = self.crawling(host).find(|&it| it == node).map(|it| (it, host));
+                    let listener = self.crawling(machine).next().map(|it| (it, machine));
+                    match speaker.or(listener).or((host == machine).then_some((node, host))) {
+                        Some(culprit) if names_slow => drop(slow.insert(culprit)),
+                        _ => drop(cuts.insert((machine, host), format!("node {node} at {address}"))),
+                    }
+                }
                 Some(Part::Peer(peer)) => drop(cuts.entry((machine, peer)).or_insert(peer.to_string())),
                 Some(Part::Etcd) => without_etcd.push(machine),
                 Some(Part::Coordinator) => without_coordinator.push(machine),
             }
+        }
+        for (node, host) in slow {
+            let reason = format!("node {node} on {host} does not keep up with its connections");
+            stalls.push(Stall::new(Cause::Process, reason).naming([node]).blaming([host]));
         }
         stalls.extend(unreachable(spec, placement, &silent));
         stalls.extend(explain_cuts(&cuts).map(|(stall, blamed)| with_nodes(stall, &blamed)));

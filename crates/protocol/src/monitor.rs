@@ -72,6 +72,9 @@ pub struct Monitor {
     run: Option<Arc<RunState>>,
     placement: Vec<Machine>,
     saved: Epoch,
+    /// What was saved when it found the run under way, or 0 if it saw the start. An earlier command may have told of
+    /// all that, in a log that this disk no longer has.
+    found: Option<Epoch>,
     /// Until then etcd and the coordinator are not missed, unless they have been heard.
     starting_until: Time,
     /// When the submitter's own work for the run last moved.
@@ -102,6 +105,7 @@ impl Monitor {
             gaps,
             run,
             saved: 0,
+            found: None,
             starting_until: now,
             moved_at: now,
             failures,
@@ -125,7 +129,8 @@ impl Monitor {
             (_, Goal::Predict(_)) => Some(PausedRun::new(RunSpec { machines: self.placement, ..self.spec })),
             _ => None,
         };
-        Self { detector, commit_log, last_report, paused, ..Self::new(now, spec, told) }
+        let found = self.running.map(|_| 0);
+        Self { detector, commit_log, last_report, paused, found, ..Self::new(now, spec, told) }
     }
 
     /// etcd has only just been founded, so it and the coordinator get time to start.
@@ -177,6 +182,9 @@ impl Monitor {
                 !matches!(part, Part::Link(..) | Part::Peer(_)) || *length >= STANDSTILL
             });
         }
+        if heartbeat.run.is_none() && self.placement.contains(machine) {
+            self.found.get_or_insert(0);
+        }
         if let Some(run) = &heartbeat.run {
             let is_fresh = heartbeat.silence_of(&Part::Coordinator).is_zero();
             self.hear_coordinator(run, is_fresh);
@@ -211,6 +219,7 @@ impl Monitor {
 
     fn hear_coordinator(&mut self, run: &Arc<RunState>, is_fresh: bool) {
         self.saved = self.saved.max(run.saved.unwrap_or(0));
+        self.found = self.found.or(run.saved.filter(|_| is_fresh));
         if let Some(newest) = self.run.as_ref().filter(|newest| newest.version() >= run.version()) {
             // After a blackout the numbers may start lower again. No machine then remembers the last coordinator.
             let remembers = |(_, it): (_, &Heartbeat)| {
@@ -264,7 +273,7 @@ impl Monitor {
                 Phase::Finishing | Phase::Finished if self.running.is_none() => 0,
                 _ => self.saved,
             };
-            self.tell_epochs(limit, &mut events);
+            self.tell_epochs(limit.max(self.backlog()), &mut events);
         }
         match phase {
             _ if self.spec.goal == Goal::Rest => self.tell_stall(now, &mut events),
@@ -279,6 +288,7 @@ impl Monitor {
                 self.ended = last.is_some();
                 events.extend(last.cloned().map(Event::Finished));
             }
+            Phase::Finished if self.is_catching_up() => {}
             Phase::Finished => {
                 self.tell_resumed(self.running, &mut events);
                 self.tell_epochs(self.saved, &mut events);
@@ -288,7 +298,7 @@ impl Monitor {
             }
             _ => {
                 self.tell_stall(now, &mut events);
-                if self.may_resume(now) {
+                if self.may_resume(now) && !self.is_catching_up() {
                     self.tell_resumed(self.run.as_ref().map(|run| run.generation), &mut events);
                     self.tell_epochs(self.saved, &mut events);
                 }
@@ -301,6 +311,22 @@ impl Monitor {
     /// Whether the user knows that the present generation runs.
     fn is_resumed(&self) -> bool {
         self.running.is_some() && self.running == self.run.as_ref().map(|run| run.generation)
+    }
+
+    /// The epoch that the log must reach before it first says that the run has resumed.
+    fn backlog(&self) -> Epoch {
+        let base = match self.run.as_ref().map(|run| run.phase) {
+            _ if self.running.is_some() || !self.told.anything => return 0,
+            Some(Phase::Running { base, .. }) => base,
+            _ => 0,
+        };
+        base.max(self.found.unwrap_or(0)).min(self.saved)
+    }
+
+    /// Whether records of the backlog have yet to come. No epoch is told inside a stall, so its end waits for none.
+    fn is_catching_up(&self) -> bool {
+        let backlog = self.backlog();
+        !self.told.stalled && self.told.epoch < backlog && self.commit_log.next_epoch() <= backlog
     }
 
     fn tell_epochs(&mut self, limit: Epoch, events: &mut Vec<Event>) {
@@ -402,7 +428,7 @@ impl Monitor {
 
     /// What has been silent for `at_least`, and etcd if most of its members are known to be dead.
     fn causes(&self, at_least: Duration) -> Vec<Stall> {
-        let diagnosed = self.detector.diagnose(&self.spec, &self.placement, at_least);
+        let diagnosed = self.detector.explain(&self.spec, &self.placement, at_least);
         let absent = self.paused.as_ref().and_then(|it| it.absent(&self.detector, &self.placement, at_least));
         let mut causes = Vec::from_iter(diagnosed.into_iter().map(|it| self.translate(it)).chain(absent));
         let members = || self.detector.present().filter_map(|(machine, it)| Some((machine, it.etcd_member?)));

@@ -2,7 +2,8 @@
 //!
 //! A Slurm job that is requeued may get none of its machines back, and gets no time to fetch from them. So all that
 //! such a machine stores is also written to its mirror before it counts as stored, and whichever host next takes the
-//! machine's name starts from there. While the agent runs, the mirror is read only to find rot in it.
+//! machine's name starts from there. While the agent runs, the mirror is read only to find rot in it, and
+//! for a copy that could not be read at the start.
 
 use std::fs::File;
 use std::io;
@@ -13,7 +14,7 @@ use std::time::Instant;
 
 use stratum_base::timeouts::SCRUB_REST;
 use stratum_protocol::Epoch;
-use stratum_protocol::store::{Checksum, Contents, Store, is_verdict, shard_path};
+use stratum_protocol::store::{Checksum, Contents, Disk, Store, is_verdict, shard_path};
 
 use super::{Folder, create_private, piece_at, store_at};
 use crate::process::background;
@@ -61,7 +62,11 @@ pub fn mirrored(own: &Path, mirror: &Path) -> io::Result<Store<Folder>> {
         if standing(&in_mirror) < standing(&in_own) { [&sides[1], &sides[0]] } else { sides.each_ref() };
     // Checkpoints come first, so that no record is ever without its own.
     for epoch in &ahead.epochs() | &behind.epochs() {
-        let good = sides.each_ref().map(|side| side.check(epoch).ok());
+        let checks = sides.each_ref().map(|side| side.check(epoch));
+        if matches!(&checks, [Err(mirrored), Err(own)] if !is_verdict(mirrored) && is_verdict(own)) {
+            link(&sides, epoch)?;
+        }
+        let good = checks.map(Result::ok);
         let Some((source, manifest)) =
             sides.iter().zip(&good).find_map(|(side, it)| Some((side, it.as_ref()?)))
         else {
@@ -80,6 +85,17 @@ pub fn mirrored(own: &Path, mirror: &Path) -> io::Result<Store<Folder>> {
     let watched = Arc::downgrade(&mirror);
     background("mirror", move || scrub(&sides, &watched));
     Ok(Store(Folder { root: own.into(), mirror: Some(mirror) }))
+}
+
+/// Lets a mirrored copy that cannot be read stand in for the store's own. The store then has a copy that is unreadable,
+/// not none, and a good one once the errors pass.
+fn link([mirror, own]: &[Store<Folder>; 2], epoch: Epoch) -> io::Result<()> {
+    let shard = shard_path(epoch, 0);
+    let (copy, _) = shard.rsplit_once('/').expect("a shard lies in its copy's folder");
+    let (copies, _) = copy.rsplit_once('/').expect("the copies share a folder");
+    own.0.create_folder(copies)?;
+    own.discard(epoch)?;
+    std::os::unix::fs::symlink(std::path::absolute(mirror.0.path(copy))?, own.0.path(copy))
 }
 
 /// Reads one mirrored copy after another back, for as long as the store is open. The file system serves a whole site,
@@ -144,7 +160,7 @@ fn copy_files(from: &Path, to: &Path) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use stratum_protocol::store::{Disk, Manifest};
+    use stratum_protocol::store::Manifest;
     use stratum_protocol::{Facts, Record};
 
     use super::*;
@@ -194,6 +210,38 @@ mod tests {
     fn make_unreadable(path: &Path) -> io::Result<()> {
         std::fs::remove_file(path)?;
         std::os::unix::fs::symlink(path, path)
+    }
+
+    #[test]
+    fn a_mirrored_copy_that_cannot_be_read_is_not_absent_on_a_new_host() -> io::Result<()> {
+        let folder = tempfile::tempdir()?;
+        let [old, new, other, mirror] =
+            ["old", "new", "other", "mirror"].map(|name| folder.path().join(name));
+        let open = |host: &Path| create_private(host).and_then(|()| mirrored(host, &mirror));
+        let keep = |store: &Store<Folder>| {
+            store.receive(0, 0, b"weights")?;
+            let shards = vec![Checksum::of(b"weights")];
+            store.keep(&Manifest { epoch: 0, job: None, weights_sha256: "w".into(), shards })
+        };
+        keep(&open(&old)?)?;
+        let shard = mirror.join(shard_path(0, 0));
+        make_unreadable(&shard)?;
+        open(&new)?;
+        let store = open(&new)?;
+        assert_eq!(store.recover().unreadable, [0].into());
+        // The errors pass.
+        std::fs::remove_file(&shard)?;
+        std::fs::write(&shard, "weights")?;
+        store.check(0)?;
+        // Or they last, and the copy is fetched again, or is no longer wanted.
+        make_unreadable(&shard)?;
+        keep(&store)?;
+        std::fs::remove_dir_all(&mirror)?;
+        open(&new)?.check(0)?;
+        make_unreadable(&shard)?;
+        open(&other)?.discard(0)?;
+        assert!([&other, &mirror].iter().all(|side| store_at(side).epochs().is_empty()));
+        Ok(())
     }
 
     #[test]

@@ -1,0 +1,142 @@
+//! What is told of a run that is under way, by someone who has missed its past or sees only its echoes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stratum_base::NodeId;
+use stratum_base::timeouts::{HEARTBEAT, SILENCE, STALL_DEADLINE};
+use stratum_protocol::monitor::{Event, Monitor, Told};
+use stratum_protocol::*;
+
+const SAVED: Epoch = 40;
+
+fn spec() -> RunSpec {
+    RunSpec {
+        id: AssignmentId(1),
+        goal: Goal::Train(Training::default()),
+        slots: vec![vec![NodeId(0), NodeId(1)], vec![NodeId(2)]],
+        machines: ["a", "b"].map(Machine::from).into(),
+        ..RunSpec::default()
+    }
+}
+
+fn in_phase(phase: Phase) -> Heartbeat {
+    let run = RunState {
+        generation: 1,
+        placement: spec().machines,
+        phase,
+        saved: Some(SAVED),
+        ..RunState::default()
+    };
+    Heartbeat {
+        assignment: spec().id,
+        run: Some(Arc::new(run)),
+        nodes: NodesState::Running,
+        ..Heartbeat::default()
+    }
+}
+
+fn running_from(base: Epoch) -> Heartbeat {
+    in_phase(Phase::Running { base, released: SAVED })
+}
+
+/// Where a command whose log ends at epoch 6 says that the run resumed. The records reach it a page at a time.
+fn resumed_by_an_old_log(heartbeat: &Heartbeat, stalled: bool) -> Vec<Epoch> {
+    let mut records = Vec::new();
+    for _ in 0..=SAVED {
+        records.push(Record::after(
+            records.last(),
+            &Training::default(),
+            "w".into(),
+            Vec::new(),
+            Facts::default(),
+        ));
+    }
+    let mut monitor = Monitor::new(Time::ZERO, spec(), Told { anything: true, epoch: 6, stalled });
+    let (mut resumed, mut saved) = (Vec::new(), Vec::new());
+    for (beat, page) in (0..).zip(records.chunks(10)) {
+        spec().machines.iter().for_each(|machine| monitor.hear(HEARTBEAT * beat, machine, heartbeat.clone()));
+        monitor.recall(&"a".into(), page[0].epoch, page);
+        for event in monitor.poll(HEARTBEAT * beat) {
+            match event {
+                Event::Resumed(epoch) => resumed.push(epoch),
+                Event::Saved(record) => saved.push(record.epoch),
+                _ => {}
+            }
+        }
+    }
+    assert_eq!(saved, Vec::from_iter(7..=SAVED));
+    resumed
+}
+
+#[test]
+fn an_old_log_catches_up_before_it_says_resumed() {
+    for heartbeat in [running_from(0), running_from(30), running_from(SAVED), in_phase(Phase::Finished)] {
+        assert_eq!(resumed_by_an_old_log(&heartbeat, false), [SAVED]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "resumed at an old epoch")] // Expected to fail: see the README's known issues.
+fn an_old_log_that_ends_in_a_stall_catches_up_before_it_says_resumed() {
+    assert_eq!(resumed_by_an_old_log(&running_from(30), true), [SAVED], "resumed at an old epoch");
+}
+
+fn link_to(node: u32) -> Part {
+    Part::Link(NodeId(node), ([10, 0, 0, 2], 1).into())
+}
+
+/// The first stall, given what is silent for `a` and `b` at each time.
+fn first_stall(silences: impl Fn(Duration) -> [Vec<(Part, Duration)>; 2]) -> Stall {
+    let mut monitor = Monitor::new(Time::ZERO, spec(), Told::default());
+    let stall = (0..).map(|beat| HEARTBEAT * beat).take_while(|&now| now < STALL_DEADLINE).find_map(|now| {
+        for (machine, silences) in spec().machines.iter().zip(silences(now)) {
+            monitor.hear(now, machine, Heartbeat { silences, ..running_from(0) });
+        }
+        monitor
+            .poll(now)
+            .into_iter()
+            .find_map(|it| if let Event::Stalled(stall) = it { Some(stall) } else { None })
+    });
+    stall.expect("a stall")
+}
+
+#[test]
+fn a_crawling_node_is_no_cut() {
+    let crawl = |now: Duration| {
+        let pause = Duration::from_millis(now.as_millis() as u64 % 2000);
+        Vec::from_iter((pause >= 3 * HEARTBEAT).then_some((Part::Node(NodeId(2)), pause)))
+    };
+    let unheard = first_stall(|now| [vec![(link_to(2), now)], crawl(now)]);
+    let deaf = first_stall(|now| [Vec::new(), [crawl(now), vec![(link_to(0), now)]].concat()]);
+    for stall in [unheard, deaf] {
+        assert_eq!(
+            (stall.cause, stall.unreachable, stall.machines),
+            (Cause::Process, vec![NodeId(2)], vec!["b".into()])
+        );
+    }
+}
+
+#[test]
+fn no_machine_is_cut_from_itself() {
+    let stall = first_stall(|now| [vec![(link_to(1), now)], Vec::new()]);
+    assert_eq!((stall.cause, stall.unreachable), (Cause::Process, vec![NodeId(1)]));
+}
+
+#[test]
+fn one_pause_of_a_node_hides_no_cut() {
+    let pause = |now| {
+        Vec::from_iter((3 * HEARTBEAT..=4 * HEARTBEAT).contains(&now).then_some((Part::Node(NodeId(2)), now)))
+    };
+    assert_eq!(first_stall(|now| [vec![(link_to(2), now)], pause(now)]).cause, Cause::Network);
+}
+
+#[test]
+#[should_panic(expected = "called a cut")] // Expected to fail: see the README's known issues.
+fn a_machine_that_has_just_come_back_is_no_cut_in_a_snapshot() {
+    let waiting = Heartbeat { silences: vec![(link_to(2), SILENCE)], ..running_from(0) };
+    let restarted = Heartbeat { nodes: NodesState::Preparing, ..running_from(0) };
+    let (_, stall) =
+        Monitor::snapshot(spec(), spec().machines.into_iter().zip([waiting, restarted]).collect());
+    assert_ne!(stall.expect("a stall").cause, Cause::Network, "called a cut");
+}

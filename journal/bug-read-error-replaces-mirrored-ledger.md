@@ -13,5 +13,4 @@ tried under Slurm.
 
 **Cost.** A mirrored ledger that stays unreadable keeps its machine out until the file is removed, where it used to be overwritten.
 
-**What remains,** from reading only. A single mirrored copy that cannot be read at the start is not brought to a new host, which then
-reports it as absent. If the host has a good copy of that epoch, that replaces it.
+A single copy that cannot be read was [mended later](bug-unreadable-mirrored-copy-absent.md).

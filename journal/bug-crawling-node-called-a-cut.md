@@ -1,0 +1,14 @@
+# N7: A crawling node was called a cut in the network
+
+**How it showed.** The audit's `crawling_node`, which runs 20 ms in every 2 s. Once the cut was between a machine and itself.
+
+**Cause.** The node reached its agent often enough never to be late, but did not serve every link. A silent link between nodes that are not late was a cut.
+
+**Fix.** The detector remembers each node's pauses. A silent link is blamed on a node at its end that has paused twice in 7 s, with the cause `process`.
+A link within one machine is never a cut. The coordinator decides as before, since starting the nodes again is the cure for both.
+
+**Test.** `a_crawling_node_is_no_cut` and `no_machine_is_cut_from_itself` in `protocol/tests/late_listeners.rs` failed before (seen).
+
+**Cost.** A true cut beside a crawling node is told as that node's fault until it recovers.
+
+**What remains.** A node whose pauses are under 1.5 s is not known to crawl, as agents do not report those.

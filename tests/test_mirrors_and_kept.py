@@ -51,8 +51,9 @@ def test_a_stalled_run_goes_on_from_the_mirrors_of_its_lost_holders(lab):
     underway.await_recovery(before)
     assert "from the run's folder" in underway.train.log.read_text()
     underway.interrupt()
-    job.update(training={"epochs": job.run.latest_epoch()})
-    assert job.run.history() == lab.reference(job).history()
+    # A last epoch is always evaluated, which the one that a run was stopped at need not be.
+    job.update(training={"epochs": job.run.latest_epoch() + 1})
+    assert job.run.history() == lab.reference(job).history()[:-1]
     lab.export(job.run, "--epoch", 0)
 
 

@@ -8,6 +8,7 @@
 A link within one machine is never a cut. The coordinator decides as before, since starting the nodes again is the cure for both.
 
 **Test.** `a_crawling_node_is_no_cut` and `no_machine_is_cut_from_itself` in `protocol/tests/late_listeners.rs` failed before (seen).
+An audit with seven of `crawling_node` (pipeline 71111) then held, and both stalls that it logged named the node.
 
 **Cost.** A true cut beside a crawling node is told as that node's fault until it recovers.
 

@@ -8,6 +8,8 @@ machines, and the log was let catch up only to where the generation had begun.
 **Fix.** Before its first `resumed`, the monitor tells every epoch up to the generation's base, and up to what was saved when it found the run under way.
 
 **Test.** `an_old_log_catches_up_before_it_says_resumed` in `protocol/tests/late_listeners.rs` failed before (seen).
+An audit with two of `old_desk` and three of `power_loss` (triplets 71108) then found no old `resumed`. During a power loss it found `status` an epoch
+behind an earlier answer eight times, which looks like N6. That build did not have its fix.
 
 **Cost.** That `resumed` comes after the missed epochs, and not before them.
 

@@ -87,3 +87,184 @@ things were when they were written. For how they are now, read the [architecture
 - [audit](audit.md): the independent audit's method and findings.
 - [audit-of-pauses](audit-of-pauses.md): the audit of the rebuilt control plane, and the review of its tests.
 - [audit-of-the-engine](audit-of-the-engine.md): the audit of delta coding, listed mirrors and split embeddings, on one host and on real machines.
+- [promise-checks](promise-checks.md): checking the promises against recorded runs.
+- [removals](removals.md): every place that removes something that was saved.
+- [giving-back](giving-back.md): giving machines back.
+- [hunt-through-python](hunt-through-python.md): a hunt for wrong answers through the Python API.
+- [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes of c4cd5c8's bugs cost together.
+
+## Bugs
+
+Each page tells how a bug showed, its cause, the fix or the attempts, its test, and the cost. The letters and numbers are those of the list made at c4cd5c8.
+Those that are still open are also in the [known issues](../README.md#known-issues).
+
+### Something saved was lost, or could not be had
+
+- [A1: Under Ray, a prediction threw a finished run away](bug-ray-predict-discards-run.md)
+- [A2: Coming back to a Ray run destroyed it](bug-ray-reattach-destroys-run.md)
+- [A3: Under Ray, holders that restarted were forgotten](bug-ray-forgets-restarted-holders.md)
+- [A4: A read error deleted the best epoch](bug-read-error-deletes-best-epoch.md)
+- [A5: Ctrl-C gave silent machines back with the only copies of the best epoch](bug-stop-drops-best-epoch.md)
+- [A6: Both copies were on one host, in silence](bug-both-copies-on-one-host.md)
+- [A7: A run went back unasked while its holders were away](bug-run-goes-back-unasked.md)
+- [A8: `--redo-lost-epochs` let any later pause throw epochs away](bug-redo-flag-never-expires.md)
+- [A9: Every copy was called lost while a holder was booting](bug-late-holder-called-lost.md)
+- [A10: A run that had given its machines back had one copy](bug-one-collected-copy.md)
+- [A11: A run that changed launcher was told that its epochs were lost](bug-change-of-launcher.md)
+- [A12: A good copy in `RUN/kept/` was not used](bug-kept-copy-not-used.md)
+- [A13: A Slurm run did not resume on fewer machines](bug-slurm-fewer-machines.md)
+- [A14: Diverted orders erased every copy of an epoch](bug-diverted-orders-erase-an-epoch.md)
+- [A15: Import emptied whatever folder a planted link named](bug-import-empties-linked-folder.md)
+- [A16: `report` and `predict` on a copied run overwrote files outside it](bug-run-folder-reached-outside.md)
+- [A17: `job.save` replaced the user's weights](bug-save-replaces-weights.md)
+- [A18: One bad line made an intact epoch unreachable](bug-rotten-record-hides-epoch.md)
+- [A19: A rotten mirror of an older epoch was never restored](bug-mirror-never-repaired.md)
+- [A20: A store that took over 3 s to list was called corrupt](bug-slow-store-called-corrupt.md)
+
+### A wrong epoch, or a wrong answer about a run
+
+- [B1: Bad bytes from the spill disk were saved as a wrong epoch](bug-spill-checksum.md)
+- [B2: `status` said `finished` during and after a recomputation](bug-status-finished-in-a-check.md)
+- [B3: `verify` passed a run whose every copy was corrupt](bug-verify-passed-bad-run.md)
+- [B4: `export` took the latest epoch from a stale log](bug-stale-log-gave-latest-epoch.md)
+- [B5: After a blackout, a quorum gave the epoch before the last announced](bug-old-epoch-after-blackout.md)
+- [B6: A machine that was cut off gave its last epoch as the latest](bug-cut-off-machine-answered.md)
+- [B7: Machines with old or empty disks answered before catching up](bug-old-disk-answered.md)
+- [B8: `status --join` said `stopped` at epoch 0 if an agent died during the call](bug-stopped-at-epoch-0.md)
+- [B9: A power cut at the submitter lost the machines' addresses](bug-roster-lost-in-a-power-cut.md)
+- [B10: `epoch="best"` gave another epoch on a run that went on alone](bug-best-epoch-from-stale-log.md)
+- [B11: An epoch that was proved wrong was still served](bug-wrong-epoch-is-served.md)
+- [B12: A damaged `assignment.json` passed for no job, or for another](bug-damaged-assignment-passes.md)
+- [B13: `recompute_every` was ignored when added to a running job](bug-recompute-every-ignored.md)
+- [B14: A bit that flipped in a thread's working rows was saved](bug-flipped-bit-in-hand.md)
+- [B15: An epoch that was removed during the export was called corrupt](bug-removed-epoch-called-corrupt.md)
+
+### A model or a dataset gave wrong numbers
+
+- [C1: A module's own link decoder was never trained](bug-own-decoder-never-trained.md)
+- [C2: `to_pyg()` went on using the untrained module](bug-copy-uses-the-original.md)
+- [C3: `ignore_index` was not heeded](bug-ignored-labels.md)
+- [C4: Given `adj_t`, a layer's own `message` was called](bug-matrix-reaches-own-message.md)
+- [C5, C6: `to_pyg()` prepared a graph twice, or not at all](bug-copy-prepares-wrongly.md)
+- [C7: A module kept something of made-up vertices](bug-first-call-is-kept.md)
+- [C8: A module's missing weights were drawn as zeros](bug-weights-drawn-as-zeros.md)
+- [C9: A dataset in a bucket lost its names](bug-bucket-forgets-names.md)
+- [C10: A new graph got wrong classes, embeddings or preparation](bug-new-graph-answers.md)
+- [C11: A new graph with features in other places was accepted](bug-new-graph-columns.md)
+- [C12: An empty table shifted types, and columns of lists overlapped](bug-empty-tables-and-lists.md)
+- [C13: A `HeteroData`'s dataset appeared before its ids](bug-hetero-ids-written-late.md)
+- [C14: Parquet checksums were ignored, and `--memory` passed in silence](bug-parquet-checksums.md)
+- [C15: `from_ogb` dropped weights and features](bug-ogb-folders.md)
+- [C16: An undefined score was 0, and chose the best epoch](bug-undefined-score-is-zero.md)
+- [C17: The report showed one metric under another's name](bug-report-mixed-metrics.md)
+- [C18: `score_pairs` answered for a type that was never trained](bug-untrained-pair-type.md)
+- [C19: Sampled ranks were called "mrr", and int8 attention had a wrong gradient](bug-sampled-ranks-and-sharp-attention.md)
+- [C20: GAT on large features trained on rounding error](bug-attention-large-features.md)
+- [C21: Small columns beside large ones lost their digits](bug-small-columns-lose-digits.md)
+- [C22: The difference of two positions was multiplied out](bug-relative-positions.md)
+- [C23, C31: Operators meant something else than in torch](bug-operators-differ-from-torch.md)
+- [C24, C25, C26: State and branches that the tracer did not see](bug-hidden-state.md)
+- [C27: Wrong embeddings and scores, by how the last step was spelled](bug-embeddings-and-probabilities.md)
+- [C28: A forecast read a version beyond the staleness](bug-forecast-reads-older-version.md)
+- [C29: Muon passed over hidden matrices of typed layers](bug-muon-skips-typed-layers.md)
+- [C30: Small cases in import and output](bug-small-cases-of-data.md)
+
+### A run hung, fell silent or ended unasked
+
+- [D1: A second agent of one name stopped a run in silence](bug-namesake-stops-commits.md)
+- [D2: A run in which no work moved was called `training`](bug-no-backstop-on-progress.md)
+- [D3: After read errors, nothing was saved for ever](bug-read-error-hangs-run.md)
+- [D4, K14, K16: Epochs were saved seconds after a partition was lost](bug-saved-after-a-machine-is-lost.md)
+- [D5: A run stopped if `train` was lost in a check](bug-train-lost-in-a-check.md)
+- [D6: A check that ended unseen stopped the run once the coordinator changed](bug-check-never-ends.md)
+- [D7 and D8: The id of a pass beat a later command's](bug-ids-used-twice.md)
+- [D9 and D16: A terminal or the run folder's disk blinded or ended `train`](bug-monitor-waits-for-disk.md)
+- [D10: No stall was told of a machine that was cut off while a run started](bug-no-stall-at-the-start.md)
+- [D11: A firewall on an idle link was not told within 10 s](bug-idle-link-firewalled.md)
+- [D12: `status` said `training` while nodes could not start](bug-status-hides-failing-nodes.md)
+- [D13: A disk that hung for reads blocked the spare, the shrinking and the start](bug-hung-disk-blocks-spare.md)
+- [D14: A coordinator that could not be called never stepped down](bug-coordinator-never-gives-way.md)
+- [D15: Shrinking was tried once, and two kinds of bad machine kept their slots](bug-shrinking-tried-once.md)
+- [D17: Trouble of a few seconds ended a run or a machine for good](bug-passing-trouble-is-fatal.md)
+- [D18: `train` ended if a machine was lost while it was measured](bug-machine-lost-while-measured.md)
+- [D19: Frozen members of etcd were never restarted, and a founding could not be resumed](bug-etcd-does-not-come-back.md)
+- [D20: `--new-etcd` could start a second run beyond a split](bug-new-etcd-beside-the-old.md)
+- [D21: A machine that returned after `--new-etcd` never caught up, or took the quorum away](bug-machines-return-after-new-etcd.md)
+- [D22: A requeued job failed on the old lock, and `train` misread how its job had ended](bug-slurm-endings.md)
+- [D23: Lowering `keep_epochs` freed nothing on a full disk](bug-lower-keep-epochs-frees-nothing.md)
+- [D24: A redo hung with few `epochs`, and kept every epoch](bug-redo-hangs-and-keeps-everything.md)
+- [D25: After a wrong `--gone`, saved epochs were trained again in silence](bug-overtaken-generation-trains-on.md)
+- [D26: Under Ray, Ctrl-C could keep the machines for good](bug-ray-keeps-machines.md)
+- [D27: A stall in a check named no node, and capped links were called cut](bug-stall-in-a-check-names-no-node.md)
+- [D27: Capped links were called cut](bug-capped-links-called-cut.md)
+
+### A job did not fit, or crashed
+
+- [E1: Nodes died at the cap that the planner had accepted](bug-nodes-outgrow-their-budget.md)
+- [E2: A hub's tile killed the agent at its own cap](bug-hub-tile-kills-agent.md)
+- [E3: Checkpoints that could not fit the disks were accepted](bug-disks-not-planned.md)
+- [E4: A spare took a slot that it had no memory for](bug-spare-never-measured.md)
+- [E5: Every node panicked on a row that was longer than a frame](bug-row-longer-than-a-frame.md)
+- [E6: A job that the reference trains was `diverged` on every cluster](bug-false-diverged.md)
+- [E7: Planning a deep, recomputed model overflowed the stack](bug-deep-recompute-overflows-stack.md)
+- [E8, G9: Forged rows, huge widths and short objects caused panics](bug-odd-input-panics.md)
+
+### A stranger got in, or held a run up
+
+- [F1: The launchers ran code that somebody else had planted](bug-launchers-run-planted-code.md)
+- [F2: Another user could race a forged dataset into a run](bug-planted-dataset-wins-race.md)
+- [F3, G8: A downloaded `ogbl-*` folder could forge Python objects](bug-ogb-split-forges-objects.md)
+- [F4: Idle connections fill the bundled etcd's port for clients](bug-idle-connections-fill-etcd.md)
+- [F4: Idle connections stopped a run from saving](bug-idle-hellos-stop-saving.md)
+- [F5: Another user could take the coordinator's port](bug-reserved-port-taken.md)
+- [F6: Scoring pairs showed the weights to other users](bug-pair-scores-expose-weights.md)
+- [F7: Idle connections took the live page and the metrics away](bug-idle-connections-blind-report.md)
+
+### The rest of the list
+
+- [G1: Raw rows cross between partitions (open)](bug-raw-rows-cross.md)
+- [G2: `status` went back on a restart, and machines out of reach were called corrupt](bug-answers-went-back.md)
+- [G5: With one hung disk, `train` ended 121 s after the run](bug-hung-disk-delays-end.md)
+- [G6: The audit crashed between two plans, and failed sound runs (partly open)](bug-audit-crashed-between-plans.md)
+- [G7: The audit forgave too much (partly open)](bug-audit-forgave-too-much.md)
+- [G11: `stratum_saved_epochs_total` was wrong with `save_every`](bug-saved-epochs-miscounted.md)
+
+### What the documents had admitted
+
+- [K1: A machine that was replaced at once was never named](bug-replaced-machine-never-named.md)
+- [K3: A run resumed in silence under a build with other arithmetic](bug-resume-under-other-arithmetic.md)
+- [K5: `recompute_every` skipped checks in silence](bug-checks-skipped-in-silence.md)
+- [K6: A batch without a training vertex counted as a loss of zero](bug-empty-batch-lowers-loss.md)
+- [K7: `--undirected` doubled a graph that had both directions](bug-undirected-doubles-edges.md)
+- [K8: Tied maxima and repeated weighted loops (partly open)](bug-tied-maxima.md)
+- [K9: int8 zeroed small columns, and keeps few digits (partly open)](bug-int8-loses-small-columns.md)
+- [K10: A random negative could be a true pair, and `to_pyg()` kept hidden edges](bug-true-pairs-as-negatives.md)
+- [K11, K12: An epoch is lost if all its copies are (open)](bug-all-copies-lost-together.md)
+- [K13: A kill while import swapped folders left no dataset](bug-killed-swap-leaves-no-dataset.md)
+- [K19: Without `train` a run never shrinks (open)](bug-no-shrinking-without-train.md)
+- [K20: A hung shared file system stops a Slurm run, and an unattended Ray run holds its machines](bug-shared-disk-and-unattended-end.md)
+- [K25: A node's cap left out its sockets' buffers](bug-sockets-not-counted.md)
+- [K26: An agent's memory stepped up by about 8 MB](bug-agent-steps-up.md)
+- [K28: Credentials never expire, Ray's users can use a run, and two links may be plain](bug-credentials-and-plain-links.md)
+- [K29: A forged dataset with good checksums was trained on](bug-tiles-not-held-to-fingerprint.md)
+- [U1 to U12: The documents claimed more than was measured](bug-claims-beyond-evidence.md)
+
+### Found while the others were mended and checked
+
+- [A cut that never healed could keep a run from its sound spares](bug-wrong-end-of-a-cut-replaced.md)
+- [A mirrored copy that could not be read was absent on a new host](bug-unreadable-mirrored-copy-absent.md)
+- [A newcomer made `status` fail until the next election](bug-newcomer-made-status-fail.md)
+- [A result of a pass that hung stopped the training in silence](bug-hung-result-of-a-pass.md)
+- [An early Ctrl-C left a Slurm job running](bug-early-ctrl-c-leaves-slurm-job.md)
+- [An error of reading let a stale ledger replace a mirror's](bug-read-error-replaces-mirrored-ledger.md)
+- [N1: `verify` said `corrupt` when a holder was only silent](bug-silent-holder-called-corrupt.md)
+- [N2: Epochs that an earlier stop had collected passed for the whole run](bug-stale-kept-passed-for-the-run.md)
+- [N3: `status` calls a machine that has just come back a cut in the network](bug-returned-machine-called-a-cut.md)
+- [N4: `verify` said `corrupt` of copies that were only missing](bug-missing-copy-called-corrupt.md)
+- [N5: A submitter with an old disk told `resumed` at an old epoch](bug-old-log-resumed-at-an-old-epoch.md)
+- [N6: The latest epoch went back by one after a spare had answered first](bug-spare-answered-first.md)
+- [N7: A crawling node was called a cut in the network](bug-crawling-node-called-a-cut.md)
+- [N8: `verify` called a commit log corrupt whose disk was only full](bug-full-disk-called-corrupt.md)
+- [Nothing held a trace against torch](bug-unchecked-against-torch.md)
+- [Seed 27052: A true stall is taken for one with no fault](bug-seed-27052.md)
+- [The check against torch took minutes on a busy host](bug-check-crawls-on-a-busy-host.md)

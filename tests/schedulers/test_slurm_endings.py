@@ -2,7 +2,9 @@
 
 import fcntl
 import json
+import os
 import shutil
+import signal
 
 import pytest
 
@@ -84,3 +86,20 @@ def test_a_runs_folder_supplies_neither_a_batch_script_nor_a_file_to_write(lab, 
     (run / "slurm-3.log").symlink_to(mark)
     lab.stratum("predict", run, "logits.npy", code=2)
     assert not mark.exists()
+
+
+def test_ctrl_c_cancels_a_running_job_however_early_it_comes(lab, site, job):
+    lab.stratum("export", lab.reference(job), initial := lab.fresh("initial"), "--epoch", 0)
+    underway = Underway(lab, job.update(model={"initial_weights": str(initial)}))
+    underway.save_more()
+    underway.train.kill()
+    # The command is held as it reads the initial weights, which is soon after it heeds signals.
+    whole = initial.rename(lab.fresh("initial"))
+    os.mkfifo(initial)
+    again = lab.start("train", job)
+    with initial.open("wb") as held:
+        whole.rename(initial)
+        again.send_signal(signal.SIGINT)
+        held.write(initial.read_bytes())
+    again.finish(code=1)
+    assert site.ask("squeue", "-h", "-tRUNNING,PENDING") == ""

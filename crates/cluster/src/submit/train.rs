@@ -70,10 +70,13 @@ fn train_under(
     check_names(&folder, &dataset)?;
     check_folder(&folder, &subject)?;
     let is_under_way = job.cluster.launcher != Launcher::Local && folder.path(ASSIGNMENT).exists();
-    user.check_dataset(&job.dataset, is_under_way)?;
+    let check_dataset = || user.check_dataset(&job.dataset, is_under_way);
+    if !sbatch::is_needed(&job.cluster) {
+        check_dataset()?;
+    }
     let salvaged = recovery.salvage.take().map_or(Ok(0), |old| salvage(old, &folder, &subject, user))?;
     if sbatch::is_needed(&job.cluster) {
-        sbatch::train(&subject, &recovery, user)?;
+        sbatch::train(&subject, &recovery, check_dataset, user)?;
         return Ok(store_at(folder.path(KEPT)).survey(0).commit_log);
     }
     // A job that is refused leaves no folder behind, and one that cannot resume is not planned in vain.

@@ -93,7 +93,14 @@ pub fn is_needed(cluster: &ClusterSpec) -> bool {
 }
 
 /// Trains in a batch job, and ends as it ends.
-pub fn train(subject: &Subject, recovery: &Recovery, user: &User) -> Result<()> {
+///
+/// `check` runs only before a new one is submitted. Ctrl-C may cut it short, and must cancel a job that runs already.
+pub fn train(
+    subject: &Subject,
+    recovery: &Recovery,
+    check: impl FnOnce() -> Result<()>,
+    user: &User,
+) -> Result<()> {
     let (mut job, folder) = (subject.job.clone(), RunFolder(subject.job.run.clone()));
     let inputs = folder.path(SLURM).join(TRAIN);
     let named =
@@ -103,6 +110,7 @@ pub fn train(subject: &Subject, recovery: &Recovery, user: &User) -> Result<()> 
     }));
     let key = key_of(&(Subject { job: job.clone(), ..subject.clone() }, recovery.redo_lost, &recovery.gone))?;
     let prepare = || {
+        check()?;
         disk::create_private(&inputs)?;
         for (original, copy) in &files {
             disk::replace_durably(copy, |draft| Ok(fs::copy(original, draft).map(drop)?))?;

@@ -8,9 +8,50 @@ which also says how to repeat it. Every node is its own process, and every machi
 | first | c4cd5c8 | 10 | 78 | 209 of 55 kinds | 5,694 | 24,583 | 67 of 98 |
 | second | c4cd5c8 | 3 | 23 | 74 of 33 kinds | 2,503 | 10,248 | 103 of 158 |
 | third | b70bfcb to 262bc8a | 11 | 74 | 166 of 51 kinds | 4,551 | 26,947 | 41 of 158 |
+| fourth | 8fdf604 | 3 | 23 | 77 of 31 kinds | 2,116 | 9,172 | 43 of 158 |
 
 The last column also counts what the bugs' scripts and the project's own admissions show. It grew because a second reading of the
 documents added 60 rows, and because P63 no longer counts as held "but for a stated limit".
+
+## The fourth check
+
+The three ran side by side at 8fdf604, on a shared host of 32 cores whose load was 45 in the median.
+
+| `--scenario`, seed | faults | dealt | epochs | calls |
+|---|---|---|---|---|
+| triplets 81101 | `--harsh` | 25 | 429 | 4,281 |
+| rechecked 81102 | the list's, with old_desk and crawling_node for lose_desk and desk_back_without_train | 25 | 1,019 | 2,870 |
+| int8 81103 | the list's but crash_while_replanning, which was not dealt, and full_disk, empty_disk and crawling_node | 27 | 668 | 2,021 |
+
+Both checkers passed all three. Every epoch, 2,641 exports and 3 predictions had the reference's bits. No call hung; the slowest took 20 s. The slowest timed
+stall report took 9.4 s, as `train` restarted during a cut. N4 to N8 did not show: no call said `corrupt`, and neither `status` nor `resumed` went back.
+The four crawls caused no timed stall, so they say little of N7. N3 showed at least twice, in `status` after a frozen node. Not made: runs under Ray or Slurm, and the bugs' scripts.
+
+### Trying to break the fixes since 245c54f
+
+These four are new and open. No fix was tried, and none has a test yet.
+
+| bug | promise | how it shows | cause |
+|---|---|---|---|
+| N9 | P28, P83, P85, P150 | `forward` counts its calls in `self.n`, and does `if self.n > 10: self.warn()`, where its own `warn` halves a factor. It is accepted, and after 30 epochs a weight is 0.07 off torch's. c4cd5c8 and the commit before fddfecf refuse it. | `tracing/logs.py` takes a call for harmless by its last name, whoever defined it. It also misses a local that is read through `locals()`. |
+| N10 | the same | `try: w = 1 / self.n`, with `except TypeError: w = 1.0`. It is accepted, and a weight is 0.25 off. c4cd5c8 refuses it; the commit before fddfecf does not. | `_Tally` in `tracing/state.py` lacks `__rtruediv__`, and others such as `__pow__`. So Python raises an error that the module can catch, in place of the refusal. |
+| N11 | P76 | 32 askers each request a piece of 4 MB from one server, and stop reading. A healthy asker then waited 29 s, and 18 ms beside 31 of them. Shown on a bare server, not in a run. | `serve` in `net/query.rs` holds its turn while a send blocks, for up to 30 s, and tells those who wait that it works. |
+| N12 | none | Under Slurm, a job that is refused for a damaged dataset leaves `RUN/credentials` and `RUN/slurm/lock` behind. Shown with a stand-in for `squeue`. | Since 8fdf604 the check runs in `prepare`, after `sbatch::run` has made the folder. |
+
+Of 23 modules that use a count or the clock, five were wrongly accepted, all by N9 or N10. The others were refused, or trained as in torch.
+The fixes of N4 to N8 and of unreadable mirrors, and the cancelling on Ctrl-C, were read, and no flaw was found beyond what their entries admit.
+
+### Verdicts on changed tests
+
+Each is from reading the change, by someone who did not write it.
+
+- **The 5 s wait in `test_other_machines.py`: sound.** The test is expected to fail, and a backlog of epochs from before the hang could pass it. It still asks for
+  50 epochs in 10 s, which must now be new. A log that lags by more than 5 s could still pass it wrongly.
+- **The longer reference in `test_mirrors_and_kept.py`: as strict.** Every epoch of the stopped run is still compared, in all fields. The old reference
+  evaluated its last epoch, which the stopped run had no reason to.
+- **The simulation's checker in 19ea14d: stricter.** One excuse is gone, another now ends, and a redo must keep epoch 0. The quiet stretch can only be longer, and
+  the checker's 10 s of grace went in exchange. Seeds may deal other faults than they did, so the pinned ones need not repeat their first schedules. Seed 18,686 is
+  marked as failing, and not excused. `may_go_back` is an excuse that still never ends, in the scripts that set it.
 
 ## The third check
 

@@ -257,6 +257,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [A result of a pass that hung stopped the training in silence](bug-hung-result-of-a-pass.md)
 - [An early Ctrl-C left a Slurm job running](bug-early-ctrl-c-leaves-slurm-job.md)
 - [An error of reading let a stale ledger replace a mirror's](bug-read-error-replaces-mirrored-ledger.md)
+- [N11: Frozen askers hold up the others (open)](bug-frozen-askers-hold-turns.md)
 - [N1: `verify` said `corrupt` when a holder was only silent](bug-silent-holder-called-corrupt.md)
 - [N2: Epochs that an earlier stop had collected passed for the whole run](bug-stale-kept-passed-for-the-run.md)
 - [N3: `status` calls a machine that has just come back a cut in the network](bug-returned-machine-called-a-cut.md)
@@ -265,6 +266,8 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [N6: The latest epoch went back by one after a spare had answered first](bug-spare-answered-first.md)
 - [N7: A crawling node was called a cut in the network](bug-crawling-node-called-a-cut.md)
 - [N8: `verify` called a commit log corrupt whose disk was only full](bug-full-disk-called-corrupt.md)
+- [N9, N10: A count of calls that decided the result passed for a message](bug-count-passes-for-a-message.md)
 - [Nothing held a trace against torch](bug-unchecked-against-torch.md)
 - [Seed 27052: A true stall is taken for one with no fault](bug-seed-27052.md)
+- [Seeds 57243 and 87101: A second fault is told late (open)](bug-seeds-57243-and-87101.md)
 - [The check against torch took minutes on a busy host](bug-check-crawls-on-a-busy-host.md)

@@ -8,4 +8,7 @@
 
 **Test.** `test_ctrl_c_cancels_a_running_job_however_early_it_comes` in `tests/schedulers/test_slurm_endings.py`.
 
+**Tried again.** That made a refused job leave its folder behind (N12). A run that has never had a batch job is now checked first, as before
+(`test_a_damaged_dataset_is_refused_before_the_run_has_a_folder`).
+
 **Cost.** None.

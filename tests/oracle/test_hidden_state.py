@@ -161,6 +161,36 @@ def reading_the_stored_time(x):
     return x if STARTED < 1e12 else -x
 
 
+class Schedule:
+    factor = 1.0
+
+    def warn(self):
+        Schedule.factor = 0.5
+
+
+def warning_in_its_own_way(x):
+    count_globally()
+    schedule = Schedule()
+    if STEPS > 9999:
+        schedule.warn()
+    return x * schedule.factor
+
+
+def reading_its_locals(x):
+    count_globally()
+    late = int(STEPS > 9999)  # noqa: F841
+    return x * (1 + locals()["late"])
+
+
+def catching_what_a_count_raises(x):
+    count_globally()
+    try:
+        factor = 0.5 + 0.5 ** (9999 // STEPS)
+    except TypeError:
+        factor = 0.5
+    return x * factor
+
+
 def used_by(user, habit):
     if user == "module":
         return {"make": around(lambda m, h, g: habit(h))}
@@ -177,7 +207,11 @@ def test_a_count_in_a_message_or_a_stored_time_changes_nothing(bench, monkeypatc
 
 @pytest.mark.parametrize("user", ["module", "loss"])
 @pytest.mark.parametrize(
-    "habit", [reading_its_message, doing_more_than_printing, reading_the_stored_time]
+    "habit",
+    [
+        *(reading_its_message, doing_more_than_printing, reading_the_stored_time),
+        *(warning_in_its_own_way, reading_its_locals, catching_what_a_count_raises),
+    ],
 )
 def test_one_that_decides_the_result_is_refused(bench, habit, user):
     bench.assert_refused("trace is made once", **used_by(user, habit))

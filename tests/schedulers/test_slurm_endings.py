@@ -103,3 +103,11 @@ def test_ctrl_c_cancels_a_running_job_however_early_it_comes(lab, site, job):
         held.write(initial.read_bytes())
     again.finish(code=1)
     assert site.ask("squeue", "-h", "-tRUNNING,PENDING") == ""
+
+
+def test_a_damaged_dataset_is_refused_before_the_run_has_a_folder(lab):
+    dataset = lab.dataset(graphs.messy())
+    (dataset / "features.bin").write_bytes(bytes((dataset / "features.bin").stat().st_size))
+    job = lab.job(dataset, **grid(2, 1, launcher="slurm", scratch="scratch"))
+    assert "damaged" in lab.stratum("train", job, code=2).stderr
+    assert not job.run.folder.exists()

@@ -44,3 +44,17 @@ fn planted_bugs_are_caught() {
 fn an_etcd_that_is_only_slow_is_not_said_to_refuse_writes() {
     simulate(18_686, None, false).unwrap();
 }
+
+/// A known issue: a disk hangs for five seconds, and a link is cut as it comes back.
+#[test]
+#[should_panic(expected = "held up for 10 s with no stall told")]
+fn a_cut_that_follows_a_hung_disk_is_told_in_time() {
+    simulate(57_243, None, false).unwrap();
+}
+
+/// A known issue: a node is killed just as a stall of another machine is told.
+#[test]
+#[should_panic(expected = "with no stall told that names it")]
+fn a_node_that_dies_as_a_stall_begins_is_named() {
+    simulate(87_101, None, false).unwrap();
+}

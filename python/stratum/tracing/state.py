@@ -287,13 +287,16 @@ def _tallied(places: Sequence[tuple[Any, Any]]) -> Iterator[None]:
                     if type(held) in (*_COUNTS, list):
                         thing[key] = _Tally()
 
-    def listen(frame: types.FrameType, *_: Any) -> Any:
+    def listen(frame: types.FrameType, event: str, argument: Any) -> Any:
         if not is_users(frame):
             return None
+        if event == "exception" and argument[0] not in (StopIteration, GeneratorExit):
+            errors.append(argument[0])
         frame.f_trace_opcodes = True
         cover()
         return listen
 
+    errors: list[type] = []
     before = sys.gettrace()
     cover()
     sys.settrace(listen)
@@ -301,6 +304,8 @@ def _tallied(places: Sequence[tuple[Any, Any]]) -> Iterator[None]:
         yield
     finally:
         sys.settrace(before)
+    if errors:
+        raise Unsupported("it caught an error, which may have come from reading a tally")
 
 
 def despite_tallies(

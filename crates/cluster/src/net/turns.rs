@@ -100,3 +100,24 @@ fn a_crowd_is_answered_a_few_at_a_time_and_holds_up_nothing_else() -> anyhow::Re
         Ok(())
     })
 }
+
+#[test]
+#[should_panic(expected = "the frozen ones are waited for")] // Expected to fail: see the README's known issues.
+fn frozen_askers_hold_up_nobody() {
+    let folder = tempfile::tempdir().unwrap();
+    let credentials = stratum_wire::Credentials::create(&folder.path().join("credentials")).unwrap();
+    let listener = stratum_wire::Listener::bind(([127, 0, 0, 1], 0).into(), credentials.clone()).unwrap();
+    let (address, (begin, begun)) = (listener.local_addr(), std::sync::mpsc::channel());
+    let _server = super::Server::start(listener, drop, move |_| {
+        let _ = begin.send(());
+        Ok(Box::new(io::repeat(0)))
+    });
+    let ask = || {
+        let link = stratum_wire::Link::connect(address, &credentials, b"null", 60 * HEARTBEAT).unwrap();
+        link.send(0, &serde_json::to_vec(&Query::Epoch(Wanted::StoredShard(1, 0, 0))).unwrap()).unwrap();
+        link
+    };
+    let _frozen = Vec::from_iter((0..AT_ONCE).map(|_| (ask(), begun.recv().unwrap())));
+    let _healthy = ask();
+    begun.recv_timeout(stratum_base::timeouts::SILENCE).expect("the frozen ones are waited for");
+}

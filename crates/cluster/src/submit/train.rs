@@ -29,7 +29,7 @@ use crate::assignment::{Assignment, Subject, training};
 use crate::disk::{self, store_at};
 use crate::events::{self, Log};
 use crate::process::give_back_memory;
-use crate::run_folder::{ASSIGNMENT, DATASET, EVENTS, JOB, KEPT, PLAN, REFERENCE_MACHINE, RunFolder};
+use crate::run_folder::{ASSIGNMENT, DATASET, EVENTS, JOB, KEPT, PLAN, REFERENCE_MACHINE, RunFolder, SLURM};
 
 /// What the user allows a run that cannot go on by itself.
 #[derive(Clone, Debug, Default)]
@@ -71,12 +71,14 @@ fn train_under(
     check_folder(&folder, &subject)?;
     let is_under_way = job.cluster.launcher != Launcher::Local && folder.path(ASSIGNMENT).exists();
     let check_dataset = || user.check_dataset(&job.dataset, is_under_way);
-    if !sbatch::is_needed(&job.cluster) {
+    let may_have_a_batch_job = sbatch::is_needed(&job.cluster) && folder.path(SLURM).exists();
+    if !may_have_a_batch_job {
         check_dataset()?;
     }
     let salvaged = recovery.salvage.take().map_or(Ok(0), |old| salvage(old, &folder, &subject, user))?;
     if sbatch::is_needed(&job.cluster) {
-        sbatch::train(&subject, &recovery, check_dataset, user)?;
+        let check = || if may_have_a_batch_job { check_dataset() } else { Ok(()) };
+        sbatch::train(&subject, &recovery, check, user)?;
         return Ok(store_at(folder.path(KEPT)).survey(0).commit_log);
     }
     // A job that is refused leaves no folder behind, and one that cannot resume is not planned in vain.

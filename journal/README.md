@@ -257,6 +257,7 @@ Those that are still open are also in the [known issues](../README.md#known-issu
 - [A result of a pass that hung stopped the training in silence](bug-hung-result-of-a-pass.md)
 - [An early Ctrl-C left a Slurm job running](bug-early-ctrl-c-leaves-slurm-job.md)
 - [An error of reading let a stale ledger replace a mirror's](bug-read-error-replaces-mirrored-ledger.md)
+- [Commands in the tests were killed from outside (cause not proved)](bug-stray-kills-in-tests.md)
 - [N11: Frozen askers hold up the others (open)](bug-frozen-askers-hold-turns.md)
 - [N1: `verify` said `corrupt` when a holder was only silent](bug-silent-holder-called-corrupt.md)
 - [N2: Epochs that an earlier stop had collected passed for the whole run](bug-stale-kept-passed-for-the-run.md)

@@ -41,6 +41,15 @@ def wait_until(what: str, probe: Callable[[], T], seconds: float = PATIENCE_SECO
     return result
 
 
+def kill_with_descendants(pid: int) -> None:
+    parent = psutil.Process(pid)
+    descendants = parent.children(recursive=True)
+    parent.kill()
+    for process in descendants:
+        with contextlib.suppress(psutil.NoSuchProcess):  # It went with its parent.
+            process.kill()
+
+
 def grid(partitions: int, stages: int, plan: dict | None = None, **cluster) -> dict:
     """The `cluster` and `plan` tables that pin a grid, on two machines unless told otherwise."""
     return {

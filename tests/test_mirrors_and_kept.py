@@ -2,12 +2,11 @@
 
 import shutil
 
-import psutil
 import pytest
 
 import graphs
 from faults import Underway
-from harness import grid, wait_until
+from harness import grid, kill_with_descendants, wait_until
 from sites import MANUAL
 from test_other_machines import rot, start_agents
 
@@ -19,8 +18,7 @@ def start_mirrored(lab, job, address: str, names) -> list:
 
 
 def kill(agent) -> None:
-    for process in [parent := psutil.Process(agent.pid), *parent.children(recursive=True)]:
-        process.kill()
+    kill_with_descendants(agent.pid)
 
 
 @pytest.mark.parametrize("command", [["predict", "logits.npy"], ["verify", "--recompute", 6]])

@@ -6,12 +6,11 @@ import signal
 import socket
 import time
 
-import psutil
 import pytest
 
 import graphs
 from faults import Underway
-from harness import grid, wait_until
+from harness import grid, kill_with_descendants, wait_until
 from sites import MANUAL, Site
 
 LOCAL = {"launcher": "local", "listen": None}
@@ -147,8 +146,7 @@ def test_machines_are_kept_for_a_silent_holder_until_the_user_gives_it_up(lab):
     (spare,) = start_agents(lab, job, address, "c")
     underway.wait_for("the spare", lambda: underway.pids("agent", machine="c"))
     underway.save_more(10)
-    for process in [parent := psutil.Process(spare.pid), *parent.children(recursive=True)]:
-        process.kill()
+    kill_with_descendants(spare.pid)
     for copy in lab.folder.glob("[ab]/*/epochs/000000"):
         copy.rename(lab.fresh("lost"))
     underway.interrupt()

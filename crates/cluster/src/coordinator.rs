@@ -93,7 +93,10 @@ fn transact(leader: Leader, answers: mpsc::Sender<Input>) -> mpsc::Sender<(Targe
         for (target, (token, request)) in requests {
             let answer =
                 Etcd::aim(&mut client, target).and_then(|etcd| carry_out(etcd, &leader, token, &request));
-            let _ = answers.send(Input::Answer(answer.unwrap_or(Answer::Failed)));
+            let failure = |error: anyhow::Error| {
+                if error.is::<ureq::Error>() { Answer::Unanswered } else { Answer::Failed }
+            };
+            let _ = answers.send(Input::Answer(answer.unwrap_or_else(failure)));
         }
     });
     sender

@@ -28,6 +28,9 @@ pub struct FailureDetector {
     heartbeats: BTreeMap<Machine, (Time, Heartbeat)>,
     /// The spans in which something was silent for long enough to be late. They are in order, and do not overlap.
     spans: Vec<(Time, Time)>,
+    /// When epochs were saved outside those spans, in order. One that is saved inside a span may have been finished
+    /// before it, and so does not show that the run was well.
+    well_at: Vec<Time>,
     /// When each machine, or a node on it, was last late.
     process_late_at: BTreeMap<Machine, Time>,
     /// When each node was last found in a pause of half of [`LATE`], and when in the pause before that.
@@ -53,6 +56,7 @@ impl FailureDetector {
             now,
             heartbeats: BTreeMap::new(),
             spans: Vec::new(),
+            well_at: Vec::new(),
             process_late_at: BTreeMap::new(),
             pauses: BTreeMap::new(),
             outage_at: Time::ZERO,
@@ -110,15 +114,18 @@ impl FailureDetector {
                 began = began.min(earlier);
             }
             self.spans.push((began, now));
+            self.well_at.retain(|&at| at < began);
             self.late_at = Some(now);
         }
         self.spans.retain(|&(_, ended)| now < ended + STALL_DEADLINE);
+        self.well_at.retain(|&at| now < at + STALL_DEADLINE);
     }
 
     /// The stall rule, as of the last [`observe`](Self::observe).
     pub fn is_stalled(&self) -> bool {
-        let window = self.now.saturating_sub(STALL_DEADLINE);
-        let covered: Duration = self.spans.iter().map(|&(began, ended)| ended - began.max(window)).sum();
+        let since = self.well_at.last().copied().unwrap_or(self.now.saturating_sub(STALL_DEADLINE));
+        let covered: Duration =
+            self.spans.iter().map(|&(began, ended)| ended.saturating_sub(began.max(since))).sum();
         covered >= SILENCE && self.spans.last().is_some_and(|&(_, ended)| ended == self.now)
     }
 
@@ -152,7 +159,12 @@ impl FailureDetector {
         Stall::new(Cause::Process, reason).naming(nodes.copied()).blaming(behind)
     }
 
-    /// The run has made progress, so silences that have ended no longer add up.
+    /// An epoch was saved, so earlier silences no longer add up with later ones, unless one of those had begun.
+    pub fn note_saved(&mut self) {
+        self.well_at.push(self.now);
+    }
+
+    /// A stall has ended, and the silences that made it count no more.
     pub fn forget_silences(&mut self) {
         self.spans.clear();
     }

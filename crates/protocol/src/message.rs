@@ -165,7 +165,7 @@ pub struct Heartbeat {
     pub nodes: NodesState,
     /// Where those that have loaded listen.
     pub addresses: Vec<(NodeId, SocketAddr)>,
-    /// The latest failure of each that has had one.
+    /// The latest failure of each that has had one, and of the machine itself.
     pub failures: Vec<Failure>,
     /// The last epoch of this generation that has left the outbox.
     pub released: Epoch,

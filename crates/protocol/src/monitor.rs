@@ -334,7 +334,7 @@ impl Monitor {
             self.commit_log.since(self.told.epoch + 1).iter().take_while(|record| record.epoch <= limit)
         {
             self.told.epoch = record.epoch;
-            self.detector.forget_silences();
+            self.detector.note_saved();
             events.push(Event::Saved(record.clone()));
         }
     }
@@ -351,6 +351,7 @@ impl Monitor {
         let way_out = self.advice(now);
         let advice = way_out.clone() + obstacle.as_ref().map_or("", |obstacle| &obstacle.reason);
         let standstill = self.standstill(now).filter(|_| lasting.is_none() && self.failures.is_empty());
+        self.last_report.iter_mut().filter(|_| obstacle.is_some()).for_each(|last| last.at = now);
         let is_due = match (&self.last_report, lasting) {
             _ if !self.failures.is_empty() || standstill.is_some() => true,
             (None, lasting) => {

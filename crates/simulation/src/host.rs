@@ -195,7 +195,7 @@ impl World {
         }
         let time = process.clock.read(now);
         if process.awaits.take_if(|(_, until)| now >= *until).is_some() {
-            process.coordinator.answer(time, Answer::Failed);
+            process.coordinator.answer(time, Answer::Unanswered);
         }
         let request = process.coordinator.decide(time);
         process.awaits = request.as_ref().map(|_| (id, now + ETCD_REQUEST)).or(process.awaits);

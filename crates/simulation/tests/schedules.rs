@@ -5,7 +5,7 @@ use stratum_simulation::{Bug, simulate, simulate_lasting, simulate_saving_every}
 
 #[test]
 fn no_schedule_breaks_a_promise() {
-    (0..1000).into_par_iter().chain([10_091, 27_052, 1_005_283]).for_each(|seed| {
+    (0..1000).into_par_iter().chain([10_091, 18_686, 27_052, 57_243, 87_101, 1_005_283]).for_each(|seed| {
         simulate(seed, None, false).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
     });
 }
@@ -36,25 +36,4 @@ fn planted_bugs_are_caught() {
         let broken = (0..100).find_map(|seed| simulate(seed, Some(bug), false).err());
         assert!(broken.as_ref().is_some_and(|broken| broken.contains(complaint)), "{bug:?} gave {broken:?}");
     }
-}
-
-/// A known issue: five requests in a row are held up, which the checker does not count as a fault.
-#[test]
-#[should_panic(expected = "with no fault, etcd answers, but refuses")]
-fn an_etcd_that_is_only_slow_is_not_said_to_refuse_writes() {
-    simulate(18_686, None, false).unwrap();
-}
-
-/// A known issue: a disk hangs for five seconds, and a link is cut as it comes back.
-#[test]
-#[should_panic(expected = "held up for 10 s with no stall told")]
-fn a_cut_that_follows_a_hung_disk_is_told_in_time() {
-    simulate(57_243, None, false).unwrap();
-}
-
-/// A known issue: a node is killed just as a stall of another machine is told.
-#[test]
-#[should_panic(expected = "with no stall told that names it")]
-fn a_node_that_dies_as_a_stall_begins_is_named() {
-    simulate(87_101, None, false).unwrap();
 }

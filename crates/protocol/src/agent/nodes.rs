@@ -109,6 +109,8 @@ pub(super) struct Nodes {
     running: Option<Running>,
     /// How many failures there have been.
     pub failures: u64,
+    /// The latest that was no one node's.
+    failure: Option<Failure>,
     /// The latest roll call, and the latest that all have answered.
     called: Roll,
     pub answered: Roll,
@@ -121,6 +123,7 @@ impl Nodes {
             nodes: BTreeMap::new(),
             running: None,
             failures: 0,
+            failure: None,
             called: Roll::default(),
             answered: Roll::default(),
         }
@@ -132,6 +135,7 @@ impl Nodes {
             work.extend((node.process.is_some() && !wanted.contains(id)).then_some(Work::Kill(*id)));
             wanted.contains(id)
         });
+        self.failure.take_if(|_| wanted.is_empty());
         for &id in wanted {
             let node = self.nodes.entry(id).or_default();
             match &node.process {
@@ -223,7 +227,10 @@ impl Nodes {
     /// Ends the running generation for something that is no one node's fault.
     pub fn fail_machine(&mut self, stall: Stall) {
         match self.nodes.keys().next() {
-            Some(&first) => self.note_failure(first, Some(stall)),
+            Some(&first) => {
+                self.note_failure(first, None);
+                self.failure = Some(Failure { serial: self.failures, stall, strikes: 0 });
+            }
             None => self.failures += 1,
         }
     }
@@ -312,7 +319,7 @@ impl Nodes {
     }
 
     pub fn latest_failures(&self) -> Vec<Failure> {
-        self.nodes.values().filter_map(|node| node.failure.clone()).collect()
+        self.nodes.values().flat_map(|node| &node.failure).chain(&self.failure).cloned().collect()
     }
 
     fn processes(&self) -> impl Iterator<Item = (NodeId, &Process)> {
@@ -322,4 +329,14 @@ impl Nodes {
     fn processes_mut(&mut self) -> impl Iterator<Item = &mut Process> {
         self.nodes.values_mut().filter_map(|node| node.process.as_mut())
     }
+}
+
+#[test]
+fn a_failure_of_the_machine_hides_no_death_of_a_node() {
+    let (mut nodes, work) = (Nodes::new("a".into()), &mut Vec::new());
+    nodes.keep(Time::ZERO, &[NodeId(2)], SILENCE, work);
+    nodes.on(Time::ZERO, NodeId(2), NodeEvent::Exited { killed: true, how: "was killed".into() }, work);
+    nodes.fail_machine(Stall::new(Cause::Network, "an epoch could not be copied"));
+    let causes = Vec::from_iter(nodes.latest_failures().into_iter().map(|it| it.stall.cause));
+    assert_eq!(causes, [Cause::Process, Cause::Network]);
 }

@@ -16,7 +16,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stratum_base::timeouts::{LATE, POLL, SILENCE};
+use stratum_base::timeouts::{LATE, POLL, SILENCE, STANDSTILL};
 
 use self::generation::Setbacks;
 use self::replication::Hosts;
@@ -91,8 +91,10 @@ pub enum Answer {
     Loaded(Option<Generation>, Vec<Record>),
     /// The change is made.
     Done,
-    /// It was refused, or it is not known whether it was made.
+    /// etcd has answered that it is not made, or that it may not be.
     Failed,
+    /// No answer came in time, so it is not known whether it was made.
+    Unanswered,
 }
 
 /// The decisions of the run as a whole.
@@ -106,8 +108,9 @@ pub struct Coordinator {
     stored: Option<Option<Generation>>,
     request: Option<Request>,
     retry_at: Time,
-    /// When the first and the last of the requests failed that have since anything was written.
-    refused: Option<(Time, Time)>,
+    /// When the first and the last of the requests failed that have since anything was written, and how many
+    /// more of them were refused than went unanswered.
+    refused: Option<(Time, Time, i64)>,
     token: FencingToken,
     /// When the generation last changed.
     since: Time,
@@ -180,7 +183,10 @@ impl Coordinator {
     /// Takes in the outcome of the last request. After a failure, etcd is read again.
     pub fn answer(&mut self, now: Time, answer: Answer) {
         match answer {
-            Answer::Failed => self.refused = Some((self.refused.map_or(now, |(first, _)| first), now)),
+            Answer::Failed | Answer::Unanswered => {
+                let (first, _, lead) = self.refused.unwrap_or((now, now, 0));
+                self.refused = Some((first, now, lead + if answer == Answer::Failed { 1 } else { -1 }));
+            }
             Answer::Done => self.refused = None,
             Answer::Loaded(..) => {}
         }
@@ -247,14 +253,20 @@ impl Coordinator {
 
     /// A lease is renewed without a write, so only the coordinator can tell that etcd answers and takes none.
     fn tell_of_refusals(&mut self, now: Time) {
-        self.refused.take_if(|&mut (_, last)| now >= last + SILENCE || !self.detector.is_quiet_for(LATE));
+        self.refused.take_if(|&mut (_, last, _)| now >= last + SILENCE || !self.detector.is_quiet_for(LATE));
         self.run.obstacle.take_if(|obstacle| obstacle.cause == Cause::Etcd);
-        if self.refused.is_some_and(|(first, last)| last >= first + SILENCE)
-            && self.run.phase != Phase::Failed
-        {
-            let reason = "etcd answers, but refuses the run's writes; its disk may be full, or it may be over its quota";
-            self.run.obstacle = Some(Stall::new(Cause::Etcd, reason));
-        }
+        let reason = match self.refused {
+            _ if self.run.phase == Phase::Failed => return,
+            Some((first, last, 1..)) if last >= first + SILENCE => {
+                "etcd answers, but refuses the run's writes; its disk may be full, or it may be over its quota"
+            }
+            // Slowness is no stall, until it amounts to a standstill.
+            Some((first, last, _)) if last >= first + STANDSTILL => {
+                "etcd is too slow to take the run's writes; its disks or its network may be overloaded"
+            }
+            _ => return,
+        };
+        self.run.obstacle = Some(Stall::new(Cause::Etcd, reason));
     }
 
     /// What to tell each machine that it hears, once it has a generation.

@@ -8,3 +8,11 @@ that work with the default. Import says before the slow work how much it may nee
 
 **Tests:** `test_a_parquet_page_that_fails_its_checksum_is_refused` and
 `test_vertices_that_outgrow_the_memory_are_told_of`, which fail without the fix. **Cost:** a CRC of each page.
+
+**The rest: `--memory` is a cap.** The warning was no fix. A `--memory` that the user gives is now kept: buffers shrink to what the
+vertices leave, and a graph that leaves nothing is refused before the slow work, with the figure that would do. Tables are
+refused at the row where that becomes plain. The default is no cap, so large imports that never named one still work.
+Keeping the vertices' arrays on disk was not tried: mapped pages count as resident too, and clustering reads them at random.
+
+Nine kinds of source with about a million vertices, each given the least that was accepted, peaked at 67 to 89% of it. That margin is the
+**cost**: a cap that would just have done is refused. **Test:** `test_import_fits_its_memory_or_refuses`, in place of the test of the warning. It fails without the fix.

@@ -1,6 +1,7 @@
 """Nothing in a source is dropped, moved or doubled in silence."""
 
 import gzip
+import re
 import struct
 import subprocess
 import sys
@@ -12,6 +13,7 @@ import pytest
 
 import graphs
 import stratum
+from test_import import imported
 from test_names import table
 
 pytestmark = pytest.mark.filterwarnings("ignore::stratum.StratumWarning")
@@ -70,11 +72,19 @@ def test_a_parquet_page_that_fails_its_checksum_is_refused(lab):
     assert "damaged" in lab.stratum(*command, code=2).stderr
 
 
-def test_vertices_that_outgrow_the_memory_are_told_of(lab):
-    source = lab.source({"num_nodes": np.array(300_000), "edge_index": PAIRS.T})
-    for memory, is_told in (("20MB", True), ("100MB", False)):
-        done = lab.stratum("import", source, "dataset", "--keep-order", "--memory", memory)
-        assert ("beyond --memory" in done.stderr) == is_told
+def test_import_fits_its_memory_or_refuses(lab):
+    vertices = 600_000
+    edges = np.random.default_rng(0).integers(vertices, size=(2, vertices))
+    source = lab.source({"num_nodes": np.array(vertices), "edge_index": edges})
+    refusal = lab.stratum("import", source, "dataset", "--memory", "30MB", code=2).stderr
+    (needed,) = re.findall(r"600000 vertices need (\d+)MB; raise --memory", refusal)
+    # A child's peak includes its parent's, so the parent is small.
+    measure = "import resource as r, subprocess as s, sys; s.run(sys.argv[1:], check=True); "
+    measure += "print(r.getrusage(r.RUSAGE_CHILDREN).ru_maxrss)"
+    command = [lab.binary, "import", source, lab.fresh("dataset"), f"--memory={needed}MB"]
+    printed = subprocess.check_output([sys.executable, "-c", measure, *command], text=True)
+    assert 0.6e6 * int(needed) < 1024 * int(printed.split()[-1]) <= 1e6 * int(needed)
+    assert imported(lab, source)["fingerprint"] in printed
 
 
 def test_a_missing_label_may_be_spelled_out_in_several_columns(lab):
@@ -106,7 +116,8 @@ def test_undirected_doubles_no_graph_that_has_both_directions(lab):
 
     both = np.hstack([PAIRS.T, PAIRS.T[::-1]])
     assert edges(both, "adds none") == both.shape[1]
-    assert edges(both[:, 1:], "count twice") == 2 * (both.shape[1] - 1)
+    assert edges(both[:, 1:], "adds only the 1 that") == both.shape[1]
+    assert edges(both[:, 50:], "count twice") == 2 * (both.shape[1] - 50)
 
 
 def ogbl(lab, raw, saved=lambda pairs: {"edge": pairs}):

@@ -38,7 +38,7 @@ class ImportOptions(TypedDict, total=False):
     task: Task
     """What `y` means. By default its type and values decide, and import says what it decided."""
     undirected: bool
-    """Adds the reverse of every edge, for a source that lists each undirected edge once."""
+    """Adds the reverse of every edge, or only those that lack if most edges have theirs."""
     disjoint_train_ratio: float
     """Learns only this share of the training pairs, and keeps their edges out of the messages."""
     keep_order: bool
@@ -46,7 +46,7 @@ class ImportOptions(TypedDict, total=False):
     threads: int
     """The most threads to use."""
     memory: str
-    """The memory to which threads and buffers are sized, such as `"2GB"`."""
+    """The most memory to use, such as `"2GB"`. A graph with too many vertices for it is refused."""
 
 
 class Dataset:

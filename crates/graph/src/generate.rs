@@ -16,7 +16,7 @@ use crate::import::import_with;
 use crate::meta::{MAX_VERTICES, MAX_WIDTH};
 use crate::sorter::Sorter;
 use crate::source::{Array, ArrayWriter, MASKS, Source};
-use crate::workspace::{Workspace, check_room_for, ranges};
+use crate::workspace::{Workspace, ranges};
 use crate::{Meta, Options};
 
 /// Random numbers that one task draws, roughly. It is fixed, so that threads and memory change nothing.
@@ -53,6 +53,7 @@ pub struct Recipe {
 pub fn generate(recipe: &Recipe, destination: &Path, options: &Options) -> Result<Meta> {
     recipe.check()?;
     import_with(destination, &Options { undirected: true, ..*options }, |workspace| {
+        workspace.make_room_for(recipe.vertices, None)?;
         Population::new(recipe).source(workspace)
     })
 }
@@ -72,7 +73,7 @@ impl Recipe {
         if !(0.0..=1.0).contains(&self.mixing) {
             bad_input!("mixing is {}; choose from 0 to 1", self.mixing);
         }
-        check_room_for(self.vertices)
+        Ok(())
     }
 
     fn random(&self, stream: Stream, task: u64) -> Pcg64Mcg {

@@ -77,7 +77,7 @@ impl std::fmt::Display for Labels {
 pub struct Preparation {
     /// Each row of features was divided by the sum of its absolute values.
     pub normalize_features: bool,
-    /// The reverse of every edge but loops was added.
+    /// Reverses were added, so that every edge has one.
     pub undirected: bool,
 }
 

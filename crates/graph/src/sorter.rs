@@ -143,6 +143,13 @@ pub(crate) enum Sorted<const N: usize> {
 }
 
 impl<const N: usize> Sorted<N> {
+    pub fn count(&self) -> u64 {
+        match self {
+            Self::Held(records) => records.len() as u64,
+            Self::Stored { count, .. } => *count,
+        }
+    }
+
     /// Visits the records in `span`, in pieces that fit a task's buffer.
     pub fn scan(&self, span: Range<u64>, mut visit: impl FnMut(&[[u32; N]]) -> Result<()>) -> Result<()> {
         match self {

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use rayon::prelude::*;
 use rustix::fs::{CWD, RenameFlags};
-use stratum_base::{BadInput, ByteSize, bad_input, private, warn};
+use stratum_base::{BadInput, ByteSize, bad_input, private};
 
 use crate::Options;
 use crate::adjacency::{Direction, INDEX_FILE};
@@ -25,6 +25,14 @@ use crate::table::Table;
 const BYTES_PER_THREAD: u64 = 120_000_000;
 /// The most that those arrays were seen to take together, with some room.
 const BYTES_PER_VERTEX: u64 = 64;
+/// What a graph with pairs adds to that.
+const MORE_FOR_PAIRS: u64 = 8;
+/// What the program takes, with the buffers that have a fixed size.
+const BASE_BYTES: u64 = 8_000_000;
+/// The least that is left for the buffers that follow the memory.
+const LEAST_BUFFER_BYTES: u64 = 4_000_000;
+/// No lower cap can be kept. One that is asked for still sizes the buffers.
+const LEAST_CAP_BYTES: u64 = 20_000_000;
 const MAX_TASK_BYTES: u64 = 256 << 20;
 
 /// Where in the hidden folder a dataset is built.
@@ -46,6 +54,10 @@ pub(crate) struct Workspace<'a> {
     pub options: &'a Options<'a>,
     /// The size of one task's largest buffer. It follows the memory cap, so no result may depend on it.
     pub task_bytes: u64,
+    /// The memory that lists of pairs may take. No result may depend on it either.
+    pub list_bytes: u64,
+    /// How many tasks run at once.
+    width: usize,
     hidden: Hidden,
 }
 
@@ -66,7 +78,7 @@ impl<'a> Workspace<'a> {
     pub fn build<T: Send>(
         destination: &Path,
         options: &'a Options<'a>,
-        build: impl FnOnce(&Self) -> Result<T> + Send,
+        build: impl FnOnce(&mut Self) -> Result<T> + Send,
     ) -> Result<T> {
         let destination = resolve(destination)?;
         check_replaceable(&destination)?;
@@ -79,11 +91,43 @@ impl<'a> Workspace<'a> {
 
         let hidden = Hidden::claim(&destination)?;
         let task_bytes = (memory_bytes / threads / 16).min(MAX_TASK_BYTES);
-        let workspace = Self { options, task_bytes, hidden };
+        let (list_bytes, width) = (memory_bytes / 4, threads as usize);
+        let mut workspace = Self { options, task_bytes, list_bytes, width, hidden };
         fs::create_dir(workspace.output())?;
-        let built = pool.install(|| build(&workspace))?;
+        let built = pool.install(|| build(&mut workspace))?;
         workspace.publish().with_context(|| format!("cannot write {}", destination.display()))?;
         Ok(built)
+    }
+
+    /// What the cap leaves for buffers, if there is a cap. A graph that it has no room for is refused.
+    ///
+    /// A graph with pairs says how many of them are `hidden`, and so held throughout.
+    pub fn room_beside(&self, vertices: u64, hidden: Option<u64>) -> Result<Option<u64>> {
+        let for_pairs = hidden.map_or(0, |hidden| vertices * MORE_FOR_PAIRS + 8 * hidden);
+        let held = BASE_BYTES + vertices * BYTES_PER_VERTEX + for_pairs;
+        let Options { memory_bytes, is_memory_a_cap, .. } = *self.options;
+        let left = is_memory_a_cap.then(|| memory_bytes.max(LEAST_CAP_BYTES).saturating_sub(held));
+        if left.is_some_and(|left| left < LEAST_BUFFER_BYTES) {
+            let pairs =
+                hidden.filter(|&it| it > 0).map(|it| format!(", with {it} pairs kept out of the messages,"));
+            bad_input!(
+                "{vertices} vertices{} need {}MB; raise --memory, or leave it out",
+                pairs.unwrap_or_default(),
+                (held + LEAST_BUFFER_BYTES).div_ceil(1_000_000)
+            );
+        }
+        Ok(left)
+    }
+
+    /// Shrinks the buffers to that room. Fewer tasks run before any gets smaller, as sorting in small pieces is slow.
+    pub fn make_room_for(&mut self, vertices: u64, hidden: Option<u64>) -> Result<()> {
+        check_address_space(vertices)?;
+        if let Some(left) = self.room_beside(vertices, hidden)? {
+            self.task_bytes = self.task_bytes.min(left / 8);
+            self.width = self.width.min((left / 8 / self.task_bytes.max(1)) as usize);
+            self.list_bytes = self.list_bytes.min(left / 2);
+        }
+        Ok(())
     }
 
     /// A file without a name, which vanishes when it is closed.
@@ -137,7 +181,7 @@ impl<'a> Workspace<'a> {
         map: impl Fn(&T) -> Result<R> + Sync + Send,
         mut consume: impl FnMut(R) -> Result<()> + Send,
     ) -> Result<()> {
-        let (threads, mut mapped) = (rayon::current_num_threads(), Vec::<Result<R>>::new());
+        let (threads, mut mapped) = (self.width, Vec::<Result<R>>::new());
         for (number, wave) in tasks.chunks(threads).chain([&[][..]]).enumerate() {
             self.report(step, (number * threads).min(tasks.len()) as u64, tasks.len() as u64)?;
             let consumed;
@@ -288,7 +332,7 @@ pub(crate) fn runs(weights: impl Iterator<Item = u64>, limit: u64) -> Vec<Range<
 }
 
 /// Refuses a graph whose vertices alone would exhaust the process's address space, which would end in an abort.
-pub(crate) fn check_room_for(vertices: u64) -> Result<()> {
+fn check_address_space(vertices: u64) -> Result<()> {
     let (needed, limit) = (ByteSize(vertices * BYTES_PER_VERTEX), ByteSize(address_space_limit()));
     if needed.0 > limit.0 {
         bad_input!(
@@ -296,18 +340,6 @@ pub(crate) fn check_room_for(vertices: u64) -> Result<()> {
         );
     }
     Ok(())
-}
-
-/// Tells the user if the vertices may need more than threads and buffers leave of the memory that was given.
-pub(crate) fn warn_of_memory_for(vertices: u64, options: &Options) {
-    let needed = ByteSize(vertices * BYTES_PER_VERTEX / 2 * 3);
-    if needed.0 > options.memory_bytes {
-        warn(format_args!(
-            "{vertices} vertices may take import beyond --memory {}, as it holds {BYTES_PER_VERTEX} bytes for each \
-             whatever that says; make sure of {needed}, and give that as --memory",
-            ByteSize(options.memory_bytes)
-        ));
-    }
 }
 
 /// Only a dataset or an empty folder is ever replaced. Whatever else a dataset's folder holds, such as a run,

@@ -33,7 +33,7 @@ USUAL_ROLES: Roles = {
 
 # Only the outermost such call prepares. `checkpoint` repeats an inner one by itself, later.
 _is_inside = contextvars.ContextVar("is_inside", default=False)
-_doubled: weakref.WeakValueDictionary[int, Tensor] = weakref.WeakValueDictionary()
+_prepared: weakref.WeakValueDictionary[int, Tensor] = weakref.WeakValueDictionary()
 
 
 @dataclass(frozen=True)
@@ -61,27 +61,45 @@ class Preparation:
                 made[key] = tree_map(self._normalized, value)
             elif role == "graph":
                 rows = {name: it for name, it in given.items() if roles.get(name) == "edges"}
-                made |= self._without_hidden(key, value, rows)
-                if self.undirected:
-                    rows = {name: made.get(name, it) for name, it in rows.items()}
-                    made |= _both_ways(key, made.get(key, value), rows)
+                made |= self._edges(key, value, rows)
         return made
 
-    def _without_hidden(self, key: Any, graph: Any, rows: dict[Any, Any]) -> dict[Any, Any]:
-        if self.hidden is None or not isinstance(graph, Tensor):
+    def _edges(self, key: Any, graph: Any, rows: dict[Any, Any]) -> dict[Any, Any]:
+        if self.undirected and not isinstance(graph, Tensor):
+            raise BadInputError(
+                "the run's graph is `undirected`: give `edge_index` or `torch.sparse`"
+            )
+        if not isinstance(graph, Tensor) or (self.hidden is None and not self.undirected):
             return {}
         if graph.layout != torch.strided:
             entries = graph.to_sparse_coo().coalesce()
-            left = self._without_hidden("ends", entries.indices(), {"values": entries.values()})
-            return left and {key: sparse_matrix(left["ends"], left["values"], len(graph))}
-        ends = (it.to(graph.device).long() for it in (graph, self.hidden))
-        kept = ~torch.isin(*(it.amin(0) << 32 | it.amax(0) for it in ends))
-        reverses = kept & (graph[0] != graph[1]) & self.undirected
-        if kept.all() or kept.sum() + reverses.sum() != self.edges:
+            made = self._edges("ends", entries.indices(), {"values": entries.values()})
+            return made and {key: sparse_matrix(made["ends"], made["values"], len(graph))}
+        if graph.numel() and graph.data_ptr() in _prepared:
             return {}
         each = {name: it for name, it in rows.items() if isinstance(it, Tensor) and it.dim()}
-        each = {name: it[kept] for name, it in each.items() if len(it) == len(kept)}
-        return {key: graph[:, kept]} | each
+        each = {name: it for name, it in each.items() if len(it) == graph.shape[1]}
+        kept, turned = self._chosen(graph, list(each.values()))
+        if kept.all() and not turned.any():
+            return {}
+        ends = torch.cat([graph[:, kept], graph[:, turned].flip(0)], 1)
+        _prepared[ends.data_ptr()] = ends
+        return {key: ends} | {name: torch.cat([it[kept], it[turned]]) for name, it in each.items()}
+
+    def _chosen(self, graph: Tensor, rows: list[Tensor]) -> tuple[Tensor, Tensor]:
+        """Which edges are kept, and which get a reverse."""
+        every = shown = torch.ones_like(graph[0], dtype=torch.bool)
+        if self.hidden is not None:
+            shown = ~torch.isin(_unordered(graph), _unordered(self.hidden.to(graph.device)))
+
+        def is_the_runs(turned: Tensor) -> bool:
+            return bool(shown.sum() + (shown & turned).sum() == self.edges)
+
+        turned = (graph[0] != graph[1]) & self.undirected
+        # Import may have known more of the edges than this call does, and once doubled any graph.
+        if self.undirected and not is_the_runs(turned):
+            turned = _to_reverse(graph, rows)
+        return (shown, shown & turned) if is_the_runs(turned) else (every, turned)
 
     def _normalized(self, x: Any) -> Any:
         if not isinstance(x, Tensor) or x.shape[-1:] != (self.features,):
@@ -90,22 +108,23 @@ class Preparation:
         return x / sums.masked_fill(sums == 0, 1)
 
 
-def _both_ways(key: Any, graph: Any, rows: dict[Any, Any]) -> dict[Any, Any]:
-    if not isinstance(graph, Tensor):
-        raise BadInputError("the run's graph is `undirected`: give `edge_index` or `torch.sparse`")
-    if graph.layout != torch.strided:
-        entries = graph.to_sparse_coo().coalesce()
-        both = _both_ways("ends", entries.indices(), {"values": entries.values()})
-        return {key: sparse_matrix(both["ends"], both["values"], len(graph))}
-    if graph.numel() and graph.data_ptr() in _doubled:
-        return {}
-    no_loop = graph[0] != graph[1]
-    made = {key: torch.cat([graph, graph[:, no_loop].flip(0)], 1)}
-    _doubled[made[key].data_ptr()] = made[key]
-    each = {name: it for name, it in rows.items() if isinstance(it, Tensor) and it.dim()}
-    return made | {
-        name: torch.cat([it, it[no_loop]]) for name, it in each.items() if len(it) == len(no_loop)
-    }
+def _unordered(ends: Tensor) -> Tensor:
+    return ends.amin(0).long() << 32 | ends.amax(0).long()
+
+
+def _to_reverse(graph: Tensor, rows: list[Tensor]) -> Tensor:
+    """By import's rule: all edges but loops, or only those that lack a reverse if most have one."""
+    no_loop, is_down = graph[0] != graph[1], (graph[0] > graph[1]).long()
+    alike = _unordered(graph).unique(return_inverse=True)[1]
+    columns = (column for it in rows if it.numel() for column in it.detach().reshape(len(it), -1).T)
+    for column in columns:
+        bits = column.float().view(torch.int32).long() & 0xFFFFFFFF
+        alike = (alike << 32 | bits).unique(return_inverse=True)[1]
+    ways = 2 * alike + is_down
+    counts, order = ways.bincount(minlength=2 * len(ways)), ways.argsort(stable=True)
+    earlier_repeats = order.argsort() - (counts.cumsum(0) - counts)[ways]
+    lacking: Tensor = no_loop & (earlier_repeats >= counts[ways ^ 1])
+    return lacking if 2 * lacking.sum() < no_loop.sum() else no_loop
 
 
 def sparse_matrix(places: Tensor, values: Tensor, size: int) -> Tensor:

@@ -34,7 +34,8 @@ pub struct Args {
     /// Keep the source's order of vertices instead of finding communities.
     #[arg(long)]
     keep_order: bool,
-    /// Add the reverse of every edge, for a source that lists each undirected edge once.
+    /// Add the reverse of every edge, for a source that lists each undirected edge once. If most edges have theirs
+    /// already, add only those that lack.
     #[arg(long)]
     undirected: bool,
     /// For link prediction: learn only this share of the training pairs, and keep every edge between their ends out
@@ -89,7 +90,7 @@ struct Columns {
     #[arg(long, requires = "edges")]
     pairs: Vec<PathBuf>,
     /// The vertices' kinds, as names or numbers. A feature that a kind lacks may then be left empty.
-    #[arg(long, requires = "pairs")]
+    #[arg(long, requires = "edges")]
     kind_column: Option<String>,
 }
 
@@ -135,9 +136,10 @@ pub struct Limits {
     /// The most threads to use [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
-    /// The memory to which threads and buffers are sized.
-    #[arg(long, default_value = "2GB")]
-    memory: ByteSize,
+    /// The most memory to use. A graph with too many vertices for it is refused [default: 2GB, and more if the
+    /// vertices need it]
+    #[arg(long)]
+    memory: Option<ByteSize>,
     /// A folder for sorting the edges, which takes 16 bytes for each [default: beside the dataset]
     #[arg(long)]
     scratch: Option<PathBuf>,
@@ -193,13 +195,14 @@ pub fn make_dataset(
         bar.set_position((done * BAR_LENGTH as f64) as u64);
         Ok(())
     };
-    let (threads, memory_bytes) = (limits.threads, limits.memory.0);
+    let usual = Options::default();
     let made = make(Options {
-        threads,
-        memory_bytes,
+        threads: limits.threads,
+        memory_bytes: limits.memory.map_or(usual.memory_bytes, |it| it.0),
+        is_memory_a_cap: limits.memory.is_some(),
         progress: Some(&show),
         scratch: limits.scratch.as_deref(),
-        ..Options::default()
+        ..usual
     });
     bar.finish_and_clear();
     print(format_args!("{}: {}", dataset.display(), summary(&made?)))?;

@@ -1,55 +1,14 @@
 //! The first pass over the edges: it checks them, counts degrees and finds out whether the graph is symmetric.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use anyhow::Result;
-use stratum_base::{bad_input, warn};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+use stratum_base::bad_input;
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Direction;
 use crate::source::{Edge, Source};
 use crate::workspace::Workspace;
-
-/// About how many edges are looked at to tell what share of all have their reverse.
-const SAMPLED_EDGES: u64 = 1 << 16;
-
-/// Whether there are reverses to add to a source, for `--undirected`. Adding them to a graph that has them all would
-/// count each neighbour twice.
-pub(super) fn lacks_reverses(workspace: &Workspace, source: &Source) -> Result<bool> {
-    // An edge and its reverse are in the sample together.
-    let one_in = source.ends[0].shape[0].div_ceil(SAMPLED_EDGES).max(1);
-    let is_sampled =
-        |it: &Edge| it.from != it.to && xxh3_64(&it.unordered().to_le_bytes()).is_multiple_of(one_in);
-    let read = |range: &Range<u64>| {
-        Ok(BTreeSet::from_iter(
-            source.read_edges(range)?.filter(is_sampled).map(|it| (it.from, it.to, it.kind)),
-        ))
-    };
-    let mut sample = BTreeSet::new();
-    workspace.map_in_order("looking for reverses", &source.edge_tasks(workspace, 32), read, |more| {
-        sample.extend(more);
-        Ok(())
-    })?;
-    let mutual = sample.iter().filter(|&&(from, to, kind)| sample.contains(&(to, from, kind))).count();
-    // An edge with other features is no reverse.
-    if mutual > 0
-        && mutual == sample.len()
-        && source.edge_attr.is_none()
-        && Census::take(workspace, source)?.symmetric
-    {
-        warn("every edge has its reverse already, so --undirected adds none");
-        return Ok(false);
-    }
-    if 2 * mutual > sample.len() {
-        warn(format_args!(
-            "about {}% of the edges have their reverse already, and --undirected makes those count twice; list each \
-             edge once",
-            100 * mutual / sample.len()
-        ));
-    }
-    Ok(true)
-}
 
 /// What one pass over the edges tells. Vertices have their original ids.
 pub(crate) struct Census {

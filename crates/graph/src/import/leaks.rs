@@ -7,7 +7,6 @@ use anyhow::Result;
 use rayon::prelude::*;
 use stratum_base::warn;
 
-use super::pairs::MEMORY_SHARE;
 use crate::names::{EDGE_TYPES_FILE, PAIR_TYPES_FILE};
 use crate::source::{Edge, PAIR_ARRAYS, Source};
 use crate::workspace::{Workspace, ranges};
@@ -47,7 +46,7 @@ impl Likeness {
 /// It holds as many held-out pairs at once as memory allows.
 pub(super) fn warn_of_leaks(workspace: &Workspace, source: &Source) -> Result<()> {
     let Some(training) = &source.pairs[0] else { return Ok(()) };
-    let most_held = workspace.options.memory_bytes / MEMORY_SHARE / 48;
+    let most_held = workspace.list_bytes / 48;
     let edges = Likeness::of_edges(workspace, training.types.is_some() && source.edge_type.is_some());
     let pairs = Likeness { named: None, is_typed: true };
     for (split, list) in source.pair_lists().skip(1) {

@@ -7,6 +7,7 @@ mod census;
 mod labels;
 mod leaks;
 mod pairs;
+mod reverses;
 mod scales;
 mod write;
 
@@ -19,7 +20,7 @@ pub(crate) use census::Census;
 pub use labels::Task;
 
 use crate::source::{Source, Tables};
-use crate::workspace::{Workspace, check_room_for, warn_of_memory_for};
+use crate::workspace::Workspace;
 use crate::{Labels, Meta, Preparation, Progress, Vertex, order};
 
 /// Is told of an import's progress.
@@ -32,7 +33,7 @@ pub struct Options<'a> {
     pub normalize_features: bool,
     /// Keep the source's order of vertices instead of finding communities.
     pub keep_order: bool,
-    /// Add the reverse of every edge but loops, for a source that lists each undirected edge once.
+    /// Add the reverse of every edge but loops, or only those that lack if most edges have theirs.
     pub undirected: bool,
     /// Learn only this share of the training pairs, and leave every edge between their ends out of the messages.
     pub disjoint_train_ratio: Option<f64>,
@@ -44,6 +45,8 @@ pub struct Options<'a> {
     pub threads: Option<usize>,
     /// The memory to which threads and buffers are sized, unless the process has a lower limit.
     pub memory_bytes: u64,
+    /// Whether all of import must fit that memory. A graph whose vertices cannot is then refused.
+    pub is_memory_a_cap: bool,
     /// Where edges are sorted and clustered; by default beside the dataset.
     pub scratch: Option<&'a Path>,
     /// Called often. An error from it stops the import and leaves nothing behind.
@@ -62,6 +65,7 @@ impl Default for Options<'_> {
             task: None,
             threads: None,
             memory_bytes,
+            is_memory_a_cap: false,
             scratch: None,
             progress: None,
         }
@@ -83,20 +87,24 @@ pub fn import_tables(tables: &Tables, destination: &Path, options: &Options) -> 
 pub(crate) fn import_with(
     destination: &Path,
     options: &Options,
-    open: impl FnOnce(&Workspace) -> Result<Source> + Send,
+    open: impl FnOnce(&mut Workspace) -> Result<Source> + Send,
 ) -> Result<Meta> {
-    Workspace::build(destination, options, |workspace| convert(workspace, open(workspace)?))
+    Workspace::build(destination, options, |workspace| open(workspace).and_then(|it| convert(workspace, it)))
 }
 
-fn convert(workspace: &Workspace, mut source: Source) -> Result<Meta> {
+fn convert(workspace: &mut Workspace, mut source: Source) -> Result<Meta> {
     // Everything is checked before the slow work begins.
     source.check_shapes()?;
-    check_room_for(source.vertices())?;
-    warn_of_memory_for(source.vertices(), workspace.options);
-    source.undirected = workspace.options.undirected && census::lacks_reverses(workspace, &source)?;
+    workspace.make_room_for(source.vertices(), source.pairs[0].as_ref().map(|_| 0))?;
+    if workspace.options.undirected {
+        source.reverses = reverses::choose(workspace, &source)?;
+    }
     let pairs = pairs::PairCensus::take(workspace, &source)?;
     let (splits, (labels, has_missing_labels)) = if let Some(pairs) = &pairs {
-        source.hidden = pairs.hidden(workspace, &source)?;
+        if workspace.options.disjoint_train_ratio.is_some() {
+            workspace.make_room_for(source.vertices(), Some(pairs.counts[0]))?;
+            source.hidden = pairs.hidden(workspace, &source)?;
+        }
         leaks::warn_of_leaks(workspace, &source)?;
         (vec![0; source.vertices() as usize], (Labels::Links, false))
     } else {
@@ -104,7 +112,7 @@ fn convert(workspace: &Workspace, mut source: Source) -> Result<Meta> {
         let labels = labels::infer(workspace, &source, &splits)?;
         (splits, labels)
     };
-    let (source, pairs) = (&source, pairs.as_ref());
+    let (workspace, source, pairs) = (&*workspace, &source, pairs.as_ref());
     let census = Census::take(workspace, source)?;
     if census.has_negative_weights {
         warn(
@@ -136,7 +144,7 @@ fn convert(workspace: &Workspace, mut source: Source) -> Result<Meta> {
         pairs: None,
         preparation: Preparation {
             normalize_features: workspace.options.normalize_features,
-            undirected: source.undirected,
+            undirected: workspace.options.undirected,
         },
         fingerprint: String::new(),
     };

@@ -8,7 +8,7 @@ use anyhow::Result;
 use bytemuck::{cast, cast_slice};
 use rayon::prelude::*;
 use sha2::{Digest, Sha256};
-use stratum_base::{ByteSize, bad_input, warn};
+use stratum_base::{bad_input, warn};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::adjacency::IndexEntry;
@@ -19,9 +19,6 @@ use crate::source::{Edge, PAIR_ARRAYS, PairList, Source, read_ids};
 use crate::table::Checksum;
 use crate::workspace::Workspace;
 use crate::{Candidate, Meta, PairEnd, Pairs};
-
-/// The share of import's memory that a list of pairs may take.
-pub(super) const MEMORY_SHARE: u64 = 4;
 
 /// What one pass over the pairs tells. Vertices have their original ids.
 pub(super) struct PairCensus {
@@ -90,15 +87,7 @@ impl PairCensus {
 
     /// The pairs whose edges are kept out of the messages, for [`Source::hidden`].
     pub fn hidden(&self, workspace: &Workspace, source: &Source) -> Result<Vec<u64>> {
-        let Some(training) =
-            source.pairs[0].as_ref().filter(|_| workspace.options.disjoint_train_ratio.is_some())
-        else {
-            return Ok(Vec::new());
-        };
-        let needed = ByteSize(MEMORY_SHARE * 8 * self.counts[0]);
-        if needed.0 > workspace.options.memory_bytes {
-            bad_input!("keeping {} pairs out of the messages needs --memory {needed}", self.counts[0]);
-        }
+        let Some(training) = &source.pairs[0] else { return Ok(Vec::new()) };
         let mut hidden = Vec::with_capacity(self.counts[0] as usize);
         each_pair(workspace, source, training, |pair| {
             hidden.extend(is_learned(workspace, pair).then(|| pair.unordered()));

@@ -10,11 +10,14 @@ mod quotes;
 mod rows;
 mod tables;
 
+use std::fs::File;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::slice;
 
 use anyhow::Result;
+use bytemuck::{Pod, Zeroable, cast_slice_mut};
 use stratum_base::{bad_input, warn};
 
 pub(crate) use array::{Array, ArrayWriter};
@@ -48,12 +51,24 @@ pub(crate) struct Source {
     pub masks: [Option<Array>; 3],
     /// Whether `y` is float only because its file does not tell integers from floats.
     pub untyped_labels: bool,
-    /// Whether each edge that is no loop also stands for its reverse.
-    pub undirected: bool,
+    pub reverses: Reverses,
+}
+
+/// The edges that are added to those of a source.
+pub(crate) enum Reverses {
+    None,
+    /// Each edge that is no loop also stands for its reverse.
+    All,
+    /// The [`Edge`]s in a scratch file, which follow the source's own.
+    Listed {
+        file: File,
+        count: u64,
+    },
 }
 
 /// One edge of a source, checked.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
 pub(crate) struct Edge {
     pub from: u32,
     pub to: u32,
@@ -86,7 +101,7 @@ impl Source {
             y,
             masks,
             untyped_labels: false,
-            undirected: false,
+            reverses: Reverses::None,
         }
     }
 
@@ -142,7 +157,12 @@ impl Source {
 
     /// Ranges for [`Self::read_edges`] that cover all edges, and fit a task at `edge_bytes` each.
     pub fn edge_tasks(&self, workspace: &Workspace, edge_bytes: u64) -> Vec<Range<u64>> {
-        workspace.tasks(self.ends[0].shape[0], edge_bytes << u32::from(self.undirected))
+        let own = self.ends[0].shape[0];
+        match self.reverses {
+            Reverses::None => workspace.tasks(own, edge_bytes),
+            Reverses::All => workspace.tasks(own, 2 * edge_bytes),
+            Reverses::Listed { count, .. } => workspace.tasks(own + count, edge_bytes),
+        }
     }
 
     /// Checks that the arrays' shapes and types agree. Nothing else may be called before this.
@@ -178,6 +198,15 @@ impl Source {
 
     /// Reads and checks some edges.
     pub fn read_edges(&self, range: &Range<u64>) -> Result<impl Iterator<Item = Edge> + use<'_>> {
+        let own = self.ends[0].shape[0];
+        let (range, beyond) = (
+            &(range.start.min(own)..range.end.min(own)),
+            range.start.max(own) - own..range.end.max(own) - own,
+        );
+        let mut added = vec![Edge::zeroed(); (beyond.end - beyond.start) as usize];
+        if let Reverses::Listed { file, .. } = &self.reverses {
+            file.read_exact_at(cast_slice_mut(&mut added), beyond.start * size_of::<Edge>() as u64)?;
+        }
         let read_ends = |array| read_ids(array, range, self.vertices(), "vertex ids (x has a row for each)");
         let (from, to) = (read_ends(&self.ends[0])?, read_ends(&self.ends[1])?);
         let kinds =
@@ -191,11 +220,11 @@ impl Source {
             kind: kinds.as_ref().map_or(0, |kinds| kinds[at]),
             weight_bits: weights.as_ref().map_or(0, |weights| weights[at].to_bits()),
         });
-        let undirected = self.undirected;
-        Ok(listed.filter(|edge| self.hidden.binary_search(&edge.unordered()).is_err()).flat_map(
+        let doubles = matches!(self.reverses, Reverses::All);
+        Ok(listed.chain(added).filter(|edge| self.hidden.binary_search(&edge.unordered()).is_err()).flat_map(
             move |edge| {
                 let reverse = Edge { from: edge.to, to: edge.from, ..edge };
-                std::iter::once(edge).chain((undirected && edge.from != edge.to).then_some(reverse))
+                std::iter::once(edge).chain((doubles && edge.from != edge.to).then_some(reverse))
             },
         ))
     }

@@ -58,7 +58,7 @@ pub struct Tables {
     /// For link prediction, the tables with a row for each pair. They have the edges' columns of ends, the vertices'
     /// column of splits, and may have the edges' column of types. The vertices then need no labels or features.
     pub pairs: Vec<TableFile>,
-    /// With pairs and one table of vertices, each one's kind, a name or a number. An empty feature then counts as 0.
+    /// With one table of vertices, each one's kind, a name or a number. An empty feature then counts as 0.
     pub kind_column: Option<String>,
 }
 
@@ -147,6 +147,11 @@ impl Tables {
                 self.kind_column.as_ref().map(|name| rows.column(name, "--kind-column")).transpose()?;
             let mut named = self.label_columns.iter().chain([&self.split_column]);
             let is_labelled = self.pairs.is_empty() && named.any(|it| rows.columns.contains(it));
+            if is_labelled && kind.is_some() {
+                bad_input!(
+                    "--kind-column is for a graph with --pairs, or without labels; drop it, or add --pairs"
+                );
+            }
             let split = is_labelled.then(|| rows.column(&self.split_column, "--split-column")).transpose()?;
             let labels =
                 rows.all_columns(if is_labelled { &self.label_columns } else { &[] }, "--label-column")?;
@@ -154,7 +159,7 @@ impl Tables {
                 [] => rows.other_columns(&[&[id], kind.as_slice(), split.as_slice(), &labels[..]].concat()),
                 _ => those_present(&rows, &self.feature_columns, "--feature-column")?,
             };
-            if features.is_empty() && name.is_none() && self.pairs.is_empty() {
+            if features.is_empty() && name.is_none() && is_labelled {
                 bad_input!("{} has no column of features; add one, even if it is all ones", path.display());
             }
             feature_names.extend(
@@ -165,6 +170,7 @@ impl Tables {
             name.as_deref().map(|name| kind_names.code(Cell::Text(name))).transpose()?;
             rows.for_each(workspace, |cells| {
                 add_id(ids, name.as_deref(), cells[id])?;
+                workspace.room_beside(ids.count().into(), None)?;
                 if let Some(kind) = kind.map(|column| cells[column]).or(name.as_deref().map(Cell::Text)) {
                     kinds.extend(&[parse_type(kind, &mut kind_names)?])?;
                 }

@@ -102,6 +102,8 @@ def flatten(data: Any) -> tuple[dict[str, Any], dict[str, Any]]:
             arrays |= {f"{split}_edge_type": None for split in SPLITS}
             del names["pair_types"]
         return arrays, names
+    if not any(_OF_LABELLED & set(store) for store in vertices.values()):
+        return arrays, names
     if sum("y" in store for store in vertices.values()) != 1:
         raise BadInputError(
             "give one kind of the HeteroData's vertices `y` and `train_mask`, or some types of "

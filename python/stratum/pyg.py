@@ -24,6 +24,7 @@ class Network(torch.nn.Module):
         embedded: int = 0,
         *,
         weighted: bool = False,
+        links: bool = False,
     ) -> None:
         super().__init__()
         self.dropout = torch.nn.Dropout(model.dropout)
@@ -32,10 +33,11 @@ class Network(torch.nn.Module):
         self.convs = torch.nn.ModuleList(_conv(model, index) for index in range(model.num_layers))
         self.head = torch.nn.Linear(model.hidden_channels, out_channels)
         self.weighted = weighted and not isinstance(model, SAGE)
+        self.links = links
 
     def embed(self, x: Tensor, edge_index: Tensor, edge_weight: Tensor | None = None) -> Tensor:
-        """The last graph layer's output."""
-        embeddings: Tensor = self(x, edge_index, edge_weight, head=False)
+        """The last graph layer's output, or for `links` the head's, which is what is scored."""
+        embeddings: Tensor = self(x, edge_index, edge_weight, head=self.links)
         return embeddings
 
     def forward(

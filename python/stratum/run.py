@@ -35,6 +35,20 @@ def _unsealed(content: bytes) -> Any:
     return json.loads(text)
 
 
+def _plain(value: Any) -> Any:
+    """An array or a number of numpy's or torch's, as Python's."""
+    return value.tolist() if hasattr(value, "tolist") else value
+
+
+def _fields(question: Any) -> list[Any]:
+    """The ids and type in one question. The command would skip an empty one, and shift the rest."""
+    given = _plain(question)
+    fields = [given] if isinstance(given, str | int) else [_plain(it) for it in given]
+    if not fields or any(not str(it) or {*"\n\r"} & {*str(it)} for it in fields):
+        raise BadInputError(f"{question!r} is no question: an id or a type is one line of text")
+    return fields
+
+
 class Link(NamedTuple):
     """A pair that a model proposes, by the user's ids."""
 
@@ -156,7 +170,9 @@ class Run:
                 len(state["head.bias"]),
                 len(state.get("embedding.weight", ())),
             )
-            module = pyg.Network(model, *sizes, weighted=dataset["weighted"])
+            module = pyg.Network(
+                model, *sizes, weighted=dataset["weighted"], links="pairs" in dataset
+            )
         steps = epoch * job["training"]["batches_per_epoch"]
         if module is not None:
             return copying.of_given(module, dataset, state, steps, self._operations(job))
@@ -215,8 +231,7 @@ class Run:
     ) -> list[list[str]]:
         with self._scratch() as folder:
             asked, out = Path(folder, f"{what}.tsv"), Path(folder, "answers.tsv")
-            lines = lines.tolist() if hasattr(lines, "tolist") else lines
-            rows = ([line] if isinstance(line, str | int) else line for line in lines)
+            rows = map(_fields, [lines] if isinstance(lines, str) else _plain(lines))
             fields = ([str(it).replace("\t", _TAB) for it in row] for row in rows)
             asked.write_text("".join("\t".join(row) + "\n" for row in fields), "utf-8")
             given = {what: os.fspath(asked), "dataset": os.fspath(self.dataset), **options}

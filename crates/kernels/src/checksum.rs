@@ -17,10 +17,20 @@ pub fn words<T: bytemuck::Pod>(data: &[T]) -> u32 {
 /// Has `write` fill `out` twice, and returns the checksum of the first filling.
 ///
 /// A checksum taken after the only filling would bless a bit that had flipped meanwhile, or a processor's slip.
-pub fn twice<E>(out: &mut [f32], mut write: impl FnMut(&mut [f32]) -> Result<(), E>) -> Result<u32, E> {
-    write(out)?;
-    let checksum = words(std::hint::black_box(&*out));
-    write(std::hint::black_box(out)).map(|()| checksum)
+pub fn twice(out: &mut [f32], mut write: impl FnMut(&mut [f32])) -> u32 {
+    // Two inlined copies would be free to give a NaN different bits.
+    let write: &mut dyn FnMut(&mut [f32]) = std::hint::black_box(&mut write);
+    write(out);
+    let checksum = words(out);
+    write(out);
+    checksum
+}
+
+/// What to add to a checksum so that it fails if two others differ. It is zero if they agree, and is otherwise
+/// unlikely to cancel what a flipped bit did.
+#[inline(always)]
+pub fn spoiled_unless_equal(a: u32, b: u32) -> u32 {
+    (a ^ b).wrapping_mul(0x9e37_79b1)
 }
 
 /// For data that may not fill whole words: the wrapping sum of its bytes.

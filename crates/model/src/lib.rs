@@ -29,6 +29,7 @@ mod state;
 mod tables;
 mod tape;
 mod tensor_file;
+pub mod twice;
 mod weights;
 
 pub use builder::Builder;

@@ -5,24 +5,32 @@
 
 use std::collections::BTreeMap;
 
+use anyhow::Result;
 use stratum_kernels::binned::{self, BLOCK_SUMS, Block};
 
 use crate::graph::{Model, Role};
 use crate::ops::Value;
+use crate::twice::made_twice;
 use crate::weights::Weights;
 
 /// The row of each [`Op::Mean`](crate::Op::Mean) that a batch has taken so far.
 pub type Means = BTreeMap<Value, Vec<f32>>;
 
 /// Adds a tile's rows to `sums`, which has a block for each column.
-pub fn add_tile(sums: &mut [Block], rows: &[f32]) {
-    let mut tile = vec![0.0; sums.len()];
-    for row in rows.chunks_exact(sums.len()) {
-        tile.iter_mut().zip(row).for_each(|(sum, &x)| *sum += f64::from(x));
-    }
-    for (column, sum) in tile.into_iter().enumerate() {
-        binned::add_one(sums, column * BLOCK_SUMS, sum as f32);
-    }
+pub fn add_tile(sums: &mut [Block], rows: &[f32]) -> Result<()> {
+    let width = sums.len();
+    let make = || {
+        let mut tile = vec![0.0; width];
+        for row in rows.chunks_exact(width) {
+            tile.iter_mut().zip(row).for_each(|(sum, &x)| *sum += f64::from(x));
+        }
+        Ok(tile)
+    };
+    made_twice("a tile's sum for a mean", make, |tile: &[f64]| {
+        tile.iter()
+            .enumerate()
+            .for_each(|(column, &sum)| binned::add_one(sums, column * BLOCK_SUMS, sum as f32))
+    })
 }
 
 /// The mean, from the sums of all tiles.

@@ -5,11 +5,12 @@ use std::ops::Range;
 use anyhow::Result;
 use stratum_base::bad_input;
 use stratum_job::{LrSchedule, OptimizerKind, OptimizerSpec, WeightDecay};
-use stratum_kernels::checksum;
+use stratum_kernels::checksum::spoiled_unless_equal;
 
 use crate::graph::{Model, Parameter, Role};
 use crate::muon;
 use crate::ops::Param;
+use crate::twice::digest;
 use crate::weights::Weights;
 
 /// An optimizer's settings, bound to a model.
@@ -184,11 +185,11 @@ impl Optimizer {
             // Nothing guards its buffers, so it is made twice, and a difference spoils the step's checksum.
             let make =
                 || muon::orthogonalize(spec, velocity.iter().zip(gradient).map(ahead).collect(), shape);
-            let first = checksum::words(&make());
+            let first = digest(0, &make());
             let step = make();
             let size = (rate * muon::rate_factor(spec, shape)) as f32;
             let added = added.wrapping_add(apply([weights], &step, |[w], step| [w * shrink - size * step]));
-            return added.wrapping_add(checksum::words(&step).wrapping_sub(first));
+            return added.wrapping_add(spoiled_unless_equal(first as u32, digest(0, &step) as u32));
         }
         match &mut moments[..Self::moments(spec)] {
             [] => apply([weights], gradient, |[w], g| [w - rate as f32 * slope(g, w)]),
@@ -242,7 +243,28 @@ fn decay(spec: &OptimizerSpec, parameter: &Parameter) -> f64 {
 }
 
 /// Replaces each entry of `tensors` by `rule`, and returns the checksum of what it wrote less what it read.
+///
+/// A copy is stepped first, and a difference spoils that checksum. No replica would show a slip in a table's step.
 fn apply<const N: usize>(
+    mut tensors: [&mut [f32]; N],
+    gradient: &[f32],
+    rule: impl Fn([f32; N], f32) -> [f32; N],
+) -> u32 {
+    const RUN_ENTRIES: usize = 256;
+    let (mut copies, mut added) = ([[0.0; RUN_ENTRIES]; N], 0u32);
+    for (gradient, first) in gradient.chunks(RUN_ENTRIES).zip((0..).step_by(RUN_ENTRIES)) {
+        let runs = tensors.each_mut().map(|tensor| &mut tensor[first..][..gradient.len()]);
+        copies.iter_mut().zip(&runs).for_each(|(copy, run)| copy[..run.len()].copy_from_slice(run));
+        let trial = apply_once(copies.each_mut().map(|copy| &mut copy[..]), gradient, &rule);
+        let more = apply_once(runs, gradient, &rule);
+        added = added.wrapping_add(more).wrapping_add(spoiled_unless_equal(trial, more));
+    }
+    added
+}
+
+/// It is not inlined, so that a NaN gets the same bits both times.
+#[inline(never)]
+fn apply_once<const N: usize>(
     tensors: [&mut [f32]; N],
     gradient: &[f32],
     rule: impl Fn([f32; N], f32) -> [f32; N],

@@ -72,8 +72,7 @@ impl Packed {
                     checksum::words(matrix)
                 }
                 Type::Int8 => {
-                    int8::pack(packed, matrix, node.width, transposed);
-                    checksum::words(packed)
+                    checksum::twice(packed, |packed| int8::pack(packed, matrix, node.width, transposed))
                 }
             };
             self.places.push(Place { key, words: start..start + words, checksum });

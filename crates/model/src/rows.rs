@@ -15,6 +15,7 @@ use crate::objective::Objective;
 use crate::ops::{Degree, Op, OpNode, Param, Unary};
 use crate::packed::Packed;
 use crate::precision::Type;
+use crate::twice::{digest, twice};
 use crate::weights::Weights;
 
 /// Where a block's features and labels are.
@@ -186,7 +187,25 @@ pub fn compute_sealed(
         Op::MatMul { weight, transposed } => {
             Ok(multiply(node, (weight, transposed), out, inputs[0], context.packed))
         }
-        _ => checksum::twice(out, |out| compute(node, out, inputs, rows, context)),
+        // These go through buffers of their own, where one bit bears on many results.
+        Op::LossGradient | Op::TypeCounts => {
+            let mut written = 0;
+            twice("what was made of labels or edges", |_| {
+                compute(node, out, inputs, rows, context)?;
+                written = checksum::words(out);
+                Ok(digest(0, out))
+            })?;
+            Ok(written)
+        }
+        _ => {
+            let mut outcome = Ok(());
+            let written = checksum::twice(out, |out| {
+                if outcome.is_ok() {
+                    outcome = compute(node, out, inputs, rows, context);
+                }
+            });
+            outcome.map(|()| written)
+        }
     }
 }
 

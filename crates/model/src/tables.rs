@@ -109,9 +109,7 @@ impl HeldRows {
         let rows = vertices.iter().enumerate().map(|(at, vertex)| {
             let span = self.span(vertex, gradient.len());
             let (dy, row) = (&dy[at * span.len()..][..span.len()], &mut gradient[span]);
-            let before = checksum::words(row);
-            entries::update(row, dy, |sum, x| sum + x);
-            checksum::words(row).wrapping_sub(before)
+            entries::add_rows(row, dy)
         });
         rows.fold(0, u32::wrapping_add)
     }

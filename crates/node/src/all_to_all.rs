@@ -17,10 +17,12 @@ use anyhow::{Result, ensure};
 use bytemuck::Pod;
 use stratum_base::timeouts::POLL;
 use stratum_base::{Partition, lock};
+use stratum_kernels::checksum;
 use stratum_kernels::packing::Unpacker;
 use stratum_wire::{Incoming, Outgoing};
 
 use crate::collective::Replicas;
+use crate::seals::ensure_intact;
 use crate::workers::{FrameBuffers, Queue, Worker, Workspace};
 
 use crate::mesh::Peer;
@@ -41,8 +43,25 @@ enum Way {
     In,
 }
 
-/// Makes a frame at the start of a buffer, and returns its length in bytes. An empty one is not sent.
-type Make<'a> = &'a (dyn Fn(&mut FrameBuffers, FrameId) -> usize + Sync);
+/// A frame at the start of a buffer. An empty one is not sent.
+pub(crate) struct Made {
+    bytes: usize,
+    checksum: Option<u32>,
+}
+
+impl Made {
+    /// One that carries checksums of its own, which its receiver checks.
+    pub fn sealed<T>(frame: &[T]) -> Self {
+        Self { bytes: size_of_val(frame), checksum: None }
+    }
+
+    /// One whose [bytes](checksum::bytes) must have this `checksum` until the link's takes over.
+    pub fn plain<T>(frame: &[T], checksum: u32) -> Self {
+        Self { bytes: size_of_val(frame), checksum: Some(checksum) }
+    }
+}
+
+type Make<'a> = &'a (dyn Fn(&mut FrameBuffers, FrameId) -> Made + Sync);
 
 /// What the threads of one all-to-all share.
 struct Progress<'a> {
@@ -142,8 +161,10 @@ impl Sending<'_> {
             return Ok(false);
         }
         let Some(due) = self.progress.claim(end) else { return Ok(false) };
-        let bytes = (self.progress.make)(self.outbox, due);
-        self.held = Some((due, bytes, Outgoing::new(due.round as u64, self.outbox.frame_of(bytes))?));
+        let Made { bytes, checksum } = (self.progress.make)(self.outbox, due);
+        let payload = self.outbox.frame_of(bytes);
+        self.held = Some((due, bytes, Outgoing::new(due.round as u64, payload)?));
+        ensure_intact(checksum.is_none_or(|it| it == checksum::bytes(payload)), "a frame to be sent")?;
         self.push().map(|_| true)
     }
 
@@ -176,28 +197,29 @@ pub(crate) struct Turn<'t, 'a> {
 }
 
 impl Turn<'_, '_> {
-    /// Receives a frame whose size both ends know.
-    pub fn receive<T: Pod>(self, frame: &mut [T]) -> Result<()> {
-        let (sender, due) = (self.partition, frame.len());
-        let found = self.receive_up_to(frame)?.len();
+    /// Receives a frame whose size both ends know, and gives it to `take`. The link's checksum guards it until then.
+    pub fn receive<T: Pod>(self, frame: &mut [T], take: impl FnOnce(&[T])) -> Result<()> {
+        let (sender, due, mut incoming) = (self.partition, frame.len(), Incoming::default());
+        let found = self.receive_up_to(frame, &mut incoming)?.len();
         ensure!(found == due, "partition {sender} sent {found} items in place of {due}");
-        Ok(())
+        take(frame);
+        ensure_intact(
+            due == 0 || incoming.vouches_for(bytemuck::cast_slice(frame)),
+            "a frame that had arrived",
+        )
     }
 
     /// Receives a frame into the start of `room`, and returns it. Both ends must know whether it is empty, and
     /// then so must `room` be.
-    pub fn receive_up_to<T: Pod>(self, room: &mut [T]) -> Result<&mut [T]> {
+    fn receive_up_to<'r, T: Pod>(self, room: &'r mut [T], incoming: &mut Incoming) -> Result<&'r mut [T]> {
         let (sending, due) =
             (&mut *self.sending.borrow_mut(), FrameId { partition: self.partition, round: self.round });
-        let (progress, bytes, mut incoming) =
-            (sending.progress, bytemuck::cast_slice_mut(room), Incoming::default());
+        let (progress, bytes) = (sending.progress, bytemuck::cast_slice_mut(room));
         loop {
             let found = match (progress.has_turn(Way::In, due), bytes.is_empty()) {
                 (false, _) => None,
                 (true, true) => Some(0),
-                (true, false) => {
-                    progress.peer(due).try_receive_up_to(&mut incoming, due.round as u64, bytes)?
-                }
+                (true, false) => progress.peer(due).try_receive_up_to(incoming, due.round as u64, bytes)?,
             };
             if let Some(found) = found {
                 progress.pass_turn(Way::In, due);
@@ -212,7 +234,7 @@ impl Turn<'_, '_> {
     /// Receives a packed frame, unless it would have no rows. Returns its reader, and the checksum that it carries.
     pub fn receive_packed(self, room: &mut [u32], rows: usize) -> Result<Option<(Unpacker<'_>, i64)>> {
         let words = if rows == 0 { 0 } else { room.len() };
-        let frame = Unpacker::new(self.receive_up_to(&mut room[..words])?);
+        let frame = Unpacker::new(self.receive_up_to(&mut room[..words], &mut Incoming::default())?);
         ensure!(frame.is_some() || rows == 0, "a packed frame lacks its end");
         Ok(frame)
     }
@@ -226,7 +248,7 @@ impl Replicas<'_> {
     pub fn all_to_all<R>(
         self,
         rounds_to: impl Fn(Partition) -> usize,
-        make: impl Fn(&mut FrameBuffers, FrameId) -> usize + Sync,
+        make: impl Fn(&mut FrameBuffers, FrameId) -> Made + Sync,
         rounds: impl ExactSizeIterator<Item = R> + Send,
         receive: impl Fn(&mut Workspace, R, Turns) -> Result<()> + Sync,
     ) -> Result<()> {

@@ -5,7 +5,7 @@
 use std::sync::Mutex;
 
 use anyhow::{Result, ensure};
-use stratum_base::{Corrupt, Stage};
+use stratum_base::Stage;
 use stratum_graph::Dataset;
 use stratum_job::TrainingSpec;
 use stratum_model::links::Links;
@@ -13,6 +13,7 @@ use stratum_model::means::Means;
 use stratum_model::{HeldRows, Objective, Optimizer, Packed, State, Tape, Weights};
 use stratum_plan::{Layout, MirrorWidths, Program, Workload};
 
+use crate::arithmetic::{self, WRONG_ARITHMETIC};
 use crate::collective::Replicas;
 use crate::control::Setup;
 use crate::decoder::Decoder;
@@ -28,8 +29,6 @@ use crate::sorting::Sorter;
 use crate::spill::Spill;
 use crate::sums::Sums;
 use crate::workers::Workers;
-
-const WRONG_ARITHMETIC: &str = "this processor does not compute the known bits";
 
 /// The part of a cell that training only reads.
 pub(crate) struct Cell {
@@ -146,10 +145,7 @@ impl Cell {
 
     /// Has every thread compute known bits again, as a processor can go bad in the middle of a run.
     pub fn verify_arithmetic(&self, generation: &Generation) -> Result<()> {
-        self.workers.run(generation, usize::MAX, |_| {
-            ensure!(stratum_kernels::computes_known_bits(), Corrupt(WRONG_ARITHMETIC.into()));
-            Ok(())
-        })
+        self.workers.run(generation, usize::MAX, |_| arithmetic::test())
     }
 
     /// Checks all that a failed generation was using, and would have checked later.

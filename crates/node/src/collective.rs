@@ -1,11 +1,13 @@
 //! What a stage's replicas do together.
 
 use anyhow::Result;
-use bytemuck::Pod;
+use bytemuck::{Pod, Zeroable};
 use stratum_base::Partition;
 use stratum_kernels::binned::{self, Block};
+use stratum_kernels::checksum;
+use stratum_model::twice::made_twice;
 
-use crate::all_to_all::FrameId;
+use crate::all_to_all::{FrameId, Made};
 use crate::generation::Generation;
 use crate::mesh::Mesh;
 use crate::seals::ensure_intact;
@@ -43,21 +45,24 @@ impl Replicas<'_> {
             |buffers, FrameId { partition, round }| {
                 let first = round * most;
                 let frame = buffers.frame_of(most.min(count_for(partition) * width - first));
-                let (bytes, (mut row, skipped)) = (size_of_val(frame), (first / width, first % width));
+                let (mut row, skipped, mut copied) = (first / width, first % width, 0u32);
+                let mut copy = |to: &mut [T], from: &[T]| {
+                    to.copy_from_slice(&from[..to.len()]);
+                    copied = copied.wrapping_add(checksum::bytes(&from[..to.len()]));
+                };
                 let (head, rest) = frame.split_at_mut(frame.len().min(width - skipped));
-                head.copy_from_slice(&row_for(partition, row)[skipped..][..head.len()]);
+                copy(head, &row_for(partition, row)[skipped..]);
                 for piece in rest.chunks_mut(width) {
                     row += 1;
-                    piece.copy_from_slice(&row_for(partition, row)[..piece.len()]);
+                    copy(piece, row_for(partition, row));
                 }
-                bytes
+                Made::plain(frame, copied)
             },
             by_round(from, most),
             |_, mut from, turns| {
                 for turn in turns {
                     let frame = &mut *from[turn.partition.index()];
-                    turn.receive(frame)?;
-                    arrived(frame);
+                    turn.receive(frame, &arrived)?;
                 }
                 Ok(())
             },
@@ -76,14 +81,13 @@ impl Replicas<'_> {
             |buffers, FrameId { partition, round }| {
                 let theirs = shares[partition.index()].chunks(frame_blocks).nth(round).unwrap_or_default();
                 buffers.frame_of(theirs.len()).copy_from_slice(theirs);
-                size_of_val(theirs)
+                Made::sealed(theirs)
             },
             own.chunks_mut(frame_blocks),
             |Workspace { buffers, .. }, own, turns| {
                 for turn in turns {
                     let theirs = buffers.frame_of(own.len());
-                    turn.receive(theirs)?;
-                    binned::merge(own, theirs);
+                    turn.receive(theirs, |theirs| binned::merge(own, theirs))?;
                 }
                 Ok(())
             },
@@ -98,6 +102,16 @@ impl Replicas<'_> {
 /// Fails if a bit of some sums over vertices has flipped.
 pub(crate) fn check_sums(blocks: &[Block]) -> Result<()> {
     ensure_intact(binned::are_intact(blocks), "a sum over vertices")
+}
+
+/// Adds to `sums` what `add` puts into empty ones. It does that twice, as what it works in has no checksums.
+pub(crate) fn add_twice(sums: &mut [Block], mut add: impl FnMut(&mut [Block]) -> Result<()>) -> Result<()> {
+    let blocks = sums.len();
+    let make = || {
+        let mut own = vec![Block::zeroed(); blocks];
+        add(&mut own).map(|()| own)
+    };
+    made_twice("a tile's share of a sum", make, |own| binned::merge(sums, own))
 }
 
 /// Deals each partition's slice out to rounds, `length` at a time. A round has a part of each, which may be empty.

@@ -1,16 +1,21 @@
 //! The last stage's work on pairs. This is the one place where vertices' own rows cross the cut: the final
 //! embeddings of the pairs that are scored, and of the pool of negatives.
+//!
+//! A thread's [`Tile`] has no checksums, so each tile is read and worked on [twice].
 
 use std::sync::Mutex;
 
 use anyhow::Result;
+use bytemuck::Zeroable;
 use stratum_base::lock;
 use stratum_kernels::Pages;
 use stratum_kernels::binned::{self, Block};
 use stratum_kernels::checksum;
 use stratum_model::Weights;
 use stratum_model::links::{Decoding, LinkSums, Links, Pool, Tile};
+use stratum_model::twice::{digest, twice};
 
+use crate::collective::check_sums;
 use crate::fetch::{Fetched, Fetcher, Peers};
 use crate::messages::Columns;
 use crate::part::Part;
@@ -49,6 +54,28 @@ struct Sweep<'a> {
     tiles: &'a [Mutex<Tile>],
 }
 
+/// The negatives that are owned here, and what they and the pool are checked against after use.
+#[derive(Default)]
+struct Drawn {
+    rows: Vec<u32>,
+    slots: Vec<u32>,
+    digest: u64,
+    pool_checksum: u32,
+}
+
+impl Drawn {
+    fn measure(&self) -> u64 {
+        digest(digest(0, &self.rows), &self.slots)
+    }
+
+    fn verify(&self, links: &Links, batch: Option<u64>, pool: &Pool) -> Result<()> {
+        ensure_intact(
+            self.measure() == self.digest && links.is_intact(batch, pool, self.pool_checksum),
+            "the negatives",
+        )
+    }
+}
+
 impl Decoder {
     pub fn new(links: Links, part: &Part, threads: usize) -> Result<Self> {
         Ok(Self {
@@ -68,7 +95,7 @@ impl Decoder {
         out: &mut Matrix,
         relations: &mut [Block],
     ) -> Result<()> {
-        let (drawn, pool_checksum) = self.fill_pool(pairing, &mut fetcher.room)?;
+        let drawn = self.fill_pool(pairing, &mut fetcher.room)?;
         let (Self { links, pool, tiles, normalizers, tally }, Pairing { peers, z, .. }) = (self, pairing);
         let (sweep, tile_rows) = (Sweep { pairing, links, pool, tiles }, peers.part.tile_rows);
         let written = Checksum::default();
@@ -77,9 +104,12 @@ impl Decoder {
             sweep.each_tile(
                 blocks,
                 &Fetched::owned(peers, &[z, Columns(&[], 0)]),
-                |tile, decoding, out| {
+                |tile, decoding, out, is_last| {
                     links.normalize(tile, decoding, out);
-                    written.add(checksum::words(out));
+                    if is_last {
+                        written.add(checksum::words(out));
+                    }
+                    digest(0, out)
                 },
             )?;
         }
@@ -93,27 +123,30 @@ impl Decoder {
             fetcher,
             Columns(normalizers, links.normalizers()),
             &mut blocks,
-            |tile, decoding, out| {
-                links.differentiate(tile, decoding, out, &sums);
-                written.add(checksum::words(out));
+            |tile, decoding, out, is_last| {
+                links.differentiate(tile, decoding, out);
+                if is_last {
+                    tile.add_to(&mut lock(&sums));
+                    written.add(checksum::words(out));
+                }
+                digest(tile.digest(), out)
             },
         )?;
         peers.replicas.all_reduce(tally)?;
         let mut expected = written.total().wrapping_sub(checksum::words(normalizers));
-        for (row, slot) in drawn {
+        for (&row, &slot) in drawn.rows.iter().zip(&drawn.slots) {
             let row = &mut owned.rows[row as usize * z.1..][..z.1];
-            expected = expected.wrapping_sub(checksum::words(row));
-            links.add_as_negative(row, slot as usize, tally);
-            expected = expected.wrapping_add(checksum::words(row));
+            expected = expected.wrapping_add(links.add_as_negative(row, slot as usize, tally));
         }
+        check_sums(tally)?;
+        drawn.verify(links, pairing.batch, pool)?;
         peers.finish(out)?;
-        let intact = checksum::words(out.sides()[0].rows) == expected && pool.checksum() == pool_checksum;
-        ensure_intact(intact, "the decoder's rows")
+        ensure_intact(checksum::words(out.sides()[0].rows) == expected, "the decoder's rows")
     }
 
     /// Tallies the validation and test pairs.
     pub fn evaluate(&mut self, pairing: Pairing, fetcher: &mut Fetcher, sorter: &Sorter) -> Result<()> {
-        let (_, pool_checksum) = self.fill_pool(pairing, &mut fetcher.room)?;
+        let drawn = self.fill_pool(pairing, &mut fetcher.room)?;
         let Self { links, pool, tiles, tally, .. } = self;
         let tally = &mut tally[..links.score_blocks()];
         binned::clear(tally);
@@ -123,43 +156,57 @@ impl Decoder {
             fetcher,
             Columns(&[], 0),
             &mut blocks,
-            |tile, decoding, ()| {
-                links.add_scores(tile, decoding, &shared);
-                links.add_keys(tile, decoding, |keys| sorter.add(keys));
+            |tile, decoding, (), is_last| {
+                let mut own = vec![Block::zeroed(); links.score_blocks()];
+                links.add_scores(tile, decoding, &Mutex::new(&mut own));
+                if is_last {
+                    binned::merge(&mut lock(&shared), &own);
+                }
+                let mut made = digest(0, &own);
+                links.add_keys(tile, decoding, |keys| {
+                    if is_last {
+                        sorter.add(keys);
+                    }
+                    made = digest(made, keys);
+                });
+                made
             },
         )?;
-        ensure_intact(pool.checksum() == pool_checksum, "the decoder's rows")?;
+        drawn.verify(links, pairing.batch, pool)?;
         pairing.peers.replicas.all_reduce(tally)
     }
 
-    /// Draws the negatives, and gets each one's row from its owner by way of `room`. Returns the rows and slots of
-    /// those that are owned here, and the pool's checksum.
-    fn fill_pool(
-        &mut self,
-        Pairing { peers, batch, z, .. }: Pairing,
-        room: &mut [f32],
-    ) -> Result<(Vec<(u32, u32)>, u32)> {
+    /// Draws the negatives, and gets each one's row from its owner by way of `room`.
+    fn fill_pool(&mut self, Pairing { peers, batch, z, .. }: Pairing, room: &mut [f32]) -> Result<Drawn> {
         let (Self { links, pool, .. }, part, count) = (self, peers.part, peers.replicas.partitions().len());
-        links.draw(batch, pool);
-        let mut drawn = Vec::new();
-        for (&tile, first) in part.tiles.iter().zip((0..).step_by(part.tile_rows)) {
-            let all = part.dataset.read_candidates(tile)?.into_iter().zip(first..);
-            drawn.extend(all.filter_map(|(candidate, row)| Some((row, pool.slot(candidate)? as u32))));
-        }
-        drawn.iter().for_each(|&(row, slot)| pool.put(slot as usize, z.row(row as usize)));
-        let (rows, slots): (Vec<u32>, Vec<u32>) = drawn.iter().copied().unzip();
-        let theirs = peers.swap_lists(&vec![&slots[..]; count])?;
+        let mut drawn = Drawn::default();
+        twice("the draw of negatives", |_| {
+            links.draw(batch, pool);
+            drawn = Drawn::default();
+            for (&tile, first) in part.tiles.iter().zip((0..).step_by(part.tile_rows)) {
+                for (candidate, row) in part.dataset.read_candidates(tile)?.into_iter().zip(first..) {
+                    drawn.rows.extend(pool.slot(candidate).map(|_| row));
+                    drawn.slots.extend(pool.slot(candidate).map(|slot| slot as u32));
+                }
+            }
+            drawn.digest = drawn.measure();
+            Ok(drawn.digest)
+        })?;
+        let theirs = peers.swap_lists(&vec![&drawn.slots[..]; count])?;
         let counts = Vec::from_iter(theirs.iter().map(Vec::len));
-        let arrived = peers.swap_rows(z, &vec![&rows[..]; count], &counts, room)?;
-        let room = &room[..counts.iter().sum::<usize>() * z.1];
+        drawn.pool_checksum = peers.swap_rows(z, &vec![&drawn.rows[..]; count], &counts, room)?;
+        // A slot that has changed on the way leaves another with a stale row, which the checksum shows.
         theirs
             .iter()
             .flatten()
             .zip(room.chunks_exact(z.1))
             .for_each(|(&slot, row)| pool.put(slot as usize, row));
-        let packed = pool.pack();
-        ensure_intact(checksum::words(room) == arrived, "the decoder's rows")?;
-        Ok((drawn, packed))
+        for (&row, &slot) in drawn.rows.iter().zip(&drawn.slots) {
+            pool.put(slot as usize, z.row(row as usize));
+            drawn.pool_checksum = drawn.pool_checksum.wrapping_add(checksum::words(z.row(row as usize)));
+        }
+        pool.pack();
+        Ok(drawn)
     }
 }
 
@@ -170,7 +217,7 @@ impl Sweep<'_> {
         fetcher: &mut Fetcher,
         normalizers: Columns,
         blocks: &mut (impl ExactSizeIterator<Item = (usize, T)> + Send),
-        work: impl Fn(&mut Tile, Decoding, T) + Sync,
+        work: impl Fn(&mut Tile, Decoding, &mut T, bool) -> u64 + Sync,
     ) -> Result<()> {
         let Pairing { peers, batch, z, .. } = self.pairing;
         let wants = |block: usize, want: &mut dyn FnMut(u32)| {
@@ -184,11 +231,12 @@ impl Sweep<'_> {
         })
     }
 
+    /// `work` is told whether it runs for the last time, and returns the digest of what it made.
     fn each_tile<T>(
         &self,
         blocks: impl ExactSizeIterator<Item = (usize, T)> + Send,
         fetched: &Fetched,
-        work: impl Fn(&mut Tile, Decoding, T) + Sync,
+        work: impl Fn(&mut Tile, Decoding, &mut T, bool) -> u64 + Sync,
     ) -> Result<()> {
         let Pairing { peers: Peers { replicas, part, .. }, weights, batch, .. } = self.pairing;
         let decoding =
@@ -196,10 +244,11 @@ impl Sweep<'_> {
         let (threads, blocks) = (blocks.len(), Queue::new(blocks));
         replicas.workers.run(replicas.generation, threads, |worker| {
             let tile = &mut *lock(&self.tiles[worker.number]);
-            blocks.drain(replicas.generation, |(block, out)| {
-                self.links
-                    .read(&part.dataset, part.tiles[block], batch, tile)
-                    .map(|()| work(tile, decoding, out))
+            blocks.drain(replicas.generation, |(block, mut out)| {
+                twice("the decoder's work on a tile", |is_last| {
+                    self.links.read(&part.dataset, part.tiles[block], batch, tile)?;
+                    Ok(work(tile, decoding, &mut out, is_last))
+                })
             })
         })
     }

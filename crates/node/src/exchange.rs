@@ -14,9 +14,10 @@ use stratum_base::{Corrupt, Partition, lock};
 use stratum_kernels::neighbours::{self as sums, NARROW_TERMS, Scale, Sources};
 use stratum_kernels::packing::{Packer, Wanted};
 use stratum_kernels::{checksum, int8, scaled};
+use stratum_model::twice::{digest, twice};
 use stratum_model::{Edges, Type, Types};
 
-use crate::all_to_all::{FrameId, Turns};
+use crate::all_to_all::{FrameId, Made, Turns};
 use crate::collective::{Replicas, split};
 use crate::formulas::Formulated;
 use crate::long_lists::LongSum;
@@ -34,6 +35,9 @@ const SCALE_ROUND_ROWS: usize = 4096;
 
 /// How many sums ahead the total that one goes to is asked for.
 const ROWS_AHEAD: usize = 3;
+
+/// The words in the widest register.
+const MOST_LANES: usize = 16;
 
 /// Room for the scales of every sum that is made here.
 pub(crate) struct Scales {
@@ -165,27 +169,30 @@ impl Exchange<'_> {
             |buffers, due| {
                 let lists = self.lists_for(due, tiles);
                 let frame = buffers.frame_of(lists.len() * each);
-                for (scales, list) in frame.chunks_exact_mut(each).zip(lists) {
-                    self.fit_scales(scales, &routes.remote, routes.remote.terms(list));
-                }
-                size_of_val(frame)
+                let fitted = frame
+                    .chunks_exact_mut(each)
+                    .zip(lists)
+                    .map(|(scales, list)| self.fit_scales(scales, &routes.remote, routes.remote.terms(list)));
+                let check = fitted.fold(0, u32::wrapping_add);
+                Made::plain(frame, check)
             },
             scales.chunks_mut(round_rows * each).enumerate(),
             |Workspace { buffers, .. }, (round, scales), turns| {
                 let rows = round * round_rows..round * round_rows + scales.len() / each;
-                for (row, scales) in rows.clone().zip(scales.chunks_exact_mut(each)) {
-                    self.fit_scales(scales, &routes.local, self.local_terms(row));
-                }
-                let mut check = checksum::bytes(scales);
+                let fitted = rows
+                    .clone()
+                    .zip(scales.chunks_exact_mut(each))
+                    .map(|(row, scales)| self.fit_scales(scales, &routes.local, self.local_terms(row)));
+                let mut check = fitted.fold(0, u32::wrapping_add);
                 for turn in turns {
                     let awaited = routes.awaited(turn.partition, rows.clone());
-                    let theirs = buffers.frame_of(awaited.len() * each);
-                    turn.receive(theirs)?;
-                    for (sum, theirs) in awaited.iter().zip(theirs.chunks_exact(each)) {
-                        let own = scales[(sum.row() - rows.start) * each..].iter_mut().zip(theirs);
-                        check =
-                            own.fold(check, |check, (own, &theirs)| check.wrapping_add(own.raise(theirs)));
-                    }
+                    turn.receive(buffers.frame_of(awaited.len() * each), |theirs| {
+                        for (sum, theirs) in awaited.iter().zip(theirs.chunks_exact(each)) {
+                            let own = scales[(sum.row() - rows.start) * each..].iter_mut().zip(theirs);
+                            check = own
+                                .fold(check, |check, (own, &theirs)| check.wrapping_add(own.raise(theirs)));
+                        }
+                    })?;
                 }
                 if self.types.operand == Type::Int8 {
                     for (scale, vertex) in scales.iter_mut().zip(&self.part.vertices[rows]) {
@@ -229,10 +236,10 @@ impl Exchange<'_> {
         requests: &Requests,
         long: &[LongSum],
         mut references: Run,
-    ) -> usize {
+    ) -> Made {
         let (to, lists, due) = (due.partition, &self.routes().remote, self.lists_for(due, self.round_tiles));
         if due.is_empty() {
-            return 0;
+            return Made::sealed::<u8>(&[]);
         }
         let (narrow, wide) = (&mut narrow[..self.width], &mut wide[..self.width]);
         let (mut packer, mut check) = (self.packer(frame, to), 0i64);
@@ -246,14 +253,14 @@ impl Exchange<'_> {
                 packer.put(narrow, request.wanted, references.of(at));
             }
         }
-        size_of_val(packer.finish(check))
+        Made::sealed(packer.finish(check))
     }
 
     /// Narrow totals build up in place in `out` if it is float32, and all others aside. Integer sums are exact, so
     /// the totals' checksum must be the sum of their parts', or a bit has flipped on the way.
     fn finish_round(
         &self,
-        Workspace { buffers: FrameBuffers { frame, wide, .. }, totals, .. }: &mut Workspace,
+        Workspace { buffers: FrameBuffers { frame, narrow: spare, wide }, totals, .. }: &mut Workspace,
         first: usize,
         out: &mut Blocks,
         (requests, long, mut references): (&Requests, &[LongSum], Run),
@@ -293,7 +300,10 @@ impl Exchange<'_> {
             }
             check = check.wrapping_add(theirs);
         }
+        // Each row is finished twice, from integers that the first time must leave as they are.
+        let (spare, mut begun): (&mut [f32], _) = (bytemuck::cast_slice_mut(&mut spare[..width]), None);
         out.fill_and_seal(words, |at, row| {
+            let is_second = begun.replace(at) == Some(at);
             let Request { scales, wanted } = request(at);
             let finish = |floats: &mut [f32]| {
                 let checksum = match &wide[at] {
@@ -306,16 +316,22 @@ impl Exchange<'_> {
                 }
                 checksum
             };
-            check = check.wrapping_sub(if in_place {
+            let found = if in_place {
+                if is_second {
+                    row.copy_from_slice(spare)
+                } else {
+                    spare.copy_from_slice(row)
+                }
                 finish(row)
             } else if wide[at].is_none() && !self.edges.column_scales && scales[0].is_finite() {
                 int8::finish_sum(row, bytemuck::cast_slice(&totals[at * width..][..width]), scales[0])
             } else {
-                let floats = &mut totals[at * width..][..width];
-                let checksum = finish(floats);
-                int8::quantize(row, floats, width);
+                spare.copy_from_slice(&totals[at * width..][..width]);
+                let checksum = finish(spare);
+                int8::quantize(row, spare, width);
                 checksum
-            });
+            };
+            check = check.wrapping_sub(if is_second { found } else { 0 });
         });
         ensure!(
             check == 0,
@@ -324,10 +340,29 @@ impl Exchange<'_> {
         Ok(())
     }
 
+    /// Has `fill` make `out` twice, and returns the checksum that it gave the second time. A difference ends the
+    /// generation. This is for what builds up in memory, or from messages and factors that pass through it.
+    pub fn fill_twice<T: Pod, C: Default>(&self, out: &mut [T], mut fill: impl FnMut(&mut [T]) -> C) -> C {
+        let mut checksum = C::default();
+        let outcome = twice("a vertex's messages", |_| {
+            checksum = fill(out);
+            Ok(digest(0, out))
+        });
+        outcome.unwrap_or_else(|error| self.replicas.generation.fail(&error));
+        checksum
+    }
+
     /// Sets `sum`, and returns its checksum.
-    ///
-    /// A term that is not finite would overflow its bits. Its scale alone makes the result NaN, so the sum is zero.
     fn narrow_sum(&self, sum: &mut [i32], lists: &Lists, terms: Range<usize>, request: Request) -> i64 {
+        // Such a sum stays in registers until it has its checksum.
+        if self.is_plain() && !self.edges.column_scales && self.width.is_multiple_of(MOST_LANES) {
+            return self.narrow_sum_once(sum, lists, terms, request);
+        }
+        self.fill_twice(sum, |sum| self.narrow_sum_once(sum, lists, terms.clone(), request))
+    }
+
+    /// A term that is not finite would overflow its bits. Its scale alone makes the result NaN, so the sum is zero.
+    fn narrow_sum_once(&self, sum: &mut [i32], lists: &Lists, terms: Range<usize>, request: Request) -> i64 {
         let (rows, list, scale) = (self.x, &lists.sources[..], request.scales[0]);
         match (self.is_plain(), self.types.operand) {
             _ if self.edges.column_scales => {
@@ -378,18 +413,24 @@ impl Exchange<'_> {
         })
     }
 
-    /// Sets a list's scales to the finest that hold its terms.
+    /// Sets a list's scales to the finest that hold its terms, and returns their checksum.
     #[inline]
-    fn fit_scales(&self, scales: &mut [Scale], lists: &Lists, terms: Range<usize>) {
-        if self.edges.column_scales {
-            scales.fill(Scale::default());
-            self.column_terms(lists, terms, |terms| terms.raise(scales));
-        } else if self.is_plain() {
+    fn fit_scales(&self, scales: &mut [Scale], lists: &Lists, terms: Range<usize>) -> u32 {
+        if self.is_plain() && !self.edges.column_scales {
             let each = lists.sources[terms].iter().map(|&source| Scale::holding(self.peaks[source as usize]));
-            scales[0] = each.max().unwrap_or_default();
-        } else {
-            scales[0] = self.scale_of_messages(lists, terms);
+            let coarsest = each.max().unwrap_or_default();
+            scales[0] = coarsest;
+            return bytemuck::cast::<_, u8>(coarsest).into();
         }
+        self.fill_twice(scales, |scales| {
+            if self.edges.column_scales {
+                scales.fill(Scale::default());
+                self.column_terms(lists, terms.clone(), |terms| terms.raise(scales));
+            } else {
+                scales[0] = self.scale_of_messages(lists, terms.clone());
+            }
+            checksum::bytes(scales)
+        })
     }
 
     /// Whether every edge counts, with a weight of one.

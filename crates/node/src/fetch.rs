@@ -86,6 +86,11 @@ impl Peers<'_> {
 
     /// Gives each other partition a list, and returns theirs.
     pub fn swap_lists<T: Pod + Send + Sync>(self, lists: &[&[T]]) -> Result<Vec<Vec<T>>> {
+        Ok(self.swap_lists_and_checksum(lists)?.0)
+    }
+
+    /// The same, with the checksum that theirs were sent with.
+    fn swap_lists_and_checksum<T: Pod + Send + Sync>(self, lists: &[&[T]]) -> Result<(Vec<Vec<T>>, u32)> {
         let notes = Vec::from_iter(lists.iter().map(|list| [list.len() as u32, checksum::words(list)]));
         let notes = self.swap(&notes)?;
         let mut theirs = Vec::from_iter(notes.iter().map(|&[len, _]| vec![T::zeroed(); len as usize]));
@@ -98,10 +103,10 @@ impl Peers<'_> {
             |_| (),
         )?;
         ensure_intact(
-            theirs.iter().zip(notes).all(|(list, [_, sum])| checksum::words(list) == sum),
+            theirs.iter().zip(&notes).all(|(list, &[_, sum])| checksum::words(list) == sum),
             "another partition's list",
         )?;
-        Ok(theirs)
+        Ok((theirs, notes.iter().fold(0, |total, &[_, sum]| total.wrapping_add(sum))))
     }
 
     /// Sends each other partition its `rows` of a matrix, and fills `room` with the `counts` rows that each sends.
@@ -196,9 +201,12 @@ impl Fetcher {
             Vec::from_iter(peers.replicas.partitions().map(|it| first(Partition(it.0 + 1)) - first(it)));
         let mut ids = Vec::from_iter(keys.iter().map(|key| key.1));
         let lists = Vec::from_iter(split(&mut ids, counts.iter().copied()).into_iter().map(|ids| &*ids));
-        let mut asked = peers.swap_lists(&lists)?;
+        let (mut asked, mut asked_checksum) = peers.swap_lists_and_checksum(&lists)?;
         for id in asked.iter_mut().flatten() {
-            *id = peers.part.owned_row(*id).context("a row was asked of a partition that lacks it")? as u32;
+            let vertex = *id;
+            let row =
+                peers.part.owned_row(vertex).context("a row was asked of a partition that lacks it")? as u32;
+            (*id, asked_checksum) = (row, asked_checksum.wrapping_add(row).wrapping_sub(vertex));
         }
         let (mut fetched, mut checksums) = (Fetched { peers, keys, matrices: Vec::new() }, Vec::new());
         let rooms = split(&mut self.room, matrices.iter().map(|matrix| keys.len() * matrix.1));
@@ -207,6 +215,11 @@ impl Fetcher {
             fetched.matrices.push((matrix, room));
         }
         work(&fetched)?;
+        let found = asked.iter().map(|rows| checksum::words(rows)).fold(0, u32::wrapping_add);
+        ensure_intact(
+            found == asked_checksum && keys.iter().map(|key| key.1).eq(ids),
+            "a list of wanted rows",
+        )?;
         let found = fetched.matrices.iter().map(|(_, rows)| checksum::words(rows));
         ensure_intact(found.eq(checksums), "another partition's rows")
     }

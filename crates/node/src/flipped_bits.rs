@@ -8,7 +8,8 @@ use std::time::Instant;
 
 use anyhow::Result;
 use stratum_base::{Corrupt, NodeId, Partition, lock};
-use stratum_graph::testing;
+use stratum_graph::Meta;
+use stratum_graph::testing::InMemoryGraph;
 use stratum_job::Job;
 use stratum_kernels::random::Stream;
 use stratum_model::{Model, shard};
@@ -31,10 +32,22 @@ fn lone_cell(folder: &Path, kind: &str, stash: Stash) -> Result<(Cell, Memory)> 
 
 /// The same, for a job that has these lines under `[model]`.
 fn cell_for(folder: &Path, lines: &str, stash: Stash) -> Result<(Cell, Memory)> {
-    let meta = testing::awkward(&folder.join("dataset"), 0).meta().clone();
+    cell_on(folder, &InMemoryGraph::awkward(0), (lines, Model::for_job), stash)
+}
+
+pub(crate) type ModelMaker = fn(&Job, &Meta) -> Result<Model>;
+
+/// The same on any graph, with the model that is made of those lines.
+pub(crate) fn cell_on(
+    folder: &Path,
+    graph: &InMemoryGraph,
+    (lines, model): (&str, ModelMaker),
+    stash: Stash,
+) -> Result<(Cell, Memory)> {
+    let meta = graph.import(&folder.join("dataset"))?.meta().clone();
     let text = format!("dataset = 'd'\nrun = 'r'\n[model]\nnum_layers = 3\n{lines}");
     let job = Job::parse(&text, "job")?;
-    let (model, flow) = (Model::for_job(&job, &meta)?, Flow { local_edges: meta.edges, ..Flow::default() });
+    let (model, flow) = (model(&job, &meta)?, Flow { local_edges: meta.edges, ..Flow::default() });
     let plan = Plan {
         owners: vec![Partition(0); meta.tiles() as usize],
         hub_degree: u64::MAX,
@@ -69,8 +82,10 @@ fn cell_for(folder: &Path, lines: &str, stash: Stash) -> Result<(Cell, Memory)> 
         ports: None,
     })?;
     memory.state = state;
-    memory.objective.add_masses(&cell.part.rows(0), &mut memory.sums.tally)?;
-    memory.objective.set_masses(&memory.sums.tally);
+    if memory.decoder.is_none() {
+        memory.objective.add_masses(&cell.part.rows(0), &mut memory.sums.tally)?;
+        memory.objective.set_masses(&memory.sums.tally);
+    }
     Ok((cell, memory))
 }
 
@@ -282,7 +297,6 @@ fn round_down(wrongly: bool) {
 
 #[test]
 #[cfg(target_arch = "x86_64")]
-#[should_panic(expected = "the batch passed")] // Expected to fail: see the README's known issues.
 fn a_processor_that_errs_for_a_whole_batch_and_then_recovers_is_caught() {
     let folder = tempfile::tempdir().unwrap();
     let (cell, mut memory) = lone_cell(folder.path(), "gcn", Stash::Keep).unwrap();

@@ -9,6 +9,7 @@ use stratum_base::lock;
 use stratum_graph::{Direction, TileEdges};
 use stratum_kernels::{binned, checksum};
 use stratum_model::formula::{Bound, Edge, pieces};
+use stratum_model::twice::{digest, twice};
 
 use crate::collective::split;
 use crate::exchange::{Exchange, Scales};
@@ -106,26 +107,34 @@ pub(crate) fn return_messages(
         let by_tile = Vec::from_iter(all[round].chunk_by(|a, b| a.0 == b.0));
         replicas.workers.share(replicas.generation, by_tile.into_iter(), |workspace, pieces| {
             let (block, mut lists) = (pieces[0].0, TileEdges::default());
-            part.dataset.read_edges(part.tiles[block], Direction::Out, &mut lists)?;
             let (out, first) =
                 (&mut **lock(&blocks[block]), part.dataset.meta().tile_range(part.tiles[block]).start);
-            let (sources, before) =
-                (&inputs[0].0[block * owned.block_words..][..out.len()], checksum::words(out));
+            let sources = &inputs[0].0[block * owned.block_words..][..out.len()];
             let mut own = split(
                 &mut workspace.tile_buffers,
                 bound.formula.gradients().map(|param| bound.weights[param].len()),
             );
-            for (_, piece) in pieces {
-                let at = |vertex| [0, 1].map(fetched.rows(vertex));
-                bound.differentiate((first, &lists, piece.clone()), (sources, out), at, &mut own);
-                bound
-                    .formula
-                    .gradients()
-                    .zip(&own)
-                    .for_each(|(param, own)| binned::add(lock(&sums).gradient(param), own));
-            }
-            written.add(checksum::words(out).wrapping_sub(before));
-            Ok(())
+            // Earlier pieces may have added to `out`, so the first run goes on from a copy.
+            let mut trial = out.to_vec();
+            let before = checksum::words(&trial);
+            twice("the gradient of messages", |is_last| {
+                part.dataset.read_edges(part.tiles[block], Direction::Out, &mut lists)?;
+                let (out, mut made) = (if is_last { &mut *out } else { &mut trial[..] }, 0);
+                for (_, piece) in pieces {
+                    let at = |vertex| [0, 1].map(fetched.rows(vertex));
+                    bound.differentiate((first, &lists, piece.clone()), (sources, out), at, &mut own);
+                    for (param, own) in bound.formula.gradients().zip(&own) {
+                        if is_last {
+                            binned::add(lock(&sums).gradient(param), own);
+                        }
+                        made = digest(made, own);
+                    }
+                }
+                if is_last {
+                    written.add(checksum::words(out).wrapping_sub(before));
+                }
+                Ok(digest(made, out))
+            })
         })
     })?;
     peers.finish(out)?;

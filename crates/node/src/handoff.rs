@@ -125,6 +125,7 @@ impl StageLinks {
         matrices: Vec<Matrix>,
     ) -> Result<()> {
         let Some(peer) = flow.receiver(&self.mesh) else { return Ok(()) };
+        let noted = checksum::words(&note);
         peer.count(cast_slice(&note));
         let wrap = |matrix| {
             if peer.is_remote {
@@ -144,8 +145,9 @@ impl StageLinks {
             std::thread::Builder::new().name("hand-off".into()).stack_size(STACK_BYTES).spawn(move || {
                 let peer = flow.receiver(&mesh).expect("it was there above");
                 let send = |frame: &[u8]| peer.send_counted(tag, frame);
-                let sent =
-                    send(cast_slice(&note)).and_then(|()| outgoing.iter().try_for_each(|it| it.carry(send)));
+                let sent = send(cast_slice(&note))
+                    .and_then(|()| ensure_intact(checksum::words(&note) == noted, "a hand-off"))
+                    .and_then(|()| outgoing.iter().try_for_each(|it| it.carry(send)));
                 sent.unwrap_or_else(|error| generation.fail(&error));
             });
         self.under_way = Some((flow, thread?));

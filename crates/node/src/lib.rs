@@ -3,6 +3,7 @@
 //! Start at `stage`, which follows the schedule, and `exchange`, which is all that crosses cut edges.
 
 mod all_to_all;
+mod arithmetic;
 mod block;
 mod cell;
 mod collective;
@@ -13,6 +14,8 @@ mod exchange;
 mod fetch;
 #[cfg(test)]
 mod flipped_bits;
+#[cfg(all(test, target_arch = "x86_64"))]
+mod flipped_buffers;
 mod formulas;
 mod generation;
 mod handoff;

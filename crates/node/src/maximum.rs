@@ -5,6 +5,7 @@ use std::ops::Range;
 use anyhow::Result;
 use stratum_kernels::{checksum, maximum, scaled};
 
+use crate::all_to_all::Made;
 use crate::exchange::Exchange;
 use crate::pool::Matrix;
 use crate::routes::Lists;
@@ -40,10 +41,14 @@ impl Exchange<'_> {
             |buffers, due| {
                 let lists = self.lists_for(due, self.round_tiles);
                 let frame = buffers.frame_of(lists.len() * columns);
+                let mut check = 0u32;
                 for (keys, list) in frame.chunks_exact_mut(columns).zip(lists) {
-                    find(keys, &routes.remote, routes.remote.terms(list));
+                    check = check.wrapping_add(self.fill_twice(keys, |keys| {
+                        find(keys, &routes.remote, routes.remote.terms(list));
+                        checksum::bytes(keys)
+                    }));
                 }
-                size_of_val(frame)
+                Made::plain(frame, check)
             },
             owned.reborrow().runs(self.round_tiles).enumerate(),
             |Workspace { buffers: FrameBuffers { frame, wide, .. }, .. }, (round, mut out), turns| {
@@ -52,18 +57,21 @@ impl Exchange<'_> {
                 let keys: &mut [u64] = bytemuck::cast_slice_mut(&mut wide[..rows.len() * columns]);
                 let mut check = 0i64;
                 for (keys, row) in keys.chunks_exact_mut(columns).zip(rows.clone()) {
-                    find(keys, &routes.local, self.local_terms(row));
-                    check = check.wrapping_add(checksum::wide(bytemuck::cast_slice(keys)));
+                    check = check.wrapping_add(self.fill_twice(keys, |keys| {
+                        find(keys, &routes.local, self.local_terms(row));
+                        checksum::wide(bytemuck::cast_slice(keys))
+                    }));
                 }
                 for turn in turns {
                     let awaited = routes.awaited(turn.partition, rows.clone());
                     let theirs: &mut [u64] =
                         bytemuck::cast_slice_mut(&mut frame[..awaited.len() * self.width]);
-                    turn.receive(theirs)?;
-                    for (partial, theirs) in awaited.iter().zip(theirs.chunks_exact(columns)) {
-                        let keys = &mut keys[(partial.row() - rows.start) * columns..];
-                        check = check.wrapping_add(maximum::merge(keys, theirs));
-                    }
+                    turn.receive(theirs, |theirs| {
+                        for (partial, theirs) in awaited.iter().zip(theirs.chunks_exact(columns)) {
+                            let keys = &mut keys[(partial.row() - rows.start) * columns..];
+                            check = check.wrapping_add(maximum::merge(keys, theirs));
+                        }
+                    })?;
                 }
                 out.fill_and_seal(self.width, |at, row| {
                     maximum::finish(row, &keys[at * columns..][..columns])

@@ -8,7 +8,7 @@ use stratum_base::{Partition, lock};
 use stratum_kernels::checksum;
 use stratum_kernels::packing::Unpacker;
 
-use crate::all_to_all::FrameId;
+use crate::all_to_all::{FrameId, Made};
 use crate::exchange::Exchange;
 use crate::part::Part;
 use crate::seals::{Blocks, ensure_intact, seal_of};
@@ -72,7 +72,7 @@ impl Exchange<'_> {
                     check = check.wrapping_add(checksum::words(owned_row(hub as usize)));
                     packer.put_floats(owned_row(hub as usize));
                 }
-                size_of_val(packer.finish(check.into()))
+                Made::sealed(packer.finish(check.into()))
             },
             0..most_rows.div_ceil(frame_rows),
             |workspace, round, turns| {

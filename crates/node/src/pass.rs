@@ -11,10 +11,11 @@ use stratum_base::lock;
 use stratum_kernels::{binned, checksum};
 use stratum_model::means::{self, Means};
 use stratum_model::rows::{self, Context, Rows};
+use stratum_model::twice::{digest, twice};
 use stratum_plan::{Instruction, PREDICTED_WORDS, Room, Step, Work};
 
 use crate::block::{Block, BlockRef, Held};
-use crate::collective::{Replicas, split};
+use crate::collective::{Replicas, add_twice, split};
 use crate::part::Part;
 use crate::seals::ensure_intact;
 use crate::sorting::Sorter;
@@ -225,16 +226,28 @@ impl<'a> Pass<'a> {
         match instruction.work {
             Work::Compute(ref node) => rows::add_tile_sum(node, sums, &tile_buffer[..words]),
             Work::Spill(value) => self.spill.write(self.spilled(value, block), tile_buffer)?,
-            Work::Loss => objective.add_loss(&tile_buffer[..words], rows, batch.unwrap_or(0), sums)?,
+            Work::Loss => add_twice(sums, |own| {
+                objective.add_loss(&tile_buffer[..words], rows, batch.unwrap_or(0), own)
+            })?,
             // A graph that is only predicted on may have labels of another kind than the model's.
             Work::Score if self.prediction.is_some() => {}
             Work::Score => {
-                objective.add_scores(&tile_buffer[..words], rows, sums)?;
-                objective.add_keys(self.sorter.curves, &tile_buffer[..words], rows, |keys| {
-                    self.sorter.add(keys)
+                let outputs = &tile_buffer[..words];
+                add_twice(&mut sums[..objective.score_blocks()], |own| {
+                    objective.add_scores(outputs, rows, own)
+                })?;
+                twice("a tile's held-out scores", |is_last| {
+                    let mut made = 0;
+                    objective.add_keys(self.sorter.curves, outputs, rows, |keys| {
+                        if is_last {
+                            self.sorter.add(keys);
+                        }
+                        made = digest(made, keys);
+                    })?;
+                    Ok(made)
                 })?;
             }
-            Work::Sum(_) => means::add_tile(sums, &tile_buffer[..words]),
+            Work::Sum(_) => means::add_tile(sums, &tile_buffer[..words])?,
             Work::Unspill(value) => return self.spill.verify(self.spilled(value, block), tile_buffer),
             Work::Emit { .. } | Work::Mean(_) | Work::ScorePairs => {}
         }

@@ -92,6 +92,10 @@ impl<T: Serialize> Guarded<T> {
         Self { digest: xxh3_64(&serde_json::to_vec(&value).expect("it is plain data")), value }
     }
 
+    pub fn digest(&self) -> u64 {
+        self.digest
+    }
+
     pub fn take(self) -> Result<T> {
         self.read()?;
         Ok(self.value)
@@ -144,14 +148,13 @@ impl<'a> Blocks<'a> {
         Ok(())
     }
 
-    /// Gives each row to `write` with its number, and takes its checksum at once.
+    /// Gives each row to `write` with its number, [twice](checksum::twice).
     pub fn fill_and_seal(&mut self, width: usize, mut write: impl FnMut(usize, &mut [f32])) {
         let blocks = self.rows.chunks_mut(self.block_words).zip(&mut *self.seals);
         for ((rows, seal), first) in blocks.zip((0..).step_by(self.block_words / width)) {
-            let checksums = (first..).zip(rows.chunks_exact_mut(width)).map(|(at, row)| {
-                write(at, row);
-                checksum::words(row)
-            });
+            let checksums = (first..)
+                .zip(rows.chunks_exact_mut(width))
+                .map(|(at, row)| checksum::twice(row, |row| write(at, row)));
             *seal = seal_of(checksums.fold(0, u32::wrapping_add));
         }
     }

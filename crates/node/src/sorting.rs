@@ -8,6 +8,7 @@ use bytemuck::{Pod, Zeroable};
 use stratum_base::lock;
 use stratum_kernels::{Pages, checksum};
 use stratum_model::curves::{Areas, Curves, Key, Start};
+use stratum_model::twice::{digest, twice};
 
 use crate::collective::split;
 use crate::fetch::Peers;
@@ -59,7 +60,7 @@ impl Sorter {
         let (curves, Keys { room, len, checksum }) = (self.curves, &mut *lock(&self.own));
         let keys = &mut room[..*len];
         let areas = if curves.is_empty() || peers.replicas.partitions().len() == 1 {
-            curves.sweep_all(keys)
+            swept_twice(|| curves.sweep_all(keys))?
         } else {
             keys.sort_unstable();
             let own = sweep_own_range(peers, curves, keys, &mut self.range)?;
@@ -68,6 +69,15 @@ impl Sorter {
         ensure_intact(checksum::words(keys) == *checksum, "the held-out scores")?;
         Ok(areas)
     }
+}
+
+fn swept_twice(mut sweep: impl FnMut() -> Vec<Areas>) -> Result<Vec<Areas>> {
+    let mut areas = Vec::new();
+    twice("the areas under curves", |_| {
+        areas = sweep();
+        Ok(digest(0, &areas))
+    })?;
+    Ok(areas)
 }
 
 /// Every replica's list, end to end.
@@ -100,7 +110,8 @@ fn sweep_own_range(peers: Peers, curves: Curves, keys: &[Key], room: &mut [Key])
 
     range.sort_unstable();
     let start = headers.iter().map(|header| header.start).fold(Start::default(), Start::merge);
-    let areas = first_ranks.get(me).map_or(Vec::new(), |&first| curves.sweep(first, start, range));
+    let areas =
+        swept_twice(|| first_ranks.get(me).map_or(Vec::new(), |&first| curves.sweep(first, start, range)))?;
     let expected = headers.iter().fold(0u32, |sum, header| sum.wrapping_add(header.checksum as u32));
     ensure_intact(checksum::words(range) == expected, "the held-out scores")?;
     Ok(areas)

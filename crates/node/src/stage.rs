@@ -6,13 +6,14 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use stratum_base::{Stage, peak_resident_bytes};
-use stratum_kernels::binned;
+use stratum_kernels::{binned, checksum};
 use stratum_model::means::{self, Means};
+use stratum_model::twice::made_twice;
 use stratum_model::{Scores, diverged, shard};
 use stratum_plan::{Action, epochs_in_flight, schedule};
 
 use crate::cell::{Cell, Memory};
-use crate::collective::Replicas;
+use crate::collective::{Replicas, add_twice, check_sums};
 use crate::control::{EpochDone, Report, Setup, Shard, Start, Task};
 use crate::generation::Generation;
 use crate::handoff::{Flow, StageLinks};
@@ -170,11 +171,13 @@ impl<'a> Trainer<'a> {
         let Memory { objective, sums, state, .. } = self.memory;
         binned::clear(&mut sums.tally);
         let part = &self.cell.part;
-        (0..part.tiles.len())
-            .try_for_each(|block| objective.add_masses(&part.rows(block), &mut sums.tally))?;
+        let blocks = binned::blocks_for(self.cell.setup.training.batches_per_epoch as usize);
+        add_twice(&mut sums.tally[..blocks], |own| {
+            (0..part.tiles.len()).try_for_each(|block| objective.add_masses(&part.rows(block), own))
+        })?;
         all_reduce(self.replicas, self.timeline, state.version(), &mut sums.tally)?;
         objective.set_masses(&sums.tally);
-        Ok(())
+        check_sums(&sums.tally)
     }
 
     /// Receives a routine's inputs and runs it. Returns what it sends on, and what it stashes.
@@ -197,6 +200,7 @@ impl<'a> Trainer<'a> {
         let [sender, _] = self.neighbours(flow);
         let waiting = self.timeline.time_with("wait", tag, sender);
         self.stage_links.receive_note(flow, tag, note)?;
+        let noted = checksum::words(note);
         drop(waiting);
         let receiving = self.timeline.time_with("hand-off", tag, sender);
         for &slot in &routine.inbound {
@@ -211,6 +215,7 @@ impl<'a> Trainer<'a> {
             self.memory,
             self.timeline,
         )?;
+        ensure_intact(checksum::words(note) == noted, "a hand-off")?;
         Ok([&routine.outbound, &routine.to_stash]
             .map(|list| list.iter().filter_map(|&slot| slots[slot].take()).collect()))
     }
@@ -261,6 +266,7 @@ impl<'a> Trainer<'a> {
             let tally = &mut self.memory.sums.tally[..1];
             all_reduce(self.replicas, self.timeline, batch, tally)?;
             let loss = self.memory.objective.mean_loss(batch, tally);
+            check_sums(tally)?;
             self.record_loss(run.epoch, loss)?;
         }
         Ok(())
@@ -276,22 +282,28 @@ impl<'a> Trainer<'a> {
         (*table_checksum, self.memory.means) = (0, means);
         let mut squares = vec![0.0; if self.clips() { model.layers() } else { 0 }];
         let [outbound, _] = self.perform(run, Flow::Backward, &mut squares, stash)?;
+        let later = Guarded::new(squares.clone());
         // The loss of pairs is found along with its gradient.
         if let Some(decoder) = &self.memory.decoder {
-            self.record_loss(run.epoch, decoder.links.mean_loss(&decoder.tally))?;
+            let loss = decoder.links.mean_loss(&decoder.tally);
+            check_sums(&decoder.tally[..1])?;
+            self.record_loss(run.epoch, loss)?;
         }
         if self.clips() {
             self.finish_gradient(batch)?;
             let (state, gradient) = (&self.memory.state, &self.memory.gradients[lane]);
             let of_tables =
                 self.cell.peers(self.replicas).table_squares(state.held(), gradient, state.tables())?;
-            let own = gradient.squares_by_layer(
-                model,
-                self.cell.setup.plan.layers[self.cell.stage.index()].clone(),
-                &of_tables,
-            );
-            squares.iter_mut().zip(own).for_each(|(square, own)| *square += own);
-            self.squares.push_back(Guarded::new(squares.clone()));
+            let add_own = || {
+                let layers = self.cell.setup.plan.layers[self.cell.stage.index()].clone();
+                let own = gradient.squares_by_layer(model, layers, &of_tables);
+                Ok(Vec::from_iter(later.read()?.iter().zip(own).map(|(square, own)| square + own)))
+            };
+            made_twice("a gradient's norm", add_own, |all| {
+                squares.copy_from_slice(all);
+                self.squares.push_back(Guarded::new(all.to_vec()));
+            })?;
+            check_sums(&of_tables)?;
         }
         self.send(Flow::Backward, batch, squares, outbound)
     }
@@ -361,12 +373,18 @@ impl<'a> Trainer<'a> {
         let areas = self.memory.sorter.areas(self.cell.peers(self.replicas))?;
         self.timeline.add_wait("link", self.cell.workers.take_link_wait(), version);
         drop(sorting);
-        if let Some(decoder) = &self.memory.decoder {
-            return decoder.links.scores(&decoder.tally, &areas, &setup.model, epoch).map(Some);
-        }
-        let tally = &mut self.memory.sums.tally[..self.memory.objective.score_blocks()];
-        all_reduce(self.replicas, self.timeline, version, tally)?;
-        self.memory.objective.scores(&self.memory.sums.tally, &areas, &setup.model, epoch).map(Some)
+        let (Memory { decoder, objective, sums, .. }, noted) = (&mut *self.memory, checksum::words(&areas));
+        let (scores, tally) = if let Some(decoder) = decoder {
+            let tally = &decoder.tally[..decoder.links.score_blocks()];
+            (decoder.links.scores(tally, &areas, &setup.model, epoch), tally)
+        } else {
+            let tally = &mut sums.tally[..objective.score_blocks()];
+            all_reduce(self.replicas, self.timeline, version, tally)?;
+            (objective.scores(tally, &areas, &setup.model, epoch), &*tally)
+        };
+        check_sums(tally)?;
+        ensure_intact(checksum::words(&areas) == noted, "the areas under curves")?;
+        scores.map(Some)
     }
 
     fn report(&mut self, epoch: u64) -> Result<()> {

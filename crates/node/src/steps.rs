@@ -13,6 +13,7 @@ use stratum_model::rows::Context;
 use stratum_model::{Op, OpNode, State, Weights};
 use stratum_plan::{Instruction, Room, Routine, Step, Work};
 
+use crate::arithmetic;
 use crate::block::Held;
 use crate::cell::{Cell, Memory};
 use crate::collective::Replicas;
@@ -23,7 +24,7 @@ use crate::messages::Columns;
 use crate::mirrors::HubSums;
 use crate::pass::{Pass, Prediction};
 use crate::pool::Matrix;
-use crate::seals::{Blocks, Guarded};
+use crate::seals::Blocks;
 use crate::timeline::Timeline;
 use crate::workers::Workspace;
 
@@ -61,6 +62,7 @@ impl<'a> Steps<'a> {
         let run = self.run;
         let tag = run.batch.unwrap_or(run.version);
         let _timer = timeline.time(run.name, tag);
+        arithmetic::begin_routine();
         let mut steps = run.routine.steps.iter().peekable();
         while let Some(step) = steps.next() {
             ensure!(self.acquire(step, slots), "the budget lacks a matrix");
@@ -101,9 +103,7 @@ impl<'a> Steps<'a> {
     fn finish_mean(&self, pass: &Step, Memory { sums, means, .. }: &mut Memory) -> Result<()> {
         let Some((mean, input)) = pass.mean() else { return Ok(()) };
         let (width, vertices) = (self.run.routine.width(pass, input), self.cell.part.dataset.meta().vertices);
-        let mut known = means.read()?.clone();
-        known.insert(mean, sums.finish_mean(self.replicas, width, vertices)?);
-        *means = Guarded::new(known);
+        *means = sums.finish_mean(self.replicas, means, (mean, width), vertices)?;
         Ok(())
     }
 

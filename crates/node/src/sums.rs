@@ -6,10 +6,13 @@ use std::ops::Range;
 use anyhow::Result;
 use stratum_kernels::Pages;
 use stratum_kernels::binned::{self, Block};
-use stratum_model::{Model, Param, Weights, means};
+use stratum_model::means::{self, Means};
+use stratum_model::twice::twice;
+use stratum_model::{Model, Param, Value, Weights};
 use stratum_plan::{Layout, Work};
 
 use crate::collective::{Replicas, check_sums};
+use crate::seals::Guarded;
 
 /// What passes add to.
 pub(crate) struct Sums {
@@ -53,14 +56,25 @@ impl Sums {
         }
     }
 
-    /// Adds up all replicas' tallies of a mean's columns, and starts again from nothing.
-    pub fn finish_mean(&mut self, replicas: Replicas, width: usize, vertices: u64) -> Result<Vec<f32>> {
-        let sums = &mut self.tally[..width];
+    /// Adds up all replicas' tallies of a `mean`'s columns, and starts again from nothing. Returns the `known` means with it.
+    pub fn finish_mean(
+        &mut self,
+        replicas: Replicas,
+        known: &Guarded<Means>,
+        (mean, width): (Value, usize),
+        vertices: u64,
+    ) -> Result<Guarded<Means>> {
+        let (sums, mut all) = (&mut self.tally[..width], None);
         replicas.all_reduce(sums)?;
-        let mean = means::finish(sums, vertices);
+        twice("a mean", |_| {
+            all = None;
+            let mut more = known.read()?.clone();
+            more.insert(mean, means::finish(sums, vertices));
+            Ok(all.insert(Guarded::new(more)).digest())
+        })?;
         check_sums(sums)?;
         binned::clear(sums);
-        Ok(mean)
+        Ok(all.expect("it was made"))
     }
 
     /// Adds what one thread's `work` came to.

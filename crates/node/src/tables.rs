@@ -8,6 +8,7 @@ use stratum_kernels::binned::Block;
 use stratum_kernels::checksum;
 use stratum_model::{HeldRows, Param, Weights};
 
+use crate::collective::add_twice;
 use crate::fetch::Peers;
 use crate::part::Part;
 use crate::pool::Matrix;
@@ -37,7 +38,10 @@ impl Peers<'_> {
         let mut sums = vec![Block::zeroed(); tables.len()];
         for (sum, &table) in sums.iter_mut().zip(tables) {
             let tiles = self.part.owned_vertices().chunks(self.part.tile_rows);
-            tiles.for_each(|tile| held.add_squares(sum, &gradient[table], tile));
+            add_twice(std::slice::from_mut(sum), |own| {
+                tiles.clone().for_each(|tile| held.add_squares(&mut own[0], &gradient[table], tile));
+                Ok(())
+            })?;
         }
         if !tables.is_empty() {
             self.replicas.all_reduce(&mut sums)?;

@@ -12,6 +12,7 @@ use stratum_kernels::binned::Block;
 use stratum_plan::{Layout, STACK_BYTES};
 use stratum_wire::Waker;
 
+use crate::arithmetic;
 use crate::generation::Generation;
 
 /// How long the calling thread waits for the others before it sleeps. On a small graph, being woken would take
@@ -166,7 +167,8 @@ impl<I: Iterator> Queue<I> {
 
     /// Does tasks until there are none left, or the generation is over.
     pub fn drain(&self, generation: &Generation, mut work: impl FnMut(I::Item) -> Result<()>) -> Result<()> {
-        std::iter::from_fn(|| lock(&self.0).next())
-            .try_for_each(|task| generation.check().and_then(|()| work(task)))
+        std::iter::from_fn(|| lock(&self.0).next()).try_for_each(|task| {
+            generation.check().and_then(|()| work(task)).and_then(|()| arithmetic::test_if_due())
+        })
     }
 }

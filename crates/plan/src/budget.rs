@@ -270,11 +270,8 @@ impl Demand<'_> {
         let on_disk = |width: usize| (4 * tile_rows * width).next_multiple_of(DISK_BLOCK_BYTES);
         let spilled_tile_bytes: Vec<_> = program.spilled.iter().copied().map(on_disk).collect();
 
-        let masses = binned::blocks_for(training.batches_per_epoch as usize);
-        let objective =
-            Objective::new(self.meta.labels, training).ok().filter(|_| self.layers.end == model.layers());
         let means = program.routines().into_iter().flat_map(Routine::mean_widths);
-        let tally_blocks = means.fold(objective.map_or(0, |it| it.score_blocks().max(masses)), usize::max);
+        let tally_blocks = means.fold(self.objective_blocks(), usize::max);
         let entries = |node: &OpNode| node.op.gradient_of().map_or(0, |p| model.parameters[p.0].entries());
         let rooms = program.routines().into_iter().flat_map(|routine| {
             routine.steps.iter().map(move |step| Room::for_step(routine, step, model, tile_rows))
@@ -331,6 +328,15 @@ impl Demand<'_> {
             gradients: if clipped { crate::in_flight(Stage(0), self.stages, training.staleness) } else { 1 },
             spilled_tile_bytes,
         }
+    }
+
+    /// The blocks of the scores or the batches' masses, if this stage has them.
+    fn objective_blocks(&self) -> usize {
+        let masses = binned::blocks_for(self.training.batches_per_epoch as usize);
+        let objective = Objective::new(self.meta.labels, self.training).ok();
+        objective
+            .filter(|_| self.layers.end == self.model.layers())
+            .map_or(0, |it| it.score_blocks().max(masses))
     }
 
     /// Adds up the node's needs at its worst moment.
@@ -446,7 +452,7 @@ impl Demand<'_> {
         let loss = self.model.loss.as_ref().map_or(0, |loss| loss.scratch_bytes());
         let labels = 4 * self.meta.tile_rows * self.meta.labels.outputs()
             + loss
-            + layout.tally_blocks * size_of::<Block>();
+            + (layout.tally_blocks + self.objective_blocks()) * size_of::<Block>();
         let steps = self.program.routines().into_iter().flat_map(|routine| &routine.steps);
         let notes = steps.map(|step| NOTE_BYTES * (step.instructions.len() + step.scratch.len())).max();
         words.map(|words| Pages::<f32>::bytes_for(words as u64)).iter().sum::<u64>()

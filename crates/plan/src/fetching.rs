@@ -3,10 +3,11 @@
 use stratum_graph::Meta;
 use stratum_kernels::Pages;
 use stratum_kernels::binned::Block;
+use stratum_model::Op;
 use stratum_model::formula::PIECE_EDGES;
 use stratum_model::links::Links;
 
-use crate::budget::Demand;
+use crate::budget::{Demand, heap_bytes};
 use crate::program::Step;
 
 /// A round fetches up to this many words, so that it has tiles for all threads, unless one task needs more.
@@ -58,16 +59,19 @@ impl Demand<'_> {
         all.filter(|_| self.partitions > 1).fold(Fetching::default(), Fetching::or_more)
     }
 
-    /// Each thread's scratch for formulas and its tile's edges, one more tile's, and the list of their pieces.
+    /// Each thread's scratch for formulas, its tile's edges and a copy of its tile's gradient, one more tile's, and the list of their pieces.
     pub(crate) fn formula_bytes(&self) -> u64 {
         let nodes =
-            self.program.routines().into_iter().flat_map(|routine| &routine.steps).flat_map(Step::nodes);
-        let Some(scratch) = nodes.filter_map(|node| Some(node.op.formula()?.scratch_words())).max() else {
+            || self.program.routines().into_iter().flat_map(|routine| &routine.steps).flat_map(Step::nodes);
+        let Some(scratch) = nodes().filter_map(|node| Some(node.op.formula()?.scratch_words())).max() else {
             return 0;
         };
+        let widest =
+            nodes().filter(|node| matches!(node.op, Op::MessagesGradient(_))).map(|node| node.width).max();
+        let copy = heap_bytes((4 * self.meta.tile_rows * widest.unwrap_or(0)) as u64);
         let tile = self.largest_tile_edges * self.meta.edge_bytes() + (64 << 10);
         let pieces = self.counts.tiles + self.meta.edges / PIECE_EDGES as u64;
-        self.threads as u64 * (4 * scratch as u64 + tile) + tile + 96 * pieces
+        self.threads as u64 * (4 * scratch as u64 + tile + copy) + tile + 96 * pieces
     }
 
     /// The rows, this node's marks and lists of what it wants, and the others' lists.
@@ -83,7 +87,8 @@ impl Demand<'_> {
         let (own_rows, [rows, packed]) = (self.counts.tiles * self.meta.tile_rows as u64, links.pool_words());
         // A query's known answers and their scores, and each buffer's last page.
         let lists = 40 * self.meta.pairs.as_ref().map_or(0, |it| it.most_tile_partners) + (64 << 10);
-        self.threads as u64 * (links.tile_bytes() + lists)
+        self.threads as u64
+            * (links.tile_bytes() + lists + (links.score_blocks() * size_of::<Block>()) as u64)
             + (4 * (rows + packed) + 48 * rows / links.width) as u64
             + Pages::<f32>::bytes_for(own_rows * links.normalizers() as u64)
             + Pages::<Block>::bytes_for(links.gradient_blocks().max(links.score_blocks()) as u64)

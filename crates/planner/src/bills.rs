@@ -51,11 +51,11 @@ fn operation(node: &OpNode, inputs: &[f64]) -> Bill {
     }])
 }
 
-/// What an edge costs in an operation's formula, if it has one.
+/// What an edge costs in an operation's formula, if it has one. All is done twice, to catch flipped bits.
 pub(crate) fn formula(node: &OpNode) -> Bill {
     let nodes = node.op.formula().map_or(&[][..], |formula| &formula.nodes);
     let widths = |node: &OpNode| Vec::from_iter(node.inputs.iter().map(|input| nodes[input.0].width as f64));
-    nodes.iter().map(|node| operation(node, &widths(node))).fold(Bill::default(), Bill::add)
+    nodes.iter().map(|node| operation(node, &widths(node))).fold(Bill::default(), Bill::add) * 2.0
 }
 
 /// What an edge costs in an exchange, if its row is in cache. `told` is how many scalars a destination has.

@@ -73,7 +73,8 @@ impl Fetches {
                 (Unit::EntryWord, 2.0 * products * scores + 2.0 * ends * width),
                 (Unit::LibmWord, 4.0 * ends),
             ];
-            self.bill = self.bill + Bill::of(bill) * times;
+            // Each tile is worked on twice, to catch flipped bits.
+            self.bill = self.bill + Bill::of(bill) * (2.0 * times);
             let rows = ends.min(f64::from(meta.tiles()) * pairs.most_tile_partners as f64);
             self.bytes += times * rows * 4.0 * (width + normalizers as f64 + 1.0);
             self.pooled_bytes += times * pool * 4.0 * (width + 1.0);

@@ -66,6 +66,11 @@ impl Incoming {
         u32::from_le_bytes(self.header.as_chunks().0[at / 4])
     }
 
+    /// Whether `payload` is, or still is, what the header says.
+    pub fn vouches_for(&self, payload: &[u8]) -> bool {
+        crc32fast::hash(payload) == self.word(12)
+    }
+
     /// Receives the rest into the start of `buffer`.
     pub(crate) fn read_into(&mut self, stream: impl Read, buffer: &mut [u8]) -> io::Result<(u64, usize)> {
         self.read(stream, buffer.len(), |length| &mut buffer[..length])
@@ -104,7 +109,7 @@ impl Incoming {
         }
         let payload = room(length);
         fill(&mut stream, payload, &mut self.payload_read)?;
-        if crc32fast::hash(payload) != self.word(12) {
+        if !self.vouches_for(payload) {
             return Err(invalid("a frame's payload fails its checksum"));
         }
         Ok((tag, length))

@@ -2,6 +2,7 @@
 
 use super::lanes::{IntegerKernel, Integers};
 use super::{nearest, parts, row_words, scale_for};
+use crate::checksum::{spoiled_unless_equal, words as checksum_of};
 use crate::dense::checksum_of_lines;
 use crate::isa::Isa;
 
@@ -267,12 +268,12 @@ impl IntegerKernel for Product<'_> {
         let words = lines.len() / columns.div_ceil(PANEL);
         assert!(x.len() / words == out.len() / columns, "the shapes of a product disagree");
         for (out, x) in out.chunks_mut(PANEL * columns).zip(x.chunks(PANEL * words)) {
-            let (mut scales, mut sums) = ([0.0; PANEL], [0; PANEL]);
+            let (mut scales, mut sums, mut copied) = ([0.0; PANEL], [0; PANEL], 0u32);
             for (r, (entries, scale)) in x.chunks_exact(words).map(parts).enumerate() {
-                scales[r] = scale;
-                if V::RIGHT_OFFSET > 0 {
-                    sums[r] = entries.iter().map(|&entry| i32::from(entry)).sum();
-                }
+                let sum =
+                    if V::RIGHT_OFFSET > 0 { entries.iter().map(|&entry| i32::from(entry)).sum() } else { 0 };
+                (scales[r], sums[r]) = (scale, sum);
+                copied = copied.wrapping_add(scale.to_bits()).wrapping_add(sum as u32);
             }
             let scales = &scales[..x.len() / words];
             let left =
@@ -283,6 +284,8 @@ impl IntegerKernel for Product<'_> {
                     Right { lines, scales: bytemuck::cast_ref(scales), width: PANEL.min(columns - first) };
                 multiply::<V, false>(&mut out[first..], columns, left, right, checksum);
             }
+            let found = checksum_of(scales).wrapping_add(checksum_of(&sums));
+            *checksum = checksum.wrapping_add(spoiled_unless_equal(copied, found));
         }
     }
 }
@@ -302,9 +305,37 @@ struct Gradient<'a> {
 struct Operand {
     lines: [Line; GROUP_ROWS / 4],
     scales: [f32; PANEL],
+    /// For a left side, the sum of each column's entries.
+    sums: [i32; PANEL],
+    /// What [`Self::measure`] must give.
+    checksum: u32,
 }
 
 impl Operand {
+    /// Has `fill` fill it twice, and notes the checksum of the first filling.
+    #[inline(always)]
+    fn fill_and_seal(&mut self, mut fill: impl FnMut(&mut Self)) {
+        // One loop of an unknown length keeps one copy of the code, so a NaN gets the same bits both times.
+        for turn in 0..std::hint::black_box(2) {
+            fill(std::hint::black_box(&mut *self));
+            if turn == 0 {
+                self.checksum = self.measure();
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn measure(&self) -> u32 {
+        let Self { lines, scales, sums, .. } = std::hint::black_box(self);
+        checksum_of(lines.as_flattened()).wrapping_add(checksum_of(scales)).wrapping_add(checksum_of(sums))
+    }
+
+    /// Spoils a product's `checksum` if this has changed since it was filled.
+    #[inline(always)]
+    fn check(&self, checksum: &mut u32) {
+        *checksum = checksum.wrapping_add(spoiled_unless_equal(self.checksum, self.measure()));
+    }
+
     /// Takes the columns from `first` of the group's rows of `dy` if `rounded`, and otherwise of `x`.
     #[inline(always)]
     fn fill(&mut self, group: &Gradient, rounded: bool, first: usize, offset: u8) {
@@ -362,7 +393,12 @@ impl IntegerKernel for Gradient<'_> {
         let x_columns = out.len() / columns;
         assert!(x.len() / row_words(x_columns) == dy.len() / columns, "the shapes of a product disagree");
         let (height, width) = if transposed { (columns, x_columns) } else { (x_columns, columns) };
-        let mut left = Operand { lines: [[0; PANEL]; GROUP_ROWS / 4], scales: [0.0; PANEL] };
+        let mut left = Operand {
+            lines: [[0; PANEL]; GROUP_ROWS / 4],
+            scales: [0.0; PANEL],
+            sums: [0; PANEL],
+            checksum: 0,
+        };
         let mut rights = [left; PANELS];
         for (x, dy) in x.chunks(GROUP_ROWS * row_words(x_columns)).zip(dy.chunks(GROUP_ROWS * columns)) {
             let (group, depth) = (
@@ -372,23 +408,34 @@ impl IntegerKernel for Gradient<'_> {
             for start in (0..width).step_by(PANELS * PANEL) {
                 let firsts = (start..width).step_by(PANEL);
                 for (right, first) in rights.iter_mut().zip(firsts.clone()) {
-                    right.fill(&group, !transposed, first, V::RIGHT_OFFSET);
+                    right.fill_and_seal(
+                        #[inline(always)]
+                        |right| right.fill(&group, !transposed, first, V::RIGHT_OFFSET),
+                    );
                 }
                 for row in (0..height).step_by(PANEL) {
-                    left.fill(&group, transposed, row, 0);
-                    let (scales, sums) = (&left.scales[..PANEL.min(height - row)], &left.sums::<V>(depth));
-                    let left = Left {
+                    left.fill_and_seal(
+                        #[inline(always)]
+                        |left| {
+                            left.fill(&group, transposed, row, 0);
+                            left.sums = left.sums::<V>(depth);
+                        },
+                    );
+                    let (scales, sums) = (&left.scales[..PANEL.min(height - row)], &left.sums);
+                    let rows = Left {
                         words: left.lines.as_flattened(),
                         row_step: 1,
                         inner_step: PANEL,
                         scales,
                         sums,
                     };
-                    for (Operand { lines, scales }, first) in rights.iter().zip(firsts.clone()) {
+                    for (Operand { lines, scales, .. }, first) in rights.iter().zip(firsts.clone()) {
                         let right = Right { lines: &lines[..depth], scales, width: PANEL.min(width - first) };
-                        multiply::<V, true>(&mut out[row * width + first..], width, left, right, checksum);
+                        multiply::<V, true>(&mut out[row * width + first..], width, rows, right, checksum);
                     }
+                    left.check(checksum);
                 }
+                rights.iter().zip(firsts).for_each(|(right, _)| right.check(checksum));
             }
         }
     }

@@ -9,9 +9,6 @@
 //! A vertex gathers its whole gradient itself, its part in its partners' terms too. Under cross-entropy that takes
 //! their `logsumexp(n)`, the *normalizers*, so these are worked out first and travel with the embeddings.
 
-use std::sync::Mutex;
-
-use stratum_base::lock;
 use stratum_graph::{Candidate, PairEnd};
 use stratum_job::LinkLoss;
 use stratum_kernels::binned::{self, Block};
@@ -19,6 +16,7 @@ use stratum_kernels::{dense, entries, scoring};
 
 use super::{Decoding, Links, Product, Tile};
 use crate::objective::softplus;
+use crate::twice::digest;
 
 /// What tiles add to.
 pub struct LinkSums<'a> {
@@ -26,6 +24,23 @@ pub struct LinkSums<'a> {
     pub tally: &'a mut [Block],
     /// The gradient of DistMult's rows, or nothing.
     pub relations: &'a mut [Block],
+}
+
+impl Tile {
+    /// Adds what [`Links::differentiate`] has left here.
+    pub fn add_to(&self, LinkSums { tally, relations }: &mut LinkSums) {
+        if !self.ends.is_empty() {
+            binned::add(tally, &[self.loss]);
+            binned::add(&mut tally[1..], &self.pool_gradient);
+            binned::add(relations, &self.relation_gradient);
+        }
+    }
+
+    /// The digest of the same.
+    pub fn digest(&self) -> u64 {
+        let parts = [&[self.loss][..], &self.pool_gradient, &self.relation_gradient];
+        if self.ends.is_empty() { 0 } else { parts.into_iter().fold(0, digest) }
+    }
 }
 
 impl Links {
@@ -70,14 +85,9 @@ impl Links {
         }
     }
 
-    /// Sets `out` to the gradient of a tile's embeddings, but for what they get as negatives, and adds to `sums`.
-    pub fn differentiate(
-        &self,
-        tile: &mut Tile,
-        decoding: Decoding,
-        out: &mut [f32],
-        sums: &Mutex<LinkSums>,
-    ) {
+    /// Sets `out` to the gradient of a tile's embeddings, but for what they get as negatives, and leaves in `tile`
+    /// what it adds to the [`LinkSums`].
+    pub fn differentiate(&self, tile: &mut Tile, decoding: Decoding, out: &mut [f32]) {
         out.fill(0.0);
         if tile.ends.is_empty() {
             return;
@@ -124,18 +134,17 @@ impl Links {
                 }
             },
         );
-        let LinkSums { tally, relations } = &mut *lock(sums);
-        binned::add(tally, &[loss as f32]);
-        binned::add(&mut tally[1..], pool_gradient);
-        binned::add(relations, relation_gradient);
+        tile.loss = loss as f32;
     }
 
-    /// Adds to a vertex's gradient what it got in a slot of the pool, from the tally of all tiles.
-    pub fn add_as_negative(&self, gradient: &mut [f32], slot: usize, tally: &[Block]) {
-        gradient
-            .iter_mut()
-            .zip(slot * self.width..)
-            .for_each(|(sum, at)| *sum += binned::value(&tally[1..], at) as f32);
+    /// Adds to a vertex's gradient what it got in a slot of the pool, from the tally of all tiles. Returns what that
+    /// adds to the gradient's checksum.
+    pub fn add_as_negative(&self, gradient: &mut [f32], slot: usize, tally: &[Block]) -> u32 {
+        gradient.iter_mut().zip(slot * self.width..).fold(0, |change, (sum, at)| {
+            let more = binned::value(&tally[1..], at) as f32;
+            let old = std::mem::replace(sum, *sum + more);
+            change.wrapping_add(sum.to_bits().wrapping_sub(old.to_bits()))
+        })
     }
 
     /// The batch's loss, from the same.

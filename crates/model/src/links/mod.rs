@@ -94,7 +94,8 @@ pub struct Tile {
     queries: Vec<f32>,
     scores: Vec<f32>,
     query_gradients: Vec<f32>,
-    /// The tile's share of the gradients of the pool and of DistMult's rows.
+    /// The tile's share of the loss, and of the gradients of the pool and of DistMult's rows.
+    loss: f32,
     pool_gradient: Vec<f32>,
     relation_gradient: Vec<f32>,
 }
@@ -181,6 +182,7 @@ impl Links {
             queries,
             scores,
             query_gradients,
+            loss: 0.0,
             pool_gradient,
             relation_gradient,
         }

@@ -6,12 +6,12 @@
 use std::ops::Range;
 
 use stratum_graph::Candidate;
-use stratum_kernels::dense;
+use stratum_kernels::{checksum, dense};
 
 use super::Links;
 
 /// One kind's part of a pool.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 struct Share {
     slots: Range<usize>,
     size: u64,
@@ -68,13 +68,27 @@ impl Links {
 
     /// Chooses the negatives of `batch`, or those of every evaluation. Their rows are yet to be put in.
     pub fn draw(&self, batch: Option<u64>, pool: &mut Pool) {
+        pool.shares = self.drawn_shares(batch);
+    }
+
+    /// Whether `pool` is still drawn as it was for `batch`, and its rows have this `checksum`, in each layout.
+    pub fn is_intact(&self, batch: Option<u64>, pool: &Pool, checksum: u32) -> bool {
+        let Share { slots, packed, .. } = pool.shares.last().cloned().unwrap_or_default();
+        let layouts = 1 + u32::from(batch.is_some());
+        pool.shares == self.drawn_shares(batch)
+            && checksum::words(&pool.rows[..slots.end * self.width]) == checksum
+            && checksum::words(&pool.packed[..packed[1].end]) == checksum.wrapping_mul(layouts)
+    }
+
+    fn drawn_shares(&self, batch: Option<u64>) -> Vec<Share> {
         let stream = batch.map_or(self.stream.split(2), |batch| self.stream.split(1).split(batch));
-        pool.shares = self.shares(batch.is_some());
-        for (share, kind) in pool.shares.iter_mut().zip(0..).filter(|(share, _)| share.size > 1) {
+        let mut shares = self.shares(batch.is_some());
+        for (share, kind) in shares.iter_mut().zip(0..).filter(|(share, _)| share.size > 1) {
             let [step, shift] = [0, 1].map(|draw| u64::from(stream.split(kind).bits(draw)) % share.size);
             share.step = (step..).find(|&step| are_coprime(step, share.size)).expect("size + 1 will do");
             share.shift = shift;
         }
+        shares
     }
 }
 
@@ -94,27 +108,17 @@ impl Pool {
         self.rows[slot * self.width..][..self.width].copy_from_slice(row);
     }
 
-    /// Readies it for products, once every slot is filled. Returns what [`Self::checksum`] must then be.
-    pub fn pack(&mut self) -> u32 {
-        let (width, mut checksum) = (self.width, 0u32);
+    /// Readies it for products, once every slot is filled.
+    pub fn pack(&mut self) {
+        let width = self.width;
         for Share { slots, packed, .. } in &self.shares {
             let rows = &self.rows[slots.start * width..slots.end * width];
-            checksum = checksum.wrapping_add(stratum_kernels::checksum::words(rows));
             for (words, (columns, transposed)) in packed.iter().zip([(slots.len(), true), (width, false)]) {
                 if !words.is_empty() {
                     dense::pack(&mut self.packed[words.clone()], rows, columns, transposed);
-                    checksum = checksum.wrapping_add(stratum_kernels::checksum::words(rows));
                 }
             }
         }
-        checksum
-    }
-
-    /// The checksum of all that it holds.
-    pub fn checksum(&self) -> u32 {
-        let Share { slots, packed, .. } = self.shares.last().cloned().unwrap_or_default();
-        let held = [&self.rows[..slots.end * self.width], &self.packed[..packed[1].end]];
-        held.map(stratum_kernels::checksum::words).into_iter().fold(0, u32::wrapping_add)
     }
 
     pub(super) fn row(&self, slot: usize) -> &[f32] {

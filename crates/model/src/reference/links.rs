@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use anyhow::Result;
 use bytemuck::Zeroable;
 use rayon::prelude::*;
-use stratum_base::TileId;
+use stratum_base::{TileId, lock};
 use stratum_kernels::binned::Block;
 
 use super::Reference;
@@ -33,7 +33,10 @@ impl Reference<'_> {
         let mut tally = vec![Block::zeroed(); links.gradient_blocks()];
         let (decoding, sums) =
             (Decoding { weights, pool: &pool, rows }, Mutex::new(LinkSums { tally: &mut tally, relations }));
-        self.each_tile(links, batch, out, |tile, out| links.differentiate(tile, decoding, out, &sums))?;
+        self.each_tile(links, batch, out, |tile, out| {
+            links.differentiate(tile, decoding, out);
+            tile.add_to(&mut lock(&sums));
+        })?;
         for (vertex, slot) in drawn {
             links.add_as_negative(&mut out[vertex as usize * links.width..][..links.width], slot, &tally);
         }

@@ -228,7 +228,7 @@ impl<'a> Reference<'a> {
                 )?);
             } else if node.op == Op::Mean {
                 let sums = self.sum_tiles(node.width, |tile, sums| {
-                    means::add_tile(sums, inputs(tile)[0]);
+                    means::add_tile(sums, inputs(tile)[0])?;
                     Ok(())
                 })?;
                 let mean = means::finish(&sums, self.vertices.len() as u64);

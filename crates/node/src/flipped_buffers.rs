@@ -1,0 +1,418 @@
+//! Tests that strike a thread at some moment of its work, by a signal, in buffers that may live only for that moment.
+//!
+//! The allocator notes the lists of floats that the thread holds, and the signal's handler flips a bit in one of them.
+
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell as Local;
+use std::path::Path;
+use std::sync::atomic::{Ordering::SeqCst, compiler_fence};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use bytemuck::cast_slice;
+use stratum_base::{NodeId, Partition, lock};
+use stratum_graph::Meta;
+use stratum_graph::testing::InMemoryGraph;
+use stratum_job::Job;
+use stratum_kernels::random::Stream;
+use stratum_kernels::{binned, checksum, int8};
+use stratum_model::formula::{EdgeInput, Formula};
+use stratum_model::{Builder, Edges, Init, Model, Op, OpNode, Optimizer, Unary, Value, Weights, shard};
+use stratum_plan::Stash;
+use stratum_wire::{Credentials, Listener};
+
+use crate::cell::{Cell, Memory};
+use crate::collective::Replicas;
+use crate::control::{FaultKind, Report, Start, Task};
+use crate::decoder::Decoder;
+use crate::flipped_bits::{ModelMaker, cell_on};
+use crate::generation::{Generation, Reporter};
+use crate::mesh::Mesh;
+use crate::pool::Matrix;
+use crate::steps::{Run, Steps};
+use crate::timeline::Timeline;
+use crate::workers::Workers;
+
+const STRIKES: u32 = 300;
+const MOST_BUFFERS: usize = 64;
+
+/// A bit of the register that controls floating-point arithmetic.
+const ROUND_DOWN: u32 = 0x2000;
+
+/// What a signal does to the thread that gets it.
+#[derive(Clone, Copy)]
+enum Strike {
+    Nothing,
+    /// Flips a bit of some float in the noted buffers.
+    Flip(Stream),
+    /// Flips a bit of some word on the stack, where many in a row are one of these.
+    FlipOnStack(Stream, [u32; 2]),
+    /// Makes the processor round wrongly for some microseconds.
+    Slip,
+    Recover,
+}
+
+thread_local! {
+    static IS_NOTING: Local<bool> = const { Local::new(false) };
+    /// Each one's address, or zero, and its words.
+    static BUFFERS: [[Local<usize>; 2]; MOST_BUFFERS] = const { [const { [const { Local::new(0) }; 2] }; MOST_BUFFERS] };
+    static NEXT: Local<Strike> = const { Local::new(Strike::Nothing) };
+    /// An address on the stack above all of the work's.
+    static STACK_TOP: Local<usize> = const { Local::new(0) };
+    static TIMER: Local<libc::timer_t> = const { Local::new(std::ptr::null_mut()) };
+}
+
+struct Noting;
+
+#[global_allocator]
+static ALLOCATOR: Noting = Noting;
+
+// SAFETY: the system's allocator does the work.
+unsafe impl GlobalAlloc for Noting {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: as the caller vouches.
+        let address = unsafe { System.alloc(layout) };
+        if IS_NOTING.get() && layout.align() == align_of::<f32>() {
+            BUFFERS.with(|all| {
+                if let Some([start, words]) = all.iter().find(|[start, _]| start.get() == 0) {
+                    words.set(layout.size() / 4);
+                    compiler_fence(SeqCst);
+                    start.set(address as usize);
+                }
+            });
+        }
+        address
+    }
+
+    unsafe fn dealloc(&self, address: *mut u8, layout: Layout) {
+        if layout.align() == align_of::<f32>() {
+            BUFFERS.with(|all| {
+                all.iter().filter(|it| it[0].get() == address as usize).for_each(|it| it[0].set(0))
+            });
+            compiler_fence(SeqCst);
+        }
+        // SAFETY: as the caller vouches.
+        unsafe { System.dealloc(address, layout) }
+    }
+}
+
+/// Flips a bit of the first of some `words` that `suits` with those after it, from a random one on. Returns whether
+/// there was one.
+fn flip_among((start, words): (usize, usize), draws: Stream, suits: impl Fn(&[u32]) -> bool) -> bool {
+    let (first, bit) = (draws.bits(1) as usize, [0, 11, 22, 31][draws.bits(2) as usize % 4]);
+    // SAFETY: the memory is this thread's, which waits. The write is the fault that is being made.
+    let words = unsafe { std::slice::from_raw_parts_mut(start as *mut u32, words) };
+    let found = (0..words.len()).map(|at| (first + at) % words.len()).find(|&at| suits(&words[at..]));
+    found.map(|at| words[at] ^= 1 << bit).is_some()
+}
+
+extern "C" fn on_signal(_: i32, _: *mut libc::siginfo_t, context: *mut libc::ucontext_t) {
+    // SAFETY: the kernel passes the interrupted state, and restores it from there.
+    let (registers, floats) = unsafe { (&(*context).uc_mcontext.gregs, &mut *(*context).uc_mcontext.fpregs) };
+    match NEXT.replace(Strike::Nothing) {
+        Strike::Nothing => {}
+        Strike::Flip(draws) => BUFFERS.with(|all| {
+            let noted = || all.iter().map(|[start, words]| (start.get(), words.get())).filter(|it| it.0 != 0);
+            let is_float = |words: &[u32]| (1e-12..1e4).contains(&f32::from_bits(words[0]).abs());
+            let mut from_any = noted().chain(noted()).skip(draws.bits(0) as usize % noted().count().max(1));
+            from_any.any(|buffer| flip_among(buffer, draws, is_float));
+        }),
+        Strike::FlipOnStack(draws, wanted) => {
+            let start = registers[libc::REG_RSP as usize] as usize;
+            let is_run =
+                |words: &[u32]| words.get(..48).is_some_and(|run| run.iter().all(|it| wanted.contains(it)));
+            flip_among((start, STACK_TOP.get().saturating_sub(start) / 4), draws, is_run);
+        }
+        Strike::Slip => {
+            floats.mxcsr |= ROUND_DOWN;
+            strike_after(Strike::Recover, Duration::from_micros(20));
+        }
+        Strike::Recover => floats.mxcsr &= !ROUND_DOWN,
+    }
+}
+
+fn strike_after(strike: Strike, delay: Duration) {
+    let time = |it: Duration| libc::timespec { tv_sec: it.as_secs() as _, tv_nsec: it.subsec_nanos().into() };
+    let times = libc::itimerspec { it_value: time(delay), it_interval: time(Duration::ZERO) };
+    NEXT.set(strike);
+    // SAFETY: `struck` has made the timer.
+    unsafe { libc::timer_settime(TIMER.get(), 0, &times, std::ptr::null_mut()) };
+}
+
+/// Does `work`, which is struck after `delay`.
+#[inline(never)]
+fn struck<T>(strike: Strike, delay: Duration, work: &mut dyn FnMut() -> T) -> T {
+    // SAFETY: all of these are plain structures that the calls fill in or read, and the handler takes no lock.
+    unsafe {
+        let (mut action, mut event, mut timer): (libc::sigaction, libc::sigevent, libc::timer_t) =
+            std::mem::zeroed();
+        (action.sa_sigaction, action.sa_flags) =
+            (on_signal as *const () as usize, libc::SA_SIGINFO | libc::SA_RESTART);
+        (event.sigev_notify, event.sigev_signo) = (libc::SIGEV_THREAD_ID, libc::SIGUSR1);
+        event.sigev_notify_thread_id = libc::gettid();
+        assert_eq!(libc::sigaction(libc::SIGUSR1, &action, std::ptr::null_mut()), 0);
+        assert_eq!(libc::timer_create(libc::CLOCK_MONOTONIC, &mut event, &mut timer), 0);
+        STACK_TOP.set(&raw const timer as usize);
+        TIMER.set(timer);
+        strike_after(strike, delay);
+        let outcome = std::hint::black_box(work)();
+        while !matches!(NEXT.get(), Strike::Nothing) {
+            std::thread::yield_now();
+        }
+        libc::timer_delete(timer);
+        outcome
+    }
+}
+
+/// Does `work` again and again, and strikes each time. It tells whether it has the right result, or fails if it has
+/// caught the fault. Returns how many were caught, and how many passed unseen.
+fn count_strikes(
+    name: &str,
+    strike: impl Fn(Stream) -> Strike,
+    mut work: impl FnMut() -> Result<u64>,
+) -> [u32; 2] {
+    let mut work = || {
+        IS_NOTING.set(true);
+        let outcome = work();
+        IS_NOTING.set(false);
+        outcome
+    };
+    let mut timed = || (Instant::now(), work().expect("nothing has struck"), Instant::now());
+    let runs = [(); 5].map(|()| timed());
+    let length = runs.iter().map(|&(began, _, ended)| ended - began).min().expect("there are some");
+    let [mut caught, mut unseen] = [0; 2];
+    for draws in (0..STRIKES).map(|number| Stream::new(number.into())) {
+        let delay = length.mul_f64(f64::from(draws.bits(3)) / 2f64.powi(32)) + Duration::from_nanos(1);
+        match struck(strike(draws), delay, &mut work) {
+            Ok(found) => unseen += u32::from(found != runs[0].1),
+            Err(_) => caught += 1,
+        }
+    }
+    eprintln!("{name}: of {STRIKES} strikes, {caught} were caught and {unseen} passed unseen");
+    [caught, unseen]
+}
+
+fn assert_all_caught(name: &str, strike: impl Fn(Stream) -> Strike, work: impl FnMut() -> Result<u64>) {
+    let [caught, unseen] = count_strikes(name, strike, work);
+    assert!(unseen == 0 && caught > 0, "{name}: {caught} were caught, and {unseen} passed unseen");
+}
+
+fn digest<T: bytemuck::Pod>(before: u64, values: &[T]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64_with_seed(cast_slice(values), before)
+}
+
+fn generation() -> Generation {
+    Generation::new(1, Reporter(Arc::new(Mutex::new(std::io::sink()))))
+}
+
+/// A lone node whose decoder's buffers are noted, if it has any.
+fn noted_cell(folder: &Path, graph: InMemoryGraph, lines: &str, model: ModelMaker) -> Result<(Cell, Memory)> {
+    let (cell, mut memory) = cell_on(folder, &graph, (lines, model), Stash::Keep)?;
+    let links = memory.decoder.take().map(|decoder| decoder.links);
+    IS_NOTING.set(true);
+    memory.decoder = links.clone().map(|links| Decoder::new(links, &cell.part, 1)).transpose()?;
+    IS_NOTING.set(false);
+    // The job's own numbers are checked once an epoch.
+    memory.decoder.iter_mut().zip(links).for_each(|(decoder, links)| decoder.links = links);
+    Ok((cell, memory))
+}
+
+/// Runs the first `batch`, or else an evaluation. Returns the digest of all its sums, and of the areas under curves.
+fn run(cell: &Cell, memory: &mut Memory, batch: Option<u64>) -> Result<u64> {
+    let mesh = &Mesh { me: Partition(0), replicas: vec![None], previous: None, next: None };
+    let (replicas, Cell { program, setup, .. }) =
+        (Replicas { mesh, workers: &cell.workers, generation: &generation() }, cell);
+    cell.workers.each().for_each(|mut it| it.workspace.has_sums = false);
+    cell.pool.unchecked().for_each(drop);
+    memory.sums.clear_gradients();
+    binned::clear(&mut memory.sums.tally);
+    memory.sorter.clear();
+    memory.state.tables().iter().for_each(|&table| memory.gradients[0][table].fill(0.0));
+    let mut stash = Vec::new();
+    for routine in
+        if batch.is_some() { vec![&program.forward, &program.backward] } else { vec![&program.evaluate] }
+    {
+        let mut slots: Vec<Option<Matrix>> = routine.slots.iter().map(|_| None).collect();
+        routine.from_stash.iter().zip(stash).for_each(|(&slot, matrix)| slots[slot] = matrix);
+        let run = Run { routine, name: "", version: 0, batch, epoch: 1, prediction: None };
+        Steps { cell, replicas, run }.take(&mut slots, memory, &Timeline::new(false))?;
+        stash = routine.to_stash.iter().map(|&slot| slots[slot].take()).collect();
+    }
+    let mut all = digest(0, &memory.sorter.areas(cell.peers(replicas))?);
+    all = digest(all, memory.decoder.as_ref().map_or(&memory.sums.tally, |it| &it.tally));
+    all = memory.state.tables().iter().fold(all, |all, &table| digest(all, &memory.gradients[0][table]));
+    Ok(setup
+        .model
+        .replicated_of(0..setup.model.layers())
+        .fold(all, |all, (param, _)| digest(all, memory.sums.gradient(param))))
+}
+
+#[test]
+fn no_bit_that_flips_in_the_decoder_changes_the_gradient_or_the_scores_unseen() -> Result<()> {
+    for (types, loss) in [(1, "binary_cross_entropy"), (3, "cross_entropy")] {
+        let (folder, graph) = (tempfile::tempdir()?, InMemoryGraph::awkward(0).linked(types, 2, 0));
+        let lines = format!(
+            "kind = 'sage'\nhidden_channels = 16\nembeddings = 'learned'\n[training]\nnegatives = 32\nloss = '{loss}'"
+        );
+        let (cell, mut memory) = noted_cell(folder.path(), graph, &lines, Model::for_job)?;
+        assert_all_caught(loss, Strike::Flip, || run(&cell, &mut memory, Some(0)));
+        assert_all_caught("ranks", Strike::Flip, || run(&cell, &mut memory, None));
+    }
+    Ok(())
+}
+
+/// Sums and maxima of `tanh(x_j + lin(edge_attr))`.
+fn model_that_reads_edges(_: &Job, meta: &Meta) -> Result<Model> {
+    let (width, mut net) = (16, Builder::default());
+    net.begin_layer("encoder");
+    let x = net.push(Op::Features, &[], meta.features);
+    let x = net.linear(x, "", width);
+    net.begin_layer("conv");
+    let weight = net.parameter("weight", &[width, meta.edge_features], Init::Uniform(1.0));
+    let node = |op, inputs: &[Value], width| OpNode::new(op, inputs, width, 1);
+    let nodes = vec![
+        node(Op::Edge(EdgeInput::Source(0)), &[], width),
+        node(Op::Edge(EdgeInput::Attr), &[], meta.edge_features),
+        node(Op::MatMul { weight, transposed: true }, &[Value(1)], width),
+        node(Op::Combine(vec![1.0, 1.0]), &[Value(0), Value(2)], width),
+        node(Op::Map(Unary::Tanh), &[Value(3)], width),
+    ];
+    let messages =
+        |greatest| Op::Messages(Formula { edges: Edges::default(), greatest, nodes: nodes.clone() }.into());
+    let (sums, maxima) = (net.push(messages(false), &[x], width), net.push(messages(true), &[x], 2 * width));
+    let maxima = net.push(Op::Slice(0), &[maxima], width);
+    let both = net.combine(&[(1.0, sums), (1.0, maxima)]);
+    net.begin_layer("head");
+    net.linear(both, "", meta.labels.outputs());
+    let model = net.finish(both);
+    model.check(meta.features, meta.labels.outputs()).map(|()| model)
+}
+
+#[test]
+fn no_bit_that_flips_in_messages_that_read_their_edge_changes_the_gradient_unseen() -> Result<()> {
+    let (folder, graph) = (tempfile::tempdir()?, InMemoryGraph::awkward(0).with_edge_features(3, 0));
+    let (cell, mut memory) = noted_cell(folder.path(), graph, "", model_that_reads_edges)?;
+    assert_all_caught("messages", Strike::Flip, || run(&cell, &mut memory, Some(0)));
+    Ok(())
+}
+
+#[test]
+fn no_bit_that_flips_in_a_tiles_labels_changes_the_loss_or_the_scores_unseen() -> Result<()> {
+    let mut graph = InMemoryGraph::awkward(0);
+    (graph.labels, graph.y) = (stratum_graph::Labels::Regression(13), graph.x.clone());
+    let folder = tempfile::tempdir()?;
+    let (cell, mut memory) =
+        noted_cell(folder.path(), graph, "kind = 'gcn'\nhidden_channels = 4", Model::for_job)?;
+    assert_all_caught("loss", Strike::Flip, || run(&cell, &mut memory, Some(0)));
+    assert_all_caught("scores", Strike::Flip, || run(&cell, &mut memory, None));
+    Ok(())
+}
+
+#[test]
+fn no_bit_that_flips_in_muons_buffers_changes_its_step_unseen() -> Result<()> {
+    let text =
+        "dataset = 'd'\nrun = 'r'\n[model]\nkind = 'gcn'\nhidden_channels = 64\n[optimizer]\nkind = 'muon'";
+    let job = Job::parse(text, "job")?;
+    let model = Model::new(&job.model, 3, 2)?;
+    let (optimizer, gradient) = (Optimizer::new(&job.optimizer, &model, 1)?, Weights::random(&model, 1));
+    let first = shard::initial_state(&model, &job)?;
+    assert_all_caught("Muon", Strike::Flip, || {
+        IS_NOTING.set(false);
+        let mut state = first.clone();
+        IS_NOTING.set(true);
+        state.step(&model, &optimizer, 0, &gradient, 1.0).map(|()| state.digest())
+    });
+    Ok(())
+}
+
+#[test]
+fn no_bit_that_flips_in_an_8_bit_gradients_operands_changes_it_unseen() {
+    // All rows but the first of each group round to 53, or to 181 with the offset that some instructions need.
+    let (rows, width) = (4 * int8::GROUP_ROWS, 256);
+    let is_peak = |at: usize| (at / width).is_multiple_of(int8::GROUP_ROWS) || at.is_multiple_of(width);
+    let dy = Vec::from_iter((0..rows * width).map(|at| if is_peak(at) { 127.0 } else { 53.0 }));
+    let mut x = vec![0.0; rows * int8::row_words(width)];
+    int8::quantize(&mut x, &dy, width);
+    let mut out = vec![0.0; width * width];
+    assert_all_caught(
+        "int8",
+        |draws| Strike::FlipOnStack(draws, [0x3535_3535, 0xb5b5_b5b5]),
+        || {
+            out.fill(0.0);
+            let due = int8::add_gradient(&mut out, &x, &dy, width, false);
+            anyhow::ensure!(checksum::words(&out) == due);
+            Ok(digest(0, &out))
+        },
+    );
+}
+
+#[test]
+#[should_panic(expected = "a slip passed")] // Expected to fail: see the README's known issues.
+fn a_processor_that_errs_for_a_moment_within_a_product_is_caught() {
+    let folder = tempfile::tempdir().unwrap();
+    let lines = "kind = 'gcn'\nhidden_channels = 256";
+    let (cell, mut memory) =
+        noted_cell(folder.path(), InMemoryGraph::awkward(0), lines, Model::for_job).unwrap();
+    let [_, unseen] = count_strikes("slips", |_| Strike::Slip, || run(&cell, &mut memory, Some(0)));
+    assert!(unseen == 0, "a slip passed");
+}
+
+/// A place in a frame, for a test to flip a bit of.
+struct InFrame(usize);
+
+impl InFrame {
+    fn flip(&self) {
+        // SAFETY: the frame outlives the delivery. The write is the fault that is being made.
+        unsafe { (self.0 as *mut u32).write_volatile((self.0 as *const u32).read_volatile() ^ 1) }
+    }
+}
+
+/// Has two partitions deliver two rows to each other. The first flips a bit of the frame that it is filling, or of the
+/// one that it has just got, or neither. Returns whether it caught that.
+fn deliver_between_two(flips: [bool; 2]) -> Result<bool> {
+    let folder = tempfile::tempdir()?;
+    let credentials = Credentials::create(&folder.path().join("credentials"))?;
+    let (mut cell, _) = noted_cell(folder.path(), InMemoryGraph::awkward(0), "kind = 'gcn'", Model::for_job)?;
+    cell.setup.plan.counts.extend_from_within(..);
+    cell.setup.plan.cells.extend_from_within(..);
+    let listen = || Listener::bind(([127, 0, 0, 1], 0).into(), credentials.clone()).map(Arc::new);
+    let listeners = [listen()?, listen()?];
+    let peers = Vec::from_iter(listeners.iter().map(|it| it.local_addr()));
+    let start = Start { generation: 1, peers, epoch: 0, shards: Vec::new(), task: Task::Train };
+    let mut nodes = Vec::new();
+    for (listener, node) in listeners.iter().zip(0..) {
+        let (reports, workers) = (Arc::new(Mutex::new(Vec::new())), Workers::new(&cell.layout, 1)?);
+        let generation = Arc::new(Generation::new(1, Reporter(reports.clone())));
+        cell.setup.node = NodeId(node);
+        nodes.push((Mesh::open(&cell, listener, &start, &generation)?.0, workers, generation, reports));
+    }
+    std::thread::scope(|scope| {
+        for ((mesh, workers, generation, _), flips) in nodes.iter().zip([flips, [false; 2]]) {
+            scope.spawn(move || {
+                mesh.wait_until_connected();
+                let (ours, mut theirs) = ([[1u32; 4]; 2], [0; 8]);
+                let outbox = workers.each().next().expect("there is one").outbox.frame.as_ptr();
+                let places = [outbox, theirs.as_mut_ptr()].map(|it| InFrame(it as usize));
+                let mut from = vec![&mut [][..], &mut theirs[..]];
+                from.rotate_left(mesh.me.index());
+                let row_for = |_, row: usize| {
+                    (flips[0] && row == 1).then(|| places[0].flip());
+                    &ours[row][..]
+                };
+                let arrived = |_: &[u32]| _ = flips[1].then(|| places[1].flip());
+                _ = Replicas { mesh, workers, generation }.deliver(4, |_| 2, row_for, from, arrived);
+            });
+        }
+    });
+    nodes.iter().for_each(|(_, _, generation, _)| generation.end());
+    let report = serde_json::from_slice(&lock(&nodes[0].3));
+    Ok(matches!(report, Ok(Report::Fault { kind: FaultKind::Corrupt, .. })))
+}
+
+#[test]
+fn a_bit_that_flips_in_a_frame_before_it_is_sent_or_after_it_has_arrived_is_caught() -> Result<()> {
+    assert!(!deliver_between_two([false, false])?);
+    assert!(deliver_between_two([true, false])? && deliver_between_two([false, true])?);
+    Ok(())
+}

@@ -76,7 +76,7 @@ pub struct Start {
 /// From the agent to the node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Order {
-    /// Asks for a [`Report::Present`] with the same numbers, at once.
+    /// Asks for a [`Report::Present`] with the same numbers, as soon as every peer has said them too.
     Roll(u64, u64),
     /// Abandons any generation under way, and begins this one.
     Start(Start),

@@ -6,11 +6,12 @@
 use std::io::Write;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Condvar, Mutex, PoisonError};
+use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use stratum_base::timeouts::{LATE, POLL};
 use stratum_base::{Corrupt, Diverged, NodeId, lock};
-use stratum_wire::Channel;
+use stratum_wire::{Channel, Mark};
 
 use crate::control::{FaultKind, Report};
 
@@ -118,6 +119,17 @@ impl Generation {
             self.reporter.send(&Report::Unheard { generation: self.number, peers });
         }
         !told.is_empty()
+    }
+
+    /// Says `mark` to every peer.
+    pub fn say(&self, mark: Mark) {
+        lock(&self.links).iter().for_each(|link| link.say(mark));
+    }
+
+    /// Waits for up to a [`POLL`] until every peer has said `mark`, and returns whether they have.
+    pub fn hears(&self, mark: Mark) -> bool {
+        let (links, deadline) = (lock(&self.links).clone(), Instant::now() + POLL);
+        links.iter().all(|link| link.hears(mark, deadline))
     }
 
     /// How many bytes its links have moved.

@@ -2,7 +2,7 @@
 
 use std::io::{self, BufRead, Write};
 use std::sync::{Arc, Mutex, Weak, mpsc};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use stratum_base::timeouts::{HEARTBEAT, POLL};
@@ -57,7 +57,8 @@ pub fn serve(
     let (reporter, current) = (Reporter(Arc::new(Mutex::new(reports))), Arc::new(Current::default()));
     let thread = |name: &str| std::thread::Builder::new().name(name.into()).stack_size(STACK_BYTES);
     let (beats, watched) = (reporter.clone(), Arc::downgrade(&current));
-    thread("heartbeat").spawn(move || send_heartbeats(&beats, &watched))?;
+    let (rolls, called) = mpsc::channel();
+    thread("heartbeat").spawn(move || send_heartbeats(&beats, &watched, &called))?;
 
     let mut line = String::new();
     orders.read_line(&mut line)?;
@@ -67,7 +68,10 @@ pub fn serve(
     let replies = reporter.clone();
     thread("orders").spawn(move || {
         let orders = orders.lines().map_while(|line| serde_json::from_str(&line.ok()?).ok());
-        orders.chain([Order::Halt]).for_each(|order| obey(order, &current, &replies, &starts));
+        orders.chain([Order::Halt]).for_each(|order| match order {
+            Order::Roll(caller, count) => drop(rolls.send((caller, count))),
+            order => obey(order, &current, &replies, &starts),
+        });
         orphaned();
     })?;
 
@@ -105,9 +109,6 @@ fn obey(
     reporter: &Reporter,
     starts: &mpsc::Sender<(Start, Arc<Generation>)>,
 ) {
-    if let Order::Roll(caller, count) = order {
-        return reporter.send(&Report::Present(caller, count));
-    }
     let mut current = lock(current);
     if let Order::Saved(epoch) = order {
         return current.iter().for_each(|generation| generation.saved.raise(epoch));
@@ -121,9 +122,17 @@ fn obey(
     }
 }
 
-fn send_heartbeats(reporter: &Reporter, current: &Weak<Current>) {
+/// Also answers the roll calls. Every node says each on all its links, so no answer comes while one of those is cut.
+fn send_heartbeats(reporter: &Reporter, current: &Weak<Current>, rolls: &mpsc::Receiver<(u64, u64)>) {
     let (mut due, mut bytes_moved) = (Instant::now(), 0);
+    let (mut roll, mut answered) = ((0, 0), (0, 0));
     while let Some(generation) = current.upgrade().map(|current| lock(&current).clone()) {
+        let mark = (u128::from(roll.0) << 64 | u128::from(roll.1)).to_le_bytes();
+        generation.iter().for_each(|generation| generation.say(mark));
+        if answered != roll && generation.iter().all(|generation| generation.hears(mark)) {
+            answered = roll;
+            reporter.send(&Report::Present(roll.0, roll.1));
+        }
         // A run is paused while a peer is unheard, so its return is worth looking for often.
         let is_waiting = generation.as_ref().is_some_and(|generation| generation.report_unheard());
         if Instant::now() >= due {
@@ -131,6 +140,11 @@ fn send_heartbeats(reporter: &Reporter, current: &Weak<Current>) {
             let before = std::mem::replace(&mut bytes_moved, generation.map_or(0, |it| it.bytes_moved()));
             reporter.send(&Report::Heartbeat { pace: progress::look(), has_exchanged: bytes_moved > before });
         }
-        std::thread::sleep(if is_waiting { POLL } else { HEARTBEAT });
+        let rest = match () {
+            _ if answered != roll => Duration::ZERO,
+            _ if is_waiting => POLL,
+            _ => due.saturating_duration_since(Instant::now()),
+        };
+        roll = rolls.recv_timeout(rest).into_iter().chain(rolls.try_iter()).last().unwrap_or(roll);
     }
 }

@@ -226,6 +226,20 @@ fn diverge(nodes: &mut [Node], peers: &[SocketAddr], model: &Model, job: &Job, s
     nodes.iter_mut().try_for_each(|node| node.await_report(0, fault))
 }
 
+/// A node answers no roll call that its peers have not passed on, and all answer one that they have.
+fn call_the_roll(nodes: &mut [Node], generation: u64) -> Result<()> {
+    if nodes.len() > 1 {
+        nodes[0].tell(&Order::Roll(7, 1))?;
+        std::thread::sleep(std::time::Duration::from_millis(10));
+    }
+    nodes.iter_mut().try_for_each(|node| node.tell(&Order::Roll(7, 2)))?;
+    let answer = |report| matches!(report, Report::Present(..)).then_some(report);
+    for node in nodes {
+        assert_eq!(node.await_report(generation, answer)?, Report::Present(7, 2));
+    }
+    Ok(())
+}
+
 /// Trains, and starts a new generation from a saved epoch while later ones are under way.
 fn check(seed: u64, case: Case, precision: Precision, folder: &Path) -> Result<()> {
     let dice = &mut Dice(Stream::new(seed), 0);
@@ -346,6 +360,7 @@ fn check(seed: u64, case: Case, precision: Precision, folder: &Path) -> Result<(
         shards = done.into_iter().filter_map(|done| Some(done.shard?.path)).collect();
         assert_eq!(shard::Snapshot::open(&shards)?.digest(), reference.state.digest(), "seed {seed}");
     }
+    call_the_roll(&mut nodes, generation)?;
     if has_strips {
         let (epoch, task) = (job.training.epochs, Task::Predict { embeddings: false });
         let order = Order::Start(Start { generation: generation + 1, peers, epoch, shards, task });

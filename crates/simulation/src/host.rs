@@ -137,7 +137,7 @@ impl World {
                     up.nodes.values_mut().flat_map(|node| &mut node.run).for_each(|run| run.released = epoch);
                     up.outbox.retain(|&(_, of, _), _| of > epoch);
                 }
-                Work::CallRoll(roll) => up.nodes.values_mut().for_each(|node| node.roll = Some(roll)),
+                Work::CallRoll(roll) => up.nodes.values_mut().for_each(|node| node.roll = roll),
                 Work::Disk(task) => up.disk_work.push(task),
             }
         }

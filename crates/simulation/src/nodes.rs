@@ -31,8 +31,9 @@ pub struct Node {
     pub is_loaded: bool,
     pub is_frozen: bool,
     pub run: Option<Run>,
-    /// The roll call that it has yet to answer.
-    pub roll: Option<Roll>,
+    /// The latest roll call, and the latest that it has answered.
+    pub roll: Roll,
+    pub answered: Roll,
     /// The last generation that it left, which its peers learn from their connections.
     pub left: GenerationId,
 }
@@ -66,9 +67,12 @@ impl World {
             self.hosts[host].node(id).and_then(|node| node.run.as_ref()).map(|run| run.generation);
         let reachable = (0..self.hosts.len()).filter(|&other| self.connects(host, other));
         let peers = reachable.flat_map(|other| self.hosts[other].nodes()).filter(|(_, peer)| !peer.is_frozen);
-        let (mut heard, mut has_peer_left) = (Vec::new(), false);
+        let (mut heard, mut rolls, mut has_peer_left) = (Vec::new(), Vec::new(), false);
         for (peer_id, peer) in peers {
-            heard.extend((peer.run.as_ref().map(|run| run.generation) == generation).then_some(peer_id));
+            if peer.run.as_ref().map(|run| run.generation) == generation {
+                heard.push(peer_id);
+                rolls.push(peer.roll);
+            }
             has_peer_left |= Some(peer.left) == generation;
         }
         let runs = self.hosts.iter().flat_map(|host| host.nodes()).flat_map(|(_, node)| &node.run);
@@ -92,7 +96,10 @@ impl World {
         run.heard.extend(heard.iter().map(|&peer| (peer, now)));
         let unheard = run.heard.iter().filter(|(_, heard)| now >= **heard + LATE).map(|(&peer, _)| peer);
         let mut events = vec![NodeEvent::Unheard(generation, unheard.collect())];
-        events.extend(node.roll.take().map(NodeEvent::Present));
+        if node.answered != node.roll && rolls == vec![node.roll; node_count] {
+            node.answered = node.roll;
+            events.push(NodeEvent::Present(node.roll));
+        }
         if is_deadlocked
             || heard.len() < node_count
             || run.epoch >= run.released + UNSAVED_EPOCHS * save_every

@@ -113,24 +113,25 @@ fn a_redo_outlives_the_loss_of_one_machine_after_another() -> Outcome {
     Ok(())
 }
 
-/// A known issue: both ends still answer the roll call.
 #[test]
-#[should_panic(expected = "saved during the cut")]
-fn nothing_is_saved_once_the_link_between_two_machines_is_cut() {
-    let schedule = || -> Outcome {
+fn nothing_is_saved_once_the_link_between_two_machines_is_cut() -> Outcome {
+    for (tenths, cut) in (0..10).flat_map(|it| [Cut(4, 5), OneWay(4, 5)].map(|cut| (it, cut))) {
         let mut world = training(Setup { machines: 6, ..Setup::default() })?;
+        world.run(seconds(f64::from(tenths) / 10.0))?;
         // That leaves epochs in hand.
         world.strike(FreezeCoordinator);
         world.run(seconds(1.5))?;
-        world.strike(Cut(4, 5));
+        world.strike(cut);
         world.run(seconds(0.5))?;
-        let before = world.declared();
+        let before = (world.committed(), world.declared());
         world.heal(FreezeCoordinator);
         world.run(seconds(12.0))?;
-        assert_eq!(world.declared(), before, "saved during the cut");
-        Ok(())
-    };
-    schedule().unwrap();
+        assert_eq!((world.committed(), world.declared()), before, "saved during {cut:?} at {tenths}");
+        world.heal(cut);
+        world.run_to_epoch(world.saved() + 6)?;
+        assert_eq!(world.starts(), 1);
+    }
+    Ok(())
 }
 
 #[test]

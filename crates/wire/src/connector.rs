@@ -28,6 +28,9 @@ struct Greeting {
     dial: u64,
     /// Where in the stream this connection starts.
     offset: u64,
+    /// Earlier builds know none.
+    #[serde(default)]
+    has_marks: bool,
 }
 
 /// Opens node `me`'s `channels`, and keeps them open until all are closed. Their peers do the same, for the same
@@ -56,7 +59,9 @@ pub fn keep_connected(
                 && (greeting.generation, greeting.to) == (generation, me)
                 && let Some(channel) = channels.iter().find(|channel| channel.peer == greeting.from)
             {
-                lock(&channel.receiver).adopt(connection, greeting.dial, greeting.offset);
+                let mut receiver = lock(&channel.receiver);
+                receiver.lacks_marks = !greeting.has_marks;
+                receiver.adopt(connection, greeting.dial, greeting.offset);
             }
             send_heartbeats_if_due();
         }
@@ -117,8 +122,14 @@ impl Dialer<'_> {
             return Ok(());
         }
         lock(sender).resume(|offset| {
-            let greeting =
-                Greeting { generation: self.generation, from: self.me, to: *peer, dial: self.dials, offset };
+            let greeting = Greeting {
+                generation: self.generation,
+                from: self.me,
+                to: *peer,
+                dial: self.dials,
+                offset,
+                has_marks: true,
+            };
             dial.greet(&serde_json::to_vec(&greeting)?, *tls)
         })
     }

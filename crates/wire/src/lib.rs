@@ -20,7 +20,7 @@ mod records;
 mod tls;
 mod waker;
 
-pub use channel::Channel;
+pub use channel::{Channel, Mark};
 pub use connector::{is_this_host, keep_connected};
 pub use credentials::{Credentials, PemFiles, SERVER_NAME};
 pub use frame::{FRAME_OVERHEAD_BYTES, Incoming, Outgoing};

@@ -5,9 +5,9 @@ mod common;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use common::{End, channel, wait_until};
+use common::{End, PATIENCE, channel, wait_until};
 use stratum_base::timeouts::{LATE, SILENCE};
 
 const OUTER_NAMESPACE: &str = "STRATUM_TEST_OUTER_NAMESPACE";
@@ -140,6 +140,31 @@ fn connections_that_are_reset_again_and_again_lose_and_repeat_nothing() {
         Load::run(|load| {
             let rule = "meta length > 20000 numgen random mod 200 0 meta l4proto tcp reject with tcp reset";
             with_rule(rule, || thread::sleep(CUT));
+            load.recover();
+        })
+    });
+}
+
+#[test]
+fn a_mark_overtakes_unread_data_and_crosses_no_cut() {
+    in_a_namespace(|| {
+        Load::run(|load| {
+            let say = |mark| load.ends.iter().for_each(|end| end.say([mark; 16]));
+            let hearers = |mark, patience| {
+                let deadline = Instant::now() + patience;
+                load.ends.iter().filter(|end| end.hears([mark; 16], deadline)).count()
+            };
+            load.is_reading.store(false, SeqCst);
+            for mark in 1..100 {
+                say(mark);
+                assert_eq!(hearers(mark, PATIENCE), 4);
+            }
+            with_rule("drop", || {
+                say(100);
+                assert_eq!(hearers(100, LATE), 0);
+            });
+            assert_eq!(hearers(100, PATIENCE), 4);
+            load.is_reading.store(true, SeqCst);
             load.recover();
         })
     });

@@ -21,7 +21,7 @@ pub enum NodeEvent {
     Alive(Pace),
     /// Data has moved on its links.
     Exchanged,
-    /// It answers this roll call.
+    /// It answers this roll call, and has heard every peer do so.
     Present(Roll),
     /// It has loaded, and listens here.
     Ready(SocketAddr),
@@ -245,6 +245,8 @@ impl Nodes {
 
     pub fn start(&mut self, generation: GenerationId, base: Epoch, peers: Vec<SocketAddr>) {
         self.running = Some(Running { generation, released: base, peers, acks: Vec::new() });
+        // The nodes of machines that started sooner may be waiting for these to answer it.
+        self.called = Roll::default();
         self.processes_mut().for_each(|process| process.state = NodesState::Connecting);
     }
 

@@ -1,8 +1,9 @@
 //! Hearing every machine afresh before an epoch is committed, and again before it is declared saved.
 //!
-//! A directive carries a new [`Roll`], which the agent passes to its nodes and repeats once all have. So they were
-//! there after the epoch was ripe. One may be lost just after it has answered: no message can say anything of the
-//! time that it is under way, so that window is a round trip and cannot be closed.
+//! A directive carries a new [`Roll`], which the agent passes to its nodes and repeats once all have. A node does so
+//! once it has heard it on each of its links. So all nodes and links were there after the epoch was ripe. One may be lost
+//! just after it has answered: no message can say anything of the time that it is under way, so that window is a round
+//! trip and cannot be closed.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -5,7 +5,8 @@
 //! that data is not arriving, the sender dials again. It goes on from the last byte that the other machine's kernel had
 //! acknowledged, and the receiver reads the old connection up to that byte.
 //!
-//! Silence is never an error: threads wait, and [`Channel::silent_for`] says for how long.
+//! Silence is never an error: threads wait, and [`Channel::silent_for`] says for how long. That takes seconds to show
+//! a cut. Whoever must know at once has both ends [say](Channel::say) a new [`Mark`].
 
 mod receiver;
 mod sender;
@@ -14,7 +15,7 @@ use std::io::{self, IoSlice, Read, Write};
 use std::net::SocketAddr;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use stratum_base::timeouts::POLL;
 use stratum_base::{NodeId, lock};
@@ -28,6 +29,9 @@ use crate::{Incoming, Outgoing};
 
 /// A heartbeat's tag is how far the receiver has read, or this if more has come that it has yet to read.
 const BUSY: u64 = u64::MAX;
+
+/// What a heartbeat may carry. To hear one shows that the link has worked since it was made up.
+pub type Mark = [u8; 16];
 
 /// What a thread that cannot move should sleep on: a socket if there is one, for at most so long.
 type Blocked = (Option<Interest>, Duration);
@@ -101,6 +105,28 @@ impl Channel {
         // If this process was the one that stood still, the heartbeats are waiting.
         sender.listen();
         sender.silent_for()
+    }
+
+    /// Sends `mark` to the peer, ahead of any data, and again on each later connection.
+    pub fn say(&self, mark: Mark) {
+        lock(&self.receiver).say(mark);
+    }
+
+    /// Waits until `mark` is the last that the peer has said, and returns whether it was by the `deadline`.
+    pub fn hears(&self, mark: Mark, deadline: Instant) -> bool {
+        loop {
+            let mut sender = lock(&self.sender);
+            sender.listen();
+            let (is_heard, interest) = (sender.mark == mark, sender.next_heartbeat());
+            drop(sender);
+            if is_heard || lock(&self.receiver).lacks_marks {
+                return true;
+            }
+            let left = deadline.saturating_duration_since(Instant::now());
+            if left.is_zero() || wait(None, interest.as_slice(), left).is_err() {
+                return false;
+            }
+        }
     }
 
     /// How many bytes have been sent and received.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rustix::event::PollFlags;
 use stratum_base::timeouts::{HEARTBEAT, RESTING_HEARTBEAT};
 
-use super::{BUSY, Blocked};
+use super::{BUSY, Blocked, Mark};
 use crate::Outgoing;
 use crate::connection::Connection;
 use crate::frame::invalid;
@@ -26,16 +26,21 @@ pub(crate) struct Receiver {
     pub rests: bool,
     /// The most memory that the kernel may give to what has come on a connection.
     buffer_bytes: usize,
+    /// The last that this end was to say.
+    mark: Mark,
+    /// Whether the peer is of an earlier build, which neither says nor takes any.
+    pub lacks_marks: bool,
 }
 
 struct Source {
     connection: Connection,
     /// The offset of its next byte.
     offset: u64,
-    /// One that the socket has not taken whole.
-    heartbeat: Option<Outgoing>,
-    /// The tag of the last heartbeat.
+    /// One that the socket has not taken whole, and how much of `mark` it carries: all or nothing.
+    heartbeat: Option<(Outgoing, usize)>,
+    /// The tag of the last heartbeat, and the last mark that one carried.
     said: u64,
+    mark: Mark,
     /// The time of those that have been left out since.
     rested: Duration,
 }
@@ -60,25 +65,35 @@ impl Receiver {
                 offset,
                 heartbeat: None,
                 said: BUSY,
+                mark: Mark::default(),
                 rested: Duration::ZERO,
             });
             self.send_heartbeat();
         }
     }
 
+    pub fn say(&mut self, mark: Mark) {
+        if std::mem::replace(&mut self.mark, mark) != mark {
+            self.send_heartbeat();
+        }
+    }
+
     pub fn send_heartbeat(&mut self) {
         let is_busy = self.sources.iter().any(|source| source.connection.has_unread());
-        let Some(Source { connection, offset, heartbeat, said, rested }) = self.sources.back_mut() else {
+        let Some(Source { connection, offset, heartbeat, said, mark, rested }) = self.sources.back_mut()
+        else {
             return;
         };
         *rested += HEARTBEAT;
-        if heartbeat.is_none() && (is_busy || !self.rests || said != offset || *rested >= RESTING_HEARTBEAT) {
-            *rested = Duration::ZERO;
+        let is_marked = *mark != self.mark && !self.lacks_marks;
+        let is_due = is_busy || is_marked || !self.rests || said != offset || *rested >= RESTING_HEARTBEAT;
+        if heartbeat.is_none() && is_due {
+            (*rested, *mark) = (Duration::ZERO, self.mark);
             *said = if is_busy { BUSY } else { *offset };
-            *heartbeat = Outgoing::new(*said, &[]).ok();
+            let length = if is_marked { mark.len() } else { 0 };
+            *heartbeat = Outgoing::new(*said, &mark[..length]).ok().map(|frame| (frame, length));
         }
-        let unsent = heartbeat.take();
-        *heartbeat = unsent.and_then(|mut frame| frame.write(connection, &[]).is_err().then_some(frame));
+        heartbeat.take_if(|(frame, length)| frame.write(connection, &mark[..*length]).is_ok());
     }
 
     pub fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {

@@ -9,7 +9,7 @@ use rustix::event::PollFlags;
 use socket2::SockRef;
 use stratum_base::timeouts::{HANDSHAKE, HEARTBEAT, RECONNECT, RESTING_HEARTBEAT};
 
-use super::{BUSY, Blocked};
+use super::{BUSY, Blocked, Mark};
 use crate::Incoming;
 use crate::connection::{Connection, Interest};
 use crate::connector::stop_timing;
@@ -33,6 +33,8 @@ pub(crate) struct Sender {
     peer: Peer,
     /// Whether fewer heartbeats are due while all that was sent has been read.
     pub rests: bool,
+    /// The last that the peer has said.
+    pub mark: Mark,
 }
 
 /// What is known of the other process.
@@ -57,6 +59,8 @@ struct Current {
     is_accepted: bool,
     fell_silent: bool,
     heartbeat: Incoming,
+    /// Room for what that carries.
+    mark: Mark,
     /// When the last one came.
     beat_at: Instant,
     /// The greatest offset that a heartbeat has named.
@@ -82,6 +86,7 @@ impl Sender {
             heard: Instant::now(),
             peer: Peer::Undialled,
             rests: false,
+            mark: Mark::default(),
         }
     }
 
@@ -128,6 +133,7 @@ impl Sender {
             is_accepted: false,
             fell_silent: false,
             heartbeat: Incoming::default(),
+            mark: Mark::default(),
             beat_at: Instant::now(),
             read: start,
             due: self.taken,
@@ -148,12 +154,15 @@ impl Sender {
 
     /// Reads the heartbeats that have come.
     pub fn listen(&mut self) {
-        while let Ok((offset, _)) =
-            self.with_current(|it| it.heartbeat.read_into(&mut it.connection, &mut []))
+        while let Ok((offset, length)) =
+            self.with_current(|it| it.heartbeat.read_into(&mut it.connection, &mut it.mark))
         {
             let Some(current) = &mut self.current else { return };
             if offset >= current.due || offset > current.read {
                 self.heard = Instant::now();
+            }
+            if length > 0 {
+                self.mark = current.mark;
             }
             if offset != BUSY {
                 current.read = offset;
@@ -185,6 +194,11 @@ impl Sender {
         events.set(PollFlags::IN, !current.is_accepted || self.silent_for() >= RECONNECT);
         events.set(PollFlags::OUT, current.is_accepted && current.is_behind(self.taken));
         Some(current.connection.interest(events))
+    }
+
+    /// What to sleep on until a heartbeat comes.
+    pub fn next_heartbeat(&self) -> Option<Interest> {
+        Some(self.current.as_ref()?.connection.interest(PollFlags::IN))
     }
 
     /// Sends the start of `pieces`, and copies only those bytes that are still unacknowledged afterwards.

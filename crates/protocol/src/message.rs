@@ -179,6 +179,9 @@ pub struct Heartbeat {
     pub saved: Option<Epoch>,
     /// Whether it has that from someone who knew it to be the latest, which no disk can say of itself.
     pub knows_latest: bool,
+    /// Whether `saved` takes in the run's log, which has every epoch that was announced.
+    #[serde(default)]
+    pub knows_log: bool,
     /// The highest generation that it has heard of, under any assignment.
     pub highest_generation: GenerationId,
     /// The records that it remembers from `records_from` on, which the receiver lacks.

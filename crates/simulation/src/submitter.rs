@@ -13,6 +13,8 @@ use crate::world::{STAGES, World};
 #[derive(Debug)]
 pub struct Submitter {
     pub is_up: bool,
+    /// Whether no epoch can have been saved that its log lacks.
+    pub knows_latest: bool,
     /// Every assignment, and for an errand the one that it resumes.
     issued: BTreeMap<AssignmentId, (RunSpec, Option<AssignmentId>)>,
     /// The one that each host has on its disk.
@@ -24,7 +26,7 @@ pub struct Submitter {
 impl Submitter {
     pub fn new(first: &RunSpec, hosts: usize) -> Self {
         let issued = [(first.id, (first.clone(), None))].into();
-        Self { is_up: true, issued, held: vec![first.id; hosts], has_result: false }
+        Self { is_up: true, knows_latest: true, issued, held: vec![first.id; hosts], has_result: false }
     }
 
     /// The assignment that a host follows.
@@ -59,7 +61,7 @@ impl World {
         let newest = self.submitter.held.iter().copied().max().unwrap_or_default();
         self.spec = self.submitter.spec(self.submitter.resumes(newest).unwrap_or(newest)).clone();
         self.monitor = Monitor::new(self.now, self.spec.clone(), self.monitor.told());
-        self.submitter.is_up = true;
+        (self.submitter.is_up, self.submitter.knows_latest) = (true, false);
         self.checker.note_return(self.now);
     }
 

@@ -290,6 +290,8 @@ impl World {
                 (self.now, self.hosts[from].name.clone(), to == self.submitter());
             match (self.hosts.get_mut(to).and_then(|host| host.up.as_mut()), message.clone()) {
                 (None, Message::Heartbeat(heartbeat)) if is_for_submitter => {
+                    self.submitter.knows_latest |=
+                        heartbeat.knows_latest && self.monitor.told().epoch >= heartbeat.saved.unwrap_or(0);
                     self.monitor.hear(now, &name, heartbeat)
                 }
                 (Some(up), Message::Heartbeat(heartbeat)) => {
@@ -301,8 +303,11 @@ impl World {
                     if up.leader.is_some_and(|(host, _)| host == from) =>
                 {
                     if self.submitter.is_up {
-                        up.agent
-                            .on_reported(Some(self.monitor.told().epoch).filter(|&epoch| epoch > 0), true);
+                        up.agent.on_reported(
+                            Some(self.monitor.told().epoch).filter(|&epoch| epoch > 0),
+                            self.submitter.knows_latest,
+                        );
+                        up.agent.on_log();
                     }
                     up.agent.obey(up.clock.read(now), directive);
                 }
@@ -331,9 +336,11 @@ impl World {
                     let nodes = self.submitter.spec(generation.assignment).node_count();
                     self.checker.check_commit(self.now, generations, records, nodes)?;
                 }
-                (Request::Swap { to, .. }, Answer::Done) => {
+                (Request::Swap { from, to }, Answer::Done) => {
                     self.trace(format_args!("{to:?}"));
-                    self.checker.note_claim(to.id);
+                    if from.as_ref().is_none_or(|from| from.id != to.id) {
+                        self.checker.note_claim(to.id);
+                    }
                 }
                 _ => {}
             }

@@ -274,9 +274,12 @@ fn a_lower_keep_epochs_frees_a_full_disk() -> Outcome {
     Ok(())
 }
 
-/// After a blackout, two machines of three and etcd are back with old disks.
-fn with_most_disks_old() -> Result<World, String> {
+/// After a blackout, two machines of three and etcd are back with old disks, which may or may not know of the third.
+fn with_most_disks_old(third_was_there: bool) -> Result<World, String> {
     let mut world = training(Setup { machines: 2, spares: 1, machines_per_kernel: 2, ..Setup::default() })?;
+    if !third_was_there {
+        world.suffer(Unplug(2), seconds(7.0))?;
+    }
     world.back_up(&[0, 1]);
     world.run_to_epoch(200)?;
     world.kill_train();
@@ -286,16 +289,63 @@ fn with_most_disks_old() -> Result<World, String> {
     Ok(world)
 }
 
-/// A known issue: to them, this is a blackout that one machine did not survive.
+#[test]
+fn most_disks_being_old_takes_no_run_below_a_saved_epoch() -> Outcome {
+    let mut world = with_most_disks_old(true)?;
+    let starts = world.starts();
+    world.run(seconds(90.0))?;
+    world.restart_train();
+    world.run(seconds(90.0))?;
+    assert_eq!(world.starts(), starts);
+    world.heal(PowerLoss(2));
+    goes_on(&mut world)
+}
+
+/// The last machine is named by the assignment, has joined since, or has been away and come back.
+#[test]
+fn any_machine_that_was_there_when_the_old_disks_were_written_is_waited_for() -> Outcome {
+    for (machines, newcomers, away) in [(2, 0, 0.0), (4, 1, 0.0), (4, 0, 30.0), (6, 1, 30.0)] {
+        let mut world = training(Setup { machines, spares: 1, newcomers, ..Setup::default() })?;
+        world.strike(Unplug(machines));
+        world.suffer(KillNode(0), seconds(away))?;
+        world.heal(Unplug(machines));
+        world.run(seconds(10.0))?;
+        let rest = Vec::from_iter(0..machines);
+        world.back_up(&rest);
+        world.run_to_epoch(world.saved() + 40)?;
+        world.kill_train();
+        world.strike(PowerLoss(machines));
+        let faults = Vec::from_iter(rest.into_iter().map(OldDisk).chain([OldEtcd]));
+        faults.iter().for_each(|&fault| world.strike(fault));
+        faults.iter().for_each(|&fault| world.heal(fault));
+        let starts = world.starts();
+        world.run(seconds(90.0))?;
+        assert_eq!(world.starts(), starts);
+    }
+    Ok(())
+}
+
+#[test]
+fn the_log_lets_a_run_go_on_without_a_machine_that_a_blackout_took() -> Outcome {
+    let mut world = training(Setup { machines: 4, spares: 1, ..Setup::default() })?;
+    world.kill_train();
+    world.strike(Blackout);
+    [0, 1, 2, 4].into_iter().for_each(|host| world.heal(PowerLoss(host)));
+    world.run(seconds(60.0))?;
+    world.restart_train();
+    goes_on(&mut world)
+}
+
+/// A known issue: to them, this is a blackout from which every machine that the run had has come back.
 #[test]
 #[should_panic(expected = "training resumed from epoch")]
-fn most_disks_being_old_takes_no_run_below_a_saved_epoch() {
-    with_most_disks_old().and_then(|mut world| world.run(seconds(30.0))).unwrap();
+fn disks_from_before_a_holder_came_take_no_run_below_a_saved_epoch() {
+    with_most_disks_old(false).and_then(|mut world| world.run(seconds(30.0))).unwrap();
 }
 
 #[test]
 fn nodes_that_are_behind_what_was_saved_elsewhere_start_again_from_there() -> Outcome {
-    let mut world = with_most_disks_old()?;
+    let mut world = with_most_disks_old(false)?;
     world.excuse_going_back();
     world.run(seconds(30.0))?;
     assert!((9..100).contains(&world.committed()), "{}", world.committed());

@@ -89,6 +89,9 @@ impl Loop {
                     if follow.assignment >= self.agent.assignment() {
                         self.agent.on_issuer(now);
                         self.agent.on_reported(follow.reported, follow.knows_latest);
+                        if follow.has_log {
+                            self.agent.on_log();
+                        }
                         *lock(&self.context.submitter) = Some(from.contact.address);
                     }
                     self.submitters.insert(from.contact.address, (now, follow));

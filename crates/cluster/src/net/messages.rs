@@ -40,6 +40,9 @@ pub struct Follow {
     pub assignment: AssignmentId,
     /// The first epoch of which it has no record.
     pub known: Epoch,
+    /// Whether it keeps the run's log.
+    #[serde(default)]
+    pub has_log: bool,
     /// The last epoch that it has told the user is saved.
     pub reported: Option<Epoch>,
     /// Whether no later one can have been saved unseen.

@@ -570,6 +570,7 @@ impl<'a> Session<'a> {
         let follow = Follow {
             assignment: self.assignment_id(),
             known,
+            has_log: self.log.is_some() && self.monitor.is_some(),
             reported,
             knows_latest,
             done: self.done,

@@ -77,6 +77,7 @@ pub struct Agent {
     highest_generation: GenerationId,
     saved: Option<Epoch>,
     knows_latest: bool,
+    knows_log: bool,
     location: Option<Location>,
     room: Option<stratum_base::Room>,
     coordinator_heard: Time,
@@ -114,6 +115,7 @@ impl Agent {
             highest_generation: 0,
             saved: None,
             knows_latest: false,
+            knows_log: false,
             location: None,
             room: None,
             coordinator_heard: now,
@@ -173,6 +175,11 @@ impl Agent {
     pub fn on_reported(&mut self, saved: Option<Epoch>, knows_latest: bool) {
         self.saved = self.saved.max(saved);
         self.knows_latest |= knows_latest;
+    }
+
+    /// What was reported is all that the run's log has.
+    pub fn on_log(&mut self) {
+        self.knows_log = true;
     }
 
     /// Takes in a directive, unless it is for another agent, another assignment or an earlier generation.
@@ -454,6 +461,7 @@ impl Agent {
             stored: self.storage.stored(now),
             saved: self.saved,
             knows_latest: self.knows_latest,
+            knows_log: self.knows_log,
             location: self.location,
             room: self.room,
             highest_generation: self.highest_generation,

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use stratum_base::timeouts::{REPLACE_AFTER, SILENCE};
 
-use super::{Coordinator, Start};
+use super::{Coordinator, Generation, Start};
 use crate::{Cause, Epoch, Goal, Heartbeat, Machine, REDO, Rollback, Source, Stall, listed};
 
 impl Coordinator {
@@ -40,9 +40,10 @@ impl Coordinator {
         }
     }
 
-    /// No process has lived through the last save, and any disk may be old, etcd's too. So every machine is waited for
-    /// as long as before a replacement, and then at least half, and so many that the rest could not have saved by
-    /// themselves. One with an empty disk has no vote.
+    /// No process has lived through the last save, and any disk may be old, etcd's too. Old disks agree with each other
+    /// however many they are, so every machine is waited for. Only the run's log shows that none which is missing has
+    /// an announced epoch. With that, and after as long as before a replacement, half are enough if the rest could not
+    /// have saved by themselves. One with an empty disk has no vote.
     fn read_enough_disks(&mut self) -> Option<()> {
         let mut unread = self.unread(|it| it.stored.is_partial);
         unread.retain(|machine| !self.departed().contains(machine));
@@ -50,11 +51,14 @@ impl Coordinator {
         let could_save = self.spec.could_run_on(unread.len()) && unread.len() >= self.spec.copies;
         let are_most = voters.count() >= unread.len() && !could_save;
         let has_waited = self.now >= self.born + self.spec.replace_after.unwrap_or(REPLACE_AFTER);
-        if unread.is_empty() || (are_most && has_waited) {
+        // No nodes start in a run that rests.
+        let has_log = self.spec.goal == Goal::Rest || self.detector.present().any(|(_, it)| it.knows_log);
+        if unread.is_empty() || (has_log && are_most && has_waited) {
             return Some(());
         }
         let gone = Vec::from_iter(unread.iter().map(Machine::as_str)).join(",");
-        let way_out = format!("`stratum train --gone {gone}` goes on from what the others have");
+        let flag = if are_most && !has_log { String::new() } else { format!(" --gone {gone}") };
+        let way_out = format!("`stratum train{flag}` goes on from what the others have");
         self.wait_for(&unread, "later epochs may have been saved than those that can be read", &way_out);
         None
     }
@@ -149,8 +153,19 @@ impl Coordinator {
     /// The machines that have ever been of the run, are silent, and were not named as gone.
     pub(super) fn absent(&self) -> impl Iterator<Item = &Machine> {
         let named = [&self.run.placement, &self.spec.machines, &self.spec.others].into_iter().flatten();
-        let known = BTreeSet::from_iter(named.chain(self.departed()).chain(self.detector.known()));
+        let known = BTreeSet::from_iter(named.chain(self.departed()).chain(self.heard()));
         known.into_iter().filter(|machine| self.is_absent(machine))
+    }
+
+    /// The machines that this coordinator has heard, and those that earlier ones found to have joined.
+    fn heard(&self) -> impl Iterator<Item = &Machine> {
+        self.detector.known().chain(self.own_generation().into_iter().flat_map(|it| &it.joined))
+    }
+
+    /// Those of them that the assignment does not name.
+    pub(super) fn joined(&self) -> Vec<Machine> {
+        let is_new = |it: &&Machine| !self.spec.machines.contains(it) && !self.spec.others.contains(it);
+        BTreeSet::from_iter(self.heard().filter(is_new)).into_iter().cloned().collect()
     }
 
     fn is_absent(&self, machine: &Machine) -> bool {
@@ -170,10 +185,14 @@ impl Coordinator {
     }
 
     pub(super) fn first_own(&self) -> Option<Epoch> {
-        self.stored.iter().flatten().find(|generation| generation.assignment == self.spec.id)?.first_own
+        self.own_generation()?.first_own
     }
 
-    /// The machines that the nodes last started without.
+    fn own_generation(&self) -> Option<&Generation> {
+        self.stored.iter().flatten().find(|generation| generation.assignment == self.spec.id)
+    }
+
+    /// The machines that the nodes last ran without.
     pub(super) fn departed(&self) -> &[Machine] {
         self.stored.iter().flatten().next().map_or(&[], |generation| &generation.departed)
     }

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use stratum_base::timeouts::{FIRST_ELECTION, HEARTBEAT, REPLACE_AFTER, SILENCE};
+use stratum_base::timeouts::{FIRST_ELECTION, HEARTBEAT, LATE, REPLACE_AFTER, SILENCE};
 
 use super::roll_call::Ripe;
 use super::{Coordinator, Generation, Request, Start};
@@ -83,7 +83,25 @@ impl Coordinator {
         };
         let first_own = self.first_own().or(start.as_ref().map(|start| start.known));
         let (assignment, first_own) = (self.spec.id, first_own.filter(|_| !self.spec.gone.is_empty()));
-        Request::Swap { from, to: Generation { id, assignment, placement, start, departed, first_own } }
+        let joined = self.joined();
+        Request::Swap {
+            from,
+            to: Generation { id, assignment, placement, start, departed, joined, first_own },
+        }
+    }
+
+    /// Keeps etcd told of the spares that come and go. After a blackout, nothing else says whom to wait for.
+    fn note_spares(&self, generation: &Generation) -> Option<Request> {
+        let needs_nobody = self.now >= self.born + SILENCE
+            && self.detector.is_quiet_for(LATE)
+            && self.holders(self.released()).count() >= self.spec.copies;
+        let (departed, joined) = (self.absent().cloned().collect(), self.joined());
+        (needs_nobody && (&departed, &joined) != (&generation.departed, &generation.joined)).then(|| {
+            Request::Swap {
+                from: Some(generation.clone()),
+                to: Generation { departed, joined, ..generation.clone() },
+            }
+        })
     }
 
     /// From here on nothing is committed, and the nodes halt.
@@ -135,7 +153,11 @@ impl Coordinator {
         let commit = self.commit_epochs(generation, &training);
         let last = self.commit_log.latest().filter(|last| last.ends(&training));
         let is_over = last.is_some_and(|last| last.epoch == self.released());
-        if is_over || self.is_overtaken(start) { self.end() } else { commit }
+        if is_over || self.is_overtaken(start) {
+            self.end()
+        } else {
+            commit.or_else(|| self.note_spares(generation))
+        }
     }
 
     /// Gives a spare the slot of a machine that has held the run up for too long, or whose nodes keep failing.

@@ -29,7 +29,7 @@ use crate::{
 /// Who runs. It is the value of one key in etcd, and changes only by compare-and-swap.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Generation {
-    /// Higher than all before it.
+    /// Higher than all before it. It stays when only `departed` or `joined` changes.
     pub id: GenerationId,
     /// What it is for.
     pub assignment: AssignmentId,
@@ -37,9 +37,12 @@ pub struct Generation {
     pub placement: Vec<Machine>,
     /// Set if nodes run in it. Otherwise they load and wait.
     pub start: Option<Start>,
-    /// The machines that were silent when nodes last started. They have had no part in what was saved since.
+    /// The machines that were silent when nodes last ran. They have had no part in what was saved since.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub departed: Vec<Machine>,
+    /// The machines that have been heard though the assignment does not name them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub joined: Vec<Machine>,
     /// The first epoch that nodes set out to save under this assignment, if it names machines as gone. One that has had a
     /// part in that epoch or a later one is back.
     #[serde(default, skip_serializing_if = "Option::is_none")]

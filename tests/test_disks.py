@@ -32,9 +32,9 @@ class Disks:
         self.holder.wait_for("a namespace", lambda: "up" in self.holder.log.read_text())
         lab.prefix = ["nsenter", f"--mount=/proc/{self.holder.pid}/ns/mnt", f"--wd={lab.folder}"]
 
-    def new(self, size: float) -> Path:
+    def new(self, size: float, source: str = "disk") -> Path:
         (folder := self.lab.fresh("disk")).mkdir()
-        self.lab.run("mount", "-t", "tmpfs", "-o", f"size={int(size)},mode=700", "disk", folder)
+        self.lab.run("mount", "-t", "tmpfs", "-o", f"size={int(size)},mode=700", source, folder)
         return folder
 
     def resize(self, folder: Path, size: float):

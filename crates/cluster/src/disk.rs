@@ -1,11 +1,12 @@
 //! The checkpoint store on a real file system, and files that are replaced whole or not at all.
 
 mod mirror;
+mod remote;
 
 use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::num::NonZero;
-use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -13,10 +14,11 @@ use anyhow::Context;
 use rustix::fs::Advice;
 use stratum_base::{BadInput, private};
 use stratum_model::shard::Snapshot;
-use stratum_protocol::Record;
 use stratum_protocol::store::{Disk, PIECE_BYTES, Store};
+use stratum_protocol::{Location, Record};
 
 use self::mirror::Mirror;
+use self::remote::Export;
 
 /// A folder, as a [`Disk`].
 #[derive(Clone, Debug)]
@@ -29,7 +31,15 @@ pub struct Folder {
 /// The disk of `folder`, on which the run has its `own` folders. A host that cannot be told from others gets a lot.
 pub fn measure(folder: &Path, own: &[PathBuf]) -> io::Result<stratum_planner::Disk> {
     let kernel = crate::process::location().map_or_else(|| fastrand::u64(..), |host| host.kernel);
-    stratum_planner::Disk::measure(folder, own, kernel)
+    let disk = stratum_planner::Disk::measure(folder, own, kernel)?;
+    let id = Export::on(disk.id.1).map_or(disk.id, |export| (export.server, export.path));
+    Ok(stratum_planner::Disk { id, ..disk })
+}
+
+/// The host with which `folder` would be lost: its file server, or else this one.
+pub fn location_of(folder: &Path) -> Option<Location> {
+    let export = folder.metadata().ok().and_then(|found| Export::on(found.dev()));
+    export.map(|export| Location { kernel: export.server, network: 0 }).or_else(crate::process::location)
 }
 
 /// The store in `path`.

@@ -15,7 +15,7 @@ use crate::splits::Split;
 /// A disk as one folder on it was found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Disk {
-    /// Identifies the running kernel, and the file system in it.
+    /// Identifies the running kernel or the file server, and the file system in it.
     pub id: (u64, u64),
     /// What is free.
     pub free_bytes: u64,

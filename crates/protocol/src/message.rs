@@ -42,10 +42,10 @@ pub struct Incarnation {
     pub failures: u64,
 }
 
-/// The host that a machine is on. Machines that have the same are lost together.
+/// The host that a machine's disk is on. Copies that have the same are lost together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Location {
-    /// Identifies the running kernel.
+    /// Identifies the running kernel, or the file server.
     pub kernel: u64,
     /// Identifies the network namespace in it.
     pub network: u64,

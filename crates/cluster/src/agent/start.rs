@@ -24,9 +24,7 @@ use super::{CAP_BYTES, Input, Loop, serve};
 use crate::disk::{self, Folder};
 use crate::etcd::{Identity, Participant, SUBMITTER};
 use crate::net::{Caller, Client, Contact, Interface, Reserved, Roster, Sender, Server, resolve};
-use crate::process::{
-    Clock, Keepalive, exit_on_panic, gather, host_name, limit_self, location, take_precedence,
-};
+use crate::process::{Clock, Keepalive, exit_on_panic, gather, host_name, limit_self, take_precedence};
 
 /// How to run an agent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,7 +64,7 @@ pub fn run(options: Options) -> Result<()> {
     let mut state = Loop {
         sender: Sender::new(context.credentials.clone(), &caller),
         agent: Agent::new(now, context.name.clone(), context.contact.started, context.store.recover())
-            .at(location()),
+            .at(disk::location_of(&context.dir)),
         nodes: Nodes::new(context.clone(), input.clone(), node_niceness),
         coordinator: CoordinatorProcess::new(coordinator_port, input.clone()),
         leader: None,

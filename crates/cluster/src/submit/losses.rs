@@ -64,8 +64,8 @@ impl Session<'_> {
                 && !std::mem::replace(&mut self.losses.has_told_of_one_host, true)
             {
                 self.user.note(format!(
-                    "{} share one host, and no other can take a copy, so losing that host would lose epoch {} and \
-                     those saved like it. An agent on another host would get a copy of each",
+                    "{} share one host or file server, and no other can take a copy, so losing that would lose epoch {} \
+                     and those saved like it. An agent on another host's own disk would get a copy of each",
                     listed(&record.machines),
                     record.epoch
                 ));

@@ -21,7 +21,7 @@ Seen to fail at c4cd5c8.
   of those had the only copy of a kept epoch. Now the machines are kept, and `--gone HOST` gives the epoch up.
 - `export` did not search former hosts (read from the code). It does now, and names those that it cannot read.
 - Nothing remembered a host that came and went with no command attached (likewise). Each actor now notes its host with Ray's head before
-  it starts an agent. That note goes if the head loses its state.
+  it starts an agent. It also [outlives the head](bug-ray-head-forgets-hosts.md).
 - Hosts that came back with old disks were believed, and the run trained again what their successors had saved unattended. Now it
   waits while the absent hosts are enough to fill the plan, unless a machine of the last assignment knows the latest epoch. So after
   a blackout, a small run that has lost many hosts may need `--gone`.

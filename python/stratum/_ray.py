@@ -67,7 +67,8 @@ class Request:
     memory_bytes: int | None
     binary: str
     credentials: str
-    # Has a folder for each host that has served the run, for what is fetched from it later.
+    # Has a folder for each host that has served the run, which names the reservations that it was
+    # seen in, and takes what is fetched from it later.
     hosts: str
     scratch: str
     host: str | None
@@ -101,9 +102,11 @@ class Machine:
     Ray never restarts an actor whose constructor has raised, so all that can fail is in a thread.
     """
 
-    def __init__(self, request: Request, name: str, secrets: dict[str, bytes]) -> None:
+    def __init__(self, request: Request, name: str, secrets: dict[str, bytes], group: str) -> None:
         self.request, self.name, self.secrets = request, name, secrets
         self.born, self.ip = time.time(), ray.util.get_node_ip_address()
+        # By address, since several Ray nodes may share a host or the scratch folder.
+        self.folder = Path(request.scratch, self.ip)
         self.replaces = ray.get_runtime_context().was_current_actor_reconstructed
         self.submitter = f"{request.host}:{request.port}"
         self.command: str | None = None
@@ -112,6 +115,8 @@ class Machine:
         self.is_wanted = threading.Event()
         self.is_wanted.set()
         threading.Thread(target=self._keep_agent, daemon=True).start()
+        if request.lasting:
+            threading.Thread(target=self._keep_hosts, args=(group,), daemon=True).start()
 
     def introduce(self) -> dict[str, Any]:
         """When this machine began, and where its agent listens or why it has none."""
@@ -124,6 +129,16 @@ class Machine:
             self.is_wanted.set()
         return self.introduce()
 
+    def _keep_hosts(self, group: str) -> None:
+        """Keeps the head's list of hosts on this disk too, where each leads to those after it."""
+        notes, noted = self.folder / f"{group}.hosts", set[str]()
+        while True:
+            with contextlib.suppress(Exception):  # The head or the disk may be away for a while.
+                if self.address and (hosts := _hosts_at_head(self.request)) - noted:
+                    _write_durably(notes, "\n".join(sorted(noted | hosts)))
+                    noted |= hosts
+            time.sleep(1)
+
     def _keep_agent(self) -> None:
         while self.is_wanted.wait():
             try:
@@ -135,9 +150,7 @@ class Machine:
             self.address, self.replaces = None, True
 
     def _run_agent(self) -> None:
-        request = self.request
-        # By address, since several Ray nodes may share a host or the scratch folder.
-        folder = Path(request.scratch, self.ip)
+        request, folder = self.request, self.folder
         _create_private(folder)
         if request.lasting:
             internal_kv._internal_kv_put(request.host_key(self.ip), b"served")
@@ -182,6 +195,24 @@ def _create_private(folder: Path) -> None:
             raise PermissionError(f"{step} belongs to another user; name a `scratch` of your own")
 
 
+def _write_durably(path: Path, text: str) -> None:
+    with (draft := path.with_suffix(".new")).open("w") as file:
+        file.write(text)
+        file.flush()
+        os.fsync(file.fileno())
+    draft.replace(path)
+    folder = os.open(path.parent, os.O_RDONLY)
+    try:
+        os.fsync(folder)
+    finally:
+        os.close(folder)
+
+
+def _hosts_at_head(request: Request) -> set[str]:
+    keys = internal_kv._internal_kv_list(request.host_key())
+    return {key.decode().partition("/")[2] for key in keys}
+
+
 def _die_with_parent() -> None:
     ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGTERM)
 
@@ -216,14 +247,20 @@ def _oldest_agent(request: Request, newcomer: str) -> str | None:
     return min(living, key=lambda it: it["born"])["address"] if living else None
 
 
-def _stores_here(request: Request) -> dict[str, list[str]]:
-    """The files of the run's stores on this host, by the address under which each was made."""
+def _look_here(request: Request, groups: set[str]) -> tuple[dict[str, list[str]], set[str]]:
+    """The files of the run's stores on this host, by the address under which each was made, and the
+    hosts that are noted here as having served in those reservations."""
+
+    def own(pattern: str) -> list[Path]:
+        found = Path(request.scratch).glob(f"*/{pattern}")
+        return [it for it in found if it.lstat().st_uid == it.parent.lstat().st_uid == os.geteuid()]
+
     stores = {}
-    for store in Path(request.scratch).glob(f"*/{request.run_id}"):
-        if all(it.lstat().st_uid == os.geteuid() for it in (store, store.parent)):
-            files = [*store.glob("epochs/*/*"), *store.glob("ledger")]
-            stores[store.parent.name] = [str(file.relative_to(store)) for file in files]
-    return stores
+    for store in own(request.run_id):
+        files = [*store.glob("epochs/*/*"), *store.glob("ledger")]
+        stores[store.parent.name] = [str(file.relative_to(store)) for file in files]
+    notes = [it.read_text(errors="replace") for it in own("*.hosts") if it.stem in groups]
+    return stores, set(" ".join(notes).split())
 
 
 def _piece(path: Path, offset: int) -> bytes:
@@ -262,26 +299,29 @@ def _fetch(request: Request, search: Search, node: str, host: str, files: list[s
             Path(drafts, file.name).replace(folder / file.name)
 
 
-def _search(request: Request, search: Search, members: set[str]) -> list[str]:
-    """Fetches from the hosts that have left the run. Returns those that could not be read."""
+def _search(request: Request, search: Search, members: set[str]) -> dict[str, list[str]]:
+    """Fetches from the hosts that have left the run. Returns those that could not be read, and
+    those of them that the head has forgotten, perhaps with others."""
     nodes = {
         node["NodeID"]: node["NodeManagerAddress"]
         for node in ray.nodes()
         if node["Alive"] and node["Resources"].get("CPU")
     }
-    asked = {node: _on(node, _stores_here).remote(request) for node in nodes}
+    served = {folder.name for folder in Path(request.hosts).glob("*")}
+    groups = {folder.name for folder in Path(request.hosts).glob("*/reservations/*")}
+    asked = {node: _on(node, _look_here).remote(request, groups) for node in nodes}
     answers, read, unread = _answers(asked, DISK_SECONDS), set(members), set()
-    for node, stores in answers.items():
+    for node, (stores, noted) in answers.items():
+        served.update(filter(HOST.fullmatch, noted))
         for host in filter(HOST.fullmatch, stores.keys() - read):
             try:
                 _fetch(request, search, node, host, stores[host])
                 read.add(host)
             except (OSError, ray.exceptions.RayError):
                 unread.add(host)
-    served = {folder.name for folder in Path(request.hosts).glob("*")}
-    keys = internal_kv._internal_kv_list(request.host_key())
-    served.update(filter(HOST.fullmatch, (key.decode().partition("/")[2] for key in keys)))
-    return sorted((served - {nodes[node] for node in answers} | unread) - read)
+    served.update(filter(HOST.fullmatch, remembered := _hosts_at_head(request)))
+    absent = (served - {nodes[node] for node in answers} | unread) - read
+    return {"hosts": sorted(absent), "forgotten": sorted(absent - remembered)}
 
 
 def _bundle(request: Request) -> dict[str, float]:
@@ -339,7 +379,7 @@ class Reservation:
     def tend(self) -> None:
         """Starts the actors that are missing, and tells how the machines are."""
         request, state = self.request, placement_group_table(self.group)["state"]
-        actors, count = _actors(request), len(request.machines)
+        actors, count, group = _actors(request), len(request.machines), self.group.id.hex()
         if state == "REMOVED":  # It was an earlier command's, and has gone with that.
             if not actors:
                 self._find_or_reserve()
@@ -358,7 +398,7 @@ class Reservation:
         for name, member in self.members.items():
             if self.lifetime and member["ip"] not in self.noted:
                 with contextlib.suppress(OSError):
-                    _folder_in(Path(request.hosts), member["ip"])
+                    _folder_in(Path(request.hosts), member["ip"], "reservations", group)
                     self.noted.add(member["ip"])
             if trouble := member["trouble"]:
                 why = f"machine {name} cannot start an agent on {member['ip']}: {trouble}"
@@ -380,7 +420,7 @@ class Reservation:
             num_cpus=0,
             scheduling_strategy=PlacementGroupSchedulingStrategy(self.group, index),
         )
-        self.handles[name] = actor.remote(request, name, secrets)
+        self.handles[name] = actor.remote(request, name, secrets, self.group.id.hex())
         return self.handles[name]
 
     def serve(self, searches: "queue.Queue[Search]") -> None:
@@ -390,7 +430,7 @@ class Reservation:
                 members = {it["ip"] for it in self.members.values() if it["address"]}
                 absent = _search(self.request, search, members)
             except Exception as error:
-                absent = [f"Ray ({error})"]
+                absent = {"hosts": [f"Ray ({error})"], "forgotten": []}
             _print(json.dumps({"absent": absent}))
 
     def settle(self, word: str) -> None:

@@ -10,14 +10,18 @@ import psutil
 
 from harness import PACKAGE_PATH, Lab
 
-ADDRESS = "10.0.0.1:6379"
+HEAD = "10.0.0.1"
+ADDRESS = f"{HEAD}:6379"
+
+# The workers that `conftest.site` starts with.
+WORKERS = ["10.0.0.2", "10.0.0.3"]
 
 
 class RaySite:
     """A head that takes no work, and the workers that are added to it."""
 
     def __init__(self, lab: Lab, folder: Path):
-        self.lab, self.scratch = lab, lab.folder / "scratch"
+        self.lab, self.folder, self.scratch = lab, folder, lab.folder / "scratch"
         lab.environment |= PACKAGE_PATH | {
             "RAY_ADDRESS": ADDRESS,
             "RAY_health_check_initial_delay_ms": "0",
@@ -26,13 +30,13 @@ class RaySite:
             "RAY_USAGE_STATS_ENABLED": "0",
             "RAY_AUTH_TOKEN": secrets.token_hex(),
         }
-        self._start(
-            "10.0.0.1",
-            "--head",
-            "--num-cpus=0",
-            "--include-dashboard=false",
-            f"--temp-dir={folder}",
-        )
+        self.start_head()
+
+    def start_head(self) -> None:
+        """It knows nothing of an earlier one."""
+        (self.folder / "ray_current_cluster").unlink(missing_ok=True)
+        options = "--num-cpus=0", "--include-dashboard=false", f"--temp-dir={self.folder}"
+        self._start(HEAD, "--head", *options)
 
     def add_worker(self, ip: str) -> None:
         self._start(ip, f"--address={ADDRESS}", "--num-cpus=1", "--memory=4000000000")

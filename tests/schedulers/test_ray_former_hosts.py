@@ -5,28 +5,13 @@ import shutil
 
 import pytest
 
-import graphs
 from faults import Underway
 from harness import grid, wait_until
-from schedulers.ray_site import RaySite
+from schedulers.ray_site import HEAD, WORKERS
 
 pytest.importorskip("ray")
 
-FIRST, SECOND = ["10.0.0.2", "10.0.0.3"], ["10.0.0.4", "10.0.0.5"]
-
-
-@pytest.fixture
-def site(isolated, short_folder):
-    site = RaySite(isolated, short_folder)
-    for ip in FIRST:
-        site.add_worker(ip)
-    return site
-
-
-@pytest.fixture
-def job(lab, site):
-    tables = grid(2, 1, launcher="ray", scratch=str(site.scratch), replace_after_seconds=2)
-    return lab.job(lab.dataset(graphs.messy()), **tables)
+FIRST, SECOND = WORKERS, ["10.0.0.4", "10.0.0.5"]
 
 
 def switch_off(site, ip: str):
@@ -96,4 +81,36 @@ def test_hosts_that_came_and_went_with_no_command_attached_are_waited_for(lab, s
     switch_on(site, SECOND[0], disks[0])
     underway.wait_for("the start", lambda: job.run.latest_epoch() > latest + 10)
     assert int(re.findall(r"up to (\d+), from the run's folder", said())[0]) >= latest
+    underway.conclude()
+
+
+def test_hosts_that_only_a_lost_head_has_seen_are_waited_for(lab, site, job):
+    first, second = [*FIRST, "10.0.0.6"], ["10.0.0.7", "10.0.0.8", "10.0.0.9"]
+    site.add_worker(first[2])
+    underway = Underway(lab, job.update(**grid(3, 1, machines=3)))
+    underway.save_more()
+    underway.train.kill()
+    underway.train.wait()
+    disks = {}
+    for old, new in zip(first, second, strict=True):
+        disks[old] = switch_off(site, old)
+        site.add_worker(new)
+        wait_until("its agent", lambda: latest_on(site, new))  # noqa: B023
+        goal = latest_on(site, new) + 100
+        wait_until("its epochs", lambda: latest_on(site, new) > goal)  # noqa: B023
+    disks |= {ip: switch_off(site, ip) for ip in second}
+    site.destroy(HEAD)
+    site.start_head()
+    for ip in first:
+        switch_on(site, ip, disks[ip])
+
+    logged = job.run.latest_epoch()
+    underway = Underway(lab, job, "--new-etcd")
+    waiting, said = f"--gone {','.join(second[:2])}", underway.train.log.read_text
+    underway.wait_for("an outcome", lambda: waiting in said() or job.run.latest_epoch() > logged)
+    assert waiting in said() and job.run.latest_epoch() == logged
+    for ip in second[:2]:
+        switch_on(site, ip, disks[ip])
+    underway.wait_for("the start", lambda: job.run.latest_epoch() > goal + 10)
+    assert int(re.findall(r"up to (\d+), from the run's folder", said())[0]) >= goal - 10
     underway.conclude()

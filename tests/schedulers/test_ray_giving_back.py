@@ -7,28 +7,13 @@ import sys
 import psutil
 import pytest
 
-import graphs
 from faults import Underway, status
-from harness import grid, wait_until
-from schedulers.ray_site import RaySite
+from harness import wait_until
+from schedulers.ray_site import WORKERS
 
 pytest.importorskip("ray")
 
-WORKERS, OTHERS = ["10.0.0.2", "10.0.0.3"], ["10.0.0.5", "10.0.0.6"]
-
-
-@pytest.fixture
-def site(isolated, short_folder):
-    site = RaySite(isolated, short_folder)
-    for ip in WORKERS:
-        site.add_worker(ip)
-    return site
-
-
-@pytest.fixture
-def job(lab, site):
-    tables = grid(2, 1, launcher="ray", scratch=str(site.scratch), replace_after_seconds=2)
-    return lab.job(lab.dataset(graphs.messy()), **tables)
+OTHERS = ["10.0.0.5", "10.0.0.6"]
 
 
 def finish_unattended(lab, job, epochs: int) -> None:

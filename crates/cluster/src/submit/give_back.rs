@@ -101,7 +101,7 @@ impl Session<'_> {
             let Some(absent) = absent else { return Ok(first) };
             let mut second = collection.run()?;
             if !second.missing.is_empty() {
-                second.awaited.extend(absent.iter().map(|host| Machine::from(host.as_str())));
+                second.awaited.extend(absent.hosts.iter().map(|host| Machine::from(host.as_str())));
             }
             Ok(second)
         });

@@ -18,7 +18,7 @@ use stratum_protocol::store::is_verdict;
 use stratum_protocol::{AssignmentId, Epoch, Goal, Machine, Record, RunSpec, Time, listed};
 
 use super::give_back::announced;
-use super::launcher::{FormerHosts, Search};
+use super::launcher::{Absent, FormerHosts, Search};
 use super::session::Session;
 use crate::archive::{Holder, records_from};
 use crate::disk::store_at;
@@ -29,6 +29,9 @@ use crate::run_folder::{MACHINES, RAY, RunFolder};
 
 /// For so many rounds a start also waits for the epochs that it does not need.
 const ROUNDS_FOR_ALL: u32 = 3;
+
+/// The fewest hosts with which the bundled etcd goes on unattended.
+const LEAST_QUORUM: usize = 2;
 
 /// What the run's folder has to give.
 #[derive(Clone, Default)]
@@ -265,13 +268,17 @@ impl Inquiry {
         let vital = estate.latest.iter().flat_map(|latest| latest.best_epoch().into_iter().chain([0]));
         let held = had(&estate);
         if (self.is_unsettled || vital.chain(estate.needed).any(|epoch| !held.contains(&epoch)))
-            && let Some(mut absent) = self.former_hosts.search(Search::new(held, estate.latest.as_ref()))
+            && let Some(Absent { hosts: mut absent, forgotten }) =
+                self.former_hosts.search(Search::new(held, estate.latest.as_ref()))
         {
             absent.retain(|host| !self.gone.contains(host));
             estate = self.in_folder();
             // A run that went on unattended may be far beyond the folder, and only those hosts know.
             let has_read_nobody = self.synced == 0 && !self.has_read_a_former_host();
-            let are_enough = self.rival_size.is_some_and(|size| absent.len() >= size);
+            // Where the list of hosts is not whole, a quorum of etcd is enough, as it may have found others.
+            let may_have_recruited =
+                forgotten.iter().filter(|host| absent.contains(host)).count() >= LEAST_QUORUM;
+            let are_enough = self.rival_size.is_some_and(|size| absent.len() >= size || may_have_recruited);
             let is_blind = self.is_unsettled && (has_read_nobody || are_enough);
             if is_blind && !absent.is_empty() && !self.may_go_back {
                 return Estate { needed: estate.needed, awaited: absent, is_blind, ..Estate::default() };

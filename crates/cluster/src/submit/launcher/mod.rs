@@ -15,7 +15,7 @@ use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 
 use anyhow::{Result, bail};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use stratum_job::{ClusterSpec, Job, Launcher};
 use stratum_protocol::{Epoch, Machine, Record};
 
@@ -76,7 +76,15 @@ impl Search {
     }
 }
 
-type SearchRequest = (Search, Sender<Vec<String>>);
+/// The hosts that have served the run, and that a search could not read.
+#[derive(Deserialize)]
+pub struct Absent {
+    pub hosts: Vec<String>,
+    /// Those of them that the scheduler no longer remembers. It has then also lost any that only they knew of.
+    pub forgotten: Vec<String>,
+}
+
+type SearchRequest = (Search, Sender<Absent>);
 
 /// The way to hosts that have served the run, and whose place a scheduler has given to others.
 #[derive(Clone, Default)]
@@ -85,7 +93,7 @@ pub struct FormerHosts(Option<Sender<SearchRequest>>);
 impl FormerHosts {
     /// Fetches what they have into the run's folder, which takes any time, and returns those that cannot be read.
     /// `None` under a launcher that cannot look.
-    pub fn search(&self, search: Search) -> Option<Vec<String>> {
+    pub fn search(&self, search: Search) -> Option<Absent> {
         let (reply, absent) = mpsc::channel();
         self.0.as_ref()?.send((search, reply)).ok()?;
         absent.recv().ok()

@@ -14,7 +14,7 @@ use stratum_base::timeouts::SCHEDULER_PATIENCE;
 use stratum_protocol::Machine;
 use stratum_wire::Credentials;
 
-use super::{LaunchHandle, Report, Search, SearchRequest, Shutdown, Site};
+use super::{Absent, LaunchHandle, Report, Search, SearchRequest, Shutdown, Site};
 use crate::process::{Output, Process, executable, gather};
 use crate::run_folder::{DISMISSED, RAY};
 
@@ -24,8 +24,8 @@ use crate::run_folder::{DISMISSED, RAY};
 enum Line {
     /// Where the agents listen.
     Agents(BTreeMap<Machine, SocketAddr>),
-    /// A search is over, and these hosts that have served the run could not be read.
-    Absent(Vec<String>),
+    /// A search is over.
+    Absent(Absent),
     /// A machine of a new reservation cannot start an agent.
     Failure(String),
 }
@@ -62,7 +62,7 @@ pub fn search_hosts(site: &Site, search: &Search) -> Result<Vec<String>> {
     loop {
         match outputs.recv()? {
             Output::Line(line) => {
-                if let Ok(Line::Absent(hosts)) = serde_json::from_str(&line) {
+                if let Ok(Line::Absent(Absent { hosts, .. })) = serde_json::from_str(&line) {
                     return Ok(hosts);
                 }
             }
@@ -96,7 +96,7 @@ pub fn keep_machines(site: &Site, searches: &Receiver<SearchRequest>, handle: &L
             match output {
                 Output::Line(line) => match serde_json::from_str(&line) {
                     Ok(Line::Agents(addresses)) => handle.report(Report::Agents(addresses)),
-                    Ok(Line::Absent(hosts)) => drop(searchers.pop_front().map(|reply| reply.send(hosts))),
+                    Ok(Line::Absent(absent)) => drop(searchers.pop_front().map(|reply| reply.send(absent))),
                     Ok(Line::Failure(why)) => handle.report(Report::Failure(why)),
                     Err(_) => handle.note(line),
                 },

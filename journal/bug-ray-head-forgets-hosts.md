@@ -1,0 +1,15 @@
+# A3: Hosts that only Ray's head had seen were lost with it
+
+**How it showed.** With `train` detached, Ray replaced all three hosts of a run, one by one. Then everything stopped, the head lost its state, and only the first
+three came back. `train --new-etcd` went on from their epoch, at least 100 below the latest, and said nothing.
+
+**Cause.** Only the head knew of hosts that had come and gone with no command attached.
+
+**Fix.** Each actor copies the head's list to its own disk every second, under the id of the reservation. A search reads those lists, of the reservations
+that the run's folder names, so each host that is read leads to those that served beside it. The last one that is read cannot know who came after it left. But
+the run went on without it only if a quorum of etcd stayed, and it knows those. So `train` waits while two or more hosts that the head has forgotten are silent.
+
+**Test.** `test_hosts_that_only_a_lost_head_has_seen_are_waited_for`. It fails on e483d90 (seen).
+
+**Cost.** One question a second from each host to the head. After the loss of a head, a run that has ever lost two hosts needs `--gone` for them, and says so.
+A host that is lost within a second of another's coming may not have noted it.

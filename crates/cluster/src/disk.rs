@@ -218,7 +218,7 @@ mod lost_history;
 
 #[cfg(test)]
 mod tests {
-    use stratum_protocol::store::{Checksum, Manifest, shard_path};
+    use stratum_protocol::store::shard_path;
     use stratum_protocol::{CommitLog, Facts};
 
     use super::*;
@@ -269,9 +269,7 @@ mod tests {
         let first = Record::after(None, &Default::default(), "w".into(), Vec::new(), Facts::default());
         let latest = Record { epoch: 2, kept_from: 2, ..first };
         for epoch in [1, 2] {
-            store.receive(epoch, 0, b"weights")?;
-            let shards = vec![Checksum::of(b"weights")];
-            store.keep(&Manifest { epoch, job: None, weights_sha256: "w".into(), shards })?;
+            store.keep_shard(epoch, b"weights", "w")?;
             prune(&store, &latest)?;
             assert_eq!(store.epochs(), [epoch].into());
         }
@@ -298,13 +296,7 @@ mod tests {
             Record::after(Some(&first), &Default::default(), "w1".into(), Vec::new(), Facts::default()),
         ];
         store.record(&records)?;
-        store.receive(1, 0, b"weights")?;
-        store.keep(&Manifest {
-            epoch: 1,
-            job: None,
-            weights_sha256: "w1".into(),
-            shards: vec![Checksum::of(b"weights")],
-        })?;
+        store.keep_shard(1, b"weights", "w1")?;
 
         let mut rng = fastrand::Rng::with_seed(0);
         for file in ["ledger", "epochs/000001/manifest", &shard_path(1, 0)].repeat(1000) {

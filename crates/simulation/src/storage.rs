@@ -1,7 +1,7 @@
 //! What scripts about checkpoints need: a look at the disks, and harm to chosen copies.
 
 use stratum_protocol::monitor::Event;
-use stratum_protocol::store::{Checksum, Disk, Manifest, shard_path};
+use stratum_protocol::store::{Disk, shard_path};
 use stratum_protocol::{Epoch, Record};
 
 use crate::World;
@@ -41,10 +41,7 @@ impl World {
 
     /// Gives `host` a copy of `epoch` that passes its own checksums and has other weights. An agent finds it when it starts.
     pub fn plant_wrong_copy(&mut self, host: usize, epoch: Epoch) {
-        let (store, shard) = (&self.hosts[host].store, 7_u64.to_le_bytes());
-        let manifest =
-            Manifest { epoch, job: None, weights_sha256: "7".into(), shards: vec![Checksum::of(&shard)] };
-        store.receive(epoch, 0, &shard).and_then(|_| store.keep(&manifest)).expect("the disk is sound");
+        self.hosts[host].store.keep_shard(epoch, &7_u64.to_le_bytes(), "7").expect("the disk is sound");
     }
 
     /// Backs up the disks of these hosts and of etcd, for `OldDisk` and `OldEtcd` to bring back.
@@ -82,20 +79,9 @@ mod tests {
 
     use stratum_protocol::store::Store;
 
-    use super::*;
     use crate::disk::SimulatedDisk;
 
     type Step = fn(&Store<SimulatedDisk>) -> io::Result<()>;
-
-    fn keep(store: &Store<SimulatedDisk>, epoch: Epoch) -> io::Result<()> {
-        store.receive(epoch, 0, b"weights")?;
-        store.keep(&Manifest {
-            epoch,
-            job: None,
-            weights_sha256: "w".into(),
-            shards: vec![Checksum::of(b"weights")],
-        })
-    }
 
     /// Each of the store's calls that removes anything, about epoch 2, between two epochs that must not notice.
     #[test]
@@ -104,7 +90,7 @@ mod tests {
         let recover: Step = |store| store.receive(2, 0, b"half").map(|_| drop(store.recover()));
         let steps: [(Step, bool); 4] = [
             (|store| store.discard(2), false),
-            (|store| keep(store, 2), false),
+            (|store| store.keep_shard(2, b"weights", "w"), false),
             (abandon, true),
             (recover, true),
         ];
@@ -112,7 +98,7 @@ mod tests {
         {
             for fuse in 0..20 {
                 let store = Store(SimulatedDisk::new(false));
-                (1..=3).try_for_each(|epoch| keep(&store, epoch))?;
+                (1..=3).try_for_each(|epoch| store.keep_shard(epoch, b"weights", "w"))?;
                 store.0.0.borrow_mut().fuse = Some(fuse);
                 let outcome = step(&store);
                 assert!(fuse < 19 || outcome.is_ok());

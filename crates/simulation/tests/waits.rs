@@ -22,6 +22,36 @@ fn name(host: usize) -> Machine {
     format!("m{host}").as_str().into()
 }
 
+/// After a blackout `m3` stays away for a while, and the other holder of the latest epoch has an empty disk.
+fn leave_the_only_copy_on_m3(world: &mut World) -> Outcome {
+    let other = world.holders(world.saved())[0];
+    world.strike(EmptyDisk(other));
+    world.strike(Blackout);
+    world.heal(EmptyDisk(other));
+    (0..3).filter(|&host| host != other).for_each(|host| world.heal(PowerLoss(host)));
+    world.run(seconds(40.0))
+}
+
+/// Every epoch is lost, and the user gives leave to go back and detaches. Returns the last that was lost.
+fn redo_all_unattended(world: &mut World) -> Result<u64, String> {
+    world.strike(Blackout);
+    world.spoil_all();
+    world.heal(Blackout);
+    let up_to = world.committed();
+    world.amend(|spec| spec.leave = Some(Leave { up_to, without: Vec::new() }));
+    world.run(seconds(1.0))?;
+    world.kill_train();
+    Ok(up_to)
+}
+
+/// Runs the schedules of so many seeds, and tells of all that fail.
+fn for_seeds(count: u64, schedule: impl Fn(u64) -> Outcome + Sync) {
+    let broken =
+        (0..count).into_par_iter().filter_map(|seed| Some(format!("{seed}: {}", schedule(seed).err()?)));
+    let broken: Vec<_> = broken.collect();
+    assert!(broken.is_empty(), "{}", broken.join("\n"));
+}
+
 /// `m3` is alone on its host, and is heard. The shards are written on `m0`, which does not run the coordinator.
 #[test]
 fn a_spare_that_cannot_fetch_holds_no_epoch_up_for_being_on_another_host() -> Outcome {
@@ -64,12 +94,7 @@ fn a_machine_that_was_named_as_gone_and_came_back_is_waited_for() -> Outcome {
         world.run(seconds(12.0))?;
         world.heal(PowerLoss(3));
         world.run_to_epoch(world.saved() + 3)?;
-        let other = world.holders(world.saved())[0];
-        world.strike(EmptyDisk(other));
-        world.strike(Blackout);
-        world.heal(EmptyDisk(other));
-        (0..3).filter(|&host| host != other).for_each(|host| world.heal(PowerLoss(host)));
-        world.run(seconds(40.0))?;
+        leave_the_only_copy_on_m3(&mut world)?;
         assert!(!world.transcript().concat().contains("every copy"), "{:?}", world.transcript());
         world.heal(PowerLoss(3));
         world.run_to_epoch(world.saved() + 2)?;
@@ -96,13 +121,7 @@ fn a_plan_for_one_machine_outlives_a_blackout_and_a_spare() -> Outcome {
 fn a_redo_outlives_the_loss_of_one_machine_after_another() -> Outcome {
     let mut world = training(Setup { machines: 5, spares: 2, ..Setup::default() })?;
     world.run_to_epoch(150)?;
-    world.strike(Blackout);
-    world.spoil_all();
-    world.heal(Blackout);
-    let up_to = world.committed();
-    world.amend(|spec| spec.leave = Some(Leave { up_to, without: Vec::new() }));
-    world.run(seconds(1.0))?;
-    world.kill_train();
+    let up_to = redo_all_unattended(&mut world)?;
     for (host, pause) in [(3, 15.0), (4, 40.0)] {
         world.run(seconds(pause))?;
         assert_eq!(world.committed(), up_to);
@@ -163,10 +182,7 @@ fn training_goes_on_and_disks_stay_small_when_one_machine_of_few_hosts_fails_for
         let case = format!("{machines}+{spares} by {machines_per_kernel}, {lasting:?}, {passing:?}");
         endure().map_err(|broken| format!("{case}: {broken}"))
     };
-    let broken =
-        (0..400).into_par_iter().filter_map(|seed| Some(format!("{seed}: {}", schedule(seed).err()?)));
-    let broken: Vec<_> = broken.collect();
-    assert!(broken.is_empty(), "{}", broken.join("\n"));
+    for_seeds(400, schedule);
 }
 
 #[test]
@@ -175,13 +191,7 @@ fn a_redo_outlives_a_second_fault_at_any_time() {
         let mut rng = fastrand::Rng::with_seed(seed);
         let mut world = training(Setup { machines: 4, spares: 2, seed, ..Setup::default() })?;
         world.run_to_epoch(60)?;
-        world.strike(Blackout);
-        world.spoil_all();
-        world.heal(Blackout);
-        let up_to = world.committed();
-        world.amend(|spec| spec.leave = Some(Leave { up_to, without: Vec::new() }));
-        world.run(seconds(1.0))?;
-        world.kill_train();
+        let up_to = redo_all_unattended(&mut world)?;
         world.run(seconds(8.0 + 20.0 * rng.f64()))?;
         world.strike(Unplug(3));
         world.run(seconds(45.0 * rng.f64()))?;
@@ -190,7 +200,7 @@ fn a_redo_outlives_a_second_fault_at_any_time() {
         world.run(seconds(150.0))?;
         if world.committed() > up_to { Ok(()) } else { Err(format!("{fault:?} ended the redo")) }
     };
-    (0..60).into_par_iter().for_each(|seed| schedule(seed).unwrap_or_else(|it| panic!("{seed}: {it}")));
+    for_seeds(60, schedule);
 }
 
 #[test]
@@ -208,7 +218,7 @@ fn a_spare_that_cannot_fetch_holds_nothing_up_after_a_second_fault() {
         }
         world.run_to_epoch(world.saved() + 100).map(drop)
     };
-    (0..60).into_par_iter().for_each(|seed| schedule(seed).unwrap_or_else(|it| panic!("{seed}: {it}")));
+    for_seeds(60, schedule);
 }
 
 #[test]
@@ -227,14 +237,9 @@ fn a_machine_that_is_back_after_being_named_as_gone_stays_back_through_other_fau
         let passing = [KillCoordinator, KillNode(0), Blackout, OldEtcd, EtcdDown][rng.usize(..5)];
         world.suffer(passing, seconds(10.0 * rng.f64()))?;
         world.run_to_epoch(world.saved() + 3)?;
-        let other = world.holders(world.saved())[0];
-        world.strike(EmptyDisk(other));
-        world.strike(Blackout);
-        world.heal(EmptyDisk(other));
-        (0..3).filter(|&host| host != other).for_each(|host| world.heal(PowerLoss(host)));
-        world.run(seconds(40.0))?;
+        leave_the_only_copy_on_m3(&mut world)?;
         world.heal(PowerLoss(3));
         world.run_to_epoch(world.saved() + 2).map(drop).map_err(|broken| format!("{passing:?}: {broken}"))
     };
-    (0..60).into_par_iter().for_each(|seed| schedule(seed).unwrap_or_else(|it| panic!("{seed}: {it}")));
+    for_seeds(60, schedule);
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use stratum_base::timeouts::HEARTBEAT;
 use stratum_protocol::agent::{DiskWork, Supply, Wanted, Work};
 use stratum_protocol::monitor::{Monitor, Told};
-use stratum_protocol::store::{Checksum, Disk, Manifest, Store};
+use stratum_protocol::store::{Disk, Store};
 use stratum_protocol::*;
 use tempfile::TempDir;
 
@@ -126,9 +126,7 @@ fn the_submitter_passes_over_a_record_only_once_every_machine_lacks_it() {
 fn a_record_that_every_log_has_lost_comes_back_from_beside_its_copy() {
     for epoch in [ROTTEN, RECORDS - 1] {
         let site = Site::with_history(false);
-        site.0.receive(epoch, 0, b"weights").unwrap();
-        let shards = vec![Checksum::of(b"weights")];
-        site.0.keep(&Manifest { epoch, job: None, weights_sha256: "w".into(), shards }).unwrap();
+        site.0.keep_shard(epoch, b"weights", "w").unwrap();
         let (record, whole) =
             (site.0.records_from(epoch).unwrap().remove(0), site.0.0.read("ledger").unwrap());
         site.0.label(&record).unwrap();

@@ -160,7 +160,6 @@ fn copy_files(from: &Path, to: &Path) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use stratum_protocol::store::Manifest;
     use stratum_protocol::{Facts, Record};
 
     use super::*;
@@ -173,13 +172,7 @@ mod tests {
         let mut latest = None;
         for (epoch, lost) in (0..).zip([&own, &mirror, &own]) {
             let store = open()?;
-            store.receive(epoch, 0, b"weights")?;
-            store.keep(&Manifest {
-                epoch,
-                job: None,
-                weights_sha256: "w".into(),
-                shards: vec![Checksum::of(b"weights")],
-            })?;
+            store.keep_shard(epoch, b"weights", "w")?;
             latest = Some(Record::after(
                 latest.as_ref(),
                 &Default::default(),
@@ -218,11 +211,7 @@ mod tests {
         let [old, new, other, mirror] =
             ["old", "new", "other", "mirror"].map(|name| folder.path().join(name));
         let open = |host: &Path| create_private(host).and_then(|()| mirrored(host, &mirror));
-        let keep = |store: &Store<Folder>| {
-            store.receive(0, 0, b"weights")?;
-            let shards = vec![Checksum::of(b"weights")];
-            store.keep(&Manifest { epoch: 0, job: None, weights_sha256: "w".into(), shards })
-        };
+        let keep = |store: &Store<Folder>| store.keep_shard(0, b"weights", "w");
         keep(&open(&old)?)?;
         let shard = mirror.join(shard_path(0, 0));
         make_unreadable(&shard)?;

@@ -263,6 +263,13 @@ impl<D: Disk> Store<D> {
         self.0.sync(ROOT)
     }
 
+    /// Receives and keeps a copy that is one small `shard`, as tests and simulations do.
+    pub fn keep_shard(&self, epoch: Epoch, shard: &[u8], weights_sha256: &str) -> io::Result<()> {
+        self.receive(epoch, 0, shard)?;
+        let (weights_sha256, shards) = (weights_sha256.into(), vec![Checksum::of(shard)]);
+        self.keep(&Manifest { epoch, job: None, weights_sha256, shards })
+    }
+
     /// Removes what [`Store::receive`] wrote, when the rest cannot be had.
     pub fn abandon(&self, epoch: Epoch) -> io::Result<()> {
         self.0.remove(&folder(INCOMING, epoch))

@@ -15,6 +15,10 @@ destroyed, where `--new-etcd` must work. The far side sees the same as when one 
 must work without `train`. So neither can refuse. A machine that was named as gone, and returns while `train` is detached, is such
 an agent too.
 
+Asking for `--gone` whenever the silent machines could be a quorum of etcd was considered next. It would refuse the plain command in the very case that it is for, and
+still not close this: a quorum that has taken newcomers in can lose its old members one by one, so that every name is rightly given and the far side trains on.
+Only a rule that newcomers get no slot without `train` would, and a detached run would then not outlive its spares.
+
 **Tests.** `crates/simulation/tests/splits.rs` and the `--lasting` schedules, not run without the fix. In
 `tests/test_etcd_recovery.py`, the tests of `--gone` and of a stopped run were seen to fail without it, and that of agents beyond
 the cut is expected to fail.

@@ -18,10 +18,21 @@ Absent machines that could fill the plan are always waited for.
 **Cost.** After a blackout that `train` did not outlive, a missing machine costs `replace_after_seconds`, and a missing majority needs
 `--gone`.
 
-**What remains.** If most machines and etcd have old disks, those that are up hold exactly what they would after a blackout at the time
-of the backup, in which the others died. No rule can go on in that case and wait in this one, and "a blackout needs no command" asks
-for the first. `most_disks_being_old_takes_no_run_below_a_saved_epoch` shows it, and is expected to fail.
-
 **Tried again.** After a blackout, a plan for one machine waited for ever for one dead spare, which could not have saved alone.
 `a_plan_for_one_machine_outlives_a_blackout_and_a_spare` in `simulation/tests/waits.rs` failed before (seen). Spares that have died since
 the last start, and that could fill the plan, still need `--gone`.
+
+**Most disks old.** A majority was believed, but old disks agree with each other however many they are. So without a witness every machine is now
+waited for, unless `train` is there: its log has every announced epoch, and with it the earlier rule holds. Whom to wait for was known only as of
+the last start of the nodes, so a spare that had joined or come back since was left out, though it held copies. The coordinator now keeps that in etcd, as
+spares come and go. `most_disks_being_old_takes_no_run_below_a_saved_epoch` failed before (seen), and
+`any_machine_that_was_there_when_the_old_disks_were_written_is_waited_for` has the other cases.
+
+That costs availability. A blackout that takes both `train` and a machine for good now stalls the run, and says so, until either is back.
+No flag is needed. Each spare that comes or goes costs one write to etcd.
+
+**What remains, and why it must.** Suppose that every machine which the run had at the time of a backup is back with that backup, and that the
+machines which came later, and `train`, are away. Every byte that can be read is then as after a plain blackout at that time, from which all came back. That
+must go on with no command, so this does too. `disks_from_before_a_holder_came_take_no_run_below_a_saved_epoch` shows it, and is expected to fail.
+Likewise a log cannot tell of epochs that were saved while `train` was detached. In both cases the run gets the same bits again, removes
+nothing of those that are away, and jumps ahead when one of them is back.

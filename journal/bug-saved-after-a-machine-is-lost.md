@@ -14,20 +14,35 @@ first answers are stale.
 **Test.** `nothing_is_committed_or_saved_later_than_a_round_trip_after_a_machine_or_a_node_is_lost` in `simulation/tests/storage.rs`.
 It fails without the roll call, and without the nodes' part in it (seen).
 
-**Cost.** See the table. These are medians in ms of two runs each, with four emulated machines, on a host whose 32 cores had a load of
-about 100.
+**Cost.** These are medians in ms of two runs each, with four emulated machines, on a host whose 32 cores had a load of about 100.
 
-| | before | after | |---|---|---| | from the later copy's manifest to the announcement, epochs of 150 ms | 25, 29 | 40, 36 | | the
-same, epochs of 35 ms | 40, 35 | 51, 46 | | from the later record's sync to the announcement, which includes the last roll call: epochs
-of 150 ms | | 6, 5 | | the same, epochs of 35 ms | | 10, 11 | | length of an epoch of the longer kind | 174, 125 | 172, 152 | | of the
-shorter | 40, 33 | 38, 38 |  So saving takes about 10 ms longer, and overlaps the next epoch. With 16 machines it took 63 ms for 44 and 53, and the window was 23 ms.
-The load hides any effect on an epoch's
-length.  **What remains.** The third and fourth rows measure the window in which a machine can be lost and the epoch still announced;
+| | before | after |
+|---|---|---|
+| from the later copy's manifest to the announcement, epochs of 150 ms | 25, 29 | 40, 36 |
+| the same, epochs of 35 ms | 40, 35 | 51, 46 |
+| from the later record's sync to the announcement, which includes the last roll call: epochs of 150 ms | | 6, 5 |
+| the same, epochs of 35 ms | | 10, 11 |
+| length of an epoch of the longer kind | 174, 125 | 172, 152 |
+| of the shorter | 40, 33 | 38, 38 |
+
+So saving takes about 10 ms longer, and overlaps the next epoch. With 16 machines it took 63 ms for 44 and 53, and the window was 23 ms.
+The load hides any effect on an epoch's length.
+
+**The cut of one link.** Both its ends still answered the coordinator, so finished epochs were saved for 2.5 s more. Now a node says the
+roll call in a heartbeat on each of its links, ahead of any data, and answers its agent once it has heard the same on all. No question
+is needed, since every node is asked anyway. With a firewall around one node of six and epochs in hand, four were saved in each of three cuts
+before, and none after.
+
+`nothing_is_saved_once_the_link_between_two_machines_is_cut` in `simulation/tests/waits.rs` failed before (seen), and now has 20 cases.
+`wire/tests/cut.rs` tries the heartbeat in a real cut, and `node/tests/same_bits.rs` the node's part on every grid. Those two were not run without the fix.
+
+It costs two small packets each way on each link for a saved epoch, besides the two a second that most links have anyway. At 128 partitions and 8 stages that
+is about 2,000 packets from a machine, or 0.4 MB with their acknowledgements (computed, not measured). A call now waits for the slowest link, while training runs on.
+Tiny epochs on a host with a load of 90 were no slower: 18.4 a second for 17.8 on 4 nodes, and 3.0 for 2.0 on 32, in one run each. A peer of an earlier
+build says in its greeting that it knows no such heartbeats, and is not waited for.
+
+**What remains.** The third and fourth rows measure the window in which something can be lost and the epoch still announced;
 nine in ten were under 21 ms. It cannot be zero. A run in which the machine dies just after its last message, and one in which it
-lives, look the same to the coordinator until the next message is due. It must announce in the second, so it does in the first. A cut
-of only the link between two machines is known after 2.5 s. Silences under 5 s in 10 are still not told, but nothing is saved in those
-of a machine or a node.
-
-**Tried again.** The cut of one link is still open, and no fix was tried. Waiting for each link's next heartbeat would add up to 1.5 s to
-each roll call, so it needs a question and an answer on every link between nodes, twice an epoch.
-`nothing_is_saved_once_the_link_between_two_machines_is_cut` in `simulation/tests/waits.rs` shows it, and is expected to fail.
+lives, look the same to the coordinator until the next message is due. It must announce in the second, so it does in the first.
+A link that loses only large packets passes the call until it is late. Between two generations there are no links, so an epoch that was committed before
+a link was cut is declared saved once the generation has been given up. Silences under 5 s in 10 are still not told, but nothing is saved in them.

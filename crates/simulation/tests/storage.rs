@@ -301,11 +301,17 @@ fn most_disks_being_old_takes_no_run_below_a_saved_epoch() -> Outcome {
     goes_on(&mut world)
 }
 
-/// The last machine is named by the assignment, has joined since, or has been away and come back.
+/// The spare, which is alone on its host, is named by the assignment, has joined since, or has been away and come back.
 #[test]
 fn any_machine_that_was_there_when_the_old_disks_were_written_is_waited_for() -> Outcome {
     for (machines, newcomers, away) in [(2, 0, 0.0), (4, 1, 0.0), (4, 0, 30.0), (6, 1, 30.0)] {
-        let mut world = training(Setup { machines, spares: 1, newcomers, ..Setup::default() })?;
+        let mut world = training(Setup {
+            machines,
+            spares: 1,
+            newcomers,
+            machines_per_kernel: machines,
+            ..Setup::default()
+        })?;
         world.strike(Unplug(machines));
         world.suffer(KillNode(0), seconds(away))?;
         world.heal(Unplug(machines));

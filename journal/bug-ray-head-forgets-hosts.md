@@ -1,7 +1,7 @@
 # A3: Hosts that only Ray's head had seen were lost with it
 
 **How it showed.** With `train` detached, Ray replaced all three hosts of a run, one by one. Then everything stopped, the head lost its state, and only the first
-three came back. `train --new-etcd` went on from their epoch, at least 100 below the latest, and said nothing.
+three came back. `train --new-etcd` called every copy of epoch 211 lost and advised `--redo-lost-epochs`, while the other three had 100 epochs more.
 
 **Cause.** Only the head knew of hosts that had come and gone with no command attached.
 

@@ -8,3 +8,6 @@ before a column's first list are filled in afterwards.
 
 **Tests:** the first two in `tests/test_import_whole.py`, which fail without the fix. **Cost:** such sources import to
 another fingerprint. A column of lists that never has one still counts as one feature.
+
+**Tried again.** Empty tables first, in the middle and last, and lists that are missing, empty or hold a null. It held. An empty
+Parquet table's list of fixed size still counts as one feature, since only Arrow's own metadata has the size.

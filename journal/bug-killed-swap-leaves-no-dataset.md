@@ -6,3 +6,6 @@ leaves, without NFS. **Cost:** none.
 
 The other half has no fix. Damage to a Parquet file without checksums can give another valid file, byte for byte one
 that a user could have written, just as in CSV. Files that have checksums are checked since C14.
+
+**Tried again.** By `Dataset`, `plan` and `predict`, also through a link. `Dataset(link)` looked beside the link and not beside the
+dataset. That is mended, and the test has it.

@@ -5,3 +5,6 @@ unfolded into the graph of operations, and the matrix that an edge's type choose
 
 **Test:** `tests/oracle/test_muon_in_messages.py`. It fails without the fix. **Cost:** other bits for such models under
 Muon.
+
+**Tried again.** `RGCNConv` plain, with bases and with blocks, `FastRGCNConv` with 20 types and `GINEConv`. Muon took each hidden
+tensor of two axes, and left the first and last matrices and `comp`. It held.

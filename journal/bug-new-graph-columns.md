@@ -9,3 +9,6 @@ feature by feature. `Model::for_new_graph` marks a model as trained.
 **Tests:** `test_a_new_graph_needs_each_feature_in_its_place` and `test_pairs_in_a_new_graph_change_no_embedding`, which
 fail without the fix. **Cost:** none. A dataset from before `columns.json` has nothing to compare, until it is imported
 again.
+
+**Tried again.** Some 30 traced models predicted as their `to_pyg()` on graphs of another size, with a hub, loops and more types. Other widths of `edge_attr`,
+other orders of kinds and types, and other sizes of a table of embeddings were refused. It held, but see [H1](bug-new-graph-needed-labels.md).

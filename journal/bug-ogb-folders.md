@@ -7,3 +7,6 @@ features of edges and of each kind, and `data.npz`. A broken folder is a `BadInp
 
 **Tests:** `test_an_ogbl_folder_is_used_whole` and `test_an_ogbn_folder_is_used_whole`, which fail without the fix. They
 use made-up folders, not downloads. **Cost:** such folders import to another fingerprint.
+
+**Tried again.** Weights in the split's file, an own list of edges in another order, years, relations, and labels with NaN. Each was used or named in
+a warning. The folders were made up again.

@@ -16,3 +16,6 @@ Keeping the vertices' arrays on disk was not tried: mapped pages count as reside
 
 Nine kinds of source with about a million vertices, each given the least that was accepted, peaked at 67 to 89% of it. That margin is the
 **cost**: a cap that would just have done is refused. **Test:** `test_import_fits_its_memory_or_refuses`, in place of the test of the warning. It fails without the fix.
+
+**Tried again.** 420 flipped bits, in Parquet with dictionaries, lists, version 2 pages and several codecs, in `.npz` and in gzipped CSV. Each was refused or
+changed nothing.

@@ -12,3 +12,6 @@ link after that check.
 The Python tests were run against the earlier build, and none passed.
 
 **Cost.** A run whose `machines/` or `kept/` was linked to another disk is now refused.
+
+**Tried again.** Each of 23 names at the top of a run's folder was made a link, soft and where it is a file hard, before `report` and
+`predict`. Nothing outside changed.

@@ -7,3 +7,6 @@ replaced a link, which is now followed if it is the user's, or a pipe, which is 
 
 **Tests:** one for each in `tests/test_import_whole.py`, `test_names.py` and `test_planted_data.py`, which fail without
 the fixes. **Cost:** none.
+
+**Tried again.** Of two ids that differed only in a tab and `␉`, one got the other's answers. A name that stands for two is now refused
+when it is asked for (`test_an_id_that_stands_for_two_vertices_is_refused`, which fails without that). Links as outputs held.

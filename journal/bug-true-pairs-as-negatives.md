@@ -14,8 +14,12 @@ Where all held-out pairs lie in a few unusual tiles, the heads are those tiles' 
 own head.
 
 `to_pyg()` now also leaves out the edges that `disjoint_train_ratio` did. It reads the pairs from the dataset, and does
-so only for a graph that is then left with the dataset's number of edges. If the dataset is gone or in a bucket it can
+so only for a graph that is then left with the dataset's number of edges. If the dataset is gone it can
 only warn.
 
 **Tests:** `test_no_true_pair_is_taken_for_a_negative` and `tests/oracle/test_disjoint_pairs.py`, which fail without the
 fixes. **Cost:** a tile's pairs are sorted twice in each evaluation, and the scores differ a little.
+
+**Tried again.** 48 random graphs (2 to 700 vertices, up to 200 kinds and 900 types, each decoder, loops, repeats and ties) gave the losses and
+ranks of the definitions. Broken twice in `to_pyg()`: for a dataset in a bucket it only warned, and it read `pairs.bin` without its checksums, so damage
+silently left the edges in. The command now reads the pairs for it, which copies a bucket's dataset into the user's cache, as `predict --pairs` does. **Test:** `test_the_pairs_come_checked_and_from_a_bucket_too`, which fails without that.

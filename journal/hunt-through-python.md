@@ -12,4 +12,15 @@ Each case trained four epochs with `Job.reference`. The change of its weights wa
 
 Two modules that once trained rightly were refused as state that changes from call to call, [until that was mended](bug-hidden-state.md): one formats a global counter into a log message, and one stores the time in a global.
 Cases with dropout were only seen to run. Two GATs whose steps are chaotic (features near 1,000, and of 1e8) ended 40 to 50 times as far from float64 as torch did. Their first gradients were as near as torch's, so
-we took that for chance, and did not prove it. Links, typed graphs and new graphs were not hunted.
+we took that for chance, and did not prove it.
+
+## Links, typed graphs, new graphs and import
+
+| cases | what they varied | found |
+|---|---|---|
+| 53 traced models, on a cluster and on a new graph | embeddings, types, norms over all vertices, cached layers | nothing; 20 or so were refused clearly |
+| 48 graphs with pairs, 12 also on a cluster | sizes, kinds, types, decoders, losses, ties | nothing |
+| 75 jobs against a loop in torch | groups, schedules, clipping, batches, class weights, tables, DistMult | nothing |
+| 29 uses of dropout, by the mean and spread of 150 losses | reuse, nesting, broadcasts, attention, messages | nothing in the 11 that are not refused |
+| 45 sources and questions | Parquet's types, CSV, `HeteroData`, `adj_t`, OGB, damage | [H1](bug-new-graph-needed-labels.md), [H2](bug-answers-to-other-questions.md), [H3](bug-embed-of-a-link-model.md), and [doubled edges](bug-undirected-doubles-edges.md) |
+| 51, also with the build from before the first fixes | spare layers, optimizers, new graphs, copied and linked folders | four are refused now, all on purpose: an unused table or scorer in a module for links, and a dataset copied without its files of names |

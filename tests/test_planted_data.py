@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 
 import graphs
+import stratum
 from harness import grid
 from test_supply import bucket  # noqa: F401
 
@@ -70,6 +71,10 @@ def test_a_dataset_that_a_killed_import_had_set_aside_opens(lab):
     dataset.rename(hidden / "old")
     lab.stratum("plan", lab.job(dataset))
     assert not hidden.exists()
+    (link := lab.fresh("link")).symlink_to(dataset)
+    hidden.mkdir()
+    dataset.rename(hidden / "old")
+    assert stratum.Dataset(link).num_nodes
 
 
 @pytest.mark.parametrize(

@@ -17,7 +17,7 @@ from numpy.typing import ArrayLike, NDArray
 from stratum import _hetero, _ogb_links
 from stratum._command import PathLike, execute, flags, warn
 from stratum._hetero import array_of
-from stratum.errors import BadInputError
+from stratum.errors import BadInputError, StratumError
 
 _ARRAYS = (
     *("edge_index", "x", "num_nodes", "y", "edge_weight", "edge_type", "edge_attr", "node_type"),
@@ -57,7 +57,8 @@ class Dataset:
 
     def __init__(self, path: PathLike) -> None:
         self.path = Path(path).absolute()
-        if not self.path.exists() and self.path.with_name(f".{self.path.name}.importing").exists():
+        real = Path(os.path.realpath(path))
+        if not real.exists() and real.with_name(f".{real.name}.importing").exists():
             # The command puts back a dataset that a killed import had set aside.
             with contextlib.suppress(BadInputError):
                 execute("describe", self.path)
@@ -302,16 +303,17 @@ def hidden_pairs(location: PathLike, meta: Mapping[str, Any]) -> dict[str, NDArr
     has_spare_pairs = meta["pairs"]["ends"] > 2 * (meta["train"] + meta["val"] + meta["test"])
     if not (has_spare_pairs or meta["pairs"].get("disjoint")):
         return {}
-    with contextlib.suppress(BadInputError, OSError):
-        if (dataset := Dataset(location)).fingerprint == meta["fingerprint"]:
-            ids = np.fromfile(dataset.path / "vertices.bin", "<u4", 5 * dataset.num_nodes)[::5]
-            ends = np.memmap(dataset.path / "pairs.bin", "<u4", "r").reshape(-1, 4)
-            # The lowest byte of an end's second word is 1 for the head of a pair that is learned.
-            learned = ends[ends[:, 1] & 0xFF == 1]
-            return {"hidden_pairs": ids[learned[:, [0, 2]].T].astype(np.int64)}
+    with tempfile.TemporaryDirectory() as folder:
+        try:
+            found = execute("describe", location, "--learned-pairs", out := Path(folder, "pairs"))
+            if json.loads(found)["fingerprint"] == meta["fingerprint"]:
+                return {"hidden_pairs": np.fromfile(out, "<u4").reshape(-1, 2).T.astype(np.int64)}
+            why = f"{location} holds another dataset now"
+        except StratumError as error:
+            why = str(error)
     warn(
-        f"{location} is no folder with the run's dataset, so the module cannot leave out the edges "
-        "that `disjoint_train_ratio` did, and its embeddings will differ from `predict`'s"
+        "without the run's dataset, the module cannot leave out the edges that "
+        f"`disjoint_train_ratio` did, and its embeddings will differ from `predict`'s: {why}"
     )
     return {}
 

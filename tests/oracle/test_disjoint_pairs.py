@@ -1,5 +1,7 @@
 """`to_pyg()` leaves out the edges that `disjoint_train_ratio` did, on the run's own graph."""
 
+import shutil
+
 import numpy as np
 import pytest
 import torch
@@ -7,6 +9,7 @@ from torch_geometric.nn import GCN
 
 import graphs
 import stratum
+from test_supply import bucket  # noqa: F401
 
 pytestmark = pytest.mark.filterwarnings("ignore::stratum.StratumWarning")
 
@@ -33,3 +36,20 @@ def test_to_pyg_gives_the_embeddings_that_predict_does(tmp_path, ratio, undirect
     np.testing.assert_allclose(
         module(**fewer).detach(), run.predict(new_graph=other).values, atol=1e-5
     )
+
+
+def test_the_pairs_come_checked_and_from_a_bucket_too(lab, bucket, monkeypatch):  # noqa: F811
+    for name, value in lab.environment.items():
+        monkeypatch.setenv(name, value)
+    graph = graphs.linked(types=0, kinds=1)
+    dataset = stratum.Dataset.from_arrays(lab.fresh("data"), **graph, disjoint_train_ratio=0.5)
+    shutil.copytree(dataset, bucket / "d")
+    model, training = stratum.GCN(2, 8), stratum.Training(epochs=1)
+    run = stratum.Job("s3://graphs/d", lab.fresh("run"), model, training=training).train()
+    found = run.to_pyg()(torch.tensor(graph["x"]), torch.tensor(graph["edge_index"]))
+    np.testing.assert_allclose(found.detach(), run.predict().values, atol=1e-5)
+
+    with (dataset.path / "pairs.bin").open("r+b") as pairs:
+        pairs.write(bytes(64))
+    with pytest.warns(stratum.StratumWarning, match="cannot leave out"):
+        stratum.Job(dataset, run.path, model).open().to_pyg()

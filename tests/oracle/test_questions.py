@@ -7,7 +7,7 @@ from torch_geometric.data import HeteroData
 
 import graphs
 import stratum
-from test_names import table
+from test_names import COUNT, paired, table
 
 pytestmark = pytest.mark.filterwarnings("ignore::stratum.StratumWarning")
 
@@ -65,3 +65,9 @@ def test_a_built_in_model_embeds_as_the_run_does(linked):
     graph, run = linked
     found = run.to_pyg().embed(torch.tensor(graph["x"]), torch.tensor(graph["edge_index"]))
     np.testing.assert_allclose(found.detach(), run.predict(embeddings=True).values, atol=1e-5)
+
+
+def test_an_id_that_stands_for_two_vertices_is_refused(lab):
+    run = trained(paired(lab, ["a\tb", "a␉b", *range(2, COUNT)]), lab.fresh("run"))
+    with pytest.raises(stratum.BadInputError, match="two lines"):
+        run.score_pairs([("a\tb", 2)])

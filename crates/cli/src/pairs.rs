@@ -70,11 +70,18 @@ fn numbers<'n>(
     count: u64,
     names: HashSet<&'n str>,
 ) -> Result<HashMap<&'n str, u32>> {
-    let mut found = HashMap::new();
-    if !each_name(dataset, file, |number, name| found.extend(names.get(&*name).map(|&name| (name, number))))?
-    {
+    let (mut found, mut twice) = (HashMap::new(), None);
+    let note = |number, name: String| {
+        if names.get(&*name).is_some_and(|&name| found.insert(name, number).is_some()) {
+            twice = Some(name);
+        }
+    };
+    if !each_name(dataset, file, note)? {
         let parsed = names.iter().filter_map(|&name| Some((name, name.parse().ok()?)));
         found.extend(parsed);
+    }
+    if let Some(name) = twice {
+        bad_input!("{name:?} stands for two lines of the dataset's {file}; rename one, and import it again");
     }
     found.retain(|_, &mut number| u64::from(number) < count);
     Ok(found)

@@ -1,6 +1,13 @@
 //! `stratum describe`.
 
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::{Path, PathBuf};
+
 use anyhow::Result;
+use stratum_base::TileId;
+use stratum_graph::{Dataset, Vertex};
+use stratum_supply::Need;
 
 use crate::output::print;
 
@@ -9,9 +16,38 @@ use crate::output::print;
 pub struct Args {
     /// The dataset's folder or bucket.
     dataset: String,
+    /// For `to_pyg()`: a new file for the source's two ids of each pair that is learned, as little-endian u32s.
+    #[arg(long, hide = true)]
+    learned_pairs: Option<PathBuf>,
 }
 
 /// Runs the command.
-pub fn run(Args { dataset }: Args) -> Result<()> {
-    print(serde_json::to_string(&stratum_supply::meta(&dataset)?)?)
+pub fn run(Args { dataset, learned_pairs }: Args) -> Result<()> {
+    let meta = match learned_pairs {
+        Some(out) => {
+            let dataset = stratum_supply::open(&dataset, Need::Everything)?;
+            write_learned_pairs(&dataset, &out)?;
+            dataset.meta().clone()
+        }
+        None => stratum_supply::meta(&dataset)?,
+    };
+    print(serde_json::to_string(&meta)?)
+}
+
+fn write_learned_pairs(dataset: &Dataset, out: &Path) -> Result<()> {
+    let (meta, mut out) = (dataset.meta(), BufWriter::new(File::create_new(out)?));
+    let (mut ids, mut ends) = (Vec::new(), Vec::new());
+    let tiles = || (0..meta.tiles()).map(TileId).filter(|_| meta.pairs.is_some());
+    for rows in tiles().map(|tile| meta.tile_range(tile)) {
+        let mut vertices = vec![Vertex::default(); rows.len()];
+        dataset.read_vertices(rows, &mut vertices)?;
+        ids.extend(vertices.iter().map(|it| it.original_id));
+    }
+    for tile in tiles() {
+        dataset.read_pairs(tile, &mut ends)?;
+        for end in ends.iter().filter(|end| end.split() == Vertex::TRAIN && !end.is_tail()) {
+            out.write_all(bytemuck::bytes_of(&[end.vertex, end.partner].map(|it| ids[it as usize])))?;
+        }
+    }
+    Ok(out.flush()?)
 }
